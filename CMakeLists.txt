@@ -1,0 +1,40 @@
+cmake_minimum_required(VERSION 3.25)
+project(duelcast VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(DUELCAST_TESTS "Build the tests" ON)
+option(DUELCAST_SANITIZE "Build with ASan and UBSan" OFF)
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+if(DUELCAST_SANITIZE)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
+  add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -Wno-maybe-uninitialized)
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
+include(cmake/dependencies.cmake)
+
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
+list(FILTER core_sources EXCLUDE REGEX "src/cli/")
+add_library(duelcast_core STATIC ${core_sources})
+target_include_directories(duelcast_core PUBLIC src)
+target_link_libraries(duelcast_core PUBLIC duelcast_dependencies)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
+if(cli_sources)
+  add_executable(duelcast ${cli_sources})
+  target_link_libraries(duelcast PRIVATE duelcast_core)
+endif()
+
+if(DUELCAST_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "edge/session.h"
+#include "model/vote.h"
+#include "stage/stage_client.h"
+
+namespace duelcast {
+
+// The edge role, as its front door sees it. Tokens are checked before these calls. A reply may come before
+// the call returns, and always comes within a few seconds.
+class Edge {
+ public:
+  struct Fetched {
+    Bytes segment;
+    // Who made this copy.
+    NodeId mixer = NodeId::none;
+  };
+
+  explicit Edge(Node& node);
+  ~Edge();
+
+  // These throw Refusal if the edge is draining. Sessions must be destroyed before the edge.
+  std::unique_ptr<Session> open_viewer(Socket& socket, Grant grant);
+  std::unique_ptr<Session> open_host(Socket& socket, Grant grant);
+  std::unique_ptr<Session> open_bulk(Socket& socket);
+
+  StageClient& stage();
+  // This edge's copy of a battle, which may trail the stage by a moment. Its `newest` and running `points`
+  // are as of the last change of version.
+  void battle(const BattleId& id, Reply<BattlePtr> reply);
+  // The URLs of a few edges, the best first.
+  std::vector<std::string> find_edges(const BattleId& id);
+  void vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered);
+
+  // Waits for an index that is about to be cut. Without an index it gives the newest segment, and keeps the
+  // rendition mixed for a few seconds, which suits a pulling player.
+  void fetch(const Rendition& rendition, std::optional<Index> index, Reply<Fetched> reply);
+  // Has the mixer of that rank make the segment afresh, past every cache.
+  void audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Fetched> reply);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace duelcast

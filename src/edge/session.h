@@ -1,0 +1,55 @@
+// The seam between an edge's logic and its client sockets.
+#pragma once
+
+#include <memory>
+
+#include "model/battle.h"
+
+namespace duelcast {
+
+// A framed segment that many sockets send.
+struct SharedFrame {
+  Bytes bytes;
+  // For the transport, to keep its own form of these bytes for as long as they live.
+  mutable std::shared_ptr<void> transport_copy;
+};
+
+// A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+  // Sends whole WebSocket frames: `frames`, and then `shared` if given.
+  virtual void send(std::string_view frames, const SharedFrame* shared = nullptr) = 0;
+  // Bytes that the client's machine has not acknowledged.
+  virtual size_t unsent() = 0;
+  // Closes after what was sent. No more messages come, and the session is destroyed later.
+  virtual void close() = 0;
+};
+
+// The logic of one client connection. The transport owns it, and destroys it when the connection is gone.
+class Session {
+ public:
+  virtual ~Session() = default;
+  // One whole binary message. If this throws Refusal, the transport says Goodbye and closes.
+  virtual void on_message(std::string_view message) = 0;
+  // The largest message to accept now.
+  virtual size_t max_message_bytes() const = 0;
+};
+
+// What a checked token allows: one battle, or every battle that a room is in.
+struct Grant {
+  std::optional<BattleId> battle;
+  std::string room;
+  // Host tokens only: the platform's ID of the host.
+  std::string host;
+
+  bool opens(const Battle& candidate) const {
+    if (battle) return *battle == candidate.id;
+    for (const Host& member : candidate.hosts) {
+      if (!room.empty() && member.spec.room == room) return true;
+    }
+    return false;
+  }
+};
+
+}  // namespace duelcast

@@ -1,0 +1,48 @@
+// One node's copy of all its cell's replicated logs.
+#pragma once
+
+#include "node/disk.h"
+#include "node/node.h"
+
+namespace duelcast {
+
+using LogIndex = uint64_t;
+
+// The state that one log drives. `apply`, `snapshot` and `restore` must act alike on every replica.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  // Committed entries, in order. The indexes have gaps where the log has entries of its own.
+  virtual void apply(LogIndex index, const Bytes& entry) = 0;
+  // The state after the last applied entry. Called on the node's thread, so large parts should be buffers
+  // that the machine already shares. `restore` gets the same pieces, and replaces all state.
+  virtual std::vector<Bytes> snapshot() = 0;
+  virtual void restore(std::vector<Bytes> pieces) = 0;
+
+  // This node leads, and has applied every entry of earlier leaders.
+  virtual void on_lead() = 0;
+  // It leads no more. Its open proposals may or may not commit.
+  virtual void on_follow() = 0;
+};
+
+class Replica : public Part {
+ public:
+  // One machine for each log of the node's cell. Nothing calls them before the constructor has returned.
+  Replica(Node& node, Disk& disk, std::vector<Machine*> machines);
+  ~Replica() override;
+
+  // Its epoch is 0 until this node knows that the cell is founded.
+  LogId id(LogNumber log) const;
+  // True between on_lead and on_follow. A leader that is cut off believes so for up to an election timeout.
+  bool leads(LogNumber log) const;
+  // Whether this node has caught up since it started, and so may hand out committed state.
+  bool caught_up(LogNumber log) const;
+
+  // Leaders only. Unless on_follow comes first, a later apply has this index and this entry.
+  LogIndex propose(LogNumber log, Bytes entry);
+  // Bytes proposed and not yet applied, for the machine to bound.
+  size_t backlog(LogNumber log) const;
+};
+
+}  // namespace duelcast

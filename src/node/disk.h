@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace duelcast {
+
+// One node's folder of files. Calls block, so after start-up they belong in World::work jobs. Different
+// threads may use different files at once. Failures throw std::system_error.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // In name order.
+  virtual std::vector<std::string> list() = 0;
+  virtual Bytes read(const std::string& name) = 0;
+  // Creates the file if need be. A crash may lose or tear whatever was appended since the last sync.
+  virtual void append(const std::string& name, std::span<const Bytes> pieces) = 0;
+  // Makes the file and its name durable.
+  virtual void sync(const std::string& name) = 0;
+  // These three are durable on return. A rename replaces its target atomically.
+  virtual void truncate(const std::string& name, size_t size) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;
+};
+
+}  // namespace duelcast

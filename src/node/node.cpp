@@ -1,0 +1,53 @@
+#include "node/node.h"
+
+namespace duelcast {
+
+void Timer::set(Time when) {
+  unlink();
+  when_ = when;
+  if (when != kNever) node_.timers_.insert(*this);
+}
+
+void Timer::set_in(Duration delay) { set(node_.now() + delay); }
+
+void Timer::set_by(Time when) {
+  if (!pending() || when < when_) set(when);
+}
+
+void Timer::set_soon() { set_by(node_.now()); }
+
+Part::Part(Node& node) : node_(node) { node_.parts_.push_back(this); }
+
+Part::~Part() { std::erase(node_.parts_, this); }
+
+void Node::receive(NodeId from, const Bytes& message) {
+  wire::Reader reader(message);
+  const auto handler = handlers_.find(reader.get<uint16_t>());
+  if (handler != handlers_.end()) handler->second(from, reader);
+}
+
+Time Node::run_timers() {
+  const Time start = now();
+  while (next_timer() <= start) {
+    Timer& timer = *timers_.begin();
+    timer.unlink();
+    timer.fire_();
+  }
+  return next_timer();
+}
+
+void Node::peer_health_changed(NodeId peer) {
+  for (Part* part : parts_) part->on_peer_health(peer);
+}
+
+void Node::peer_reset(NodeId peer) {
+  for (Part* part : parts_) part->on_peer_reset(peer);
+}
+
+void Node::change_fleet(FleetPtr fleet) {
+  invariant(fleet->find(id_) != nullptr, "a node stays in its fleet");
+  fleet_ = std::move(fleet);
+  for (Part* part : parts_) part->on_fleet_change();
+}
+
+}  // namespace duelcast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "log/leaders.h"
+#include "stage/commands.h"
+
+namespace duelcast {
+
+// An edge's way to the stages. It follows leaders and repeats requests by itself. No callback runs before the
+// call that takes it has returned.
+class StageClient : public Part {
+ public:
+  struct Page {
+    std::vector<BattlePtr> battles;
+    // Empty on the last page.
+    std::string cursor;
+  };
+  // Gets the battle, and again after each change of its version. An error is final and ends the watch.
+  using Watcher = std::function<void(const BattleId&, const Result<BattlePtr>&)>;
+
+  StageClient(Node& node, Leaders& leaders, Watcher watcher);
+
+  // A fresh ID on a healthy shard. Nothing is stored. An empty result means that no stage is known to work.
+  std::optional<BattleId> mint();
+  // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
+  // The battles that have not ended.
+  void list(const std::string& cursor, size_t limit, Reply<Page> reply);
+
+  void watch(const BattleId& battle);
+  void unwatch(const BattleId& battle);
+};
+
+}  // namespace duelcast

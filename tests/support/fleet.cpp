@@ -1,0 +1,24 @@
+#include "support/sim.h"
+
+namespace duelcast::test {
+
+FleetPtr make_fleet(const Shape& shape) {
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  const auto add = [&](Role role, size_t count, size_t first_cell = 0) {
+    for (size_t i = 0; i < count; ++i) {
+      const std::string name = std::string(name_of(role)) + std::to_string(i);
+      const auto cell = static_cast<CellNumber>(first_cell == 0 ? 0 : first_cell + i / shape.cell_size);
+      members.push_back({name, role, cell, false, role == Role::edge ? name : ""});
+      if (cell != 0 && i % shape.cell_size == 0) cells.push_back({cell, role, shape.logs});
+    }
+  };
+  add(Role::edge, shape.edges);
+  add(Role::relay, shape.relays);
+  add(Role::mixer, shape.mixers);
+  add(Role::stage, shape.stage_cells * shape.cell_size, 1);
+  add(Role::tally, shape.tally_cells * shape.cell_size, 101);
+  return std::make_shared<Fleet>(members, cells, shape.settings);
+}
+
+}  // namespace duelcast::test

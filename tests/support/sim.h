@@ -1,0 +1,103 @@
+// A seeded world for many nodes in one thread: virtual time, links with sessions, and workers.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <queue>
+#include <random>
+#include <set>
+
+#include "node/node.h"
+
+namespace duelcast::test {
+
+class Sim {
+ public:
+  // Builds a node's logic. What it returns is destroyed when the node crashes.
+  using Boot = std::function<std::shared_ptr<void>(Node&)>;
+
+  explicit Sim(FleetPtr fleet, uint64_t seed = 1);
+  ~Sim();
+
+  void start(NodeId id, const Boot& boot);
+  template <class Logic, class... Arguments>
+  Logic& start(NodeId id, Arguments&... arguments) {
+    std::shared_ptr<Logic> logic;
+    start(id, [&](Node& node) { return logic = std::make_shared<Logic>(node, arguments...); });
+    return *logic;
+  }
+  // Drops the node's memory and unfinished jobs. Peers see a reset, or only silence if `silently`.
+  void crash(NodeId id, bool silently = false);
+  void pause(NodeId id, bool paused);
+  // One direction. Held-up messages arrive after the healing, unless their session has ended by then.
+  void block(NodeId from, NodeId to, bool blocked);
+  // Both directions, to and from every other node.
+  void isolate(NodeId id, bool isolated);
+  void break_session(NodeId a, NodeId b);
+  void step_wall_clock(NodeId id, std::chrono::milliseconds step);
+  void change_fleet(FleetPtr fleet);
+
+  bool running(NodeId id) const;
+  bool paused(NodeId id) const;
+  Node& node(NodeId id);
+  const Fleet& fleet() const { return *fleet_; }
+  Time now() const { return now_; }
+  // The true wall time, which no step moves.
+  WallMs wall_ms() const;
+  std::mt19937_64& rng() { return rng_; }
+  Duration between(Duration low, Duration high);
+
+  void after(Duration delay, std::function<void()> action);
+  // Runs the action on a node: later if it is paused, and never if it crashes first.
+  void after(Duration delay, NodeId id, std::function<void()> action);
+  void run_for(Duration span);
+  // Whether the condition came true within the limit.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration limit = 10s);
+
+  // A test may replace these.
+  std::function<Duration(NodeId from, NodeId to)> latency;
+  std::function<Duration(NodeId id, Workers workers)> work_time;
+  // Sees each message as it is sent.
+  std::function<void(NodeId from, NodeId to, const Bytes& message)> tap;
+
+ private:
+  class Process;
+  struct Event {
+    Time when;
+    uint64_t order;
+    std::function<void()> action;
+    bool operator<(const Event& other) const {
+      return std::tie(when, order) > std::tie(other.when, other.order);
+    }
+  };
+
+  Process* find(NodeId id) const;
+  bool step(Time limit);
+
+  FleetPtr fleet_;
+  std::mt19937_64 rng_;
+  Time now_{1h};
+  uint64_t next_order_ = 0;
+  uint64_t next_session_ = 0;
+  std::vector<Event> events_;
+  std::set<std::pair<NodeId, NodeId>> blocked_;
+  std::set<NodeId> isolated_;
+  std::map<NodeId, std::chrono::milliseconds> wall_steps_;
+  std::map<NodeId, std::shared_ptr<Process>> processes_;
+};
+
+// Nodes are named "edge0", "relay0", "mixer0", "stage0", "tally0" and so on, cell after cell. Stage cells are
+// numbered from 1 and tally cells from 101.
+struct Shape {
+  size_t edges = 0;
+  size_t relays = 0;
+  size_t mixers = 0;
+  size_t stage_cells = 0;
+  size_t tally_cells = 0;
+  size_t cell_size = 3;
+  LogNumber logs = 2;
+  Settings settings;
+};
+FleetPtr make_fleet(const Shape& shape);
+
+}  // namespace duelcast::test
