@@ -1,0 +1,27 @@
+#pragma once
+
+#include "log/replica.h"
+
+namespace duelcast {
+
+class Lane;
+class CountReporter;
+
+// The tally role: one replica of each lane of the node's cell.
+class Tally : public Part {
+ public:
+  Tally(Node& node, Disk& disk);
+  ~Tally() override;
+
+  Replica& replica() { return *replica_; }
+
+  // 3 for each of the battle's lanes that this node leads, and 1 for each that it follows.
+  uint64_t load_of(const BattleId& battle) const override;
+
+ private:
+  std::unique_ptr<CountReporter> reporter_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  std::unique_ptr<Replica> replica_;
+};
+
+}  // namespace duelcast
