@@ -26,6 +26,18 @@ class Machine {
   virtual void on_follow() = 0;
 };
 
+// One log as one member sees it.
+struct LogStatus {
+  NodeId leader = NodeId::none;
+  uint64_t term = 0;
+  LogIndex commit = 0;
+  // Entries that the leader has committed and this member has not applied.
+  uint64_t lag = 0;
+  bool voter = false;
+  // While there is no leader: the members that are out of reach or cannot take part in an election.
+  std::vector<NodeId> waits_for;
+};
+
 class Replica : public Part {
  public:
   // One machine for each log of the node's cell. Nothing calls them before the constructor has returned.
@@ -43,6 +55,24 @@ class Replica : public Part {
   LogIndex propose(LogNumber log, Bytes entry);
   // Bytes proposed and not yet applied, for the machine to bound.
   size_t backlog(LogNumber log) const;
+
+  // Founds the cell if every member answers that its disk is empty. Replies with the epoch once the cell is
+  // founded, now or earlier, and otherwise with Code::unavailable and the reason, within about a second. It
+  // is safe to repeat, on any member. The reply may come before the call returns.
+  void found(Reply<Epoch> reply);
+  // One for each log.
+  std::vector<LogStatus> status() const;
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override;
+  void on_drain() override;
+  bool drained() const override;
+  std::string waiting_for() const override;
+
+ private:
+  class Logs;
+  std::unique_ptr<Logs> logs_;
 };
 
 }  // namespace duelcast
