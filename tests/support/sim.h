@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <map>
-#include <queue>
 #include <random>
 #include <set>
 
@@ -73,12 +72,12 @@ class Sim {
 
   Process* find(NodeId id) const;
   bool step(Time limit);
+  void probe();
 
   FleetPtr fleet_;
   std::mt19937_64 rng_;
   Time now_{1h};
   uint64_t next_order_ = 0;
-  uint64_t next_session_ = 0;
   std::vector<Event> events_;
   std::set<std::pair<NodeId, NodeId>> blocked_;
   std::set<NodeId> isolated_;
