@@ -32,6 +32,7 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 if(cli_sources)
   add_executable(duelcast ${cli_sources})
   target_link_libraries(duelcast PRIVATE duelcast_core)
+  target_compile_definitions(duelcast PRIVATE DUELCAST_VERSION="${PROJECT_VERSION}")
 endif()
 
 if(DUELCAST_TESTS)

@@ -5,6 +5,7 @@ find_package(OpenSSL REQUIRED)
 find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(SQLite3 REQUIRED)
+find_package(tomlplusplus REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(hashes REQUIRED IMPORTED_TARGET libxxhash libdeflate)
 
@@ -16,4 +17,5 @@ target_link_libraries(duelcast_dependencies INTERFACE
   absl::flat_hash_map absl::flat_hash_set absl::btree absl::strings
   spdlog::spdlog
   SQLite::SQLite3
+  tomlplusplus::tomlplusplus
   PkgConfig::hashes)

@@ -1,0 +1,8 @@
+// Each command is one file that adds itself to the parser. A command reports failure by throwing:
+// Refusal(malformed) for bad input (exit 2), CLI::RuntimeError for a silent exit code, anything else for
+// exit 1.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace duelcast {}  // namespace duelcast

@@ -1,0 +1,79 @@
+// The one file that describes a fleet. docs/configuration.md describes its keys.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "node/fleet.h"
+
+namespace duelcast {
+
+struct NodeEntry {
+  Member member;
+  // `duelcast machine` starts the nodes that name it.
+  std::string machine;
+  // An IP address. The node listens on it and dials from it.
+  std::string address = "127.0.0.1";
+  uint16_t link_port = 0;
+  uint16_t admin_port = 0;
+  // Edges only. `member.url` defaults to the node's address and this port.
+  uint16_t client_port = 0;
+  // Edges only: the IP address on which clients are served, if not `address`.
+  std::string client_address;
+
+  // Such as "http://127.0.0.1:7002".
+  std::string admin_url() const;
+};
+
+struct Secrets {
+  // Proved by both ends of every link, and guards the admin port's commands.
+  std::string node;
+  // Any of these opens the platform's calls. There are several during a rotation.
+  std::vector<std::string> platform_keys;
+  // The HS256 keys of viewers' and hosts' tokens, by key ID.
+  std::map<std::string, std::string> token_keys;
+
+  static Secrets generate();
+};
+
+// PEM files.
+struct TlsFiles {
+  std::filesystem::path cert;
+  std::filesystem::path key;
+  // Links only: the authority that signed every node's certificate.
+  std::filesystem::path ca;
+
+  bool operator==(const TlsFiles&) const = default;
+};
+
+struct Webhook {
+  std::string url;
+  std::string secret;
+  // Trusted in place of the system's authorities, if set.
+  std::filesystem::path ca;
+};
+
+struct FleetFile {
+  std::vector<NodeEntry> nodes;
+  std::vector<Cell> cells;
+  Settings settings;
+  Secrets secrets;
+  std::optional<TlsFiles> client_tls;
+  std::optional<TlsFiles> link_tls;
+  std::optional<Webhook> webhook;
+
+  // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
+  // paths in the file count from its folder.
+  static FleetFile load(const std::filesystem::path& path);
+  // Replaces the file atomically and durably. A new file is readable by its owner only.
+  void save(const std::filesystem::path& path) const;
+
+  // Throws Refusal as Fleet's constructor does.
+  FleetPtr fleet() const;
+  // Throws Refusal for an unknown name.
+  const NodeEntry& node(std::string_view name) const;
+  std::vector<std::string> edge_urls() const;
+};
+
+}  // namespace duelcast
