@@ -19,9 +19,10 @@ class Codec {
   virtual ~Codec() = default;
 
   // Throws Refusal for settings that this codec cannot keep to.
-  virtual void check_media(const Media& media) const = 0;
-  // Throws Refusal(bad_chunk) for a chunk that an edge should not forward. Cheap: it decodes no video.
-  virtual void check_chunk(const Media& media, HostNumber host, std::string_view chunk) const = 0;
+  void check_media(const Media& media) const;
+  // Throws Refusal(bad_chunk or too_large) for a chunk that an edge should not forward. Cheap: it decodes no
+  // video.
+  void check_chunk(const Media& media, HostNumber host, std::string_view chunk) const;
   // Cheap: the work is in Scene::mix.
   virtual std::shared_ptr<Scene> open(CutPtr cut) const = 0;
   // What a player needs before the segments of a size. Empty for the synthetic codec.
@@ -29,10 +30,19 @@ class Codec {
   // Estimates of the CPU for one index, for admission: once for a battle, and for each of its layouts.
   virtual Duration decode_cost(const Media& media) const = 0;
   virtual Duration mix_cost(const Media& media, Layout layout) const = 0;
+
+ private:
+  // The checks that differ between codecs. Both throw Refusal.
+  virtual void check_rungs(const Media& media) const = 0;
+  virtual void check_video(const Media& media, HostNumber host, std::string_view video) const = 0;
 };
 
 // Null if this build would not make the same bytes as that codec and version.
 const Codec* find_codec(const Media& media);
+
+// Mixes a golden segment and compares its hash. Returns what is wrong, or nothing if this machine makes the
+// reference bytes. A mixer calls it at start: after a failure, find_codec gives null for that codec.
+std::optional<std::string> check_codecs();
 
 // A whole segment (model/segment.h), within Media::segment_budget.
 Bytes make_segment(Scene& scene, const Cut& cut, Layout layout);

@@ -1,0 +1,65 @@
+#include "media/codec.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/wire.h"
+#include "media/synthetic/codec.h"
+#include "media/tracks.h"
+#include "model/segment.h"
+
+namespace duelcast {
+namespace {
+
+constexpr uint32_t kMaxBitsPerS = 20'000'000;
+
+void require(bool holds, const char* rule) {
+  if (!holds) throw Refusal(Code::malformed, rule);
+}
+
+}  // namespace
+
+void Codec::check_media(const Media& media) const {
+  require(media.segment_ms >= 250 && media.segment_ms <= 1000, "segment_ms must be from 250 to 1000");
+  require(media.fps <= 60, "fps must be at most 60");
+  require(media.first_frame(1) >= 1, "fps must give every segment a frame");
+  require(std::ranges::is_sorted(media.rung_bits_per_s), "rungs_kbit must go from the lowest to the highest");
+  require(media.rung_bits_per_s.back() <= kMaxBitsPerS, "rungs_kbit must be at most 20000");
+  require(media.mix_cpu_us <= 1'000'000, "mix_cpu_ms must be at most 1000");
+  check_rungs(media);
+}
+
+void Codec::check_chunk(const Media& media, HostNumber host, std::string_view chunk) const {
+  if (chunk.size() > media.max_chunk_bytes()) {
+    throw Refusal(Code::too_large, fmt::format("the chunk has {} bytes, and this battle allows {}",
+                                               chunk.size(), media.max_chunk_bytes()));
+  }
+  try {
+    check_video(media, host, video_track(chunk));
+  } catch (const Refusal& refusal) {
+    throw Refusal(Code::bad_chunk, refusal.what());
+  }
+}
+
+const Codec* find_codec(const Media& media) {
+  if (media.codec_version != 1) return nullptr;
+  if (media.codec == CodecKind::synthetic) return &synthetic::codec();
+  return nullptr;
+}
+
+std::optional<std::string> check_codecs() { return std::nullopt; }
+
+Bytes make_segment(Scene& scene, const Cut& cut, Layout layout) {
+  const std::vector<Track> tracks = scene.mix(layout, tracks_budget(cut.media, layout, cut.header));
+  // A synthetic segment stands for its full bitrate. Where a length grows by a byte, its tracks fall one
+  // short.
+  const size_t least = cut.media.codec == CodecKind::synthetic ? segment_room(cut.media, layout) : 0;
+  std::string segment;
+  segment.reserve(least);
+  wire::Writer(segment).put(std::tie(Segment::kType, layout, cut.header, tracks));
+  if (segment.size() < least) segment.resize(least);
+  return Bytes(std::move(segment));
+}
+
+}  // namespace duelcast
