@@ -1,0 +1,26 @@
+#pragma once
+
+#include "log/replica.h"
+#include "stage/results.h"
+
+namespace duelcast {
+
+// Tells the platform a battle's final tally. It must call `done` once, on the node's thread, with whether the
+// platform took it. The stage tries again after a failure.
+using Notifier = std::function<void(const Battle& battle, std::function<void(bool delivered)> done)>;
+
+// The stage role: one node's replica of its cell's shards. The disk and the store must outlive the node's
+// worker jobs.
+class Stage {
+ public:
+  Stage(Node& node, Disk& disk, ResultStore& results, Notifier notifier = {});
+  ~Stage();
+
+  Replica& replica();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace duelcast
