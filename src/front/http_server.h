@@ -1,0 +1,96 @@
+// A small HTTP/1.1 server with keep-alive. It runs on the io_context's one thread.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/json/value.hpp>
+#include <boost/url/url_view.hpp>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/time.h"
+
+namespace duelcast {
+
+class Channel;
+class Poller;
+
+// Valid until the handler returns.
+struct HttpRequest {
+  using Message = boost::beast::http::request<boost::beast::http::string_body>;
+
+  // HEAD reads as GET.
+  boost::beast::http::verb method() const;
+  // Decoded, without the query.
+  std::string path() const { return url.path(); }
+  std::optional<std::string> query(std::string_view name) const;
+  std::string_view header(std::string_view name) const { return message[name]; }
+
+  const Message& message;
+  boost::urls::url_view url;
+};
+
+struct HttpResponse {
+  static HttpResponse text(std::string body, unsigned status = 200);
+  static HttpResponse json(const boost::json::value& body, unsigned status = 200);
+  // The status and body that docs/protocol.md gives for the code.
+  static HttpResponse error(const Error& error);
+
+  HttpResponse& with_header(std::string_view name, std::string_view value);
+
+  unsigned status = 200;
+  std::string content_type;
+  Bytes body;
+  std::string cache_control = "no-store";
+  // More header lines, each ending in CRLF.
+  std::string headers;
+  // With status 101: takes over the connection, and the bytes that came after the request.
+  std::function<void(Poller&, Channel, std::string early)> upgrade;
+};
+
+// Call it once, at once or later. It does nothing if the connection or the server has gone.
+using Respond = std::function<void(HttpResponse)>;
+// A Refusal that it throws becomes the response.
+using HttpHandler = std::function<void(const HttpRequest&, const Respond&)>;
+
+// PEM files. Without them, connections are plain.
+struct TlsFiles {
+  std::string certificate_chain;
+  std::string private_key;
+};
+
+struct HttpOptions {
+  // Port 0 lets the system pick.
+  boost::asio::ip::tcp::endpoint listen{boost::asio::ip::address_v4::loopback(), 0};
+  std::optional<TlsFiles> tls;
+  // Upgraded ones included. Further connections get a 503. 0 is as many as the descriptor limit allows.
+  size_t max_connections = 0;
+  size_t max_body_bytes = 64 * 1024;
+  // From a connection's start, or a later request's first byte, to the request's last byte.
+  Duration request_time = 10s;
+  Duration idle_time = 75s;
+  // Header lines for every response, each ending in CRLF.
+  std::string headers;
+};
+
+class HttpServer {
+ public:
+  // Throws std::runtime_error, with the cause, if it cannot listen or read the TLS files.
+  HttpServer(boost::asio::io_context& io, HttpOptions options, HttpHandler handler);
+  // Drops every connection.
+  ~HttpServer();
+
+  boost::asio::ip::tcp::endpoint endpoint() const;
+  // For new connections. If it throws, the old certificate stays.
+  void set_tls(const TlsFiles& files);
+  const Poller& poller() const;
+  // Connections turned away at the limit.
+  uint64_t refused() const;
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace duelcast

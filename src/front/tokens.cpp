@@ -1,0 +1,135 @@
+// libjwt rather than cpp-jwt, which compares signatures in variable time.
+#include "front/tokens.h"
+
+#include <absl/strings/escaping.h>
+#include <jwt.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace duelcast {
+namespace {
+
+using Jwt = std::unique_ptr<jwt_t, decltype(&jwt_free)>;
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+bool same_secret(std::string_view known, std::string_view shown) {
+  return !known.empty() && known.size() == shown.size() &&
+         CRYPTO_memcmp(known.data(), shown.data(), known.size()) == 0;
+}
+
+void require(bool holds, const char* problem) {
+  if (!holds) throw Refusal(Code::unauthorized, problem);
+}
+
+// With no secret, the signature is not checked.
+Jwt decode(const std::string& token, std::string_view secret) {
+  jwt_t* decoded = nullptr;
+  jwt_decode(&decoded, token.c_str(), bytes_of(secret), static_cast<int>(secret.size()));
+  return {decoded, jwt_free};
+}
+
+std::string text(const char* value) { return value != nullptr ? value : ""; }
+
+Jwt verify(const Keys& keys, const std::string& token) {
+  const Jwt unchecked = decode(token, {});
+  require(unchecked != nullptr, "the credential is neither a platform key nor a JWT");
+  require(text(jwt_get_header(unchecked.get(), "alg")) == "HS256", "the token must be signed with HS256");
+  const auto key =
+      std::ranges::find(keys.tokens, text(jwt_get_header(unchecked.get(), "kid")), &TokenKey::id);
+  require(key != keys.tokens.end(), "the token's kid header names no known key");
+  Jwt checked = decode(token, key->secret);
+  require(checked && jwt_get_alg(checked.get()) == JWT_ALG_HS256, "the token's signature is wrong");
+  return checked;
+}
+
+std::string battle_signature(const TokenKey& key, const BattleId& battle) {
+  // A JWT's signed part has no space, so neither signature can pass for the other.
+  const std::string message = "hls 1 " + to_string(battle);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  HMAC(EVP_sha256(), key.secret.data(), static_cast<int>(key.secret.size()), bytes_of(message),
+       message.size(), digest.data(), nullptr);
+  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), 16});
+}
+
+}  // namespace
+
+std::string sign_token(const TokenKey& key, const Claims& claims) {
+  jwt_t* token = nullptr;
+  invariant(jwt_new(&token) == 0, "there is memory for a token");
+  const Jwt owner(token, jwt_free);
+  if (jwt_set_alg(token, JWT_ALG_HS256, bytes_of(key.secret), static_cast<int>(key.secret.size())) != 0) {
+    throw Refusal(Code::malformed, "the signing key is empty");
+  }
+  const auto add = [&](const char* name, const std::string& value) {
+    if (!value.empty() && jwt_add_grant(token, name, value.c_str()) != 0) {
+      throw Refusal(Code::malformed, std::string("a token's ") + name + " must be UTF-8");
+    }
+  };
+  jwt_add_header(token, "kid", key.id.c_str());
+  jwt_add_grant_int(token, "exp", claims.expires_s);
+  add("role", claims.role == TokenRole::host ? "host" : "viewer");
+  add("battle", claims.grant.battle ? to_string(*claims.grant.battle) : "");
+  add("room", claims.grant.room);
+  add("sub", claims.grant.host);
+  const std::unique_ptr<char, decltype(&jwt_free_str)> encoded(jwt_encode_str(token), jwt_free_str);
+  invariant(encoded != nullptr, "there is memory for a token");
+  return encoded.get();
+}
+
+Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
+  const Jwt checked = verify(keys, std::string(token));
+  const auto claim = [&](const char* name) { return text(jwt_get_grant(checked.get(), name)); };
+  const auto now_s = static_cast<int64_t>(now / 1000);
+
+  Claims claims;
+  claims.expires_s = jwt_get_grant_int(checked.get(), "exp");
+  require(claims.expires_s > 0, "the token needs an exp claim, in whole seconds");
+  require(now_s < claims.expires_s, "the token has expired");
+  // The platform's clock may be a little ahead of this one.
+  require(jwt_get_grant_int(checked.get(), "nbf") <= now_s + 60, "the token's nbf time has not come");
+
+  const std::string role = claim("role");
+  require(role == "viewer" || role == "host", "the token's role must be viewer or host");
+  if (role == "host") {
+    claims.role = TokenRole::host;
+    claims.grant.host = claim("sub");
+    require(!claims.grant.host.empty(), "a host's token needs the host's ID as a string in sub");
+  }
+  claims.grant.room = claim("room");
+  // A battle claim of the wrong type must not widen the token to its whole room.
+  const std::unique_ptr<char, decltype(&jwt_free_str)> battle(jwt_get_grants_json(checked.get(), "battle"),
+                                                              jwt_free_str);
+  if (battle) {
+    try {
+      claims.grant.battle = parse_battle_id(claim("battle"));
+    } catch (const Refusal&) {
+      require(false, "the token's battle claim is not a battle ID");
+    }
+  }
+  require(claims.grant.battle || !claims.grant.room.empty(),
+          "the token needs a battle or a room, as a string");
+  return claims;
+}
+
+bool is_platform_key(const Keys& keys, std::string_view credential) {
+  return std::ranges::any_of(keys.platform, [&](const auto& key) { return same_secret(key, credential); });
+}
+
+std::string sign_battle(const Keys& keys, const BattleId& battle) {
+  if (keys.tokens.empty()) throw Refusal(Code::unsupported, "this edge has no token key to sign with");
+  return battle_signature(keys.tokens.front(), battle);
+}
+
+bool is_battle_signature(const Keys& keys, const BattleId& battle, std::string_view signature) {
+  return std::ranges::any_of(keys.tokens, [&](const TokenKey& key) {
+    return same_secret(battle_signature(key, battle), signature);
+  });
+}
+
+}  // namespace duelcast
