@@ -1,0 +1,21 @@
+#pragma once
+
+#include "check/record.h"
+
+namespace duelcast::check {
+
+struct Findings {
+  Scores scores;
+  Timings timings;
+  uint64_t votes_counted = 0;
+  uint64_t votes_unanswered = 0;
+  // Distinct segments that reached a viewer.
+  uint64_t segments_watched = 0;
+  uint64_t segments_received = 0;
+  uint64_t bytes_received = 0;
+};
+
+// Adds the checks that need everybody's record, so merge them all first.
+Findings judge(const Record& record);
+
+}  // namespace duelcast::check

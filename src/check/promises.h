@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace duelcast::check {
+
+enum class Promise : uint8_t { votes, bar_monotonic, bar_fresh, gapless, switching, identical, bitrate };
+inline constexpr std::array kPromises = {Promise::votes,   Promise::bar_monotonic, Promise::bar_fresh,
+                                         Promise::gapless, Promise::switching,     Promise::identical,
+                                         Promise::bitrate};
+// Its key in the report.
+std::string_view name_of(Promise promise);
+
+struct Score {
+  uint64_t checked = 0;
+  uint64_t violations = 0;
+  // The first few violations, in words.
+  std::vector<std::string> examples;
+};
+
+struct Scores {
+  std::array<Score, kPromises.size()> by_promise;
+
+  Score& operator[](Promise promise) { return by_promise[static_cast<size_t>(promise)]; }
+  const Score& operator[](Promise promise) const { return by_promise[static_cast<size_t>(promise)]; }
+
+  // Counts one check. `describe` gives the message, and is called only for a violation.
+  template <class Describe>
+  void expect(Promise promise, bool holds, Describe describe) {
+    ++(*this)[promise].checked;
+    if (!holds) [[unlikely]] {
+      violate(promise, describe());
+    }
+  }
+  void violate(Promise promise, std::string example);
+  void merge(const Scores& other);
+
+  uint64_t violations() const;
+  // One line for each example, after its promise's key.
+  std::string examples() const;
+};
+
+}  // namespace duelcast::check

@@ -1,0 +1,58 @@
+// Fills one thread's record. Each viewer reports through a Witness, and the owner tells the rest here.
+// Anything about a battle may be told to any one recorder. Outages must be told to all.
+#pragma once
+
+#include "check/record.h"
+#include "client/open_votes.h"
+
+namespace duelcast::check {
+
+class Recorder {
+ public:
+  // `now` and `now_ms` are one moment on both clocks. `key` is the same for all recorders of a run.
+  Recorder(Time now, WallMs now_ms, uint64_t key);
+
+  // The synthetic chunk whose first frame a host captured at `captured`, one segment duration before it can
+  // be sent. Its frame numbers are capture times and its payloads come from the key, so any recorder can tell
+  // a host's frames and their age with no list of what was sent.
+  Bytes capture(const BattleId& battle, HostNumber host, const Media& media, Time captured) const;
+
+  // The earliest of several calls counts, so a close by command may follow the one by `voting_s`.
+  void schedule_close(const BattleId& battle, Time when);
+  // A battle read with the outcome `exact`: its points by host number, and its `closed_ms`. Read it more than
+  // once to check that it never changes.
+  void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms);
+  // A battle whose result was `lost`, or never came.
+  void miss_final(const BattleId& battle);
+  // A segment that the named mixer made for `?mixer=N`.
+  void sample(const BattleId& battle, std::string_view segment, std::string mixer);
+
+  // For votes that no Witness sees, such as gifts. Each is told once when first sent, and once with its first
+  // verdict that is not worth retrying. A duplicate is told only with its answer.
+  void vote_sent(const client::Cast& cast);
+  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer);
+
+  // Call it once the fault is in place, and end_outage just before it is undone.
+  void begin_outage(Outage::Kind kind, Time from);
+  void end_outage(Outage::Kind kind, Time until);
+
+  WallMs wall(Time time) const;
+  Record& record() { return record_; }
+
+  // The rest is for Witness.
+
+  // Whether an outage, or the 5 s after it, overlaps this span.
+  bool in_outage(Time from, Time until, std::optional<Outage::Kind> kind = {}) const;
+  // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. If
+  // the viewer is `behind`, the bar is judged as of the cut. The result lasts until the next call.
+  const IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
+                             std::string_view segment, bool behind);
+
+ private:
+  Time origin_;
+  WallMs origin_ms_;
+  uint64_t key_;
+  Record record_;
+};
+
+}  // namespace duelcast::check

@@ -1,0 +1,58 @@
+// The figures of the service bar. Viewers on their own bad links, and outages, are left out of all but
+// `impaired` and the counts of taps.
+#pragma once
+
+#include <map>
+
+#include "check/histogram.h"
+#include "model/ids.h"
+
+namespace duelcast::check {
+
+// Bits of client::Intent::marks. A tap may be in several groups.
+inline constexpr uint8_t kStorm = 1;
+inline constexpr uint8_t kCold = 2;
+inline constexpr uint8_t kSmall = 4;
+// For a join that follows the end of a battle.
+inline constexpr uint8_t kAfterEnd = 8;
+
+struct SwitchGroup {
+  uint64_t count = 0;
+  uint64_t refusals = 0;
+  // Superseded, or overtaken by the end of the run: in `count`, but not in the histograms.
+  uint64_t untimed = 0;
+  Histogram to_arrival;
+  Histogram to_display;
+
+  void merge(const SwitchGroup& other);
+};
+
+struct Timings {
+  // Every tap that is in none of the last three.
+  SwitchGroup all;
+  SwitchGroup storm;
+  SwitchGroup cold;
+  SwitchGroup small;
+  // By the fault's wall time.
+  std::map<WallMs, SwitchGroup> fault_hit;
+  SwitchGroup impaired;
+  SwitchGroup in_outage;
+
+  // Every join, and those marked kAfterEnd by themselves.
+  Histogram join;
+  Histogram join_after_end;
+  Histogram camera_to_screen;
+  Histogram vote_ack;
+  // These two are filled in by judge(). The second is how long outages delayed each close.
+  Histogram final_on_screen;
+  Histogram close_delay;
+
+  uint64_t watched_us = 0;
+  uint64_t stalled_us = 0;
+  uint64_t broken_runs = 0;
+
+  double stall_share() const;
+  void merge(const Timings& other);
+};
+
+}  // namespace duelcast::check

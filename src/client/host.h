@@ -1,0 +1,51 @@
+// A host's feed, carried across connections. The owner makes the chunks and decides when to send them.
+#pragma once
+
+#include "client/client.h"
+
+namespace duelcast::client {
+
+// A listener may call the host, but not destroy it.
+class HostListener {
+ public:
+  virtual ~HostListener() = default;
+
+  // On every connection.
+  virtual void on_feed_started(Time /*now*/, const protocol::FeedStarted& /*feed*/) {}
+  virtual void on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& /*answer*/) {}
+  // The host goes on at another edge.
+  virtual void on_connection_lost(Time /*now*/, const Error& /*error*/) {}
+  // The feed is over: the battle ended, the host was displaced or lost its seat, or its token is bad.
+  virtual void on_stopped(Time /*now*/, const Error& /*error*/) {}
+};
+
+class Host final : public Client {
+ public:
+  Host(Transport& transport, Edges edges, uint64_t seed, HostListener& listener);
+
+  // Starts a feed on a new connection, and keeps it up until on_stopped or close.
+  void feed(Time now, const BattleId& battle);
+  // Takes an encoded list of tracks, and gives its number. Between connections only the newest chunk waits.
+  uint32_t send_chunk(Bytes chunk);
+  void close();
+
+  bool feeding() const { return started_; }
+
+ private:
+  void opened(Time now) override;
+  void received(Time now, uint8_t type, std::string_view message) override;
+  void lost(Time now, const Error& error) override;
+  void stopped(Time now, const Error& error) override;
+  std::optional<Duration> patience() const override { return segment_ + kSilenceMargin; }
+  Time next_deadline() const override { return kNever; }
+  void run_deadlines(Time /*now*/) override {}
+
+  HostListener& listener_;
+  BattleId battle_;
+  Duration segment_ = 1s;
+  std::optional<protocol::Chunk> waiting_;
+  uint32_t next_number_ = 0;
+  bool started_ = false;
+};
+
+}  // namespace duelcast::client

@@ -1,0 +1,144 @@
+// A viewer: one run at a time, its taps and its votes, carried across connections.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "client/client.h"
+#include "client/open_votes.h"
+
+namespace duelcast::client {
+
+// When the user meant to act, which a busy owner may be late for, and bits that only the listeners read.
+struct Intent {
+  Time scheduled;
+  uint8_t marks = 0;
+};
+
+struct Tap {
+  uint16_t number = 0;
+  Layout layout;
+  Time at;
+  Intent intent;
+};
+
+// The start of a segment. `bytes` is the whole message, and lasts for the call.
+struct Arrival {
+  Layout layout;
+  Index index = 0;
+  Phase phase = Phase::voting;
+  uint8_t flags = 0;
+  std::string_view bytes;
+};
+
+// A listener may call the viewer, but not destroy it. Every join ends in one on_run_ended, and every tap in
+// one on_switched.
+class ViewerListener {
+ public:
+  virtual ~ViewerListener() = default;
+
+  virtual void on_join(Time /*now*/, const BattleId& /*battle*/, Layout /*layout*/, Intent /*intent*/) {}
+  // Once for each run. A resumed connection does not repeat it.
+  virtual void on_joined(Time /*now*/, Layout /*layout*/, const Media& /*media*/) {}
+  virtual void on_segment(Time /*now*/, const Arrival& /*segment*/) {}
+  // Code::ok if the viewer itself left. Otherwise the end of the run, or a lasting refusal of the join.
+  virtual void on_run_ended(Time /*now*/, Code /*code*/, std::optional<BattleId> /*next*/) {}
+
+  virtual void on_tap(Time /*now*/, const Tap& /*tap*/) {}
+  // With Code::ok, the segment that should be the first in the new layout follows at once.
+  virtual void on_switched(Time /*now*/, const Tap& /*tap*/, Code /*code*/) {}
+
+  // Only for a vote that was never sent before.
+  virtual void on_vote(Time /*now*/, const Cast& /*cast*/) {}
+  // With a verdict that is not worth retrying.
+  virtual void on_vote_answered(Time /*now*/, const Cast& /*cast*/, VoteAnswer /*answer*/) {}
+  // A resend is due. True takes the vote from this viewer, to pass it to `resend` of one on another edge.
+  virtual bool take_resend(Time /*now*/, const Cast& /*cast*/) { return false; }
+
+  // Every message, with its WebSocket framing, before anything else is told of it.
+  virtual void on_bytes(Time /*now*/, size_t /*bytes*/) {}
+  // The viewer goes on at another edge.
+  virtual void on_connection_lost(Time /*now*/, const Error& /*error*/) {}
+  // It has given up, as for a bad token. Its run has ended, and its open votes wait for take_votes or a join.
+  virtual void on_stopped(Time /*now*/, const Error& /*error*/) {}
+};
+
+class Viewer final : public Client {
+ public:
+  static constexpr Duration kTapDeadline = 1900ms;
+
+  // `witness` hears of each event before `listener`, and is there for check::Witness.
+  Viewer(Transport& transport, Edges edges, uint64_t seed, ViewerListener& listener,
+         ViewerListener* witness = nullptr);
+
+  // Ends any run and starts another, on the same connection if there is one. It tries until it is served or
+  // gets a lasting refusal.
+  void join(Time now, const BattleId& battle, Layout layout, Intent intent);
+  // False, with nothing sent, unless watching().
+  bool switch_to(Time now, Layout layout, Intent intent);
+  // Ends the run. The connection and the open votes stay.
+  void leave(Time now);
+  // Ends the run and the connection. Open votes wait for take_votes, or for a later join or vote.
+  void close(Time now);
+
+  // Sends a free vote, connecting if need be, and again until it is answered. False if too many are open.
+  bool vote(Time now, const BattleId& battle, const VoteId& id, HostNumber host);
+  // The same for a vote that was sent before, by this viewer or another.
+  bool resend(Time now, const Cast& cast);
+  std::vector<Cast> take_votes() { return votes_.take_all(); }
+  size_t open_votes() const { return votes_.size(); }
+  void set_vote_timeout(Duration timeout) { vote_timeout_ = timeout; }
+
+  // Whether a run is open and has brought a segment. It stays true while the viewer resumes.
+  bool watching() const { return next_index_.has_value(); }
+  const BattleId& battle() const { return battle_; }
+  // The layout in force, and the one that the newest open tap asks for if there is one.
+  Layout layout() const { return layout_; }
+  Layout wanted_layout() const { return taps_.empty() ? layout_ : taps_.back().layout; }
+  // As of the last segment.
+  Phase phase() const { return phase_; }
+
+ private:
+  enum class Run : uint8_t { none, asking, served };
+
+  void opened(Time now) override;
+  void received(Time now, uint8_t type, std::string_view message) override;
+  void lost(Time now, const Error& error) override;
+  void stopped(Time now, const Error& error) override;
+  void counted(Time now, size_t bytes) override;
+  std::optional<Duration> patience() const override;
+  Time next_deadline() const override;
+  void run_deadlines(Time now) override;
+
+  void ask_to_join(Time now);
+  void handle(Time now, const protocol::Joined& joined);
+  void handle(Time now, const protocol::JoinRefused& refused);
+  void handle(Time now, const protocol::Switched& switched);
+  void handle(Time now, const protocol::VoteAnswers& answers);
+  void handle_segment(Time now, std::string_view message);
+  void answer_tap(Time now, uint16_t number, Code code);
+  void end_run(Time now, Code code, std::optional<BattleId> next = {});
+  void send_vote(const OpenVotes::Entry& entry);
+  template <class... Parameters, class... Arguments>
+  void tell(void (ViewerListener::*event)(Parameters...), const Arguments&... arguments);
+
+  ViewerListener& listener_;
+  ViewerListener* witness_;
+  BattleId battle_;
+  std::optional<Index> next_index_;
+  std::optional<Time> last_segment_;
+  Time asked_;
+  Duration segment_ = 1s;
+  Duration vote_timeout_ = 1s;
+  boost::container::small_vector<Tap, 1> taps_;
+  OpenVotes votes_;
+  // The edge said yes to this tap, which stays open until its segment comes.
+  std::optional<uint16_t> accepted_;
+  uint16_t request_ = 0;
+  uint16_t next_tap_ = 0;
+  Layout layout_;
+  Phase phase_ = Phase::voting;
+  Run run_ = Run::none;
+  bool announced_ = false;
+};
+
+}  // namespace duelcast::client
