@@ -77,7 +77,7 @@ std::string sign_token(const TokenKey& key, const Claims& claims) {
   add("battle", claims.grant.battle ? to_string(*claims.grant.battle) : "");
   add("room", claims.grant.room);
   add("sub", claims.grant.host);
-  const std::unique_ptr<char, decltype(&jwt_free_str)> encoded(jwt_encode_str(token), jwt_free_str);
+  const std::unique_ptr<char, decltype(&std::free)> encoded(jwt_encode_str(token), std::free);
   invariant(encoded != nullptr, "there is memory for a token");
   return encoded.get();
 }
@@ -103,8 +103,8 @@ Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
   }
   claims.grant.room = claim("room");
   // A battle claim of the wrong type must not widen the token to its whole room.
-  const std::unique_ptr<char, decltype(&jwt_free_str)> battle(jwt_get_grants_json(checked.get(), "battle"),
-                                                              jwt_free_str);
+  const std::unique_ptr<char, decltype(&std::free)> battle(jwt_get_grants_json(checked.get(), "battle"),
+                                                           std::free);
   if (battle) {
     try {
       claims.grant.battle = parse_battle_id(claim("battle"));
