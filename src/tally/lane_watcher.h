@@ -1,23 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "log/leaders.h"
-#include "model/battle.h"
+#include "tally/messages.h"
 
 namespace duelcast {
-
-// One lane's committed points for one battle. Reports may repeat or come out of order.
-struct LaneReport {
-  enum class State : uint8_t {
-    open,
-    sealed,
-    // The lane's cell was refounded, so its votes are gone.
-    lost,
-  };
-  uint64_t serial = 0;
-  State state = State::open;
-  // By host number. It may be shorter than the roster.
-  std::vector<Points> points;
-};
 
 // A stage node's way to the tally, for the shards that it leads.
 class LaneWatcher : public Part {
@@ -42,6 +30,40 @@ class LaneWatcher : public Part {
   // All the shard's battles below `serial` have expired, so the lanes can drop every trace of them. Best
   // effort: call it every few seconds.
   void forget_below(const LogId& shard, uint64_t serial);
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override;
+
+ private:
+  // The seals that one lane has yet to report.
+  struct Sealing {
+    absl::btree_set<Poll> polls;
+    NodeId asked = NodeId::none;
+    Time asked_at{};
+  };
+
+  void take(NodeId from, const tally::Counts& counts);
+  void flush();
+  void announce_shards();
+  void send_watches();
+  void repeat_seals();
+  void recount_silent_lanes();
+  void tick();
+
+  Leaders& leaders_;
+  Reported reported_;
+  absl::btree_set<LogId> shards_;
+  // The tally nodes whose current session has been sent `shards_`.
+  absl::btree_set<NodeId> told_;
+  // When each lane's leader was last heard.
+  absl::btree_map<LogId, Time> heard_;
+  absl::btree_map<LogId, Sealing> sealing_;
+  // Emptied at the end of each turn of the loop.
+  absl::btree_map<LogId, LaneOrders> orders_;
+  Time next_recount_{};
+  Timer flush_timer_;
+  Timer tick_timer_;
 };
 
 }  // namespace duelcast

@@ -14,13 +14,19 @@ class Tally : public Part {
   ~Tally() override;
 
   Replica& replica() { return *replica_; }
+  // Whether this node holds Settings::tally_vote_ids IDs. Its lanes then answer new votes with `retry`.
+  bool full() const;
 
   // 3 for each of the battle's lanes that this node leads, and 1 for each that it follows.
   uint64_t load_of(const BattleId& battle) const override;
 
  private:
-  std::unique_ptr<CountReporter> reporter_;
+  template <class Message>
+  void route_to_lanes();
+  size_t sum(size_t (*measure)(const Lane&)) const;
+
   std::vector<std::unique_ptr<Lane>> lanes_;
+  std::unique_ptr<CountReporter> reporter_;
   std::unique_ptr<Replica> replica_;
 };
 

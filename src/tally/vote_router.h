@@ -1,8 +1,11 @@
 #pragma once
 
-#include "log/leaders.h"
-#include "model/battle.h"
-#include "model/vote.h"
+#include <boost/container/small_vector.hpp>
+#include <deque>
+
+#include "tally/batch_sender.h"
+#include "tally/batch_window.h"
+#include "tally/vote_batch.h"
 
 namespace duelcast {
 
@@ -12,17 +15,77 @@ class VoteRouter : public Part {
   // Gets one answer for each vote, in order.
   using Answered = std::function<void(std::span<const VoteAnswer>)>;
 
+  static constexpr size_t kMaxWaitingVotes = 500'000;
+
   VoteRouter(Node& node, Leaders& leaders);
 
   // The caller has checked the hosts. `answered` is called once, never before this returns. A vote that no
   // lane has answered in about a second, or that finds the queue full, gets Verdict::retry.
   void cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered);
+
+  bool drained() const override { return waiting_ == 0; }
+
+ private:
+  struct Call {
+    Answered answered;
+    boost::container::small_vector<VoteAnswer, 4> answers;
+    size_t unanswered = 0;
+  };
+  // Where a vote's answer goes.
+  struct Ticket {
+    uint32_t call;
+    uint32_t place;
+  };
+  struct Batch {
+    BatchWriter writer;
+    std::vector<Ticket> tickets;
+  };
+
+  uint32_t open_call(size_t votes, Answered answered);
+  void finish_call(uint32_t number);
+  void send(const LogId& lane, Batch& batch);
+  void settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers);
+
+  // Reused, so that a single vote allocates nothing.
+  std::deque<Call> calls_;
+  std::vector<uint32_t> free_calls_;
+  // Answered at the end of this turn of the loop.
+  std::vector<uint32_t> refused_;
+  size_t waiting_ = 0;
+  BatchSender sender_;
+  BatchWindow<Batch> window_;
+  Timer refuse_timer_;
+  uint64_t& shed_;
 };
 
 // A relay's part in voting: it merges the batches of many edges.
 class VoteMerger : public Part {
  public:
+  static constexpr size_t kMaxWaitingVotes = 1'000'000;
+
   VoteMerger(Node& node, Leaders& leaders);
+
+  bool drained() const override { return waiting_ == 0; }
+
+ private:
+  struct Share {
+    NodeId edge;
+    uint64_t request;
+    size_t votes;
+  };
+  struct Batch {
+    std::string bytes;
+    size_t votes = 0;
+    std::vector<Share> shares;
+  };
+
+  void take(NodeId from, const tally::Votes& votes);
+  void send(const LogId& lane, Batch& batch);
+  void settle(std::span<const Share> shares, std::span<const VoteAnswer> answers);
+
+  size_t waiting_ = 0;
+  BatchSender sender_;
+  BatchWindow<Batch> window_;
 };
 
 }  // namespace duelcast

@@ -1,0 +1,103 @@
+#include "tally/batch_sender.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kTick = 25ms;
+constexpr size_t kEdgesPerRelay = 64;
+
+}  // namespace
+
+BatchSender::BatchSender(Node& node, Leaders& leaders, Duration patience)
+    : Part(node),
+      leaders_(leaders),
+      patience_(patience),
+      // No answer that was meant for an earlier process should match a request.
+      next_request_(node.world().random() >> 1U),
+      steer_timer_(node, [this] { steer_all(); }),
+      tick_timer_(node, [this] { tick(); }),
+      sent_(node.metrics().counter("vote_batches_sent_total", "Vote batches sent, repeats included.")) {
+  node.on<tally::Answers>([this](NodeId from, const tally::Answers& answers) { take(from, answers); });
+  leaders.listen([this](CellNumber) { steer_timer_.set_soon(); });
+}
+
+void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, bool by_relay, Done done) {
+  const uint64_t request = next_request_++;
+  Flight& flight = flights_[request];
+  flight = {lane, pack(tally::Votes{request, lane, std::move(batch)}), votes, std::move(done), node_.now()};
+  tick_timer_.set_by(flight.started + kTick);
+  if (by_relay) flight.to = relay_for(lane);
+  if (flight.to == NodeId::none) return steer(flight);
+  flight.relayed = true;
+  ++sent_;
+  node_.world().send(flight.to, flight.message);
+}
+
+// All edges rank the same few relays for a lane, and share them out.
+NodeId BatchSender::relay_for(const LogId& lane) {
+  std::vector<NodeId>& relays = relays_[{lane.cell, lane.log}];
+  if (relays.empty()) {
+    const size_t shared = 1 + node_.fleet().with_role(Role::edge).size() / kEdgesPerRelay;
+    relays = node_.fleet().rank(Role::relay, mix64(lane.cell, lane.log), shared + 1);
+    std::erase_if(relays, [this](NodeId relay) { return node_.fleet().find(relay)->draining; });
+    if (relays.empty()) return NodeId::none;
+    std::swap(relays[0], relays[static_cast<uint32_t>(node_.id()) % std::min(shared, relays.size())]);
+  }
+  const auto healthy = std::ranges::find_if(relays, [this](NodeId relay) { return node_.healthy(relay); });
+  return healthy == relays.end() ? NodeId::none : *healthy;
+}
+
+// A relay follows the leader itself, so an edge that uses only relays needs no link to the tally.
+void BatchSender::steer(Flight& flight) {
+  if (flight.relayed) return;
+  const NodeId leader = leaders_.leader(flight.lane);
+  if (leader == NodeId::none || leader == flight.to) return;
+  flight.to = leader;
+  ++sent_;
+  node_.world().send(leader, flight.message);
+}
+
+void BatchSender::steer_all() {
+  for (auto& [request, flight] : flights_) steer(flight);
+}
+
+void BatchSender::recall_from(NodeId peer) {
+  for (auto& [request, flight] : flights_) {
+    if (flight.to != peer) continue;
+    flight.to = NodeId::none;
+    flight.relayed = false;
+    steer_timer_.set_soon();
+  }
+}
+
+void BatchSender::on_peer_health(NodeId peer) {
+  if (!node_.healthy(peer)) recall_from(peer);
+}
+
+void BatchSender::on_peer_reset(NodeId peer) { recall_from(peer); }
+
+void BatchSender::take(NodeId from, const tally::Answers& answers) {
+  const auto found = flights_.find(answers.request);
+  if (found == flights_.end()) return;
+  Flight& flight = found->second;
+  if (answers.answers.size() == flight.votes) return flights_.extract(found).mapped().done(answers.answers);
+  if (flight.to != from) return;
+  // If it is still thought to lead, the next tick asks it again.
+  flight.relayed = false;
+  steer(flight);
+  if (flight.to == from) flight.to = NodeId::none;
+}
+
+void BatchSender::tick() {
+  while (!flights_.empty() && node_.now() - flights_.begin()->second.started >= patience_) {
+    flights_.extract(flights_.begin()).mapped().done({});
+  }
+  steer_all();
+  if (!flights_.empty()) tick_timer_.set_in(kTick);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,56 @@
+// Gets vote batches decided, through changes of leader and broken links. Sending one twice is harmless.
+#pragma once
+
+#include <map>
+
+#include "log/leaders.h"
+#include "tally/messages.h"
+
+namespace duelcast {
+
+class BatchSender : public Part {
+ public:
+  // Gets one answer for each vote, or none if patience ran out. Never called from within `send`.
+  using Done = std::function<void(std::span<const VoteAnswer>)>;
+
+  BatchSender(Node& node, Leaders& leaders, Duration patience);
+
+  // With `by_relay` it tries a relay first. After any trouble there it goes to the leader itself.
+  void send(const LogId& lane, Bytes batch, size_t votes, bool by_relay, Done done);
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override { relays_.clear(); }
+
+ private:
+  struct Flight {
+    LogId lane;
+    Bytes message;
+    size_t votes = 0;
+    Done done;
+    Time started;
+    // Who has it now, if anyone.
+    NodeId to = NodeId::none;
+    bool relayed = false;
+  };
+
+  NodeId relay_for(const LogId& lane);
+  void steer(Flight& flight);
+  void steer_all();
+  void recall_from(NodeId peer);
+  void take(NodeId from, const tally::Answers& answers);
+  void tick();
+
+  Leaders& leaders_;
+  Duration patience_;
+  // By request, which is also by age. The callers bound it.
+  std::map<uint64_t, Flight> flights_;
+  uint64_t next_request_;
+  // This node's choices for each lane, the best first.
+  std::map<std::pair<CellNumber, LogNumber>, std::vector<NodeId>> relays_;
+  Timer steer_timer_;
+  Timer tick_timer_;
+  uint64_t& sent_;
+};
+
+}  // namespace duelcast

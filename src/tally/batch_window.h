@@ -1,0 +1,61 @@
+// Gathers a batch for each lane, and decides when they leave. A vote that finds the node idle leaves in the
+// same turn of the loop. The wait until the next flush grows with the votes in the last one, so from a few
+// thousand votes a second on, it stays at its longest and the batches grow instead.
+#pragma once
+
+#include "node/node.h"
+
+namespace duelcast {
+
+template <class Batch>
+class BatchWindow {
+ public:
+  using Send = std::function<void(const LogId& lane, Batch& batch)>;
+
+  // `longest` is asked at each flush.
+  BatchWindow(Node& node, std::function<Duration()> longest, Send send)
+      : node_(node),
+        longest_(std::move(longest)),
+        send_(std::move(send)),
+        timer_(node, [this] { flush(); }) {}
+
+  // The reference lasts until the next call.
+  Batch& batch_for(const LogId& lane) {
+    const auto [place, added] = places_.try_emplace(std::bit_cast<uint64_t>(lane), batches_.size());
+    if (added) batches_.emplace_back(lane, Batch());
+    return batches_[place->second].second;
+  }
+
+  // Call it after adding to the batches.
+  void added(size_t votes) {
+    votes_ += votes;
+    if (votes_ >= kFullBatchVotes * batches_.size()) {
+      timer_.set_soon();
+    } else if (!timer_.pending()) {
+      timer_.set(std::max(node_.now(), next_flush_));
+    }
+  }
+
+ private:
+  static constexpr Duration kWaitPerVote = 400us;
+  // Waiting for more than this saves nothing.
+  static constexpr size_t kFullBatchVotes = 2000;
+
+  void flush() {
+    next_flush_ = node_.now() + std::min(longest_(), kWaitPerVote * static_cast<int64_t>(votes_));
+    votes_ = 0;
+    places_.clear();
+    for (auto& [lane, batch] : std::exchange(batches_, {})) send_(lane, batch);
+  }
+
+  Node& node_;
+  std::function<Duration()> longest_;
+  Send send_;
+  std::vector<std::pair<LogId, Batch>> batches_;
+  absl::flat_hash_map<uint64_t, size_t> places_;
+  size_t votes_ = 0;
+  Time next_flush_{};
+  Timer timer_;
+};
+
+}  // namespace duelcast

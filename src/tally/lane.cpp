@@ -1,0 +1,130 @@
+#include "tally/lane.h"
+
+#include "tally/count_reporter.h"
+#include "tally/tally.h"
+#include "tally/vote_batch.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kStuckAfter = 500ms;
+
+// An entry is this version, a head, and then one vote batch to its end. The votes are applied first.
+constexpr uint8_t kEntryVersion = 1;
+struct EntryHead {
+  // The leader had no room for more IDs. It is in the entry so that all replicas decide alike.
+  bool full = false;
+  LaneOrders orders;
+};
+
+}  // namespace
+
+Lane::Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number)
+    : node_(node),
+      tally_(tally),
+      reporter_(reporter),
+      number_(number),
+      state_(node.world().random()),
+      propose_timer_(node, [this] { propose(); }),
+      answered_(node.metrics().counter("tally_votes_total", "Votes decided by lanes that this node leads.")),
+      shed_(node.metrics().counter("tally_votes_shed_total", "Votes told to retry by a full backlog.")) {}
+
+LogId Lane::id() const { return tally_.replica().id(number_); }
+
+bool Lane::caught_up() const { return leads_ || tally_.replica().caught_up(number_); }
+
+bool Lane::committing() const {
+  return leads_ && (proposals_.empty() || node_.now() - proposals_.front().made < kStuckAfter);
+}
+
+size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_) + batch_bytes_ : 0; }
+
+void Lane::take(NodeId from, const tally::Votes& votes) {
+  const size_t count = count_votes(votes.batch.view());
+  const auto answer_all = [&](Verdict verdict) {
+    node_.send(from, tally::Answers{votes.request, std::vector(count, VoteAnswer{verdict})});
+  };
+  if (!leads_) return node_.send(from, tally::Answers{votes.request});
+  if (votes.lane != id()) return answer_all(Verdict::expired);
+  if (backlog() >= kMaxBacklogBytes) {
+    shed_ += count;
+    return answer_all(Verdict::retry);
+  }
+  batches_.push_back(votes.batch);
+  batch_bytes_ += votes.batch.size();
+  senders_.push_back({from, votes.request, count});
+  propose_timer_.set_soon();
+}
+
+void Lane::take(NodeId from, const tally::Orders& orders) {
+  if (!leads_) return;
+  if (orders.lane != id()) return report_lost(from, orders);
+  // Orders get room that votes cannot use up. Dropped ones are asked again.
+  if (backlog() >= 2 * kMaxBacklogBytes) return;
+  std::ranges::copy(orders.orders.seal, std::back_inserter(orders_.seal));
+  std::ranges::copy(orders.orders.expire, std::back_inserter(orders_.expire));
+  std::ranges::copy_if(orders.orders.forget_below, std::back_inserter(orders_.forget_below),
+                       [this](const Poll& mark) { return mark.serial > state_.forgotten_below(mark.shard); });
+  if (!orders_.empty()) propose_timer_.set_soon();
+}
+
+void Lane::report_lost(NodeId to, const tally::Orders& orders) {
+  tally::Counts counts;
+  for (const Poll& poll : orders.orders.seal) {
+    counts.groups.push_back({poll.shard, orders.lane, {{poll.serial, LaneReport::State::lost}}});
+  }
+  if (!counts.groups.empty()) node_.send(to, counts);
+}
+
+void Lane::propose() {
+  std::string entry = wire::encode(kEntryVersion, EntryHead{tally_.full(), std::exchange(orders_, {})});
+  entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
+  for (const Bytes& batch : batches_) entry.append(batch.view());
+  batches_.clear();
+  const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
+  proposals_.push_back({index, node_.now(), std::exchange(senders_, {})});
+}
+
+void Lane::apply(LogIndex index, const Bytes& entry) {
+  wire::Reader reader(entry);
+  invariant(reader.get<uint8_t>() == kEntryVersion, "this release can read the lane's log");
+  const auto head = reader.get<EntryHead>();
+  answers_.clear();
+  state_.count(reader.rest(), head.full, answers_);
+  state_.obey(head.orders);
+  if (proposals_.empty() || proposals_.front().index != index) return;
+  answer(proposals_.front().senders);
+  proposals_.pop_front();
+  reporter_.wake();
+}
+
+void Lane::answer(const std::vector<Sender>& senders) {
+  answered_ += answers_.size();
+  auto next = answers_.begin();
+  for (const Sender& sender : senders) {
+    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(sender.votes));
+    reporter_.answer(sender.node, {sender.request, {first, next}});
+  }
+}
+
+void Lane::on_lead() {
+  leads_ = true;
+  // The last leader may have committed votes that it never reported.
+  state_.track_changes(true);
+  reporter_.wake();
+}
+
+void Lane::on_follow() {
+  leads_ = false;
+  state_.track_changes(false);
+  propose_timer_.cancel();
+  proposals_.push_back({.senders = std::exchange(senders_, {})});
+  for (const Proposal& proposal : std::exchange(proposals_, {})) {
+    for (const Sender& sender : proposal.senders) node_.send(sender.node, tally::Answers{sender.request});
+  }
+  batches_.clear();
+  batch_bytes_ = 0;
+  orders_ = {};
+}
+
+}  // namespace duelcast

@@ -1,0 +1,177 @@
+#include "tally/lane_state.h"
+
+#include <algorithm>
+
+#include "tally/vote_batch.h"
+
+namespace duelcast {
+
+LaneReport LaneState::Box::report() const {
+  using State = LaneReport::State;
+  return {poll.serial, status == Status::open ? State::open : State::sealed, {points.begin(), points.end()}};
+}
+
+// A vote misses the cache at its box and again at its slot. Three passes over a few dozen votes let those
+// misses overlap.
+void LaneState::count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers) {
+  struct Step {
+    Vote vote;
+    Box* box;
+    uint32_t hash;
+  };
+  std::array<Step, 48> steps{};
+  std::optional<Poll> poll;
+  Box* box = nullptr;
+  for (BatchReader reader(batch); !reader.done();) {
+    size_t count = 0;
+    for (; count < steps.size() && !reader.done(); ++count) {
+      steps[count].vote = reader.next();
+      if (poll != reader.poll()) {
+        poll = reader.poll();
+        box = box_for(*poll);
+        if (box != nullptr) {
+          __builtin_prefetch(box);
+          __builtin_prefetch(reinterpret_cast<const char*>(box) + 64);
+          __builtin_prefetch(&box->points);
+        }
+      }
+      steps[count].box = box;
+    }
+    const std::span taken(steps.data(), count);
+    for (Step& step : taken) step.hash = step.box == nullptr ? 0 : step.box->ids.prepare(step.vote.id);
+    for (const Step& step : taken) answers.push_back(decide(step.box, step.vote, step.hash, full));
+  }
+}
+
+inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, bool full) {
+  if (box == nullptr || box->status == Status::expired) return {Verdict::expired};
+  const bool taking = box->status == Status::open && !full;
+  const HostNumber first = taking ? box->ids.insert(vote.id, hash, vote.host) : box->ids.find(vote.id, hash);
+  if (first != kNoHost) return {Verdict::already_counted, first};
+  if (!taking) return {box->status == Status::open ? Verdict::retry : Verdict::closed};
+
+  if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
+  Points& points = box->points[vote.host];
+  (vote.gift == 0 ? points.free : points.gift) += vote.points();
+  ++ids_;
+  note_change(*box);
+  return {Verdict::counted, vote.host};
+}
+
+LaneState::Box* LaneState::box_for(const Poll& poll) {
+  if (const auto found = index_.find(poll); found != index_.end()) return found->second;
+  if (poll.serial < forgotten_below(poll.shard)) return nullptr;
+  return index_[poll] = &boxes_.try_emplace(poll, poll, key_).first->second;
+}
+
+void LaneState::obey(const LaneOrders& orders) {
+  for (const Poll& poll : orders.seal) {
+    if (Box* box = box_for(poll)) {
+      box->status = std::max(box->status, Status::sealed);
+      note_change(*box);
+    }
+  }
+  for (const Poll& poll : orders.expire) {
+    if (Box* box = box_for(poll)) drop_ids(*box);
+  }
+  for (const Poll& mark : orders.forget_below) forget_below(mark);
+}
+
+void LaneState::drop_ids(Box& box) {
+  ids_ -= box.ids.size();
+  box.ids = IdSet(key_);
+  box.status = Status::expired;
+}
+
+void LaneState::forget_below(const Poll& mark) {
+  if (mark.serial <= forgotten_below(mark.shard)) return;
+  marks_[mark.shard] = mark.serial;
+  std::erase_if(changed_, [&](const Box* box) { return box->poll.shard == mark.shard && box->poll < mark; });
+  for (auto at = boxes_.lower_bound({mark.shard, 0}); at != boxes_.end() && at->first < mark;) {
+    drop_ids(at->second);
+    index_.erase(at->first);
+    at = boxes_.erase(at);
+  }
+}
+
+uint64_t LaneState::forgotten_below(const LogId& shard) const {
+  const auto mark = marks_.find(shard);
+  return mark == marks_.end() ? 0 : mark->second;
+}
+
+inline void LaneState::note_change(Box& box) {
+  if (tracking_ && !box.changed) {
+    box.changed = true;
+    changed_.push_back(&box);
+  }
+}
+
+void LaneState::track_changes(bool tracking) {
+  tracking_ = tracking;
+  for (auto& [poll, box] : boxes_) {
+    if (box.status != Status::expired) note_change(box);
+  }
+}
+
+void LaneState::take_changes(const Visit& visit) {
+  std::ranges::sort(changed_, {}, [](const Box* box) { return box->poll.shard; });
+  for (Box* box : changed_) {
+    box->changed = false;
+    visit(box->poll.shard, box->report());
+  }
+  changed_.clear();
+}
+
+void LaneState::report_shard(const LogId& shard, const Visit& visit) const {
+  for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
+    if (at->second.status != Status::expired) visit(shard, at->second.report());
+  }
+}
+
+bool LaneState::holds(const LogId& shard) const {
+  const auto first = boxes_.lower_bound({shard, 0});
+  return first != boxes_.end() && first->first.shard == shard;
+}
+
+// A snapshot's first piece. The others are the ID records of these battles, in order.
+struct LaneState::Saved {
+  static constexpr uint8_t kVersion = 1;
+  struct Battle {
+    Poll poll;
+    Status status = Status::open;
+    std::vector<Points> points;
+    uint64_t pieces = 0;
+  };
+  absl::btree_map<LogId, uint64_t> marks;
+  std::vector<Battle> battles;
+};
+
+std::vector<Bytes> LaneState::snapshot() const {
+  std::vector<Bytes> pieces(1);
+  Saved saved{marks_};
+  for (const auto& [poll, box] : boxes_) {
+    const size_t before = pieces.size();
+    box.ids.share_records(pieces);
+    saved.battles.push_back({poll, box.status, box.report().points, pieces.size() - before});
+  }
+  pieces[0] = Bytes(wire::encode(Saved::kVersion, saved));
+  return pieces;
+}
+
+void LaneState::restore(const std::vector<Bytes>& pieces) {
+  *this = LaneState(key_);
+  wire::Reader reader(pieces.at(0));
+  invariant(reader.get<uint8_t>() == Saved::kVersion, "this release can read the lane's snapshot");
+  auto saved = reader.get<Saved>();
+  size_t next = 1;
+  for (const Saved::Battle& battle : saved.battles) {
+    Box& box = *box_for(battle.poll);
+    box.status = battle.status;
+    box.points.assign(battle.points.begin(), battle.points.end());
+    for (uint64_t left = battle.pieces; left > 0; --left) box.ids.insert_records(pieces.at(next++).view());
+    ids_ += box.ids.size();
+  }
+  marks_ = std::move(saved.marks);
+}
+
+}  // namespace duelcast

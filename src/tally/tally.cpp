@@ -1,0 +1,58 @@
+#include "tally/tally.h"
+
+#include "tally/count_reporter.h"
+#include "tally/lane.h"
+
+namespace duelcast {
+namespace {
+
+size_t ids_in(const Lane& lane) { return lane.state().ids(); }
+
+}  // namespace
+
+Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<CountReporter>(node, lanes_)) {
+  std::vector<Machine*> machines;
+  for (LogNumber number = 0; number < node.fleet().find_cell(node.self().cell)->logs; ++number) {
+    machines.push_back(lanes_.emplace_back(std::make_unique<Lane>(node, *this, *reporter_, number)).get());
+  }
+  replica_ = std::make_unique<Replica>(node, disk, std::move(machines));
+  route_to_lanes<tally::Votes>();
+  route_to_lanes<tally::Orders>();
+
+  Metrics& metrics = node.metrics();
+  metrics.gauge("tally_vote_ids", "Vote IDs held in memory.", [this] { return sum(ids_in); });
+  metrics.gauge("tally_polls", "Battles held, once for each lane, expired ones included.",
+                [this] { return sum([](const Lane& lane) { return lane.state().polls(); }); });
+  metrics.gauge("tally_backlog_bytes", "Votes taken and not yet committed.",
+                [this] { return sum([](const Lane& lane) { return lane.backlog(); }); });
+}
+
+Tally::~Tally() = default;
+
+template <class Message>
+void Tally::route_to_lanes() {
+  node_.on<Message>([this](NodeId from, const Message& message) {
+    if (message.lane.cell != node_.self().cell || message.lane.log >= lanes_.size()) {
+      throw Refusal(Code::malformed, "a message names a lane that this node does not hold");
+    }
+    lanes_[message.lane.log]->take(from, message);
+  });
+}
+
+size_t Tally::sum(size_t (*measure)(const Lane&)) const {
+  size_t total = 0;
+  for (const auto& lane : lanes_) total += measure(*lane);
+  return total;
+}
+
+bool Tally::full() const { return sum(ids_in) >= node_.settings().tally_vote_ids; }
+
+uint64_t Tally::load_of(const BattleId& battle) const {
+  uint64_t load = 0;
+  for (const auto& lane : lanes_) {
+    if (lane->state().holds(battle.shard)) load += lane->leads() ? 3 : 1;
+  }
+  return load;
+}
+
+}  // namespace duelcast

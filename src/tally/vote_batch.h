@@ -1,0 +1,82 @@
+// The votes for one lane, across battles. The same bytes go from the edge through a relay into the log, and
+// two batches joined end to end are a batch.
+//
+// A vote is a tag byte, [shard], [serial], its ID, [gift]. The tag has the host in its low five bits, and a
+// bit for each optional field. A shard or serial holds until the next, so most votes take 17 bytes.
+#pragma once
+
+#include "base/wire.h"
+#include "model/battle.h"
+#include "model/vote.h"
+
+namespace duelcast {
+
+struct VoteTag {
+  static constexpr uint8_t kHost = 0x1f;
+  static constexpr uint8_t kGift = 0x20;
+  static constexpr uint8_t kSerial = 0x40;
+  static constexpr uint8_t kShard = 0x80;
+  static_assert(kHost + 1 == kMaxHosts);
+};
+
+class BatchWriter {
+ public:
+  void add(const Poll& poll, const Vote& vote) {
+    invariant(vote.host < kMaxHosts, "a vote's host was checked");
+    uint8_t tag = vote.host;
+    if (bytes_.empty() || poll.shard != last_.shard) tag |= VoteTag::kShard | VoteTag::kSerial;
+    if (poll.serial != last_.serial) tag |= VoteTag::kSerial;
+    if (vote.gift != 0) tag |= VoteTag::kGift;
+    last_ = poll;
+    bytes_.push_back(static_cast<char>(tag));
+    wire::Writer writer(bytes_);
+    if ((tag & VoteTag::kShard) != 0) writer.put(poll.shard);
+    if ((tag & VoteTag::kSerial) != 0) writer.put(poll.serial);
+    writer.put(vote.id);
+    if (vote.gift != 0) writer.put(vote.gift);
+  }
+
+  size_t bytes() const { return bytes_.size(); }
+  Bytes take() { return Bytes(std::exchange(bytes_, {})); }
+
+ private:
+  std::string bytes_;
+  Poll last_;
+};
+
+// Throws Refusal for a malformed batch.
+class BatchReader {
+ public:
+  explicit BatchReader(std::string_view batch) : reader_(batch) {
+    constexpr uint8_t kPoll = VoteTag::kShard | VoteTag::kSerial;
+    if (!batch.empty() && (static_cast<uint8_t>(batch[0]) & kPoll) != kPoll) {
+      throw Refusal(Code::malformed, "a vote batch does not start with its battle");
+    }
+  }
+
+  bool done() const { return reader_.rest().empty(); }
+  Vote next() {
+    const auto tag = reader_.get<uint8_t>();
+    if ((tag & VoteTag::kShard) != 0) reader_.get(poll_.shard);
+    if ((tag & VoteTag::kSerial) != 0) reader_.get(poll_.serial);
+    Vote vote{reader_.get<VoteId>(), static_cast<HostNumber>(tag & VoteTag::kHost)};
+    if ((tag & VoteTag::kGift) != 0) reader_.get(vote.gift);
+    return vote;
+  }
+  // Of the vote that `next` gave last.
+  const Poll& poll() const { return poll_; }
+
+ private:
+  wire::Reader reader_;
+  Poll poll_;
+};
+
+// Checks a batch that came from another node.
+inline size_t count_votes(std::string_view batch) {
+  size_t count = 0;
+  for (BatchReader reader(batch); !reader.done(); reader.next()) ++count;
+  if (count == 0) throw Refusal(Code::malformed, "a vote batch is empty");
+  return count;
+}
+
+}  // namespace duelcast

@@ -1,0 +1,49 @@
+#include "tally/vote_router.h"
+
+namespace duelcast {
+namespace {
+
+// Long enough for an election. It leaves an edge time to try the leader itself.
+constexpr Duration kPatience = 700ms;
+constexpr Duration kLongestWindow = 5ms;
+
+}  // namespace
+
+VoteMerger::VoteMerger(Node& node, Leaders& leaders)
+    : Part(node),
+      sender_(node, leaders, kPatience),
+      window_(
+          node, [] { return kLongestWindow; },
+          [this](const LogId& lane, Batch& batch) { send(lane, batch); }) {
+  node.on<tally::Votes>([this](NodeId from, const tally::Votes& votes) { take(from, votes); });
+  node.metrics().gauge("relay_waiting_votes", "Votes that wait for a lane.", [this] { return waiting_; });
+}
+
+void VoteMerger::take(NodeId from, const tally::Votes& votes) {
+  const size_t count = count_votes(votes.batch.view());
+  if (waiting_ >= kMaxWaitingVotes) {
+    return node_.send(from, tally::Answers{votes.request, std::vector<VoteAnswer>(count)});
+  }
+  Batch& batch = window_.batch_for(votes.lane);
+  batch.bytes.append(votes.batch.view());
+  batch.votes += count;
+  batch.shares.push_back({from, votes.request, count});
+  waiting_ += count;
+  window_.added(count);
+}
+
+void VoteMerger::send(const LogId& lane, Batch& batch) {
+  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, false,
+               [this, shares = std::move(batch.shares)](auto answers) { settle(shares, answers); });
+}
+
+void VoteMerger::settle(std::span<const Share> shares, std::span<const VoteAnswer> answers) {
+  for (const Share& share : shares) {
+    const auto own = answers.first(std::min(share.votes, answers.size()));
+    node_.send(share.edge, tally::Answers{share.request, {own.begin(), own.end()}});
+    answers = answers.subspan(own.size());
+    waiting_ -= share.votes;
+  }
+}
+
+}  // namespace duelcast
