@@ -1,0 +1,52 @@
+#include "client/net/address.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/url/parse.hpp>
+
+namespace duelcast::client {
+
+namespace asio = boost::asio;
+
+Address Address::resolve(const std::string& url) {
+  const auto parts = boost::urls::parse_uri(url);
+  if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") || parts->host().empty()) {
+    throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like http://HOST:PORT", url));
+  }
+  Address address{.url = url,
+                  .host = parts->host_address(),
+                  .authority = std::string(parts->encoded_host_and_port()),
+                  .tls = parts->scheme() == "https"};
+  const std::string port = parts->has_port() ? std::string(parts->port()) : address.tls ? "443" : "80";
+  asio::io_context io;
+  boost::system::error_code error;
+  const auto found = asio::ip::tcp::resolver(io).resolve(address.host, port, {}, error);
+  if (error) throw Refusal(Code::unavailable, fmt::format("cannot resolve {}: {}", url, error.message()));
+  // Nodes listen on IPv4 by default, while "localhost" gives ::1 first.
+  const auto v4 = std::ranges::find_if(found, [](auto& entry) { return entry.endpoint().address().is_v4(); });
+  address.endpoint = (v4 == found.end() ? found.begin() : v4)->endpoint();
+  return address;
+}
+
+void Address::expect_on(SSL* session) const {
+  SSL_set1_host(session, host.c_str());
+  if (host != endpoint.address().to_string()) SSL_set_tlsext_host_name(session, host.c_str());
+}
+
+Error http_error(unsigned status, std::string_view body) {
+  Error error{Code::unavailable, fmt::format("HTTP status {}", status)};
+  boost::system::error_code unreadable;
+  const boost::json::value json = boost::json::parse(body, unreadable);
+  const boost::json::value* name = json.find_pointer("/error", unreadable);
+  const boost::json::value* message = json.find_pointer("/message", unreadable);
+  if (!name || !name->is_string() || !message || !message->is_string()) return error;
+  error.message = message->get_string();
+  for (auto code = Code::malformed; code <= Code::draining; code = Code(static_cast<uint8_t>(code) + 1)) {
+    if (name->get_string() == name_of(code)) error.code = code;
+  }
+  return error;
+}
+
+}  // namespace duelcast::client

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <string>
+
+#include "base/error.h"
+
+namespace duelcast::client {
+
+// Where an edge or an admin port is.
+struct Address {
+  std::string url;
+  std::string host;
+  // For the Host header.
+  std::string authority;
+  boost::asio::ip::tcp::endpoint endpoint;
+  bool tls = false;
+
+  // Takes an http or https address. Blocks to resolve a name, and throws Refusal.
+  static Address resolve(const std::string& url);
+  // Makes a TLS session accept only a certificate for this host.
+  void expect_on(SSL* session) const;
+};
+
+// The error that an HTTP refusal states, or else `unavailable`.
+Error http_error(unsigned status, std::string_view body);
+
+}  // namespace duelcast::client

@@ -1,0 +1,123 @@
+#include "client/net/network.h"
+
+#include <sys/epoll.h>
+
+#include <random>
+
+#include "base/hash.h"
+#include "client/net/web_socket.h"
+
+namespace duelcast::client {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr size_t kReadBytes = 256 * 1024;
+constexpr int kEventsAtOnce = 256;
+
+}  // namespace
+
+void Alarm::set(Time when) {
+  unlink();
+  if (when == kNever) return;
+  when_ = when;
+  network_.alarms_.insert(*this);
+  if (network_.poll_every_ == Duration::zero()) network_.poll_by(when);
+}
+
+Network::Network(asio::io_context& io, const Options& options)
+    : io_(io),
+      tls_(asio::ssl::context::tls_client),
+      poll_every_(options.poll_every),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      readiness_(io),
+      timer_(io),
+      buffer_(kReadBytes),
+      random_(std::random_device()()) {
+  if (epoll_ < 0) throw std::system_error(errno, std::generic_category(), "epoll_create1");
+  tls_.set_verify_mode(asio::ssl::verify_peer);
+  if (options.ca.empty()) {
+    tls_.set_default_verify_paths();
+  } else if (SSL_CTX_load_verify_file(tls_.native_handle(), options.ca.c_str()) != 1) {
+    throw Refusal(Code::malformed, "cannot read certificates from " + options.ca.string());
+  }
+  if (poll_every_ == Duration::zero()) {
+    readiness_.assign(dup(epoll_));
+    wait_for_sockets();
+  } else {
+    poll_by(steady_now());
+  }
+}
+
+Network::~Network() { close(epoll_); }
+
+EdgeNumber Network::number_of(const std::string& url) {
+  if (const auto known = numbers_.find(url); known != numbers_.end()) return known->second;
+  addresses_.push_back(Address::resolve(url));
+  return numbers_[url] = addresses_.size() - 1;
+}
+
+Edges Network::edges_of(std::span<const std::string> urls) {
+  if (urls.empty()) throw Refusal(Code::unavailable, "the list of edges is empty");
+  std::vector<EdgeNumber> numbers;
+  for (const std::string& url : urls) numbers.push_back(number_of(url));
+  return std::make_shared<const std::vector<EdgeNumber>>(std::move(numbers));
+}
+
+void Network::watch(int descriptor, WebSocket& socket, uint32_t before, uint32_t after) {
+  if (before == after) return;
+  if (std::ssize(by_descriptor_) <= descriptor) by_descriptor_.resize(descriptor + 1);
+  by_descriptor_[descriptor] = after == 0 ? nullptr : &socket;
+  epoll_event event{.events = after, .data = {.fd = descriptor}};
+  const int change = before == 0 ? EPOLL_CTL_ADD : after == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  if (epoll_ctl(epoll_, change, descriptor, &event) != 0) {
+    throw std::system_error(errno, std::generic_category(), "epoll_ctl");
+  }
+}
+
+uint64_t Network::random() { return mix64(++random_, 1); }
+
+// An event may be for an earlier socket with the same descriptor. That is only a needless wake-up.
+void Network::poll() {
+  const Time began = steady_now();
+  std::array<epoll_event, kEventsAtOnce> events;
+  const int count = epoll_wait(epoll_, events.data(), kEventsAtOnce, 0);
+  for (int i = 0; i < count; ++i) {
+    if (WebSocket* socket = by_descriptor_[events[i].data.fd]) socket->on_ready();
+  }
+  // Epoll takes turns, so every socket that was ready has been read once this many events have passed.
+  if (count < kEventsAtOnce || (events_since_ += count) > by_descriptor_.size()) {
+    read_until_ = count < kEventsAtOnce ? began : pass_began_;
+    pass_began_ = began;
+    events_since_ = 0;
+  }
+  while (!alarms_.empty() && alarms_.begin()->when_ <= read_until_) {
+    Alarm& alarm = *alarms_.begin();
+    alarm.unlink();
+    alarm.ring_(steady_now());
+  }
+  if (count == kEventsAtOnce) poll_by(began);
+  if (poll_every_ != Duration::zero()) poll_by(began + poll_every_);
+  if (poll_every_ == Duration::zero() && !alarms_.empty()) poll_by(alarms_.begin()->when_);
+}
+
+void Network::wait_for_sockets() {
+  readiness_.async_wait(asio::posix::descriptor_base::wait_read, [this](boost::system::error_code cancelled) {
+    if (cancelled) return;
+    poll();
+    wait_for_sockets();
+  });
+}
+
+void Network::poll_by(Time when) {
+  if (when >= timer_at_) return;
+  timer_at_ = when;
+  timer_.expires_at(when);
+  timer_.async_wait([this](boost::system::error_code cancelled) {
+    if (cancelled) return;
+    timer_at_ = kNever;
+    poll();
+  });
+}
+
+}  // namespace duelcast::client

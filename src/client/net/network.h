@@ -1,0 +1,103 @@
+// One thread's client sockets and alarms, run by an io_context. The sockets share one epoll set and one read
+// buffer, so a message costs one system call and an idle socket holds no buffer.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/intrusive/set.hpp>
+#include <deque>
+#include <filesystem>
+#include <span>
+
+#include "client/client.h"
+#include "client/net/address.h"
+
+namespace duelcast::client {
+
+class Network;
+class WebSocket;
+
+inline Time steady_now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+inline WallMs wall_now() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// Rings once for each setting, after the input that was waiting by then has been read.
+class Alarm
+    : public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  Alarm(Network& network, std::function<void(Time now)> ring) : network_(network), ring_(std::move(ring)) {}
+  Alarm(const Alarm&) = delete;
+  Alarm& operator=(const Alarm&) = delete;
+
+  // kNever cancels.
+  void set(Time when);
+  // Keeps an earlier setting.
+  void set_by(Time when) {
+    if (!is_linked() || when < when_) set(when);
+  }
+
+  bool operator<(const Alarm& other) const { return when_ < other.when_; }
+
+ private:
+  friend class Network;
+  Network& network_;
+  Time when_;
+  std::function<void(Time)> ring_;
+};
+
+// It must outlive its sockets and alarms. It keeps the io_context busy, so end a run with io.stop().
+class Network {
+ public:
+  struct Options {
+    // Trusted in place of the system's authorities, if set.
+    std::filesystem::path ca;
+    // If set, sockets are read this often and not as data comes. On loopback, that spares the sender the cost
+    // of waking this process.
+    Duration poll_every{};
+  };
+
+  Network(boost::asio::io_context& io, const Options& options);
+  ~Network();
+
+  // Each address gets the next number when it is first seen. Both throw Refusal.
+  EdgeNumber number_of(const std::string& url);
+  Edges edges_of(std::span<const std::string> urls);
+  const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
+
+  boost::asio::io_context& io() { return io_; }
+  boost::asio::ssl::context& tls() { return tls_; }
+
+ private:
+  friend class Alarm;
+  friend class WebSocket;
+
+  // `before` and `after` are epoll event masks. With none, the descriptor is out of the set.
+  void watch(int descriptor, WebSocket& socket, uint32_t before, uint32_t after);
+  uint64_t random();
+  void poll();
+  void wait_for_sockets();
+  void poll_by(Time when);
+
+  boost::asio::io_context& io_;
+  boost::asio::ssl::context tls_;
+  Duration poll_every_;
+  std::deque<Address> addresses_;
+  absl::flat_hash_map<std::string, EdgeNumber> numbers_;
+  int epoll_;
+  // Lets the io_context watch the epoll set, unless that is polled on a timer.
+  boost::asio::posix::stream_descriptor readiness_;
+  boost::asio::steady_timer timer_;
+  Time timer_at_ = kNever;
+  std::vector<WebSocket*> by_descriptor_;
+  // All input from before this time has been read. Alarms ring no further, so a busy client blames no edge.
+  Time read_until_;
+  Time pass_began_;
+  size_t events_since_ = 0;
+  boost::intrusive::multiset<Alarm, boost::intrusive::constant_time_size<false>> alarms_;
+  std::vector<char> buffer_;
+  uint64_t random_;
+};
+
+}  // namespace duelcast::client

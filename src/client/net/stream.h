@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "client/net/address.h"
+
+namespace duelcast::client {
+
+// A non-blocking TCP connection, with TLS if its address asks for it.
+class Stream {
+ public:
+  struct Tuning {
+    // The kernel's receive buffer, or 0 for its default.
+    uint32_t receive_buffer = 0;
+    // Picks the source address on loopback, where one address would run out of ports.
+    uint64_t spread = 0;
+  };
+
+  // Starts to connect. Throws std::system_error if the process has no descriptor left.
+  Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tuning);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream();
+
+  int descriptor() const { return descriptor_; }
+  // Both give 0 if they would block, and nothing once the connection is gone.
+  std::optional<size_t> read(std::span<char> into);
+  std::optional<size_t> write(std::string_view bytes);
+  // TLS holds input that epoll does not know of.
+  bool has_input() const { return session_ && SSL_has_pending(session_) == 1; }
+  // The last write waits for the other side's part of the TLS handshake.
+  bool write_needs_input() const { return session_ && SSL_in_init(session_) && SSL_want_read(session_); }
+  // Why the other side's certificate was refused, if it was.
+  std::optional<std::string> certificate_problem() const;
+
+ private:
+  std::optional<size_t> outcome(ssize_t result) const;
+
+  int descriptor_;
+  SSL* session_ = nullptr;
+};
+
+}  // namespace duelcast::client

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "client/net/network.h"
+#include "client/net/stream.h"
+#include "client/net/upgrade.h"
+
+namespace duelcast::client {
+
+// A client's transport, which also wakes it at its deadlines:
+//
+//   WebSocket socket(network, "/v1/watch", token);
+//   Viewer viewer(socket, edges, seed, listener);
+//   socket.drive(viewer);
+//
+// Do not destroy it from inside one of its own client's events. With TLS, ignore SIGPIPE.
+class WebSocket final : public Transport {
+ public:
+  static constexpr size_t kMaxMessageBytes = 64 << 20;
+  // A connection with more than this waiting to be sent counts as lost.
+  static constexpr size_t kMaxUnsentBytes = 64 << 20;
+
+  // `path` must last.
+  WebSocket(Network& network, std::string_view path, std::string token);
+  ~WebSocket() override { disconnect(); }
+
+  void drive(Client& client) { client_ = &client; }
+  // Call it after a call on the client that may have moved a deadline without sending anything.
+  void review_deadline() { alarm_.set_by(Time()); }
+
+  void connect(EdgeNumber edge) override;
+  void send(std::string_view message) override;
+  void disconnect() override;
+  // Bytes that the kernel has not taken yet.
+  size_t unsent() const { return unsent_.size(); }
+
+  // The rest imitates bad links.
+
+  // For later connections. With the default, the kernel would hide minutes of a thin stream from the edge.
+  void set_receive_buffer(uint32_t bytes) { receive_buffer_ = bytes; }
+  // 0 is no limit.
+  void limit_reading(uint32_t bytes_per_s);
+  void set_reading(bool reading);
+  // While silent, the connection stays open, nothing is read or sent, and the client is not woken.
+  void set_silent(bool silent);
+
+ private:
+  friend class Network;
+
+  void on_ready();
+  void on_alarm(Time now);
+  void flush();
+  void read(size_t most);
+  void take(std::span<char> input);
+  bool finish_upgrade(std::span<char>& input);
+  void send_frame(Opcode opcode, std::string_view payload);
+  void lose(Code code = Code::unavailable);
+  void settle();
+  bool open() const { return stream_ && !upgrade_; }
+  bool trickles() const { return read_limit_ != 0 && open() && reading_; }
+
+  Network& network_;
+  Client* client_ = nullptr;
+  std::string_view path_;
+  std::string token_;
+  std::optional<Stream> stream_;
+  std::unique_ptr<Upgrade> upgrade_;
+  FrameReader reader_{FrameReader::From::server};
+  std::string unsent_;
+  Alarm alarm_;
+  Time next_trickle_;
+  // Counts connections, to tell whether a callback has replaced this one.
+  uint32_t generation_ = 0;
+  uint32_t watched_ = 0;
+  uint32_t receive_buffer_ = 0;
+  uint32_t read_limit_ = 0;
+  bool reading_ = true;
+  bool silent_ = false;
+  bool broken_ = false;
+};
+
+}  // namespace duelcast::client
