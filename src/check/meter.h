@@ -27,7 +27,6 @@ class Meter {
   // At `aged_`, the largest excess of any window that ends there and has no rung above this one.
   std::array<double, kRungs> excess_{};
   Time aged_;
-  uint8_t aged_rung_ = 0;
 };
 
 }  // namespace duelcast::check

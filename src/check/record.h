@@ -34,6 +34,8 @@ struct IndexRecord {
   WallMs fresh_at = 0;
   // The first frame number of each live tile.
   std::vector<uint32_t> live_frames;
+  // A digest of the hosts' frames that were verified, which spares the other layouts that work.
+  uint64_t pictures = 0;
   std::vector<Copy> copies;
 };
 
@@ -54,7 +56,7 @@ struct BattleRecord {
   Series rejected;
   // When viewers who had seen the voting were shown the final.
   Series finals_shown;
-  // Every different final that was read over HTTP, by host.
+  // Every final that was read over HTTP, by host.
   std::vector<std::vector<uint64_t>> finals;
   // These are 0 if unknown.
   WallMs scheduled_close = 0;
@@ -72,6 +74,8 @@ struct Outage {
   Kind kind = Kind::tally;
   WallMs from = 0;
   WallMs until = 0;
+
+  bool operator==(const Outage&) const = default;
 };
 
 struct Record {
@@ -88,6 +92,14 @@ struct Record {
 
   void merge(const Record& other);
 };
+
+// Adds a copy to what is known of its index, and says whether its bytes are new. Other bytes for a known
+// layout are a violation.
+bool add_copy(const BattleId& battle, IndexRecord& index, const Copy& copy, Scores& scores);
+// For the times where 0 means unknown.
+void keep_earliest(WallMs& kept, WallMs other);
+// Such as "segment 12 of 5e1c...", for messages.
+std::string describe(const BattleId& battle, Index index);
 
 std::string encode_record(const Record& record);
 // Throws Refusal for another version or damaged bytes.

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "check/record.h"
-#include "client/open_votes.h"
+#include "client/viewer.h"
 
 namespace duelcast::check {
 
@@ -30,7 +30,7 @@ class Recorder {
   // For votes that no Witness sees, such as gifts. Each is told once when first sent, and once with its first
   // verdict that is not worth retrying. A duplicate is told only with its answer.
   void vote_sent(const client::Cast& cast);
-  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer);
+  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, bool timed = true);
 
   // Call it once the fault is in place, and end_outage just before it is undone.
   void begin_outage(Outage::Kind kind, Time from);
@@ -46,9 +46,12 @@ class Recorder {
   // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. If
   // the viewer is `behind`, the bar is judged as of the cut. The result lasts until the next call.
   const IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
-                             std::string_view segment, bool behind);
+                             const client::Arrival& segment, bool behind);
 
  private:
+  void verify(const BattleId& id, const Media& media, std::string_view segment, IndexRecord& index);
+  WallMs judged_as_of(Time now, const CutHeader& header, bool behind) const;
+
   Time origin_;
   WallMs origin_ms_;
   uint64_t key_;

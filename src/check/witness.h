@@ -41,18 +41,22 @@ class Witness final : public client::ViewerListener {
   struct Answered {
     client::Tap tap;
     Code code = Code::ok;
-    Time arrived = kNever;
-    Time displayed = kNever;
+    // Both are the time of the answer, unless the code is ok.
+    Time arrived;
+    Time displayed;
   };
 
   void check_order(const client::Arrival& segment);
-  void time_segment(Time now, const client::Arrival& segment, const IndexRecord* index);
-  void time_join(Time now, bool served);
-  void time_tap(Time now, const Answered& answered);
-  void time_displayed_taps(Time now, Time by);
-  void meter(Time now);
+  void check_switch(Time now, const client::Arrival& segment, Time displayed);
+  void check_answer_time(Time now, const client::Tap& tap);
+  void time_segment(Time now, Player::Showing showing, const IndexRecord& index);
+  void time_join(Time now, Code code);
+  void time_tap(const Answered& answered);
+  void time_taps_displayed_by(Time by);
+  void meter();
   bool stalled_since(Time from) const { return stall_ends_ >= from; }
-  bool timed(Time from, Time until) const;
+  bool disturbed(Time from, Time until) const;
+  bool timed(Time from, Time until) const { return !impaired_ && !disturbed(from, until); }
 
   Recorder& recorder_;
   BattleId battle_;
@@ -71,7 +75,7 @@ class Witness final : public client::ViewerListener {
   Duration least_lag_{};
   Time unmetered_at_;
   uint32_t unmetered_bytes_ = 0;
-  uint16_t open_taps_ = 0;
+  uint16_t newest_tap_ = 0;
   Layout layout_;
   uint8_t rung_ = 0;
   uint8_t metered_rung_ = 0;

@@ -75,7 +75,8 @@ class Client {
   void succeed() { failures_ = 0; }
   // Starts the silence rule afresh.
   void expect_answer(Time now) { heard_ = now; }
-  bool stalled() const { return stalled_; }
+  // A deadline for the edge, put off while this client does not read and until it has read what waited.
+  Time excused(Time deadline) const;
   template <class Message>
   void send(const Message& message) {
     if (connected()) transport_.send(protocol::encode(message));
@@ -106,6 +107,7 @@ class Client {
   uint64_t seed_;
   Time heard_;
   Time deadline_ = kNever;
+  Time stall_ended_;
   EdgeNumber edge_ = 0;
   // The edge that failed before the last one.
   EdgeNumber avoided_ = 0;

@@ -118,6 +118,7 @@ class Viewer final : public Client {
   void answer_tap(Time now, uint16_t number, Code code);
   void end_run(Time now, Code code, std::optional<BattleId> next = {});
   void send_vote(const OpenVotes::Entry& entry);
+  void resend_due_votes(Time now);
   template <class... Parameters, class... Arguments>
   void tell(void (ViewerListener::*event)(Parameters...), const Arguments&... arguments);
 

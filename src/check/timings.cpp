@@ -1,0 +1,32 @@
+#include "check/timings.h"
+
+namespace duelcast::check {
+
+void SwitchGroup::merge(const SwitchGroup& other) {
+  count += other.count;
+  refusals += other.refusals;
+  untimed += other.untimed;
+  to_arrival.merge(other.to_arrival);
+  to_display.merge(other.to_display);
+}
+
+double Timings::stall_share() const {
+  return watched_us == 0 ? 0 : static_cast<double>(stalled_us) / static_cast<double>(watched_us);
+}
+
+void Timings::merge(const Timings& other) {
+  for (const auto group : {&Timings::all, &Timings::storm, &Timings::cold, &Timings::small,
+                           &Timings::impaired, &Timings::in_outage}) {
+    (this->*group).merge(other.*group);
+  }
+  for (const auto& [fault, group] : other.fault_hit) fault_hit[fault].merge(group);
+  for (const auto waits : {&Timings::join, &Timings::join_after_end, &Timings::camera_to_screen,
+                           &Timings::vote_ack, &Timings::final_on_screen, &Timings::close_delay}) {
+    (this->*waits).merge(other.*waits);
+  }
+  watched_us += other.watched_us;
+  stalled_us += other.stalled_us;
+  broken_runs += other.broken_runs;
+}
+
+}  // namespace duelcast::check

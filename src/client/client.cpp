@@ -1,0 +1,138 @@
+#include "client/client.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "protocol/frame.h"
+
+namespace duelcast::client {
+namespace {
+
+// The longest rest before another attempt starts here, and doubles with each failure in a row.
+constexpr Duration kFirstRest = 30ms;
+constexpr uint8_t kMostDoublings = 5;
+
+}  // namespace
+
+Client::Client(Transport& transport, Edges edges, uint64_t seed)
+    : transport_(transport), edges_(std::move(edges)), seed_(seed) {}
+
+void Client::start(Time now) {
+  if (state_ != State::idle) return;
+  failures_ = 0;
+  edge_ = avoided_ = edges_->front();
+  connect(now);
+}
+
+void Client::stop() {
+  if (state_ == State::connecting || state_ == State::open) transport_.disconnect();
+  state_ = State::idle;
+}
+
+void Client::connect(Time now) {
+  state_ = State::connecting;
+  deadline_ = now + kConnectDeadline * std::max<int>(failures_, 1);
+  transport_.connect(edge_);
+}
+
+void Client::reconnect(Time now) {
+  if (state_ == State::idle) return;
+  const bool was_open = connected();
+  stop();
+  connect(now);
+  if (was_open) lost(now, {Code::unavailable, "the client changed its connection"});
+}
+
+void Client::fail(Time now, const Error& error) {
+  const bool was_open = connected();
+  stop();
+  if (!is_transient(error.code)) {
+    stopped(now, error);
+    return;
+  }
+  choose_another_edge();
+  state_ = State::resting;
+  deadline_ = now + Duration(random() % (kFirstRest.count() << failures_));
+  failures_ = std::min<uint8_t>(failures_ + 1, kMostDoublings);
+  if (was_open) lost(now, error);
+}
+
+// At random, but not one of the last two that failed, as far as the list allows.
+void Client::choose_another_edge() {
+  const EdgeNumber failed = edge_;
+  const std::vector<EdgeNumber>& edges = *edges_;
+  const auto usable = [&](EdgeNumber edge) {
+    return edge != failed && (edge != avoided_ || edges.size() < 3);
+  };
+  const auto choices = static_cast<uint64_t>(std::ranges::count_if(edges, usable));
+  edge_ = edges.front();
+  uint64_t skip = choices == 0 ? 0 : random() % choices;
+  for (const EdgeNumber edge : edges) {
+    if (usable(edge) && skip-- == 0) edge_ = edge;
+  }
+  avoided_ = failed;
+}
+
+uint64_t Client::random() { return mix64(++seed_, 1); }
+
+void Client::on_open(Time now) {
+  if (state_ != State::connecting) return;
+  state_ = State::open;
+  heard_ = now;
+  opened(now);
+}
+
+void Client::on_message(Time now, std::string_view message) {
+  if (!connected()) return;
+  heard_ = now;
+  counted(now, message.size() + protocol::frame_header_size(message.size()));
+  try {
+    wire::Reader reader(message);
+    const auto type = reader.get<uint8_t>();
+    if (type == protocol::Goodbye::kType) {
+      const auto goodbye = reader.get<protocol::Goodbye>();
+      fail(now, {goodbye.code, goodbye.message});
+    } else {
+      received(now, type, message);
+    }
+  } catch (const Refusal& refusal) {
+    fail(now, {Code::unavailable, std::string("the edge sent a bad message: ") + refusal.what()});
+  }
+}
+
+void Client::on_closed(Time now, Code code) {
+  if (state_ != State::connecting && state_ != State::open) return;
+  fail(now, {code, connected() ? "the connection was closed" : "the edge took no connection"});
+}
+
+void Client::set_stalled(Time now, bool stalled) {
+  if (stalled_ && !stalled) stall_ended_ = now;
+  stalled_ = stalled;
+}
+
+Time Client::excused(Time deadline) const {
+  return stalled_ ? kNever : std::max(deadline, stall_ended_ + kSilenceMargin);
+}
+
+Time Client::connection_deadline() const {
+  if (state_ == State::idle) return kNever;
+  if (state_ == State::resting) return deadline_;
+  if (state_ == State::connecting) return excused(deadline_);
+  const auto silence = patience();
+  return silence ? excused(heard_ + *silence) : kNever;
+}
+
+Time Client::next_wake() const { return std::min(connection_deadline(), next_deadline()); }
+
+void Client::on_wake(Time now) {
+  if (connection_deadline() <= now) {
+    if (state_ == State::resting) {
+      connect(now);
+    } else {
+      fail(now, {Code::timeout, "the edge is silent"});
+    }
+  }
+  run_deadlines(now);
+}
+
+}  // namespace duelcast::client

@@ -1,0 +1,55 @@
+#include "client/host.h"
+
+namespace duelcast::client {
+
+Host::Host(Transport& transport, Edges edges, uint64_t seed, HostListener& listener)
+    : Client(transport, std::move(edges), seed), listener_(listener) {}
+
+void Host::feed(Time now, const BattleId& battle) {
+  close();
+  battle_ = battle;
+  start(now);
+}
+
+void Host::close() {
+  stop();
+  started_ = false;
+  waiting_.reset();
+}
+
+uint32_t Host::send_chunk(Bytes chunk) {
+  protocol::Chunk message{next_number_, std::move(chunk)};
+  if (started_) {
+    send(message);
+  } else {
+    waiting_ = std::move(message);
+  }
+  return next_number_++;
+}
+
+void Host::opened(Time /*now*/) { send(protocol::StartFeed{battle_}); }
+
+void Host::received(Time now, uint8_t type, std::string_view message) {
+  if (type == protocol::FeedStarted::kType) {
+    const auto feed = wire::decode<protocol::FeedStarted>(message.substr(1));
+    succeed();
+    started_ = true;
+    segment_ = feed.media.segment();
+    if (const auto chunk = std::exchange(waiting_, {})) send(*chunk);
+    listener_.on_feed_started(now, feed);
+  } else if (type == protocol::ChunkAnswer::kType) {
+    listener_.on_chunk_answered(now, wire::decode<protocol::ChunkAnswer>(message.substr(1)));
+  }
+}
+
+void Host::lost(Time now, const Error& error) {
+  started_ = false;
+  listener_.on_connection_lost(now, error);
+}
+
+void Host::stopped(Time now, const Error& error) {
+  close();
+  listener_.on_stopped(now, error);
+}
+
+}  // namespace duelcast::client
