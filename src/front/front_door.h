@@ -22,7 +22,7 @@ class FrontDoor {
   boost::asio::ip::tcp::endpoint endpoint() const;
   // Both apply to new requests and connections. If set_tls throws, the old certificate stays.
   void set_keys(Keys keys);
-  void set_tls(const TlsFiles& files);
+  void set_tls(const Certificate& certificate);
 
  private:
   struct Parts;

@@ -14,6 +14,7 @@
 namespace duelcast {
 
 class Channel;
+class Metrics;
 class Poller;
 
 // Valid until the handler returns.
@@ -54,16 +55,17 @@ using Respond = std::function<void(HttpResponse)>;
 // A Refusal that it throws becomes the response.
 using HttpHandler = std::function<void(const HttpRequest&, const Respond&)>;
 
-// PEM files. Without them, connections are plain.
-struct TlsFiles {
-  std::string certificate_chain;
-  std::string private_key;
+// PEM files.
+struct Certificate {
+  std::string chain_file;
+  std::string key_file;
 };
 
 struct HttpOptions {
   // Port 0 lets the system pick.
   boost::asio::ip::tcp::endpoint listen{boost::asio::ip::address_v4::loopback(), 0};
-  std::optional<TlsFiles> tls;
+  // Without it, connections are plain.
+  std::optional<Certificate> tls;
   // Upgraded ones included. Further connections get a 503. 0 is as many as the descriptor limit allows.
   size_t max_connections = 0;
   size_t max_body_bytes = 64 * 1024;
@@ -72,6 +74,8 @@ struct HttpOptions {
   Duration idle_time = 75s;
   // Header lines for every response, each ending in CRLF.
   std::string headers;
+  // Gets the client_* metrics, if set.
+  Metrics* metrics = nullptr;
 };
 
 class HttpServer {
@@ -83,14 +87,11 @@ class HttpServer {
 
   boost::asio::ip::tcp::endpoint endpoint() const;
   // For new connections. If it throws, the old certificate stays.
-  void set_tls(const TlsFiles& files);
-  const Poller& poller() const;
-  // Connections turned away at the limit.
-  uint64_t refused() const;
+  void set_tls(const Certificate& certificate);
 
  private:
-  class Listener;
-  std::unique_ptr<Listener> listener_;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace duelcast
