@@ -21,6 +21,7 @@ if(DUELCAST_SANITIZE)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/web_files.cmake)
 
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
 list(FILTER core_sources EXCLUDE REGEX "src/cli/")

@@ -46,6 +46,8 @@ struct HttpResponse {
   std::string cache_control = "no-store";
   // More header lines, each ending in CRLF.
   std::string headers;
+  // Ends the connection, even if the client asked to keep it.
+  bool closes = false;
   // With status 101: takes over the connection, and the bytes that came after the request.
   std::function<void(Poller&, Channel, std::string early)> upgrade;
 };

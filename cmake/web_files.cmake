@@ -1,0 +1,12 @@
+# Turns the files of web/ into a table of addresses and contents, for src/front/calls/player.cpp.
+file(GLOB_RECURSE web_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/web web/*)
+list(FILTER web_files EXCLUDE REGEX "(^|/)(\\.|node_modules/)")
+set(web_table "")
+foreach(name ${web_files})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS web/${name})
+  file(READ web/${name} content HEX)
+  string(REGEX REPLACE "(..)" "\\\\x\\1" content "${content}")
+  string(APPEND web_table "{\"/player/${name}\", \"${content}\"sv},  // NOLINT\n")
+endforeach()
+file(CONFIGURE OUTPUT generated/web_files.inc CONTENT "@web_table@" @ONLY)
+set_property(SOURCE src/front/calls/player.cpp PROPERTY INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/generated)

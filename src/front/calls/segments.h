@@ -1,0 +1,11 @@
+#pragma once
+
+#include "front/calls/call.h"
+
+namespace duelcast::calls {
+
+// Both throw Refusal(unsupported) for a battle of another codec.
+void require_h264(const Battle& battle);
+Bytes init_segment(const Battle& battle, Size size);
+
+}  // namespace duelcast::calls

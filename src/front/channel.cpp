@@ -1,0 +1,96 @@
+#include "front/channel.h"
+
+#include <linux/sockios.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/ioctl.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace duelcast {
+namespace {
+
+ssize_t outcome(ssize_t result) {
+  if (result > 0) return result;
+  return result < 0 && (errno == EAGAIN || errno == EINTR) ? 0 : Channel::kEnded;
+}
+
+iovec piece(std::string_view bytes) { return {const_cast<char*>(bytes.data()), bytes.size()}; }
+
+}  // namespace
+
+void Channel::FreeTls::operator()(SSL* tls) const { SSL_free(tls); }
+
+Channel::Channel(Descriptor socket, SSL_CTX* tls) : socket_(std::move(socket)) {
+  if (tls == nullptr) return;
+  tls_.reset(SSL_new(tls));
+  invariant(tls_ && SSL_set_fd(tls_.get(), socket_.get()) == 1, "there is memory for a TLS connection");
+  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                               SSL_MODE_RELEASE_BUFFERS);
+  SSL_set_accept_state(tls_.get());
+}
+
+ssize_t Channel::read(std::span<char> buffer) {
+  if (!tls_) return outcome(::recv(socket_.get(), buffer.data(), buffer.size(), 0));
+  ERR_clear_error();
+  return tls_outcome(SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size())));
+}
+
+bool Channel::read_needs_room() const { return tls_ && SSL_want_write(tls_.get()); }
+
+ssize_t Channel::write(std::string_view first, std::string_view second) {
+  if (first.empty()) std::swap(first, second);
+  if (first.empty()) return 0;
+  if (tls_) {
+    const ssize_t written = write_tls(first);
+    if (written < std::ssize(first)) return written;
+    const ssize_t more = write_tls(second);
+    return more == kEnded ? kEnded : written + more;
+  }
+  if (second.empty()) return outcome(::send(socket_.get(), first.data(), first.size(), MSG_NOSIGNAL));
+  std::array pieces = {piece(first), piece(second)};
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  return outcome(::sendmsg(socket_.get(), &message, MSG_NOSIGNAL));
+}
+
+ssize_t Channel::write_file(int file, size_t size) {
+  off_t offset = 0;
+  return outcome(::sendfile(socket_.get(), file, &offset, size));
+}
+
+void Channel::end_writing() {
+  if (tls_) SSL_shutdown(tls_.get());
+  tls_.reset();
+  ::shutdown(socket_.get(), SHUT_WR);
+}
+
+size_t Channel::unacknowledged() const {
+  int bytes = 0;
+  ::ioctl(socket_.get(), SIOCOUTQ, &bytes);
+  return bytes;
+}
+
+ssize_t Channel::tls_outcome(int result) const {
+  if (result > 0) return result;
+  const int error = SSL_get_error(tls_.get(), result);
+  return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE ? 0 : kEnded;
+}
+
+ssize_t Channel::write_tls(std::string_view bytes) {
+  ssize_t written = 0;
+  while (written < std::ssize(bytes)) {
+    ERR_clear_error();
+    const std::string_view rest = bytes.substr(written);
+    const ssize_t more = tls_outcome(SSL_write(tls_.get(), rest.data(), static_cast<int>(rest.size())));
+    if (more == kEnded) return kEnded;
+    if (more == 0) break;
+    written += more;
+  }
+  return written;
+}
+
+}  // namespace duelcast

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "front/descriptor.h"
+
+namespace duelcast {
+
+// A non-blocking byte stream to a client, plain or TLS. Reads and writes give the bytes moved, which is 0 if
+// they would block, or kEnded.
+class Channel {
+ public:
+  static constexpr ssize_t kEnded = -1;
+
+  // With a context, the first reads carry out the TLS handshake.
+  Channel(Descriptor socket, SSL_CTX* tls);
+
+  int descriptor() const { return socket_.get(); }
+  bool plain() const { return !tls_; }
+
+  // The buffer must hold a whole TLS record (16 KB), so that nothing waits where epoll cannot see it.
+  ssize_t read(std::span<char> buffer);
+  // Whether the last read stopped because TLS could not write.
+  bool read_needs_room() const;
+  // After a short write, the next must start with the rest of the same piece.
+  ssize_t write(std::string_view first, std::string_view second);
+  // Plain channels only.
+  ssize_t write_file(int file, size_t size);
+  // Ends the stream that the client reads. Later reads give undecrypted bytes, fit only to be dropped.
+  void end_writing();
+  // Bytes that the kernel holds and the client has not acknowledged.
+  size_t unacknowledged() const;
+
+ private:
+  struct FreeTls {
+    void operator()(SSL* tls) const;
+  };
+
+  ssize_t tls_outcome(int result) const;
+  ssize_t write_tls(std::string_view bytes);
+
+  Descriptor socket_;
+  std::unique_ptr<SSL, FreeTls> tls_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,45 @@
+#include "front/front_door.h"
+
+#include "front/calls/call.h"
+
+namespace duelcast {
+namespace {
+
+// No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
+// name in it for a page.
+HttpOptions for_clients(HttpOptions options, Metrics& metrics) {
+  options.metrics = &metrics;
+  options.headers += "Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\n";
+  return options;
+}
+
+}  // namespace
+
+struct FrontDoor::Parts {
+  Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
+      : keys(std::move(options.keys)),
+        server(io, for_clients(std::move(options.http), node.metrics()),
+               [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
+                 calls::dispatch({edge, node, keys, files, request, respond});
+               }) {
+    node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
+                         [this] { return files.open_files(); });
+  }
+
+  Keys keys;
+  FrameFiles files;
+  HttpServer server;
+};
+
+FrontDoor::FrontDoor(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
+    : parts_(std::make_unique<Parts>(io, node, edge, std::move(options))) {}
+
+FrontDoor::~FrontDoor() = default;
+
+boost::asio::ip::tcp::endpoint FrontDoor::endpoint() const { return parts_->server.endpoint(); }
+
+void FrontDoor::set_keys(Keys keys) { parts_->keys = std::move(keys); }
+
+void FrontDoor::set_tls(const Certificate& certificate) { parts_->server.set_tls(certificate); }
+
+}  // namespace duelcast
