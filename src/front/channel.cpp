@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 
-namespace duelcast {
+namespace duelcast::front {
 namespace {
 
 ssize_t outcome(ssize_t result) {
@@ -93,4 +93,4 @@ ssize_t Channel::write_tls(std::string_view bytes) {
   return written;
 }
 
-}  // namespace duelcast
+}  // namespace duelcast::front

@@ -8,7 +8,7 @@
 
 #include "front/descriptor.h"
 
-namespace duelcast {
+namespace duelcast::front {
 
 // A non-blocking byte stream to a client, plain or TLS. Reads and writes give the bytes moved, which is 0 if
 // they would block, or kEnded.
@@ -47,4 +47,4 @@ class Channel {
   std::unique_ptr<SSL, FreeTls> tls_;
 };
 
-}  // namespace duelcast
+}  // namespace duelcast::front

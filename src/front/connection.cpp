@@ -1,6 +1,6 @@
 #include "front/connection.h"
 
-namespace duelcast {
+namespace duelcast::front {
 namespace {
 
 constexpr Duration kFlushTime = 10s;
@@ -130,4 +130,4 @@ void Connection::update_watch() {
   if (!poller_.watch(*this, channel_.descriptor(), events)) drop();
 }
 
-}  // namespace duelcast
+}  // namespace duelcast::front

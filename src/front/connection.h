@@ -6,7 +6,7 @@
 #include "front/channel.h"
 #include "front/poller.h"
 
-namespace duelcast {
+namespace duelcast::front {
 
 // What HTTP and WebSocket connections share: writing at once, a queue only while the socket is full, and a
 // close that loses nothing. No protected method calls a virtual one, or destroys the connection.
@@ -73,4 +73,4 @@ class Connection : public Pollable {
   bool paused_ = false;
 };
 
-}  // namespace duelcast
+}  // namespace duelcast::front

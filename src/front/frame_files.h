@@ -6,7 +6,7 @@
 #include "edge/session.h"
 #include "front/descriptor.h"
 
-namespace duelcast {
+namespace duelcast::front {
 
 // Puts large frames that many sockets send into memory files. The kernel then shares their pages among the
 // sockets, instead of copying the frame for each.
@@ -38,4 +38,4 @@ class FrameFiles {
   std::deque<Entry> entries_;
 };
 
-}  // namespace duelcast
+}  // namespace duelcast::front

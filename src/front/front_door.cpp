@@ -20,14 +20,14 @@ struct FrontDoor::Parts {
       : keys(std::move(options.keys)),
         server(io, for_clients(std::move(options.http), node.metrics()),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
-                 calls::dispatch({edge, node, keys, files, request, respond});
+                 front::dispatch({edge, node, keys, files, request, respond});
                }) {
     node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
                          [this] { return files.open_files(); });
   }
 
   Keys keys;
-  FrameFiles files;
+  front::FrameFiles files;
   HttpServer server;
 };
 

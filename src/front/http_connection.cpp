@@ -4,7 +4,7 @@
 
 #include <boost/url/parse.hpp>
 
-namespace duelcast {
+namespace duelcast::front {
 namespace {
 
 namespace http = boost::beast::http;
@@ -130,4 +130,4 @@ void HttpConnection::refuse(const Error& error) {
   finish();
 }
 
-}  // namespace duelcast
+}  // namespace duelcast::front

@@ -5,7 +5,7 @@
 #include "front/connection.h"
 #include "front/http_server.h"
 
-namespace duelcast {
+namespace duelcast::front {
 
 // Reads requests, and has one answered at a time.
 class HttpConnection final : public Connection {
@@ -42,4 +42,4 @@ class HttpConnection final : public Connection {
   bool handling_ = false;
 };
 
-}  // namespace duelcast
+}  // namespace duelcast::front

@@ -12,6 +12,7 @@ namespace duelcast {
 namespace {
 
 using boost::asio::ip::tcp;
+using namespace front;
 namespace ssl = boost::asio::ssl;
 
 constexpr size_t kAcceptsPerTurn = 32;

@@ -13,9 +13,11 @@
 
 namespace duelcast {
 
+namespace front {
 class Channel;
-class Metrics;
 class Poller;
+}  // namespace front
+class Metrics;
 
 // Valid until the handler returns.
 struct HttpRequest {
@@ -49,7 +51,7 @@ struct HttpResponse {
   // Ends the connection, even if the client asked to keep it.
   bool closes = false;
   // With status 101: takes over the connection, and the bytes that came after the request.
-  std::function<void(Poller&, Channel, std::string early)> upgrade;
+  std::function<void(front::Poller&, front::Channel, std::string early)> upgrade;
 };
 
 // Call it once, at once or later. It does nothing if the connection or the server has gone.

@@ -4,7 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
-namespace duelcast {
+namespace duelcast::front {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -114,4 +114,4 @@ void Poller::settle() {
   }
 }
 
-}  // namespace duelcast
+}  // namespace duelcast::front

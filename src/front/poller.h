@@ -12,7 +12,7 @@
 #include "base/time.h"
 #include "node/metrics.h"
 
-namespace duelcast {
+namespace duelcast::front {
 
 // Owned by its poller, which makes every call below from the event loop.
 class Pollable {
@@ -96,4 +96,4 @@ class Poller {
   std::shared_ptr<Poller*> self_ = std::make_shared<Poller*>(this);
 };
 
-}  // namespace duelcast
+}  // namespace duelcast::front

@@ -9,7 +9,7 @@
 #include "front/frame_reader.h"
 #include "protocol/frame.h"
 
-namespace duelcast {
+namespace duelcast::front {
 namespace {
 
 using boost::beast::websocket::close_code;
@@ -130,4 +130,4 @@ HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files
   return response;
 }
 
-}  // namespace duelcast
+}  // namespace duelcast::front

@@ -4,7 +4,7 @@
 #include "front/frame_files.h"
 #include "front/http_server.h"
 
-namespace duelcast {
+namespace duelcast::front {
 
 // May throw Refusal, which the client gets as a Goodbye.
 using OpenSession = std::function<std::unique_ptr<Session>(Socket&)>;
@@ -13,4 +13,4 @@ using OpenSession = std::function<std::unique_ptr<Session>(Socket&)>;
 // not a WebSocket handshake. `files` must outlive the server.
 HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session);
 
-}  // namespace duelcast
+}  // namespace duelcast::front

@@ -3,7 +3,7 @@
 #include "front/calls/call.h"
 #include "front/json_reader.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 namespace json = boost::json;
@@ -99,4 +99,4 @@ std::span<const Route> battle_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

@@ -9,7 +9,7 @@
 
 #include "front/battle_json.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 using boost::beast::http::verb;
@@ -142,4 +142,4 @@ void dispatch(Call call) {
   route.handle(call);
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

@@ -8,7 +8,7 @@
 #include "front/http_server.h"
 #include "front/tokens.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 
 // Valid until the handler returns. What waits for the edge keeps `edge` and `node`, and copies the rest.
 struct Call {
@@ -77,4 +77,4 @@ void dispatch(Call call);
 // The web player's file for a path that starts with /player.
 HttpResponse player_file(const HttpRequest& request);
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

@@ -5,7 +5,7 @@
 #include "front/calls/segments.h"
 #include "model/segment.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
@@ -115,4 +115,4 @@ std::span<const Route> hls_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

@@ -3,7 +3,7 @@
 
 #include "front/calls/call.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 using namespace std::string_view_literals;
@@ -45,4 +45,4 @@ HttpResponse player_file(const HttpRequest& request) {
           .headers = "Referrer-Policy: no-referrer\r\n"};
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

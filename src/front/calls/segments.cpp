@@ -3,7 +3,7 @@
 
 #include "media/codec.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 // A shared cache would give these to clients that show no token.
@@ -65,4 +65,4 @@ std::span<const Route> segment_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

@@ -2,10 +2,10 @@
 
 #include "front/calls/call.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 
 // Both throw Refusal(unsupported) for a battle of another codec.
 void require_h264(const Battle& battle);
 Bytes init_segment(const Battle& battle, Size size);
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

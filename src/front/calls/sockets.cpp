@@ -2,7 +2,7 @@
 #include "front/calls/call.h"
 #include "front/web_socket.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 void upgrade(const Call& call, OpenSession open_session) {
@@ -37,4 +37,4 @@ std::span<const Route> socket_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front

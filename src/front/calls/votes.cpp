@@ -5,7 +5,7 @@
 #include "front/calls/call.h"
 #include "front/json_reader.h"
 
-namespace duelcast::calls {
+namespace duelcast::front {
 namespace {
 
 HttpResponse response_to(VoteAnswer answer, const Battle& battle) {
@@ -76,4 +76,4 @@ std::span<const Route> vote_routes() {
   return {&kRoute, 1};
 }
 
-}  // namespace duelcast::calls
+}  // namespace duelcast::front
