@@ -20,13 +20,19 @@ class CutSource : public Part {
   };
 
   CutSource(Node& node, Leaders& leaders, Listener& listener);
+  ~CutSource() override;
 
-  // Brings the newest cut at once, and then every later one, without gaps while the window allows.
+  // Brings the newest cut at once, and then every later one, without gaps while the window allows. After
+  // the last cut, fetches work until the window has passed and `ended` ends the following.
   void follow(const BattleId& battle);
   // Brings one cut of a followed battle. An index that is not cut yet is ignored, as following brings it.
   void fetch(const BattleId& battle, Index index);
   // Also drops the battle's open fetches.
   void unfollow(const BattleId& battle);
+
+ private:
+  class Followed;
+  std::unique_ptr<Followed> followed_;
 };
 
 }  // namespace duelcast

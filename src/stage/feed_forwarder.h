@@ -5,6 +5,10 @@
 
 namespace duelcast {
 
+namespace stage {
+class FeedHub;
+}
+
 // An edge's side of the hosts' connections. It keeps each chunk until the stage has committed it.
 class FeedForwarder : public Part {
  public:
@@ -13,6 +17,14 @@ class FeedForwarder : public Part {
 
   // Sessions must be destroyed before the forwarder.
   std::unique_ptr<Session> open(Socket& socket, Grant grant);
+
+  // Sends the hosts to other edges.
+  void on_drain() override;
+  // The battle's feeds.
+  uint64_t load_of(const BattleId& battle) const override;
+
+ private:
+  std::unique_ptr<stage::FeedHub> hub_;
 };
 
 }  // namespace duelcast

@@ -18,6 +18,7 @@ class StageClient : public Part {
   using Watcher = std::function<void(const BattleId&, const Result<BattlePtr>&)>;
 
   StageClient(Node& node, Leaders& leaders, Watcher watcher);
+  ~StageClient() override;
 
   // A fresh ID on a healthy shard. Nothing is stored. An empty result means that no stage is known to work.
   std::optional<BattleId> mint();
@@ -28,6 +29,12 @@ class StageClient : public Part {
 
   void watch(const BattleId& battle);
   void unwatch(const BattleId& battle);
+
+  void on_fleet_change() override;
+
+ private:
+  class Calls;
+  std::unique_ptr<Calls> calls_;
 };
 
 }  // namespace duelcast

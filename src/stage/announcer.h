@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "stage/term.h"
+
+namespace duelcast::stage {
+
+// Tells the platform each final, until the log says that it was taken.
+class Announcer : public Observer {
+ public:
+  explicit Announcer(Term& term);
+
+  void on_change(const Staged& staged) override;
+
+ private:
+  void add(uint64_t serial);
+  void send_due();
+  void send(uint64_t serial, const BattleId& id);
+  void finish(uint64_t serial, bool delivered);
+
+  Term& term_;
+  // The finals in hand by serial, each with its wait after the next failure.
+  std::map<uint64_t, Duration> backoffs_;
+  std::set<std::pair<Time, uint64_t>> due_;
+  size_t in_flight_ = 0;
+  uint64_t& failures_;
+  Timer timer_;
+};
+
+}  // namespace duelcast::stage

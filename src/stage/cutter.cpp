@@ -1,0 +1,76 @@
+#include "stage/cutter.h"
+
+#include <algorithm>
+
+namespace duelcast::stage {
+namespace {
+
+// A second chunk that waits this long before several cuts in a row guards against no jitter, and only delays
+// the picture by a period.
+constexpr Duration kJitter = 125ms;
+constexpr uint8_t kSpareCuts = 4;
+
+}  // namespace
+
+Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
+    : slot(staged.cut_at + staged.period() - (staged.battle.newest == 0 ? staged.head_start() : 0s)),
+      cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }),
+      close(cutter.term_.node, [&] { cutter.term_.propose(step::CloseVoting{staged.serial()}); }) {}
+
+Cutter::Cutter(Term& term, Scorer& scorer)
+    : term_(term),
+      scorer_(scorer),
+      cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
+      missed_(
+          term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
+      held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")) {}
+
+void Cutter::on_change(const Staged& staged) {
+  if (staged.battle.phase == Phase::ended) {
+    clocks_.erase(staged.serial());
+  } else if (const auto [found, added] = clocks_.try_emplace(staged.serial(), *this, staged); added) {
+    schedule(staged, found->second);
+  }
+}
+
+void Cutter::on_cut(const Staged& staged) {
+  ++cuts_;
+  held_ += std::ranges::count(staged.timeline.cuts.rbegin()->second.states, TileState::held);
+  if (staged.battle.newest == 0) return;
+  Clock& clock = clocks_.at(staged.serial());
+  const int64_t missed = (term_.node.now() - clock.slot) / staged.period();
+  missed_ += missed;
+  clock.slot += (missed + 1) * staged.period();
+  schedule(staged, clock);
+}
+
+void Cutter::on_chunk(const Staged& staged, Seat seat) {
+  clocks_.at(staged.serial()).arrived[seat] = term_.node.now();
+}
+
+void Cutter::schedule(const Staged& staged, Clock& clock) {
+  clock.cut.set(Term::tick_from(clock.slot));
+  // Closing between two cuts lets the very next one show the result.
+  const Duration left = staged.voting_left(*staged.battle.newest);
+  if (staged.battle.phase == Phase::voting && left < staged.period()) clock.close.set(staged.cut_at + left);
+}
+
+void Cutter::propose_cut(const Staged& staged, Clock& clock) {
+  scorer_.propose_counts(staged.serial());
+  term_.propose(step::MakeCut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)});
+}
+
+uint8_t Cutter::pick_skips(const Staged& staged, Clock& clock) const {
+  uint8_t skips = 0;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const bool spare = staged.timeline.seats[seat].waiting.size() == SeatQueue::kLength &&
+                       term_.node.now() - clock.arrived[seat] >= kJitter;
+    clock.spare[seat] = spare ? clock.spare[seat] + 1 : 0;
+    if (clock.spare[seat] < kSpareCuts) continue;
+    clock.spare[seat] = 0;
+    skips |= 1U << seat;
+  }
+  return skips;
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,124 @@
+#include "stage/desk.h"
+
+#include "stage/rules.h"
+
+namespace duelcast::stage {
+namespace {
+
+// Overload refuses new battles first, then chunks and other commands, and never cuts. Edges are asked to
+// mint elsewhere at three quarters of the limits for new battles.
+constexpr size_t kMaxBattles = 4096;
+constexpr size_t kCreateBacklog = 8 << 20;
+constexpr size_t kChunkBacklog = 32 << 20;
+constexpr size_t kMaxWaiting = 16'384;
+constexpr Duration kWarnEvery = 1s;
+
+// Throws Refusal for a command that would change a stored battle.
+void check_on_stored(Battle battle, const command::Command& command) { amend(battle, command, 0); }
+
+}  // namespace
+
+Desk::Desk(Term& term)
+    : term_(term),
+      refused_(
+          term.node.metrics().counter("stage_overloaded_total", "Commands and chunks refused as overload")),
+      timer_(term.node, [this] { warn_edges(); }) {
+  timer_.set_soon();
+}
+
+void Desk::run(const BattleId& id, command::Command command, Answered answered) {
+  try {
+    check_command(command);
+  } catch (const Refusal& refusal) {
+    return answered(refusal.error(), 0);
+  }
+  if (id.shard != term_.shard) return answered(no_such_battle(), 0);
+  if (waiting_.size() >= kMaxWaiting) {
+    ++refused_;
+    return answered(Error{Code::overloaded, "too many commands wait for the battle's shard"}, 0);
+  }
+  step::Run step{.battle = id, .command = std::move(command)};
+  if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));
+  // If the battle is retired before this step applies, the step is refused and so starts nothing.
+  step.searched = term_.state.books().retired;
+  propose(std::move(step), std::move(answered));
+}
+
+void Desk::list(NodeId from, const List& list) {
+  const BattleId first{term_.shard, list.battle.nonce};
+  propose({.battle = first, .command = command::Read{}},
+          [=, this](const auto& /*result*/, uint64_t /*ticket*/) {
+            Listed listed{list.request};
+            const auto& battles = term_.state.by_id();
+            for (auto it = battles.lower_bound(first);
+                 it != battles.end() && listed.battles.size() < list.limit; ++it) {
+              if (it->second->battle.phase != Phase::ended) listed.battles.push_back(it->second->battle);
+            }
+            term_.services.clients.send(from, std::move(listed));
+          });
+}
+
+void Desk::add_chunk(const step::AddChunk& chunk) {
+  if (term_.backlog() < kChunkBacklog) return term_.propose_later(chunk);
+  ++refused_;
+  on_feed(chunk.source.feed, chunk.sequence, Code::overloaded);
+}
+
+void Desk::on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) {
+  if (auto waiting = waiting_.extract(request)) waiting.mapped()(result, ticket);
+}
+
+void Desk::on_feed(const Feed& feed, uint64_t sequence, Code code) {
+  term_.services.feeds.send(feed.edge, FeedNews{feed.id, sequence, code});
+}
+
+void Desk::search(step::Run step, Answered answered) {
+  Archive& archive = term_.services.archive;
+  step.searched = archive.stored(term_.shard);
+  archive.find(step.battle, term_.guard([=, this](const Result<BattlePtr>& found) {
+    if (!found) return answered(found.error(), 0);
+    step::Run admitted = step;
+    try {
+      if (*found) {
+        check_on_stored(**found, step.command);
+      } else if (const auto* create = std::get_if<command::Create>(&step.command)) {
+        admit(admitted, create->spec);
+      }
+    } catch (const Refusal& refusal) {
+      return answered(refusal.error(), 0);
+    }
+    if (*found) return answered(found->get(), 0);
+    propose(std::move(admitted), answered);
+  }));
+}
+
+void Desk::admit(step::Run& step, const BattleSpec& spec) {
+  if (term_.state.battles().size() + waiting_.size() >= kMaxBattles || term_.backlog() >= kCreateBacklog) {
+    ++refused_;
+    throw Refusal(Code::overloaded, "the shard of this ID is full: create the battle under a new ID");
+  }
+  step.lanes = term_.services.lanes.pick_lanes();
+  if (step.lanes.empty()) throw Refusal(Code::unavailable, "no tally cell is known to work");
+  step.key = term_.node.world().random();
+  step.window = term_.node.settings().cut_window / spec.media.segment() + 1;
+}
+
+void Desk::propose(step::Run step, Answered answered) {
+  step.request = ++last_request_;
+  waiting_.emplace(step.request, std::move(answered));
+  term_.propose(std::move(step));
+}
+
+bool Desk::crowded() const {
+  return term_.state.battles().size() >= kMaxBattles * 3 / 4 || term_.backlog() >= kCreateBacklog * 3 / 4;
+}
+
+void Desk::warn_edges() {
+  timer_.set_in(kWarnEvery);
+  if (!crowded()) return;
+  for (const NodeId edge : term_.node.fleet().with_role(Role::edge)) {
+    term_.services.clients.send(edge, Full{term_.shard});
+  }
+}
+
+}  // namespace duelcast::stage

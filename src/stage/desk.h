@@ -1,0 +1,38 @@
+#pragma once
+
+#include "stage/term.h"
+
+namespace duelcast::stage {
+
+// Where a leader takes commands and chunks. A command goes through the log even if it only reads, so a
+// deposed leader cannot answer. Only a stored result, which never changes, is answered without it.
+class Desk : public Observer {
+ public:
+  // May be called at once, and is never called once the term is over.
+  using Answered = std::function<void(const Result<const Battle*>&, uint64_t ticket)>;
+
+  explicit Desk(Term& term);
+
+  void run(const BattleId& id, command::Command command, Answered answered);
+  void list(NodeId from, const List& list);
+  void add_chunk(const step::AddChunk& chunk);
+
+  void on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) override;
+  void on_feed(const Feed& feed, uint64_t sequence, Code code) override;
+
+ private:
+  void search(step::Run step, Answered answered);
+  // Fills in what the leader picks for a new battle, or throws Refusal.
+  void admit(step::Run& step, const BattleSpec& spec);
+  void propose(step::Run step, Answered answered);
+  bool crowded() const;
+  void warn_edges();
+
+  Term& term_;
+  absl::flat_hash_map<uint64_t, Answered> waiting_;
+  uint64_t last_request_ = 0;
+  uint64_t& refused_;
+  Timer timer_;
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,26 @@
+#include "stage/feed_forwarder.h"
+
+#include "stage/host_session.h"
+
+namespace duelcast {
+
+FeedForwarder::FeedForwarder(Node& node, Leaders& leaders)
+    : Part(node), hub_(std::make_unique<stage::FeedHub>(node, leaders)) {}
+
+FeedForwarder::~FeedForwarder() = default;
+
+std::unique_ptr<Session> FeedForwarder::open(Socket& socket, Grant grant) {
+  return std::make_unique<stage::HostSession>(*hub_, socket, std::move(grant));
+}
+
+void FeedForwarder::on_drain() {
+  for (const auto& [id, session] : hub_->sessions) session->end(Code::draining, "this edge is shutting down");
+}
+
+uint64_t FeedForwarder::load_of(const BattleId& battle) const {
+  return std::ranges::count_if(hub_->sessions, [&](const auto& entry) {
+    return entry.second->feeding() && entry.second->battle() == battle;
+  });
+}
+
+}  // namespace duelcast

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "stage/announcer.h"
+#include "stage/audience.h"
+#include "stage/cutter.h"
+#include "stage/janitor.h"
+
+namespace duelcast::stage {
+
+// The duties of a shard's leader. They live for one term, and keep nothing that the next leader needs.
+class Leader {
+ public:
+  Leader(Services& services, LogNumber log, const ShardState& state) : term_(services, log, state) {
+    for (const auto& [serial, staged] : state.battles()) {
+      for (Observer* observer : observers_) observer->on_change(staged);
+    }
+  }
+
+  std::span<Observer* const> observers() const { return observers_; }
+  Scorer& scorer() { return scorer_; }
+
+  // Takes one item of a batch of requests. `replies` is the outbox for that kind of client.
+  template <class Request, class Replies>
+  void take(NodeId from, Request request, Outbox<Replies>& replies) {
+    if (callers_.insert({from, Replies::kType}).second) {
+      farewells_.emplace_back(
+          [from, &replies, shard = term_.shard] { replies.send(from, NotLeader{shard}); });
+    }
+    if constexpr (std::is_same_v<Request, Ask>) {
+      desk_.run(request.battle, std::move(request.command),
+                [from, id = request.request, &replies](const Result<const Battle*>& result, uint64_t ticket) {
+                  replies.send(from, result ? Answer{id, {}, **result, ticket} : Answer{id, result.error()});
+                });
+    } else if constexpr (std::is_same_v<Request, List>) {
+      desk_.list(from, request);
+    } else if constexpr (std::is_same_v<Request, step::OpenFeed>) {
+      term_.propose(request);
+    } else if constexpr (std::is_same_v<Request, step::AddChunk>) {
+      desk_.add_chunk(request);
+    } else {
+      audience_.take(from, request);
+    }
+  }
+
+  void forget(NodeId peer) { audience_.forget(peer); }
+  // Has every client of this term ask again, which it would not do if this node were elected again.
+  void resign() {
+    for (const auto& farewell : farewells_) farewell();
+  }
+
+ private:
+  Term term_;
+  Scorer scorer_{term_};
+  Cutter cutter_{term_, scorer_};
+  Janitor janitor_{term_};
+  Announcer announcer_{term_};
+  Desk desk_{term_};
+  Audience audience_{term_, desk_};
+  std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &audience_};
+  std::set<std::pair<NodeId, uint16_t>> callers_;
+  std::vector<std::function<void()>> farewells_;
+};
+
+}  // namespace duelcast::stage

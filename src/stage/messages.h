@@ -1,0 +1,133 @@
+// What stages and their clients say to each other. Each kind of client has one message type for each
+// direction, which carries all that it has for a peer in one turn.
+#pragma once
+
+#include "base/error.h"
+#include "stage/results.h"
+#include "stage/steps.h"
+
+namespace duelcast::stage {
+
+template <uint16_t Type, class... Items>
+struct Batch {
+  static constexpr uint16_t kType = Type;
+  using Item = std::variant<Items...>;
+  std::vector<Item> items;
+};
+
+// The sender does not lead that shard, and has dropped the client's requests and subscriptions.
+struct NotLeader {
+  LogId shard;
+};
+
+// StageClient.
+
+struct Ask {
+  BattleId battle;
+  uint64_t request = 0;
+  command::Command command;
+};
+struct Answer {
+  uint64_t request = 0;
+  Error error;
+  std::optional<Battle> battle;
+  uint64_t ticket = 0;
+};
+// The shard's battles that have not ended, from this nonce on.
+struct List {
+  BattleId battle;
+  uint64_t request = 0;
+  uint64_t limit = 0;
+};
+struct Listed {
+  uint64_t request = 0;
+  std::vector<Battle> battles;
+};
+struct Watch {
+  BattleId battle;
+};
+struct Unwatch {
+  BattleId battle;
+};
+// Empty if the battle is unknown.
+struct Watched {
+  BattleId id;
+  std::optional<Battle> battle;
+};
+// Repeated while the shard wants no new battles.
+struct Full {
+  LogId shard;
+};
+
+using ClientRequests = Batch<200, Ask, List, Watch, Unwatch>;
+using ClientReplies = Batch<201, NotLeader, Answer, Listed, Watched, Full>;
+
+// CutSource.
+
+struct Follow {
+  BattleId battle;
+  // Tells this subscription's cuts from those of an earlier one.
+  uint64_t subscription = 0;
+  // Empty for the newest.
+  std::optional<Index> next;
+};
+struct Unfollow {
+  BattleId battle;
+};
+struct Fetch {
+  BattleId battle;
+  Index index = 0;
+};
+struct CutSent {
+  BattleId battle;
+  // 0 for a fetch.
+  uint64_t subscription = 0;
+  // A held tile has no chunk if the subscription's previous cut brought it.
+  Cut cut;
+};
+struct CutRefused {
+  BattleId battle;
+  std::optional<Index> index;
+  Code code = Code::ok;
+};
+
+using CutRequests = Batch<210, Follow, Unfollow, Fetch>;
+using CutReplies = Batch<211, NotLeader, CutSent, CutRefused>;
+
+// FeedForwarder. A feed reads the battle, which gives it a ticket, and then opens under that ticket. So an
+// opening that comes late or twice cannot displace a newer feed.
+
+struct FeedNews {
+  uint64_t feed = 0;
+  // 0 if it is about the feed itself.
+  uint64_t sequence = 0;
+  Code code = Code::ok;
+};
+
+using FeedRequests = Batch<220, Ask, step::OpenFeed, step::AddChunk>;
+using FeedReplies = Batch<221, NotLeader, Answer, FeedNews>;
+
+// Between the members of a cell.
+
+struct StoredMarks {
+  static constexpr uint16_t kType = 230;
+  std::map<LogId, uint64_t> marks;
+};
+struct AskResults {
+  static constexpr uint16_t kType = 231;
+  LogId shard;
+  uint64_t after = 0;
+};
+// All the kept results above `after`, up to `mark`.
+struct ResultPage {
+  static constexpr uint16_t kType = 232;
+  LogId shard;
+  uint64_t after = 0;
+  uint64_t mark = 0;
+  std::vector<StoredResult> results;
+};
+
+inline const LogId& shard_of(const auto& request) { return request.battle.shard; }
+inline const LogId& shard_of(const step::AddChunk& request) { return request.source.battle.shard; }
+
+}  // namespace duelcast::stage

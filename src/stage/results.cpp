@@ -1,0 +1,148 @@
+#include "stage/results.h"
+
+#include <absl/strings/str_cat.h>
+#include <sqlite3.h>
+
+#include "base/wire.h"
+
+namespace duelcast {
+namespace {
+
+// Covers the tables and the encoding of Battle.
+constexpr uint64_t kFormat = 1;
+
+constexpr const char* kSchema = R"(
+  PRAGMA journal_mode = WAL;
+  PRAGMA synchronous = FULL;
+  BEGIN;
+  CREATE TABLE IF NOT EXISTS results (id BLOB PRIMARY KEY, shard BLOB, sequence INT, closed_ms INT, battle BLOB);
+  CREATE INDEX IF NOT EXISTS results_by_sequence ON results (shard, sequence);
+  CREATE INDEX IF NOT EXISTS results_by_age ON results (closed_ms);
+  CREATE TABLE IF NOT EXISTS marks (shard BLOB PRIMARY KEY, sequence INT);
+)";
+
+void check(sqlite3* database, int status) {
+  if (status != SQLITE_OK && status != SQLITE_ROW && status != SQLITE_DONE) {
+    throw std::runtime_error(absl::StrCat("the result store failed: ", sqlite3_errmsg(database)));
+  }
+}
+
+void execute(sqlite3* database, const std::string& sql) {
+  check(database, sqlite3_exec(database, sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+// One statement. Numbers are bound as numbers, and everything else in the wire encoding.
+class Query {
+ public:
+  template <class... Values>
+  Query(sqlite3* database, const char* sql, const Values&... values) : database_(database) {
+    sqlite3_stmt* statement = nullptr;
+    check(database, sqlite3_prepare_v2(database, sql, -1, &statement, nullptr));
+    statement_.reset(statement);
+    (bind(values), ...);
+  }
+
+  // Whether it gave a row.
+  bool step() {
+    const int status = sqlite3_step(statement_.get());
+    check(database_, status);
+    return status == SQLITE_ROW;
+  }
+  uint64_t number(int column) { return sqlite3_column_int64(statement_.get(), column); }
+  template <class T>
+  T decoded(int column) {
+    const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_.get(), column));
+    return wire::decode<T>(std::string_view(data, sqlite3_column_bytes(statement_.get(), column)));
+  }
+
+ private:
+  void bind(uint64_t number) { check(database_, sqlite3_bind_int64(statement_.get(), ++bound_, number)); }
+  template <class T>
+  void bind(const T& value) {
+    const std::string bytes = wire::encode(value);
+    check(database_,
+          sqlite3_bind_blob64(statement_.get(), ++bound_, bytes.data(), bytes.size(), SQLITE_TRANSIENT));
+  }
+
+  sqlite3* database_;
+  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_{nullptr, sqlite3_finalize};
+  int bound_ = 0;
+};
+
+uint64_t format_of(sqlite3* database) {
+  Query query(database, "PRAGMA user_version");
+  query.step();
+  return query.number(0);
+}
+
+}  // namespace
+
+ResultStore::ResultStore(const std::string& path) : database_(nullptr, sqlite3_close) {
+  sqlite3* database = nullptr;
+  const int status = sqlite3_open(path.c_str(), &database);
+  database_.reset(database);
+  check(database, status);
+  if (const uint64_t format = format_of(database); format > kFormat) {
+    throw std::runtime_error(absl::StrCat(path, " has format ", format, ", and this build reads ", kFormat));
+  }
+  execute(database, absl::StrCat(kSchema, "PRAGMA user_version = ", kFormat, "; COMMIT;"));
+}
+
+ResultStore ResultStore::copy() const {
+  ResultStore target;
+  sqlite3_backup* backup = sqlite3_backup_init(target.database_.get(), "main", database_.get(), "main");
+  sqlite3_backup_step(backup, -1);
+  check(target.database_.get(), sqlite3_backup_finish(backup));
+  return target;
+}
+
+std::map<LogId, uint64_t> ResultStore::marks() const {
+  std::map<LogId, uint64_t> marks;
+  for (Query query(database_.get(), "SELECT shard, sequence FROM marks"); query.step();) {
+    marks[query.decoded<LogId>(0)] = query.number(1);
+  }
+  return marks;
+}
+
+void ResultStore::add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark) {
+  sqlite3* database = database_.get();
+  execute(database, "BEGIN");
+  try {
+    for (const auto& [sequence, battle] : results) {
+      Query(database, "REPLACE INTO results VALUES (?, ?, ?, ?, ?)", battle.id, shard, sequence,
+            battle.closed_ms, battle)
+          .step();
+    }
+    Query(database, "REPLACE INTO marks VALUES (?, ?)", shard, mark).step();
+    execute(database, "COMMIT");
+  } catch (const std::runtime_error&) {
+    // After some failures SQLite has rolled back by itself, so this may fail too.
+    sqlite3_exec(database, "ROLLBACK", nullptr, nullptr, nullptr);
+    throw;
+  }
+}
+
+std::optional<Battle> ResultStore::find(const BattleId& id) const {
+  Query query(database_.get(), "SELECT battle FROM results WHERE id = ?", id);
+  if (!query.step()) return std::nullopt;
+  return query.decoded<Battle>(0);
+}
+
+std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, size_t limit) const {
+  Query query(
+      database_.get(),
+      "SELECT sequence, battle FROM results WHERE shard = ? AND sequence > ? ORDER BY sequence LIMIT ?",
+      shard, after, limit);
+  std::vector<StoredResult> results;
+  while (query.step()) results.push_back({query.number(0), query.decoded<Battle>(1)});
+  return results;
+}
+
+void ResultStore::prune(WallMs before, size_t limit) {
+  Query(database_.get(),
+        "DELETE FROM results WHERE rowid IN (SELECT rowid FROM results WHERE closed_ms < ? LIMIT ?)", before,
+        limit)
+      .step();
+}
+
+}  // namespace duelcast

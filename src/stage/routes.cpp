@@ -1,0 +1,50 @@
+#include "stage/routes.h"
+
+namespace duelcast::stage {
+namespace {
+
+// For a node that refuses or resets while it still passes for the leader.
+constexpr Duration kRetry = 50ms;
+
+}  // namespace
+
+Routes::Routes(Node& node, Leaders& leaders, Resend resend)
+    : Part(node), leaders_(leaders), resend_(std::move(resend)), retry_(node, [this] {
+        for (const auto& [number, cell] : node_.fleet().cells()) review(number);
+      }) {
+  leaders.listen([this](CellNumber cell) { review(cell); });
+}
+
+bool Routes::exists(const LogId& shard) const {
+  const Cell* cell = node_.fleet().find_cell(shard.cell);
+  return cell != nullptr && cell->role == Role::stage && shard.log < cell->logs;
+}
+
+NodeId Routes::leader(const LogId& shard) {
+  if (!exists(shard)) return NodeId::none;
+  const auto found = routes_.find(any_epoch(shard));
+  if (found != routes_.end()) return found->second;
+  return routes_[any_epoch(shard)] = leaders_.leader(shard);
+}
+
+void Routes::on_not_leader(NodeId from, const LogId& shard) {
+  const auto found = routes_.find(any_epoch(shard));
+  if (found == routes_.end() || found->second != from) return;
+  found->second = NodeId::none;
+  retry_.set_by(node_.now() + kRetry);
+}
+
+void Routes::on_peer_reset(NodeId peer) {
+  for (const auto& [shard, leader] : routes_) on_not_leader(peer, shard);
+}
+
+void Routes::review(CellNumber cell) {
+  std::vector<LogId> moved;
+  for (auto it = routes_.lower_bound({0, cell, 0}); it != routes_.end() && it->first.cell == cell; ++it) {
+    const NodeId leader = leaders_.leader(it->first);
+    if (std::exchange(it->second, leader) != leader && leader != NodeId::none) moved.push_back(it->first);
+  }
+  for (const LogId& shard : moved) resend_(shard);
+}
+
+}  // namespace duelcast::stage

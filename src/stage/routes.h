@@ -1,0 +1,81 @@
+#pragma once
+
+#include "log/leaders.h"
+#include "stage/messages.h"
+#include "stage/outbox.h"
+
+namespace duelcast::stage {
+
+// Where a client sends each shard's requests, and when it must send them all again.
+class Routes : public Part {
+ public:
+  // Gets a shard with epoch 0, which stands for all its epochs. It is never called from within `leader`.
+  using Resend = std::function<void(const LogId& shard)>;
+
+  Routes(Node& node, Leaders& leaders, Resend resend);
+
+  static LogId any_epoch(const LogId& shard) { return {0, shard.cell, shard.log}; }
+  // Whether the fleet has such a shard.
+  bool exists(const LogId& shard) const;
+  // With NodeId::none, a resend follows once there is a leader.
+  NodeId leader(const LogId& shard);
+  void on_not_leader(NodeId from, const LogId& shard);
+  void on_peer_reset(NodeId peer) override;
+
+ private:
+  void review(CellNumber cell);
+
+  Leaders& leaders_;
+  Resend resend_;
+  absl::btree_map<LogId, NodeId> routes_;
+  Timer retry_;
+};
+
+// A client's link to all shards. `client.receive(reply)` gets each reply, and `client.resend(shard)` must
+// repeat the requests that are still open there.
+template <class Requests, class Replies>
+class Channel {
+ public:
+  template <class Client>
+  Channel(Node& node, Leaders& leaders, Client& client)
+      : routes_(node, leaders, [&client](const LogId& shard) { client.resend(shard); }), outbox_(node) {
+    node.on<Replies>([this, &client](NodeId from, Replies replies) {
+      const auto receive = [&]<class Item>(Item& item) {
+        if constexpr (std::is_same_v<Item, NotLeader>) {
+          routes_.on_not_leader(from, item.shard);
+        } else {
+          client.receive(std::move(item));
+        }
+      };
+      for (auto& item : replies.items) std::visit(receive, item);
+    });
+  }
+
+  bool exists(const LogId& shard) const { return routes_.exists(shard); }
+  void send(const auto& request) {
+    const NodeId leader = routes_.leader(shard_of(request));
+    if (leader != NodeId::none) outbox_.send(leader, request);
+  }
+
+ private:
+  Routes routes_;
+  Outbox<Requests> outbox_;
+};
+
+// Orders battles so that those of one route are adjacent.
+struct ByRoute {
+  static auto key(const BattleId& id) {
+    return std::tie(id.shard.cell, id.shard.log, id.shard.epoch, id.nonce);
+  }
+  bool operator()(const BattleId& a, const BattleId& b) const { return key(a) < key(b); }
+};
+
+// Calls visit(battle, value) for the entries of a map ordered ByRoute that a resend is about.
+void for_route(auto& map, const LogId& shard, const auto& visit) {
+  for (auto it = map.lower_bound(BattleId{shard, 0}); it != map.end(); ++it) {
+    if (Routes::any_epoch(it->first.shard) != shard) break;
+    visit(it->first, it->second);
+  }
+}
+
+}  // namespace duelcast::stage

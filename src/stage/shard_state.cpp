@@ -1,0 +1,229 @@
+#include "stage/shard_state.h"
+
+#include "base/wire.h"
+#include "stage/rules.h"
+
+namespace duelcast::stage {
+namespace {
+
+Staged* look_up(const auto& index, const auto& key) {
+  const auto found = index.find(key);
+  return found == index.end() ? nullptr : found->second;
+}
+
+void check_format(wire::Reader& reader) {
+  invariant(reader.get<uint8_t>() == kFormat, "the stage's log is in a format that this build reads");
+}
+
+}  // namespace
+
+// Applies the steps of one entry. A step that comes too late, or twice, does nothing.
+class ShardState::Applier {
+ public:
+  Applier(ShardState& shard, WallMs wall_ms, Time now, std::span<Observer* const> observers)
+      : shard_(shard), books_(shard.books_), wall_ms_(wall_ms), now_(now), observers_(observers) {}
+
+  void operator()(const step::Run& step) {
+    Result<const Battle*> result;
+    try {
+      Staged* staged = look_up(shard_.by_id_, step.battle);
+      if (staged != nullptr) run(*staged, step.command);
+      result = staged != nullptr ? &staged->battle : &create(step).battle;
+    } catch (const Refusal& refusal) {
+      result = refusal.error();
+    }
+    tell(&Observer::on_answer, step.request, result, ++books_.last_ticket);
+  }
+
+  void operator()(const step::OpenFeed& step) {
+    if (open(step)) tell(&Observer::on_feed, step.feed, 0, Code::ok);
+  }
+
+  void operator()(const step::AddChunk& step) {
+    Staged* staged = open(step.source);
+    if (staged == nullptr) return;
+    const Seat seat = *staged->battle.hosts[step.source.host].seat;
+    staged->timeline.add_chunk(seat, step.sequence, step.chunk);
+    tell(&Observer::on_chunk, *staged, seat);
+    tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
+  }
+
+  void operator()(const step::MakeCut& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.phase == Phase::ended) return;
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
+    }
+    const uint64_t version = staged->battle.version;
+    staged->cut(wall_ms_, step.stale);
+    staged->cut_at = now_;
+    tell(&Observer::on_cut, *staged);
+    if (staged->battle.version != version) changed(*staged);
+  }
+
+  void operator()(const step::Count& step) {
+    if (Staged* staged = find(step.serial)) staged->count(step.points);
+  }
+
+  void operator()(const step::CloseVoting& step) {
+    if (Staged* staged = find(step.serial)) run(*staged, command::Close{});
+  }
+
+  void operator()(const step::Finalize& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
+    staged->finalize(step);
+    staged->final_at = now_;
+    if (step.notify) books_.unnotified.emplace(step.serial, staged->battle.id);
+    if (books_.unnotified.size() > kMaxUnnotified) books_.unnotified.erase(books_.unnotified.begin());
+    changed(*staged);
+  }
+
+  void operator()(const step::Notified& step) { books_.unnotified.erase(step.serial); }
+
+  void operator()(const step::Settle& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->sequence != 0) return;
+    staged->timeline = {};
+    staged->maxima = {};
+    staged->sequence = ++books_.settled;
+    shard_.by_sequence_.emplace(staged->sequence, staged);
+    changed(*staged);
+  }
+
+  void operator()(const step::Retire& step) {
+    while (books_.retired < step.sequence) {
+      const Staged* staged = shard_.by_sequence_.extract(++books_.retired).mapped();
+      shard_.by_id_.erase(staged->battle.id);
+      shard_.battles_.erase(staged->serial());
+    }
+  }
+
+ private:
+  void tell(auto event, const auto&... arguments) {
+    for (Observer* observer : observers_) (observer->*event)(arguments...);
+  }
+
+  Staged* find(uint64_t serial) {
+    const auto found = shard_.battles_.find(serial);
+    return found == shard_.battles_.end() ? nullptr : &found->second;
+  }
+
+  Staged& create(const step::Run& step) {
+    // The battle may be among the results that the leader did not search.
+    if (step.searched < books_.retired)
+      throw Refusal(Code::unavailable, "the stage is still gathering its stored results");
+    const auto* command = std::get_if<command::Create>(&step.command);
+    if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
+    BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
+    state.battle.ballot = {{step.battle.shard, ++books_.last_serial}, step.lanes, step.key};
+    state.maxima.resize(step.lanes.size());
+    state.cut(wall_ms_, false);
+    Staged& staged = shard_.add(std::move(state), now_);
+    changed(staged);
+    tell(&Observer::on_cut, staged);
+    return staged;
+  }
+
+  void run(Staged& staged, const command::Command& command) {
+    const bool settled = staged.sequence != 0;
+    if (settled && std::holds_alternative<command::TakeDown>(command)) return;
+    if (amend(staged.battle, command, wall_ms_)) changed(staged);
+    staged.ending |= std::holds_alternative<command::End>(command);
+  }
+
+  // Ends the feeds that the change has left without a seat.
+  void changed(Staged& staged) {
+    const Battle& battle = staged.battle;
+    std::array<bool, kSeats> fed{};
+    for (const Host& host : battle.hosts) {
+      if (host.seat) fed[*host.seat] = battle.phase != Phase::ended;
+    }
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if (fed[seat]) continue;
+      end_feed(staged.timeline.seats[seat].feed,
+               battle.phase == Phase::ended ? Code::ended : Code::forbidden);
+      staged.timeline.vacate(seat);
+    }
+    if (battle.taken_down) staged.timeline = {};
+    tell(&Observer::on_change, staged);
+  }
+
+  // Makes the feed its host's current one, or ends it and gives null.
+  Staged* open(const step::OpenFeed& step) {
+    Staged* staged = look_up(shard_.by_id_, step.battle);
+    if (staged == nullptr || staged->battle.phase == Phase::ended) return end_feed(step.feed, Code::ended);
+    const std::vector<Host>& hosts = staged->battle.hosts;
+    if (step.host >= hosts.size() || !hosts[step.host].seat) return end_feed(step.feed, Code::forbidden);
+    SeatQueue& queue = staged->timeline.seats[*hosts[step.host].seat];
+    if (step.feed.ticket < queue.feed.ticket) return end_feed(step.feed, Code::displaced);
+    if (step.feed.ticket > queue.feed.ticket) {
+      end_feed(std::exchange(queue.feed, step.feed), Code::displaced);
+      queue.sequence = 0;
+    }
+    return staged;
+  }
+
+  Staged* end_feed(const Feed& feed, Code code) {
+    if (feed.ticket != 0) tell(&Observer::on_feed, feed, 0, code);
+    return nullptr;
+  }
+
+  ShardState& shard_;
+  ShardBooks& books_;
+  WallMs wall_ms_;
+  Time now_;
+  std::span<Observer* const> observers_;
+};
+
+void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> observers) {
+  wire::Reader reader(entry);
+  check_format(reader);
+  Applier applier(*this, reader.get<WallMs>(), now, observers);
+  while (!reader.rest().empty()) std::visit(applier, reader.get<Step>());
+}
+
+// The first piece has everything but the chunks' bytes. Each chunk follows as a piece that shares its buffer.
+std::vector<Bytes> ShardState::snapshot() {
+  std::vector<Bytes> pieces(1);
+  std::string head = wire::encode(kFormat, books_);
+  for (auto& [serial, staged] : battles_) {
+    auto& chunks = staged.timeline.chunks;
+    size_t next = pieces.size();
+    for (auto& [number, chunk] : chunks) pieces.push_back(std::exchange(chunk, {}));
+    wire::Writer(head).put<BattleState>(staged);
+    for (auto& [number, chunk] : chunks) chunk = pieces[next++];
+  }
+  pieces[0] = Bytes(std::move(head));
+  return pieces;
+}
+
+void ShardState::restore(std::vector<Bytes> pieces, Time now) {
+  *this = {};
+  wire::Reader reader(pieces.at(0).view());
+  check_format(reader);
+  reader.get(books_);
+  for (size_t next = 1; !reader.rest().empty();) {
+    Staged& staged = add(reader.get<BattleState>(), now);
+    for (auto& [number, chunk] : staged.timeline.chunks) chunk = std::move(pieces.at(next++));
+  }
+}
+
+const Staged* ShardState::find(const BattleId& id) const { return look_up(by_id_, id); }
+
+const Staged* ShardState::find(uint64_t serial) const {
+  const auto found = battles_.find(serial);
+  return found == battles_.end() ? nullptr : &found->second;
+}
+
+const Staged* ShardState::find_result(uint64_t sequence) const { return look_up(by_sequence_, sequence); }
+
+Staged& ShardState::add(BattleState state, Time now) {
+  Staged& staged = battles_[state.serial()];
+  staged = {std::move(state), now, now};
+  by_id_.emplace(staged.battle.id, &staged);
+  if (staged.sequence != 0) by_sequence_.emplace(staged.sequence, &staged);
+  return staged;
+}
+
+}  // namespace duelcast::stage

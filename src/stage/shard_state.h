@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/error.h"
+#include "stage/battle_state.h"
+
+namespace duelcast::stage {
+
+// A battle on one replica.
+struct Staged : BattleState {
+  // When this replica learnt of the newest cut and of the final. They are not replicated, and are never
+  // earlier than the events, so a new leader that goes by them is never early.
+  Time cut_at;
+  Time final_at;
+};
+
+// Hears what committed steps did. Only a leader has any.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  // `ticket` is higher than that of any earlier command.
+  virtual void on_answer(uint64_t /*request*/, const Result<const Battle*>& /*result*/, uint64_t /*ticket*/) {
+  }
+  // A battle is new, settled, or has a new version.
+  virtual void on_change(const Staged& /*staged*/) {}
+  virtual void on_cut(const Staged& /*staged*/) {}
+  virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}
+  // A feed is open and has saved its chunks up to `sequence`, or with any other code than ok it is over.
+  virtual void on_feed(const Feed& /*feed*/, uint64_t /*sequence*/, Code /*code*/) {}
+};
+
+// What a shard replicates besides its battles.
+struct ShardBooks {
+  uint64_t last_serial = 0;
+  uint64_t last_ticket = 0;
+  // Results up to `retired` are only in the stores. The rest, up to `settled`, are in memory too.
+  uint64_t retired = 0;
+  uint64_t settled = 0;
+  // Finals that the platform has not taken, by serial.
+  absl::btree_map<uint64_t, BattleId> unnotified;
+};
+
+// The state that one shard's log drives.
+class ShardState {
+ public:
+  // Beyond this many, the oldest final is no longer announced.
+  static constexpr size_t kMaxUnnotified = 100'000;
+
+  void apply(const Bytes& entry, Time now, std::span<Observer* const> observers);
+  std::vector<Bytes> snapshot();
+  void restore(std::vector<Bytes> pieces, Time now);
+
+  const Staged* find(const BattleId& id) const;
+  const Staged* find(uint64_t serial) const;
+  // Null unless that result is settled and not retired.
+  const Staged* find_result(uint64_t sequence) const;
+  const std::map<uint64_t, Staged>& battles() const { return battles_; }
+  const absl::btree_map<BattleId, Staged*>& by_id() const { return by_id_; }
+  const ShardBooks& books() const { return books_; }
+
+ private:
+  class Applier;
+
+  Staged& add(BattleState state, Time now);
+
+  ShardBooks books_;
+  // By serial.
+  std::map<uint64_t, Staged> battles_;
+  absl::btree_map<BattleId, Staged*> by_id_;
+  absl::btree_map<uint64_t, Staged*> by_sequence_;
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,77 @@
+// What a shard's log holds. An entry is its format, the leader's wall time and a list of steps.
+#pragma once
+
+#include "stage/commands.h"
+#include "stage/timeline.h"
+
+namespace duelcast::stage {
+
+// Of entries and snapshots.
+inline constexpr uint8_t kFormat = 1;
+
+// By lane of the ballot, and then by host number.
+using LanePoints = std::vector<std::vector<Points>>;
+
+namespace step {
+
+struct Run {
+  // The leader's own name for whoever waits for the answer.
+  uint64_t request = 0;
+  BattleId battle;
+  command::Command command;
+  // The battle is not among the stored results up to this sequence.
+  uint64_t searched = 0;
+  // For Create: what the leader picked.
+  std::vector<LogId> lanes;
+  uint64_t key = 0;
+  uint32_t window = 0;
+};
+struct OpenFeed {
+  BattleId battle;
+  HostNumber host = 0;
+  Feed feed;
+};
+struct AddChunk {
+  OpenFeed source;
+  uint64_t sequence = 0;
+  Bytes chunk;
+};
+struct MakeCut {
+  uint64_t serial = 0;
+  bool stale = false;
+  // One bit for each seat that drops its older chunk first.
+  uint8_t skips = 0;
+};
+// Raises the maxima.
+struct Count {
+  uint64_t serial = 0;
+  LanePoints points;
+};
+struct CloseVoting {
+  uint64_t serial = 0;
+};
+struct Finalize {
+  uint64_t serial = 0;
+  LanePoints sealed;
+  // A lane's cell was refounded.
+  bool lost = false;
+  bool notify = false;
+};
+struct Notified {
+  uint64_t serial = 0;
+};
+// Drops an ended battle's cuts. It never changes again, so every replica stores it.
+struct Settle {
+  uint64_t serial = 0;
+};
+// Forgets the settled battles up to this sequence, which a majority has stored.
+struct Retire {
+  uint64_t sequence = 0;
+};
+
+}  // namespace step
+
+using Step = std::variant<step::Run, step::OpenFeed, step::AddChunk, step::MakeCut, step::Count,
+                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire>;
+
+}  // namespace duelcast::stage

@@ -1,0 +1,33 @@
+#include "stage/term.h"
+
+namespace duelcast::stage {
+namespace {
+
+// An entry is proposed as soon as it is this large.
+constexpr size_t kLargeEntryBytes = 1 << 20;
+
+}  // namespace
+
+Term::Term(Services& shared, LogNumber log, const ShardState& shard_state)
+    : services(shared),
+      node(shared.node),
+      shard(shared.replica.id(log)),
+      state(shard_state),
+      flush_(node, [this] { flush(); }) {}
+
+void Term::propose(const Step& step) {
+  propose_later(step);
+  flush_.set_soon();
+}
+
+void Term::propose_later(const Step& step) {
+  wire::Writer(entry_).put(step);
+  flush_.set_by(entry_.size() < kLargeEntryBytes ? tick_from(node.now()) : node.now());
+}
+
+void Term::flush() {
+  services.replica.propose(shard.log, Bytes(wire::encode(kFormat, node.world().wall_ms()) + entry_));
+  entry_.clear();
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "stage/archive.h"
+#include "stage/outbox.h"
+#include "stage/stage.h"
+#include "tally/lane_watcher.h"
+
+namespace duelcast::stage {
+
+// What the shards of one node share.
+struct Services {
+  Node& node;
+  Replica& replica;
+  LaneWatcher& lanes;
+  Archive& archive;
+  Notifier notifier;
+  Outbox<ClientReplies> clients{node};
+  Outbox<CutReplies> mixers{node};
+  Outbox<FeedReplies> feeds{node};
+};
+
+// One spell of leading a shard: what all the leader's duties read, and their way into the log.
+class Term {
+ public:
+  // Cuts are made on ticks, which all shards of a node share. So do their entries' writes and messages.
+  static constexpr Duration kTick = 25ms;
+  static Time tick_from(Time time) { return time + (kTick - time.time_since_epoch() % kTick) % kTick; }
+
+  Term(Services& shared, LogNumber log, const ShardState& shard_state);
+
+  // The step joins the entry that is proposed at the end of this turn.
+  void propose(const Step& step);
+  // The step can wait for the next tick.
+  void propose_later(const Step& step);
+  // Bytes that are not applied yet.
+  size_t backlog() const { return services.replica.backlog(shard.log) + entry_.size(); }
+
+  // Wraps a callback so that it does nothing once the term is over.
+  auto guard(auto callback) const {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto&&... arguments) {
+      if (!alive.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+  Services& services;
+  Node& node;
+  const LogId shard;
+  const ShardState& state;
+
+ private:
+  void flush();
+
+  std::string entry_;
+  Timer flush_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,90 @@
+#include "stage/timeline.h"
+
+namespace duelcast::stage {
+namespace {
+
+constexpr Duration kHold = 2s;
+
+ChunkNumber take_oldest(SeatQueue& queue) {
+  const ChunkNumber oldest = queue.waiting.front();
+  queue.waiting.erase(queue.waiting.begin());
+  return oldest;
+}
+
+}  // namespace
+
+void Timeline::add_chunk(Seat seat, uint64_t sequence, Bytes chunk) {
+  SeatQueue& queue = seats[seat];
+  if (sequence <= queue.sequence) return;
+  queue.sequence = sequence;
+  skip(seat);
+  queue.waiting.push_back(++last_chunk);
+  chunks.emplace(last_chunk, std::move(chunk));
+}
+
+void Timeline::skip(Seat seat) {
+  if (seats[seat].waiting.size() == SeatQueue::kLength) chunks.erase(take_oldest(seats[seat]));
+}
+
+void Timeline::vacate(Seat seat) {
+  drop_waiting(seats[seat]);
+  seats[seat] = {};
+}
+
+void Timeline::cut(const Battle& battle, CutHeader header) {
+  KeptCut& kept = cuts[header.index];
+  kept.header = std::move(header);
+  kept.header.seating.fill(kNoHost);
+  kept.states.fill(TileState::placeholder);
+  for (size_t number = 0; number < battle.hosts.size(); ++number) {
+    const Host& host = battle.hosts[number];
+    if (!host.seat) continue;
+    const Seat seat = *host.seat;
+    kept.header.seating[seat] = number;
+    kept.states[seat] = advance(seats[seat], host, battle.spec.media);
+    kept.chunks[seat] = seats[seat].shown;
+  }
+  if (cuts.size() > window) drop_oldest_cut();
+}
+
+Cut Timeline::expand(const Battle& battle, const KeptCut& kept) const {
+  Cut cut{battle.spec.media, kept.header};
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const HostNumber host = kept.header.seating[seat];
+    if (host == kNoHost) continue;
+    const ChunkNumber chunk = kept.chunks[seat];
+    cut.tiles[seat] = {kept.states[seat], battle.hosts[host].spec.name,
+                       chunk == 0 ? Bytes() : chunks.at(chunk)};
+  }
+  return cut;
+}
+
+TileState Timeline::advance(SeatQueue& queue, const Host& host, const Media& media) {
+  if (host.blanked) {
+    drop_waiting(queue);
+  } else if (!queue.waiting.empty()) {
+    queue.shown = take_oldest(queue);
+    queue.held = 0;
+    return TileState::live;
+  } else if (queue.shown != 0 && queue.held * media.segment() < kHold) {
+    ++queue.held;
+    return TileState::held;
+  }
+  queue.shown = 0;
+  return host.blanked ? TileState::blanked : TileState::placeholder;
+}
+
+void Timeline::drop_waiting(SeatQueue& queue) {
+  while (!queue.waiting.empty()) chunks.erase(take_oldest(queue));
+}
+
+// The cuts that name a chunk are consecutive, so the next cut tells whether it is still needed.
+void Timeline::drop_oldest_cut() {
+  const auto oldest = cuts.extract(cuts.begin());
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const ChunkNumber chunk = oldest.mapped().chunks[seat];
+    if (chunk != cuts.begin()->second.chunks[seat]) chunks.erase(chunk);
+  }
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,69 @@
+// One battle's replicated picture: the hosts' queues, the kept cuts and the chunks that either names.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "model/cut.h"
+#include "node/fleet.h"
+
+namespace duelcast::stage {
+
+// One connection of a host.
+struct Feed {
+  NodeId edge = NodeId::none;
+  // The edge's own name for it.
+  uint64_t id = 0;
+  // Given out by the shard's log, from 1. Of a host's feeds, the one with the highest ticket is shown.
+  uint64_t ticket = 0;
+};
+
+// From 1 in each battle. 0 names no chunk.
+using ChunkNumber = uint64_t;
+
+struct SeatQueue {
+  // The chunk for the next cut, and one against jitter. A third pushes the oldest out.
+  static constexpr size_t kLength = 2;
+
+  Feed feed;
+  // The feed's newest chunk so far. A resent one is not above it.
+  uint64_t sequence = 0;
+  std::vector<ChunkNumber> waiting;
+  // The newest cut's chunk, and in how many cuts it has been held.
+  ChunkNumber shown = 0;
+  uint8_t held = 0;
+};
+
+struct KeptCut {
+  CutHeader header;
+  std::array<TileState, kSeats> states{};
+  std::array<ChunkNumber, kSeats> chunks{};
+};
+
+struct Timeline {
+  // How many cuts are kept.
+  uint32_t window = 1;
+  std::array<SeatQueue, kSeats> seats;
+  std::map<Index, KeptCut> cuts;
+  ChunkNumber last_chunk = 0;
+  // These are slices of log entries. All chunks of an entry are dropped within seconds of each other, so
+  // pinning the entry costs little, and saves a copy.
+  absl::btree_map<ChunkNumber, Bytes> chunks;
+
+  void add_chunk(Seat seat, uint64_t sequence, Bytes chunk);
+  // Drops the older of two waiting chunks.
+  void skip(Seat seat);
+  void vacate(Seat seat);
+  // Completes the header's seating and takes a chunk for each seated host.
+  void cut(const Battle& battle, CutHeader header);
+  // The cut as mixers get it.
+  Cut expand(const Battle& battle, const KeptCut& kept) const;
+
+ private:
+  TileState advance(SeatQueue& queue, const Host& host, const Media& media);
+  void drop_waiting(SeatQueue& queue);
+  void drop_oldest_cut();
+};
+
+}  // namespace duelcast::stage
