@@ -17,6 +17,12 @@ inline void append_frame(std::string& out, std::string_view payload) {
   out.append(payload);
 }
 
+// The payload of a frame that append_frame made.
+inline Bytes frame_payload(const Bytes& frame) {
+  const auto length = static_cast<uint8_t>(frame.view().at(1));
+  return frame.slice(length < 126 ? 2 : length == 126 ? 4 : 10);
+}
+
 template <class Message>
 std::string framed(const Message& message) {
   std::string out;

@@ -1,0 +1,104 @@
+#include "delivery/cut_cache.h"
+
+namespace duelcast::delivery {
+namespace {
+
+constexpr Duration kKeep = 1500ms;
+
+}  // namespace
+
+CutCache::CutCache(Node& node, Leaders& leaders, Moved moved)
+    : node_(node),
+      source_(node, leaders, *this),
+      moved_(std::move(moved)),
+      sweep_(node, [this] { sweep(); }) {
+  node.metrics().gauge("mixer_battles", "Battles whose cuts this mixer follows",
+                       [this] { return battles_.size(); });
+}
+
+CutCache::Followed& CutCache::follow(const BattleId& battle) {
+  const auto [place, added] = battles_.try_emplace(battle);
+  if (added) source_.follow(battle);
+  place->second.last_used = node_.now();
+  sweep_.set_by(node_.now() + kKeep / 2);
+  return place->second;
+}
+
+void CutCache::hold(const BattleId& battle) { ++follow(battle).holders; }
+
+void CutCache::release(const BattleId& battle) {
+  const auto found = battles_.find(battle);
+  if (found == battles_.end()) return;
+  --found->second.holders;
+  found->second.last_used = node_.now();
+}
+
+const Cut* CutCache::newest(const BattleId& battle) const {
+  const auto found = battles_.find(battle);
+  return found == battles_.end() ? nullptr : found->second.newest.cut.get();
+}
+
+void CutCache::get(const BattleId& battle, Index index, Got got) {
+  Followed& followed = follow(battle);
+  if (const auto kept = followed.kept.find(index); kept != followed.kept.end()) {
+    return got(Code::ok, input_of(kept->second));
+  }
+  auto& waiting = followed.waiting[index];
+  if (waiting.empty()) source_.fetch(battle, index);
+  waiting.push_back(std::move(got));
+}
+
+MixInput CutCache::input_of(Kept& kept) {
+  auto scene = kept.scene.lock();
+  if (!scene) kept.scene = scene = find_codec(kept.cut->media)->open(kept.cut);
+  return {kept.cut, scene};
+}
+
+void CutCache::answer(Followed& followed, Index index, Code code, const MixInput& input) {
+  if (const auto waiting = followed.waiting.extract(index)) {
+    for (const Got& got : waiting.mapped()) got(code, input);
+  }
+}
+
+void CutCache::on_cut(const BattleId& battle, CutPtr cut, bool live) {
+  const auto found = battles_.find(battle);
+  if (found == battles_.end()) return;
+  if (find_codec(cut->media) == nullptr) return drop(battle, Code::unsupported);
+  Followed& followed = found->second;
+  const Index index = cut->header.index;
+  const MixInput input = input_of(followed.kept.try_emplace(index, Kept{cut, {}, node_.now()}).first->second);
+  const bool newer = live && (!followed.newest.cut || index > followed.newest.cut->header.index);
+  if (newer) followed.newest = input;
+  answer(followed, index, Code::ok, input);
+  if (newer) moved_(battle, Code::ok);
+}
+
+void CutCache::on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) {
+  const auto found = battles_.find(battle);
+  if (found == battles_.end()) return;
+  if (index && (code == Code::out_of_window || code == Code::ended))
+    return answer(found->second, *index, code, {});
+  drop(battle, code);
+}
+
+void CutCache::drop(BattleId battle, Code code) {
+  source_.unfollow(battle);
+  Followed followed = std::move(battles_.extract(battle).mapped());
+  moved_(battle, code);
+  while (!followed.waiting.empty()) answer(followed, followed.waiting.begin()->first, code, {});
+}
+
+void CutCache::sweep() {
+  const Time old = node_.now() - kKeep;
+  std::vector<BattleId> idle;
+  for (auto& [battle, followed] : battles_) {
+    if (followed.holders == 0 && followed.last_used < old) idle.push_back(battle);
+    absl::erase_if(followed.kept, [&, newest = followed.newest.cut.get()](const auto& entry) {
+      return entry.second.arrived < old && entry.second.cut.get() != newest;
+    });
+  }
+  for (const BattleId& battle : idle) drop(battle, Code::timeout);
+  if (!battles_.empty()) sweep_.set_in(kKeep / 2);
+}
+
+}  // namespace duelcast::delivery

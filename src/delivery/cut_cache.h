@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "delivery/mix_queue.h"
+#include "stage/cut_source.h"
+
+namespace duelcast::delivery {
+
+// The recent cuts of the battles that a mixer works on, each fetched and decoded once for all its layouts.
+class CutCache : private CutSource::Listener {
+ public:
+  using Got = std::function<void(Code, const MixInput&)>;
+  // The battle has a new newest cut, or a code that ends the following.
+  using Moved = std::function<void(const BattleId&, Code)>;
+
+  CutCache(Node& node, Leaders& leaders, Moved moved);
+
+  // A battle is followed while it is held or waited for, and a moment longer.
+  void hold(const BattleId& battle);
+  void release(const BattleId& battle);
+  // Null until the first has come.
+  const Cut* newest(const BattleId& battle) const;
+  // Calls back once, at once if the cut is here.
+  void get(const BattleId& battle, Index index, Got got);
+
+ private:
+  struct Kept {
+    CutPtr cut;
+    std::weak_ptr<Scene> scene;
+    Time arrived;
+  };
+  struct Followed {
+    size_t holders = 0;
+    Time last_used;
+    // Decoded frames are large, so only the newest cut's outlive their jobs.
+    MixInput newest;
+    absl::btree_map<Index, Kept> kept;
+    absl::btree_map<Index, std::vector<Got>> waiting;
+  };
+
+  void on_cut(const BattleId& battle, CutPtr cut, bool live) override;
+  void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) override;
+  Followed& follow(const BattleId& battle);
+  void drop(BattleId battle, Code code);
+  void sweep();
+  static MixInput input_of(Kept& kept);
+  static void answer(Followed& followed, Index index, Code code, const MixInput& input);
+
+  Node& node_;
+  CutSource source_;
+  Moved moved_;
+  std::map<BattleId, Followed> battles_;
+  Timer sweep_;
+};
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,82 @@
+// What the tiers of the delivery tree say to each other. Nothing in it names a viewer or a switch.
+#pragma once
+
+#include "base/error.h"
+#include "model/segment.h"
+#include "node/fleet.h"
+
+namespace duelcast::delivery {
+
+// Why a rendition is wanted. A full mixer favours the later ones.
+enum class Need : uint8_t { switching, joining, running };
+
+struct Demand {
+  Need need = Need::switching;
+  // No mixer had room to spare, so one should take it if it has room at all.
+  bool insist = false;
+  // The first index of use, which saves mixing the newest segment for a viewer who has had it.
+  Index from = 0;
+};
+
+// Where a rendition's timeline stands.
+struct Head {
+  Index newest = 0;
+  bool last = false;
+  uint16_t segment_ms = 0;
+};
+
+struct Subscribe {
+  static constexpr uint16_t kType = 400;
+  Rendition rendition;
+  Demand demand;
+};
+struct Unsubscribe {
+  static constexpr uint16_t kType = 401;
+  Rendition rendition;
+};
+// One earlier segment of a subscribed rendition.
+struct Fetch {
+  static constexpr uint16_t kType = 402;
+  Rendition rendition;
+  Index index = 0;
+};
+
+// Segments from `from` on will come unasked.
+struct Subscribed {
+  static constexpr uint16_t kType = 410;
+  Rendition rendition;
+  Head head;
+  Index from = 0;
+};
+struct Deliver {
+  static constexpr uint16_t kType = 411;
+  Rendition rendition;
+  Index index = 0;
+  bool last = false;
+  NodeId mixer = NodeId::none;
+  // With its WebSocket framing, so that no later tier copies it.
+  Bytes frame;
+};
+// Without an index it ends the subscription. With one, that index and all before it are out of the window.
+struct Refuse {
+  static constexpr uint16_t kType = 412;
+  Rendition rendition;
+  std::optional<Index> index;
+  Code code = Code::ok;
+};
+
+// A fresh mix, to compare mixers with each other.
+struct Audit {
+  static constexpr uint16_t kType = 420;
+  uint64_t request = 0;
+  Rendition rendition;
+  Index index = 0;
+};
+struct Audited {
+  static constexpr uint16_t kType = 421;
+  uint64_t request = 0;
+  Code code = Code::ok;
+  Bytes segment;
+};
+
+}  // namespace duelcast::delivery

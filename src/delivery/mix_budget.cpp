@@ -1,0 +1,55 @@
+#include "delivery/mix_budget.h"
+
+#include "media/codec.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// Queueing and sending a segment, whatever its codec.
+constexpr Duration kOverhead = 20us;
+// A viewer who switches from a burst's first segment to its last must not run out of its 300 ms.
+constexpr Duration kSpareBurst = 120ms;
+constexpr double kSpareShare = 0.6;
+// By Need.
+constexpr std::array kInsistedShare = {0.8, 0.85, 0.95};
+
+}  // namespace
+
+Duration MixBudget::cost_of(const Media& media, Layout layout) {
+  return find_codec(media)->mix_cost(media, layout) + kOverhead;
+}
+
+bool MixBudget::admits(const Rendition& rendition, const Media& media, Demand demand, double threads) const {
+  const auto found = battles_.find(rendition.battle);
+  const bool first = found == battles_.end();
+  const Duration decoding = find_codec(media)->decode_cost(media);
+  const Duration added = cost_of(media, rendition.layout) + (first ? decoding : 0us);
+  const double share = (load() + to_seconds(added) / to_seconds(media.segment())) / threads;
+  if (demand.insist) {
+    // An idle mixer takes anything, or a costly rendition could never be watched.
+    return battles_.empty() || share <= kInsistedShare[std::min<size_t>(static_cast<size_t>(demand.need), 2)];
+  }
+  // Decoding delays all the layouts alike, so it is no part of the burst.
+  return share <= kSpareShare && (first || found->second.burst - decoding + added <= kSpareBurst * threads);
+}
+
+void MixBudget::add(const Rendition& rendition, const Media& media) {
+  Share& share = battles_[rendition.battle];
+  if (share.renditions++ == 0) change(share, media, find_codec(media)->decode_cost(media), 1);
+  change(share, media, cost_of(media, rendition.layout), 1);
+}
+
+void MixBudget::remove(const Rendition& rendition, const Media& media) {
+  Share& share = battles_[rendition.battle];
+  change(share, media, cost_of(media, rendition.layout), -1);
+  if (--share.renditions > 0) return;
+  change(share, media, find_codec(media)->decode_cost(media), -1);
+  battles_.erase(rendition.battle);
+}
+
+void MixBudget::change(Share& share, const Media& media, Duration cost, int sign) {
+  share.burst += sign * cost;
+  load_us_ += sign * (cost.count() * 1000 / media.segment_ms);
+}
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,83 @@
+#include "delivery/mix_queue.h"
+
+#include <cmath>
+
+#include "protocol/frame.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// Cheap jobs share one trip to a worker.
+constexpr Duration kBatchCost = 2ms;
+constexpr Duration kMemory = 3s;
+// The estimates count as this much evidence, so that one slow job decides nothing.
+constexpr double kPriorS = 0.3;
+
+}  // namespace
+
+MixQueue::MixQueue(Node& node) : node_(node), dispatch_(node, [this] { dispatch(); }) {
+  node.metrics().gauge("mix_queue_jobs", "Segments waiting for a mixing thread",
+                       [this] { return waiting_[0].size() + waiting_[1].size() + waiting_[2].size(); });
+}
+
+void MixQueue::push(Urgency urgency, Job job) {
+  waiting_[static_cast<size_t>(urgency)].push_back(std::move(job));
+  dispatch_.set_soon();
+}
+
+double MixQueue::slowdown() const {
+  const double kept = std::exp(-to_seconds(node_.now() - measured_) / to_seconds(kMemory));
+  return (taken_s_ * kept + kPriorS) / (estimated_s_ * kept + kPriorS);
+}
+
+void MixQueue::measure(Duration estimated, Duration taken) {
+  const Duration since = node_.now() - std::exchange(measured_, node_.now());
+  const double kept = std::exp(-to_seconds(since) / to_seconds(kMemory));
+  estimated_s_ = estimated_s_ * kept + to_seconds(estimated);
+  // A pause of the whole process says nothing about its speed.
+  taken_s_ = taken_s_ * kept + to_seconds(std::min(taken, 4 * estimated + kBatchCost));
+}
+
+std::vector<MixQueue::Job> MixQueue::take_batch() {
+  std::vector<Job> batch;
+  Duration cost{};
+  for (auto& queue : waiting_) {
+    while (!queue.empty() && (batch.empty() || cost + queue.front().cost <= kBatchCost)) {
+      Job job = std::move(queue.front());
+      queue.pop_front();
+      if (!job.still_wanted()) continue;
+      cost += job.cost;
+      batch.push_back(std::move(job));
+    }
+  }
+  return batch;
+}
+
+void MixQueue::dispatch() {
+  struct Batch {
+    std::vector<Job> jobs;
+    std::vector<Bytes> frames;
+  };
+  while (running_ < node_.settings().mixer_threads) {
+    const auto batch = std::make_shared<Batch>(Batch{take_batch()});
+    if (batch->jobs.empty()) return;
+    ++running_;
+    const auto mix = [batch] {
+      for (const Job& job : batch->jobs) {
+        std::string frame;
+        protocol::append_frame(frame, make_segment(*job.input.scene, *job.input.cut, job.layout).view());
+        batch->frames.emplace_back(std::move(frame));
+      }
+    };
+    node_.world().work(Workers::mixing, mix, [this, batch, began = node_.now()] {
+      --running_;
+      Duration estimated{};
+      for (const Job& job : batch->jobs) estimated += job.cost;
+      measure(estimated, node_.now() - began);
+      dispatch();
+      for (size_t i = 0; i < batch->jobs.size(); ++i) batch->jobs[i].done(batch->frames[i]);
+    });
+  }
+}
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,166 @@
+#include "delivery/mixer.h"
+
+#include "protocol/frame.h"
+
+namespace duelcast {
+
+using namespace delivery;
+
+namespace {
+
+constexpr size_t kMaxAudits = 256;
+
+}  // namespace
+
+class Mixer::MixedStream : public Stream {
+ public:
+  MixedStream(Mixer& mixer, const Rendition& rendition)
+      : Stream(mixer.streams_, rendition), mixer_(mixer), soon_(node_, [this] { advance(); }) {}
+
+  // Catches up with the battle's newest cut and with the fetches. The first cut tells what the stream costs.
+  void advance() {
+    const Cut* cut = mixer_.cuts_.newest(rendition().battle);
+    if (cut == nullptr || (!admitted_ && !admit(cut->media))) return;
+    const Index newest = cut->header.index;
+    if (!head() || head()->newest < newest) {
+      accepted({newest, cut->header.has(CutHeader::kLast), cut->media.segment_ms}, newest + 1);
+    }
+    for (const Index index : std::exchange(asked_, {})) {
+      mixer_.cuts_.get(rendition().battle, index,
+                       [this, life = Life(life_), index](Code code, const MixInput& input) {
+                         if (life.expired()) return;
+                         code == Code::ok ? mix(input) : out_of_window(index);
+                       });
+    }
+  }
+
+  void refuse(Code code) {
+    stop();
+    refused(code, 0us);
+  }
+
+ private:
+  // Expires when the stream stops, which voids its callbacks.
+  using Life = std::weak_ptr<void>;
+
+  void start(Demand /*demand*/) override {
+    life_ = std::make_shared<char>();
+    cold_ = true;
+    mixer_.started_[rendition().battle].push_back(this);
+    mixer_.cuts_.hold(rendition().battle);
+    soon_.set_soon();
+  }
+
+  void stop() override {
+    life_.reset();
+    soon_.cancel();
+    asked_.clear();
+    if (admitted_) mixer_.budget_.remove(rendition(), *std::exchange(admitted_, std::nullopt));
+    mixer_.cuts_.release(rendition().battle);
+    auto& siblings = mixer_.started_[rendition().battle];
+    std::erase(siblings, this);
+    if (siblings.empty()) mixer_.started_.erase(rendition().battle);
+  }
+
+  void fetch(Index index) override {
+    asked_.push_back(index);
+    soon_.set_soon();
+  }
+
+  bool admit(const Media& media) {
+    const double threads = node_.settings().mixer_threads / mixer_.queue_.slowdown();
+    if (!mixer_.budget_.admits(rendition(), media, demand(), threads)) {
+      ++mixer_.declined_;
+      refuse(Code::overloaded);
+      return false;
+    }
+    mixer_.budget_.add(rendition(), media);
+    admitted_ = media;
+    return true;
+  }
+
+  void mix(const MixInput& input) {
+    using enum MixQueue::Urgency;
+    const Index index = input.cut->header.index;
+    const auto urgency = std::exchange(cold_, false) ? cold : index + 2 >= head()->newest ? live : backlog;
+    const auto still_wanted = [this, life = Life(life_), index] {
+      if (life.expired()) return false;
+      if (readers() == 0) abandoned(index);
+      return readers() > 0;
+    };
+    const auto done = [this, &mixed = mixer_.mixed_, life = Life(life_), index,
+                       last = input.cut->header.has(CutHeader::kLast)](Bytes frame) {
+      ++mixed;
+      if (!life.expired()) store(index, {{std::move(frame)}, node_.id(), last, node_.now()});
+    };
+    const Layout layout = rendition().layout;
+    mixer_.queue_.push(urgency, {input, layout, MixBudget::cost_of(*admitted_, layout), still_wanted, done});
+  }
+
+  Mixer& mixer_;
+  std::shared_ptr<void> life_;
+  std::optional<Media> admitted_;
+  bool cold_ = true;
+  std::vector<Index> asked_;
+  Timer soon_;
+};
+
+Mixer::Mixer(Node& node)
+    : node_(node),
+      leaders_(node),
+      cuts_(node, leaders_, [this](const BattleId& battle, Code code) { on_battle_moved(battle, code); }),
+      queue_(node),
+      requests_(node.metrics().counter("origin_requests_total",
+                                       "Subscriptions and fetches that reached this mixer")),
+      mixed_(node.metrics().counter(R"(segments_mixed_total{for="viewers"})", "Segments mixed")),
+      audited_(node.metrics().counter(R"(segments_mixed_total{for="audit"})", "Segments mixed")),
+      declined_(node.metrics().counter("renditions_declined_total", "Renditions sent on for lack of CPU")),
+      streams_(
+          node,
+          [this](const Rendition& rendition) { return std::make_unique<MixedStream>(*this, rendition); }),
+      publisher_(node, streams_, [this] { count_request(); }) {
+  node.on<Audit>([this](NodeId from, const Audit& audit) { on_audit(from, audit); });
+  node.metrics().gauge("origin_requests_peak_per_s",
+                       "The most subscriptions and fetches in any second so far",
+                       [this] { return peak_requests_; });
+  node.metrics().gauge(
+      "mixer_load_share", "The share of the mixing threads that admitted renditions take",
+      [this] { return budget_.load() * queue_.slowdown() / node_.settings().mixer_threads; });
+}
+
+void Mixer::on_battle_moved(const BattleId& battle, Code code) {
+  const auto found = started_.find(battle);
+  if (found == started_.end()) return;
+  // A copy, because a refused stream leaves the list.
+  for (MixedStream* stream : std::vector(found->second))
+    code == Code::ok ? stream->advance() : stream->refuse(code);
+}
+
+void Mixer::on_audit(NodeId from, const Audit& audit) {
+  if (!audit.rendition.layout.valid()) throw Refusal(Code::malformed, "an audit names no layout");
+  if (audits_ >= kMaxAudits) return node_.send(from, Audited{audit.request, Code::overloaded});
+  ++audits_;
+  const auto reply = [this, from, request = audit.request](Code code, Bytes segment) {
+    --audits_;
+    node_.send(from, Audited{request, code, std::move(segment)});
+  };
+  const Layout layout = audit.rendition.layout;
+  cuts_.get(audit.rendition.battle, audit.index, [this, reply, layout](Code code, const MixInput& input) {
+    if (code != Code::ok) return reply(code, {});
+    const auto done = [this, reply](const Bytes& frame) {
+      ++audited_;
+      reply(Code::ok, protocol::frame_payload(frame));
+    };
+    queue_.push(MixQueue::Urgency::backlog,
+                {input, layout, MixBudget::cost_of(input.cut->media, layout), [] { return true; }, done});
+  });
+}
+
+void Mixer::count_request() {
+  ++requests_;
+  recent_requests_.push_back(node_.now());
+  while (recent_requests_.front() <= node_.now() - 1s) recent_requests_.pop_front();
+  peak_requests_ = std::max(peak_requests_, recent_requests_.size());
+}
+
+}  // namespace duelcast

@@ -1,0 +1,19 @@
+// Who does what for a battle. Every node works it out alone, by rendezvous hashing over the fleet.
+#pragma once
+
+#include "model/layout.h"
+#include "node/fleet.h"
+
+namespace duelcast::delivery {
+
+// A role's first `count` choices for a battle.
+std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& battle, size_t count);
+
+// Where an edge or relay gets a rendition, the best first.
+//
+// The battle's first two mixers come first, so that its chunks are fetched and decoded once. Then the order
+// differs by layout, so that a large battle spills evenly. The battle's first two edges go straight to the
+// mixers. The others try relays first, so a mixer's fan-out does not grow with the audience.
+std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition);
+
+}  // namespace duelcast::delivery

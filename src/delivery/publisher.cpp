@@ -1,0 +1,101 @@
+#include "delivery/publisher.h"
+
+#include <algorithm>
+
+namespace duelcast::delivery {
+
+class Publisher::Subscription : public Reader {
+ public:
+  Subscription(Publisher& publisher, NodeId peer, Index from)
+      : publisher_(publisher), peer_(peer), next_(from) {}
+
+  void want(Index index) {
+    if (std::ranges::find(wanted_, index) == wanted_.end()) wanted_.push_back(index);
+  }
+
+  void on_change() override {
+    Stream& source = *stream();
+    const Rendition rendition = source.rendition();
+    if (source.refusal() != Code::ok) {
+      publisher_.node_.send(peer_, Refuse{rendition, std::nullopt, source.refusal()});
+      publisher_.subscriptions_.erase(Key{peer_, rendition});
+      return;
+    }
+    if (!source.head()) return;
+    const Index newest = source.head()->newest;
+    if (!std::exchange(confirmed_, true)) {
+      next_ = next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1;
+      publisher_.node_.send(peer_, Subscribed{rendition, *source.head(), next_});
+    }
+    // After an outage only the newest segment is pushed. Those who want the ones before it fetch them.
+    if (next_ + 1 < newest) next_ = newest;
+    for (; next_ <= newest; ++next_) want(next_);
+    std::erase_if(wanted_, [&](Index index) { return answer(source, index); });
+  }
+
+ private:
+  bool answer(Stream& source, Index index) {
+    if (const Stored* segment = source.get(index)) {
+      publisher_.node_.world().send(peer_, publisher_.delivery(source.rendition(), index, *segment));
+      return true;
+    }
+    const Code code = source.refusal(index);
+    if (code == Code::out_of_window) publisher_.node_.send(peer_, Refuse{source.rendition(), index, code});
+    return code != Code::ok;
+  }
+
+  Publisher& publisher_;
+  NodeId peer_;
+  bool confirmed_ = false;
+  Index next_;
+  std::vector<Index> wanted_;
+};
+
+Publisher::Publisher(Node& node, Streams& streams, std::function<void()> requested)
+    : Part(node), streams_(streams), requested_(std::move(requested)) {
+  node.on<Subscribe>([this](NodeId from, const Subscribe& message) { on_subscribe(from, message); });
+  node.on<Fetch>([this](NodeId from, const Fetch& message) { on_fetch(from, message); });
+  node.on<Unsubscribe>([this](NodeId from, const Unsubscribe& message) {
+    subscriptions_.erase(Key{from, message.rendition});
+  });
+  node.metrics().gauge("subscriptions", "Renditions being sent to other nodes, counted once for each",
+                       [this] { return subscriptions_.size(); });
+}
+
+Publisher::~Publisher() = default;
+
+void Publisher::on_peer_reset(NodeId peer) {
+  auto next = subscriptions_.lower_bound(Key{peer, {}});
+  while (next != subscriptions_.end() && next->first.first == peer) next = subscriptions_.erase(next);
+}
+
+void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
+  if (!message.rendition.layout.valid()) throw Refusal(Code::malformed, "a subscription names no layout");
+  requested_();
+  auto& slot = subscriptions_[Key{from, message.rendition}];
+  slot = std::make_unique<Subscription>(*this, from, message.demand.from);
+  Subscription& subscription = *slot;
+  Demand demand = message.demand;
+  // A relay's next subscriber is likely to want the newest segment, which then costs no second request.
+  if (node_.self().role == Role::relay) demand.from = 0;
+  subscription.open(streams_, message.rendition, demand);
+  subscription.on_change();
+}
+
+void Publisher::on_fetch(NodeId from, const Fetch& message) {
+  requested_();
+  const auto found = subscriptions_.find(Key{from, message.rendition});
+  if (found == subscriptions_.end()) return;
+  found->second->want(message.index);
+  found->second->on_change();
+}
+
+const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const Stored& segment) {
+  if (packed_.empty() || packed_for_ != std::pair(rendition, index)) {
+    packed_for_ = {rendition, index};
+    packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer, segment.frame.bytes});
+  }
+  return packed_;
+}
+
+}  // namespace duelcast::delivery

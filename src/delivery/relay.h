@@ -1,0 +1,25 @@
+#pragma once
+
+#include "delivery/publisher.h"
+#include "delivery/subscriber.h"
+#include "tally/vote_router.h"
+
+namespace duelcast {
+
+// The relay role: it fans segments out to edges, and merges their votes on the way to the tally.
+class Relay {
+ public:
+  explicit Relay(Node& node)
+      : leaders_(node),
+        votes_(node, leaders_),
+        subscriber_(node),
+        publisher_(node, subscriber_.streams(), [] {}) {}
+
+ private:
+  Leaders leaders_;
+  VoteMerger votes_;
+  delivery::Subscriber subscriber_;
+  delivery::Publisher publisher_;
+};
+
+}  // namespace duelcast

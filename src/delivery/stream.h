@@ -1,0 +1,146 @@
+// One rendition on one node: its recent segments, and those who read them. Edges, relays and mixers share
+// this cache, and differ only in where a missing segment comes from. However many readers a stream has, it
+// starts once and fetches each missing index once.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <boost/container/flat_map.hpp>
+#include <boost/intrusive/list.hpp>
+
+#include "delivery/messages.h"
+#include "edge/session.h"
+#include "node/node.h"
+
+namespace duelcast::delivery {
+
+class Stream;
+class Streams;
+
+inline constexpr Index kNoIndex = std::numeric_limits<Index>::max();
+
+struct Stored {
+  SharedFrame frame;
+  NodeId mixer = NodeId::none;
+  bool last = false;
+  Time arrived;
+};
+
+// While a reader is open, its rendition is mixed.
+class Reader : public boost::intrusive::list_base_hook<> {
+ public:
+  Reader() = default;
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+  virtual ~Reader() { close(); }
+
+  // Closes it first. The stream's state is to be looked at afterwards, as no callback announces it.
+  void open(Streams& streams, const Rendition& rendition, Demand demand);
+  void close();
+  Stream* stream() const { return stream_; }
+
+ protected:
+  // A segment, the head or a refusal has come. It may close or destroy this reader, but no other.
+  virtual void on_change() = 0;
+  // Segments from this index on stay cached.
+  virtual Index oldest_wanted() const { return kNoIndex; }
+
+ private:
+  friend class Stream;
+  Stream* stream_ = nullptr;
+  Demand demand_;
+};
+
+class Stream {
+ public:
+  Stream(Streams& streams, const Rendition& rendition);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  virtual ~Stream();
+
+  const Rendition& rendition() const { return rendition_; }
+  size_t readers() const { return readers_.size(); }
+  // Empty until the source has accepted the stream.
+  const std::optional<Head>& head() const { return head_; }
+  // These pointers last until the stream next changes.
+  const Stored* find(Index index) const;
+  // Like find, and sees to it that a missing segment is coming.
+  const Stored* get(Index index);
+  // Why segments are not coming, or Code::ok. After a transient code the stream tries again while it is read.
+  Code refusal() const { return refusal_; }
+  Code refusal(Index index) const;
+
+ protected:
+  // The source's side. These three must not call the ones below before they return.
+  virtual void start(Demand demand) = 0;
+  virtual void stop() = 0;
+  virtual void fetch(Index index) = 0;
+
+  // The source brings every index from `from` on unasked.
+  void accepted(Head head, Index from);
+  // The source is being changed, so its fetches are void.
+  void interrupted();
+  // The source has stopped. Equal demands get the same answer for `remember`.
+  void refused(Code code, Duration remember);
+  void store(Index index, Stored segment);
+  void out_of_window(Index index);
+  // The source has dropped a fetch, which a later `get` repeats.
+  void abandoned(Index index) { fetching_.erase(index); }
+
+  // The strongest of the readers' demands.
+  Demand demand() const;
+
+  Node& node_;
+
+ private:
+  friend class Reader;
+
+  void add(Reader& reader);
+  void remove(Reader& reader);
+  void begin();
+  void halt();
+  void on_timer();
+  // Returns the oldest index that a reader wants.
+  Index notify();
+  void trim(Index wanted);
+
+  Streams& streams_;
+  Rendition rendition_;
+  boost::intrusive::list<Reader> readers_;
+  boost::container::flat_map<Index, Stored> segments_;
+  absl::btree_set<Index> fetching_;
+  std::optional<Head> head_;
+  // Empty while no source stands ready.
+  std::optional<Index> unasked_from_;
+  Index window_from_ = 0;
+  Time head_moved_;
+  bool started_ = false;
+  Code refusal_ = Code::ok;
+  Need started_for_ = Need::switching;
+  Time refused_until_;
+  Timer timer_;
+};
+
+// A node's streams. Readers must be closed before it is destroyed.
+class Streams {
+ public:
+  using Make = std::function<std::unique_ptr<Stream>(const Rendition&)>;
+
+  Streams(Node& node, Make make);
+
+  Stream* find(const Rendition& rendition) const;
+  // In order, so that a simulation replays.
+  std::vector<Stream*> all() const;
+  size_t readers_of(const BattleId& battle) const;
+
+ private:
+  friend class Reader;
+  friend class Stream;
+
+  Node& node_;
+  Make make_;
+  size_t cached_bytes_ = 0;
+  absl::flat_hash_map<Rendition, std::unique_ptr<Stream>> streams_;
+};
+
+}  // namespace duelcast::delivery

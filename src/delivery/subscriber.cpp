@@ -1,0 +1,193 @@
+#include "delivery/subscriber.h"
+
+#include <algorithm>
+
+#include "delivery/placement.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// A player holds 300 ms, so leaving a silent upstream this soon hides its death.
+constexpr Duration kLate = 120ms;
+constexpr Duration kQuiet = 100ms;
+// An upstream that still talks is more likely waiting for the stage, and gets longer.
+constexpr Duration kPatience = 700ms;
+constexpr Duration kRememberRefusal = 300ms;
+constexpr Duration kSettle = 2s;
+
+}  // namespace
+
+class Subscriber::RemoteStream : public Stream {
+ public:
+  RemoteStream(Subscriber& owner, const Rendition& rendition)
+      : Stream(owner.streams_, rendition), owner_(owner), deadline_(node_, [this] { on_deadline(); }) {
+    find_choices();
+  }
+
+  NodeId upstream() const { return upstream_; }
+  void find_choices() { choices_ = upstream_choices(node_.fleet(), node_.self(), rendition()); }
+
+  // Starts again from the best healthy choice.
+  void restart(bool subscribed) {
+    if (!subscribed) upstream_ = NodeId::none;
+    home_ = first_healthy();
+    settled_at_ = node_.now() + kSettle;
+    demand_.insist = false;
+    try_from(0);
+  }
+
+  void handle(NodeId from, const Subscribed& message) {
+    if (from != upstream_) return;
+    demand_.need = Need::running;
+    demand_.from = std::max(demand_.from, message.from);
+    accepted(message.head, message.from);
+    expect_next();
+  }
+
+  void handle(NodeId /*from*/, const Deliver& message) {
+    const bool fresh = head() && message.index > head()->newest;
+    demand_.from = std::max(demand_.from, message.index + 1);
+    store(message.index, {{message.frame}, message.mixer, message.last, node_.now()});
+    if (!fresh) return;
+    hurried_ = false;
+    expect_next();
+    // Just after a segment, a move wastes no work.
+    if (node_.now() >= settled_at_ && first_healthy() != home_) restart(true);
+  }
+
+  void handle(NodeId from, const Refuse& message) {
+    if (from != upstream_) return;
+    if (message.index) return out_of_window(*message.index);
+    upstream_ = NodeId::none;
+    const Member* member = node_.fleet().find(from);
+    // A relay has asked every mixer already.
+    const bool all_full =
+        message.code == Code::overloaded && member != nullptr && member->role == Role::relay;
+    const bool about_upstream = is_transient(message.code) || message.code == Code::unsupported;
+    if (all_full || !about_upstream) return give_up(message.code);
+    met_full_ |= message.code == Code::overloaded;
+    try_from(position_ + 1);
+  }
+
+ private:
+  void start(Demand demand) override {
+    demand_ = demand;
+    hurried_ = false;
+    restart(false);
+  }
+
+  void stop() override {
+    deadline_.cancel();
+    if (upstream_ != NodeId::none)
+      node_.send(std::exchange(upstream_, NodeId::none), Unsubscribe{rendition()});
+  }
+
+  void fetch(Index index) override { node_.send(upstream_, Fetch{rendition(), index}); }
+
+  size_t next_healthy(size_t position) const {
+    while (position < choices_.size() && !node_.healthy(choices_[position])) ++position;
+    return position;
+  }
+
+  NodeId first_healthy() const {
+    const size_t position = next_healthy(0);
+    return position < choices_.size() ? choices_[position] : NodeId::none;
+  }
+
+  // Walks the choices, and if some were only busy, walks them again insisting.
+  void try_from(size_t position) {
+    stop();
+    interrupted();
+    if (position == 0 && !demand_.insist) met_full_ = false;
+    position_ = next_healthy(position);
+    if (position_ >= choices_.size() && met_full_ && !std::exchange(demand_.insist, true)) {
+      position_ = next_healthy(0);
+    }
+    if (position_ >= choices_.size()) return deadline_.set_soon();
+    upstream_ = choices_[position_];
+    node_.send(upstream_, Subscribe{rendition(), demand_});
+    deadline_.set_in(hurried_ ? kPatience : kLate);
+  }
+
+  void expect_next() {
+    if (upstream_ == NodeId::none) return;
+    deadline_.set(head()->last ? kNever : node_.now() + head()->segment_ms * 1ms + kLate);
+    waited_ = false;
+  }
+
+  void on_deadline() {
+    if (upstream_ == NodeId::none) return give_up(met_full_ ? Code::overloaded : Code::unavailable);
+    const bool quiet = node_.now() - owner_.last_heard_[upstream_] >= kQuiet;
+    if (!quiet && !hurried_ && !std::exchange(waited_, true)) return deadline_.set_in(kPatience - kLate);
+    size_t position = next_healthy(position_ + 1);
+    if (position >= choices_.size()) position = next_healthy(0);
+    if (position >= choices_.size() || choices_[position] == upstream_) return;
+    ++owner_.moves_;
+    hurried_ = true;
+    home_ = NodeId::none;
+    settled_at_ = node_.now() + kSettle;
+    try_from(position);
+  }
+
+  void give_up(Code code) {
+    deadline_.cancel();
+    refused(code, kRememberRefusal);
+  }
+
+  Subscriber& owner_;
+  std::vector<NodeId> choices_;
+  size_t position_ = 0;
+  NodeId upstream_ = NodeId::none;
+  // The best healthy choice when the walk began. When that changes, the stream goes back to it.
+  NodeId home_ = NodeId::none;
+  Time settled_at_;
+  Demand demand_;
+  bool met_full_ = false;
+  // It has moved for lateness, or given a talking upstream more time, since the last segment.
+  bool hurried_ = false;
+  bool waited_ = false;
+  Timer deadline_;
+};
+
+template <class Message>
+void Subscriber::route() {
+  node_.on<Message>([this](NodeId from, const Message& message) {
+    last_heard_[from] = node_.now();
+    if (Stream* stream = streams_.find(message.rendition))
+      static_cast<RemoteStream*>(stream)->handle(from, message);
+  });
+}
+
+Subscriber::Subscriber(Node& node)
+    : Part(node),
+      moves_(node.metrics().counter("upstream_moves_total", "Subscriptions moved off a late or failed node")),
+      streams_(node, [this](const Rendition& rendition) {
+        return std::make_unique<RemoteStream>(*this, rendition);
+      }) {
+  route<Subscribed>();
+  route<Deliver>();
+  route<Refuse>();
+}
+
+void Subscriber::on_peer_health(NodeId peer) {
+  if (!node_.healthy(peer)) leave(peer, true);
+}
+
+void Subscriber::on_peer_reset(NodeId peer) { leave(peer, false); }
+
+void Subscriber::on_fleet_change() {
+  for (Stream* stream : streams_.all()) static_cast<RemoteStream*>(stream)->find_choices();
+}
+
+void Subscriber::leave(NodeId peer, bool subscribed) {
+  const Member* member = node_.fleet().find(peer);
+  if (member != nullptr && member->role != Role::mixer && member->role != Role::relay) return;
+  for (Stream* stream : streams_.all()) {
+    auto& remote = *static_cast<RemoteStream*>(stream);
+    if (remote.upstream() != peer) continue;
+    ++moves_;
+    remote.restart(subscribed);
+  }
+}
+
+}  // namespace duelcast::delivery

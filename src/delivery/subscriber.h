@@ -1,0 +1,31 @@
+#pragma once
+
+#include "delivery/stream.h"
+
+namespace duelcast::delivery {
+
+// Fills an edge's or a relay's streams from the tier above. Each stream has one subscription. Any upstream
+// has the same bytes, so it moves to the next choice whenever the present one refuses, fails or is late.
+class Subscriber : public Part {
+ public:
+  explicit Subscriber(Node& node);
+
+  Streams& streams() { return streams_; }
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override;
+
+ private:
+  class RemoteStream;
+
+  template <class Message>
+  void route();
+  void leave(NodeId peer, bool subscribed);
+
+  absl::flat_hash_map<NodeId, Time> last_heard_;
+  uint64_t& moves_;
+  Streams streams_;
+};
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,84 @@
+#include "edge/audience.h"
+
+#include <algorithm>
+
+#include "edge/viewer.h"
+
+namespace duelcast {
+namespace {
+
+constexpr double kTakeoverSlack = 1.08;
+// Viewers leave over this long, so that the other edges meet no herd.
+constexpr Duration kStopSpread = 2s;
+constexpr Duration kDrainSpread = 5s;
+
+}  // namespace
+
+Audience::Counters::Counters(Metrics& metrics)
+    : segments(metrics.counter("segments_sent_total", "Segments sent to viewers")),
+      late_segments(
+          metrics.counter("segments_late_total", "Segments sent after a 300 ms buffer would have run out")),
+      joins(metrics.counter(R"(joins_total{outcome="joined"})", "Joins and resumes")),
+      refused_joins(metrics.counter(R"(joins_total{outcome="refused"})", "Joins and resumes")),
+      switches(
+          metrics.counter(R"(switches_total{outcome="next_boundary"})", "Taps that were not superseded")),
+      slow_switches(
+          metrics.counter(R"(switches_total{outcome="later_boundary"})", "Taps that were not superseded")),
+      refused_switches(
+          metrics.counter(R"(switches_total{outcome="refused"})", "Taps that were not superseded")),
+      broken_runs(metrics.counter("runs_broken_total", "Runs that ended before their battle did")),
+      limited(metrics.counter("viewer_rate_limited_total", "Taps and votes over a viewer's limits")) {}
+
+Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams)
+    : Part(node),
+      battles(battles),
+      voting(voting),
+      streams(streams),
+      counters(node.metrics()),
+      draining_(node.self().draining) {
+  node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
+  node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
+                       [this] { return bits_per_s_; });
+}
+
+uint32_t Audience::add(Viewer& viewer) {
+  while (!viewers_.emplace(++next_number_, &viewer).second) {
+  }
+  return next_number_;
+}
+
+Viewer* Audience::find(uint32_t number) const {
+  const auto found = viewers_.find(number);
+  return found == viewers_.end() ? nullptr : found->second;
+}
+
+bool Audience::has_room(size_t runs, uint32_t bits_per_s, bool watching) const {
+  const double slack = watching ? kTakeoverSlack : 1;
+  const Settings& settings = node_.settings();
+  return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&
+         static_cast<double>(bits_per_s_ + bits_per_s) <= settings.edge_mbit_per_s * 1e6 * slack;
+}
+
+void Audience::carry(int runs, int64_t bits_per_s) {
+  runs_ += runs;
+  bits_per_s_ += bits_per_s;
+}
+
+void Audience::on_drain() {
+  stopping_ = draining_ = true;
+  send_away(kStopSpread);
+}
+
+void Audience::on_fleet_change() {
+  const bool was_draining = std::exchange(draining_, stopping_ || node_.self().draining);
+  if (draining_ && !was_draining) send_away(kDrainSpread);
+}
+
+void Audience::send_away(Duration over) {
+  std::vector<std::pair<uint32_t, Viewer*>> viewers(viewers_.begin(), viewers_.end());
+  std::ranges::sort(viewers);
+  for (size_t i = 0; i < viewers.size(); ++i)
+    viewers[i].second->send_away(node_.now() + over * i / viewers.size());
+}
+
+}  // namespace duelcast

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "delivery/stream.h"
+#include "edge/voting.h"
+
+namespace duelcast {
+
+class Viewer;
+
+// What the viewers of one edge share, and the edge's limits on them.
+class Audience : public Part {
+ public:
+  struct Counters {
+    explicit Counters(Metrics& metrics);
+    uint64_t& segments;
+    uint64_t& late_segments;
+    uint64_t& joins;
+    uint64_t& refused_joins;
+    uint64_t& switches;
+    uint64_t& slow_switches;
+    uint64_t& refused_switches;
+    uint64_t& broken_runs;
+    uint64_t& limited;
+  };
+
+  Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams);
+
+  Node& node() const { return node_; }
+  Battles& battles;
+  Voting& voting;
+  delivery::Streams& streams;
+  Counters counters;
+
+  // Callbacks name a viewer by a number, as it may be gone when they run.
+  uint32_t add(Viewer& viewer);
+  void remove(uint32_t number) { viewers_.erase(number); }
+  Viewer* find(uint32_t number) const;
+
+  // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
+  // go a little over the limits, which is the slack for taking over from a dead edge.
+  bool has_room(size_t runs, uint32_t bits_per_s, bool watching) const;
+  void carry(int runs, int64_t bits_per_s);
+
+  bool draining() const { return draining_; }
+  void on_drain() override;
+  void on_fleet_change() override;
+  bool drained() const override { return viewers_.empty(); }
+  uint64_t load_of(const BattleId& battle) const override { return streams.readers_of(battle); }
+  std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
+
+ private:
+  void send_away(Duration over);
+
+  absl::flat_hash_map<uint32_t, Viewer*> viewers_;
+  uint32_t next_number_ = 0;
+  int64_t runs_ = 0;
+  int64_t bits_per_s_ = 0;
+  bool stopping_ = false;
+  bool draining_ = false;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,97 @@
+#include "edge/bulk_votes.h"
+
+#include "protocol/frame.h"
+
+namespace duelcast {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 1U << 20U;
+
+// A list of fixed-size items, left where it lies.
+template <class Item>
+std::string_view take_list(wire::Reader& reader) {
+  return reader.take(std::min<uint64_t>(reader.get<uint64_t>(), kMaxBatchBytes) * sizeof(Item));
+}
+
+// Reads one protocol::BulkVotes::Group after its battle. A batch over thousands of battles has a group for
+// nearly every vote, so this allocates nothing.
+void read_group(wire::Reader& reader, std::vector<Vote>& votes) {
+  const std::string_view ids = take_list<VoteId>(reader);
+  const std::string_view hosts = take_list<HostNumber>(reader);
+  const std::string_view gifts = take_list<uint32_t>(reader);
+  if (ids.size() != hosts.size() * sizeof(VoteId) || (!gifts.empty() && gifts.size() != hosts.size() * 4)) {
+    throw Refusal(Code::malformed, "a group's vote IDs, hosts and gifts differ in number");
+  }
+  wire::Reader id_reader(ids);
+  wire::Reader gift_reader(gifts);
+  for (const char host : hosts) {
+    votes.push_back({id_reader.get<VoteId>(), static_cast<HostNumber>(host),
+                     gifts.empty() ? 0 : gift_reader.get<uint32_t>()});
+  }
+}
+
+}  // namespace
+
+class BulkVotes::Connection : public Session {
+ public:
+  Connection(BulkVotes& owner, Socket& socket)
+      : owner_(owner), socket_(&socket, [](Socket* /*borrowed*/) {}) {}
+
+  void on_message(std::string_view message) override {
+    if (wire::decode<uint8_t>(message) != protocol::BulkVotes::kType) {
+      throw Refusal(Code::malformed, "this connection takes only BulkVotes messages");
+    }
+    if (owner_.draining_) throw Refusal(Code::draining, "this edge is stopping");
+    owner_.take(socket_, message.substr(1));
+  }
+
+  size_t max_message_bytes() const override { return kMaxBatchBytes; }
+
+ private:
+  BulkVotes& owner_;
+  std::shared_ptr<Socket> socket_;
+};
+
+BulkVotes::BulkVotes(Node& node, Voting& voting) : Part(node), voting_(voting) {
+  node.metrics().gauge("bulk_batches", "Vote batches waiting for answers",
+                       [this] { return batches_.size(); });
+}
+
+std::unique_ptr<Session> BulkVotes::open(Socket& socket) {
+  return std::make_unique<Connection>(*this, socket);
+}
+
+void BulkVotes::take(std::weak_ptr<Socket> socket, std::string_view message) {
+  wire::Reader reader(message);
+  const auto number = reader.get<uint32_t>();
+  votes_.clear();
+  groups_.clear();
+  for (auto left = reader.get<uint64_t>(); left > 0; --left) {
+    const auto battle = reader.get<BattleId>();
+    const size_t before = votes_.size();
+    read_group(reader, votes_);
+    if (votes_.size() > before) groups_.emplace_back(battle, votes_.size() - before);
+  }
+
+  const uint32_t key = next_key_++;
+  batches_[key] = {std::move(socket), {number, std::vector<VoteAnswer>(votes_.size())}, votes_.size()};
+  if (votes_.empty()) answer(key, 0, {});
+  uint32_t offset = 0;
+  for (const auto& [battle, count] : groups_) {
+    voting_.cast(battle, nullptr, std::span(votes_).subspan(offset, count),
+                 [this, key, offset](std::span<const VoteAnswer> answers) { answer(key, offset, answers); });
+    offset += count;
+  }
+}
+
+void BulkVotes::answer(uint32_t key, uint32_t offset, std::span<const VoteAnswer> answers) {
+  const auto found = batches_.find(key);
+  Batch& batch = found->second;
+  std::ranges::copy(answers, batch.reply.answers.begin() + offset);
+  batch.unanswered -= answers.size();
+  if (batch.unanswered > 0) return;
+  if (const auto socket = batch.socket.lock()) socket->send(protocol::framed(batch.reply));
+  batches_.erase(found);
+}
+
+}  // namespace duelcast

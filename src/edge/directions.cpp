@@ -1,0 +1,54 @@
+#include "edge/directions.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "delivery/placement.h"
+
+namespace duelcast {
+namespace {
+
+// About how long a viewer stays.
+constexpr Duration kMemory = 180s;
+// A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
+constexpr double kEdgeShare = 1.0 / 64;
+constexpr size_t kChoices = 5;
+constexpr size_t kMaxBattles = 200'000;
+
+}  // namespace
+
+Directions::Directions(Node& node) : node_(node), sweep_(node, [this] { sweep(); }) {}
+
+double Directions::recent(const Askers& askers) const {
+  return askers.count * std::exp(-to_seconds(node_.now() - askers.counted) / to_seconds(kMemory));
+}
+
+std::vector<std::string> Directions::edges_for(const BattleId& battle) {
+  const Fleet& fleet = node_.fleet();
+  const size_t edges = fleet.with_role(Role::edge).size();
+  if (askers_.size() >= kMaxBattles) askers_.clear();
+  Askers& askers = askers_[battle];
+  const double audience = recent(askers) * static_cast<double>(edges);
+  askers = {recent(askers) + 1, node_.now()};
+  sweep_.set_by(node_.now() + kMemory / 4);
+
+  std::vector<NodeId> ranked = delivery::rank_for(fleet, Role::edge, battle, edges);
+  while (ranked.size() > 1 && fleet.find(ranked.back())->draining) ranked.pop_back();
+  // Each further choice comes from a set twice as wide, and the last from all the edges.
+  std::vector<std::string> urls;
+  auto width = static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U)));
+  for (size_t place = 0; place < std::min(kChoices, ranked.size()); ++place, width *= 2) {
+    width = place + 1 == kChoices ? ranked.size() : std::min(width, ranked.size());
+    std::swap(ranked[place], ranked[place + node_.world().random() % (width - place)]);
+    urls.push_back(fleet.find(ranked[place])->url);
+  }
+  return urls;
+}
+
+void Directions::sweep() {
+  absl::erase_if(askers_,
+                 [this](const auto& entry) { return node_.now() - entry.second.counted > kMemory / 2; });
+  if (!askers_.empty()) sweep_.set_in(kMemory / 4);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,74 @@
+#include "edge/edge.h"
+
+#include "delivery/subscriber.h"
+#include "edge/bulk_votes.h"
+#include "edge/directions.h"
+#include "edge/fetches.h"
+#include "edge/viewer.h"
+#include "stage/feed_forwarder.h"
+
+namespace duelcast {
+
+struct Edge::Parts {
+  explicit Parts(Node& node) : node(node) {}
+
+  void refuse_if_draining() const {
+    if (audience.draining()) throw Refusal(Code::draining, "this edge is draining: use another");
+  }
+
+  Node& node;
+  Leaders leaders{node};
+  Battles battles{node, leaders};
+  Voting voting{node, leaders, battles};
+  BulkVotes bulk{node, voting};
+  FeedForwarder feeds{node, leaders};
+  delivery::Subscriber subscriber{node};
+  Fetches fetches{node, battles, subscriber.streams()};
+  Audience audience{node, battles, voting, subscriber.streams()};
+  Directions directions{node};
+};
+
+Edge::Edge(Node& node) : parts_(std::make_unique<Parts>(node)) {}
+
+Edge::~Edge() = default;
+
+std::unique_ptr<Session> Edge::open_viewer(Socket& socket, Grant grant) {
+  parts_->refuse_if_draining();
+  return std::make_unique<Viewer>(parts_->audience, socket, std::move(grant));
+}
+
+std::unique_ptr<Session> Edge::open_host(Socket& socket, Grant grant) {
+  parts_->refuse_if_draining();
+  return parts_->feeds.open(socket, std::move(grant));
+}
+
+std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
+  parts_->refuse_if_draining();
+  return parts_->bulk.open(socket);
+}
+
+StageClient& Edge::stage() { return parts_->battles.stage(); }
+
+void Edge::battle(const BattleId& id, Reply<BattlePtr> reply) {
+  parts_->battles.get(id, [reply = std::move(reply)](const Result<Battles::Held>& copy) {
+    reply(copy ? Result<BattlePtr>((*copy)->battle) : Result<BattlePtr>(copy.error()));
+  });
+}
+
+std::vector<std::string> Edge::find_edges(const BattleId& id) { return parts_->directions.edges_for(id); }
+
+void Edge::vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered) {
+  parts_->voting.cast(
+      id, nullptr, {&vote, 1},
+      [answered = std::move(answered)](std::span<const VoteAnswer> answers) { answered(answers[0]); });
+}
+
+void Edge::fetch(const Rendition& rendition, std::optional<Index> index, Reply<Fetched> reply) {
+  parts_->fetches.fetch(rendition, index, std::move(reply));
+}
+
+void Edge::audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Fetched> reply) {
+  parts_->fetches.audit(rendition, index, mixer_rank, std::move(reply));
+}
+
+}  // namespace duelcast

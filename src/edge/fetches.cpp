@@ -1,0 +1,130 @@
+#include "edge/fetches.h"
+
+#include <fmt/format.h>
+
+#include "delivery/placement.h"
+#include "protocol/frame.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kWait = 2500ms;
+constexpr Duration kLease = 3s;
+constexpr size_t kMaxRequests = 20'000;
+
+Error no_segment(Code code) { return {code, fmt::format("the segment cannot be had: {}", name_of(code))}; }
+
+}  // namespace
+
+class Fetches::Request : public delivery::Reader {
+ public:
+  Request(Fetches& owner, uint64_t number, Reply<Edge::Fetched> reply)
+      : reply(std::move(reply)),
+        owner_(owner),
+        number_(number),
+        deadline_(owner.node_.now() + kWait),
+        wake_(owner.node_, [this] { look(); }) {
+    wake_.set(deadline_);
+  }
+
+  void on_change() override { wake_.set_soon(); }
+
+  Reply<Edge::Fetched> reply;
+  std::optional<Index> index;
+
+ private:
+  Index oldest_wanted() const override { return index.value_or(delivery::kNoIndex); }
+
+  void look() {
+    if (delivery::Stream* source = stream()) {
+      if (!index && source->head()) index = source->head()->newest;
+      if (const delivery::Stored* segment = index ? source->get(*index) : nullptr) {
+        return owner_.finish(number_,
+                             Edge::Fetched{protocol::frame_payload(segment->frame.bytes), segment->mixer});
+      }
+      const Code code = index ? source->refusal(*index) : source->refusal();
+      if (code != Code::ok) return owner_.finish(number_, no_segment(code));
+    }
+    if (owner_.node_.now() >= deadline_) return owner_.finish(number_, no_segment(Code::timeout));
+    wake_.set(deadline_);
+  }
+
+  Fetches& owner_;
+  uint64_t number_;
+  Time deadline_;
+  Timer wake_;
+};
+
+// Keeps a rendition mixed between a pulling player's requests.
+class Fetches::Lease : public delivery::Reader {
+ public:
+  explicit Lease(Fetches& owner)
+      : expiry(owner.node_, [this, &owner] { owner.leases_.erase(Rendition(stream()->rendition())); }) {}
+
+  Timer expiry;
+
+ private:
+  void on_change() override {}
+};
+
+Fetches::Fetches(Node& node, Battles& battles, delivery::Streams& streams)
+    : node_(node), battles_(battles), streams_(streams) {
+  node.on<delivery::Audited>([this](NodeId from, const delivery::Audited& audited) {
+    finish(audited.request, audited.code == Code::ok
+                                ? Result<Edge::Fetched>(Edge::Fetched{audited.segment, from})
+                                : no_segment(audited.code));
+  });
+  node.metrics().gauge("segment_fetches", "HTTP requests waiting for a segment",
+                       [this] { return requests_.size(); });
+}
+
+Fetches::~Fetches() = default;
+
+void Fetches::fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply) {
+  begin(rendition, std::move(reply), [this, rendition, index](uint64_t /*number*/, Request& request) {
+    // The stream need not bring its newest segment for a request that names another.
+    const delivery::Demand demand{delivery::Need::joining, false, index ? delivery::kNoIndex : 0};
+    request.index = index;
+    request.open(streams_, rendition, demand);
+    request.on_change();
+    if (index) return;
+    auto& lease = leases_[rendition];
+    if (!lease) (lease = std::make_unique<Lease>(*this))->open(streams_, rendition, demand);
+    lease->expiry.set_in(kLease);
+  });
+}
+
+void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply) {
+  const size_t mixers = node_.fleet().with_role(Role::mixer).size();
+  if (mixer_rank >= mixers)
+    return reply(Error{Code::not_found, fmt::format("the fleet has {} mixers", mixers)});
+  const NodeId mixer =
+      delivery::rank_for(node_.fleet(), Role::mixer, rendition.battle, mixer_rank + 1).back();
+  begin(rendition, std::move(reply), [this, rendition, index, mixer](uint64_t number, Request& /*request*/) {
+    node_.send(mixer, delivery::Audit{number, rendition, index});
+  });
+}
+
+void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
+                    std::function<void(uint64_t, Request&)> go) {
+  if (requests_.size() >= kMaxRequests)
+    return reply(Error{Code::overloaded, "too many segments are being fetched"});
+  const uint64_t number = next_number_++;
+  requests_[number] = std::make_unique<Request>(*this, number, std::move(reply));
+  battles_.get(rendition.battle, [this, number, layout = rendition.layout,
+                                  go](const Result<Battles::Held>& copy) {
+    if (!copy) return finish(number, copy.error());
+    const Battle& battle = *(*copy)->battle;
+    if (battle.taken_down) return finish(number, Error{Code::taken_down, "the battle was taken down"});
+    if (!offers(battle, layout)) {
+      return finish(number, Error{Code::unknown_layout, "the battle does not offer " + to_string(layout)});
+    }
+    if (const auto found = requests_.find(number); found != requests_.end()) go(number, *found->second);
+  });
+}
+
+void Fetches::finish(uint64_t number, Result<Edge::Fetched> result) {
+  if (const auto entry = requests_.extract(number)) entry.mapped()->reply(std::move(result));
+}
+
+}  // namespace duelcast

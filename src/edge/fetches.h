@@ -1,0 +1,36 @@
+#pragma once
+
+#include "delivery/stream.h"
+#include "edge/battles.h"
+#include "edge/edge.h"
+
+namespace duelcast {
+
+// Segments for pulling clients, through the same streams that pushing uses.
+class Fetches {
+ public:
+  Fetches(Node& node, Battles& battles, delivery::Streams& streams);
+  ~Fetches();
+
+  // See Edge::fetch and Edge::audit.
+  void fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply);
+  void audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply);
+
+ private:
+  class Request;
+  class Lease;
+
+  // Makes a request if the battle offers the layout, and then calls `go` with its number.
+  void begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
+             std::function<void(uint64_t, Request&)> go);
+  void finish(uint64_t number, Result<Edge::Fetched> result);
+
+  Node& node_;
+  Battles& battles_;
+  delivery::Streams& streams_;
+  uint64_t next_number_ = 0;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Request>> requests_;
+  absl::flat_hash_map<Rendition, std::unique_ptr<Lease>> leases_;
+};
+
+}  // namespace duelcast

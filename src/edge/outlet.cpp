@@ -1,0 +1,67 @@
+#include "edge/outlet.h"
+
+namespace duelcast {
+namespace {
+
+constexpr size_t kMaxMessageBytes = 512;
+constexpr size_t kMaxAnswers = 512;
+constexpr size_t kAnswersFrameBytes = 4;
+constexpr size_t kAnswerBytes = 4;
+// Keeps the frame's header at two bytes.
+constexpr size_t kAnswersInFrame = 30;
+
+}  // namespace
+
+bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
+
+bool Outlet::congested() { return socket_.unsent() > since_segment_; }
+
+Time Outlet::take(Time now, std::string& out) {
+  while (!messages_.empty()) {
+    const size_t size = 2 + static_cast<uint8_t>(messages_[1]);
+    if (const Time when = pacer_.message_time(size); when > now) return when;
+    pacer_.sent_message(now, size);
+    out.append(messages_, 0, size);
+    messages_.erase(0, size);
+  }
+  // Answers wait until all of them may go, so a viewer that is short of bytes gets them merged.
+  while (!answers_.empty()) {
+    const size_t fitting = std::clamp<size_t>(pacer_.message_burst() / 2 / kAnswerBytes, 1, kAnswersInFrame);
+    const auto count = static_cast<uint8_t>(std::min(answers_.size(), fitting));
+    const size_t size = kAnswersFrameBytes + count * kAnswerBytes;
+    if (const Time when = pacer_.message_time(size); when > now) return when;
+    pacer_.sent_message(now, size);
+    const auto end = answers_.begin() + count;
+    protocol::append_frame(out, protocol::encode(protocol::VoteAnswers{{answers_.begin(), end}}));
+    answers_.erase(answers_.begin(), end);
+  }
+  return kNever;
+}
+
+void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment) {
+  pacer_.sent_segment(now, prefix.size() + segment.bytes.size());
+  std::string frames;
+  take(now, frames);
+  frames += prefix;
+  socket_.send(frames, &segment);
+  since_segment_ = 0;
+  last_sent_ = now;
+}
+
+Time Outlet::flush(Time now) {
+  std::string frames;
+  const Time more = take(now, frames);
+  if (!frames.empty()) {
+    socket_.send(frames);
+    since_segment_ += frames.size();
+    last_sent_ = now;
+  }
+  return more;
+}
+
+void Outlet::say_goodbye(Code code, const std::string& message) {
+  socket_.send(protocol::framed(protocol::Goodbye{code, message}));
+  socket_.close();
+}
+
+}  // namespace duelcast

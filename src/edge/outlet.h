@@ -1,0 +1,49 @@
+#pragma once
+
+#include "edge/pacer.h"
+#include "edge/session.h"
+#include "protocol/frame.h"
+
+namespace duelcast {
+
+// Everything that one viewer is sent, in order and paced.
+class Outlet {
+ public:
+  explicit Outlet(Socket& socket) : socket_(socket) {}
+
+  Pacer& pacer() { return pacer_; }
+
+  template <class Message>
+  void queue(const Message& message) {
+    messages_ += protocol::framed(message);
+  }
+  void queue_answer(uint16_t tag, VoteAnswer answer) { answers_.push_back({tag, answer}); }
+  bool has_messages() const { return !messages_.empty(); }
+  bool idle() const { return messages_.empty() && answers_.empty(); }
+  // The viewer asks for more answers than its bitrate can carry.
+  bool flooded() const;
+  Time last_sent() const { return last_sent_; }
+
+  // Whether the last segment has yet to reach the viewer's machine.
+  bool congested();
+  // Sends `prefix` and the segment, with the small messages that may go along.
+  void send_segment(Time now, std::string_view prefix, const SharedFrame& segment);
+  // Sends the small messages that may go. Returns when more may, or kNever if none are left.
+  Time flush(Time now);
+  // Not paced, as it is the last.
+  void say_goodbye(Code code, const std::string& message);
+
+ private:
+  // Moves what may go to `out`, and returns as flush does.
+  Time take(Time now, std::string& out);
+
+  Socket& socket_;
+  Pacer pacer_;
+  // Whole frames, each shorter than 126 bytes.
+  std::string messages_;
+  std::vector<protocol::VoteAnswers::Item> answers_;
+  size_t since_segment_ = 0;
+  Time last_sent_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,93 @@
+// What one viewer receives of one battle: consecutive indexes, each in the layout then in force.
+//
+// A run has a slot every segment duration, in the phase of its join, which spreads the edge's sends. A switch
+// is decided here alone: the old layout goes on until the new one's segment for the next unsent index is in
+// hand.
+#pragma once
+
+#include "edge/audience.h"
+#include "edge/auto_size.h"
+#include "edge/outlet.h"
+
+namespace duelcast {
+
+class Run {
+ public:
+  // `wake` is set whenever `step` has something new to look at. `watching` if the connection has had a run.
+  Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching);
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run();
+
+  // The stage's answer about the battle. Ignored if it is about another, or a repeat.
+  void open(const BattleId& id, const Result<Battles::Held>& battle, const Grant& grant);
+  void tap(const protocol::Switch& request);
+  // Sends what is due, and returns when to look again.
+  Time step(Time now);
+  // Answers whatever is open. A run that has begun says RunEnded, unless the viewer itself has left it.
+  void end(Code code, bool by_viewer = false);
+
+  bool over() const { return over_; }
+  bool started() const { return started_; }
+  Time joined_at() const { return joined_at_; }
+  // When the next segment is to go, if it is in hand.
+  Time next_send() const { return next_send_; }
+  // The longest silence that the viewer expects.
+  Duration hold_after() const;
+
+ private:
+  class Feed : public delivery::Reader {
+   public:
+    explicit Feed(Run& run) : run_(run) {}
+    Layout layout() const { return stream()->rendition().layout; }
+
+   private:
+    void on_change() override;
+    Index oldest_wanted() const override { return run_.next_.value_or(delivery::kNoIndex); }
+    Run& run_;
+  };
+  struct Tap {
+    uint16_t number = 0;
+    Layout layout;
+    Time made;
+  };
+
+  const Battle& battle() const { return *battle_->battle; }
+  const Media& media() const { return battle().spec.media; }
+  uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
+  Code admit(Layout layout, const Grant& grant) const;
+  void follow(Layout layout);
+  bool aim_at(Layout layout);
+  void settle_target(Time now);
+  void answer_tap(Code code);
+  void step_size(Time now, bool up);
+  Code obstacle(Index index) const;
+  Time try_send(Time now, Index index);
+  void send(Time now, Index index, const delivery::Stored& segment, bool switching, std::string_view prefix);
+
+  Audience& audience_;
+  Outlet& outlet_;
+  Timer& wake_;
+  protocol::Join join_;
+  Time joined_at_;
+  Battles::Held battle_;
+  Feed current_{*this};
+  // The layout of an open tap, or of a step of the automatic size.
+  Feed target_{*this};
+  std::optional<Tap> tap_;
+  std::optional<Index> next_;
+  Time slot_;
+  Time next_send_ = kNever;
+  // When a player with the usual buffer runs out, if the next segment has not come.
+  Time needed_at_;
+  Time held_up_since_ = kNever;
+  // Set for the automatic size.
+  std::unique_ptr<AutoSize> auto_size_;
+  uint8_t top_rung_ = 0;
+  uint32_t carried_bits_per_s_ = 0;
+  bool watching_;
+  bool started_ = false;
+  bool over_ = false;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,150 @@
+#include "edge/viewer.h"
+
+#include <fmt/format.h>
+
+namespace duelcast {
+namespace {
+
+// A viewer may use this much of its rates at once.
+constexpr Duration kBurst = 2s;
+// For a connection with no run.
+constexpr Duration kIdleLimit = 120s;
+// Small messages wait this long for a segment, which saves a system call and a packet.
+constexpr Duration kRideAlong = 30ms;
+constexpr Duration kLeaveWithin = 600ms;
+
+}  // namespace
+
+Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
+    : audience_(audience),
+      number_(audience.add(*this)),
+      wake_(audience.node(), [this] { step(); }),
+      outlet_(socket),
+      last_heard_(audience.node().now()),
+      grant_(std::move(grant)) {
+  wake_.set_in(kIdleLimit);
+}
+
+Viewer::~Viewer() { audience_.remove(number_); }
+
+void Viewer::on_message(std::string_view message) {
+  if (closed_) return;
+  last_heard_ = audience_.node().now();
+  wire::Reader reader(message);
+  switch (const auto type = reader.get<uint8_t>()) {
+    case protocol::CastVote::kType:
+      return vote(reader.get<protocol::CastVote>());
+    case protocol::Join::kType:
+      join(reader.get<protocol::Join>());
+      break;
+    case protocol::Switch::kType:
+      tap(reader.get<protocol::Switch>());
+      break;
+    case protocol::Leave::kType:
+      leave();
+      break;
+    default:
+      throw Refusal(Code::malformed, fmt::format("a viewer cannot send messages of type {}", type));
+  }
+  step();
+}
+
+void Viewer::join(const protocol::Join& request) {
+  leave();
+  if (!within_rate(taps_paid_until_, audience_.node().settings().viewer_switches_per_s)) {
+    return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
+  }
+  run_.emplace(audience_, outlet_, wake_, request, watched_);
+  audience_.battles.get(request.battle, [&audience = audience_, number = number_,
+                                         id = request.battle](const Result<Battles::Held>& battle) {
+    Viewer* viewer = audience.find(number);
+    if (viewer != nullptr && viewer->run_) viewer->run_->open(id, battle, viewer->grant_);
+  });
+}
+
+void Viewer::tap(const protocol::Switch& request) {
+  if (!run_ || run_->over()) return outlet_.queue(protocol::Switched{request.tap, Code::not_watching});
+  if (!within_rate(taps_paid_until_, audience_.node().settings().viewer_switches_per_s)) {
+    return outlet_.queue(protocol::Switched{request.tap, Code::rate_limited});
+  }
+  run_->tap(request);
+}
+
+void Viewer::vote(const protocol::CastVote& request) {
+  auto answered = [&audience = audience_, number = number_,
+                   tag = request.tag](std::span<const VoteAnswer> answers) {
+    Viewer* viewer = audience.find(number);
+    if (viewer == nullptr || viewer->closed_) return;
+    viewer->outlet_.queue_answer(tag, answers[0]);
+    viewer->wake_.set_soon();
+  };
+  if (!within_rate(votes_paid_until_, audience_.node().settings().viewer_votes_per_s)) {
+    return answered(std::array{VoteAnswer{Verdict::rate_limited}});
+  }
+  audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
+}
+
+void Viewer::leave() {
+  if (!run_) return;
+  watched_ |= run_->started();
+  run_->end(Code::superseded, true);
+  run_.reset();
+}
+
+bool Viewer::within_rate(Time& paid_until, uint32_t per_s) {
+  const Time now = audience_.node().now();
+  const Time after = std::max(paid_until, now) + Duration(1s) / std::max(per_s, 1U);
+  if (after > now + kBurst) {
+    ++audience_.counters.limited;
+    return false;
+  }
+  paid_until = after;
+  return true;
+}
+
+void Viewer::send_away(Time when) {
+  leave_at_ = std::min(leave_at_, when);
+  wake_.set_by(when);
+}
+
+void Viewer::step() {
+  if (closed_) return;
+  const Time now = audience_.node().now();
+  if (outlet_.flooded()) return close(Code::rate_limited, "too many requests");
+  Time wake = run_ ? run_->step(now) : kNever;
+  if (run_ && run_->over()) leave();
+  const Time alive_until = keep_alive(now);
+  if (!outlet_.idle() && (!run_ || run_->next_send() > now + kRideAlong))
+    wake = std::min(wake, outlet_.flush(now));
+
+  if (!audience_.draining()) leave_at_ = kNever;
+  if (now >= leave_at_) {
+    // Just after a segment, the viewer has the most time to resume.
+    if (!run_ || outlet_.last_sent() == now || now >= leave_at_ + kLeaveWithin)
+      return close(Code::draining, "");
+    wake = std::min(wake, leave_at_ + kLeaveWithin);
+  } else {
+    wake = std::min(wake, leave_at_);
+  }
+  if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");
+  wake_.set(std::chrono::ceil<std::chrono::milliseconds>(std::min(wake, alive_until)));
+}
+
+// Says Hold when a run has been silent for too long. Returns when to look again.
+Time Viewer::keep_alive(Time now) {
+  if (!run_) return std::max(last_heard_, outlet_.last_sent()) + kIdleLimit;
+  const Time silent_since =
+      run_->started() ? outlet_.last_sent() : std::max(outlet_.last_sent(), run_->joined_at());
+  if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
+  if (outlet_.idle()) outlet_.queue(protocol::Hold{});
+  return now + run_->hold_after();
+}
+
+void Viewer::close(Code code, const std::string& message) {
+  closed_ = true;
+  run_.reset();
+  wake_.cancel();
+  outlet_.say_goodbye(code, message);
+}
+
+}  // namespace duelcast

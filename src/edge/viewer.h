@@ -1,0 +1,43 @@
+#pragma once
+
+#include "edge/run.h"
+
+namespace duelcast {
+
+// One viewer's connection: its messages, its limits, its votes and its run.
+class Viewer : public Session {
+ public:
+  Viewer(Audience& audience, Socket& socket, Grant grant);
+  ~Viewer() override;
+
+  void on_message(std::string_view message) override;
+  size_t max_message_bytes() const override { return 256; }
+
+  // Asks it to go on at another edge, just after its first segment from that time on.
+  void send_away(Time when);
+
+ private:
+  void join(const protocol::Join& request);
+  void tap(const protocol::Switch& request);
+  void vote(const protocol::CastVote& request);
+  void leave();
+  bool within_rate(Time& paid_until, uint32_t per_s);
+  void step();
+  Time keep_alive(Time now);
+  void close(Code code, const std::string& message);
+
+  Audience& audience_;
+  uint32_t number_;
+  bool watched_ = false;
+  bool closed_ = false;
+  Timer wake_;
+  Outlet outlet_;
+  std::optional<Run> run_;
+  Time last_heard_;
+  Time taps_paid_until_;
+  Time votes_paid_until_;
+  Time leave_at_ = kNever;
+  Grant grant_;
+};
+
+}  // namespace duelcast
