@@ -204,10 +204,9 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, bool swit
   Audience::Counters& counters = audience_.counters;
   const Duration period = media().segment();
   next_ = index + 1;
-  if (switching) {
-    follow(target_.layout());
-    target_.close();
-  }
+  // Following afresh also makes a joining viewer a running one.
+  if (switching || !started_) follow(switching ? target_.layout() : current_.layout());
+  if (switching) target_.close();
   if (switching && tap_) {
     ++(now - tap_->made <= period + kPlayerBuffer - kBufferKept ? counters.switches : counters.slow_switches);
     const Layout asked = without_auto(tap_->layout);
