@@ -8,6 +8,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kTick = 25ms;
+constexpr Duration kShunRelay = 5s;
 constexpr size_t kEdgesPerRelay = 64;
 
 }  // namespace
@@ -47,8 +48,9 @@ NodeId BatchSender::relay_for(const LogId& lane) {
     if (relays.empty()) return NodeId::none;
     std::swap(relays[0], relays[static_cast<uint32_t>(node_.id()) % std::min(shared, relays.size())]);
   }
-  const auto healthy = std::ranges::find_if(relays, [this](NodeId relay) { return node_.healthy(relay); });
-  return healthy == relays.end() ? NodeId::none : *healthy;
+  const auto fit = std::ranges::find_if(
+      relays, [this](NodeId relay) { return node_.healthy(relay) && node_.now() >= shunned_until_[relay]; });
+  return fit == relays.end() ? NodeId::none : *fit;
 }
 
 // A relay follows the leader itself, so an edge that uses only relays needs no link to the tally.
@@ -86,9 +88,9 @@ void BatchSender::take(NodeId from, const tally::Answers& answers) {
   Flight& flight = found->second;
   if (answers.answers.size() == flight.votes) return flights_.extract(found).mapped().done(answers.answers);
   if (flight.to != from) return;
-  // If it is still thought to lead, the next tick asks it again.
-  flight.relayed = false;
+  if (std::exchange(flight.relayed, false)) shunned_until_[from] = node_.now() + kShunRelay;
   steer(flight);
+  // If it is still thought to lead, the next tick asks it again.
   if (flight.to == from) flight.to = NodeId::none;
 }
 

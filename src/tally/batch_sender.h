@@ -48,6 +48,8 @@ class BatchSender : public Part {
   uint64_t next_request_;
   // This node's choices for each lane, the best first.
   std::map<std::pair<CellNumber, LogNumber>, std::vector<NodeId>> relays_;
+  // Relays that lately failed to reach a leader.
+  std::map<NodeId, Time> shunned_until_;
   Timer steer_timer_;
   Timer tick_timer_;
   uint64_t& sent_;

@@ -90,6 +90,8 @@ void IdSet::start_growing() {
   if (!old_.slots) return;
   sweep_start_ = std::find(old_.slots.get(), old_.slots.get() + old_.capacity(), 0) - old_.slots.get();
   swept_ = 0;
+  // Before any insert can fill that slot with an ID whose home is swept last.
+  sweep();
 }
 
 // Starts and stops only at an empty slot, so no run of probes is left half in each table. The last run may
