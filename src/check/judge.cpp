@@ -158,7 +158,7 @@ class BattleJudge {
       return std::chrono::milliseconds(to - std::min(from, to));
     };
     const auto delays = [&](const Outage& outage) {
-      return outage.kind == Outage::Kind::role && outage.from < battle_.actual_close;
+      return outage.kind != Outage::Kind::tally && outage.from < battle_.actual_close;
     };
     if (battle_.actual_close > close && std::ranges::any_of(outages_, delays)) {
       findings_.timings.close_delay.add(between(close, battle_.actual_close));

@@ -70,6 +70,8 @@ struct Outage {
     tally,
     // All edges, relays or mixers are gone, or a stage cell's majority.
     role,
+    // Links fail so that it is unclear who is reachable. The bar need not be fresh, but may still move.
+    partition,
   };
   Kind kind = Kind::tally;
   WallMs from = 0;

@@ -90,9 +90,9 @@ void Recorder::end_outage(Outage::Kind kind, Time until) {
   }
 }
 
-bool Recorder::in_outage(Time from, Time until, std::optional<Outage::Kind> kind) const {
+bool Recorder::in_outage(Time from, Time until, bool of_picture) const {
   return std::ranges::any_of(record_.outages, [&](const Outage& outage) {
-    return kind.value_or(outage.kind) == outage.kind && outage.from <= wall(until) &&
+    return (!of_picture || outage.kind != Outage::Kind::tally) && outage.from <= wall(until) &&
            wall(from) <= outage.until + kAfterOutageMs;
   });
 }
@@ -101,7 +101,7 @@ WallMs Recorder::judged_as_of(Time now, const CutHeader& header, bool behind) co
   if (behind && header.cut_ms > wall(now) + kClockSkewMs) return 0;
   const WallMs as_of = behind ? std::min(header.cut_ms, wall(now)) : wall(now);
   const bool frozen = std::ranges::any_of(record_.outages, [&](const Outage& outage) {
-    return outage.kind == Outage::Kind::tally && outage.from <= as_of &&
+    return outage.kind != Outage::Kind::role && outage.from <= as_of &&
            as_of <= outage.until + kAfterTallyOutageMs;
   });
   return frozen ? 0 : as_of;

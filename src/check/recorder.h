@@ -41,8 +41,8 @@ class Recorder {
 
   // The rest is for Witness.
 
-  // Whether an outage, or the 5 s after it, overlaps this span.
-  bool in_outage(Time from, Time until, std::optional<Outage::Kind> kind = {}) const;
+  // Whether an outage, or the 5 s after it, overlaps this span. `of_picture` leaves out the tally's.
+  bool in_outage(Time from, Time until, bool of_picture = false) const;
   // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. If
   // the viewer is `behind`, the bar is judged as of the cut. The result lasts until the next call.
   const IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,

@@ -76,7 +76,7 @@ void Witness::on_joined(Time /*now*/, Layout layout, const Media& media) {
 
 void Witness::on_segment(Time now, const client::Arrival& segment) {
   const Time since = last_index_ ? last_segment_ : now;
-  const bool held_back = stalled_since(since) || recorder_.in_outage(since, now, Outage::Kind::role);
+  const bool held_back = stalled_since(since) || recorder_.in_outage(since, now, /*of_picture=*/true);
   behind_ = behind_ || held_back;
   const IndexRecord* index = recorder_.receive(now, battle_, *battle_record_, *media_, segment, behind_);
   const Player::Showing showing = player_.play(now, media_->segment());
