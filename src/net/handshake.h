@@ -1,0 +1,34 @@
+// How a session begins. Each end proves the fleet's secret with an HMAC over both ends' IDs and nonces.
+//
+//   dialler    hello: "DUEL", version u16, its ID u32, the listener's ID u32, nonce[16]
+//   listener   nonce[16], proof[32]
+//   dialler    proof[32]
+//   listener   kWelcome, or kYield if the two have dialled each other and the other connection wins
+//
+// No message travels before kWelcome, so a connection that loses takes none with it. A step throws Refusal
+// for a wrong answer, and system_error for a broken connection.
+#pragma once
+
+#include "net/stream.h"
+#include "node/fleet.h"
+
+#include <boost/asio/awaitable.hpp>
+
+namespace duelcast::net {
+
+inline constexpr char kWelcome = 'W';
+inline constexpr char kYield = 'Y';
+
+// The dialler's steps. The first gives the proof that the second sends, which tells whether it was welcome.
+asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, NodeId self, NodeId peer);
+asio::awaitable<bool> send_proof(Stream& stream, std::string proof);
+
+// The listener's steps, up to its verdict.
+struct Hello {
+  NodeId peer = NodeId::none;
+  std::string bytes;
+};
+asio::awaitable<Hello> read_hello(Stream& stream, NodeId self);
+asio::awaitable<void> challenge(Stream& stream, std::string secret, const Hello& hello);
+
+}  // namespace duelcast::net

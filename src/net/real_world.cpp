@@ -1,0 +1,82 @@
+#include "net/real_world.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+
+#include "net/crypto.h"
+
+namespace duelcast {
+namespace {
+
+// Under a flood of input, timers and writes get their turn after this long.
+constexpr Duration kBatchLimit = 2ms;
+constexpr std::array kPoolNames = {"log", "bulk", "mixing"};
+
+}  // namespace
+
+RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
+    : node_(*this, std::move(fleet), id), links_(io_, node_, std::move(config)) {
+  for (size_t i = 0; i < pools_.size(); ++i) {
+    node_.metrics().gauge(fmt::format("worker_jobs{{workers=\"{}\"}}", kPoolNames[i]),
+                          "Jobs that wait for a worker thread or run on one",
+                          [&pool = pools_[i]] { return static_cast<double>(pool.open_jobs); });
+  }
+  node_.metrics().gauge("loop_longest_turn_seconds", "The event loop's longest turn since the start",
+                        [this] { return to_seconds(longest_turn_); });
+}
+
+Time RealWorld::now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+WallMs RealWorld::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+uint64_t RealWorld::random() {
+  uint64_t value = 0;
+  if (random_.empty()) random_ = random_bytes(64 * sizeof value);
+  std::memcpy(&value, random_.data() + random_.size() - sizeof value, sizeof value);
+  random_.resize(random_.size() - sizeof value);
+  return value;
+}
+
+void RealWorld::work(Workers workers, std::function<void()> job, std::function<void()> done) {
+  Pool& pool = pools_[static_cast<size_t>(workers)];
+  if (!pool.threads) pool.threads.emplace(workers == Workers::mixing ? node_.settings().mixer_threads : 1);
+  ++pool.open_jobs;
+  post(*pool.threads, [this, &pool, job = std::move(job), done = std::move(done)]() mutable {
+    std::exchange(job, nullptr)();
+    post(io_, [&pool, done = std::move(done)] {
+      --pool.open_jobs;
+      done();
+    });
+  });
+}
+
+void RealWorld::run() {
+  const absl::Cleanup stop = [this] { stop_workers(); };
+  while (!io_.stopped()) turn();
+  links_.flush();
+}
+
+// The wait for input carries the next timer as its timeout. That takes no system call of its own, and timers
+// within a millisecond of each other share a wake-up.
+void RealWorld::turn() {
+  const Time start = now();
+  node_.run_timers();
+  links_.flush();
+  const Duration in_timers = now() - start;
+
+  io_.run_one_until(std::min(node_.next_timer(), start + 1h));
+  const Time woken = now();
+  // Input gets at least as long as the timers took, so neither can starve the other.
+  const Time limit = woken + std::max(kBatchLimit, in_timers);
+  while (io_.poll_one() > 0 && now() < limit) {
+  }
+  longest_turn_ = std::max(longest_turn_, in_timers + (now() - woken));
+}
+
+void RealWorld::stop_workers() {
+  for (Pool& pool : pools_) pool.threads.reset();
+}
+
+}  // namespace duelcast

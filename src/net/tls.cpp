@@ -1,0 +1,58 @@
+#include "net/tls.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+
+namespace duelcast {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+TlsContext make_context() {
+  auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  return context;
+}
+
+void check(const boost::system::error_code& error, std::string_view what, const std::filesystem::path& path) {
+  if (!error) return;
+  throw Refusal(Code::malformed, fmt::format("cannot use the TLS {} {}: {}", what, path.string(),
+                                             exists(path) ? error.message() : "there is no such file"));
+}
+
+void trust(ssl::context& context, const std::filesystem::path& ca) {
+  boost::system::error_code error;
+  check(context.load_verify_file(ca, error), "authority", ca);
+}
+
+}  // namespace
+
+TlsContext server_tls(const std::filesystem::path& cert, const std::filesystem::path& key) {
+  TlsContext context = make_context();
+  boost::system::error_code error;
+  check(context->use_certificate_chain_file(cert, error), "certificate", cert);
+  check(context->use_private_key_file(key, ssl::context::pem, error), "key", key);
+  return context;
+}
+
+TlsContext client_tls(const std::filesystem::path& ca) {
+  TlsContext context = make_context();
+  context->set_verify_mode(ssl::verify_peer);
+  if (ca.empty()) {
+    context->set_default_verify_paths();
+  } else {
+    trust(*context, ca);
+  }
+  return context;
+}
+
+TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::path& key,
+                      const std::filesystem::path& ca) {
+  TlsContext context = server_tls(cert, key);
+  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  trust(*context, ca);
+  return context;
+}
+
+}  // namespace duelcast
