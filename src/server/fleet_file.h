@@ -2,9 +2,9 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <optional>
 
+#include "front/tokens.h"
 #include "node/fleet.h"
 
 namespace duelcast {
@@ -24,27 +24,25 @@ struct NodeEntry {
 
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
+  std::string default_client_url(bool tls) const;
+  // Whether a running node can go on under the other entry.
+  bool same_process(const NodeEntry& other) const;
 };
 
 struct Secrets {
   // Proved by both ends of every link, and guards the admin port's commands.
   std::string node;
-  // Any of these opens the platform's calls. There are several during a rotation.
-  std::vector<std::string> platform_keys;
-  // The HS256 keys of viewers' and hosts' tokens, by key ID.
-  std::map<std::string, std::string> token_keys;
+  Keys keys;
 
   static Secrets generate();
 };
 
 // PEM files.
-struct TlsFiles {
+struct Certificate {
   std::filesystem::path cert;
   std::filesystem::path key;
   // Links only: the authority that signed every node's certificate.
   std::filesystem::path ca;
-
-  bool operator==(const TlsFiles&) const = default;
 };
 
 struct Webhook {
@@ -55,12 +53,14 @@ struct Webhook {
 };
 
 struct FleetFile {
+  static constexpr int kVersion = 1;
+
   std::vector<NodeEntry> nodes;
   std::vector<Cell> cells;
   Settings settings;
   Secrets secrets;
-  std::optional<TlsFiles> client_tls;
-  std::optional<TlsFiles> link_tls;
+  std::optional<Certificate> client_tls;
+  std::optional<Certificate> link_tls;
   std::optional<Webhook> webhook;
 
   // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
@@ -73,7 +73,11 @@ struct FleetFile {
   FleetPtr fleet() const;
   // Throws Refusal for an unknown name.
   const NodeEntry& node(std::string_view name) const;
+  // Null for an unknown name.
+  const NodeEntry* find(std::string_view name) const;
   std::vector<std::string> edge_urls() const;
+  // Throws Refusal if running nodes cannot go from this file to `next`.
+  void check_change(const FleetFile& next) const;
 };
 
 }  // namespace duelcast

@@ -3,25 +3,11 @@
 
 #include <sys/types.h>
 
-#include "server/fleet_file.h"
+#include "server/fleet_plan.h"
 
 namespace duelcast {
 
 class Children;
-
-// How many nodes a fleet has. They are named "edge0", "relay0", "mixer0", "stage0", "tally0" and so on, cell
-// after cell.
-struct FleetShape {
-  size_t edges = 2;
-  size_t relays = 2;
-  size_t mixers = 2;
-  size_t stage_cells = 1;
-  size_t tally_cells = 1;
-  size_t cell_size = 3;
-  // The logs of each stage cell, and of each tally cell.
-  LogNumber shards = 3;
-  LogNumber lanes = 6;
-};
 
 // Any thread may use it, one at a time. Nodes die with the thread that started them, so that thread must
 // last.
@@ -34,8 +20,8 @@ class LocalCluster {
     // The rest applies only if the folder has no fleet yet.
     FleetShape shape;
     Settings settings;
-    std::optional<TlsFiles> client_tls;
-    std::optional<TlsFiles> link_tls;
+    std::optional<Certificate> client_tls;
+    std::optional<Certificate> link_tls;
     std::optional<Webhook> webhook;
   };
 
@@ -59,6 +45,8 @@ class LocalCluster {
   int stop(const std::string& name);
   // Returns at once, and does nothing if the node runs.
   void start(const std::string& name);
+  // Starts the nodes that died by themselves, each at most once a second.
+  void restart_dead();
   // SIGSTOP or SIGCONT.
   void pause(const std::string& name, bool paused = true);
   // Waits until every node that should run is ready. Throws, saying who waits for what, if one has died by

@@ -1,0 +1,49 @@
+// Deciding which nodes a fleet has, and where they run.
+#pragma once
+
+#include "server/fleet_file.h"
+
+namespace duelcast {
+
+// How many nodes a fleet has. They are named "edge0", "relay0", "mixer0", "stage0", "tally0" and so on, cell
+// after cell.
+struct FleetShape {
+  size_t edges = 2;
+  size_t relays = 2;
+  size_t mixers = 2;
+  size_t stage_cells = 1;
+  size_t tally_cells = 1;
+  size_t cell_size = 3;
+  // The logs of each stage cell, and of each tally cell.
+  LogNumber shards = 3;
+  LogNumber lanes = 6;
+};
+
+struct WantedLoad {
+  double viewers = 0;
+  double battles = 0;
+  double votes_per_s = 0;
+  // The mean of what viewers receive, and what a host sends.
+  double viewer_kbit = 1200;
+  double feed_kbit = 2500;
+  // For one second of one rendition.
+  double mix_cpu_ms = 0.2;
+};
+
+// An estimate, with a spare of each role that has no cells. The cells' sizes come from `shape`.
+FleetShape shape_for(const WantedLoad& load, const Settings& settings, FleetShape shape);
+
+struct FleetMachine {
+  std::string name;
+  std::string address;
+};
+
+// Adds nodes and cells, not yet placed, until the file has that many that are not draining.
+void grow(FleetFile& file, const FleetShape& shape);
+// Puts each unplaced node on the machine with the fewest nodes that has no other member of its cell. Throws
+// Refusal if there is none.
+void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines);
+// Gives each unplaced node a random loopback address of its own, and ports that are free there.
+void place_on_loopback(FleetFile& file);
+
+}  // namespace duelcast

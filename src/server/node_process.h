@@ -1,0 +1,11 @@
+#pragma once
+
+#include <filesystem>
+
+namespace duelcast {
+
+// Runs one node of a fleet file, and follows edits of that file. Its data goes in `data`/`name`. Returns once
+// it has drained after SIGTERM or SIGINT, and at once after a second signal.
+void run_node(const std::filesystem::path& fleet, const std::string& name, const std::filesystem::path& data);
+
+}  // namespace duelcast
