@@ -4,6 +4,7 @@
 #include <utility>
 
 #include <boost/asio/io_context.hpp>
+#include <optional>
 #include <vector>
 
 #include "base/error.h"

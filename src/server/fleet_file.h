@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/error.h"
 #include "front/tokens.h"
 #include "node/fleet.h"
 
@@ -38,7 +39,7 @@ struct Secrets {
 };
 
 // PEM files.
-struct Certificate {
+struct TlsFiles {
   std::filesystem::path cert;
   std::filesystem::path key;
   // Links only: the authority that signed every node's certificate.
@@ -59,8 +60,8 @@ struct FleetFile {
   std::vector<Cell> cells;
   Settings settings;
   Secrets secrets;
-  std::optional<Certificate> client_tls;
-  std::optional<Certificate> link_tls;
+  std::optional<TlsFiles> client_tls;
+  std::optional<TlsFiles> link_tls;
   std::optional<Webhook> webhook;
 
   // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative

@@ -54,7 +54,7 @@ class FleetWriter {
     }
   }
 
-  void put_certificate(std::string_view header, const Certificate& certificate) {
+  void put_certificate(std::string_view header, const TlsFiles& certificate) {
     begin(header);
     put_path("cert", certificate.cert);
     put_path("key", certificate.key);

@@ -20,8 +20,8 @@ class LocalCluster {
     // The rest applies only if the folder has no fleet yet.
     FleetShape shape;
     Settings settings;
-    std::optional<Certificate> client_tls;
-    std::optional<Certificate> link_tls;
+    std::optional<TlsFiles> client_tls;
+    std::optional<TlsFiles> link_tls;
     std::optional<Webhook> webhook;
   };
 

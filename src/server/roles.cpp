@@ -14,9 +14,9 @@
 namespace duelcast {
 namespace {
 
-std::optional<TlsFiles> client_tls_files(const FleetFile& file) {
+std::optional<Certificate> client_tls_files(const FleetFile& file) {
   if (!file.client_tls) return std::nullopt;
-  return TlsFiles{file.client_tls->cert, file.client_tls->key};
+  return Certificate{file.client_tls->cert, file.client_tls->key};
 }
 
 FrontDoorOptions door_options(const FleetFile& file, const NodeEntry& self) {
