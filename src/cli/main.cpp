@@ -14,7 +14,15 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 
-void add_commands([[maybe_unused]] CLI::App& app) {}
+void add_commands(CLI::App& app) {
+  add_up(app);
+  add_node(app);
+  add_machine(app);
+  add_fleet(app);
+  add_found(app);
+  add_status(app);
+  add_inspect(app);
+}
 
 int fail(const std::exception& error, int status) {
   std::cerr << "duelcast: " << error.what() << '\n';

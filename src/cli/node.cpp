@@ -13,7 +13,8 @@ void add_node(CLI::App& app) {
   auto options = std::make_shared<Options>();
   command.add_option("name", options->name, "The node's name in the fleet file")->required();
   add_fleet_option(command, options->fleet);
-  command.add_option("--data", options->data, "Holds a folder for each stage and tally node")->capture_default_str();
+  command.add_option("--data", options->data, "Holds a folder for each stage and tally node")
+      ->capture_default_str();
   command.callback([options] { run_node(options->fleet, options->name, options->data); });
 }
 

@@ -8,7 +8,8 @@ void add_fleet_option(CLI::App& command, std::filesystem::path& path) {
 }
 
 void add_shape_options(CLI::App& command, FleetShape& shape) {
-  const auto add = [&](const std::string& name, auto& value, const std::string& help, const CLI::Validator& check) {
+  const auto add = [&](const std::string& name, auto& value, const std::string& help,
+                       const CLI::Validator& check) {
     command.add_option(name, value, help)->check(check)->capture_default_str();
   };
   const CLI::Range count(1, 10'000);

@@ -52,7 +52,8 @@ void check_proof(std::string_view shown, std::string_view wanted) {
 
 asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, NodeId self, NodeId peer) {
   co_await prepare(stream, asio::ssl::stream_base::client);
-  const std::string hello = std::string(kMagic) + wire::encode(kVersion, self, peer) + random_bytes(kNonceBytes);
+  const std::string hello =
+      std::string(kMagic) + wire::encode(kVersion, self, peer) + random_bytes(kNonceBytes);
   co_await send(stream, hello);
   const std::string answer = co_await receive(stream, kNonceBytes + kProofBytes);
   const std::string transcript = hello + answer.substr(0, kNonceBytes);

@@ -9,10 +9,10 @@
 // for a wrong answer, and system_error for a broken connection.
 #pragma once
 
+#include <boost/asio/awaitable.hpp>
+
 #include "net/stream.h"
 #include "node/fleet.h"
-
-#include <boost/asio/awaitable.hpp>
 
 namespace duelcast::net {
 

@@ -58,8 +58,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const std::string host = url_.host_address();
     const std::string service = url_.has_port() ? url_.port() : stream_.tls ? "443" : "80";
     asio::ip::tcp::resolver resolver(stream_.get_executor());
-    const auto endpoints = co_await resolver.async_resolve(host, service, asio::ip::tcp::resolver::numeric_service,
-                                                           asio::use_awaitable);
+    const auto endpoints = co_await resolver.async_resolve(
+        host, service, asio::ip::tcp::resolver::numeric_service, asio::use_awaitable);
     if (!reply_) throw boost::system::system_error(asio::error::timed_out);
     co_await asio::async_connect(stream_.socket, endpoints, asio::use_awaitable);
     if (!stream_.tls) co_return;

@@ -1,10 +1,9 @@
 // One HTTP or HTTPS request on a connection of its own, for webhooks and the operator's commands.
 #pragma once
 
-#include <utility>
-
 #include <boost/asio/io_context.hpp>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"

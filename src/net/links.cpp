@@ -167,7 +167,8 @@ void Links::log_refusal(const Stream& stream, std::string_view cause) {
   if (context_.node.now() - last_refusal_logged_ < 5s) return;
   last_refusal_logged_ = context_.node.now();
   ErrorCode ignored;
-  spdlog::warn("refused a link from {}: {}", stream.socket.remote_endpoint(ignored).address().to_string(), cause);
+  spdlog::warn("refused a link from {}: {}", stream.socket.remote_endpoint(ignored).address().to_string(),
+               cause);
 }
 
 }  // namespace duelcast::net

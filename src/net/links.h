@@ -4,7 +4,8 @@
 
 namespace duelcast::net {
 
-// All of a node's links, and the port on which its peers reach it. The io_context must not run once it is gone.
+// All of a node's links, and the port on which its peers reach it. The io_context must not run once it is
+// gone.
 class Links {
  public:
   // Throws if it cannot listen. Port 0 lets the system pick.

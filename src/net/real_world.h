@@ -1,8 +1,8 @@
 #pragma once
 
-#include "net/links.h"
-
 #include <boost/asio/thread_pool.hpp>
+
+#include "net/links.h"
 
 namespace duelcast {
 

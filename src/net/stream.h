@@ -1,10 +1,9 @@
 #pragma once
 
-#include <utility>
-
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <optional>
+#include <utility>
 
 #include "net/tls.h"
 

@@ -9,7 +9,8 @@ namespace duelcast {
 namespace {
 
 HttpCall founding_call(const FleetFile& file, CellNumber cell) {
-  const auto member = std::ranges::find(file.nodes, cell, [](const NodeEntry& node) { return node.member.cell; });
+  const auto member =
+      std::ranges::find(file.nodes, cell, [](const NodeEntry& node) { return node.member.cell; });
   if (cell == 0 || member == file.nodes.end()) {
     throw Refusal(Code::malformed, fmt::format("the fleet has no cell {}", cell));
   }
@@ -31,7 +32,8 @@ std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vect
                                           const std::string& target, Duration limit) {
   std::vector<HttpCall> calls;
   calls.reserve(names.size());
-  for (const std::string& name : names) calls.push_back({.url = file.node(name).admin_url() + target, .limit = limit});
+  for (const std::string& name : names)
+    calls.push_back({.url = file.node(name).admin_url() + target, .limit = limit});
   return call_http(calls);
 }
 
@@ -57,7 +59,8 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
       if (const Result<Epoch> epoch = read_founding(answers[i])) {
         epochs[cells[i]] = *epoch;
       } else {
-        trouble = fmt::format("cell {} is not founded: {}: {}", cells[i], calls[i].url, epoch.error().message);
+        trouble =
+            fmt::format("cell {} is not founded: {}: {}", cells[i], calls[i].url, epoch.error().message);
       }
     }
     std::erase_if(cells, [&](CellNumber cell) { return epochs.contains(cell); });

@@ -15,7 +15,8 @@ std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vect
 // Calls `attempt` until it gives an empty text. After the limit it throws the last text.
 void repeat_until_done(Duration limit, const std::function<std::string()>& attempt);
 // Tries until all of these cells are founded, and gives their epochs. `check` is called between attempts.
-std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
-                                        const std::function<void()>& check = [] {});
+std::map<CellNumber, Epoch> found_cells(
+    const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
+    const std::function<void()>& check = [] {});
 
 }  // namespace duelcast

@@ -94,7 +94,8 @@ void AdminPort::handle(const HttpRequest& request, const Respond& respond) {
   } else if (request.method() == Verb::post && path == "/found") {
     found(request, respond);
   } else {
-    throw Refusal(Code::not_found, "this port has GET /metrics, /healthz, /readyz and /status, and POST /found");
+    throw Refusal(Code::not_found,
+                  "this port has GET /metrics, /healthz, /readyz and /status, and POST /found");
   }
 }
 

@@ -51,8 +51,9 @@ Children::~Children() {
 pid_t Children::spawn(const std::string& name) const {
   std::optional<OpenFile> log;
   if (options_.log_files) log.emplace(log_path(name), O_WRONLY | O_CREAT | O_APPEND);
-  const std::array<const char*, 8> arguments = {options_.binary.c_str(), "node",   name.c_str(), "--fleet",
-                                                options_.fleet.c_str(),  "--data", options_.data.c_str()};
+  const std::array<const char*, 8> arguments = {
+      options_.binary.c_str(), "node",   name.c_str(),         "--fleet",
+      options_.fleet.c_str(),  "--data", options_.data.c_str()};
   const pid_t parent = getpid();
   const pid_t pid = fork();
   if (pid == 0) become(arguments.data(), parent, log ? log->descriptor() : STDERR_FILENO);

@@ -42,8 +42,9 @@ void replace_file(const std::filesystem::path& path, std::string_view text) {
   const std::filesystem::path draft = target.string() + ".new";
   const OpenFile file(draft, O_WRONLY | O_CREAT | O_TRUNC);
   if (struct stat old{}; stat(target.c_str(), &old) == 0) {
-    check(fchown(file.descriptor(), old.st_uid, old.st_gid) == 0 && fchmod(file.descriptor(), old.st_mode) == 0,
-          "keep the owner and mode of", target);
+    check(
+        fchown(file.descriptor(), old.st_uid, old.st_gid) == 0 && fchmod(file.descriptor(), old.st_mode) == 0,
+        "keep the owner and mode of", target);
   }
   while (!text.empty()) {
     const ssize_t written = write(file.descriptor(), text.data(), text.size());
@@ -60,7 +61,8 @@ std::string version_of_files(const std::vector<std::filesystem::path>& paths) {
   for (const std::filesystem::path& path : paths) {
     struct stat state {};
     stat(path.c_str(), &state);
-    version += fmt::format("{} {} {} {};", state.st_ino, state.st_size, state.st_ctim.tv_sec, state.st_ctim.tv_nsec);
+    version +=
+        fmt::format("{} {} {} {};", state.st_ino, state.st_size, state.st_ctim.tv_sec, state.st_ctim.tv_nsec);
   }
   return version;
 }

@@ -43,13 +43,15 @@ FleetPtr FleetFile::fleet() const {
 }
 
 const NodeEntry* FleetFile::find(std::string_view name) const {
-  const auto found = std::ranges::find(nodes, name, [](const NodeEntry& node) -> auto& { return node.member.name; });
+  const auto found =
+      std::ranges::find(nodes, name, [](const NodeEntry& node) -> auto& { return node.member.name; });
   return found == nodes.end() ? nullptr : &*found;
 }
 
 const NodeEntry& FleetFile::node(std::string_view name) const {
   const NodeEntry* found = find(name);
-  if (found == nullptr) throw Refusal(Code::malformed, fmt::format("the fleet has no node named \"{}\"", name));
+  if (found == nullptr)
+    throw Refusal(Code::malformed, fmt::format("the fleet has no node named \"{}\"", name));
   return *found;
 }
 
@@ -66,9 +68,11 @@ void FleetFile::check_change(const FleetFile& next) const {
   const FleetPtr after = next.fleet();
   for (const auto& [number, cell] : before->cells()) {
     const Cell* kept = after->find_cell(number);
-    if (kept != nullptr && (kept->role != cell.role || kept->logs != cell.logs || kept->members != cell.members)) {
-      throw Refusal(Code::malformed,
-                    fmt::format("cell {} cannot change its role, logs or members: add a cell instead", number));
+    if (kept != nullptr &&
+        (kept->role != cell.role || kept->logs != cell.logs || kept->members != cell.members)) {
+      throw Refusal(
+          Code::malformed,
+          fmt::format("cell {} cannot change its role, logs or members: add a cell instead", number));
     }
   }
 }

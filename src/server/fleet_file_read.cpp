@@ -80,7 +80,8 @@ class FleetReader {
   void read_cell(TomlReader& table) {
     Cell cell;
     cell.number = table.integer("number", 1, UINT16_MAX);
-    if (std::ranges::count(file.cells, cell.number, &Cell::number) > 0) table.refuse("number", "is used twice");
+    if (std::ranges::count(file.cells, cell.number, &Cell::number) > 0)
+      table.refuse("number", "is used twice");
     cell.role = read_role(table);
     if (cell.role != Role::stage && cell.role != Role::tally) table.refuse("role", "must be stage or tally");
     cell.logs = table.integer("logs", 1, 256);
@@ -92,7 +93,8 @@ class FleetReader {
     NodeEntry node;
     Member& member = node.member;
     member.name = read_name(table, "name");
-    if (!names_.insert(member.name).second) table.refuse("name", fmt::format("\"{}\" is used twice", member.name));
+    if (!names_.insert(member.name).second)
+      table.refuse("name", fmt::format("\"{}\" is used twice", member.name));
     member.role = read_role(table);
     member.draining = table.flag("draining");
     node.machine = table.text("machine", "");
@@ -138,9 +140,10 @@ class FleetReader {
     const bool real = secret.size() >= kRealSecretLength &&
                       std::set(secret.begin(), secret.end()).size() >= kRealSecretVariety;
     if (!real && !outside_address_.empty()) {
-      table.refuse(key, fmt::format("must be {} or more random characters, as the fleet listens beyond loopback "
-                                    "(on {}): `openssl rand -hex 32` makes one",
-                                    kRealSecretLength, outside_address_));
+      table.refuse(key,
+                   fmt::format("must be {} or more random characters, as the fleet listens beyond loopback "
+                               "(on {}): `openssl rand -hex 32` makes one",
+                               kRealSecretLength, outside_address_));
     }
     return secret;
   }

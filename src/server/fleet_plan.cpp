@@ -49,7 +49,8 @@ void grow_role(FleetFile& file, Role role, size_t wanted) {
 void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumber logs) {
   const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
   for (size_t present = std::ranges::count_if(file.cells, serves); present < wanted; ++present) {
-    const CellNumber number = 1 + (file.cells.empty() ? 0 : std::ranges::max(file.cells, {}, &Cell::number).number);
+    const CellNumber number =
+        1 + (file.cells.empty() ? 0 : std::ranges::max(file.cells, {}, &Cell::number).number);
     file.cells.push_back({number, role, logs});
     add_nodes(file, role, size, number);
   }
@@ -76,13 +77,15 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, FleetShape shape) {
   const double renditions = std::min(load.viewers, load.battles * kRenditionsPerBattle);
   const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
-  shape.edges = 1 + enough_for({load.viewers / (kEdgeFill * settings.edge_viewers),
-                                load.viewers * load.viewer_kbit / (kEdgeFill * 1000 * settings.edge_mbit_per_s),
-                                load.votes_per_s / kEdgeVotesPerS});
+  shape.edges =
+      1 + enough_for({load.viewers / (kEdgeFill * settings.edge_viewers),
+                      load.viewers * load.viewer_kbit / (kEdgeFill * 1000 * settings.edge_mbit_per_s),
+                      load.votes_per_s / kEdgeVotesPerS});
   shape.relays = 1 + enough_for({static_cast<double>(shape.edges) / kEdgesPerRelay});
-  shape.mixers = 1 + enough_for({renditions / kMixerRenditions, renditions * load.viewer_kbit / kNodeKbit,
-                                 feeds_kbit / kNodeKbit,
-                                 renditions * load.mix_cpu_ms / (kMixerCpuMsPerThread * settings.mixer_threads)});
+  shape.mixers =
+      1 + enough_for({renditions / kMixerRenditions, renditions * load.viewer_kbit / kNodeKbit,
+                      feeds_kbit / kNodeKbit,
+                      renditions * load.mix_cpu_ms / (kMixerCpuMsPerThread * settings.mixer_threads)});
   shape.stage_cells = enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit});
   shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS});
   return shape;
@@ -120,8 +123,9 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     });
     if (best == machines.end()) throw Refusal(Code::malformed, "the fleet has no machines");
     if (by_address[best->address].cells.contains(node.member.cell)) {
-      throw Refusal(Code::malformed, fmt::format("too few machines: each member of cell {} needs one of its own",
-                                                 node.member.cell));
+      throw Refusal(
+          Code::malformed,
+          fmt::format("too few machines: each member of cell {} needs one of its own", node.member.cell));
     }
     node.machine = best->name;
     node.address = best->address;

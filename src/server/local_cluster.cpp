@@ -67,7 +67,9 @@ std::filesystem::path LocalCluster::fleet_path() const { return folder_ / "fleet
 
 std::filesystem::path LocalCluster::data_folder(const std::string& name) const { return folder_ / name; }
 
-std::filesystem::path LocalCluster::log_path(const std::string& name) const { return children_->log_path(name); }
+std::filesystem::path LocalCluster::log_path(const std::string& name) const {
+  return children_->log_path(name);
+}
 
 pid_t LocalCluster::pid(const std::string& name) { return children_->pid(file_.node(name).member.name); }
 
@@ -105,7 +107,8 @@ void LocalCluster::wait_until_ready(Duration limit) {
   });
 }
 
-std::string LocalCluster::admin_get(const std::string& name, const std::string& target, Duration limit) const {
+std::string LocalCluster::admin_get(const std::string& name, const std::string& target,
+                                    Duration limit) const {
   const Result<HttpAnswer> answer = ask_nodes(file_, {name}, target, limit).front();
   if (!answer) throw std::runtime_error(fmt::format("{} does not answer: {}", name, answer.error().message));
   return answer->body;

@@ -13,7 +13,6 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kReloadPeriod = 500ms;
-constexpr Duration kDrainLimit = 10s;
 constexpr Duration kDrainCheckPeriod = 20ms;
 
 net::Endpoint endpoint_of(const NodeEntry& node, uint16_t port) {
@@ -22,7 +21,8 @@ net::Endpoint endpoint_of(const NodeEntry& node, uint16_t port) {
 
 net::LinkConfig link_config(const FleetFile& file) {
   net::LinkConfig config{.secret = file.secrets.node};
-  for (const NodeEntry& node : file.nodes) config.endpoints[node.member.id()] = endpoint_of(node, node.link_port);
+  for (const NodeEntry& node : file.nodes)
+    config.endpoints[node.member.id()] = endpoint_of(node, node.link_port);
   if (const auto& tls = file.link_tls) config.tls = mutual_tls(tls->cert, tls->key, tls->ca);
   return config;
 }
@@ -134,7 +134,8 @@ class NodeProcess {
 
 }  // namespace
 
-void run_node(const std::filesystem::path& fleet, const std::string& name, const std::filesystem::path& data) {
+void run_node(const std::filesystem::path& fleet, const std::string& name,
+              const std::filesystem::path& data) {
   spdlog::set_default_logger(spdlog::default_logger()->clone(name));
   raise_descriptor_limit();
   NodeProcess(fleet, name, data).run();

@@ -2,7 +2,12 @@
 
 #include <filesystem>
 
+#include "base/time.h"
+
 namespace duelcast {
+
+// A node stops this long after SIGTERM at the latest.
+inline constexpr Duration kDrainLimit = 10s;
 
 // Runs one node of a fleet file, and follows edits of that file. Its data goes in `data`/`name`. Returns once
 // it has drained after SIGTERM or SIGINT, and at once after a second signal.

@@ -21,8 +21,9 @@ std::optional<Certificate> client_tls_files(const FleetFile& file) {
 
 FrontDoorOptions door_options(const FleetFile& file, const NodeEntry& self) {
   const std::string& address = self.client_address.empty() ? self.address : self.client_address;
-  return {{.listen = {boost::asio::ip::make_address(address), self.client_port}, .tls = client_tls_files(file)},
-          file.secrets.keys};
+  return {
+      {.listen = {boost::asio::ip::make_address(address), self.client_port}, .tls = client_tls_files(file)},
+      file.secrets.keys};
 }
 
 class RunningEdge : public RunningRole {

@@ -69,7 +69,8 @@ std::string TomlReader::text(std::string_view key, std::optional<std::string> fa
   return node->as_string()->get();
 }
 
-int64_t TomlReader::integer(std::string_view key, int64_t low, int64_t high, std::optional<int64_t> fallback) {
+int64_t TomlReader::integer(std::string_view key, int64_t low, int64_t high,
+                            std::optional<int64_t> fallback) {
   const toml::node* node = take(key, !fallback);
   if (node == nullptr) return *fallback;
   const std::optional<int64_t> value = node->value_exact<int64_t>();

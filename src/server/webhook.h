@@ -7,7 +7,8 @@
 
 namespace duelcast {
 
-// Posts final tallies to the platform, signed as docs/configuration.md describes. The stage does the retrying.
+// Posts final tallies to the platform, signed as docs/configuration.md describes. The stage does the
+// retrying.
 class WebhookSender {
  public:
   WebhookSender(boost::asio::io_context& io, Node& node);

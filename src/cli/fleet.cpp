@@ -1,0 +1,144 @@
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "cli/options.h"
+#include "server/files.h"
+#include "server/fleet_edits.h"
+
+namespace duelcast {
+namespace {
+
+struct FleetOptions {
+  std::filesystem::path path;
+  std::vector<std::string> machines;
+  std::filesystem::path machines_file;
+  FleetShape shape{.cell_size = 5, .shards = 5, .lanes = 5};
+  WantedLoad load;
+  std::vector<std::string> drain;
+  std::vector<std::string> undrain;
+  std::vector<std::string> remove;
+  std::vector<std::pair<std::string, std::string>> replace;
+};
+
+// "NAME=ADDRESS", or a name or address to look up.
+FleetMachine parse_machine(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  const std::string& host = parts.second.empty() ? parts.first : parts.second;
+  boost::asio::io_context io;
+  boost::system::error_code error;
+  const auto found = boost::asio::ip::tcp::resolver(io).resolve(host, "0", {}, error);
+  if (error)
+    throw Refusal(Code::malformed, fmt::format("cannot find machine \"{}\": {}", host, error.message()));
+  return {parts.first, found.begin()->endpoint().address().to_string()};
+}
+
+// New nodes go on the machines that are named, or else on those that have a node which is not draining.
+std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetFile& file) {
+  std::vector<std::string> names = options.machines;
+  if (!options.machines_file.empty()) {
+    const std::string text = read_whole_file(options.machines_file);
+    std::string_view rest = text;
+    absl::ConsumePrefix(&rest, "\xEF\xBB\xBF");
+    for (const auto name : absl::StrSplit(rest, absl::ByAnyChar(" ,\t\r\n"), absl::SkipEmpty()))
+      names.emplace_back(name);
+  }
+  std::vector<FleetMachine> machines;
+  std::ranges::transform(names, std::back_inserter(machines), parse_machine);
+  if (!machines.empty()) return machines;
+  for (const NodeEntry& node : file.nodes) {
+    if (!node.machine.empty() && !node.member.draining) machines.push_back({node.machine, node.address});
+  }
+  return machines;
+}
+
+// A count that is given wins over the estimate. With neither, an existing file keeps what it has.
+FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file) {
+  const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
+  const FleetShape estimated = shape_for(options.load, file.settings, options.shape);
+  FleetShape shape = options.shape;
+  for (const auto& [flag, count] : {std::pair{"--edges", &FleetShape::edges},
+                                    {"--relays", &FleetShape::relays},
+                                    {"--mixers", &FleetShape::mixers},
+                                    {"--stage-cells", &FleetShape::stage_cells},
+                                    {"--tally-cells", &FleetShape::tally_cells}}) {
+    if (command.count(flag) == 0) shape.*count = estimate || file.nodes.empty() ? estimated.*count : 0;
+  }
+  return shape;
+}
+
+void print_summary(const FleetFile& file, const std::filesystem::path& path) {
+  const FleetPtr fleet = file.fleet();
+  std::set<std::string> machines;
+  for (const NodeEntry& node : file.nodes) machines.insert(node.address);
+  std::vector<std::string> counts;
+  counts.reserve(kRoles.size());
+  for (const Role role : kRoles)
+    counts.push_back(fmt::format("{} {}", fleet->with_role(role).size(), name_of(role)));
+  fmt::print("Wrote {}: {} nodes on {} machines ({})\n", path.string(), file.nodes.size(), machines.size(),
+             fmt::join(counts, ", "));
+}
+
+void write_fleet(const CLI::App& command, const FleetOptions& options) {
+  FleetFile file =
+      exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
+  for (const auto& [old, fresh] : options.replace) replace_machine(file, old, parse_machine(fresh));
+  for (const std::string& name : options.drain) set_draining(file, name, true);
+  for (const std::string& name : options.undrain) set_draining(file, name, false);
+  const size_t cells_before = file.cells.size();
+  const std::vector<FleetMachine> machines = machines_for(options, file);
+  grow(file, wanted_shape(command, options, file));
+  const bool new_cells = file.cells.size() > cells_before;
+  place_on_machines(file, machines);
+  for (const std::string& name : options.remove) remove_drained(file, name);
+  file.save(options.path);
+
+  print_summary(file, options.path);
+  for (const FleetMachine& machine : machines) {
+    if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
+    fmt::print("No node is needed on {}\n", machine.name);
+  }
+  fmt::print("Copy it to every machine{}.\n",
+             new_cells ? ", start the nodes, then run `duelcast found`" : "");
+}
+
+}  // namespace
+
+void add_fleet(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("fleet", "Write a fleet file for a list of machines, or change one");
+  auto options = std::make_shared<FleetOptions>();
+  command.add_option("file", options->path, "The fleet file")->required();
+  command
+      .add_option("--machines", options->machines,
+                  "Where new nodes go: host names, addresses or NAME=ADDRESS")
+      ->delimiter(',');
+  command.add_option("--machines-file", options->machines_file, "The same, one a line");
+  const auto add_load = [&](const std::string& name, double& value, const std::string& help) {
+    command.add_option(name, value, help)
+        ->check(CLI::Range(0.0, 1e8))
+        ->capture_default_str()
+        ->group("Wanted load");
+  };
+  add_load("--viewers", options->load.viewers, "Viewers at once");
+  add_load("--battles", options->load.battles, "Battles at once");
+  add_load("--votes-per-s", options->load.votes_per_s, "Votes a second at the peak");
+  add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
+  add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
+  add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one rendition");
+  add_shape_options(command, options->shape);
+  const auto add_edit = [&](const std::string& name, auto& value, const std::string& help) {
+    return command.add_option(name, value, help)->group("Changes");
+  };
+  add_edit("--drain", options->drain, "Nodes, machines or cell numbers that take no new work")
+      ->delimiter(',');
+  add_edit("--undrain", options->undrain, "The same, taking work again")->delimiter(',');
+  add_edit("--remove", options->remove, "The same, once drained and idle")->delimiter(',');
+  add_edit("--replace", options->replace, "OLD NEW: moves a dead machine's nodes to a new one");
+  command.callback([&command, options] { write_fleet(command, *options); });
+}
+
+}  // namespace duelcast
