@@ -5,4 +5,14 @@
 
 #include <CLI/CLI.hpp>
 
-namespace duelcast {}  // namespace duelcast
+namespace duelcast {
+
+void add_up(CLI::App& app);
+void add_node(CLI::App& app);
+void add_machine(CLI::App& app);
+void add_fleet(CLI::App& app);
+void add_found(CLI::App& app);
+void add_status(CLI::App& app);
+void add_inspect(CLI::App& app);
+
+}  // namespace duelcast

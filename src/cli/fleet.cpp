@@ -41,7 +41,7 @@ std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetF
   std::vector<std::string> names = options.machines;
   if (!options.machines_file.empty()) {
     const std::string text = read_whole_file(options.machines_file);
-    std::string_view rest = text;
+    absl::string_view rest = text;
     absl::ConsumePrefix(&rest, "\xEF\xBB\xBF");
     for (const auto name : absl::StrSplit(rest, absl::ByAnyChar(" ,\t\r\n"), absl::SkipEmpty()))
       names.emplace_back(name);
