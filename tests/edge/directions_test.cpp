@@ -1,0 +1,41 @@
+#include "edge/directions.h"
+
+#include <gtest/gtest.h>
+
+#include "support/sim.h"
+
+namespace duelcast::test {
+namespace {
+
+struct ManyEdges : testing::Test {
+  ManyEdges() {
+    for (const NodeId id : sim.fleet().with_role(Role::edge)) edges.push_back(&sim.start<Directions>(id));
+  }
+
+  // How many viewers each edge gets when each asks a random edge and takes its first choice.
+  std::map<std::string, size_t> place(size_t viewers) {
+    std::map<std::string, size_t> placed;
+    for (size_t i = 0; i < viewers; ++i) ++placed[edges[sim.rng()() % edges.size()]->edges_for(battle)[0]];
+    return placed;
+  }
+
+  Sim sim{make_fleet({.edges = 40})};
+  std::vector<Directions*> edges;
+  BattleId battle{{1, 1, 0}, 77};
+};
+
+TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdges) { EXPECT_LE(place(100).size(), 2); }
+
+TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
+  const auto placed = place(200'000);
+  ASSERT_EQ(placed.size(), 40);
+  for (const auto& [edge, viewers] : placed) EXPECT_NEAR(viewers, 5000, 1250) << edge;
+}
+
+TEST_F(ManyEdges, TheFallbacksAreDifferentEdges) {
+  const auto urls = edges[0]->edges_for(battle);
+  EXPECT_EQ(std::set(urls.begin(), urls.end()).size(), 5);
+}
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,75 @@
+#include "edge/pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace duelcast {
+namespace {
+
+struct Sent {
+  Time when;
+  size_t bytes;
+};
+
+Media thin(uint16_t segment_ms) {
+  return {.segment_ms = segment_ms, .fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}};
+}
+
+// A viewer far behind, with an endless supply of answers: everything goes as early as the pacer allows.
+std::vector<Sent> send_greedily(const Media& media, bool answers) {
+  Pacer pacer;
+  pacer.set_rendition(media, 0);
+  std::mt19937 random(1);
+  std::vector<Sent> sent;
+  for (Time now{1h}; now < Time(1h + 60s); now += 1ms) {
+    if (pacer.segment_time(media.segment_budget(0)) <= now) {
+      pacer.sent_segment(now, media.segment_budget(0));
+      sent.push_back({now, media.segment_budget(0)});
+    }
+    const size_t bytes = 8 + random() % 40;
+    if (answers && pacer.message_time(bytes) <= now) {
+      pacer.sent_message(now, bytes);
+      sent.push_back({now, bytes});
+    }
+  }
+  return sent;
+}
+
+class PacerAtDuration : public testing::TestWithParam<uint16_t> {};
+INSTANTIATE_TEST_SUITE_P(Segments, PacerAtDuration, testing::Values(250, 500, 1000));
+
+TEST_P(PacerAtDuration, NoWindowExceedsTheCapEvenWhenTheNetworkSqueezesIt) {
+  const Media media = thin(GetParam());
+  const double bytes_per_s = media.rung_bits_per_s[0] / 8.0;
+  const std::vector<Sent> sent = send_greedily(media, true);
+  for (size_t first = 0; first < sent.size(); ++first) {
+    double bytes = 0;
+    for (size_t last = first; last < sent.size(); ++last) {
+      bytes += static_cast<double>(sent[last].bytes);
+      const double span = std::max(0.0, to_seconds(sent[last].when - sent[first].when - 190ms));
+      ASSERT_LE(bytes, 1.1 * bytes_per_s * std::max(span, 10.0));
+      ASSERT_LE(bytes, 1.1 * bytes_per_s * (span + 0.25) + static_cast<double>(media.segment_budget(0)));
+    }
+  }
+}
+
+TEST_P(PacerAtDuration, AnswersNeverHoldSegmentsBelowTheirRate) {
+  const Media media = thin(GetParam());
+  const auto segments = std::ranges::count(send_greedily(media, true), media.segment_budget(0), &Sent::bytes);
+  EXPECT_GE(segments, 60s / media.segment());
+}
+
+TEST(Pacer, AViewerWhoIsBehindCatchesUpByFivePercent) { EXPECT_EQ(send_greedily(thin(500), false).size(), 126); }
+
+TEST(Pacer, AResumedConnectionWaitsOutItsLastSegment) {
+  Pacer pacer;
+  pacer.set_rendition(thin(500), 0);
+  const Time last{1h};
+  pacer.resume(last);
+  EXPECT_GE(pacer.segment_time(593), last + 476ms);
+  EXPECT_LE(pacer.segment_time(593), last + 500ms);
+}
+
+}  // namespace
+}  // namespace duelcast
