@@ -1,0 +1,86 @@
+// One WebSocket, kept up over a list of edges.
+import { decode } from "./messages.js";
+
+const CONNECT_MS = 1000;
+
+/**
+ * @typedef {object} Owner
+ * @property {() => void} opened
+ * @property {(message: ReturnType<typeof decode>) => void} received
+ * @property {() => number} patienceMs How long the edge may be silent now.
+ * @property {() => void} unreachable Every edge has failed in a row. A refused token looks the same.
+ */
+
+export class Connection {
+  /** @type {WebSocket | undefined} */
+  #socket;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+  #failures = 0;
+
+  /**
+   * @param {string[]} edges The best first.
+   * @param {string} token
+   * @param {Owner} owner
+   */
+  constructor(edges, token, owner) {
+    this.edges = edges;
+    this.token = token;
+    this.owner = owner;
+    /** The edge in use, or being tried. */
+    this.edge = edges[0];
+    this.#connect();
+  }
+
+  /** @param {Uint8Array<ArrayBuffer>} message Dropped if there is no connection: the owner repeats it. */
+  send(message) {
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(message);
+  }
+
+  /** Starts the silence rule afresh. */
+  expect() {
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#failAfter(this.owner.patienceMs());
+  }
+
+  succeed() {
+    this.#failures = 0;
+  }
+
+  /** Goes on at the next edge, after a random rest that grows while edges keep failing. */
+  fail() {
+    this.close();
+    this.edge = this.edges[(this.edges.indexOf(this.edge) + 1) % this.edges.length];
+    this.#timer = setTimeout(() => this.#connect(), Math.random() * 30 * 2 ** Math.min(this.#failures, 6));
+    if (++this.#failures % this.edges.length === 0) this.owner.unreachable();
+  }
+
+  close() {
+    clearTimeout(this.#timer);
+    const socket = this.#socket;
+    this.#socket = undefined;
+    socket?.close();
+  }
+
+  /** @param {number} ms */
+  #failAfter(ms) {
+    clearTimeout(this.#timer);
+    if (Number.isFinite(ms)) this.#timer = setTimeout(() => this.fail(), ms);
+  }
+
+  #connect() {
+    const socket = new WebSocket(`${this.edge.replace(/^http/, "ws")}/v1/watch?token=${this.token}`);
+    this.#socket = socket;
+    this.#failAfter(CONNECT_MS * (1 + Math.min(this.#failures, 4)));
+    socket.binaryType = "arraybuffer";
+    socket.onerror = socket.onclose = () => socket === this.#socket && this.fail();
+    socket.onopen = () => {
+      this.owner.opened();
+      this.expect();
+    };
+    socket.onmessage = ({ data }) => {
+      if (socket !== this.#socket) return;
+      this.owner.received(decode(data));
+      this.expect();
+    };
+  }
+}

@@ -1,0 +1,82 @@
+// Focuses and sizes (docs/protocol.md), and where an H.264 picture puts its tiles (docs/media.md).
+
+/**
+ * @typedef {import("./messages.js").Segment} Segment
+ * @typedef {{x: number, y: number, width: number, height: number}} Rect In shares of the picture.
+ */
+
+export const GRID = 0;
+export const LEADER = 37;
+/** When joining: the host of the token's room. */
+export const OWN_ROOM = 255;
+/** Added to a size: the edge picks the rung, up to that one. */
+export const AUTO = 128;
+
+/** @param {number} seat */
+export const seatFocus = (seat) => 1 + seat;
+
+/** @param {number} size */
+export const sizeName = (size) => `${size < 4 ? "portrait" : "landscape"}${size % 4}`;
+
+/** @param {Segment} segment */
+function bigSeats({ layout: { focus }, seating, counts }) {
+  if (focus === GRID) return [];
+  if (focus <= 6) return [focus - 1];
+  if (focus === LEADER) {
+    const points = seating.map((host) => (host === null ? -1 : (counts[host] ?? 0)));
+    return [points.indexOf(Math.max(...points))];
+  }
+  const [first, other] = [Math.floor((focus - 7) / 5), (focus - 7) % 5];
+  return [first, other >= first ? other + 1 : other];
+}
+
+/**
+ * Equal parts along an axis.
+ * @param {Rect} rect
+ * @param {"x" | "y"} axis
+ * @param {number} count
+ */
+function split(rect, axis, count) {
+  const extent = axis === "x" ? "width" : "height";
+  const part = rect[extent] / count;
+  return Array.from({ length: count }, (_, i) => ({ ...rect, [axis]: rect[axis] + i * part, [extent]: part }));
+}
+
+/**
+ * @param {Rect} area
+ * @param {number} count
+ * @param {boolean} landscape
+ */
+function grid(area, count, landscape) {
+  const rows = Math.ceil(count / (landscape ? 4 : 2));
+  const columns = Math.ceil(count / rows);
+  return split(area, "y", rows).flatMap((row, i) => split(row, "x", Math.min(columns, count - i * columns)));
+}
+
+/**
+ * @param {Rect} area
+ * @param {number} big
+ * @param {number} small
+ * @param {boolean} landscape
+ */
+function focused(area, big, small, landscape) {
+  if (small === 0) return split(area, "x", big);
+  const quarter = split(area, landscape ? "x" : "y", 4)[3];
+  const rest = landscape ? { ...area, width: area.width * 0.75 } : { ...area, height: area.height * 0.75 };
+  return [...split(rest, "x", big), ...split(quarter, landscape ? "y" : "x", small)];
+}
+
+/**
+ * The tiles of a segment's picture, the big ones first.
+ * @param {Segment} segment
+ * @returns {(Rect & {seat: number, big: boolean})[]}
+ */
+export function tilesOf(segment) {
+  const big = bigSeats(segment);
+  const small = [...segment.seating.keys()].filter((seat) => segment.seating[seat] !== null && !big.includes(seat));
+  const landscape = segment.layout.size >= 4;
+  const panel = landscape ? 1 / 4 : 1 / 6;
+  const area = { x: 0, y: panel, width: 1, height: 1 - panel };
+  const rects = big.length ? focused(area, big.length, small.length, landscape) : grid(area, small.length, landscape);
+  return [...big, ...small].map((seat, i) => ({ ...rects[i], seat, big: i < big.length }));
+}

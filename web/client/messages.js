@@ -1,0 +1,131 @@
+// A viewer's WebSocket messages, as docs/protocol.md defines them.
+import { id, Reader, u16, varint } from "./wire.js";
+
+/**
+ * @typedef {{focus: number, size: number}} Layout
+ * @typedef {{codec: "synthetic" | "h264" | "unknown", segmentMs: number}} Media
+ * @typedef {object} Segment
+ * @property {Layout} layout
+ * @property {number} index
+ * @property {string} phase "voting", "counting", "result" or "ended"
+ * @property {boolean} stale Part of the tally is silent, so the counts may be frozen.
+ * @property {boolean} lost There is no result.
+ * @property {number} countdown In segments.
+ * @property {number} version Read the battle again when it changes.
+ * @property {(number | null)[]} seating Each seat's host number.
+ * @property {number[]} counts Points by host number.
+ * @property {Uint8Array<ArrayBuffer> | undefined} video
+ */
+
+const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
+  rate_limited overloaded unavailable timeout superseded out_of_window ended bad_chunk displaced not_watching
+  unsupported not_found taken_down draining`.split(/\s+/);
+const VERDICTS = `counted already_counted closed expired retry unknown_host unknown_battle forbidden
+  rate_limited`.split(/\s+/);
+const PHASES = ["voting", "counting", "result", "ended"];
+const CODECS = /** @type {const} */ (["synthetic", "h264"]);
+const NO_HOST = 255;
+const NO_LAST_SEGMENT = 65535;
+
+/** @param {string} code A code or a verdict. */
+export const isTransient = (code) =>
+  ["rate_limited", "overloaded", "unavailable", "timeout", "draining", "retry"].includes(code);
+
+/** @param {number} ms */
+const age = (ms) => u16(Math.min(Math.floor(ms), NO_LAST_SEGMENT));
+
+/**
+ * @param {number} request
+ * @param {string} battle
+ * @param {Layout} layout
+ * @param {number | undefined} nextIndex
+ * @param {number} lastSegmentAgeMs Infinity if there was none.
+ */
+export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs) {
+  const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
+  return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs));
+}
+
+/**
+ * @param {number} tap
+ * @param {Layout} layout
+ * @param {number} ageMs
+ */
+export const encodeSwitch = (tap, { focus, size }, ageMs) => Uint8Array.of(17, ...u16(tap), focus, size, ...age(ageMs));
+
+/**
+ * @param {number} tag
+ * @param {{battle: string, id: string, host: number}} vote
+ */
+export const encodeVote = (tag, vote) => Uint8Array.of(18, ...u16(tag), ...id(vote.battle), ...id(vote.id), vote.host);
+
+/**
+ * @param {Reader} reader
+ * @returns {Segment}
+ */
+function readSegment(reader) {
+  const layout = readLayout(reader);
+  const index = reader.varint();
+  const phase = PHASES[reader.uint(1)] ?? "unknown";
+  const flags = reader.uint(1);
+  const [, countdown, version] = [reader.varint(), reader.varint(), reader.varint()];
+  const seating = Array.from(reader.take(6), (host) => (host === NO_HOST ? null : host));
+  const counts = reader.list(() => reader.varint());
+  const tracks = reader.list(() => ({ kind: reader.uint(1), data: reader.take(reader.varint()) }));
+  const video = tracks.find((track) => track.kind === 0)?.data;
+  return {
+    layout,
+    index,
+    phase,
+    stale: !!(flags & 1),
+    lost: !!(flags & 4),
+    countdown,
+    version,
+    seating,
+    counts,
+    video,
+  };
+}
+
+/** @param {Reader} reader */
+const readLayout = (reader) => ({ focus: reader.uint(1), size: reader.uint(1) });
+
+/**
+ * @param {Reader} reader
+ * @returns {Media}
+ */
+function readMedia(reader) {
+  const codec = CODECS[reader.uint(1)] ?? "unknown";
+  reader.uint(2);
+  return { codec, segmentMs: reader.uint(2) };
+}
+
+/** @param {ArrayBuffer} message */
+export function decode(message) {
+  const reader = new Reader(new Uint8Array(message));
+  const code = () => CODES[reader.uint(1)] ?? "unavailable";
+  const answer = () => ({ tag: reader.uint(2), verdict: VERDICTS[reader.uint(1)] ?? "retry", host: reader.uint(1) });
+  switch (reader.uint(1)) {
+    case 1:
+      return /** @type {const} */ ({ type: "segment", segment: readSegment(reader) });
+    case 3:
+      return /** @type {const} */ ({ type: "goodbye", code: code() });
+    case 20:
+      return /** @type {const} */ ({
+        type: "joined",
+        request: reader.uint(2),
+        layout: readLayout(reader),
+        media: readMedia(reader),
+      });
+    case 21:
+      return /** @type {const} */ ({ type: "joinRefused", request: reader.uint(2), code: code() });
+    case 22:
+      return /** @type {const} */ ({ type: "switched", tap: reader.uint(2), code: code() });
+    case 23:
+      return /** @type {const} */ ({ type: "voteAnswers", answers: reader.list(answer) });
+    case 24:
+      return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
+    default:
+      return /** @type {const} */ ({ type: "other" });
+  }
+}

@@ -1,0 +1,60 @@
+// The field types of docs/protocol.md.
+
+export class Reader {
+  /** @param {Uint8Array<ArrayBuffer>} bytes */
+  constructor(bytes) {
+    this.bytes = bytes;
+    this.offset = 0;
+  }
+
+  /** @param {number} count */
+  take(count) {
+    if (this.offset + count > this.bytes.length) throw new RangeError("the message ends too early");
+    this.offset += count;
+    return this.bytes.subarray(this.offset - count, this.offset);
+  }
+
+  /** @param {number} width in bytes */
+  uint(width) {
+    return this.take(width).reduceRight((value, byte) => value * 256 + byte, 0);
+  }
+
+  /** Exact up to 2^53. */
+  varint() {
+    let value = 0;
+    for (let weight = 1; ; weight *= 128) {
+      const byte = this.uint(1);
+      value += (byte & 127) * weight;
+      if (byte < 128) return value;
+    }
+  }
+
+  id() {
+    return toHex(this.take(16));
+  }
+
+  /**
+   * @template T
+   * @param {() => T} item
+   */
+  list(item) {
+    const items = [];
+    for (let left = this.varint(); left > 0; left--) items.push(item());
+    return items;
+  }
+}
+
+/** @param {Uint8Array} bytes */
+export const toHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** @param {string} hex */
+export const id = (hex) => (hex.replaceAll("-", "").match(/../g) ?? []).map((pair) => Number.parseInt(pair, 16));
+
+/** @param {number} value */
+export const u16 = (value) => [value & 255, (value >> 8) & 255];
+
+/**
+ * @param {number} value
+ * @returns {number[]}
+ */
+export const varint = (value) => (value < 128 ? [value] : [(value % 128) + 128, ...varint(Math.floor(value / 128))]);
