@@ -1,0 +1,81 @@
+#include <cmath>
+
+#include "check/show.h"
+
+namespace duelcast::test {
+namespace {
+
+TEST(Histogram, MergedQuantilesAreNeverLowAndWithinOnePercent) {
+  std::array<check::Histogram, 2> halves;
+  for (int ms = 1; ms <= 1000; ++ms) halves[ms % 2].add(std::chrono::milliseconds(ms));
+  halves[0].merge(halves[1]);
+  for (const double share : {0.01, 0.5, 0.99}) {
+    EXPECT_GE(halves[0].quantile(share), share);
+    EXPECT_LE(halves[0].quantile(share), share * 1.01);
+  }
+  EXPECT_EQ(halves[0].maximum(), 1);
+  halves[0].infinite = 11;
+  EXPECT_TRUE(std::isinf(halves[0].quantile(0.99)));
+}
+
+TEST(Player, StallsForALateSegmentAndThenRunsFast) {
+  check::Player player;
+  const Time start{1h};
+  EXPECT_EQ(player.play(start, 500ms).at, start + 300ms);
+  EXPECT_EQ(player.play(start + 790ms, 500ms).at, start + 800ms);
+  const auto late = player.play(start + 1400ms, 500ms);
+  EXPECT_EQ(late.at, start + 1700ms);
+  EXPECT_EQ(late.stall, 400ms);
+  EXPECT_EQ(player.play(start + 1500ms, 500ms).at, start + 2200ms);
+  EXPECT_EQ(player.play(start + 2000ms, 500ms).at, start + 2200ms + 476'190us);
+}
+
+TEST_F(Show, TapsAreTimedToDisplayInTheirGroups) {
+  play(1);
+  witness_.on_switched(now_, tap(kBig, check::kStorm | check::kSmall), Code::ok);
+  play(1, kBig);
+  const client::Tap first = tap(kGrid, check::kStorm);
+  const client::Tap second = tap(kGrid, check::kCold);
+  witness_.on_switched(now_, first, Code::superseded);
+  witness_.on_switched(now_, second, Code::overloaded);
+
+  const check::Timings timings = findings().timings;
+  EXPECT_EQ(timings.small.to_arrival.maximum(), 0.5);
+  EXPECT_EQ(timings.storm.to_display.maximum(), 0.8);
+  EXPECT_EQ(timings.storm.untimed, 1);
+  EXPECT_TRUE(std::isinf(timings.cold.to_display.maximum()));
+  EXPECT_EQ(timings.join.maximum(), 0.5);
+}
+
+TEST_F(Show, ATapThatAFaultCatchesBeforeItsDisplayLeavesTheOtherGroups) {
+  play(1);
+  witness_.on_switched(now_, tap(kBig, check::kStorm), Code::ok);
+  play(1, kBig);
+  witness_.hit_by_fault(now_ + 200ms);
+  play(11, kBig);
+  witness_.on_switched(now_, tap(kGrid, check::kCold), Code::ok);
+  play(1);
+
+  const check::Timings timings = findings().timings;
+  EXPECT_EQ(timings.storm.count, 0);
+  ASSERT_EQ(timings.fault_hit.size(), 1);
+  EXPECT_EQ(timings.fault_hit.begin()->second.count, 1);
+  EXPECT_EQ(timings.cold.count, 1);
+}
+
+TEST_F(Show, StallsAndBrokenRunsCount) {
+  play(17);
+  play(1, kGrid, 1500ms);
+  witness_.on_run_ended(now_, Code::out_of_window, {});
+  EXPECT_EQ(recorder_.record().timings.stall_share(), 0.1);
+  EXPECT_EQ(recorder_.record().timings.broken_runs, 1);
+}
+
+TEST(Record, OfAnotherVersionIsRefused) {
+  std::string bytes = check::encode_record({});
+  ++bytes[0];
+  EXPECT_THROW(check::decode_record(bytes), Refusal);
+}
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "client/client.h"
+
+namespace duelcast::test {
+
+// A transport that the test plays the edge of, with the clock.
+class FakeTransport : public client::Transport {
+ public:
+  void connect(client::EdgeNumber edge) override {
+    attempts.push_back(edge);
+    in_use = true;
+    sent.clear();
+  }
+  void send(std::string_view message) override { sent.emplace_back(message); }
+  void disconnect() override { in_use = false; }
+
+  // The oldest message that the client has sent, which must be of this type.
+  template <class Message>
+  Message take() {
+    if (sent.empty() || sent.front()[0] != Message::kType)
+      throw std::logic_error("the client sent something else");
+    const std::string message = std::move(sent.front());
+    sent.pop_front();
+    return wire::decode<Message>(std::string_view(message).substr(1));
+  }
+
+  void pass(client::Client& client, Duration span) {
+    const Time end = now + span;
+    while (client.next_wake() <= end) client.on_wake(now = std::max(now, client.next_wake()));
+    now = end;
+  }
+
+  // Lets time pass until the client tries an edge, and opens that connection.
+  void accept(client::Client& client) {
+    while (!in_use) pass(client, 1ms);
+    client.on_open(now);
+  }
+
+  Time now{1h};
+  std::vector<client::EdgeNumber> attempts;
+  std::deque<std::string> sent;
+  bool in_use = false;
+};
+
+inline client::Edges four_edges() {
+  return std::make_shared<const std::vector<client::EdgeNumber>>(
+      std::vector<client::EdgeNumber>{7, 8, 9, 10});
+}
+
+inline constexpr BattleId kBattle{{1, 1, 0}, 42};
+
+}  // namespace duelcast::test
