@@ -5,41 +5,52 @@
 #include "tally/vote_batch.h"
 
 namespace duelcast {
+namespace {
+
+template <class T>
+T* prefetch(T* object) {
+  for (size_t line = 0; object != nullptr && line < sizeof(T); line += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(object) + line);
+  }
+  return object;
+}
+
+}  // namespace
 
 LaneReport LaneState::Box::report() const {
   using State = LaneReport::State;
   return {poll.serial, status == Status::open ? State::open : State::sealed, {points.begin(), points.end()}};
 }
 
-// A vote misses the cache at its box and again at its slot. Three passes over a few dozen votes let those
-// misses overlap.
-void LaneState::count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers) {
-  struct Step {
-    Vote vote;
-    Box* box;
-    uint32_t hash;
-  };
-  std::array<Step, 48> steps{};
-  std::optional<Poll> poll;
+struct LaneState::Step {
+  Poll poll;
+  Vote vote;
+  // False if the battle is that of the step before.
+  bool new_poll = false;
+  uint32_t hash = 0;
+  Box* box = nullptr;
+};
+
+// Among many battles, a vote misses the cache in the index, at its box and at its slot. Each pass over a few
+// dozen votes starts the loads of the next pass, so that they overlap. Unless flattened, g++ 12 drops
+// Abseil's prefetch.
+[[gnu::flatten]] void LaneState::count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers) {
+  std::array<Step, 48> room;
   Box* box = nullptr;
   for (BatchReader reader(batch); !reader.done();) {
     size_t count = 0;
-    for (; count < steps.size() && !reader.done(); ++count) {
-      steps[count].vote = reader.next();
-      if (poll != reader.poll()) {
-        poll = reader.poll();
-        box = box_for(*poll);
-        if (box != nullptr) {
-          __builtin_prefetch(box);
-          __builtin_prefetch(reinterpret_cast<const char*>(box) + 64);
-          __builtin_prefetch(&box->points);
-        }
-      }
-      steps[count].box = box;
+    for (; count < room.size() && !reader.done(); ++count) {
+      Step& step = room[count];
+      step.new_poll = reader.read(step.poll, step.vote);
+      if (step.new_poll) index_.prefetch(step.poll);
     }
-    const std::span taken(steps.data(), count);
-    for (Step& step : taken) step.hash = step.box == nullptr ? 0 : step.box->ids.prepare(step.vote.id);
-    for (const Step& step : taken) answers.push_back(decide(step.box, step.vote, step.hash, full));
+    const std::span steps(room.data(), count);
+    for (Step& step : steps) {
+      if (step.new_poll) box = prefetch(box_for(step.poll));
+      step.box = box;
+    }
+    for (Step& step : steps) step.hash = step.box == nullptr ? 0 : step.box->ids.prepare(step.vote.id);
+    for (const Step& step : steps) answers.push_back(decide(step.box, step.vote, step.hash, full));
   }
 }
 
@@ -159,7 +170,11 @@ std::vector<Bytes> LaneState::snapshot() const {
 }
 
 void LaneState::restore(const std::vector<Bytes>& pieces) {
-  *this = LaneState(key_);
+  boxes_.clear();
+  index_.clear();
+  marks_.clear();
+  changed_.clear();
+  ids_ = 0;
   wire::Reader reader(pieces.at(0));
   invariant(reader.get<uint8_t>() == Saved::kVersion, "this release can read the lane's snapshot");
   auto saved = reader.get<Saved>();

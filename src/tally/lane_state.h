@@ -4,8 +4,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <map>
+#include <memory_resource>
 
 #include "model/vote.h"
 #include "tally/id_set.h"
@@ -53,6 +55,12 @@ class LaneState {
     boost::container::small_vector<Points, 2> points;
     Poll poll;
   };
+  struct PollHash {
+    size_t operator()(const Poll& poll) const {
+      return mix64(std::bit_cast<uint64_t>(poll.shard), poll.serial);
+    }
+  };
+  struct Step;
   struct Saved;
 
   // Makes the box if need be. Null if the battle is forgotten.
@@ -63,8 +71,10 @@ class LaneState {
   void forget_below(const Poll& mark);
 
   uint64_t key_;
-  std::map<Poll, Box> boxes_;
-  absl::flat_hash_map<Poll, Box*> index_;
+  // Keeps the boxes together on few pages.
+  std::pmr::unsynchronized_pool_resource pool_;
+  std::pmr::map<Poll, Box> boxes_{&pool_};
+  absl::flat_hash_map<Poll, Box*, PollHash> index_;
   absl::btree_map<LogId, uint64_t> marks_;
   size_t ids_ = 0;
   bool tracking_ = false;

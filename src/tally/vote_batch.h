@@ -55,26 +55,32 @@ class BatchReader {
   }
 
   bool done() const { return reader_.rest().empty(); }
-  Vote next() {
+  // Sets `poll` and returns true only where the batch names a battle, as it does for its first vote.
+  bool read(Poll& poll, Vote& vote) {
     const auto tag = reader_.get<uint8_t>();
-    if ((tag & VoteTag::kShard) != 0) reader_.get(poll_.shard);
-    if ((tag & VoteTag::kSerial) != 0) reader_.get(poll_.serial);
-    Vote vote{reader_.get<VoteId>(), static_cast<HostNumber>(tag & VoteTag::kHost)};
-    if ((tag & VoteTag::kGift) != 0) reader_.get(vote.gift);
-    return vote;
+    const bool named = (tag & VoteTag::kSerial) != 0;
+    if ((tag & VoteTag::kShard) != 0) reader_.get(shard_);
+    if (named) {
+      poll.shard = shard_;
+      reader_.get(poll.serial);
+    }
+    reader_.get(vote.id);
+    vote.host = tag & VoteTag::kHost;
+    vote.gift = (tag & VoteTag::kGift) != 0 ? reader_.get<uint32_t>() : 0;
+    return named;
   }
-  // Of the vote that `next` gave last.
-  const Poll& poll() const { return poll_; }
 
  private:
   wire::Reader reader_;
-  Poll poll_;
+  LogId shard_;
 };
 
 // Checks a batch that came from another node.
 inline size_t count_votes(std::string_view batch) {
   size_t count = 0;
-  for (BatchReader reader(batch); !reader.done(); reader.next()) ++count;
+  Poll poll;
+  Vote vote;
+  for (BatchReader reader(batch); !reader.done(); ++count) reader.read(poll, vote);
   if (count == 0) throw Refusal(Code::malformed, "a vote batch is empty");
   return count;
 }
