@@ -1,0 +1,144 @@
+#include "vote_rig.h"
+
+namespace duelcast::test {
+namespace {
+
+std::set<CellNumber> cells_of(const std::vector<LogId>& lanes) {
+  std::set<CellNumber> cells;
+  for (const LogId& lane : lanes) cells.insert(lane.cell);
+  return cells;
+}
+
+TEST(Counts, ReachTheStageBeforeAnyVoterHearsOfThemEvenOverASlowerLink) {
+  VoteRig rig;
+  rig.sim.latency = [](NodeId, NodeId to) { return to == nth(Role::stage, 0) ? 60ms : 1ms; };
+  rig.keep_voting(5);
+  EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 2s));
+  EXPECT_GT(rig.acknowledged, 500);
+}
+
+TEST(Counts, WithAnyFourOfNineNodesCutOffTheBarHasEveryAcknowledgedVote) {
+  for (uint64_t seed = 0; seed < 25; ++seed) {
+    SCOPED_TRACE(seed);
+    VoteRig rig({.tally_cells = 3}, seed);
+    rig.keep_voting(10);
+    rig.sim.run_for(rig.sim.between(100ms, 200ms));
+    std::vector<NodeId> cut;
+    std::ranges::sample(rig.sim.fleet().with_role(Role::tally), std::back_inserter(cut), 4, rig.sim.rng());
+    for (const NodeId id : cut) rig.sim.isolate(id, true);
+    EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 3s));
+    for (const NodeId id : cut) rig.sim.isolate(id, false);
+    rig.expect_exact_final();
+  }
+}
+
+TEST(Counts, AFrozenStageDelaysVotesOnlyOnce) {
+  VoteRig rig;
+  rig.keep_voting(5);
+  rig.sim.run_for(100ms);
+  rig.sim.pause(nth(Role::stage, 0), true);
+  rig.sim.run_for(200ms);
+  EXPECT_FALSE(rig.sim.run_until([&] { return rig.unanswered > 15; }, 3s));
+  rig.sim.pause(nth(Role::stage, 0), false);
+  rig.sim.run_for(1s);
+  EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 1s));
+}
+
+TEST(Counts, ANewStageLeaderGetsThemFromALoneFollower) {
+  VoteRig rig({.logs = 1});
+  for (uint64_t id = 0; id < 5; ++id) rig.vote(id, 0);
+  rig.sim.run_for(200ms);
+  const NodeId leader = rig.lane_leader();
+  rig.sim.crash(leader);
+  rig.sim.crash(rig.members()[rig.members()[0] == leader ? 1 : 0]);
+  rig.sim.crash(nth(Role::stage, 0));
+  rig.sim.run_for(2s);
+  rig.start_stage(1);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.bar() == 5; }, 1s));
+  EXPECT_FALSE(rig.all_fresh());
+  EXPECT_EQ(rig.watcher->pick_lanes(), rig.ballot.lanes);
+}
+
+TEST(Counts, ComeFromFollowersWhenOnlyTheStageCannotReachTheLeader) {
+  VoteRig rig({.logs = 1});
+  rig.sim.block(rig.lane_leader(), nth(Role::stage, 0), true);
+  rig.sim.block(nth(Role::stage, 0), rig.lane_leader(), true);
+  for (uint64_t votes = 1; votes < 10; ++votes) {
+    EXPECT_TRUE(rig.vote(votes, 0).saved());
+    EXPECT_TRUE(rig.sim.run_until([&] { return rig.bar() == votes; }, 1500ms));
+  }
+}
+
+TEST(Counts, AnIdleLaneStaysFreshAndOneWithoutAMajorityDoesNot) {
+  VoteRig rig;
+  EXPECT_FALSE(rig.sim.run_until([&] { return !rig.all_fresh(); }, 5s));
+  const NodeId leader = rig.lane_leader();
+  for (const NodeId id : rig.members()) rig.sim.isolate(id, id != leader);
+  EXPECT_TRUE(rig.sim.run_until([&] { return !rig.watcher->fresh(rig.ballot.lanes[0]); }, 1200ms));
+  rig.sim.run_for(3s);
+  for (const NodeId id : rig.members()) rig.sim.isolate(id, false);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.all_fresh(); }, 1s));
+}
+
+TEST(Lanes, SpreadOverCellsAndAvoidSickAndDrainingOnes) {
+  VoteRig rig({.tally_cells = 3, .logs = 3});
+  EXPECT_EQ(std::set(rig.ballot.lanes.begin(), rig.ballot.lanes.end()).size(), 6);
+  EXPECT_THAT(cells_of(rig.ballot.lanes), testing::ElementsAre(101, 102, 103));
+
+  rig.sim.crash(rig.members(102)[0]);
+  rig.sim.crash(rig.members(102)[1]);
+  rig.sim.run_for(1500ms);
+  EXPECT_THAT(cells_of(rig.watcher->pick_lanes()), testing::ElementsAre(101, 103));
+
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  for (const auto& [id, member] : rig.sim.fleet().members()) members.push_back(member);
+  for (const auto& [number, cell] : rig.sim.fleet().cells())
+    cells.emplace_back(cell).draining = number == 101;
+  rig.sim.change_fleet(std::make_shared<Fleet>(members, cells));
+  EXPECT_THAT(cells_of(rig.watcher->pick_lanes()), testing::ElementsAre(103));
+}
+
+TEST(Lanes, ALeaderCarriesMoreOfABattlesLoadThanAFollower) {
+  VoteRig rig({.logs = 1});
+  rig.vote(1, 0);
+  rig.sim.run_for(1s);
+  for (const NodeId id : rig.members()) {
+    uint64_t load = 0;
+    for (const Part* part : rig.sim.node(id).parts()) load += part->load_of({VoteRig::kShard, 1});
+    EXPECT_EQ(load, id == rig.lane_leader() ? 3 : 1);
+  }
+}
+
+TEST(Lanes, ForgetAnExpiredBattleAndStillRefuseIt) {
+  VoteRig rig;
+  rig.vote(1, 0);
+  EXPECT_EQ(rig.final_points(), 1);
+  rig.watcher->expire(rig.ballot);
+  rig.sim.run_for(100ms);
+  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::expired);
+  rig.watcher->forget_below(VoteRig::kShard, 2);
+  rig.sim.run_for(100ms);
+  EXPECT_EQ(rig.vote(2, 0).verdict, Verdict::expired);
+  rig.sim.run_for(1s);
+  for (const NodeId id : rig.members()) EXPECT_EQ(rig.metric(id, "tally_polls"), 0);
+}
+
+TEST(Lanes, OfARefoundedCellAreLostAndTakeNoVotes) {
+  VoteRig rig;
+  rig.vote(1, 0);
+  for (const NodeId id : rig.members()) {
+    rig.sim.crash(id);
+    rig.disks[id].wipe();
+  }
+  const Epoch epoch = boot_cell<Tally>(rig.sim, VoteRig::kCell, rig.disks);
+  rig.sim.run_for(1s);
+  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::expired);
+  EXPECT_FALSE(rig.watcher->fresh(rig.ballot.lanes[0]));
+  rig.watcher->seal(rig.ballot);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.all_lanes(LaneReport::State::lost); }));
+  EXPECT_EQ(rig.watcher->pick_lanes().at(0).epoch, epoch);
+}
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,139 @@
+#include "vote_rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Each;
+
+std::vector<Vote> many_votes(uint64_t first, size_t count) {
+  std::vector<Vote> votes(count);
+  for (Vote& vote : votes) {
+    vote = {{first, 2}, static_cast<HostNumber>(first % 3)};
+    ++first;
+  }
+  return votes;
+}
+
+// Counts the vote batches that each role is sent.
+std::shared_ptr<std::map<Role, size_t>> count_batches(Sim& sim) {
+  auto batches = std::make_shared<std::map<Role, size_t>>();
+  sim.tap = [&sim, batches](NodeId, NodeId to, const Bytes& message) {
+    if (wire::decode<uint16_t>(message) == tally::Votes::kType) ++(*batches)[sim.fleet().find(to)->role];
+  };
+  return batches;
+}
+
+TEST(Routing, AnswersComeInTheOrderOfTheVotesWhicheverLanesTheyTook) {
+  VoteRig rig({.tally_cells = 3});
+  const std::vector<Vote> votes = many_votes(0, 500);
+  const auto answers = rig.cast(votes);
+  rig.await(answers);
+  for (size_t i = 0; i < votes.size(); ++i) {
+    ASSERT_EQ(answers->at(i), (VoteAnswer{Verdict::counted, votes[i].host}));
+  }
+  rig.sim.run_for(1s);
+  for (const NodeId id : rig.sim.fleet().with_role(Role::tally))
+    EXPECT_GT(rig.metric(id, "tally_vote_ids"), 0);
+  EXPECT_EQ(rig.final_points(), 500);
+}
+
+TEST(Routing, ALoneVoteWaitsForNoWindow) {
+  VoteRig rig;
+  rig.vote(1, 0);
+  rig.sim.run_for(50ms);
+  const auto batches = count_batches(rig.sim);
+  rig.cast(many_votes(0, 1));
+  rig.sim.run_for(1us);
+  EXPECT_EQ((*batches)[Role::tally], 1);
+}
+
+TEST(Routing, ABusyEdgeSendsFewLargeBatches) {
+  VoteRig rig;
+  const auto batches = count_batches(rig.sim);
+  for (uint64_t id = 0; id < 10'000; ++id) {
+    rig.cast(many_votes(id, 1));
+    rig.sim.run_for(20us);
+  }
+  rig.sim.run_for(100ms);
+  EXPECT_EQ(rig.bar(), 10'000);
+  EXPECT_LT((*batches)[Role::tally], 100);
+}
+
+TEST(Routing, RelaysMergeTheSmallBatchesOfManyEdgesAndLargeOnesGoStraight) {
+  VoteRig rig({.edges = 40, .relays = 2});
+  const auto batches = count_batches(rig.sim);
+  for (size_t edge = 0; edge < 40; ++edge) rig.cast(many_votes(edge * 30, 30), edge);
+  rig.sim.run_for(100ms);
+  EXPECT_EQ(rig.bar(), 1200);
+  EXPECT_EQ((*batches)[Role::relay], 80);
+  EXPECT_LT((*batches)[Role::tally], 20);
+
+  EXPECT_TRUE(rig.await(rig.cast(many_votes(5000, 1000))).saved());
+  EXPECT_EQ((*batches)[Role::relay], 80);
+}
+
+TEST(Routing, VotesGoAroundDeadRelays) {
+  VoteRig rig({.edges = 20, .relays = 2});
+  for (const NodeId relay : rig.sim.fleet().with_role(Role::relay)) rig.sim.crash(relay, true);
+  for (uint64_t id = 0; id < 10; ++id) EXPECT_TRUE(rig.vote(id, 0).saved());
+}
+
+TEST(Routing, ARelayThatCannotReachTheTallyIsLeftAlone) {
+  VoteRig rig({.edges = 20, .relays = 1});
+  for (const NodeId member : rig.members()) rig.sim.block(nth(Role::relay, 0), member, true);
+  EXPECT_TRUE(rig.vote(0, 0).saved());
+  const auto batches = count_batches(rig.sim);
+  EXPECT_TRUE(rig.vote(1, 0).saved());
+  EXPECT_EQ((*batches)[Role::relay], 0);
+}
+
+TEST(Routing, OneCastOutlivesABrokenLinkAndADeadLeader) {
+  VoteRig rig({.logs = 1});
+  rig.vote(0, 0);
+  const auto answers = rig.cast(many_votes(0, 1));
+  rig.sim.run_for(10us);
+  rig.sim.break_session(nth(Role::edge, 0), rig.lane_leader());
+  EXPECT_TRUE(rig.await(answers).saved());
+  rig.sim.crash(rig.lane_leader(), true);
+  EXPECT_TRUE(rig.vote(1, 0).saved());
+  EXPECT_EQ(rig.final_points(), 3);
+}
+
+TEST(Overload, AFullEdgeSaysRetryAtOnceAndRecovers) {
+  VoteRig rig;
+  rig.sim.isolate(nth(Role::edge, 0), true);
+  const auto waiting = rig.cast(many_votes(0, VoteRouter::kMaxWaitingVotes));
+  const auto refused = rig.cast(many_votes(0, 2));
+  rig.sim.run_for(1us);
+  EXPECT_EQ(*refused, std::vector(2, VoteAnswer{Verdict::retry}));
+  rig.await(waiting);
+  EXPECT_THAT(*waiting, Each(VoteAnswer{Verdict::retry}));
+  EXPECT_EQ(rig.metric(nth(Role::edge, 0), "edge_waiting_votes"), 0);
+}
+
+TEST(Overload, AFullLaneRefusesNewBatchesAndFinishesTheOld) {
+  VoteRig rig({.logs = 1});
+  rig.sim.work_time = [](NodeId, Workers) { return 50ms; };
+  const auto first = rig.cast(many_votes(0, 260'000));
+  rig.sim.run_for(20ms);
+  EXPECT_EQ(rig.vote(1, 0, 1).verdict, Verdict::retry);
+  EXPECT_TRUE(first->empty());
+  EXPECT_EQ(rig.await(first).verdict, Verdict::counted);
+  EXPECT_EQ(rig.vote(1, 0, 1).verdict, Verdict::counted);
+}
+
+TEST(Overload, ANodeOutOfRoomForIdsTakesVotesAgainOnceABattleExpires) {
+  VoteRig rig({.settings = {.tally_vote_ids = 100}});
+  rig.await(rig.cast(many_votes(0, 150)));
+  rig.sim.run_for(1s);
+  const Ballot old = rig.ballot;
+  EXPECT_EQ(rig.final_points(), 150);
+  ++rig.ballot.poll.serial;
+  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::retry);
+  rig.watcher->expire(old);
+  rig.sim.run_for(1s);
+  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::counted);
+}
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,89 @@
+// Real edges' routers, relays and tally cells around one battle. The stage is only its LaneWatcher, and a bar
+// that keeps each lane's maximum.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "support/cells.h"
+#include "tally/lane_watcher.h"
+#include "tally/tally.h"
+#include "tally/vote_router.h"
+
+namespace duelcast::test {
+
+inline NodeId nth(Role role, size_t number) {
+  return node_id(std::string(name_of(role)) + std::to_string(number));
+}
+
+// Logic that needs a Leaders beside it.
+template <class Logic>
+struct WithLeaders {
+  template <class... Arguments>
+  explicit WithLeaders(Node& node, Arguments&... arguments)
+      : leaders(node), logic(node, leaders, arguments...) {}
+  Leaders leaders;
+  Logic logic;
+};
+
+class VoteRig {
+ public:
+  static constexpr CellNumber kCell = 101;
+  static constexpr LogId kShard{7, 1, 0};
+
+  // Adds a stage cell, and two edges and a tally cell if the shape has none.
+  explicit VoteRig(Shape shape = {}, uint64_t seed = 1);
+
+  void start_tally(NodeId id) { sim.start<Tally>(id, disks[id]); }
+  // The stage node takes over the shard, knowing no counts.
+  void start_stage(size_t number);
+  std::span<const NodeId> members(CellNumber cell = kCell) const {
+    return sim.fleet().find_cell(cell)->members;
+  }
+  NodeId lane_leader(size_t lane = 0) {
+    return leader_of(sim, ballot.lanes[lane].cell, ballot.lanes[lane].log);
+  }
+  double metric(NodeId id, const std::string& name) { return sim.node(id).metrics().value(name); }
+
+  // One attempt. The answers appear when they come.
+  std::shared_ptr<std::vector<VoteAnswer>> cast(std::span<const Vote> votes, size_t edge = 0);
+  VoteAnswer await(const std::shared_ptr<std::vector<VoteAnswer>>& answers);
+  VoteAnswer vote(uint64_t id, HostNumber host, size_t edge = 0);
+
+  // Casts this many new votes every 10 ms, and retries each on random edges until it has a real answer.
+  void keep_voting(size_t votes);
+  void stop_voting() { votes_a_tick_ = 0; }
+  // Seals the battle, and gives the sum of the sealed counts.
+  uint64_t final_points();
+  // Closes amid the voting, and expects the final to be just the votes that were acknowledged.
+  void expect_exact_final();
+
+  uint64_t bar() const;
+  bool all_lanes(LaneReport::State state) const;
+  bool all_fresh() const;
+
+  Sim sim;
+  SimDisks disks;
+  LaneWatcher* watcher = nullptr;
+  Ballot ballot;
+  // Of keep_voting. Each vote is one point.
+  uint64_t sent = 0;
+  uint64_t acknowledged = 0;
+  uint64_t unanswered = 0;
+
+ private:
+  struct Share {
+    uint64_t points = 0;
+    LaneReport::State state = LaneReport::State::open;
+    uint64_t sealed_points = 0;
+  };
+
+  void take(const LogId& lane, const LaneReport& report);
+  void tick();
+  void cast_until_answered(std::vector<Vote> votes);
+
+  std::vector<VoteRouter*> routers_;
+  std::map<LogId, Share> shares_;
+  size_t votes_a_tick_ = 0;
+};
+
+}  // namespace duelcast::test
