@@ -57,12 +57,15 @@ uint64_t JsonReader::whole(uint64_t least, uint64_t most) const {
   return number;
 }
 
+double JsonReader::number() const {
+  if (!value_->is_number()) refuse("must be a number");
+  return value_->to_number<double>();
+}
+
 uint32_t JsonReader::thousandths() const {
   constexpr double kMost = 4'000'000;
-  boost::system::error_code error;
-  const auto number = value_->to_number<double>(error);
-  if (error || !(number >= 0 && number <= kMost)) refuse(fmt::format("must be a number from 0 to {}", kMost));
-  return static_cast<uint32_t>(std::llround(number * 1000));
+  if (!(number() >= 0 && number() <= kMost)) refuse(fmt::format("must be a number from 0 to {}", kMost));
+  return static_cast<uint32_t>(std::llround(number() * 1000));
 }
 
 void JsonReader::refuse(std::string_view problem) const {

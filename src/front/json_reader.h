@@ -23,6 +23,7 @@ class JsonReader {
 
   std::string text() const;
   bool boolean() const;
+  double number() const;
   uint64_t whole(uint64_t least = 0, uint64_t most = std::numeric_limits<uint64_t>::max()) const;
   // The number times 1000, rounded: seconds as milliseconds, or kbit as bits.
   uint32_t thousandths() const;

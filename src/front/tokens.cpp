@@ -7,12 +7,14 @@
 
 #include <algorithm>
 
-#include "base/error.h"
+#include "front/battle_json.h"
+#include "front/json_reader.h"
 
 namespace duelcast {
 namespace {
 
 using Jwt = std::unique_ptr<jwt_t, decltype(&jwt_free)>;
+using OwnedText = std::unique_ptr<char, decltype(&std::free)>;
 
 const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -38,7 +40,8 @@ std::string text(const char* value) { return value != nullptr ? value : ""; }
 
 Jwt verify(const Keys& keys, const std::string& token) {
   const Jwt unchecked = decode(token, {});
-  require(unchecked != nullptr, "the credential is neither a platform key nor a JWT");
+  require(unchecked && token.find('\0') == std::string::npos,
+          "the credential is neither a platform key nor a JWT");
   require(text(jwt_get_header(unchecked.get(), "alg")) == "HS256", "the token must be signed with HS256");
   const auto key =
       std::ranges::find(keys.tokens, text(jwt_get_header(unchecked.get(), "kid")), &TokenKey::id);
@@ -46,6 +49,27 @@ Jwt verify(const Keys& keys, const std::string& token) {
   Jwt checked = decode(token, key->secret);
   require(checked && jwt_get_alg(checked.get()) == JWT_ALG_HS256, "the token's signature is wrong");
   return checked;
+}
+
+Claims read_claims(const JsonReader& reader, double now_s) {
+  const JsonReader expiry = reader.at("exp");
+  if (expiry.number() <= now_s) expiry.refuse("has passed, so it has expired");
+  // The platform's clock may be a little ahead of this one.
+  if (const auto start = reader.find("nbf"); start && start->number() > now_s + 60)
+    start->refuse("has not come");
+  Claims claims{.expires_s = static_cast<int64_t>(std::min(expiry.number(), 1e18))};
+
+  const JsonReader role = reader.at("role");
+  if (role.text() == "host") {
+    claims.role = TokenRole::host;
+    claims.grant.host = reader.at("sub").text();
+  } else if (role.text() != "viewer") {
+    role.refuse("must be viewer or host");
+  }
+  if (const auto battle = reader.find("battle")) claims.grant.battle = battle->parsed(parse_battle_id);
+  if (const auto room = reader.find("room")) claims.grant.room = room->text();
+  require(claims.grant.battle || !claims.grant.room.empty(), "claims must name a battle or a room");
+  return claims;
 }
 
 std::string battle_signature(const TokenKey& key, const BattleId& battle) {
@@ -77,44 +101,21 @@ std::string sign_token(const TokenKey& key, const Claims& claims) {
   add("battle", claims.grant.battle ? to_string(*claims.grant.battle) : "");
   add("room", claims.grant.room);
   add("sub", claims.grant.host);
-  const std::unique_ptr<char, decltype(&std::free)> encoded(jwt_encode_str(token), std::free);
+  const OwnedText encoded(jwt_encode_str(token), std::free);
   invariant(encoded != nullptr, "there is memory for a token");
   return encoded.get();
 }
 
 Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
   const Jwt checked = verify(keys, std::string(token));
-  const auto claim = [&](const char* name) { return text(jwt_get_grant(checked.get(), name)); };
-  const auto now_s = static_cast<int64_t>(now / 1000);
-
-  Claims claims;
-  claims.expires_s = jwt_get_grant_int(checked.get(), "exp");
-  require(claims.expires_s > 0, "the token needs an exp claim, in whole seconds");
-  require(now_s < claims.expires_s, "the token has expired");
-  // The platform's clock may be a little ahead of this one.
-  require(jwt_get_grant_int(checked.get(), "nbf") <= now_s + 60, "the token's nbf time has not come");
-
-  const std::string role = claim("role");
-  require(role == "viewer" || role == "host", "the token's role must be viewer or host");
-  if (role == "host") {
-    claims.role = TokenRole::host;
-    claims.grant.host = claim("sub");
-    require(!claims.grant.host.empty(), "a host's token needs the host's ID as a string in sub");
+  // libjwt's own getters read a claim of the wrong type as absent, which could widen a token.
+  const OwnedText text(jwt_get_grants_json(checked.get(), nullptr), std::free);
+  invariant(text != nullptr, "there is memory for a token");
+  try {
+    return read_claims(JsonReader(parse_json(text.get())), static_cast<double>(now) / 1000);
+  } catch (const Refusal& refusal) {
+    throw Refusal(Code::unauthorized, std::string("the token's ") + refusal.what());
   }
-  claims.grant.room = claim("room");
-  // A battle claim of the wrong type must not widen the token to its whole room.
-  const std::unique_ptr<char, decltype(&std::free)> battle(jwt_get_grants_json(checked.get(), "battle"),
-                                                           std::free);
-  if (battle) {
-    try {
-      claims.grant.battle = parse_battle_id(claim("battle"));
-    } catch (const Refusal&) {
-      require(false, "the token's battle claim is not a battle ID");
-    }
-  }
-  require(claims.grant.battle || !claims.grant.room.empty(),
-          "the token needs a battle or a room, as a string");
-  return claims;
 }
 
 bool is_platform_key(const Keys& keys, std::string_view credential) {

@@ -1,0 +1,199 @@
+#include <gmock/gmock.h>
+
+#include "front/peer.h"
+#include "node/metrics.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::HasSubstr;
+
+// Each test runs over plain TCP and over TLS.
+class Http : public testing::TestWithParam<bool> {
+ protected:
+  void start(HttpOptions options = {}) {
+    if (GetParam()) options.tls = certificate.emplace("first").files();
+    options.metrics = &metrics;
+    server.emplace(loop.io, options, [this](const HttpRequest& request, const Respond& respond) {
+      if (request.path() == "/later") return waiting.push_back(respond);
+      if (request.path() == "/refuse") throw Refusal(Code::conflict, "no \xff way");
+      if (request.path() == "/big") return respond({.body = big});
+      respond(HttpResponse::text(request.path() + request.query("q").value_or("") + request.message.body()));
+    });
+  }
+  Peer connect() { return {loop, server->endpoint(), GetParam()}; }
+  void wait_for_connections(double count) {
+    loop.until([&] { return metrics.value("client_connections") == count; });
+  }
+
+  Loop loop;
+  Metrics metrics;
+  Bytes big{std::string(4 << 20, 'x')};
+  std::vector<Respond> waiting;
+  std::optional<TestCertificate> certificate;
+  std::optional<HttpServer> server;
+};
+INSTANTIATE_TEST_SUITE_P(, Http, testing::Bool(),
+                         [](const auto& tls) { return tls.param ? "tls" : "plain"; });
+
+TEST_P(Http, OneConnectionCarriesManyRequests) {
+  start();
+  Peer peer = connect();
+  EXPECT_EQ(peer.call(request_text("POST", "/a%20b?q=%3F", "", "body")).body(), "/a b?body");
+  const Response refused = peer.call(request_text("GET", "/refuse"));
+  EXPECT_EQ(refused.result_int(), 409);
+  EXPECT_EQ(refused.body(), "{\"error\":\"conflict\",\"message\":\"no  way\"}\n");
+  EXPECT_EQ(peer.call(request_text("HEAD", "/head"))["Content-Length"], "5");
+  EXPECT_EQ(peer.call(request_text("GET", "/big")).body(), big.view());
+  EXPECT_EQ(peer.call("GET /old HTTP/1.0\r\n\r\n").body(), "/old");
+  EXPECT_EQ(peer.rest(), "");
+}
+
+TEST_P(Http, ARequestMayArriveAByteAtATimeInChunksAfterAContinue) {
+  start();
+  Peer peer = connect();
+  EXPECT_EQ(
+      peer.call("PUT / HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n").result_int(),
+      100);
+  for (const char byte : std::string_view("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n")) {
+    peer.send({&byte, 1});
+    loop.turn();
+  }
+  EXPECT_EQ(peer.response().body(), "/abc");
+}
+
+TEST_P(Http, PipelinedRequestsAreAnsweredInOrderEvenAfterTheClientStopsSending) {
+  start();
+  Peer peer = connect();
+  std::string requests = request_text("GET", "/later");
+  for (int number = 0; number < 500; ++number) requests += request_text("GET", "/" + std::to_string(number));
+  peer.send(requests);
+  // Under TLS, an end without close_notify is a broken connection.
+  if (!GetParam()) peer.stop_sending();
+  loop.until([&] { return !waiting.empty(); });
+  for (int turn = 0; turn < 10; ++turn) loop.turn();
+  waiting[0](HttpResponse::text("first"));
+  waiting[0](HttpResponse::text("twice"));
+  EXPECT_EQ(peer.response().body(), "first");
+  for (int number = 0; number < 500; ++number)
+    ASSERT_EQ(peer.response().body(), "/" + std::to_string(number));
+}
+
+TEST_P(Http, ALateResponseToALostClientOrServerDoesNothing) {
+  start();
+  connect().send(request_text("GET", "/later"));
+  Peer staying = connect();
+  staying.send(request_text("GET", "/later"));
+  loop.until([&] { return waiting.size() == 2; });
+  waiting[0]({.body = big});
+  wait_for_connections(1);
+  server.reset();
+  waiting[1](HttpResponse::text("late"));
+  EXPECT_EQ(staying.rest(), "");
+}
+
+TEST_P(Http, BadRequestsAreToldTheCauseAndClosed) {
+  start();
+  const std::vector<std::tuple<std::string, unsigned, std::string>> cases = {
+      {"hello there\r\n\r\n", 400, "not valid HTTP"},
+      {"GET / HTTP/1.1\r\nContent-Length: x\r\n\r\n", 400, "Content-Length"},
+      {"POST / HTTP/1.1\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", 400,
+       "not valid HTTP"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", 400, "chunk"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(40'000, 'x'), 413, "16384"},
+      {"GET / HTTP/1.1\r\nCookie: " + std::string(20'000, 'x') + "\r\n\r\n", 413,
+       "headers may have at most 16384"},
+      {request_text("POST", "/", "", std::string(1 << 20, 'x')), 413, "body may have at most 65536"},
+      {"GET /%zz HTTP/1.0\r\n\r\n", 400, "percent-encoded"},
+  };
+  Peer bystander = connect();
+  for (const auto& [request, status, cause] : cases) {
+    Peer peer = connect();
+    const Response response = peer.call(request);
+    EXPECT_EQ(response.result_int(), status) << cause;
+    EXPECT_THAT(response.body(), HasSubstr(cause));
+    EXPECT_EQ(peer.rest(), "");
+    EXPECT_EQ(bystander.call(request_text("GET", "/fine")).body(), "/fine");
+  }
+}
+
+TEST_P(Http, SilentSlowAndIdleClientsAreClosed) {
+  start({.request_time = 1s, .idle_time = 1s});
+  Peer idle = connect();
+  EXPECT_EQ(idle.call(request_text("GET", "/")).result_int(), 200);
+  Peer silent(loop, server->endpoint());
+  Peer slow = connect();
+  slow.send("GET / HTTP/1.1\r\nHost: te");
+  EXPECT_THAT(slow.response().body(), HasSubstr("the request took over 1 s"));
+  EXPECT_EQ(silent.rest(), "");
+  EXPECT_EQ(idle.rest(), "");
+  wait_for_connections(0);
+}
+
+TEST_P(Http, PastTheLimitClientsAreToldSoUntilThereIsRoom) {
+  start({.max_connections = 2});
+  std::optional<Peer> first = connect();
+  Peer second = connect();
+  {
+    Peer third = connect();
+    const Response refusal = third.call(request_text("GET", "/"));
+    EXPECT_EQ(refusal.result_int(), 503);
+    EXPECT_THAT(refusal.body(), HasSubstr("overloaded"));
+    EXPECT_EQ(third.rest(), "");
+  }
+  EXPECT_EQ(second.call(request_text("GET", "/")).result_int(), 200);
+  first.reset();
+  wait_for_connections(1);
+  EXPECT_EQ(connect().call(request_text("GET", "/")).result_int(), 200);
+  EXPECT_EQ(metrics.value("client_connections_refused_total"), 1);
+}
+
+TEST_P(Http, AClientThatReadsNothingHoldsOneResponse) {
+  start();
+  Peer peer = connect();
+  std::string requests;
+  for (int count = 0; count < 5; ++count) requests += request_text("GET", "/big");
+  peer.send(requests);
+  loop.until([&] { return metrics.value("client_backlog_bytes") > 0; });
+  for (int turn = 0; turn < 100; ++turn) loop.turn();
+  EXPECT_LE(metrics.value("client_backlog_bytes"), big.size());
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(peer.response().body().size(), big.size());
+  EXPECT_EQ(metrics.value("client_backlog_bytes"), 0);
+}
+
+TEST(Tls, ANewCertificateServesNewConnectionsAndABadOneChangesNothing) {
+  Loop loop;
+  const TestCertificate first("first");
+  const TestCertificate second("second");
+  HttpServer server(loop.io, {.tls = first.files()},
+                    [](const HttpRequest&, const Respond& respond) { respond(HttpResponse::text("ok")); });
+  const auto name_shown_to = [](Peer& peer) {
+    EXPECT_EQ(peer.call(request_text("GET", "/")).body(), "ok");
+    return peer.server_name();
+  };
+  Peer old(loop, server.endpoint(), true);
+  EXPECT_EQ(name_shown_to(old), "/CN=first");
+
+  server.set_tls(second.files());
+  const Certificate mismatched{first.files().chain_file, second.files().key_file};
+  EXPECT_THAT([&] { server.set_tls(mismatched); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr(mismatched.key_file)));
+  Peer plain(loop, server.endpoint());
+  plain.send(request_text("GET", "/"));
+  EXPECT_THAT(plain.rest(), Not(HasSubstr("ok")));
+
+  Peer fresh(loop, server.endpoint(), true);
+  EXPECT_EQ(name_shown_to(fresh), "/CN=second");
+  EXPECT_EQ(name_shown_to(old), "/CN=first");
+}
+
+TEST(Listening, OnATakenPortNamesThePort) {
+  Loop loop;
+  const HttpServer first(loop.io, {}, nullptr);
+  EXPECT_THAT([&] { HttpServer(loop.io, {.listen = first.endpoint()}, nullptr); },
+              testing::ThrowsMessage<std::runtime_error>(
+                  HasSubstr("cannot listen on 127.0.0.1:" + std::to_string(first.endpoint().port()))));
+}
+
+}  // namespace
+}  // namespace duelcast::test
