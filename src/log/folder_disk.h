@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
+#include <set>
 
 #include "node/disk.h"
 
@@ -27,8 +29,16 @@ class FolderDisk : public Disk {
   void remove(const std::string& name) override;
 
  private:
+  class OpenFile;
+
+  bool is_durable(const std::string& name);
+  void forget(const std::string& name);
+
   std::filesystem::path path_;
-  int folder_ = -1;
+  std::unique_ptr<OpenFile> folder_;
+  // Syncing these files again needs no sync of the folder.
+  std::set<std::string> durable_names_;
+  std::mutex mutex_;
 };
 
 }  // namespace duelcast

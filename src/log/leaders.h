@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "node/node.h"
 
 namespace duelcast {
@@ -16,6 +18,30 @@ class Leaders : public Part {
   Epoch epoch(CellNumber cell);
   // `changed` is called whenever one of the answers above may have changed for that cell.
   void listen(std::function<void(CellNumber)> changed);
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override;
+
+ private:
+  struct Source {
+    bool subscribed = false;
+    Epoch epoch = 0;
+    // For each log, the term in which this member says it leads, or 0.
+    std::vector<uint64_t> terms;
+  };
+  struct Watch {
+    Epoch epoch = 0;
+    std::map<NodeId, Source> members;
+  };
+
+  Watch* watch(CellNumber cell);
+  void subscribe(Watch& watch);
+  // Runs `change` on what is known of a watched member, and tells the listeners.
+  void update(NodeId member, const std::function<void(Source&)>& change);
+
+  std::map<CellNumber, Watch> watches_;
+  std::vector<std::function<void(CellNumber)>> listeners_;
 };
 
 }  // namespace duelcast

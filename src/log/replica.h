@@ -6,6 +6,10 @@
 
 namespace duelcast {
 
+namespace raft {
+class CellMember;
+}
+
 using LogIndex = uint64_t;
 
 // The state that one log drives. `apply`, `snapshot` and `restore` must act alike on every replica.
@@ -16,7 +20,8 @@ class Machine {
   // Committed entries, in order. The indexes have gaps where the log has entries of its own.
   virtual void apply(LogIndex index, const Bytes& entry) = 0;
   // The state after the last applied entry. Called on the node's thread, so large parts should be buffers
-  // that the machine already shares. `restore` gets the same pieces, and replaces all state.
+  // that the machine already shares. `restore` gets the same pieces, at any alignment, and replaces all
+  // state.
   virtual std::vector<Bytes> snapshot() = 0;
   virtual void restore(std::vector<Bytes> pieces) = 0;
 
@@ -41,6 +46,7 @@ struct LogStatus {
 class Replica : public Part {
  public:
   // One machine for each log of the node's cell. Nothing calls them before the constructor has returned.
+  // Throws Refusal if the disk belongs to another cell or version, and std::system_error if it is unreadable.
   Replica(Node& node, Disk& disk, std::vector<Machine*> machines);
   ~Replica() override;
 
@@ -63,16 +69,13 @@ class Replica : public Part {
   // One for each log.
   std::vector<LogStatus> status() const;
 
-  void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
-  void on_fleet_change() override;
   void on_drain() override;
   bool drained() const override;
   std::string waiting_for() const override;
 
  private:
-  class Logs;
-  std::unique_ptr<Logs> logs_;
+  std::unique_ptr<raft::CellMember> member_;
 };
 
 }  // namespace duelcast

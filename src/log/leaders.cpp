@@ -1,0 +1,88 @@
+#include "log/leaders.h"
+
+#include "log/messages.h"
+
+namespace duelcast {
+
+Leaders::Leaders(Node& node) : Part(node) {
+  node.on<raft::CellNews>([this](NodeId from, raft::CellNews news) {
+    update(from, [&](Source& source) { source = {true, news.epoch, std::move(news.terms)}; });
+  });
+}
+
+NodeId Leaders::leader(const LogId& log) {
+  const Watch* cell = watch(log.cell);
+  if (cell == nullptr) return NodeId::none;
+  NodeId leader = NodeId::none;
+  raft::Term newest = 0;
+  for (const auto& [id, source] : cell->members) {
+    if (source.epoch != cell->epoch || log.log >= source.terms.size() || source.terms[log.log] <= newest)
+      continue;
+    newest = source.terms[log.log];
+    leader = id;
+  }
+  return leader != NodeId::none && node_.healthy(leader) ? leader : NodeId::none;
+}
+
+Epoch Leaders::epoch(CellNumber cell) {
+  const Watch* watched = watch(cell);
+  return watched != nullptr ? watched->epoch : 0;
+}
+
+void Leaders::listen(std::function<void(CellNumber)> changed) { listeners_.push_back(std::move(changed)); }
+
+Leaders::Watch* Leaders::watch(CellNumber cell) {
+  if (const auto found = watches_.find(cell); found != watches_.end()) return &found->second;
+  const Cell* listed = node_.fleet().find_cell(cell);
+  if (listed == nullptr) return nullptr;
+  Watch& added = watches_[cell];
+  for (const NodeId id : listed->members) added.members[id];
+  subscribe(added);
+  return &added;
+}
+
+void Leaders::subscribe(Watch& watch) {
+  for (auto& [id, source] : watch.members) {
+    if (node_.healthy(id) && !std::exchange(source.subscribed, true)) node_.send(id, raft::WatchCell{});
+  }
+}
+
+void Leaders::update(NodeId member, const std::function<void(Source&)>& change) {
+  const Member* listed = node_.fleet().find(member);
+  const auto found = listed != nullptr ? watches_.find(listed->cell) : watches_.end();
+  if (found == watches_.end() || !found->second.members.contains(member)) return;
+  auto& [cell, watch] = *found;
+  Source& source = watch.members[member];
+  change(source);
+  // A member with a disk from an earlier epoch can never lead, so a leader's word outranks its word.
+  const bool leads = std::ranges::any_of(source.terms, [](raft::Term term) { return term > 0; });
+  if (leads || watch.epoch == 0) watch.epoch = source.epoch;
+  subscribe(watch);
+  for (const auto& changed : listeners_) changed(cell);
+}
+
+void Leaders::on_peer_health(NodeId peer) {
+  update(peer, [](Source& /*source*/) {});
+}
+
+void Leaders::on_peer_reset(NodeId peer) {
+  update(peer, [](Source& source) { source = {}; });
+}
+
+// A cell that has just been listed can now be watched, and one that is gone has no leaders.
+void Leaders::on_fleet_change() {
+  std::vector<CellNumber> changed_cells;
+  for (const auto& [number, cell] : node_.fleet().cells()) {
+    if (!watches_.contains(number)) changed_cells.push_back(number);
+  }
+  std::erase_if(watches_, [&](const auto& watched) {
+    const bool gone = node_.fleet().find_cell(watched.first) == nullptr;
+    if (gone) changed_cells.push_back(watched.first);
+    return gone;
+  });
+  for (const CellNumber cell : changed_cells) {
+    for (const auto& changed : listeners_) changed(cell);
+  }
+}
+
+}  // namespace duelcast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "log/founding.h"
+#include "log/log.h"
+
+namespace duelcast::raft {
+
+// Drives all the logs of one node: routes their messages, merges their pulses and their writes, and tells
+// the cell's watchers which of them it leads.
+class CellMember {
+ public:
+  CellMember(Node& node, Disk& disk, Stored stored, const std::vector<Machine*>& machines);
+
+  Context& context() { return context_; }
+  Founding& founding() { return founding_; }
+  std::deque<Log>& logs() { return logs_; }
+  void on_peer_reset(NodeId id);
+
+ private:
+  Peer* find_peer(NodeId id);
+  // Null unless the sender is a member in this epoch. An empty node takes the first epoch that it hears.
+  Peer* admit(NodeId from, Epoch epoch);
+  template <class Message>
+  void route(Peer& from, Message message);
+  void on_pulse(NodeId from, const Pulse& pulse);
+  void tick();
+  void work();
+  void spread_leaders();
+  void send_pulses();
+  void consider_snapshots();
+  void announce();
+
+  Node& node_;
+  Timer work_{node_, [this] { work(); }};
+  Timer tick_{node_, [this] { tick(); }};
+  Wal wal_;
+  Context context_;
+  Founding founding_;
+  std::deque<Log> logs_;
+  bool started_ = false;
+  bool pulse_due_ = false;
+  // Rotates, so that no log always has the first claim on a full link.
+  size_t first_log_ = 0;
+  Time next_handover_;
+  absl::btree_set<NodeId> watchers_;
+  CellNews news_;
+};
+
+}  // namespace duelcast::raft
