@@ -100,7 +100,9 @@ void Audience::send_cuts(const Staged& staged, NodeId to, Follower& follower) {
 
 void Audience::resolve(const BattleId& id) {
   if (!subscribers_.contains(id)) return;
-  desk_.run(id, command::Read{}, [this, id](const Result<const Battle*>& result, uint64_t /*ticket*/) {
+  const uint64_t read = subscribers_[id].read = ++last_read_;
+  desk_.run(id, command::Read{}, [this, id, read](const Result<const Battle*>& result, uint64_t /*ticket*/) {
+    if (!subscribers_.contains(id) || subscribers_[id].read != read) return;
     // It was created meanwhile, and its subscribers have heard of that.
     if (term_.state.find(id) != nullptr) return;
     if (result || !is_transient(result.error().code)) return dismiss(id, result ? *result : nullptr);

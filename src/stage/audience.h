@@ -31,6 +31,8 @@ class Audience : public Observer {
   struct Subscribers {
     std::set<NodeId> watchers;
     std::map<NodeId, Follower> followers;
+    // The read that began after the newest subscription. An earlier one cannot prove an absence to it.
+    uint64_t read = 0;
 
     bool empty() const { return watchers.empty() && followers.empty(); }
   };
@@ -46,6 +48,7 @@ class Audience : public Observer {
   Desk& desk_;
   std::map<BattleId, Subscribers> subscribers_;
   std::set<BattleId> unresolved_;
+  uint64_t last_read_ = 0;
   Timer retry_;
 };
 

@@ -93,6 +93,7 @@ class Stage::Parts : public Part {
   template <class T>
   std::vector<T> of_each_shard(const std::function<T(Shard&)>& get) {
     std::vector<T> values;
+    values.reserve(shards_.size());
     for (Shard& shard : shards_) values.push_back(get(shard));
     return values;
   }
