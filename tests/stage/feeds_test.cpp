@@ -1,0 +1,219 @@
+#include "media/synthetic/frames.h"
+#include "stage/messages.h"
+#include "stage/rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::MatchesRegex;
+using testing::Not;
+using Feeds = StageTest;
+
+TEST_F(Feeds, AHostThatRestartsItsClockHoldsAndResumes) {
+  const BattleId id = create();
+  std::vector<Bytes> sent;
+  for (int visit = 0; visit < 4; ++visit) {
+    TestHost& host = connect(id, "host0", visit % 2);
+    stream(host);
+    sim.run_for(2900ms);
+    host.streaming = false;
+    host.session.reset();
+    sent.insert(sent.end(), host.sent.begin(), host.sent.end());
+    sim.run_for(1900ms);
+  }
+  EXPECT_THAT(states(id, 0), MatchesRegex("P+(L{6}H{2,4}){4}"));
+  EXPECT_EQ(live_chunks(id, 0), sent);
+}
+
+TEST_F(Feeds, ANewConnectionTakesOverAndAWrongTokenDisplacesNobody) {
+  const BattleId id = create();
+  TestHost& old = connect(id, "host0");
+  // The old edge hears nothing of the takeover for a while, so it still forwards.
+  sim.block(leader(id), sim.fleet().with_role(Role::edge)[0], true);
+  TestHost& fresh = connect(id, "host0", 1);
+  old.send_chunk();
+  sim.run_for(200ms);
+  sim.block(leader(id), sim.fleet().with_role(Role::edge)[0], false);
+  stream(fresh);
+  for (const Grant& wrong : {Grant{mint(), "", "host0"}, Grant{id, "", "stranger"},
+                             Grant{{}, "elsewhere", "host0"}, Grant{{}, "room1", "host0"}}) {
+    EXPECT_EQ(connect(id, "host0", 0, wrong).goodbye.value().code, Code::forbidden);
+  }
+  sim.run_for(3s);
+  EXPECT_EQ(old.goodbye.value().code, Code::displaced);
+  EXPECT_FALSE(fresh.closed);
+  EXPECT_THAT(states(id, 0), MatchesRegex("P+L{5,}"));
+  EXPECT_THAT(live_chunks(id, 0), Not(Contains(old.sent[0])));
+}
+
+TEST_F(Feeds, AnOpeningThatArrivesLateDisplacesNobody) {
+  const BattleId id = create();
+  const NodeId slow_edge = sim.fleet().with_role(Role::edge)[0];
+  const NodeId stage = leader(id);
+  sim.tap = [&](NodeId /*from*/, NodeId to, const Bytes& message) {
+    if (to == slow_edge && wire::decode<uint16_t>(message) == stage::FeedReplies::kType) {
+      sim.block(slow_edge, stage, true);
+    }
+  };
+  TestHost& abandoned = hosts.emplace_back();
+  abandoned.sim = &sim;
+  abandoned.session = edges[0]->feeds.open(abandoned, {id, "", "host0"});
+  abandoned.session->on_message(protocol::encode(protocol::StartFeed{id}));
+  sim.run_for(100ms);
+  sim.tap = {};
+  ASSERT_FALSE(abandoned.started);
+  TestHost& fresh = connect(id, "host0", 1);
+  sim.block(slow_edge, stage, false);
+  sim.run_for(1s);
+  EXPECT_EQ(abandoned.goodbye.value().code, Code::displaced);
+  EXPECT_FALSE(fresh.closed);
+}
+
+TEST_F(Feeds, AHostThatLeavesIsHeldThenAPlaceholderForEveryMixerAndKeepsItsVotes) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  stream(host);
+  vote(id, 0, 3);
+  sim.run_for(2s);
+  host.streaming = false;
+  sim.run_for(1200ms);
+  mixers[1]->source.follow(id);
+  sim.run_for(8800ms);
+  host.streaming = true;
+  sim.run_for(2s);
+  must(id, command::UnseatHost{"host0"});
+  sim.run_for(2s);
+  EXPECT_THAT(states(id, 0), MatchesRegex("P+L+HHHHP+L+P+"));
+  EXPECT_EQ(host.goodbye.value().code, Code::forbidden);
+  EXPECT_EQ(newest(id).header.seating[0], kNoHost);
+  EXPECT_THAT(newest(id).header.counts, ElementsAre(3, 0));
+  const auto& replacement = mixers[1]->live[id];
+  EXPECT_EQ(replacement[0].cut->tiles[0].state, TileState::held);
+  EXPECT_THAT(host.sent, Contains(replacement[0].cut->tiles[0].chunk));
+  for (const auto& [when, cut] : replacement) {
+    EXPECT_EQ(wire::encode(*cut), wire::encode(*cuts(id).at(cut->header.index).cut));
+  }
+}
+
+TEST_F(Feeds, AHeldChunkTravelsToAMixerOnce) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  host.send_chunk();
+  size_t copies = 0;
+  sim.tap = [&](NodeId /*from*/, NodeId to, const Bytes& message) {
+    copies += to == mixers[0]->node.id() && message.view().find(host.sent[0].view()) != std::string::npos;
+  };
+  sim.run_for(4s);
+  EXPECT_THAT(states(id, 0), MatchesRegex("P+LHHHHP+"));
+  EXPECT_EQ(copies, 1U);
+}
+
+TEST_F(Feeds, ADamagedChunkIsRefusedAndTheFeedGoesOn) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  const Media& media = host.started->media;
+  host.send_chunk([](std::string& bytes) { bytes[bytes.size() / 3] ^= 1; });
+  host.send_chunk([&](std::string& bytes) { bytes.resize(media.max_chunk_bytes() + 1); });
+  host.send_chunk([&](std::string& bytes) { bytes = synthetic::make_chunk(media, 1, 0, 2, 0).chunk.view(); });
+  host.send_chunk();
+  sim.run_for(1s);
+  std::vector<Code> codes;
+  for (const auto& answer : host.answers) {
+    codes.push_back(answer.code);
+    EXPECT_EQ(answer.message.empty(), answer.code == Code::ok);
+  }
+  EXPECT_THAT(codes, ElementsAre(Code::bad_chunk, Code::too_large, Code::bad_chunk, Code::ok));
+  EXPECT_THAT(live_chunks(id, 0), ElementsAre(host.sent[3]));
+  EXPECT_EQ(sim.node(sim.fleet().with_role(Role::edge)[0]).metrics().value("chunks_refused_total"), 3);
+}
+
+TEST_F(Feeds, AFloodIsLimitedAndEveryChunkIsAnswered) {
+  TestHost& host = connect(create(), "host0");
+  for (int chunk = 0; chunk < 100; ++chunk) host.send_chunk();
+  sim.run_for(1s);
+  ASSERT_EQ(host.answers.size(), 100U);
+  EXPECT_GT(std::ranges::count(host.answers, Code::rate_limited, &protocol::ChunkAnswer::code), 80);
+}
+
+TEST_F(Feeds, ABlankedHostsChunksNeverAppear) {
+  const BattleId id = create();
+  stream(connect(id, "host1"));
+  sim.run_for(2s);
+  must(id, command::BlankHost{"host1"});
+  sim.run_for(2s);
+  EXPECT_TRUE(newest(id).tiles[1].chunk.empty());
+  must(id, command::BlankHost{"host1", false});
+  sim.run_for(2s);
+  EXPECT_THAT(states(id, 1), MatchesRegex("P+L+BBBBP?L+"));
+}
+
+TEST_F(Feeds, AcrossFailoversEachChunkIsAnsweredOnceAndShownAtMostOnce) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  stream(host);
+  for (int round = 0; round < 12; ++round) {
+    const size_t before = host.sent.size();
+    wait_for([&] { return host.sent.size() > before; });
+    sim.run_for(round * 3ms);
+    const NodeId dead = kill_leader(id);
+    sim.run_for(2s);
+    start_stage(dead);
+    wait_for([&] { return settled(sim, kStageCell); });
+  }
+  host.streaming = false;
+  sim.run_for(2s);
+  ASSERT_EQ(host.answers.size(), host.sent.size());
+  auto after = host.sent.begin();
+  for (const Bytes& chunk : live_chunks(id, 0)) {
+    after = std::find(after, host.sent.end(), chunk);
+    ASSERT_NE(after++, host.sent.end());
+  }
+  EXPECT_EQ(after, host.sent.end());
+  for (size_t i = 1; i < host.heard_at.size(); ++i) EXPECT_LE(host.heard_at[i] - host.heard_at[i - 1], 650ms);
+}
+
+// Hosts at every phase of the period, so that some arrive right around the cut.
+TEST_F(Feeds, JitterHoldsFewTilesAndTheQueueStaysShort) {
+  std::vector<BattleId> ids;
+  for (int phase = 0; phase < 20; ++phase) {
+    ids.push_back(create());
+    stream(connect(ids.back(), "host0"), 100ms);
+  }
+  sim.run_for(60s);
+  size_t held = 0;
+  std::vector<Duration> waits;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    held += std::ranges::count(states(ids[i], 0), 'H');
+    for (const auto& [when, cut] : cuts(ids[i])) {
+      if (cut->tiles[0].state != TileState::live) continue;
+      waits.push_back(
+          when -
+          hosts[i].sent_at[std::ranges::find(hosts[i].sent, cut->tiles[0].chunk) - hosts[i].sent.begin()]);
+    }
+  }
+  std::ranges::sort(waits);
+  RecordProperty("held", held);
+  RecordProperty("live", waits.size());
+  RecordProperty("wait_p50_ms", waits[waits.size() / 2] / 1ms);
+  RecordProperty("wait_max_ms", waits.back() / 1ms);
+  EXPECT_LE(held, ids.size());
+  EXPECT_LE(waits.back(), 700ms);
+}
+
+TEST_F(Feeds, AChunkToSpareIsDroppedSoThatThePictureCatchesUp) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  const size_t before = cuts(id).size();
+  wait_for([&] { return cuts(id).size() > before; });
+  sim.run_for(100ms);
+  host.send_chunk();
+  stream(host);
+  sim.run_for(4450ms);
+  EXPECT_THAT(states(id, 0), MatchesRegex("P+L+"));
+  EXPECT_EQ(live_chunks(id, 0).back(), host.sent.back());
+}
+
+}  // namespace
+}  // namespace duelcast::test

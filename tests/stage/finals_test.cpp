@@ -1,0 +1,130 @@
+#include "stage/battle_state.h"
+#include "stage/rig.h"
+#include "stage/rules.h"
+#include "tally/tally.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ElementsAre;
+using Finals = StageTest;
+
+// The parameter is the seed, and also how many milliseconds into the operation the leader dies.
+class LeaderDies : public StageTest, public testing::WithParamInterface<int> {
+ protected:
+  LeaderDies() : StageTest({}, GetParam()) {}
+  Duration delay() const { return GetParam() * 1ms; }
+};
+INSTANTIATE_TEST_SUITE_P(, LeaderDies, testing::Range(0, 24));
+
+TEST_P(LeaderDies, DuringTheCloseAndTheFinalIsExactAndAnnounced) {
+  std::vector<Battle> announced;
+  webhook = [&](const Battle& battle, auto done) {
+    announced.push_back(battle);
+    done(true);
+  };
+  const BattleId id = create();
+  vote(id, 0, 40);
+  vote(id, 1, 3, 100);
+  sim.after(delay(), [&] { kill_leader(id); });
+  must(id, command::Close{});
+  const Battle battle = wait_for_final(id);
+  EXPECT_EQ(battle.outcome, Outcome::exact);
+  EXPECT_THAT(battle.points, ElementsAre(Points{40, 0}, Points{0, 300}));
+  EXPECT_THAT(newest(id).header.counts, ElementsAre(40, 300));
+  wait_for([&] { return !announced.empty(); });
+  for (const Battle& copy : announced) EXPECT_EQ(copy.points, battle.points);
+}
+
+TEST_P(LeaderDies, DuringARetriedCreateAndOneBattleStarts) {
+  const BattleId id = mint();
+  BattleSpec spec = small_spec();
+  spec.voting_ms = 3000;
+  const WallMs asked = sim.wall_ms();
+  sim.after(delay() / 2, [&] { kill_leader(id); });
+  const Battle first = must(id, command::Create{spec});
+  sim.run_for(20ms);
+  const Battle again = *run(id, command::Create{spec}, 1).value();
+  EXPECT_EQ(again.ballot.poll.serial, 1U);
+  EXPECT_EQ(again.ballot.key, first.ballot.key);
+  sim.run_for(5s);
+  EXPECT_GE(must(id, command::Read{}).closed_ms, asked + 3000);
+}
+
+TEST_F(Finals, TheWebhookIsRetriedWithBackoffAcrossAFailoverAndThenNeverAgain) {
+  std::vector<Time> calls;
+  bool up = false;
+  webhook = [&](const Battle& /*battle*/, auto done) {
+    calls.push_back(sim.now());
+    done(up);
+  };
+  const BattleId id = create();
+  must(id, command::End{});
+  wait_for([&] { return calls.size() == 4; });
+  EXPECT_EQ(calls[3] - calls[0], 7s);
+  // Long enough for the battle to leave memory.
+  sim.run_for(140s);
+  EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_battles"), 0);
+  up = true;
+  const size_t failed = calls.size();
+  const NodeId dead = kill_leader(id);
+  sim.run_for(3s);
+  start_stage(dead);
+  wait_for([&] { return settled(sim, kStageCell); });
+  sim.run_for(3s);
+  kill_leader(id);
+  sim.run_for(10s);
+  EXPECT_EQ(calls.size(), failed + 1);
+}
+
+TEST_F(Finals, ATallyCellThatLostItsDisksGivesNoNumber) {
+  const BattleId id = create();
+  vote(id, 0, 9);
+  sim.run_for(1s);
+  for (const NodeId member : sim.fleet().with_role(Role::tally)) {
+    sim.crash(member);
+    disks[member].wipe();
+  }
+  boot_cell<Tally>(sim, kTallyCell, disks);
+  must(id, command::Close{});
+  const Battle battle = wait_for_final(id);
+  EXPECT_EQ(battle.outcome, Outcome::lost);
+  EXPECT_TRUE(battle.points.empty());
+  EXPECT_TRUE(newest(id).header.has(CutHeader::kLost));
+  EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_finals_lost_total"), 1);
+}
+
+TEST(Final, ASealedCountBelowTheMaximumIsLostEvenIfTheSumIsHigher) {
+  stage::BattleState state;
+  state.battle = stage::new_battle({}, small_spec(), 0);
+  state.maxima.resize(2);
+  state.count({{Points{5, 0}}, {}});
+  state.finalize({.sealed = {{Points{4, 0}}, {Points{9, 0}}}});
+  EXPECT_EQ(state.battle.outcome, Outcome::lost);
+}
+
+TEST_F(Finals, PowerFailsEverywhereAndTheKeptCutsAreTheSame) {
+  const BattleId id = create();
+  stream(connect(id, "host0"));
+  vote(id, 1, 11);
+  sim.run_for(5s);
+  const size_t shown = cuts(id).size();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.crash(member, true);
+    disks[member].lose_power(sim.rng());
+  }
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) start_stage(member);
+  mixers[1]->source.follow(id);
+  for (Index index = 0; index < shown; ++index) mixers[1]->source.fetch(id, index);
+  wait_for([&] { return cuts(id).size() > shown + 4; });
+  EXPECT_GE(mixers[1]->fetched.size(), shown - 1);
+  for (const CutPtr& cut : mixers[1]->fetched) {
+    EXPECT_EQ(wire::encode(*cut), wire::encode(*cuts(id)[cut->header.index].cut));
+  }
+  EXPECT_EQ(newest(id).tiles[0].state, TileState::live);
+  must(id, command::Close{});
+  EXPECT_THAT(wait_for_final(id).points, ElementsAre(Points{}, Points{11, 0}));
+}
+
+}  // namespace
+}  // namespace duelcast::test

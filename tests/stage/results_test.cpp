@@ -1,0 +1,153 @@
+#include <filesystem>
+
+#include "stage/messages.h"
+#include "stage/rig.h"
+#include "stage/rules.h"
+#include "stage/shard_state.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ElementsAre;
+
+class Results : public StageTest {
+ protected:
+  Results() : StageTest({.cut_window = 2s, .keep_vote_ids = 3s, .keep_results = 60s}) {}
+
+  void wait_until_retired(const BattleId& id) {
+    wait_for([&] { return sim.node(leader(id)).metrics().value("stage_battles") == 0; }, 20s);
+  }
+  // Fills the shard's log until it no longer has the retired battles, which a replay would store again.
+  void trim_log(const LogId& shard) {
+    const BattleId filler{shard, sim.rng()()};
+    must(filler, command::Create{small_spec()});
+    stream(connect(filler, "host0"));
+    sim.run_for(30s);
+  }
+  BattleId play() {
+    const BattleId id = create();
+    vote(id, 0, 4);
+    must(id, command::End{});
+    wait_until_retired(id);
+    return id;
+  }
+};
+
+TEST_F(Results, AnEndedBattleIsReadFromDiskAndNeverStartsAgain) {
+  const BattleId id = play();
+  const Battle again = must(id, command::Create{small_spec()});
+  EXPECT_EQ(again.phase, Phase::ended);
+  EXPECT_THAT(again.points, ElementsAre(Points{4, 0}, Points{}));
+  EXPECT_EQ(refusal(id, command::Create{small_spec(3)}).code, Code::conflict);
+  EXPECT_EQ(refusal(id, command::BlankHost{"host0"}).code, Code::ended);
+  EXPECT_EQ(must(id, command::Close{}).version, again.version);
+  EXPECT_EQ(connect(id, "host0").goodbye.value().code, Code::ended);
+  edges[1]->client.watch(id);
+  mixers[1]->source.follow(id);
+  sim.run_for(1s);
+  EXPECT_EQ(edges[1]->watched.at(0).value()->points, again.points);
+  EXPECT_EQ(mixers[1]->refusals.at(0).second, Code::ended);
+  EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_battles"), 0);
+}
+
+TEST_F(Results, AResultIsDroppedAfterItsTime) {
+  const BattleId id = play();
+  sim.run_for(50s);
+  EXPECT_TRUE(run(id, command::Read{}));
+  sim.run_for(25s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
+TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
+  const LogId shard = mint().shard;
+  constexpr uint64_t kBattles = 600;
+  for (uint64_t nonce = 0; nonce < kBattles; ++nonce) {
+    edges[0]->client.run({shard, nonce}, command::Create{small_spec()}, [=, this](auto /*created*/) {
+      edges[0]->client.run({shard, nonce}, command::End{}, [](auto /*ended*/) {});
+    });
+  }
+  sim.run_for(1s);
+  wait_until_retired({shard});
+  trim_log(shard);
+  size_t pages = 0;
+  sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+    pages += wire::decode<uint16_t>(message) == stage::ResultPage::kType;
+  };
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.crash(member);
+    disks[member].wipe();
+    stores[member] = ResultStore();
+    start_stage(member);
+    wait_for([&] { return settled(sim, kStageCell) && stores[member].marks()[shard] == kBattles; });
+    EXPECT_EQ(stores[member].page(shard, 0, 1000).size(), kBattles);
+  }
+  EXPECT_EQ(pages, 6U);
+  sim.tap = {};
+  EXPECT_EQ(must({shard, 7}, command::Create{small_spec()}).phase, Phase::ended);
+}
+
+TEST_F(Results, ALeaderWithAnOldStoreClaimsNoAbsence) {
+  const BattleId id = play();
+  trim_log(id.shard);
+  const NodeId keeper = sim.fleet().with_role(Role::stage)[0];
+  ResultStore complete = stores[keeper].copy();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.crash(member);
+    stores[member] = ResultStore();
+    start_stage(member);
+  }
+  wait_for([&] { return settled(sim, kStageCell); });
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unavailable);
+  EXPECT_EQ(refusal(id, command::Create{small_spec()}).code, Code::unavailable);
+
+  sim.crash(keeper);
+  stores[keeper] = std::move(complete);
+  start_stage(keeper);
+  wait_for([&] { return settled(sim, kStageCell); });
+  EXPECT_THAT(must(id, command::Create{small_spec()}).points, ElementsAre(Points{4, 0}, Points{}));
+}
+
+TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
+  std::string folder = testing::TempDir() + "duelcast-XXXXXX";
+  ASSERT_NE(mkdtemp(folder.data()), nullptr);
+  const BattleId id{{1, 2, 3}, 4};
+  const StoredResult result{1, stage::new_battle(id, small_spec(), 5)};
+  ResultStore(folder + "/results").add(id.shard, {&result, 1}, 1);
+  ResultStore reopened(folder + "/results");
+  const ResultStore copy = reopened.copy();
+  reopened.prune(1, 10);
+  EXPECT_FALSE(reopened.find(id));
+  EXPECT_EQ(reopened.marks()[id.shard], 1U);
+  EXPECT_EQ(copy.find(id).value().spec, small_spec());
+  EXPECT_THROW(ResultStore(folder + "/missing/results"), std::runtime_error);
+  std::filesystem::remove_all(folder);
+}
+
+TEST(Snapshot, SharesItsChunksAndHoldsOnlyThoseOfTheWindow) {
+  using namespace stage;
+  const BattleId id{{1, 1, 0}, 1};
+  const auto apply = [](ShardState& state, const Step& step) {
+    state.apply(Bytes(wire::encode(kFormat, WallMs{9}, step)), {}, {});
+  };
+  const auto advance = [&](ShardState& state, uint64_t sequence) {
+    apply(state, step::AddChunk{{id, 0, {.ticket = 1}}, sequence, Bytes(std::to_string(sequence))});
+    apply(state, step::MakeCut{1});
+  };
+  ShardState state;
+  apply(state, step::Run{.battle = id, .command = command::Create{small_spec()}, .window = 4});
+  for (uint64_t sequence = 1; sequence <= 20; ++sequence) advance(state, sequence);
+  const std::vector<Bytes> pieces = state.snapshot();
+  ASSERT_EQ(pieces.size(), 5U);
+  EXPECT_EQ(pieces[1].data(), state.find(id)->timeline.chunks.begin()->second.data());
+  ShardState restored;
+  restored.restore(pieces, {});
+  for (const uint64_t sequence : {20, 21}) {
+    advance(state, sequence);
+    advance(restored, sequence);
+  }
+  EXPECT_EQ(restored.snapshot(), state.snapshot());
+  EXPECT_EQ(restored.find(id)->timeline.cuts.at(21).states[0], TileState::held);
+}
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,131 @@
+// A simulated stage cell and tally cell, with edges and mixers that record what they get.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "protocol/messages.h"
+#include "stage/cut_source.h"
+#include "stage/feed_forwarder.h"
+#include "stage/stage.h"
+#include "stage/stage_client.h"
+#include "support/cells.h"
+#include "tally/vote_router.h"
+
+namespace duelcast {
+
+// What Result::value does with an error.
+[[noreturn]] inline void throw_exception_from_error(const Error& error,
+                                                    const boost::source_location& /*where*/) {
+  throw Refusal(error.code, error.message);
+}
+
+}  // namespace duelcast
+
+namespace duelcast::test {
+
+inline constexpr CellNumber kStageCell = 1;
+inline constexpr CellNumber kTallyCell = 101;
+
+struct StageEdge {
+  explicit StageEdge(Node& node);
+
+  std::vector<Result<BattlePtr>> watched;
+  Leaders leaders;
+  StageClient client;
+  FeedForwarder feeds;
+  VoteRouter votes;
+};
+
+struct CutRecorder : CutSource::Listener {
+  struct Seen {
+    Time when;
+    CutPtr cut;
+  };
+
+  explicit CutRecorder(Node& own_node) : node(own_node), leaders(node), source(node, leaders, *this) {}
+  // Fails the test if the live cuts skip or repeat an index, or their counts fall.
+  void on_cut(const BattleId& battle, CutPtr cut, bool is_live) override;
+  void on_cut_refused(const BattleId& /*battle*/, std::optional<Index> index, Code code) override {
+    refusals.emplace_back(index, code);
+  }
+
+  Node& node;
+  Leaders leaders;
+  CutSource source;
+  std::map<BattleId, std::vector<Seen>> live;
+  std::vector<CutPtr> fetched;
+  std::vector<std::pair<std::optional<Index>, Code>> refusals;
+};
+
+// A host's connection to an edge.
+struct TestHost : Socket {
+  void send(std::string_view frames, const SharedFrame* shared) override;
+  size_t unsent() override { return 0; }
+  void close() override { closed = true; }
+
+  // Sends the next chunk, with `change` applied to its bytes.
+  void send_chunk(const std::function<void(std::string&)>& change = {});
+
+  std::unique_ptr<Session> session;
+  // Tells this connection's payloads from those of another.
+  uint64_t seed = 0;
+  bool streaming = false;
+  bool closed = false;
+  std::optional<protocol::FeedStarted> started;
+  std::optional<protocol::Goodbye> goodbye;
+  std::vector<Bytes> sent;
+  std::vector<Time> sent_at;
+  std::vector<protocol::ChunkAnswer> answers;
+  std::vector<Time> heard_at;
+  Sim* sim = nullptr;
+};
+
+BattleSpec small_spec(size_t hosts = 2);
+
+class StageTest : public testing::Test {
+ protected:
+  explicit StageTest(Settings settings = {}, uint64_t seed = 1);
+
+  void start_stage(NodeId id);
+  NodeId leader(const BattleId& id) { return leader_of(sim, kStageCell, id.shard.log); }
+  // Crashes the battle's leader without a word, and gives its ID.
+  NodeId kill_leader(const BattleId& id);
+  void wait_for(const std::function<bool()>& condition, Duration limit = 10s,
+                std::source_location where = std::source_location::current());
+
+  BattleId mint();
+  Result<BattlePtr> run(const BattleId& id, command::Command command, size_t edge = 0);
+  // Throws if the command is refused.
+  Battle must(const BattleId& id, command::Command command);
+  Error refusal(const BattleId& id, command::Command command);
+  // The first mixer follows the new battle.
+  BattleId create(const BattleSpec& spec = small_spec());
+  // Casts that many new votes, each until it is counted.
+  void vote(const BattleId& id, HostNumber host, size_t count, uint32_t gift = 0);
+  Battle wait_for_final(const BattleId& id);
+
+  // Returns once the feed is started or refused.
+  TestHost& connect(const BattleId& id, const std::string& host, size_t edge = 0,
+                    std::optional<Grant> grant = {});
+  // Sends a chunk each period, up to `jitter` late, for as long as `streaming` holds.
+  void stream(TestHost& host, Duration jitter = 0s);
+
+  const std::vector<CutRecorder::Seen>& cuts(const BattleId& id) { return mixers[0]->live[id]; }
+  const Cut& newest(const BattleId& id) { return *cuts(id).back().cut; }
+  // The seat's tiles so far, a letter each: Live, Held, Placeholder or Blanked.
+  std::string states(const BattleId& id, Seat seat);
+  std::vector<Bytes> live_chunks(const BattleId& id, Seat seat);
+
+  SimDisks disks;
+  std::map<NodeId, ResultStore> stores;
+  // What the platform's webhook does.
+  std::function<void(const Battle&, std::function<void(bool)>)> webhook = [](auto&, auto done) {
+    done(true);
+  };
+  Sim sim;
+  std::vector<StageEdge*> edges;
+  std::vector<CutRecorder*> mixers;
+  std::deque<TestHost> hosts;
+};
+
+}  // namespace duelcast::test

@@ -1,0 +1,136 @@
+#include "stage/rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using Timeline = StageTest;
+
+TEST_F(Timeline, CutsComeAtOnceAndThenEveryPeriodWithoutDrift) {
+  const Time asked = sim.now();
+  const BattleId id = create();
+  sim.run_for(60s);
+  const auto& seen = cuts(id);
+  EXPECT_EQ(seen[0].cut->header.index, 0U);
+  EXPECT_LT(seen[0].when - asked, 50ms);
+  ASSERT_GE(seen.size(), 120U);
+  for (int index = 1; index < 120; ++index) {
+    EXPECT_LT(std::chrono::abs(seen[index].when - seen[1].when - (index - 1) * 500ms), 25ms) << index;
+  }
+}
+
+TEST_F(Timeline, BattlesCreatedTogetherAreSpreadAndNoneClosesEarly) {
+  BattleSpec spec = small_spec();
+  spec.voting_ms = 5200;
+  const LogId shard = mint().shard;
+  const WallMs asked = sim.wall_ms();
+  for (uint64_t nonce = 0; nonce < 40; ++nonce)
+    edges[0]->client.run({shard, nonce}, command::Create{spec}, [](auto) {});
+  sim.run_for(100ms);
+  for (uint64_t nonce = 0; nonce < 40; ++nonce) mixers[0]->source.follow({shard, nonce});
+  sim.run_for(7s);
+  std::map<WallMs, int> by_tenth;
+  for (const auto& [id, seen] : mixers[0]->live) {
+    ++by_tenth[seen[4].cut->header.cut_ms % 500 / 100];
+    const WallMs closed = must(id, command::Read{}).closed_ms;
+    EXPECT_GE(closed, asked + 5200);
+    EXPECT_LE(closed, asked + 5300);
+    const auto zero = std::ranges::find_if(seen, [](auto& cut) { return cut.cut->header.countdown == 0; });
+    EXPECT_GE(closed - zero->cut->header.cut_ms, 1950U);
+    const auto result =
+        std::ranges::find_if(seen, [](auto& cut) { return cut.cut->header.phase == Phase::result; });
+    EXPECT_LE(result->cut->header.cut_ms - closed, 600U);
+  }
+  for (const auto& [tenth, battles] : by_tenth) EXPECT_LE(battles, 11);
+}
+
+TEST_F(Timeline, AfterAnOutageTheNextIndexComesAtOnceWithNoBacklog) {
+  const BattleId id = create();
+  sim.run_for(2s);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.isolate(member, true);
+  sim.run_for(5s);
+  const size_t before = cuts(id).size();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.isolate(member, false);
+  wait_for([&] { return run(id, command::Read{}).has_value(); });
+  sim.run_for(60ms);
+  EXPECT_GT(cuts(id).size(), before);
+  sim.run_for(cuts(id)[before].when + 2s - sim.now());
+  EXPECT_LE(cuts(id).size(), before + 5);
+}
+
+TEST_F(Timeline, AClockStepSkipsNoIndexAndDoesNotMoveTheClose) {
+  BattleSpec spec = small_spec();
+  spec.voting_ms = 8000;
+  const Time asked = sim.now();
+  const BattleId id = create(spec);
+  for (const auto step : {1h, -1h, -1h}) {
+    sim.run_for(2s);
+    for (const auto& [node, member] : sim.fleet().members()) sim.step_wall_clock(node, step);
+  }
+  sim.run_for(asked + 7990ms - sim.now());
+  EXPECT_EQ(must(id, command::Read{}).phase, Phase::voting);
+  sim.run_for(200ms);
+  EXPECT_EQ(must(id, command::Read{}).phase, Phase::result);
+}
+
+TEST_F(Timeline, TheWindowBoundsFetchesAndTheEndBoundsFollowing) {
+  const BattleId id = create();
+  stream(connect(id, "host0"));
+  sim.run_for(20s);
+  CutRecorder& mixer = *mixers[0];
+  mixer.source.fetch(id, 2);
+  mixer.source.fetch(id, 11);
+  mixer.source.fetch(id, 1000);
+  sim.run_for(100ms);
+  ASSERT_EQ(mixer.fetched.size(), 1U);
+  EXPECT_EQ(wire::encode(*mixer.fetched[0]), wire::encode(*cuts(id)[11].cut));
+
+  const BattleId next = mint();
+  must(id, command::End{next});
+  wait_for([&] { return newest(id).header.has(CutHeader::kLast); }, 1s);
+  EXPECT_EQ(newest(id).header.phase, Phase::result);
+  const Battle ended = must(id, command::Read{});
+  EXPECT_EQ(ended.phase, Phase::ended);
+  EXPECT_EQ(ended.next, next);
+  EXPECT_EQ(hosts[0].goodbye->code, Code::ended);
+  mixer.source.fetch(id, *ended.newest + 1);
+  sim.run_for(16s);
+  EXPECT_THAT(mixer.refusals, ElementsAre(Pair(2, Code::out_of_window), Pair(*ended.newest + 1, Code::ended),
+                                          Pair(std::nullopt, Code::ended)));
+}
+
+TEST_F(Timeline, TakingDownStopsThePictureAndStillCountsTheVotes) {
+  const BattleId id = create();
+  vote(id, 1, 5);
+  must(id, command::TakeDown{});
+  const size_t before = cuts(id).size();
+  mixers[1]->source.follow(id);
+  sim.run_for(2s);
+  EXPECT_EQ(cuts(id).size(), before);
+  for (const CutRecorder* mixer : mixers) {
+    EXPECT_THAT(mixer->refusals, ElementsAre(Pair(std::nullopt, Code::taken_down)));
+  }
+  EXPECT_THAT(must(id, command::Read{}).points, ElementsAre(Points{}, Points{5, 0}));
+}
+
+TEST_F(Timeline, WithoutATallyMajorityThePictureGoesOnAndSaysStale) {
+  const BattleId id = create();
+  vote(id, 0, 7);
+  sim.run_for(600ms);
+  EXPECT_THAT(newest(id).header.counts, ElementsAre(7, 0));
+  EXPECT_FALSE(newest(id).header.has(CutHeader::kStale));
+  const auto lost = sim.fleet().with_role(Role::tally).first(2);
+  for (const NodeId member : lost) sim.isolate(member, true);
+  must(id, command::Close{});
+  const size_t before = cuts(id).size();
+  sim.run_for(10s);
+  EXPECT_EQ(cuts(id).size(), before + 20);
+  EXPECT_TRUE(newest(id).header.has(CutHeader::kStale));
+  EXPECT_EQ(newest(id).header.phase, Phase::counting);
+  for (const NodeId member : lost) sim.isolate(member, false);
+  EXPECT_THAT(wait_for_final(id).points, ElementsAre(Points{7, 0}, Points{}));
+}
+
+}  // namespace
+}  // namespace duelcast::test
