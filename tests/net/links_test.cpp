@@ -1,0 +1,234 @@
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/live_node.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+
+TlsContext own_authority(const TempFolder& folder, const std::string& name) {
+  const SelfSigned files = make_self_signed(folder, name);
+  return mutual_tls(files.cert, files.key, files.cert);
+}
+
+void expect_every_size_to_arrive(Pair& pair) {
+  std::mt19937 random(1);
+  LiveNode::Events notes;
+  for (const size_t size : {0, 1, 2040, 2048, 65'527, 65'536, 20'000'000}) notes.emplace_back(size, 'a' + size % 26);
+  for (int i = 0; i < 3000; ++i) notes.push_back(std::to_string(i) + std::string(random() % 5000, 'x'));
+  notes.emplace_back("last");
+  pair.ana->call([&] {
+    for (const std::string& note : notes) pair.ana->world.node().send(kBo, Note{note});
+  });
+  ASSERT_TRUE(pair.bo->hears("last"));
+  EXPECT_TRUE(pair.bo->events() == notes);
+  EXPECT_TRUE(eventually([&] { return pair.ana->metric("link_queued_bytes") == 0; }));
+  EXPECT_GT(pair.ana->metric("link_sent_bytes_total"), 20'000'000);
+}
+
+TEST(Links, MessagesOfEverySizeArriveWholeOnceAndInOrder) {
+  Pair pair;
+  expect_every_size_to_arrive(pair);
+}
+
+TEST(Links, SoTheyDoOverTls) {
+  const TempFolder folder;
+  Pair pair(own_authority(folder, "fleet"));
+  expect_every_size_to_arrive(pair);
+}
+
+TEST(Links, NodesThatDialEachOtherAtOnceLoseNothing) {
+  for (int round = 0; round < 200; ++round) {
+    Pair pair;
+    const auto moment = std::chrono::steady_clock::now() + 1ms;
+    const auto say_at = [](LiveNode& node, NodeId to, auto when) {
+      node.start([&node, to, when] {
+        std::this_thread::sleep_until(when);
+        node.world.node().send(to, Note{"first"});
+      });
+    };
+    say_at(*pair.ana, kBo, moment);
+    say_at(*pair.bo, kAna, moment + Duration(3 * (round - 100)));
+    pair.ana->say("second");
+    pair.bo->say("second");
+    ASSERT_TRUE(pair.ana->hears("second") && pair.bo->hears("second"));
+    ASSERT_THAT(pair.ana->events(), ElementsAre("first", "second"));
+    ASSERT_THAT(pair.bo->events(), ElementsAre("first", "second"));
+  }
+}
+
+TEST(Links, ARestartedPeerIsFoundAgainWithoutASend) {
+  Pair pair;
+  pair.bo->say("old life");
+  ASSERT_TRUE(pair.ana->hears("old life"));
+  pair.bo.reset();
+  ASSERT_TRUE(pair.ana->finds_peer(false));
+
+  pair.bo.emplace(kBo, pair.config);
+  ASSERT_TRUE(pair.ana->finds_peer(true));
+  pair.bo->say("new life");
+  ASSERT_TRUE(pair.ana->hears("new life"));
+  EXPECT_THAT(pair.ana->events(), ElementsAre("old life", "reset", "new life"));
+}
+
+TEST(Links, APeerThatVanishedAndReturnsResetsTheOldSessionFirst) {
+  Pair pair;
+  pair.bo->say("old life");
+  ASSERT_TRUE(pair.ana->hears("old life"));
+  const auto silent = pair.bo->freeze();
+  pair.config.endpoints[kBo].port(0);
+  LiveNode reborn(kBo, pair.config);
+  reborn.say("new life");
+  ASSERT_TRUE(pair.ana->hears("new life"));
+  EXPECT_THAT(pair.ana->events(), ElementsAre("old life", "reset", "new life"));
+}
+
+TEST(Links, ASendToADeadPeerEndsItsSession) {
+  Pair pair;
+  pair.bo.reset();
+  pair.ana->say("anyone?");
+  ASSERT_TRUE(pair.ana->hears("reset"));
+  EXPECT_TRUE(pair.ana->finds_peer(false));
+  EXPECT_EQ(pair.ana->metric("link_queued_bytes"), 0);
+}
+
+TEST(Links, AFrozenPeerTurnsUnhealthyIsResetAndHearsOfItOnWaking) {
+  Pair pair;
+  pair.ana->say("before");
+  ASSERT_TRUE(pair.bo->hears("before"));
+  {
+    const auto frozen = pair.bo->freeze();
+    pair.ana->say("during");
+    ASSERT_TRUE(pair.ana->finds_peer(false));
+    ASSERT_TRUE(pair.ana->hears("reset"));
+  }
+  ASSERT_TRUE(pair.ana->finds_peer(true));
+  pair.ana->say("after");
+  ASSERT_TRUE(pair.bo->hears("after"));
+  EXPECT_THAT(pair.bo->events(), ElementsAre("before", "during", "reset", "after"));
+}
+
+TEST(Links, ANodeDoesNotBlameItsPeerForItsOwnStall) {
+  Pair pair;
+  pair.ana->say("before");
+  ASSERT_TRUE(pair.bo->hears("before"));
+  const int changes = pair.ana->health_changes();
+  {
+    const auto both = std::pair(pair.ana->freeze(), pair.bo->freeze());
+    std::this_thread::sleep_for(World::kLinkReset + 100ms);
+  }
+  pair.bo->say("after");
+  ASSERT_TRUE(pair.ana->hears("after"));
+  EXPECT_THAT(pair.ana->events(), ElementsAre("after"));
+  EXPECT_EQ(pair.ana->health_changes(), changes);
+}
+
+TEST(Links, PingsStopOnALinkThatIsNoLongerInUse) {
+  Pair pair;
+  pair.ana->say("hello");
+  ASSERT_TRUE(pair.bo->hears("hello"));
+  const auto resting = [](LiveNode& node) { return node.call([&] { return node.world.node().next_timer() == kNever; }); };
+  ASSERT_TRUE(eventually([&] { return resting(*pair.ana) && resting(*pair.bo); }));
+  EXPECT_GT(pair.bo->metric("link_sent_bytes_total"), 0);
+  EXPECT_EQ(pair.ana->metric("links_open"), 1);
+  EXPECT_THAT(pair.ana->events(), IsEmpty());
+}
+
+TEST(Links, AFullQueueEndsTheSessionAndTheNextOneWorks) {
+  Pair pair;
+  const Bytes large = pack(Note{std::string(1'000'000, 'x')});
+  pair.ana->call([&] {
+    for (int i = 0; i < 200; ++i) pair.ana->world.send(kBo, large);
+    EXPECT_LE(pair.ana->world.queued(kBo), net::Link::kMaxQueued);
+  });
+  ASSERT_TRUE(pair.ana->hears("reset"));
+  ASSERT_TRUE(pair.ana->finds_peer(true));
+  pair.ana->say("after");
+  ASSERT_TRUE(pair.bo->hears("after"));
+  EXPECT_THAT(pair.bo->events(), ElementsAre("after"));
+}
+
+TEST(Links, AMalformedMessageEndsTheSessionOnBothSides) {
+  Pair pair;
+  pair.ana->call([&] {
+    pair.ana->world.send(kBo, pack(Note{"cut short"}).slice(0, 5));
+    pair.ana->world.node().send(kBo, Note{"behind it"});
+  });
+  ASSERT_TRUE(pair.ana->hears("reset") && pair.bo->hears("reset"));
+  EXPECT_THAT(pair.bo->events(), Not(Contains("behind it")));
+}
+
+void expect_no_session(Pair& pair) {
+  pair.ana->say("from ana");
+  pair.bo->say("from bo");
+  ASSERT_TRUE(pair.ana->hears("reset") && pair.bo->hears("reset"));
+  EXPECT_THAT(pair.ana->events(), Each("reset"));
+  EXPECT_THAT(pair.bo->events(), Each("reset"));
+}
+
+TEST(Links, AnotherSecretGetsNoSessionUntilItIsPutRight) {
+  Pair pair;
+  net::LinkConfig wrong = pair.config;
+  wrong.secret = "another fleet's secret";
+  pair.bo->configure(wrong);
+  expect_no_session(pair);
+  pair.bo->configure(pair.config);
+  EXPECT_TRUE(pair.ana->finds_peer(true));
+}
+
+TEST(Links, NorDoesACertificateOfAnotherAuthority) {
+  const TempFolder folder;
+  Pair pair(own_authority(folder, "fleet"));
+  pair.config.tls = own_authority(folder, "stranger");
+  pair.bo->configure(pair.config);
+  expect_no_session(pair);
+}
+
+TEST(Links, NorDoesANodeThatThePeerDoesNotList) {
+  Pair pair;
+  pair.config.endpoints.erase(kAna);
+  pair.bo->configure(pair.config);
+  expect_no_session(pair);
+}
+
+TEST(Links, AWrongProofOrAStrayClientDisplacesNobody) {
+  Pair pair;
+  pair.ana->say("before");
+  ASSERT_TRUE(pair.bo->hears("before"));
+  const auto hello = [](uint16_t version) { return "DUEL" + wire::encode(version, kAna, kBo) + std::string(16, 'n'); };
+  for (const std::string& bytes :
+       {hello(1) + std::string(32, 'p'), hello(2), std::string("GET /metrics HTTP/1.1\r\nHost: example\r\n\r\n")}) {
+    net::asio::io_context io;
+    net::asio::ip::tcp::socket socket(io);
+    socket.connect(pair.config.endpoints[kBo]);
+    net::asio::write(socket, net::asio::buffer(bytes));
+    std::string answer;
+    net::ErrorCode closed;
+    net::asio::read(socket, net::asio::dynamic_buffer(answer), closed);
+  }
+  EXPECT_EQ(pair.bo->metric("link_refusals_total"), 3);
+  pair.ana->say("after");
+  ASSERT_TRUE(pair.bo->hears("after"));
+  EXPECT_THAT(pair.bo->events(), ElementsAre("before", "after"));
+}
+
+TEST(Links, ANodeDialsFromItsOwnAddress) {
+  net::LinkConfig config = pair_config();
+  net::asio::io_context io;
+  net::asio::ip::tcp::acceptor bo(io, config.endpoints[kBo]);
+  config.endpoints[kBo] = bo.local_endpoint();
+  LiveNode ana(kAna, config);
+  ana.say("hello");
+  EXPECT_EQ(bo.accept().remote_endpoint().address(), config.endpoints[kAna].address());
+}
+
+}  // namespace
+}  // namespace duelcast::test

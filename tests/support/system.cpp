@@ -1,0 +1,49 @@
+#include "support/system.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "base/error.h"
+
+namespace duelcast::test {
+
+TempFolder::TempFolder() {
+  std::string pattern = std::filesystem::temp_directory_path() / "duelcast-XXXXXX";
+  invariant(mkdtemp(pattern.data()) != nullptr, "a temporary folder can be made");
+  path_ = pattern;
+}
+
+TempFolder::~TempFolder() { remove_all(path_); }
+
+Ran shell(const std::string& command) {
+  FILE* pipe = popen(fmt::format("({}) 2>&1", command).c_str(), "re");
+  invariant(pipe != nullptr, "a shell can be started");
+  Ran ran;
+  for (int c = std::fgetc(pipe); c != EOF; c = std::fgetc(pipe)) ran.output.push_back(static_cast<char>(c));
+  const int status = pclose(pipe);
+  ran.status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  return ran;
+}
+
+bool eventually(const std::function<bool()>& condition, Duration limit) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
+}
+
+SelfSigned make_self_signed(const TempFolder& folder, const std::string& name) {
+  SelfSigned files{folder / (name + ".crt"), folder / (name + ".key")};
+  const Ran ran = shell(fmt::format(
+      "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN={} "
+      "-addext subjectAltName=IP:127.0.0.1 -out '{}' -keyout '{}'",
+      name, files.cert.string(), files.key.string()));
+  invariant(ran.status == 0, ran.output);
+  return files;
+}
+
+}  // namespace duelcast::test

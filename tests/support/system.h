@@ -1,0 +1,44 @@
+// For tests that use real files, processes and time.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "base/time.h"
+
+namespace duelcast::test {
+
+// A new folder that is removed at the end.
+class TempFolder {
+ public:
+  TempFolder();
+  TempFolder(const TempFolder&) = delete;
+  TempFolder& operator=(const TempFolder&) = delete;
+  ~TempFolder();
+
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path operator/(std::string_view name) const { return path_ / name; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+struct Ran {
+  int status = 0;
+  // Standard output and error together.
+  std::string output;
+};
+Ran shell(const std::string& command);
+
+// Whether the condition came true. The limit only ends a test that would hang.
+[[nodiscard]] bool eventually(const std::function<bool()>& condition, Duration limit = 60s);
+
+// A self-signed certificate for 127.0.0.1, which is also its own authority.
+struct SelfSigned {
+  std::filesystem::path cert;
+  std::filesystem::path key;
+};
+SelfSigned make_self_signed(const TempFolder& folder, const std::string& name);
+
+}  // namespace duelcast::test
