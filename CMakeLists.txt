@@ -31,10 +31,10 @@ target_compile_definitions(duelcast_core PUBLIC DUELCAST_VERSION="${PROJECT_VERS
 target_link_libraries(duelcast_core PUBLIC duelcast_dependencies)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-if(cli_sources)
-  add_executable(duelcast ${cli_sources})
-  target_link_libraries(duelcast PRIVATE duelcast_core)
-endif()
+add_executable(duelcast ${cli_sources})
+target_link_libraries(duelcast PRIVATE duelcast_core)
+
+include(packaging/install.cmake)
 
 if(DUELCAST_TESTS)
   enable_testing()

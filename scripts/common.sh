@@ -15,6 +15,8 @@ install_packages() {
   local last='$' package missing=() as_root=()
   [[ $1 == build ]] && last='/^# tests/'
   while read -r package; do
+    # Node.js from its makers includes npm, and clashes with Debian's.
+    [[ $package == npm ]] && command -v npm >/dev/null && continue
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
   done < <(sed -n "1,${last}p" scripts/packages.txt | grep '^[a-z0-9]')
   ((${#missing[@]} > 0)) || return 0
@@ -22,6 +24,10 @@ install_packages() {
   ((EUID == 0)) || as_root=(sudo)
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}"
+}
+
+install_node_modules() {
+  [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund
 }
 
 # configure FOLDER [CMAKE OPTION...]

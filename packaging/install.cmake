@@ -1,0 +1,25 @@
+# `cmake --install build`, and the Debian package that `cpack --config build/CPackConfig.cmake` puts in dist/.
+include(GNUInstallDirs)
+
+install(TARGETS duelcast)
+install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
+# The unit names /usr/bin, so it belongs to the package alone.
+install(FILES packaging/duelcast.service DESTINATION /lib/systemd/system COMPONENT systemd EXCLUDE_FROM_ALL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CPACK_OUTPUT_FILE_PREFIX ${PROJECT_SOURCE_DIR}/dist)
+set(CPACK_PACKAGE_CONTACT "The Duelcast project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Mixing and delivery core for live host battles")
+set(CPACK_PACKAGE_DESCRIPTION "Mixes hosts' feeds into shared layouts, delivers them and counts the votes.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_COMPONENTS_GROUPING ALL_COMPONENTS_IN_ONE)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, ca-certificates")
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_LIST_DIR}/postinst ${CMAKE_CURRENT_LIST_DIR}/prerm)
+include(CPack)

@@ -1,0 +1,125 @@
+// `duelcast up` and `duelcast machine`, as the long-running processes that they are.
+#include <gmock/gmock.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <boost/json.hpp>
+
+#include "server/admin_client.h"
+#include "server/command.h"
+#include "server/files.h"
+#include "server/fleet_plan.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Supervision : public testing::Test {
+ protected:
+  ~Supervision() override {
+    if (supervisor_ != 0) end(SIGKILL);
+  }
+
+  void start(const std::string& arguments) {
+    const std::string line =
+        fmt::format("cd '{}' && exec '{}' {} >>output 2>&1", folder.path().string(), DUELCAST_BINARY, arguments);
+    const std::array<const char*, 4> shell = {"sh", "-c", line.c_str()};
+    replace_file(folder / "output", "");
+    ASSERT_EQ(posix_spawnp(&supervisor_, shell[0], nullptr, nullptr, const_cast<char**>(shell.data()), environ), 0);
+  }
+
+  int end(int signal) {
+    int status = 0;
+    kill(supervisor_, signal);
+    waitpid(std::exchange(supervisor_, 0), &status, 0);
+    return status;
+  }
+
+  bool says(const std::string& text) {
+    return eventually([&] { return read_whole_file(folder / "output").find(text) != std::string::npos; });
+  }
+
+  // 0 if it does not answer.
+  pid_t pid_of(const std::string& name) const {
+    const Result<HttpAnswer> answer = ask_nodes(file, {name}, "/status").front();
+    return answer ? boost::json::parse(answer->body).at("pid").to_number<pid_t>() : 0;
+  }
+
+  void expect_a_restart_of(const std::string& name) {
+    pid_t first = 0;
+    ASSERT_TRUE(eventually([&] { return (first = pid_of(name)) != 0; }));
+    kill(first, SIGKILL);
+    EXPECT_TRUE(eventually([&] {
+      const pid_t second = pid_of(name);
+      return second != 0 && second != first;
+    }));
+  }
+
+  void write_fleet(const FleetShape& shape) {
+    grow(file, shape);
+    place_on_loopback(file);
+    for (NodeEntry& node : file.nodes) node.machine = node.member.name == "relay1" ? "there" : "here";
+    file.save(folder / "fleet.toml");
+  }
+
+  TempFolder folder;
+  FleetFile file{.secrets = Secrets::generate()};
+
+ private:
+  pid_t supervisor_ = 0;
+};
+
+TEST_F(Supervision, UpRestartsADeadNodeAndTakesItsNodesWithIt) {
+  start("up --edges 1 --relays 1 --mixers 1 --cell-size 1");
+  ASSERT_TRUE(says("Ready."));
+  file = FleetFile::load(folder / "duelcast-data/fleet.toml");
+  EXPECT_EQ(file.nodes.size(), 5);
+  EXPECT_TRUE(says(file.edge_urls()[0]));
+  expect_a_restart_of("mixer0");
+
+  end(SIGKILL);
+  for (const NodeEntry& node : file.nodes) EXPECT_TRUE(eventually([&] { return pid_of(node.member.name) == 0; }));
+  start("up");
+  ASSERT_TRUE(says("Restarted the 5 nodes"));
+  EXPECT_EQ(end(SIGINT), 0);
+}
+
+TEST_F(Supervision, MachineRunsItsOwnNodesAndFollowsEdits) {
+  write_fleet({.edges = 0, .relays = 2, .mixers = 1, .stage_cells = 0, .tally_cells = 0});
+  start("machine here --fleet fleet.toml");
+  expect_a_restart_of("relay0");
+  EXPECT_EQ(pid_of("relay1"), 0);
+  const pid_t untouched = pid_of("relay0");
+
+  write_fleet({.edges = 0, .stage_cells = 0, .tally_cells = 1, .cell_size = 1});
+  EXPECT_THAT(duelcast_in(folder, "found --fleet fleet.toml").output, HasSubstr("cell 1 is founded"));
+  EXPECT_TRUE(eventually([&] { return pid_of("mixer1") != 0; }));
+
+  FleetFile smaller = file;
+  std::erase_if(smaller.nodes, [](const NodeEntry& node) { return node.member.name == "mixer0"; });
+  smaller.save(folder / "fleet.toml");
+  EXPECT_TRUE(says("[mixer0] [info] drained"));
+
+  EXPECT_EQ(pid_of("relay0"), untouched);
+  EXPECT_EQ(end(SIGTERM), 0);
+  EXPECT_TRUE(says("[relay0] [info] drained"));
+}
+
+TEST_F(Supervision, BadInputGetsOneLineAndStatus2) {
+  write_fleet({});
+  for (const auto& [arguments, cause] : {std::pair{"machine elsewhere --fleet fleet.toml", "has machine = \"elsewhere\""},
+                                         {"node edge9 --fleet fleet.toml", "no node named \"edge9\""},
+                                         {"found 9 --fleet fleet.toml", "no cell 9"},
+                                         {"status", "cannot read duelcast-data/fleet.toml"},
+                                         {"inspect fleet.toml", "is not a sound segment"},
+                                         {"up --cell-size 2", "--cell-size"}}) {
+    const Ran ran = duelcast_in(folder, arguments);
+    EXPECT_EQ(ran.status, 2) << arguments;
+    EXPECT_THAT(ran.output, HasSubstr(cause));
+    EXPECT_EQ(std::ranges::count(ran.output, '\n'), 1) << ran.output;
+  }
+}
+
+}  // namespace
+}  // namespace duelcast::test
