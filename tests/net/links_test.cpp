@@ -22,7 +22,8 @@ TlsContext own_authority(const TempFolder& folder, const std::string& name) {
 void expect_every_size_to_arrive(Pair& pair) {
   std::mt19937 random(1);
   LiveNode::Events notes;
-  for (const size_t size : {0, 1, 2040, 2048, 65'527, 65'536, 20'000'000}) notes.emplace_back(size, 'a' + size % 26);
+  for (const size_t size : {0, 1, 2040, 2048, 65'527, 65'536, 20'000'000})
+    notes.emplace_back(size, 'a' + size % 26);
   for (int i = 0; i < 3000; ++i) notes.push_back(std::to_string(i) + std::string(random() % 5000, 'x'));
   notes.emplace_back("last");
   pair.ana->call([&] {
@@ -135,7 +136,9 @@ TEST(Links, PingsStopOnALinkThatIsNoLongerInUse) {
   Pair pair;
   pair.ana->say("hello");
   ASSERT_TRUE(pair.bo->hears("hello"));
-  const auto resting = [](LiveNode& node) { return node.call([&] { return node.world.node().next_timer() == kNever; }); };
+  const auto resting = [](LiveNode& node) {
+    return node.call([&] { return node.world.node().next_timer() == kNever; });
+  };
   ASSERT_TRUE(eventually([&] { return resting(*pair.ana) && resting(*pair.bo); }));
   EXPECT_GT(pair.bo->metric("link_sent_bytes_total"), 0);
   EXPECT_EQ(pair.ana->metric("links_open"), 1);
@@ -203,9 +206,11 @@ TEST(Links, AWrongProofOrAStrayClientDisplacesNobody) {
   Pair pair;
   pair.ana->say("before");
   ASSERT_TRUE(pair.bo->hears("before"));
-  const auto hello = [](uint16_t version) { return "DUEL" + wire::encode(version, kAna, kBo) + std::string(16, 'n'); };
-  for (const std::string& bytes :
-       {hello(1) + std::string(32, 'p'), hello(2), std::string("GET /metrics HTTP/1.1\r\nHost: example\r\n\r\n")}) {
+  const auto hello = [](uint16_t version) {
+    return "DUEL" + wire::encode(version, kAna, kBo) + std::string(16, 'n');
+  };
+  for (const std::string& bytes : {hello(1) + std::string(32, 'p'), hello(2),
+                                   std::string("GET /metrics HTTP/1.1\r\nHost: example\r\n\r\n")}) {
     net::asio::io_context io;
     net::asio::ip::tcp::socket socket(io);
     socket.connect(pair.config.endpoints[kBo]);

@@ -21,7 +21,9 @@ inline const NodeId kBo = node_id("relay1");
 
 // Ana and Bo on loopback addresses that no other process of the tests has.
 inline net::LinkConfig pair_config(TlsContext tls = nullptr) {
-  const auto address = [](uint32_t last) { return net::asio::ip::address_v4(0x7f00'0000 + (getpid() << 2U) % 0xfa'0000 + 0x1'0000 + last); };
+  const auto address = [](uint32_t last) {
+    return net::asio::ip::address_v4(0x7f00'0000 + (getpid() << 2U) % 0xfa'0000 + 0x1'0000 + last);
+  };
   return {{{kAna, {address(1), 0}}, {kBo, {address(2), 0}}}, "the fleet's secret", std::move(tls)};
 }
 
@@ -31,7 +33,9 @@ class LiveNode {
 
   // Fills in its port if `config` has none.
   LiveNode(NodeId id, net::LinkConfig& config)
-      : world(make_fleet({.relays = 2}), id, config), peer_(id == kAna ? kBo : kAna), ears_(world.node(), events_) {
+      : world(make_fleet({.relays = 2}), id, config),
+        peer_(id == kAna ? kBo : kAna),
+        ears_(world.node(), events_) {
     config.endpoints[id] = world.links().endpoint();
     world.node().on<Note>([this](NodeId, Note note) { events_.push_back(std::move(note.text)); });
     thread_ = std::jthread([this] { world.run(); });

@@ -47,7 +47,8 @@ TEST_F(ClusterTest, AFolderServesOneClusterAtATime) {
 
 TEST_F(ClusterTest, ANodeThatCannotStartSaysWhy) {
   options.link_tls = {folder / "missing.crt", folder / "missing.key", folder / "missing.crt"};
-  EXPECT_THAT([&] { start(); }, ThrowsMessage<std::runtime_error>(HasSubstr("missing.crt: there is no such file")));
+  EXPECT_THAT([&] { start(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("missing.crt: there is no such file")));
 }
 
 TEST_F(ClusterTest, StatusSaysWhichCellWaitsAndForWhom) {
@@ -59,7 +60,8 @@ TEST_F(ClusterTest, StatusSaysWhichCellWaitsAndForWhom) {
   cluster->kill("tally0");
   cluster->pause("tally2");
   EXPECT_TRUE(eventually([&] {
-    return (status = command("status")).output.find("tally cell 2 WAITS for tally0, tally2") != std::string::npos;
+    return (status = command("status")).output.find("tally cell 2 WAITS for tally0, tally2") !=
+           std::string::npos;
   })) << status.output;
   EXPECT_EQ(status.status, 1);
   EXPECT_THAT(status.output, AllOf(ContainsRegex("tally0 .* down"), ContainsRegex("tally1 .* waiting")));
@@ -78,12 +80,14 @@ TEST_F(ClusterTest, ACellThatLostEveryDiskWaitsToBeFoundedWithTheSecret) {
     remove_all(cluster->data_folder(name));
   }
   for (const std::string name : {"tally0", "tally1", "tally2"}) cluster->start(name);
-  ASSERT_TRUE(eventually([&] { return command("status").output.find("cell 2 is not founded") != std::string::npos; }));
+  ASSERT_TRUE(eventually(
+      [&] { return command("status").output.find("cell 2 is not founded") != std::string::npos; }));
 
   FleetFile stranger = cluster->file();
   stranger.secrets = Secrets::generate();
   stranger.save(folder / "stranger.toml");
-  EXPECT_THAT(command("found 2 --fleet stranger.toml").output, HasSubstr("founding needs the fleet's node secret"));
+  EXPECT_THAT(command("found 2 --fleet stranger.toml").output,
+              HasSubstr("founding needs the fleet's node secret"));
   EXPECT_THAT(command("status").output, HasSubstr("cell 2 is not founded"));
 
   const Ran founded = command("found");
@@ -121,8 +125,9 @@ TEST_F(ClusterTest, InspectDecodesASegmentAndADataFolder) {
                              cluster->file().secrets.keys.platform[0]))
                .status == 0;
   }));
-  EXPECT_THAT(command("inspect segment").output,
-              AllOf(HasSubstr("seat1.portrait0"), HasSubstr("frame 0: [host 1 "), HasSubstr("good checksums")));
+  EXPECT_THAT(
+      command("inspect segment").output,
+      AllOf(HasSubstr("seat1.portrait0"), HasSubstr("frame 0: [host 1 "), HasSubstr("good checksums")));
 
   std::string damaged = read_whole_file(folder / "segment");
   damaged[damaged.size() / 2] ^= 1;

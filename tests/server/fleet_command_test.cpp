@@ -14,7 +14,8 @@ class FleetCommand : public testing::Test {
  protected:
   static std::string machines(int first, int last) {
     std::vector<std::string> names;
-    for (int i = first; i <= last; ++i) names.push_back(fmt::format("m{}=127.9.{}.{}", i, i / 200, 1 + i % 200));
+    for (int i = first; i <= last; ++i)
+      names.push_back(fmt::format("m{}=127.9.{}.{}", i, i / 200, 1 + i % 200));
     return fmt::format(" --machines {} ", fmt::join(names, ","));
   }
 
@@ -41,7 +42,8 @@ TEST_F(FleetCommand, NoCellHasTwoMembersOnOneMachine) {
   for (const int count : {5, 6, 7, 23}) {
     remove(folder / "fleet.toml");
     std::set<std::pair<CellNumber, std::string>> places;
-    for (const NodeEntry& node : write(machines(1, count) + "--edges 9 --stage-cells 3 --tally-cells 4").nodes) {
+    for (const NodeEntry& node :
+         write(machines(1, count) + "--edges 9 --stage-cells 3 --tally-cells 4").nodes) {
       if (node.member.cell != 0) places.emplace(node.member.cell, node.machine);
     }
     EXPECT_EQ(places.size(), 7 * 5);
@@ -51,8 +53,10 @@ TEST_F(FleetCommand, NoCellHasTwoMembersOnOneMachine) {
 TEST_F(FleetCommand, TooFewMachinesAreRefused) { expect_refusal(machines(1, 4), "too few machines"); }
 
 TEST_F(FleetCommand, AWantedLoadSizesEveryRoleUnlessACountIsGiven) {
-  const FleetPtr fleet = write(machines(1, 1000) + "--viewers 8e6 --battles 40000 --votes-per-s 3e6 "
-                                                   "--viewer-kbit 20 --feed-kbit 40 --relays 7").fleet();
+  const FleetPtr fleet = write(machines(1, 1000) +
+                               "--viewers 8e6 --battles 40000 --votes-per-s 3e6 "
+                               "--viewer-kbit 20 --feed-kbit 40 --relays 7")
+                             .fleet();
   EXPECT_GT(fleet->with_role(Role::edge).size() * fleet->settings().edge_viewers, 8'000'000);
   EXPECT_EQ(fleet->with_role(Role::relay).size(), 7);
   EXPECT_GT(fleet->with_role(Role::mixer).size(), 100);

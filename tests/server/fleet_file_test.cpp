@@ -111,7 +111,8 @@ TEST_F(FleetFileTest, AMistakeIsNamedWithItsLineAndNoSecret) {
       {"version = 1", "version = 2", ":1: version is 2, but this release reads 1"},
       {"version = 1", "version = 1\ncolour = 3", ":2: colour is not a known key"},
       {"[secrets]", "[settings]\nedge_viewer = 5\n[secrets]", ":3: settings.edge_viewer is not a known key"},
-      {"[secrets]", "[settings]\nmixer_threads = 0\n[secrets]", ":3: settings.mixer_threads must be a whole number from 1 to 256, not 0"},
+      {"[secrets]", "[settings]\nmixer_threads = 0\n[secrets]",
+       ":3: settings.mixer_threads must be a whole number from 1 to 256, not 0"},
       {"[secrets]", "[webhook]\nurl = \"ftp://x\"\n[secrets]", ":3: webhook.url must be an http"},
       {"\"node-secret\"", "\"\"", ":3: secrets.node must be printable"},
       {"\"node-secret\"", "\"node-secret", "fleet.toml:3: "},
@@ -130,7 +131,8 @@ TEST_F(FleetFileTest, AMistakeIsNamedWithItsLineAndNoSecret) {
       {"7005", "7005\naddress = \"0.0.0.0\"", ":22: node.address must be one that other nodes can dial"},
       {"7005", "7005\naddress = \"192.0.2.1\"", ":3: secrets.node must be 32 or more random characters"},
       {"7005", "7005\nclient_address = \"0.0.0.0\"", ":3: secrets.node must be 32 or more random characters"},
-      {"logs = 2", "logs = 2\n[[cell]]\nnumber = 2\nrole = \"stage\"\nlogs = 1", "fleet.toml: cell 2 has 0 members"},
+      {"logs = 2", "logs = 2\n[[cell]]\nnumber = 2\nrole = \"stage\"\nlogs = 1",
+       "fleet.toml: cell 2 has 0 members"},
   };
   for (const Case& mistake : cases) {
     EXPECT_THAT(complaint_about(absl::StrReplaceAll(kSmall, {{mistake.from, mistake.to}})),
@@ -142,13 +144,15 @@ TEST_F(FleetFileTest, ACellsMembersAndLogsNeverChange) {
   const FleetFile file = load(kSmall);
   EXPECT_THROW(file.check_change(load(absl::StrReplaceAll(kSmall, {{"logs = 2", "logs = 3"}}))), Refusal);
   EXPECT_THROW(file.check_change(load(absl::StrReplaceAll(kSmall, {{"tally0", "tally1"}}))), Refusal);
-  EXPECT_NO_THROW(file.check_change(load(absl::StrReplaceAll(kSmall, {{"edge0", "edge1"}, {"7001", "8001"}}))));
+  EXPECT_NO_THROW(
+      file.check_change(load(absl::StrReplaceAll(kSmall, {{"edge0", "edge1"}, {"7001", "8001"}}))));
 }
 
 TEST_F(FleetFileTest, TheManualGivesEverySettingsDefault) {
   const std::string manual = read_whole_file(DUELCAST_SOURCE_DIR "/docs/configuration.md");
   for (const SettingKey& key : kSettingKeys) {
-    EXPECT_THAT(manual, HasSubstr("| `" + std::string(key.name) + "` | " + std::to_string(key.get({})) + " |"));
+    EXPECT_THAT(manual,
+                HasSubstr("| `" + std::string(key.name) + "` | " + std::to_string(key.get({})) + " |"));
   }
 }
 

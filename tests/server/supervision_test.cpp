@@ -22,11 +22,12 @@ class Supervision : public testing::Test {
   }
 
   void start(const std::string& arguments) {
-    const std::string line =
-        fmt::format("cd '{}' && exec '{}' {} >>output 2>&1", folder.path().string(), DUELCAST_BINARY, arguments);
+    const std::string line = fmt::format("cd '{}' && exec '{}' {} >>output 2>&1", folder.path().string(),
+                                         DUELCAST_BINARY, arguments);
     const std::array<const char*, 4> shell = {"sh", "-c", line.c_str()};
     replace_file(folder / "output", "");
-    ASSERT_EQ(posix_spawnp(&supervisor_, shell[0], nullptr, nullptr, const_cast<char**>(shell.data()), environ), 0);
+    ASSERT_EQ(
+        posix_spawnp(&supervisor_, shell[0], nullptr, nullptr, const_cast<char**>(shell.data()), environ), 0);
   }
 
   int end(int signal) {
@@ -79,7 +80,8 @@ TEST_F(Supervision, UpRestartsADeadNodeAndTakesItsNodesWithIt) {
   expect_a_restart_of("mixer0");
 
   end(SIGKILL);
-  for (const NodeEntry& node : file.nodes) EXPECT_TRUE(eventually([&] { return pid_of(node.member.name) == 0; }));
+  for (const NodeEntry& node : file.nodes)
+    EXPECT_TRUE(eventually([&] { return pid_of(node.member.name) == 0; }));
   start("up");
   ASSERT_TRUE(says("Restarted the 5 nodes"));
   EXPECT_EQ(end(SIGINT), 0);
@@ -108,12 +110,13 @@ TEST_F(Supervision, MachineRunsItsOwnNodesAndFollowsEdits) {
 
 TEST_F(Supervision, BadInputGetsOneLineAndStatus2) {
   write_fleet({});
-  for (const auto& [arguments, cause] : {std::pair{"machine elsewhere --fleet fleet.toml", "has machine = \"elsewhere\""},
-                                         {"node edge9 --fleet fleet.toml", "no node named \"edge9\""},
-                                         {"found 9 --fleet fleet.toml", "no cell 9"},
-                                         {"status", "cannot read duelcast-data/fleet.toml"},
-                                         {"inspect fleet.toml", "is not a sound segment"},
-                                         {"up --cell-size 2", "--cell-size"}}) {
+  for (const auto& [arguments, cause] :
+       {std::pair{"machine elsewhere --fleet fleet.toml", "has machine = \"elsewhere\""},
+        {"node edge9 --fleet fleet.toml", "no node named \"edge9\""},
+        {"found 9 --fleet fleet.toml", "no cell 9"},
+        {"status", "cannot read duelcast-data/fleet.toml"},
+        {"inspect fleet.toml", "is not a sound segment"},
+        {"up --cell-size 2", "--cell-size"}}) {
     const Ran ran = duelcast_in(folder, arguments);
     EXPECT_EQ(ran.status, 2) << arguments;
     EXPECT_THAT(ran.output, HasSubstr(cause));

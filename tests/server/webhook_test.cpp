@@ -19,7 +19,8 @@ class Platform {
   };
 
   explicit Platform(std::optional<Certificate> tls)
-      : server_(io_, {.tls = std::move(tls)}, std::bind_front(&Platform::take, this)), thread_([this] { io_.run(); }) {}
+      : server_(io_, {.tls = std::move(tls)}, std::bind_front(&Platform::take, this)),
+        thread_([this] { io_.run(); }) {}
   ~Platform() { io_.stop(); }
 
   uint16_t port() const { return server_.endpoint().port(); }
@@ -64,12 +65,14 @@ class WebhookTest : public ClusterTest {
 
   void expect_a_refused_certificate(Platform& platform) {
     EXPECT_TRUE(eventually([&] {
-      return shell(fmt::format("grep 'webhook failed.*verify' '{}'/stage*.log", options.folder.string())).status == 0;
+      return shell(fmt::format("grep 'webhook failed.*verify' '{}'/stage*.log", options.folder.string()))
+                 .status == 0;
     }));
     EXPECT_TRUE(platform.posts().empty());
   }
 
-  static Webhook hook(const std::string& origin, const Platform& platform, const std::filesystem::path& ca = {}) {
+  static Webhook hook(const std::string& origin, const Platform& platform,
+                      const std::filesystem::path& ca = {}) {
     return {fmt::format("{}:{}/results?from=duelcast", origin, platform.port()), "hook-secret", ca};
   }
 

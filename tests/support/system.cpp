@@ -38,10 +38,10 @@ bool eventually(const std::function<bool()>& condition, Duration limit) {
 
 SelfSigned make_self_signed(const TempFolder& folder, const std::string& name) {
   SelfSigned files{folder / (name + ".crt"), folder / (name + ".key")};
-  const Ran ran = shell(fmt::format(
-      "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN={} "
-      "-addext subjectAltName=IP:127.0.0.1 -out '{}' -keyout '{}'",
-      name, files.cert.string(), files.key.string()));
+  const Ran ran = shell(
+      fmt::format("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN={} "
+                  "-addext subjectAltName=IP:127.0.0.1 -out '{}' -keyout '{}'",
+                  name, files.cert.string(), files.key.string()));
   invariant(ran.status == 0, ran.output);
   return files;
 }
