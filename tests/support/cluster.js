@@ -1,0 +1,106 @@
+// A real local cluster for tests in JavaScript, with the platform's side of it.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { createHmac } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { parse } from "smol-toml";
+
+export const binary = process.env.DUELCAST ?? fileURLToPath(new URL("../../build/duelcast", import.meta.url));
+
+/** Gives the first truthy value of `look`. */
+export async function until(what, look, limitMs = 30_000) {
+  const deadline = Date.now() + limitMs;
+  for (;;) {
+    const value = await look();
+    if (value) return value;
+    assert.ok(Date.now() < deadline, `gave up waiting for ${what}`);
+    await sleep(20);
+  }
+}
+
+export class Cluster {
+  folder = mkdtempSync(join(tmpdir(), "duelcast-"));
+  #children = [];
+
+  async start(...options) {
+    const up = this.spawn(binary, ["up", "--data", join(this.folder, "data"), ...options]);
+    const edges = [];
+    for await (const line of createInterface(up.stdout)) {
+      if (line.startsWith("Edge: ")) edges.push(line.slice("Edge: ".length));
+      if (line.startsWith("Ready")) break;
+    }
+    assert.notEqual(edges.length, 0, "the cluster did not start");
+    this.edges = edges;
+    this.fleetPath = join(this.folder, "data", "fleet.toml");
+    this.fleet = parse(readFileSync(this.fleetPath, "utf8"));
+    return this;
+  }
+
+  /** Starts a program that is ended with the cluster. */
+  spawn(program, options) {
+    const child = spawn(program, options, { stdio: ["ignore", "pipe", "inherit"] });
+    this.#children.push({ child, exited: once(child, "exit") });
+    return child;
+  }
+
+  async stop() {
+    for (const { child, exited } of this.#children.reverse()) {
+      child.kill();
+      await exited;
+    }
+    rmSync(this.folder, { recursive: true });
+  }
+
+  /** A call with the platform's key, on the first edge that gives a lasting answer. */
+  call(method, path, body) {
+    const request = { method, headers: { Authorization: `Bearer ${this.fleet.secrets.platform_keys[0]}` } };
+    let attempt = 0;
+    return until(`${method} ${path}`, async () => {
+      const edge = this.edges[attempt++ % this.edges.length];
+      const response = await fetch(`${edge}/v1/${path}`, { ...request, body: JSON.stringify(body) }).catch(() => {});
+      if (!response || response.status >= 500) return;
+      assert.equal(response.status, 200, await response.clone().text());
+      return response.json();
+    });
+  }
+
+  /** Host N has the ID "hostN" and the room "roomN". */
+  async create(names, settings) {
+    const { id } = await this.call("POST", "battle-ids");
+    const hosts = names.map((name, number) => ({ id: `host${number}`, name, room: `room${number}` }));
+    await this.call("PUT", `battles/${id}`, { hosts, ...settings });
+    return id;
+  }
+
+  /** Has `duelcast host` send a test picture. */
+  feed(battle, number) {
+    const child = this.spawn(binary, ["host", "--fleet", this.fleetPath, battle, `host${number}`]);
+    child.stdout.resume();
+    return child;
+  }
+
+  token(claims) {
+    const [{ id, secret }] = this.fleet.secrets.token_keys;
+    const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
+    const exp = Math.floor(Date.now() / 1000) + 3600;
+    const signed = `${part({ alg: "HS256", typ: "JWT", kid: id })}.${part({ exp, ...claims })}`;
+    return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
+  }
+
+  /** Kills the node of a role that does most for a battle. `duelcast up` starts it again. */
+  async killBusiest(role, battle) {
+    const nodes = this.fleet.node.filter((node) => node.role === role);
+    const ask = async (node) =>
+      (await fetch(`http://${node.address}:${node.admin_port}/status?battle=${battle}`)).json();
+    const [busiest] = (await Promise.all(nodes.map(ask))).sort((a, b) => b.load - a.load);
+    assert.ok(busiest.load > 0, `no ${role} serves the battle`);
+    process.kill(busiest.pid, "SIGKILL");
+    return busiest.name;
+  }
+}

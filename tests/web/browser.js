@@ -1,0 +1,61 @@
+// Headless Chromium at a phone's size, and what a test can see of the player in it.
+import { execFileSync } from "node:child_process";
+import { chromium } from "playwright-core";
+
+export async function openPhone() {
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const viewport = { width: 390, height: 844 };
+  const page = await browser.newPage({ viewport, deviceScaleFactor: 2, hasTouch: true, isMobile: true });
+  return { browser, page };
+}
+
+/**
+ * Runs in the page. For every frame that is shown it notes the time, and whose test picture fills the big tile, from
+ * the decoded pixels. Test pictures have their seat's colour.
+ */
+export function recordFrames() {
+  const colours = [
+    [220, 40, 40],
+    [40, 100, 230],
+    [30, 150, 50],
+    [200, 140, 0],
+    [170, 50, 210],
+    [0, 160, 170],
+  ];
+  const video = document.querySelector("video");
+  const canvas = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+  // Brightness varies over a test picture, so only the differences between the channels count.
+  const tint = ([red, green, blue]) => [red - green, blue - green];
+  const seatAt = (x, y) => {
+    canvas.drawImage(video, x * video.videoWidth, y * video.videoHeight, 8, 8, 0, 0, 1, 1);
+    const [u, v] = tint(canvas.getImageData(0, 0, 1, 1).data);
+    return colours.map(tint).findIndex(([seatU, seatV]) => Math.hypot(u - seatU, v - seatV) < 45);
+  };
+  window.frames_shown = [];
+  window.taps = [];
+  window.stalls = 0;
+  addEventListener("click", () => window.taps.push(performance.now()), true);
+  video.addEventListener("waiting", () => window.stalls++);
+  const onFrame = (_, { expectedDisplayTime, mediaTime }) => {
+    // The moving square can cover one of the four corners.
+    const corners = [seatAt(0.05, 0.2), seatAt(0.9, 0.2), seatAt(0.05, 0.7), seatAt(0.9, 0.7)];
+    const big = corners.find((seat) => seat >= 0 && corners.filter((other) => other === seat).length >= 3);
+    window.frames_shown.push({ at: expectedDisplayTime, mediaTime, big, ranges: video.buffered.length });
+    video.requestVideoFrameCallback(onFrame);
+  };
+  video.requestVideoFrameCallback(onFrame);
+}
+
+export const bigSeatIs = (page, seat) =>
+  page.waitForFunction((wanted) => window.frames_shown.at(-1)?.big === wanted, seat, { polling: 10 });
+
+/** Taps a small tile, and gives the seconds until the decoded picture had that host big. */
+export async function makeBig(page, seat) {
+  await page.tap(`#tiles button[data-seat="${seat}"][aria-label^="Make"]`);
+  await bigSeatIs(page, seat);
+  return page.evaluate((wanted) => {
+    const tapped = window.taps.at(-1);
+    return (window.frames_shown.find(({ at, big }) => at > tapped && big === wanted).at - tapped) / 1000;
+  }, seat);
+}
