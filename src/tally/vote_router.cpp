@@ -73,7 +73,7 @@ void VoteRouter::finish_call(uint32_t number) {
   const Call call = std::move(calls_[number]);
   calls_[number].answers.clear();
   free_calls_.push_back(number);
-  call.answered({call.answers.data(), call.answers.size()});
+  call.answered(call.answers);
 }
 
 void VoteRouter::send(const LogId& lane, Batch& batch) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 
 #include "tally/batch_sender.h"
@@ -28,7 +29,7 @@ class VoteRouter : public Part {
  private:
   struct Call {
     Answered answered;
-    boost::container::small_vector<VoteAnswer, 4> answers;
+    absl::InlinedVector<VoteAnswer, 8> answers;
     size_t unanswered = 0;
   };
   // Where a vote's answer goes.

@@ -54,7 +54,8 @@ TEST(Counts, ANewStageLeaderGetsThemFromALoneFollower) {
   rig.sim.crash(nth(Role::stage, 0));
   rig.sim.run_for(2s);
   rig.start_stage(1);
-  EXPECT_TRUE(rig.sim.run_until([&] { return rig.bar() == 5; }, 1s));
+  rig.sim.run_for(100ms);
+  EXPECT_EQ(rig.bar(), 5);
   EXPECT_FALSE(rig.all_fresh());
   EXPECT_EQ(rig.watcher->pick_lanes(), rig.ballot.lanes);
 }

@@ -5,13 +5,15 @@
 namespace duelcast::test {
 namespace {
 
+const Shape kSnapshotsOften{.logs = 1, .settings = {.log_snapshot_bytes = 200'000}};
+
 bool has_snapshot(SimDisk& disk) {
   return std::ranges::any_of(disk.list(),
                              [](const std::string& name) { return name.starts_with("snapshot-"); });
 }
 
 void vote_until_snapshots(VoteRig& rig, std::span<const NodeId> members) {
-  rig.keep_voting(2000);
+  rig.keep_voting(200);
   const auto saved = [&](NodeId id) { return has_snapshot(rig.disks[id]); };
   for (int round = 0; round < 600 && !std::ranges::all_of(members, saved); ++round) rig.sim.run_for(100ms);
   ASSERT_TRUE(std::ranges::all_of(members, saved));
@@ -27,7 +29,7 @@ void await_settled(VoteRig& rig) {
 }
 
 TEST(Faults, ALateRetryCountsOnceForTheFirstChoice) {
-  VoteRig rig({.logs = 1});
+  VoteRig rig(kSnapshotsOften);
   const VoteAnswer first_choice{Verdict::already_counted, 1};
   EXPECT_EQ(rig.vote(1, 1), (VoteAnswer{Verdict::counted, 1}));
   vote_until_snapshots(rig, rig.members());
@@ -177,7 +179,7 @@ TEST(Faults, AStaleLeaderThatWakesAfterTheCloseCountsNothing) {
 }
 
 TEST(Faults, AnEmptyFollowerCatchesUpFromASnapshotUnderLoad) {
-  VoteRig rig({.logs = 1});
+  VoteRig rig(kSnapshotsOften);
   vote_until_snapshots(rig, rig.members());
   rig.sim.run_for(200ms);
   const NodeId late = rig.members()[rig.members()[0] == rig.lane_leader() ? 1 : 0];
