@@ -36,6 +36,15 @@ target_link_libraries(duelcast PRIVATE duelcast_core)
 
 include(packaging/install.cmake)
 
+# Each folder of bench/ with a main.cpp becomes FOLDER_bench, which its run script builds.
+file(GLOB bench_mains CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/bench bench/*/main.cpp)
+list(TRANSFORM bench_mains REPLACE "/.*" "")
+foreach(folder ${bench_mains})
+  file(GLOB sources CONFIGURE_DEPENDS bench/${folder}/*.cpp)
+  add_executable(${folder}_bench EXCLUDE_FROM_ALL ${sources})
+  target_link_libraries(${folder}_bench PRIVATE duelcast_core)
+endforeach()
+
 if(DUELCAST_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -21,3 +21,11 @@ target_link_libraries(duelcast_dependencies INTERFACE
   PkgConfig::jwt
   tomlplusplus::tomlplusplus
   PkgConfig::hashes)
+
+# The H.264 codec, and the font that is built into it.
+pkg_check_modules(video REQUIRED IMPORTED_TARGET libavcodec libavformat libavutil libswscale x264 freetype2 fribidi)
+find_library(YUV_LIBRARY yuv REQUIRED)
+target_link_libraries(duelcast_dependencies INTERFACE PkgConfig::video ${YUV_LIBRARY})
+find_path(UNIFONT_DIR unifont_upper.otf PATHS /usr/share/fonts/opentype/unifont REQUIRED)
+set_source_files_properties(src/media/h264/font.cpp PROPERTIES
+  COMPILE_DEFINITIONS DUELCAST_UNIFONT_DIR="${UNIFONT_DIR}")

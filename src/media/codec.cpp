@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/wire.h"
+#include "media/h264/codec.h"
+#include "media/h264/golden.h"
 #include "media/synthetic/codec.h"
 #include "media/tracks.h"
 #include "model/segment.h"
@@ -13,6 +16,8 @@ namespace duelcast {
 namespace {
 
 constexpr uint32_t kMaxBitsPerS = 20'000'000;
+
+std::atomic<bool> h264_differs = false;
 
 void require(bool holds, const char* rule) {
   if (!holds) throw Refusal(Code::malformed, rule);
@@ -45,10 +50,19 @@ void Codec::check_chunk(const Media& media, HostNumber host, std::string_view ch
 const Codec* find_codec(const Media& media) {
   if (media.codec_version != 1) return nullptr;
   if (media.codec == CodecKind::synthetic) return &synthetic::codec();
+  if (media.codec == CodecKind::h264 && !h264_differs) return &h264::codec();
   return nullptr;
 }
 
-std::optional<std::string> check_codecs() { return std::nullopt; }
+std::optional<std::string> check_codecs() {
+  static const uint64_t hash = h264::golden_hash();
+  if (hash == h264::kGoldenHash) return std::nullopt;
+  h264_differs = true;
+  return fmt::format(
+      "H.264 battles are declined: the golden segment's hash is {:#x} and should be {:#x}, so this machine's "
+      "x264, FFmpeg or font differs from Debian 12's",
+      hash, h264::kGoldenHash);
+}
 
 Bytes make_segment(Scene& scene, const Cut& cut, Layout layout) {
   const std::vector<Track> tracks = scene.mix(layout, tracks_budget(cut.media, layout, cut.header));

@@ -36,8 +36,12 @@ class SyntheticScene final : public Scene {
  public:
   explicit SyntheticScene(CutPtr cut) : cut_(std::move(cut)) {}
 
-  std::vector<Track> mix(Layout layout, size_t budget) override {
+  void decode() override {
     std::call_once(verified_, [this] { verify_chunks(); });
+  }
+
+  std::vector<Track> mix(Layout layout, size_t budget) override {
+    decode();
     spend_cpu(configured_cost(cut_->media, layout));
 
     const size_t room = track_room(budget);

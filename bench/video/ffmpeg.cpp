@@ -1,0 +1,95 @@
+#include "ffmpeg.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "media/h264/geometry.h"
+
+namespace duelcast::bench {
+namespace {
+
+double children_cpu_s() {
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  return usage.ru_utime.tv_sec + usage.ru_stime.tv_sec +
+         (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+double ffmpeg(const std::string& arguments) {
+  const double before = children_cpu_s();
+  if (std::system(("ffmpeg -nostdin -v error -y " + arguments).c_str()) != 0) {
+    throw std::runtime_error("ffmpeg failed: " + arguments);
+  }
+  return children_cpu_s() - before;
+}
+
+// The settings of media/h264/encoder.cpp, with a keyframe for each segment.
+std::string encoder_options(const Media& media, Layout layout) {
+  const size_t bits = 8 * media.segment_budget(layout.rung());
+  return fmt::format(
+      "-c:v libx264 -threads 1 -preset superfast -tune zerolatency -crf 23 -maxrate {} -bufsize {} -level "
+      "3.2 "
+      "-x264-params cpu-independent=1:stitchable=1:scenecut=0:keyint={}:vbv-init=0.9:aq-strength=0.25 "
+      "-movflags cmaf+frag_keyframe+empty_moov",
+      bits * 500 / media.segment_ms, bits * 566 / 1000, media.frames_in(0));
+}
+
+}  // namespace
+
+void film(const std::string& file, int seconds, uint32_t seed) {
+  ffmpeg(fmt::format(
+      "-filter_complex \"color=gray:s=120x200:r=30,noise=alls=100:all_seed={0},trim=end_frame=1,"
+      "scale=840x1400,noise=c0s=25:c0_seed={0},gblur=sigma=1.5,loop=-1:1[scene];"
+      "testsrc2=s=300x500:r=30[figure];[scene][figure]overlay='270+150*sin(t*1.3+{0})':'450+90*sin(t*2)',"
+      "crop=720:1280:'60+50*sin(t+{0})':'60+50*cos(t*0.7)',noise=c0s=4:c0f=t\" -t {1} -c:v libx264 -preset "
+      "ultrafast -crf 12 {2}",
+      seed % 100'000, seconds, file));
+}
+
+// It draws no names and no vote bar, and is not charged for starting up. Both favour ffmpeg.
+double run_pipeline(const Cut& cut, Layout layout, size_t frames, const std::string& output) {
+  std::string inputs;
+  std::string filters;
+  std::string labels;
+  std::vector<std::string> corners;
+  const auto tiles = h264::place_tiles(layout, cut.header);
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    const h264::Rect rect = tiles[i].picture;
+    inputs += fmt::format("-threads 1 -probesize 32 -r {} -i host{}.h264 ", cut.media.fps, tiles[i].seat);
+    filters +=
+        fmt::format("[{0}]crop='min(iw,ih*{1}/{2})':'min(ih,iw*{2}/{1})',scale={1}:{2}:flags=bilinear[t{0}];",
+                    i, rect.width, rect.height);
+    labels += fmt::format("[t{}]", i);
+    corners.push_back(fmt::format("{}_{}", rect.x, rect.y));
+  }
+  const h264::Rect bounds = h264::picture_bounds(layout.size);
+  const std::string pipeline = fmt::format(
+      "{} -filter_complex_threads 1 -filter_complex \"{}{}xstack=inputs={}:layout={}:fill=black,pad={}:{}\" "
+      "{}",
+      inputs, filters, labels, tiles.size(), fmt::join(corners, "|"), bounds.width, bounds.height,
+      encoder_options(cut.media, layout));
+  const double starting = ffmpeg(fmt::format("{} -frames:v 1 {}", pipeline, output));
+  return (ffmpeg(fmt::format("{} {}", pipeline, output)) - starting) * frames / (frames - 1);
+}
+
+double worst_psnr(const Cut& cut, Layout layout, size_t frames, const std::string& one,
+                  const std::string& other) {
+  const h264::Rect rect = h264::place_tiles(layout, cut.header)[0].picture;
+  ffmpeg(fmt::format(
+      "-i {0} -i {1} -filter_complex \"[0]crop={2}[a];[1]crop={2}[b];[a][b]psnr=psnr.txt:shortest=1\" "
+      "-f null -",
+      one, other, fmt::format("{}:{}:{}:{}", rect.width, rect.height, rect.x, rect.y)));
+  std::vector<double> values;
+  std::ifstream stats("psnr.txt");
+  for (std::string word; stats >> word;) {
+    if (word.starts_with("psnr_y:")) values.push_back(std::stod(word.substr(7)));
+  }
+  if (values.size() != frames)
+    throw std::runtime_error(fmt::format("{} frames of {}", values.size(), frames));
+  return *std::ranges::min_element(values);
+}
+
+}  // namespace duelcast::bench

@@ -1,0 +1,135 @@
+// usage: video_bench FOLDER, which gets its scratch files.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <random>
+
+#include "base/wire.h"
+#include "ffmpeg.h"
+#include "media/codec.h"
+#include "media/h264/chunk.h"
+#include "media/tracks.h"
+#include "model/segment.h"
+#include "tools/video_file.h"
+
+namespace duelcast::bench {
+namespace {
+
+constexpr Media kMedia{.codec = CodecKind::h264};
+constexpr size_t kHosts = 4;
+constexpr int kSeconds = 8;
+constexpr size_t kSegments = kSeconds * 1000 / kMedia.segment_ms;
+constexpr size_t kFrames = kSeconds * kMedia.fps;
+// Both sides encode with loss, so they agree only roughly. Another host's picture scores under 20.
+constexpr double kLeastPsnr = 24;
+
+// By the product of the focus's and the size's popularity in the scenarios.
+constexpr std::array<Layout, 8> kBusiest = {{{0, 2}, {1, 2}, {0, 1}, {2, 2}, {0, 3}, {3, 2}, {1, 1}, {0, 0}}};
+
+using Report = std::map<std::string, double>;
+
+double cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+double median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+// Both sides get the same H.264 from the hosts.
+std::vector<CutPtr> record_battle() {
+  std::vector<Cut> cuts(kSegments,
+                        Cut{.media = kMedia, .header = {.seating = {0, 1, 2, 3, kNoHost, kNoHost}}});
+  for (Seat seat = 0; seat < kHosts; ++seat) {
+    film("camera.mp4", kSeconds, std::random_device()());
+    tools::VideoFile camera("camera.mp4");
+    std::ofstream stream(fmt::format("host{}.h264", seat));
+    for (Index index = 0; index < kSegments; ++index) {
+      const Bytes chunk = h264::make_chunk(kMedia, camera.clip(kMedia, index));
+      for (const auto frame : h264::read_frames(kMedia, video_track(chunk.view()))) stream << frame;
+      cuts[index].tiles[seat] = {TileState::live, fmt::format("Host {}", seat), chunk};
+      cuts[index].header.index = index;
+      cuts[index].header.countdown = kSegments - index;
+      cuts[index].header.counts.push_back(index * 1000 * (seat + 1));
+    }
+  }
+  std::vector<CutPtr> shared;
+  for (const Cut& cut : cuts) shared.push_back(std::make_shared<Cut>(cut));
+  return shared;
+}
+
+// Writes each layout's video, and returns the CPU seconds.
+double mix_busiest(const std::vector<CutPtr>& cuts) {
+  const Codec& codec = *find_codec(kMedia);
+  std::array<std::vector<Bytes>, kBusiest.size()> segments;
+  const double before = cpu_s();
+  for (const CutPtr& cut : cuts) {
+    const auto scene = codec.open(cut);
+    for (size_t i = 0; i < kBusiest.size(); ++i)
+      segments[i].push_back(make_segment(*scene, *cut, kBusiest[i]));
+  }
+  const double spent = cpu_s() - before;
+  for (size_t i = 0; i < kBusiest.size(); ++i) {
+    std::ofstream file(to_string(kBusiest[i]) + ".mp4");
+    file << codec.init_segment(kMedia, kBusiest[i].size).view();
+    for (const Bytes& segment : segments[i]) {
+      if (segment.size() > segment_room(kMedia, kBusiest[i]))
+        throw std::runtime_error("a segment is too large");
+      file << wire::decode<Segment>(segment.slice(1)).tracks.at(0).data.view();
+    }
+  }
+  return spent;
+}
+
+// The grid at 360x640 alone, with decoding timed apart from scaling, drawing and encoding.
+void time_one_layout(const std::vector<CutPtr>& cuts, Report& report) {
+  std::vector<double> decoding;
+  std::vector<double> mixing;
+  for (const CutPtr& cut : cuts) {
+    const auto scene = find_codec(kMedia)->open(cut);
+    const double start = cpu_s();
+    scene->decode();
+    const double decoded = cpu_s();
+    make_segment(*scene, *cut, {kGridFocus, 1});
+    decoding.push_back(1000 * (decoded - start));
+    mixing.push_back(1000 * (cpu_s() - decoded));
+  }
+  report["decode_four_hosts_cpu_ms"] = median(decoding);
+  report["mix_360x640_cpu_ms"] = median(mixing);
+}
+
+void run() {
+  const std::vector<CutPtr> cuts = record_battle();
+  const double ours = mix_busiest(cuts);
+  double theirs = 0;
+  double psnr = 100;
+  for (const Layout layout : kBusiest) {
+    theirs += run_pipeline(*cuts[0], layout, kFrames, "ffmpeg.mp4");
+    psnr = std::min(psnr, worst_psnr(*cuts[0], layout, kFrames, to_string(layout) + ".mp4", "ffmpeg.mp4"));
+  }
+  if (psnr < kLeastPsnr) throw std::runtime_error(fmt::format("the pictures differ: PSNR {:.1f} dB", psnr));
+  Report report = {{"ffmpeg_cpu_ratio", theirs / ours},
+                   {"eight_layouts_cpu_ms", 1000 * ours / kSegments},
+                   {"ffmpeg_eight_layouts_cpu_ms", 1000 * theirs / kSegments},
+                   {"worst_psnr_db", psnr}};
+  time_one_layout(cuts, report);
+  std::vector<std::string> fields;
+  for (const auto& [key, value] : report) fields.push_back(fmt::format("\"{}\": {:.2f}", key, value));
+  fmt::print("{{{}}}\n", fmt::join(fields, ", "));
+}
+
+}  // namespace
+}  // namespace duelcast::bench
+
+int main(int argc, char** argv) {
+  try {
+    if (argc != 2) throw std::runtime_error("usage: video_bench FOLDER");
+    std::filesystem::current_path(argv[1]);
+    duelcast::bench::run();
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 1;
+  }
+}

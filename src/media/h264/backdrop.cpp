@@ -1,0 +1,88 @@
+#include "media/h264/backdrop.h"
+
+#include <algorithm>
+
+#include "media/h264/text.h"
+#include "media/scoreboard.h"
+
+namespace duelcast::h264 {
+namespace {
+
+constexpr Colour kStaleColour = rgb(255, 190, 0);
+constexpr Colour kGrey = rgb(170, 170, 170);
+constexpr int kBarColumns = 2;
+
+Picture with_margins(const Picture& box, int margin) {
+  return box.part({margin, 0, box.width() - 2 * margin, box.height()});
+}
+
+void draw_status(const Picture& box, const Cut& cut, int text) {
+  const std::string status = status_text(cut.media, cut.header, [&](HostNumber host) {
+    const auto* seat = std::ranges::find(cut.header.seating, host);
+    return seat == cut.header.seating.end() ? "a host who left"
+                                            : cut.tiles[seat - cut.header.seating.begin()].name;
+  });
+  const bool stale = cut.header.has(CutHeader::kStale) && cut.header.phase < Phase::result;
+  if (stale) box.fill(kStaleColour);
+  const Dots dots = typeset(status);
+  Pen pen{.height = box.height() / 8 * 8, .align = Align::centre, .colour = stale ? kBlack : kWhite};
+  while (pen.height > text && pen.width_of(dots) > box.width()) pen.height -= 8;
+  draw_text(box, dots, pen);
+}
+
+void draw_bar(const Picture& box, const Cut& cut, Seat seat, int text) {
+  const HostNumber host = cut.header.seating[seat];
+  const uint64_t points = host < cut.header.counts.size() ? cut.header.counts[host] : 0;
+  box.fill(dimmed(kSeatColours[seat]));
+  box.part({0, 0, even(bar_length(points, box.width())), box.height()}).fill(kSeatColours[seat]);
+
+  const Picture inside = with_margins(box, text / 4);
+  const Dots number = cut.header.has(CutHeader::kLost) ? Dots() : typeset(points_text(points));
+  const Pen pen{.height = text, .align = Align::right};
+  draw_text(inside, number, pen);
+  const int name_width = std::max(0, inside.width() - pen.width_of(number) - text / 2);
+  draw_text(inside.part({0, 0, name_width, inside.height()}), typeset(cut.tiles[seat].name),
+            {.height = text});
+}
+
+// Seats have fixed columns, so that a bar keeps its length when the roster changes.
+void draw_panel(const Picture& panel, const Cut& cut, int text) {
+  int rows = 2;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (cut.header.seating[seat] != kNoHost) rows = 2 + seat / kBarColumns;
+  }
+  draw_status(panel.part(row_of(panel.bounds(), 0, rows)), cut, text);
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (cut.header.seating[seat] == kNoHost) continue;
+    Rect cell =
+        column_of(row_of(panel.bounds(), 1 + seat / kBarColumns, rows), seat % kBarColumns, kBarColumns);
+    cell.height -= 2;
+    draw_bar(with_margins(panel.part(cell), 2), cut, seat, text);
+  }
+}
+
+void draw_tile(const Picture& backdrop, const Cut& cut, const PlacedTile& placed, int text) {
+  const Tile& tile = cut.tiles[placed.seat];
+  const bool seated = cut.header.seating[placed.seat] != kNoHost;
+  const char* notice = !seated ? "Empty" : tile.state == TileState::blanked ? "Hidden" : "No video";
+  const Picture picture = backdrop.part(placed.picture);
+  picture.fill(dimmed(kSeatColours[placed.seat]));
+  draw_text(picture, typeset(notice), {.height = text, .align = Align::centre, .colour = kGrey});
+
+  const Picture strip = backdrop.part(placed.strip);
+  strip.fill(kSeatColours[placed.seat]);
+  if (seated) draw_text(with_margins(strip, text / 2), typeset(tile.name), {.height = text});
+}
+
+}  // namespace
+
+Picture draw_backdrop(const Cut& cut, Size size, const std::vector<PlacedTile>& tiles) {
+  const Rect bounds = picture_bounds(size);
+  Picture backdrop = Picture::allocate(bounds.width, bounds.height);
+  backdrop.fill(kBlack);
+  draw_panel(backdrop.part(panel_bounds(size)), cut, text_height(size));
+  for (const PlacedTile& tile : tiles) draw_tile(backdrop, cut, tile, text_height(size));
+  return backdrop;
+}
+
+}  // namespace duelcast::h264

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "media/h264/geometry.h"
+
+namespace duelcast::h264 {
+
+// Everything that stands still during a segment: the status, the vote bar, the names, and a placeholder in
+// every tile, which the hosts' pictures then cover.
+Picture draw_backdrop(const Cut& cut, Size size, const std::vector<PlacedTile>& tiles);
+
+}  // namespace duelcast::h264

@@ -1,0 +1,20 @@
+// A host's H.264 video track: a list of frames in Annex B, as docs/protocol.md defines it.
+#pragma once
+
+#include "media/h264/encoder.h"
+#include "model/media.h"
+
+namespace duelcast::h264 {
+
+// Pictures of one size, encoded as a chunk within the top rung's bytes.
+Bytes make_chunk(const Media& media, const Clip& pictures);
+
+// The frames of a track. Throws Refusal if its headers break the format's rules or limits. It decodes no
+// video.
+std::vector<std::string_view> read_frames(const Media& media, std::string_view track);
+
+// The pictures that a segment of `shown` frames needs: at most that many, or for a held tile the last. Throws
+// Refusal at any sign of damage, since decoders differ in how they would conceal it.
+Clip decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held);
+
+}  // namespace duelcast::h264

@@ -1,0 +1,125 @@
+#include "media/h264/codec.h"
+
+#include "base/error.h"
+#include "media/h264/backdrop.h"
+#include "media/h264/chunk.h"
+#include "media/h264/cmaf.h"
+#include "media/h264/scaler.h"
+#include "media/h264/tile_store.h"
+#include "media/tracks.h"
+
+namespace duelcast::h264 {
+namespace {
+
+// The last step of the ladder fits this with room to spare, at any size, duration and frame rate.
+constexpr uint32_t kMinBitsPerS = 100'000;
+
+// For admission, as measured by bench/video. Decoding is for four hosts at 720x1280.
+constexpr Duration kDecodeFrameCost = 6ms;
+constexpr int kMixedPixelsPerMicrosecond = 90;
+
+enum class Detail : uint8_t { moving, still, no_pictures, black };
+
+struct Step {
+  Detail detail;
+  // Of the room, as the encoder's target.
+  size_t percent;
+};
+
+// The encoder's cap is not a guarantee, so a segment that comes out too large is made again one step down.
+constexpr Step kLadder[] = {{Detail::moving, 100},
+                            {Detail::moving, 70},
+                            {Detail::still, 60},
+                            {Detail::no_pictures, 60},
+                            {Detail::black, 60}};
+
+Encoding encoding_of(const Media& media, Size size) {
+  const Rect bounds = picture_bounds(size);
+  return {bounds.width, bounds.height, media.fps, Packing::fragment, panel_bounds(size).height};
+}
+
+class VideoScene final : public Scene {
+ public:
+  explicit VideoScene(CutPtr cut)
+      : cut_(std::move(cut)), frames_(cut_->media.frames_in(cut_->header.index)), store_(*cut_) {}
+
+  void decode() override {
+    for (Seat seat = 0; seat < kSeats; ++seat) store_.decoded(seat);
+  }
+
+  std::vector<Track> mix(Layout layout, size_t budget) override {
+    const size_t room = track_room(budget);
+    for (const Step step : kLadder) {
+      std::string fragment = make_fragment(layout, step.detail, room * step.percent / 100);
+      if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}};
+    }
+    invariant_broken("a black picture fits the lowest bitrate", std::source_location::current());
+  }
+
+ private:
+  std::string make_fragment(Layout layout, Detail detail, size_t bytes) {
+    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
+    const Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
+    if (detail == Detail::black) canvas.fill(kBlack);
+    const auto draw_frame = [&](size_t k) {
+      if (detail == Detail::moving || (detail == Detail::still && k == 0)) {
+        for (const PlacedTile& tile : tiles) draw_picture(canvas.part(tile.picture), tile, k);
+      }
+      return canvas;
+    };
+    const Encoding encoding = encoding_of(cut_->media, layout.size);
+    return cmaf_fragment(
+        cut_->media, cut_->header.index, encoding,
+        encode(encoding, frames_, bytes - std::min(bytes, fragment_overhead(frames_)), draw_frame));
+  }
+
+  void draw_picture(const Picture& target, const PlacedTile& tile, size_t k) {
+    const Clip& clip =
+        tile.shared ? store_.scaled(tile.seat, tile.picture) : store_.source_for(tile.seat, tile.picture);
+    const auto shown = [&](size_t frame) { return frame * clip.size() / frames_; };
+    if (clip.empty() || (k > 0 && shown(k) == shown(k - 1))) return;
+    if (tile.shared) {
+      target.copy_from(clip[shown(k)]);
+    } else {
+      scale_to_fill(clip[shown(k)], target);
+    }
+  }
+
+  CutPtr cut_;
+  size_t frames_;
+  TileStore store_;
+};
+
+class VideoCodec final : public Codec {
+ public:
+  std::shared_ptr<Scene> open(CutPtr cut) const override {
+    return std::make_shared<VideoScene>(std::move(cut));
+  }
+  Bytes init_segment(const Media& media, Size size) const override {
+    return Bytes(cmaf_init(encoding_of(media, size)));
+  }
+  Duration decode_cost(const Media& media) const override { return kDecodeFrameCost * media.frames_in(0); }
+  Duration mix_cost(const Media& media, Layout layout) const override {
+    const Rect bounds = picture_bounds(layout.size);
+    return Duration(media.frames_in(0) * bounds.width * bounds.height / kMixedPixelsPerMicrosecond);
+  }
+
+ private:
+  void check_rungs(const Media& media) const override {
+    if (media.rung_bits_per_s[0] < kMinBitsPerS) {
+      throw Refusal(Code::malformed, "rungs_kbit must be at least 100 for H.264");
+    }
+  }
+  void check_video(const Media& media, HostNumber /*host*/, std::string_view video) const override {
+    read_frames(media, video);
+  }
+};
+
+}  // namespace
+
+const Codec& codec() {
+  static const VideoCodec codec;
+  return codec;
+}
+
+}  // namespace duelcast::h264

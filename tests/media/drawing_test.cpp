@@ -1,0 +1,145 @@
+#include <set>
+
+#include "media/h264/backdrop.h"
+#include "media/h264/font.h"
+#include "media/h264/scaler.h"
+#include "media/scoreboard.h"
+#include "video.h"
+
+namespace duelcast::h264 {
+namespace {
+
+Cut roster(size_t hosts) { return cut_of(kVideo, std::vector<Bytes>(hosts)); }
+
+std::string backdrop_of(const Cut& cut, Layout layout = {0, 1}) {
+  return pixels_of(draw_backdrop(cut, layout.size, place_tiles(layout, cut.header)));
+}
+
+TEST(Geometry, TilesCoverEverythingBelowThePanelOnce) {
+  for (size_t hosts = 1; hosts <= kSeats; ++hosts) {
+    for (size_t number = 0; number < kFocuses * kSizes; ++number) {
+      const Layout layout{static_cast<Focus>(number / kSizes), static_cast<Size>(number % kSizes)};
+      std::vector<Rect> rects = {panel_bounds(layout.size)};
+      for (const PlacedTile& tile : place_tiles(layout, roster(hosts).header)) {
+        rects.insert(rects.end(), {tile.picture, tile.strip});
+      }
+      int area = 0;
+      for (const Rect& a : rects) {
+        ASSERT_GE(std::min(a.width, a.height), 16);
+        area += a.width * a.height;
+        for (const Rect& b : rects) {
+          ASSERT_TRUE(&a == &b || a.x >= b.x + b.width || b.x >= a.x + a.width || a.y >= b.y + b.height ||
+                      b.y >= a.y + a.height);
+        }
+      }
+      const Rect bounds = picture_bounds(layout.size);
+      ASSERT_EQ(area, bounds.width * bounds.height) << to_string(layout);
+    }
+  }
+}
+
+TEST(Geometry, TheExampleInTheDocsHolds) {
+  const auto tiles = place_tiles({seat_focus(1), 1}, roster(4).header);
+  EXPECT_EQ(tiles[0].picture, (Rect{0, 106, 360, 384}));
+  EXPECT_EQ(tiles[2].seat, 2);
+  EXPECT_EQ(tiles[2].strip, (Rect{120, 624, 120, 16}));
+}
+
+TEST(Scaler, AnyRatioGivesTheSamePixelsWithAndWithoutSimd) {
+  const Picture source = noise(722, 402, 1);
+  const auto scaled = [&](int width, int height) {
+    const Picture target = Picture::allocate(width, height);
+    scale_to_fill(source, target);
+    return pixels_of(target) + pixels_of(halved(target));
+  };
+  for (int width = 16; width < 1000; width += 74) {
+    for (const int height : {18, 300, 402, 604}) {
+      const std::string with_simd = scaled(width, height);
+      const NoSimd plain;
+      EXPECT_TRUE(scaled(width, height) == with_simd) << width << "x" << height;
+    }
+  }
+}
+
+TEST(Scaler, ItKeepsTheCentreAndTheShape) {
+  const Picture source = Picture::allocate(400, 100);
+  source.fill(kBlack);
+  source.part({150, 0, 50, 50}).fill(kWhite);
+  const Picture target = Picture::allocate(150, 150);
+  scale_to_fill(source, target);
+  const Plane& luma = target.planes[0];
+  EXPECT_EQ(luma.row(0)[0], kWhite[0]);
+  EXPECT_EQ(luma.row(73)[73], kWhite[0]);
+  EXPECT_EQ(luma.row(73)[76], kBlack[0]);
+  EXPECT_EQ(luma.row(76)[73], kBlack[0]);
+}
+
+TEST(Font, EveryScriptHasItsOwnGlyphs) {
+  std::set<Dots> lines;
+  for (const char* name : {"A", "Я", "明", "小", "ก", "अ", "🎤", "🎸", "e", "e\u0301"})
+    lines.insert(typeset(name));
+  EXPECT_EQ(lines.size(), 10);
+}
+
+TEST(Font, HebrewRunsFromTheRightAndArabicJoins) {
+  Dots expected = typeset("ב");
+  std::ranges::copy(typeset("א"), std::back_inserter(expected));
+  EXPECT_EQ(typeset("אב"), expected);
+  EXPECT_EQ(typeset("سم"), typeset("\ufeb3\ufee2"));
+}
+
+TEST(Font, ControlsAndBrokenBytesAreLeftOut) {
+  EXPECT_EQ(typeset("A\n\x1b\xff\u200d\ufe0fz"), typeset("Az"));
+  EXPECT_TRUE(typeset("\u0301\u200d").empty());
+}
+
+TEST(Backdrop, LongNamesAndHugeCountsFitEverySize) {
+  Cut cut = roster(6);
+  for (Tile& tile : cut.tiles) tile.name = std::string(5000, 'W');
+  cut.header.counts = {UINT64_MAX, 0, 1, 2, 3, 4};
+  cut.header.phase = Phase::result;
+  for (Size size = 0; size < kSizes; ++size) EXPECT_FALSE(backdrop_of(cut, {seat_focus(0), size}).empty());
+}
+
+TEST(Backdrop, EveryFactChangesThePicture) {
+  Cut cut = roster(2);
+  std::set<std::string> pictures = {backdrop_of(cut)};
+  const auto changes = [&](auto& fact, const auto& value) {
+    fact = value;
+    return pictures.insert(backdrop_of(cut)).second;
+  };
+  EXPECT_TRUE(changes(cut.header.counts[1], 101));
+  EXPECT_TRUE(changes(cut.header.countdown, 88));
+  EXPECT_TRUE(changes(cut.header.flags, CutHeader::kStale));
+  EXPECT_TRUE(changes(cut.tiles[0].name, "Ana"));
+  EXPECT_TRUE(changes(cut.header.phase, Phase::counting));
+  EXPECT_TRUE(changes(cut.header.phase, Phase::result));
+  EXPECT_TRUE(changes(cut.header.flags, CutHeader::kLost));
+}
+
+TEST(Scoreboard, ABarOnlyGrowsAndStaysInItsBox) {
+  int last = 0;
+  for (uint64_t points = 0; points < UINT64_MAX / 2; points += 1 + points / 500) {
+    ASSERT_GE(bar_length(points, 1000), last);
+    last = bar_length(points, 1000);
+  }
+  EXPECT_EQ(bar_length(0, 1000), 0);
+  EXPECT_EQ(bar_length(UINT64_MAX, 1000), 1000);
+}
+
+TEST(Scoreboard, TheStatusFollowsTheBattle) {
+  const auto status = [](const CutHeader& header) {
+    return status_text({}, header, [](HostNumber host) { return "host " + std::to_string(host); });
+  };
+  EXPECT_EQ(status({.countdown = 121}), "1:01");
+  EXPECT_EQ(status({.flags = CutHeader::kStale}), "0:00 (votes delayed)");
+  EXPECT_EQ(status({.phase = Phase::counting}), "Counting");
+  EXPECT_EQ(status({.phase = Phase::result, .counts = {5, 9, 8}}), "Winner: host 1");
+  EXPECT_EQ(status({.phase = Phase::result, .counts = {9, 9, 8}}), "Result: a tie");
+  EXPECT_EQ(status({.phase = Phase::result, .flags = CutHeader::kLost, .counts = {1, 2}}),
+            "No result: votes were lost");
+  EXPECT_EQ(points_text(1'002'003), "1,002,003");
+}
+
+}  // namespace
+}  // namespace duelcast::h264

@@ -1,0 +1,86 @@
+#include "video.h"
+
+#include <libyuv/cpu_id.h>
+
+#include <cstdio>
+
+extern "C" {
+#include <libavutil/cpu.h>
+}
+
+#include "base/hash.h"
+#include "media/h264/chunk.h"
+#include "media/h264/geometry.h"
+#include "media/h264/test_picture.h"
+
+namespace duelcast::h264 {
+
+Bytes test_chunk(const Media& media, HostNumber host, int width, int height) {
+  Clip pictures;
+  for (size_t k = 0; k < media.frames_in(0); ++k) pictures.push_back(test_picture(width, height, host, k));
+  return make_chunk(media, pictures);
+}
+
+Cut video_battle(const Media& media, size_t hosts) {
+  std::vector<Bytes> chunks;
+  for (HostNumber host = 0; host < hosts; ++host) chunks.push_back(test_chunk(media, host));
+  return cut_of(media, chunks);
+}
+
+Picture noise(int width, int height, uint64_t seed) {
+  Picture picture = Picture::allocate(width, height);
+  for (int at = 0; at < width * height * 3 / 2; ++at) picture.planes[0].data[at] = mix64(seed, at);
+  return picture;
+}
+
+NoSimd::NoSimd() {
+  av_force_cpu_flags(0);
+  libyuv::MaskCpuFlags(1);
+}
+
+NoSimd::~NoSimd() {
+  av_force_cpu_flags(-1);
+  libyuv::MaskCpuFlags(-1);
+}
+
+std::string run_on_file(std::string_view bytes, const std::string& command) {
+  FILE* file = std::tmpfile();
+  std::fwrite(bytes.data(), 1, bytes.size(), file);
+  std::fflush(file);
+  FILE* pipe = popen(("FILE=/dev/fd/" + std::to_string(fileno(file)) + "; " + command).c_str(), "r");
+  std::string output;
+  std::array<char, 65536> buffer{};
+  while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), pipe))
+    output.append(buffer.data(), size);
+  EXPECT_EQ(pclose(pipe), 0) << command;
+  std::fclose(file);
+  return output;
+}
+
+Picture play(const Cut& cut, Layout layout) {
+  std::string file(find_codec(cut.media)->init_segment(cut.media, layout.size).view());
+  file += video_of(mix_afresh(cut, layout)).view();
+  const std::string raw = run_on_file(file, "ffmpeg -v error -xerror -i $FILE -vsync 0 -f rawvideo -");
+  const Rect bounds = picture_bounds(layout.size);
+  const size_t frame = bounds.width * bounds.height * 3 / 2;
+  EXPECT_EQ(raw.size(), frame * cut.media.frames_in(cut.header.index));
+  Picture picture = Picture::allocate(bounds.width, bounds.height);
+  raw.copy(reinterpret_cast<char*>(picture.planes[0].data), frame, raw.size() - frame);
+  return picture;
+}
+
+// By chroma alone, since the test picture's brightness varies.
+bool looks_like(const Picture& picture, int x, int y, Colour colour) {
+  return std::abs(picture.planes[1].row(y / 2)[x / 2] - colour[1]) < 12 &&
+         std::abs(picture.planes[2].row(y / 2)[x / 2] - colour[2]) < 12;
+}
+
+std::string pixels_of(const Picture& picture) {
+  std::string pixels;
+  for (const Plane& plane : picture.planes) {
+    for (int y = 0; y < plane.height; ++y) pixels.append(plane.row(y), plane.row(y) + plane.width);
+  }
+  return pixels;
+}
+
+}  // namespace duelcast::h264

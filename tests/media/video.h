@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cuts.h"
+#include "media/h264/picture.h"
+
+namespace duelcast::h264 {
+
+inline constexpr Media kVideo{.codec = CodecKind::h264};
+// Few frames, for tests that make many segments.
+inline constexpr Media kSlowVideo{.codec = CodecKind::h264, .segment_ms = 250, .fps = 12};
+
+Bytes test_chunk(const Media& media, HostNumber host, int width = 360, int height = 640);
+Cut video_battle(const Media& media, size_t hosts);
+Picture noise(int width, int height, uint64_t seed);
+
+// Turns SIMD off in FFmpeg, x264 and libyuv while it lives.
+struct NoSimd {
+  NoSimd();
+  ~NoSimd();
+};
+
+// The output of a shell command, in which $FILE is a file with these bytes. The command must succeed.
+std::string run_on_file(std::string_view bytes, const std::string& command);
+
+// The segment's last frame, as the ffmpeg program decodes it.
+Picture play(const Cut& cut, Layout layout);
+bool looks_like(const Picture& picture, int x, int y, Colour colour);
+std::string pixels_of(const Picture& picture);
+
+}  // namespace duelcast::h264
