@@ -40,13 +40,20 @@ std::string encoder_options(const Media& media, Layout layout) {
 }  // namespace
 
 void film(const std::string& file, int seconds, uint32_t seed) {
+  const auto texture = [&](const char* size, const char* cells) {
+    return fmt::format(
+        "color=gray:s={}:r=30,noise=c0s=90:c1s=30:c2s=30:all_seed={},trim=end_frame=1,scale={},"
+        "noise=c0s=40:c0_seed={},gblur=sigma=2.5,loop=-1:1",
+        cells, seed % 100'000, size, seed % 1000);
+  };
+  const std::string scene = texture("840x1400", "14x24");
+  const std::string figure = texture("360x600", "12x20");
   ffmpeg(fmt::format(
-      "-filter_complex \"color=gray:s=120x200:r=30,noise=alls=100:all_seed={0},trim=end_frame=1,"
-      "scale=840x1400,noise=c0s=25:c0_seed={0},gblur=sigma=1.5,loop=-1:1[scene];"
-      "testsrc2=s=300x500:r=30[figure];[scene][figure]overlay='270+150*sin(t*1.3+{0})':'450+90*sin(t*2)',"
-      "crop=720:1280:'60+50*sin(t+{0})':'60+50*cos(t*0.7)',noise=c0s=4:c0f=t\" -t {1} -c:v libx264 -preset "
-      "ultrafast -crf 12 {2}",
-      seed % 100'000, seconds, file));
+      "-filter_complex "
+      "\"{1}[scene];{2}[figure];[scene][figure]overlay='240+150*sin(t*1.3+{0})':'400+90*sin(t*2)',"
+      "crop=720:1280:'60+50*sin(t+{0})':'60+50*cos(t*0.7)',noise=c0s=4:c0f=t\" -t {3} -colorspace bt709 "
+      "-c:v libx264 -preset ultrafast -crf 16 {4}",
+      seed % 7, scene, figure, seconds, file));
 }
 
 // It draws no names and no vote bar, and is not charged for starting up. Both favour ffmpeg.

@@ -1,6 +1,5 @@
 #include "media/h264/encoder.h"
 
-#include <algorithm>
 #include <span>
 
 extern "C" {
@@ -9,6 +8,7 @@ extern "C" {
 }
 
 #include "base/error.h"
+#include "media/h264/rate_control.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -18,17 +18,7 @@ using Encoder = std::unique_ptr<x264_t, decltype(&x264_encoder_close)>;
 constexpr int kBt709 = 1;
 constexpr float kSharpOffset = -4;
 
-// A fresh encoder may spend its buffer's first fill and all that flows in, so each gets about half the bytes.
-void limit_rate(x264_param_t& settings, size_t frames, size_t bytes) {
-  const uint64_t bits = 8 * bytes;
-  settings.rc.i_rc_method = X264_RC_CRF;
-  settings.rc.f_rf_constant = 23;
-  settings.rc.i_vbv_max_bitrate = std::max<int>(1, bits * settings.i_fps_num / (2000 * frames));
-  settings.rc.i_vbv_buffer_size = std::max<int>(1, bits * 566 / 1'000'000);
-  settings.rc.f_vbv_buffer_init = 0.9F;
-}
-
-Encoder open_encoder(const Encoding& encoding, size_t frames, size_t bytes) {
+Encoder open_encoder(const Encoding& encoding) {
   x264_param_t settings;
   x264_param_default_preset(&settings, "superfast", "zerolatency");
   // One switch, av_force_cpu_flags(0), turns SIMD off in both the decoder and the encoder.
@@ -48,7 +38,6 @@ Encoder open_encoder(const Encoding& encoding, size_t frames, size_t bytes) {
   settings.rc.f_aq_strength = 0.25F;
   settings.vui.i_colorprim = settings.vui.i_transfer = settings.vui.i_colmatrix = kBt709;
   settings.b_annexb = settings.b_repeat_headers = encoding.packing == Packing::chunk ? 1 : 0;
-  limit_rate(settings, frames, bytes);
   Encoder encoder(x264_encoder_open(&settings), x264_encoder_close);
   invariant(encoder != nullptr, "x264 takes its settings");
   return encoder;
@@ -71,10 +60,12 @@ std::vector<float> quantiser_offsets(const Encoding& encoding) {
   return offsets;
 }
 
-std::string encode_frame(x264_t* encoder, const Picture& picture, size_t k, std::span<float> offsets) {
+std::string encode_frame(x264_t* encoder, const Picture& picture, size_t k, int quantiser,
+                         std::span<float> offsets) {
   x264_picture_t input;
   x264_picture_init(&input);
   input.i_pts = k;
+  input.i_qpplus1 = quantiser + 1;
   input.prop.quant_offsets = offsets.data();
   input.img.i_csp = X264_CSP_I420;
   input.img.i_plane = 3;
@@ -94,17 +85,26 @@ std::string encode_frame(x264_t* encoder, const Picture& picture, size_t k, std:
 
 std::vector<std::string> encode(const Encoding& encoding, size_t frames, size_t bytes,
                                 const FrameSource& source) {
-  const Encoder encoder = open_encoder(encoding, frames, bytes);
   std::vector<float> offsets = quantiser_offsets(encoding);
-  std::vector<std::string> encoded;
-  encoded.reserve(frames);
-  for (size_t k = 0; k < frames; ++k) encoded.push_back(encode_frame(encoder.get(), source(k), k, offsets));
+  RateControl rate(frames, bytes);
+  Encoder encoder(nullptr, x264_encoder_close);
+  Picture picture = source(0);
+  std::vector<std::string> encoded(frames);
+  do {
+    encoder = open_encoder(encoding);
+    encoded[0] = encode_frame(encoder.get(), picture, 0, rate.quantiser(), offsets);
+  } while (!rate.take_keyframe(encoded[0].size()));
+  for (size_t k = 1; k < frames; ++k) {
+    if (!rate.freezes()) picture = source(k);
+    encoded[k] = encode_frame(encoder.get(), picture, k, rate.quantiser(), offsets);
+    rate.take_frame(encoded[k].size());
+  }
   return encoded;
 }
 
 std::string parameter_sets(Encoding encoding) {
   encoding.packing = Packing::chunk;
-  const Encoder encoder = open_encoder(encoding, encoding.fps, 100'000);
+  const Encoder encoder = open_encoder(encoding);
   x264_nal_t* units = nullptr;
   int count = 0;
   invariant(x264_encoder_headers(encoder.get(), &units, &count) > 0, "x264 gives its headers");
