@@ -15,6 +15,7 @@ struct Peer {
   NodeId id = NodeId::none;
   // Its place in Context::peers.
   size_t number = 0;
+  std::string name;
   // From its last Pulse.
   Time heard;
   Epoch epoch = 0;

@@ -1,5 +1,5 @@
 // Standing and voting. A voter wins with a majority of the cell that counts voters only, and anyone wins with
-// the votes of all members.
+// the votes of all members, each under the nonce that it had when the candidate stood.
 #include "log/log.h"
 
 namespace duelcast::raft {
@@ -46,7 +46,7 @@ void Log::stand(State state) {
   const bool pre_vote = state == State::pre_candidate;
   state_ = state;
   leader_ = nullptr;
-  grants_.assign(context_.peers.size(), {});
+  grants_.clear();
   if (pre_vote) {
     election_timer_.set_in(random_span(kPreVoteTimeout));
   } else {
@@ -55,6 +55,7 @@ void Log::stand(State state) {
     context_.count("log_elections_total", "Elections in which this node stood.");
   }
   for (Peer& peer : context_.peers) {
+    grants_.push_back({peer.nonce});
     if (!node_.healthy(peer.id)) continue;
     peer.outbox.vote_requests.push_back(
         {number_, term() + (pre_vote ? 1 : 0), entries_.last(), pre_vote, voter_});
@@ -107,15 +108,16 @@ void Log::receive(Peer& from, const VoteReply& reply) {
   const bool awaited = reply.pre_vote ? state_ == State::pre_candidate && reply.term == term() + 1
                                       : state_ == State::candidate && reply.term == term();
   if (!awaited) return;
-  grants_[from.number] = {from.nonce, reply.voter};
+  // The other votes may be older than what this member has promised and then lost in a restart.
+  if (!reply.pre_vote && from.nonce != grants_[from.number].nonce) return;
+  grants_[from.number] = {from.nonce, true, reply.voter};
   count_votes();
 }
 
 void Log::count_votes() {
-  const size_t voters =
-      1 + std::ranges::count_if(grants_, [](const auto& grant) { return grant && grant->voter; });
+  const size_t voters = 1 + std::ranges::count_if(grants_, &Grant::voter);
   const bool by_majority = voter_ && voters >= context_.majority();
-  const bool by_all = std::ranges::all_of(grants_, [](const auto& grant) { return grant.has_value(); });
+  const bool by_all = std::ranges::all_of(grants_, &Grant::granted);
   if (!by_majority && !by_all) return;
   if (state_ == State::pre_candidate) {
     stand(State::candidate);

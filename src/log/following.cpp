@@ -83,7 +83,9 @@ void Log::install(Snapshot snapshot) {
   context_.work.set_soon();
   ack_due_ = true;
   agreed_ = std::max(agreed_, last.index);
-  if (last.index <= commit_ || state_ == State::leader) return;
+  // It may have won an election during the save, and then it holds these entries.
+  if (state_ == State::leader) commit_ = std::max(commit_, last.index);
+  if (last.index <= commit_) return;
   if (entries_.holds(last)) {
     while (entries_.base() != last) entries_.drop_first();
   } else {

@@ -57,7 +57,7 @@ void Founding::on_founded() {
 void Founding::give_up() {
   std::string silent;
   for (const Peer& peer : context_.peers) {
-    if (!empty_.contains(peer.id)) silent += " " + node_.fleet().find(peer.id)->name;
+    if (!empty_.contains(peer.id)) silent += " " + peer.name;
   }
   reply_to_all(Error{Code::unavailable, silent.empty()
                                             ? "the epoch is not saved yet: check the members' disks and links"

@@ -29,7 +29,7 @@ void Log::become_leader(bool by_all) {
   if (by_all) {
     admitted.push_back({node_.id(), context_.nonce});
     for (const Peer& peer : context_.peers) {
-      admitted.push_back({peer.id, grants_[peer.number]->nonce});
+      admitted.push_back({peer.id, grants_[peer.number].nonce});
       if (admitted.back().nonce == peer.nonce) progress_[peer.number].admission = opening_;
     }
   }

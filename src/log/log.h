@@ -68,8 +68,11 @@ class Log {
     unsigned silent_ticks = 0;
     Time fit_since = kNever;
   };
+  // What a candidate knows of one member.
   struct Grant {
+    // As it was known when the candidate stood.
     Nonce nonce = 0;
+    bool granted = false;
     bool voter = false;
   };
   struct OwnAdmission {
@@ -147,7 +150,7 @@ class Log {
 
   State state_ = State::follower;
   Timer election_timer_{node_, [this] { on_election_timer(); }};
-  std::vector<std::optional<Grant>> grants_;
+  std::vector<Grant> grants_;
   unsigned lost_elections_ = 0;
   // Is told of this member's vote once the ballot is saved.
   Peer* chosen_ = nullptr;

@@ -17,7 +17,7 @@ CellMember::CellMember(Node& node, Disk& disk, Stored stored, const std::vector<
       founding_(context_),
       news_{0, std::vector<Term>(machines.size())} {
   for (const NodeId id : node.fleet().find_cell(stored.head.cell)->members) {
-    if (id != node.id()) context_.peers.push_back({id, context_.peers.size()});
+    if (id != node.id()) context_.peers.push_back({id, context_.peers.size(), node.fleet().find(id)->name});
   }
   for (LogNumber log = 0; log < stored.head.logs; ++log) {
     logs_.emplace_back(context_, log, *machines[log], std::move(stored.logs[log]));

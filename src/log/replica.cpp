@@ -31,9 +31,9 @@ raft::Stored load(Node& node, Disk& disk) {
   return stored;
 }
 
-std::string name_of(const Fleet& fleet, NodeId id) {
-  const Member* member = fleet.find(id);
-  return member != nullptr ? member->name : "a member that has left the fleet file";
+std::string why_absent(const raft::Peer& peer, Epoch epoch) {
+  if (peer.epoch != 0 && peer.epoch != epoch) return "has the data of another epoch";
+  return peer.disk_works ? "is out of reach" : "has a failing disk";
 }
 
 }  // namespace
@@ -100,20 +100,14 @@ std::string Replica::waiting_for() const {
   if (!context.wal.works()) return "the disk: " + context.wal.trouble();
   for (size_t number = 0; number < member_->logs().size(); ++number) {
     const Log& log = member_->logs()[number];
-    const LogStatus status = log.status();
-    if (status.leader != NodeId::none) {
-      if (!log.caught_up())
-        return fmt::format("log {} to catch up with {}", number, name_of(node_.fleet(), status.leader));
+    if (log.status().leader != NodeId::none) {
+      if (!log.caught_up()) return fmt::format("log {} to catch up with its leader", number);
       continue;
     }
     std::string text = fmt::format("a leader of log {}", number);
     for (const raft::Peer& peer : context.peers) {
-      if (context.takes_part(peer)) continue;
-      const bool foreign = peer.epoch != 0 && peer.epoch != context.epoch();
-      text += fmt::format("; {} {}", name_of(node_.fleet(), peer.id),
-                          foreign           ? "has the data of another epoch"
-                          : peer.disk_works ? "is out of reach"
-                                            : "has a failing disk");
+      if (!context.takes_part(peer))
+        text += fmt::format("; {} {}", peer.name, why_absent(peer, context.epoch()));
     }
     return text;
   }
