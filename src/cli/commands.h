@@ -14,5 +14,9 @@ void add_fleet(CLI::App& app);
 void add_found(CLI::App& app);
 void add_status(CLI::App& app);
 void add_inspect(CLI::App& app);
+void add_host(CLI::App& app);
+void add_watch(CLI::App& app);
+void add_vote(CLI::App& app);
+void add_demo(CLI::App& app);
 
 }  // namespace duelcast

@@ -22,6 +22,10 @@ void add_commands(CLI::App& app) {
   add_found(app);
   add_status(app);
   add_inspect(app);
+  add_host(app);
+  add_watch(app);
+  add_vote(app);
+  add_demo(app);
 }
 
 int fail(const std::exception& error, int status) {
