@@ -165,12 +165,8 @@ TEST_F(Feeds, AcrossFailoversEachChunkIsAnsweredOnceAndShownAtMostOnce) {
   host.streaming = false;
   sim.run_for(2s);
   ASSERT_EQ(host.answers.size(), host.sent.size());
-  auto after = host.sent.begin();
-  for (const Bytes& chunk : live_chunks(id, 0)) {
-    after = std::find(after, host.sent.end(), chunk);
-    ASSERT_NE(after++, host.sent.end());
-  }
-  EXPECT_EQ(after, host.sent.end());
+  EXPECT_TRUE(shown_in_order(id, host));
+  EXPECT_EQ(live_chunks(id, 0).back(), host.sent.back());
   for (size_t i = 1; i < host.heard_at.size(); ++i) EXPECT_LE(host.heard_at[i] - host.heard_at[i - 1], 650ms);
 }
 

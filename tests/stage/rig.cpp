@@ -176,4 +176,14 @@ std::vector<Bytes> StageTest::live_chunks(const BattleId& id, Seat seat) {
   return chunks;
 }
 
+bool StageTest::shown_in_order(const BattleId& id, const TestHost& host) {
+  auto after = host.sent.begin();
+  for (const Bytes& chunk : live_chunks(id, 0)) {
+    after = std::find(after, host.sent.end(), chunk);
+    if (after == host.sent.end()) return false;
+    ++after;
+  }
+  return true;
+}
+
 }  // namespace duelcast::test

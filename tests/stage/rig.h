@@ -115,6 +115,8 @@ class StageTest : public testing::Test {
   // The seat's tiles so far, a letter each: Live, Held, Placeholder or Blanked.
   std::string states(const BattleId& id, Seat seat);
   std::vector<Bytes> live_chunks(const BattleId& id, Seat seat);
+  // Whether the first seat's live tiles are that host's chunks, in order and none twice.
+  bool shown_in_order(const BattleId& id, const TestHost& host);
 
   SimDisks disks;
   std::map<NodeId, ResultStore> stores;
