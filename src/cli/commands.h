@@ -18,5 +18,6 @@ void add_host(CLI::App& app);
 void add_watch(CLI::App& app);
 void add_vote(CLI::App& app);
 void add_demo(CLI::App& app);
+void add_token(CLI::App& app);
 
 }  // namespace duelcast

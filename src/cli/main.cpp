@@ -26,6 +26,7 @@ void add_commands(CLI::App& app) {
   add_watch(app);
   add_vote(app);
   add_demo(app);
+  add_token(app);
 }
 
 int fail(const std::exception& error, int status) {

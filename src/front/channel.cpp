@@ -7,6 +7,7 @@
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/error.h"
@@ -23,24 +24,57 @@ iovec piece(std::string_view bytes) { return {const_cast<char*>(bytes.data()), b
 
 }  // namespace
 
-void Channel::FreeTls::operator()(SSL* tls) const { SSL_free(tls); }
+struct Channel::Tls {
+  // What the last `wire_bytes` carry. An edge compares this with what it sent, and would take TLS's 22 bytes
+  // on a 3-byte message for a viewer that is behind.
+  size_t plain_bytes(size_t wire_bytes) const {
+    size_t plain = 0;
+    for (const Record& record : recent) {
+      const size_t part = std::min<size_t>(wire_bytes, record.wire);
+      plain += std::min<size_t>(part, record.plain);
+      wire_bytes -= part;
+    }
+    return plain + wire_bytes;
+  }
+
+  void note_record(size_t plain) {
+    const uint64_t total = BIO_number_written(SSL_get_wbio(session.get()));
+    const uint64_t wire = std::min<uint64_t>(total - std::exchange(noted, total), 0xffff);
+    std::shift_right(recent.begin(), recent.end(), 1);
+    recent.front() = {static_cast<uint16_t>(plain), static_cast<uint16_t>(wire)};
+  }
+
+  struct Record {
+    uint16_t plain = 0;
+    uint16_t wire = 0;
+  };
+
+  std::unique_ptr<SSL, decltype(&SSL_free)> session;
+  // The newest first.
+  std::array<Record, 32> recent{};
+  uint64_t noted = 0;
+};
+
+Channel::Channel(Channel&&) noexcept = default;
+Channel::~Channel() = default;
 
 Channel::Channel(Descriptor socket, SSL_CTX* tls) : socket_(std::move(socket)) {
   if (tls == nullptr) return;
-  tls_.reset(SSL_new(tls));
-  invariant(tls_ && SSL_set_fd(tls_.get(), socket_.get()) == 1, "there is memory for a TLS connection");
-  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                               SSL_MODE_RELEASE_BUFFERS);
-  SSL_set_accept_state(tls_.get());
+  tls_ = std::make_unique<Tls>(Tls{{SSL_new(tls), SSL_free}});
+  invariant(tls_->session && SSL_set_fd(tls_->session.get(), socket_.get()) == 1,
+            "there is memory for a TLS connection");
+  SSL_set_mode(tls_->session.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                        SSL_MODE_RELEASE_BUFFERS);
+  SSL_set_accept_state(tls_->session.get());
 }
 
 ssize_t Channel::read(std::span<char> buffer) {
   if (!tls_) return outcome(::recv(socket_.get(), buffer.data(), buffer.size(), 0));
   ERR_clear_error();
-  return tls_outcome(SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size())));
+  return tls_outcome(SSL_read(tls_->session.get(), buffer.data(), static_cast<int>(buffer.size())));
 }
 
-bool Channel::read_needs_room() const { return tls_ && SSL_want_write(tls_.get()); }
+bool Channel::read_needs_room() const { return tls_ && SSL_want_write(tls_->session.get()); }
 
 ssize_t Channel::write(std::string_view first, std::string_view second) {
   if (first.empty()) std::swap(first, second);
@@ -63,7 +97,7 @@ ssize_t Channel::write_file(int file, size_t size) {
 }
 
 void Channel::end_writing() {
-  if (tls_) SSL_shutdown(tls_.get());
+  if (tls_) SSL_shutdown(tls_->session.get());
   tls_.reset();
   ::shutdown(socket_.get(), SHUT_WR);
 }
@@ -71,12 +105,12 @@ void Channel::end_writing() {
 size_t Channel::unacknowledged() const {
   int bytes = 0;
   ::ioctl(socket_.get(), SIOCOUTQ, &bytes);
-  return bytes;
+  return tls_ ? tls_->plain_bytes(bytes) : bytes;
 }
 
 ssize_t Channel::tls_outcome(int result) const {
   if (result > 0) return result;
-  const int error = SSL_get_error(tls_.get(), result);
+  const int error = SSL_get_error(tls_->session.get(), result);
   return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE ? 0 : kEnded;
 }
 
@@ -85,9 +119,11 @@ ssize_t Channel::write_tls(std::string_view bytes) {
   while (written < std::ssize(bytes)) {
     ERR_clear_error();
     const std::string_view rest = bytes.substr(written);
-    const ssize_t more = tls_outcome(SSL_write(tls_.get(), rest.data(), static_cast<int>(rest.size())));
+    const ssize_t more =
+        tls_outcome(SSL_write(tls_->session.get(), rest.data(), static_cast<int>(rest.size())));
     if (more == kEnded) return kEnded;
     if (more == 0) break;
+    tls_->note_record(more);
     written += more;
   }
   return written;

@@ -18,6 +18,8 @@ class Channel {
 
   // With a context, the first reads carry out the TLS handshake.
   Channel(Descriptor socket, SSL_CTX* tls);
+  Channel(Channel&&) noexcept;
+  ~Channel();
 
   int descriptor() const { return socket_.get(); }
   bool plain() const { return !tls_; }
@@ -32,19 +34,17 @@ class Channel {
   ssize_t write_file(int file, size_t size);
   // Ends the stream that the client reads. Later reads give undecrypted bytes, fit only to be dropped.
   void end_writing();
-  // Bytes that the kernel holds and the client has not acknowledged.
+  // Bytes that the kernel holds and the client has not acknowledged, without TLS's own.
   size_t unacknowledged() const;
 
  private:
-  struct FreeTls {
-    void operator()(SSL* tls) const;
-  };
+  struct Tls;
 
   ssize_t tls_outcome(int result) const;
   ssize_t write_tls(std::string_view bytes);
 
   Descriptor socket_;
-  std::unique_ptr<SSL, FreeTls> tls_;
+  std::unique_ptr<Tls> tls_;
 };
 
 }  // namespace duelcast::front

@@ -4,16 +4,14 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
-#include <boost/asio/ssl/context.hpp>
-
 #include "front/http_connection.h"
+#include "net/tls.h"
 
 namespace duelcast {
 namespace {
 
 using boost::asio::ip::tcp;
 using namespace front;
-namespace ssl = boost::asio::ssl;
 
 constexpr size_t kAcceptsPerTurn = 32;
 // Past the limit, this many connections at once are kept long enough to be told so. The rest are just closed.
@@ -51,25 +49,11 @@ tcp::acceptor listen_on(boost::asio::io_context& io, const tcp::endpoint& endpoi
   }
 }
 
-ssl::context load_tls(const Certificate& certificate) {
-  ssl::context context(ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context.native_handle(), 1);
-  const auto require = [](bool holds, const char* what, const std::string& file) {
-    if (holds) return;
-    std::array<char, 256> cause{};
-    ERR_error_string_n(ERR_get_error(), cause.data(), cause.size());
-    ERR_clear_error();
-    throw std::runtime_error(fmt::format("cannot use the TLS {} {}: {}", what, file, cause.data()));
-  };
-  SSL_CTX* tls = context.native_handle();
-  ERR_clear_error();
-  require(SSL_CTX_use_certificate_chain_file(tls, certificate.chain_file.c_str()) == 1, "certificate",
-          certificate.chain_file);
-  require(SSL_CTX_use_PrivateKey_file(tls, certificate.key_file.c_str(), SSL_FILETYPE_PEM) == 1 &&
-              SSL_CTX_check_private_key(tls) == 1,
-          "key", certificate.key_file);
+// Clients resume with tickets, so the server keeps nothing for those that have left.
+TlsContext load_tls(const Certificate& certificate) {
+  TlsContext context = server_tls(certificate.chain_file, certificate.key_file);
+  SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context->native_handle(), 1);
   return context;
 }
 
@@ -140,7 +124,7 @@ struct HttpServer::Parts {
     response.closes = true;
     respond(std::move(response));
   };
-  std::optional<ssl::context> tls;
+  TlsContext tls;
   Metrics unread_metrics;
   Metrics& metrics;
   uint64_t& refused;

@@ -3,12 +3,12 @@
 
 #include <absl/strings/escaping.h>
 #include <jwt.h>
-#include <openssl/hmac.h>
 
 #include <algorithm>
 
 #include "front/battle_json.h"
 #include "front/json_reader.h"
+#include "net/crypto.h"
 
 namespace duelcast {
 namespace {
@@ -18,11 +18,6 @@ using OwnedText = std::unique_ptr<char, decltype(&std::free)>;
 
 const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
-}
-
-bool same_secret(std::string_view known, std::string_view shown) {
-  return !known.empty() && known.size() == shown.size() &&
-         CRYPTO_memcmp(known.data(), shown.data(), known.size()) == 0;
 }
 
 void require(bool holds, const char* problem) {
@@ -74,11 +69,7 @@ Claims read_claims(const JsonReader& reader, double now_s) {
 
 std::string battle_signature(const TokenKey& key, const BattleId& battle) {
   // A JWT's signed part has no space, so neither signature can pass for the other.
-  const std::string message = "hls 1 " + to_string(battle);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  HMAC(EVP_sha256(), key.secret.data(), static_cast<int>(key.secret.size()), bytes_of(message),
-       message.size(), digest.data(), nullptr);
-  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), 16});
+  return absl::BytesToHexString(hmac_sha256(key.secret, "hls 1 " + to_string(battle)).substr(0, 16));
 }
 
 }  // namespace
@@ -119,7 +110,8 @@ Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
 }
 
 bool is_platform_key(const Keys& keys, std::string_view credential) {
-  return std::ranges::any_of(keys.platform, [&](const auto& key) { return same_secret(key, credential); });
+  return std::ranges::any_of(keys.platform,
+                             [&](const auto& key) { return !key.empty() && same_secret(key, credential); });
 }
 
 std::string sign_battle(const Keys& keys, const BattleId& battle) {

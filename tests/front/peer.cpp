@@ -87,7 +87,7 @@ size_t Peer::offer(std::string_view bytes) {
 
 void Peer::send(std::string_view bytes) {
   loop_.until([&] {
-    bytes.remove_prefix(offer(bytes));
+    if (!bytes.empty()) bytes.remove_prefix(offer(bytes));
     return bytes.empty();
   });
 }

@@ -162,6 +162,18 @@ TEST_P(Sockets, ASlowReaderSharesTheFrameDelaysNobodyAndLosesNothingAtTheClose) 
   loop.until([&] { return sockets[0]->unsent() == 0; });
 }
 
+TEST_P(Sockets, UnsentCountsNoMoreThanTheSessionSent) {
+  Peer peer = connect();
+  peer.send(client_frame("settle"));
+  peer.message();
+  loop.until([&] { return sockets[0]->unsent() == 0; });
+  // The client's machine delays its acknowledgements of these.
+  for (size_t count = 1; count <= 20; ++count) {
+    sockets[0]->send(frame_of("x"));
+    ASSERT_LE(sockets[0]->unsent(), 3 * count);
+  }
+}
+
 TEST_P(Sockets, AClientThatReadsNoAnswersIsHeldBackAndLaterGetsThemAll) {
   Peer peer = connect();
   const std::string request = client_frame(pattern(1000, 3));
@@ -212,7 +224,8 @@ TEST(FrameFiles, NeverHoldMoreThanTheirShareOfDescriptors) {
   for (const SharedFrame& frame : frames) {
     for (size_t send = 1; send < front::FrameFiles::kSendsFirst; ++send) ASSERT_FALSE(files.file_for(frame));
     files.file_for(frame);
-    ASSERT_THAT(files.open_files(), testing::AllOf(testing::Ge(1), testing::Le(front::FrameFiles::kMaxFiles)));
+    ASSERT_THAT(files.open_files(),
+                testing::AllOf(testing::Ge(1), testing::Le(front::FrameFiles::kMaxFiles)));
   }
 }
 

@@ -1,0 +1,250 @@
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "front/calls/call.h"
+#include "front/door.h"
+#include "media/synthetic/frames.h"
+#include "protocol/messages.h"
+
+namespace duelcast::test {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+std::string vote_body(uint64_t number, std::string_view host, std::string_view more = {}) {
+  return fmt::format(R"({{"id": "{}", "host": "{}"{}}})", to_string(VoteId{number, 0xab}), host, more);
+}
+
+template <class Message>
+Message next(Peer& peer) {
+  for (;;) {
+    const Bytes payload(peer.message().payload);
+    wire::Reader reader(payload);
+    if (reader.get<uint8_t>() == Message::kType) return reader.get<Message>();
+  }
+}
+
+TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
+  const std::string battle = create(R"("reference": "ours", "result_s": 0.5)");
+  const std::string viewer = token({.room = "bo"});
+  EXPECT_EQ(ok("GET", "/v1/battles?limit=5").at_pointer("/battles/0/reference"), "ours");
+  EXPECT_EQ(ok("GET", battle + "/edges", viewer).at("edges").as_array().size(), 1);
+
+  const std::string guest = battle + "/hosts/c%2F%C3%A9";
+  EXPECT_EQ(ok("PUT", guest, kKey, R"({"name": "<b>\"C\"</b>"})").at_pointer("/hosts/2/name"),
+            "<b>\"C\"</b>");
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote_body(1, "c/é", R"(, "points": 500)")),
+            json::parse(R"({"verdict": "counted", "host": "c/é"})"));
+  EXPECT_EQ(ok("POST", guest + "/blank").at_pointer("/hosts/2/blanked"), true);
+  EXPECT_EQ(ok("POST", guest + "/unblank").at_pointer("/hosts/2/blanked"), false);
+  EXPECT_EQ(ok("DELETE", guest).at_pointer("/hosts/2/seat"), nullptr);
+  EXPECT_EQ(ok("POST", guest + "/remove").at_pointer("/hosts/2/removed"), true);
+
+  EXPECT_EQ(
+      ok("POST", battle + "/votes", viewer, R"({"id": "AABBCCDD-0011-2233-4455-66778899AABB", "host": "bo"})")
+          .at("verdict"),
+      "counted");
+  EXPECT_EQ(
+      ok("POST", battle + "/votes", viewer, R"({"id": "aabbccdd00112233445566778899aabb", "host": "ana"})"),
+      json::parse(R"({"verdict": "already_counted", "host": "bo"})"));
+  EXPECT_FALSE(ok("GET", battle, viewer).at_pointer("/hosts/1").as_object().contains("points"));
+
+  EXPECT_NE(ok("POST", battle + "/close").at("phase"), "voting");
+  sim.run_for(400ms);
+  const std::string rematch = to_string(id_of(create()));
+  ok("POST", battle + "/end", kKey, R"({"next": ")" + rematch + "\"}");
+  sim.run_for(3s);
+  EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote_body(2, "bo")),
+            json::parse(R"({"verdict": "closed", "host": null})"));
+  const json::value result = ok("GET", battle, viewer);
+  EXPECT_EQ(result.at("outcome"), "exact");
+  EXPECT_EQ(result.at("phase"), "ended");
+  EXPECT_EQ(result.at("next").as_string(), rematch);
+  EXPECT_EQ(result.at_pointer("/hosts/0/points"), 0);
+  EXPECT_EQ(result.at_pointer("/hosts/1/free_points"), 1);
+  EXPECT_EQ(result.at_pointer("/hosts/2/gift_points"), 500);
+  EXPECT_EQ(ok("POST", "/v1/battles/" + rematch + "/take-down").at("taken_down"), true);
+
+  for (const auto& operation : api.operations()) {
+    const std::string text = serialize(operation.description.at("responses"));
+    if (text.find("responses/Battle") == std::string::npos &&
+        text.find("application/json") == std::string::npos)
+      continue;
+    EXPECT_THAT(worked, testing::Contains(operation.description.at("operationId").as_string().c_str()));
+  }
+}
+
+TEST_F(Door, TheThreeSocketsFeedWatchAndVote) {
+  const BattleId id = id_of(create());
+  Peer host = open_socket("/v1/feed", token({id, "", "bo"}));
+  host.send(client_frame(protocol::encode(protocol::StartFeed{id})));
+  const auto started = next<protocol::FeedStarted>(host);
+  host.send(client_frame(
+      protocol::encode(protocol::Chunk{7, synthetic::make_chunk(started.media, 1, 0, 15, 1).chunk})));
+  EXPECT_EQ(next<protocol::ChunkAnswer>(host).code, Code::ok);
+
+  Peer bulk = open_socket("/v1/votes", kKey);
+  bulk.send(client_frame(protocol::encode(protocol::BulkVotes{3, {{id, {{1, 1}}, {1}, {40}}}})));
+  EXPECT_THAT(next<protocol::BulkAnswers>(bulk).answers,
+              testing::ElementsAre(VoteAnswer{Verdict::counted, 1}));
+  sim.run_for(1s);
+
+  Peer viewer = open_socket("/v1/watch", token({.room = "bo"}));
+  viewer.send(client_frame(protocol::encode(protocol::Join{1, id, {protocol::kOwnRoomFocus, 1}})));
+  EXPECT_EQ(next<protocol::Joined>(viewer).layout, (Layout{seat_focus(1), 1}));
+  EXPECT_THAT(next<Segment>(viewer).header.counts, testing::ElementsAre(0, 40));
+}
+
+TEST_F(Door, ASegmentIsImmutableAndTheSameFromEachMixer) {
+  const std::string battle = create();
+  const std::string viewer = token({id_of(battle)});
+  const Response newest = call("GET", battle + "/segments/seat1.portrait0/newest", viewer);
+  EXPECT_EQ(newest["Cache-Control"], "no-store");
+  const Index index = wire::decode<Segment>(std::string_view(newest.body()).substr(1)).header.index;
+  const std::string address = fmt::format("{}/segments/seat1.portrait0/{}", battle, index);
+
+  const Response again = call("GET", address + "?token=" + viewer, "");
+  EXPECT_EQ(again.body(), newest.body());
+  EXPECT_THAT(std::string(again["Cache-Control"]), AllOf(HasSubstr("private"), HasSubstr("immutable")));
+  const Response first = call("GET", address + "?mixer=0");
+  const Response second = call("GET", address + "?mixer=1");
+  EXPECT_NE(first["Duelcast-Mixer"], second["Duelcast-Mixer"]);
+  EXPECT_EQ(first.body(), newest.body());
+  EXPECT_EQ(second.body(), newest.body());
+
+  EXPECT_THAT(refusal("GET", address + "?mixer=0", viewer), StartsWith("403"));
+  sim.run_for(30s);
+  EXPECT_THAT(refusal("GET", address), StartsWith("410 out_of_window"));
+}
+
+TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
+  const std::string battle = create();
+  const BattleId id = id_of(battle);
+  const std::map<std::string, std::string> credentials = {
+      {"platformKey", kKey}, {"viewerToken", token({id})}, {"hostToken", token({id, "", "ana"})}};
+  const std::vector<std::string> strangers = {token({id_of(create())}), token({.room = "elsewhere"})};
+  EXPECT_EQ(api.operations().size(), front::routes().size());
+
+  for (const auto& [method, path, callers, description] : api.operations()) {
+    SCOPED_TRACE(method + " " + path);
+    EXPECT_EQ(std::ranges::count_if(front::routes(),
+                                    [&, &method = method, &path = path](const front::Route& route) {
+                                      return route.path == path && to_string(route.method) == method;
+                                    }),
+              1);
+    using fmt::arg;
+    const std::string target = fmt::format(
+        fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"), arg("layout", "grid.portrait0"),
+        arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')));
+    if (callers.empty()) {
+      EXPECT_THAT(refusal(method, target), StartsWith("403 forbidden: the signature"));
+      continue;
+    }
+    EXPECT_THAT(refusal(method, target, ""), StartsWith("401"));
+    EXPECT_THAT(refusal(method, target, token({id}, {"one", "a guess"})), StartsWith("401"));
+    const std::string body = path.ends_with("}/votes") ? vote_body(1, "ana") : "";
+    for (const auto& [scheme, credential] : credentials) {
+      const bool allowed = std::ranges::count(callers, scheme) > 0;
+      // The platform's calls would change the battle, and other tests make them.
+      if (allowed && scheme == "platformKey") continue;
+      EXPECT_EQ(call(method, target, credential, body).result_int() == 403, !allowed) << scheme;
+    }
+    if (!target.starts_with(battle)) continue;
+    for (const std::string& stranger : strangers)
+      EXPECT_THAT(refusal(method, target, stranger, body), StartsWith("403"));
+  }
+}
+
+TEST_F(Door, KeysRotateWithoutBreakingOpenSockets) {
+  const std::string battle = create();
+  const TokenKey next_key{"two", "the next secret"};
+  const std::string old_token = token({id_of(battle)});
+  const std::string new_token = token({id_of(battle)}, next_key);
+  Peer viewer = open_socket("/v1/watch", old_token);
+  EXPECT_THAT(refusal("GET", battle, new_token), StartsWith("401"));
+
+  door->set_keys({{"next-key", kKey}, {next_key, kTokenKey}});
+  for (const std::string& both : {old_token, new_token, std::string(kKey), std::string("next-key")})
+    ok("GET", battle, both);
+
+  door->set_keys({{"next-key"}, {next_key}});
+  EXPECT_THAT(refusal("GET", battle, old_token), StartsWith("401"));
+  EXPECT_THAT(refusal("GET", battle, kKey), StartsWith("401"));
+  viewer.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+  EXPECT_EQ(next<protocol::Joined>(viewer).request, 1);
+}
+
+TEST_F(Door, BadCallsNameTheirCause) {
+  const std::string battle = create();
+  BattleId unused = id_of(battle);
+  ++unused.nonce;
+  const std::string unknown = "/v1/battles/" + to_string(unused);
+  const std::vector<std::array<std::string, 4>> cases = {
+      {"GET", "/", "", "404 not_found"},
+      {"GET", battle + "/", "", "404 not_found"},
+      {"POST", battle, "", "400 unsupported: this address takes PUT or GET"},
+      {"GET", "/v1/battles/xyz", "", "400 malformed: a battle ID must be"},
+      {"GET", unknown, "", "404 unknown_battle"},
+      {"GET", "/v1/battles?limit=0", "", "400 malformed: limit must be a whole number from 1"},
+      {"GET", "/v1/battles?cursor=%FF", "", "400 malformed"},
+      {"PUT", unknown, R"({"hosts": [{"id": "a"}, {"id": "a"}]})", "400 malformed: two hosts"},
+      {"PUT", battle, R"({"hosts": [{"id": "a"}, {"id": "b"}]})", "409 conflict"},
+      {"PUT", battle + "/hosts/%FF", "", "400 malformed: the address must be percent-encoded UTF-8"},
+      {"PUT", battle + "/hosts/cy", R"({"seat": 3})", "400 malformed: seat is not a known key"},
+      {"POST", battle + "/hosts/cy/blank", "", "404 unknown_host"},
+      {"POST", battle + "/close", R"({"next": "x"})", "400 malformed: this call takes no body"},
+      {"POST", battle + "/end", R"({"next": "x"})", "400 malformed: next: a battle ID"},
+      {"POST", battle + "/votes", "", "400 malformed: id is required"},
+      {"POST", battle + "/votes", vote_body(1, "cy"), "404 unknown_host"},
+      {"POST", unknown + "/votes", vote_body(1, "bo"), "404 unknown_battle"},
+      {"POST", battle + "/votes", vote_body(1, "bo", R"(, "points": 0)"), "400 malformed: points must be"},
+      {"POST", battle + "/votes", vote_body(1, "bo", R"(, "points": 4294967296)"),
+       "400 malformed: points must be"},
+      {"GET", battle + "/segments/seat9.portrait0/0", "", "404 unknown_layout"},
+      {"GET", battle + "/segments/seat4.portrait0/0", "", "404 unknown_layout"},
+      {"GET", battle + "/segments/grid.portrait0/-1", "", "400 malformed: the index"},
+      {"GET", battle + "/init/portrait0.mp4", "", "400 unsupported: only a battle with the h264 codec"},
+      {"GET", "/v1/votes", "", "400 malformed: this address takes only a WebSocket handshake"},
+  };
+  for (const auto& [method, target, body, expected] : cases) {
+    EXPECT_THAT(refusal(method, target, kKey, body), StartsWith(expected)) << target;
+  }
+  EXPECT_THAT(
+      refusal("POST", battle + "/votes", token({id_of(battle)}), vote_body(1, "bo", R"(, "points": 9)")),
+      StartsWith("403 forbidden: only the platform may send points"));
+  for (const std::string host : {"c", "d", "e", "f"}) ok("PUT", battle + "/hosts/" + host);
+  EXPECT_EQ(refusal("PUT", battle + "/hosts/g"), "409 conflict: all six seats are taken");
+}
+
+TEST_F(Door, AVoteThatCannotBeSavedIsToldToComeAgain) {
+  const std::string battle = create();
+  sim.pause(node_id("tally0"), true);
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, vote_body(1, "bo")), StartsWith("503 unavailable"));
+}
+
+TEST_F(Door, BrowsersOfOtherOriginsMayCall) {
+  const Response response = client->call(request_text("OPTIONS", "/v1/battles/any/votes"));
+  EXPECT_EQ(response.result_int(), 204);
+  EXPECT_EQ(response["Access-Control-Allow-Origin"], "*");
+  EXPECT_THAT(std::string(response["Access-Control-Allow-Headers"]), HasSubstr("Authorization"));
+}
+
+TEST_F(Door, ThePlayersFilesAreServedAsTheyAreAndNothingElse) {
+  const auto get = [&](const std::string& target) { return client->call(request_text("GET", target)); };
+  EXPECT_EQ(get("/player?battle=b")["Location"], "player/?battle=b");
+  EXPECT_EQ(get("/player/../CMakeLists.txt").result_int(), 404);
+  std::error_code no_folder;
+  for (const auto& entry : std::filesystem::directory_iterator(DUELCAST_SOURCE_DIR "/web", no_folder)) {
+    const std::string name = entry.path().filename();
+    if (!entry.is_regular_file() || name.starts_with('.')) continue;
+    std::ifstream file(entry.path(), std::ios::binary);
+    EXPECT_EQ(get("/player/" + (name == "index.html" ? "" : name)).body(),
+              std::string(std::istreambuf_iterator(file), {}));
+  }
+}
+
+}  // namespace
+}  // namespace duelcast::test

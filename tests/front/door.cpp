@@ -1,0 +1,68 @@
+#include "front/door.h"
+
+#include <fmt/format.h>
+
+#include "delivery/mixer.h"
+#include "stage/stage.h"
+#include "tally/tally.h"
+
+namespace duelcast::test {
+
+Door::Door() {
+  boot_cell<Stage>(sim, 1, disks, results);
+  boot_cell<Tally>(sim, 101, disks);
+  for (const NodeId id : sim.fleet().with_role(Role::mixer)) sim.start<Mixer>(id);
+  Edge& edge = sim.start<Edge>(node_id("edge0"));
+  door.emplace(loop.io, sim.node(node_id("edge0")), edge, FrontDoorOptions{.keys = {{kKey}, {kTokenKey}}});
+  sim.run_for(2s);
+  loop.tick = [this] { sim.run_for(1ms); };
+  client.emplace(loop, door->endpoint());
+}
+
+Response Door::call(std::string_view method, const std::string& target, std::string_view bearer,
+                    std::string_view body) {
+  Response response = client->call(request_text(method, target, bearer, body));
+  EXPECT_EQ(response["Access-Control-Allow-Origin"], "*");
+  const std::string operation = api.check(method, target, body, response);
+  if (response.result_int() == 200) worked.insert(operation);
+  return response;
+}
+
+boost::json::value Door::ok(std::string_view method, const std::string& target, std::string_view bearer,
+                            std::string_view body) {
+  const Response response = call(method, target, bearer, body);
+  if (response.result_int() != 200) throw std::runtime_error(target + " gave " + response.body());
+  return boost::json::parse(response.body());
+}
+
+std::string Door::refusal(std::string_view method, const std::string& target, std::string_view bearer,
+                          std::string_view body) {
+  const Response response = call(method, target, bearer, body);
+  if (response.result_int() < 400) return "accepted";
+  const boost::json::value error = boost::json::parse(response.body());
+  return fmt::format("{} {}: {}", response.result_int(), error.at("error").as_string().c_str(),
+                     error.at("message").as_string().c_str());
+}
+
+std::string Door::create(const std::string& more) {
+  std::string battle =
+      fmt::format("/v1/battles/{}", ok("POST", "/v1/battle-ids").at("id").as_string().c_str());
+  ok("PUT", battle, kKey,
+     R"({"hosts": [{"id": "ana", "room": "ana"}, {"id": "bo", "room": "bo"}])" +
+         (more.empty() ? "" : ", " + more) + "}");
+  return battle;
+}
+
+std::string Door::token(const Grant& grant, const TokenKey& key) const {
+  const TokenRole role = grant.host.empty() ? TokenRole::viewer : TokenRole::host;
+  return sign_token(key, {role, grant, static_cast<int64_t>(sim.wall_ms() / 1000 + 600)});
+}
+
+Peer Door::open_socket(const std::string& path, const std::string& credential) {
+  Peer peer(loop, door->endpoint());
+  const Response response = peer.call(handshake_text(path + "?token=" + credential));
+  if (response.result_int() != 101) throw std::runtime_error(path + " gave " + response.body());
+  return peer;
+}
+
+}  // namespace duelcast::test

@@ -1,0 +1,51 @@
+// A front door on a real port, before a simulated fleet. Every call is checked against the OpenAPI
+// description.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "front/front_door.h"
+#include "front/openapi.h"
+#include "stage/results.h"
+#include "support/cells.h"
+
+namespace duelcast::test {
+
+class Door : public testing::Test {
+ protected:
+  static constexpr const char* kKey = "the-platform-key";
+  static inline const TokenKey kTokenKey{"one", "the token secret"};
+
+  Door();
+
+  Response call(std::string_view method, const std::string& target, std::string_view bearer = kKey,
+                std::string_view body = {});
+  // The body of a call that must succeed.
+  boost::json::value ok(std::string_view method, const std::string& target, std::string_view bearer = kKey,
+                        std::string_view body = {});
+  // "404 unknown_host: the cause" for a call that must fail.
+  std::string refusal(std::string_view method, const std::string& target, std::string_view bearer = kKey,
+                      std::string_view body = {});
+
+  // Gives the address of a new battle of ana and bo, in rooms of the same names. `more` is further JSON keys.
+  std::string create(const std::string& more = {});
+  static BattleId id_of(const std::string& battle) {
+    return parse_battle_id(battle.substr(battle.rfind('/') + 1));
+  }
+  std::string token(const Grant& grant, const TokenKey& key = kTokenKey) const;
+  Peer open_socket(const std::string& path, const std::string& credential);
+
+  const OpenApi api;
+  // The operations that have succeeded.
+  std::set<std::string> worked;
+  SimDisks disks;
+  ResultStore results;
+  Sim sim{make_fleet({.edges = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1, .cell_size = 1})};
+  Loop loop;
+  std::optional<FrontDoor> door;
+  std::optional<Peer> client;
+};
+
+}  // namespace duelcast::test

@@ -1,0 +1,114 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <fstream>
+#include <future>
+
+#include "front/door.h"
+#include "model/segment.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// The lines of a playlist that are addresses.
+std::vector<std::string> addresses_in(const std::string& playlist) {
+  return absl::StrSplit(playlist, '\n',
+                        [](absl::string_view line) { return !line.empty() && line[0] != '#'; });
+}
+
+class Hls : public Door {
+ protected:
+  std::string entry() const { return battle + "/hls/seat1.portrait0.m3u8"; }
+  // The folder of the signed addresses that this token is led to.
+  std::string signed_folder(const std::string& viewer) {
+    const std::string playlist = addresses_in(call("GET", entry(), viewer).body()).at(0);
+    return battle + "/hls/" + playlist.substr(0, playlist.rfind('/') + 1);
+  }
+
+  const std::string battle = create(R"("media": {"codec": "h264"}, "result_s": 1)");
+  const std::string viewer = token({id_of(battle)});
+};
+
+TEST_F(Hls, AllViewersShareOneSetOfCacheableAddresses) {
+  sim.run_for(20s);
+  const std::string folder = signed_folder(viewer);
+  EXPECT_EQ(signed_folder(token({.room = "ana"})), folder);
+  EXPECT_EQ(call("GET", entry(), viewer)["Cache-Control"], "no-store");
+
+  const Response playlist = call("GET", folder + "live.m3u8", "");
+  EXPECT_EQ(playlist["Cache-Control"], "public, max-age=1");
+  EXPECT_THAT(playlist.body(), Not(HasSubstr("ENDLIST")));
+  const std::vector<std::string> names = addresses_in(playlist.body());
+  ASSERT_EQ(names.size(), 14);
+  const Index first = std::stoull(names[0]);
+  EXPECT_THAT(playlist.body(), HasSubstr(fmt::format("MEDIA-SEQUENCE:{}\n", first)));
+  for (Index index = first; index < first + names.size(); ++index) {
+    const Response fragment = call("GET", folder + names[index - first], "");
+    EXPECT_THAT(std::string(fragment["Cache-Control"]), AllOf(HasSubstr("public"), HasSubstr("immutable")));
+    const Bytes whole(call("GET", fmt::format("{}/segments/seat1.portrait0/{}", battle, index)).body());
+    EXPECT_EQ(fragment.body(), wire::decode<Segment>(whole.slice(1)).tracks.at(0).data.view());
+  }
+  const std::string init = call("GET", folder + "init.mp4", "").body();
+  EXPECT_EQ(init.substr(4, 4), "ftyp");
+  EXPECT_EQ(call("GET", battle + "/init/portrait0.mp4", viewer).body(), init);
+}
+
+TEST_F(Hls, ThePlaylistEndsWithTheBattle) {
+  const std::string folder = signed_folder(viewer);
+  ok("POST", battle + "/end");
+  sim.run_for(5s);
+  const std::string playlist = call("GET", folder + "live.m3u8", "").body();
+  const std::string last = serialize(ok("GET", battle).at("newest_index")) + ".m4s";
+  EXPECT_THAT(playlist, testing::EndsWith(last + "\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(call("GET", folder + last, "").result_int(), 200);
+}
+
+TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {
+  const std::string folder = signed_folder(viewer);
+  const std::string other = create(R"("media": {"codec": "h264"})");
+  EXPECT_THAT(refusal("GET", other + folder.substr(battle.size()) + "live.m3u8", ""), StartsWith("403"));
+  ok("POST", battle + "/take-down");
+  sim.run_for(100ms);
+  for (const char* name : {"live.m3u8", "0.m4s", "init.mp4"}) {
+    EXPECT_THAT(refusal("GET", folder + name, ""), StartsWith("410 taken_down"));
+  }
+}
+
+TEST_F(Hls, FfmpegDecodesEveryFrameOfALiveBattleToItsEnd) {
+  const std::string command = fmt::format(
+      "no_proxy=127.0.0.1 timeout 120 ffprobe -v error -live_start_index 0 -count_frames -show_entries "
+      "stream=nb_read_frames -of csv=p=0 "
+      "'http://127.0.0.1:{}{}?token={}' 2>&1",
+      door->endpoint().port(), entry(), viewer);
+  auto output = std::async(std::launch::async, [&] {
+    const std::unique_ptr<FILE, int (*)(FILE*)> pipe(::popen(command.c_str(), "r"), ::pclose);
+    std::string text(4096, 0);
+    text.resize(std::fread(text.data(), 1, text.size(), pipe.get()));
+    return text;
+  });
+  // The battle moves only while the player waits for the edge, so a slow machine loses no segment.
+  Metrics& metrics = sim.node(node_id("edge0")).metrics();
+  double sent = metrics.value("client_sent_bytes_total");
+  int responses = 0;
+  loop.tick = [&] {
+    if (metrics.value("segment_fetches") + metrics.value("edge_battle_waiters") > 0) sim.run_for(1ms);
+    if (std::exchange(sent, metrics.value("client_sent_bytes_total")) == sent || ++responses > 8) return;
+    sim.run_for(400ms);
+  };
+  loop.until([&] { return responses > 8; });
+  loop.tick = [&] { sim.run_for(1ms); };
+  ok("POST", battle + "/end");
+  while (ok("GET", battle).at("phase") != "ended") sim.run_for(200ms);
+  const int64_t segments = ok("GET", battle).at("newest_index").as_int64() + 1;
+  loop.tick = [&] {
+    if (metrics.value("segment_fetches") > 0) sim.run_for(1ms);
+  };
+  loop.until([&] { return output.wait_for(0s) == std::future_status::ready; });
+  EXPECT_THAT(output.get(), StartsWith(fmt::format("{}\n", segments * 15)));
+}
+
+}  // namespace
+}  // namespace duelcast::test

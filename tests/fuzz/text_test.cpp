@@ -1,0 +1,82 @@
+// What people and platforms write: JSON bodies, names, tokens and the fleet file.
+#include <gtest/gtest.h>
+
+#include <boost/json/serialize.hpp>
+#include <fstream>
+
+#include "base/wire.h"
+#include "front/battle_json.h"
+#include "front/tokens.h"
+#include "server/files.h"
+#include "server/fleet_plan.h"
+#include "support/fuzzer.h"
+
+namespace duelcast::test {
+namespace {
+
+const BattleSpec kSpec{.hosts = {{"ana", "Aña", "r1"}, {"bo", "Bo", "r2"}}, .focuses = 0x83, .sizes = 6};
+
+TEST(Fuzz, BattleSpecs) {
+  fuzz({serialize(spec_to_json(kSpec))}, 20'000, [](const std::string& input) {
+    const BattleSpec spec = spec_from_json(parse_json(input));
+    EXPECT_EQ(spec_from_json(parse_json(serialize(spec_to_json(spec)))), spec);
+  });
+}
+
+TEST(Fuzz, Battles) {
+  const Battle sample{
+      .spec = kSpec, .hosts = {{kSpec.hosts[0], 0}}, .seats_used = 1, .newest = 5, .next = BattleId{}};
+  fuzz({serialize(battle_to_json(sample))}, 20'000, [](const std::string& input) {
+    const boost::json::object json = battle_to_json(battle_from_json(parse_json(input)));
+    EXPECT_EQ(battle_to_json(battle_from_json(json)), json);
+  });
+}
+
+TEST(Fuzz, Layouts) {
+  fuzz({"grid.portrait0", "pair5-4.landscape3", "seat2.portrait1"}, 10'000, [](const std::string& input) {
+    const Layout layout = parse_layout(input);
+    EXPECT_TRUE(layout.valid());
+    EXPECT_EQ(to_string(layout), input);
+  });
+}
+
+TEST(Fuzz, IdsMeanAllOfTheirDigitsAndNothingElse) {
+  fuzz({"00112233445566778899aabbccddeeff", "00112233-4455-6677-8899-AABBCCDDEEFF"}, 20'000,
+       [](const std::string& input) {
+         std::string digits;
+         for (const unsigned char letter : input) {
+           if (letter != '-' && letter != '{' && letter != '}')
+             digits.push_back(static_cast<char>(std::tolower(letter)));
+         }
+         EXPECT_EQ(to_string(parse_vote_id(input)), digits);
+         EXPECT_EQ(to_string(parse_battle_id(input)), digits);
+       });
+}
+
+TEST(Fuzz, NoAlteredTokenGrantsAnythingElse) {
+  const Keys keys{{}, {{"one", "a secret"}}};
+  const Claims claims{TokenRole::host, {BattleId{{1, 2, 3}, 4}, "room", "ana"}, 2000};
+  fuzz({sign_token(keys.tokens[0], claims)}, 10'000, [&](const std::string& input) {
+    EXPECT_EQ(wire::encode(check_token(keys, input, 0)), wire::encode(claims));
+  });
+}
+
+TEST(Fuzz, FleetFiles) {
+  const std::filesystem::path path =
+      testing::TempDir() + "fuzz-fleet-" + std::to_string(::getpid()) + ".toml";
+  FleetFile sample{
+      .secrets = {std::string(64, 'n'), {{std::string(64, 'p')}, {{"one", std::string(64, 't')}}}}};
+  grow(sample, {.edges = 1, .relays = 1, .mixers = 1, .cell_size = 1});
+  place_on_machines(sample, {{"here", "127.0.0.1"}});
+  sample.save(path);
+  fuzz({read_whole_file(path)}, 2000, [&](const std::string& input) {
+    remove(path);
+    std::ofstream(path, std::ios::binary) << input;
+    const FleetFile file = FleetFile::load(path);
+    EXPECT_EQ(file.fleet()->members().size(), file.nodes.size());
+  });
+  remove(path);
+}
+
+}  // namespace
+}  // namespace duelcast::test
