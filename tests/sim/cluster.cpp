@@ -1,0 +1,196 @@
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Duration kRetryPeriod = 700ms;
+// Conditions are looked at this often, which costs far less than after every event.
+constexpr Duration kLookPeriod = 10ms;
+
+std::vector<uint64_t> totals(const Battle& battle) {
+  std::vector<uint64_t> points;
+  points.reserve(battle.points.size());
+  for (const Points& host : battle.points) points.push_back(host.total());
+  return points;
+}
+
+}  // namespace
+
+BattleSpec thin_battle(size_t hosts, Duration voting, Duration result) {
+  BattleSpec spec{.media = {.fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}, .mix_cpu_us = 0},
+                  .voting_ms = static_cast<uint32_t>(voting / 1ms),
+                  .result_ms = static_cast<uint32_t>(result / 1ms)};
+  for (size_t i = 0; i < hosts; ++i) {
+    const std::string id = "host" + std::to_string(i);
+    spec.hosts.push_back({id, id, id});
+  }
+  return spec;
+}
+
+Cluster::Cluster(const Shape& shape, uint64_t seed)
+    : Machines(shape, seed), recorder_(now(), sim().wall_ms(), seed) {}
+
+// The edges go first, as their connections refer to the people.
+Cluster::~Cluster() {
+  for (const NodeId id : with_role(Role::edge)) sim().crash(id);
+}
+
+void Cluster::on_some_edge(std::function<void(Edge&)> action) {
+  const auto edges = with_role(Role::edge);
+  const NodeId id = edges[draw(edges.size())];
+  if (!is_cut(id)) sim().after(1ms, id, [this, id, action = std::move(action)] { action(edge(id)->edge); });
+}
+
+void Cluster::retry(Attempt attempt, std::shared_ptr<bool> done) {
+  if (*done) return;
+  on_some_edge([attempt, done](Edge& edge) { attempt(edge, done); });
+  sim().after(kRetryPeriod, [this, attempt, done] { retry(attempt, done); });
+}
+
+void Cluster::begin_create(const BattleSpec& spec, Created created) {
+  ++open_calls_;
+  retry([this, spec, created](Edge& edge, const std::shared_ptr<bool>& done) {
+    const auto id = edge.stage().mint();
+    if (!id || std::exchange(*done, true)) return;
+    --open_calls_;
+    note("the platform creates " + to_string(*id));
+    recorder_.schedule_close(*id, now() + std::chrono::milliseconds(spec.voting_ms));
+    begin_command(*id, command::Create{spec}, [this, spec, created, id](const Result<BattlePtr>& battle) {
+      if (!battle) throw std::runtime_error("a battle was refused: " + battle.error().message);
+      battles_.push_back(*id);
+      for (const HostSpec& host : spec.hosts) add_host(*id, host.id);
+      created(*id);
+    });
+  });
+}
+
+void Cluster::begin_command(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
+  if (std::holds_alternative<command::Close>(command) || std::holds_alternative<command::End>(command) ||
+      std::holds_alternative<command::TakeDown>(command)) {
+    recorder_.schedule_close(battle, now());
+  }
+  ++open_calls_;
+  retry([this, battle, command, reply](Edge& edge, const std::shared_ptr<bool>& done) {
+    edge.stage().run(battle, command, [this, reply, done](const Result<BattlePtr>& result) {
+      if (result && (*result)->outcome == Outcome::exact) {
+        recorder_.read_final((*result)->id, totals(**result), (*result)->closed_ms);
+      }
+      if ((!result && is_transient(result.error().code)) || std::exchange(*done, true)) return;
+      --open_calls_;
+      if (reply) reply(result);
+    });
+  });
+}
+
+VoteId Cluster::gift(const BattleId& battle, HostNumber host, uint32_t points) {
+  const client::Cast cast{battle, {{sim().rng()(), sim().rng()()}, host, points}, now()};
+  recorder_.vote_sent(cast);
+  ++open_calls_;
+  retry([this, cast](Edge& edge, const std::shared_ptr<bool>& done) {
+    edge.vote(cast.battle, cast.vote, [this, cast, done](VoteAnswer answer) {
+      if (answer.verdict == Verdict::retry || std::exchange(*done, true)) return;
+      --open_calls_;
+      gift_answers[cast.vote.id] = answer;
+      recorder_.vote_answered(now(), cast, answer);
+    });
+  });
+  return cast.vote.id;
+}
+
+void Cluster::compare_mixers(const Rendition& rendition, Index index) {
+  for (const size_t rank : {0, 1}) {
+    on_some_edge([=, this](Edge& edge) {
+      edge.audit(rendition, index, rank, [=, this](const Result<Edge::Fetched>& copy) {
+        if (copy) recorder_.sample(rendition.battle, copy->segment.view(), member(copy->mixer).name);
+      });
+    });
+  }
+}
+
+void Cluster::await(const std::string& what, const std::function<bool()>& condition, Duration limit) {
+  for (const Time end = now() + limit; !condition(); run_for(kLookPeriod)) {
+    if (now() >= end) throw std::runtime_error("no progress: waited in vain for " + what);
+  }
+}
+
+BattleId Cluster::create(const BattleSpec& spec) {
+  const auto created = std::make_shared<std::optional<BattleId>>();
+  begin_create(spec, [created](const BattleId& id) { *created = id; });
+  await("a new battle", [&] { return created->has_value(); });
+  return **created;
+}
+
+Result<BattlePtr> Cluster::command(const BattleId& battle, command::Command command) {
+  const auto answer = std::make_shared<std::optional<Result<BattlePtr>>>();
+  begin_command(battle, std::move(command),
+                [answer](Result<BattlePtr> result) { *answer = std::move(result); });
+  await("the answer to a command", [&] { return answer->has_value(); });
+  return **answer;
+}
+
+SimViewer& Cluster::add_viewer(client::EdgeNumber edge) {
+  return viewers_.emplace_back(*this, recorder_, edge, Grant{.room = "host0"});
+}
+
+SimHost& Cluster::add_host(const BattleId& battle, const std::string& id) {
+  const client::EdgeNumber edge = draw(with_role(Role::edge).size());
+  return *(feeds_[{battle, id}] = &hosts_.emplace_back(*this, recorder_, edge, battle, id));
+}
+
+SimViewer& Cluster::join(const BattleId& battle, Layout layout, client::EdgeNumber edge) {
+  SimViewer& viewer = add_viewer(edge);
+  viewer.join(battle, layout);
+  await("a first segment", [&] { return !viewer.segments.empty(); });
+  return viewer;
+}
+
+Code Cluster::switch_to(SimViewer& viewer, Layout layout) {
+  const size_t before = viewer.switches.size();
+  if (!viewer.switch_to(layout)) return Code::not_watching;
+  await("the answer to a tap", [&] { return viewer.switches.size() > before; });
+  return viewer.switches.back();
+}
+
+VoteAnswer Cluster::vote(SimViewer& viewer, HostNumber host) {
+  const VoteId id = viewer.vote(host);
+  await("the answer to a vote", [&] { return viewer.answers.contains(id); });
+  return viewer.answers.at(id);
+}
+
+std::optional<std::vector<uint64_t>> Cluster::end(const BattleId& battle) {
+  Result<BattlePtr> read = command(battle, command::End{});
+  await("the end of " + to_string(battle), [&] {
+    if (!read) throw std::runtime_error(to_string(battle) + " cannot be read: " + read.error().message);
+    if ((*read)->phase == Phase::ended && (*read)->outcome != Outcome::pending) return true;
+    run_for(200ms);
+    read = command(battle, command::Read{});
+    return false;
+  });
+  return (*read)->outcome == Outcome::exact ? std::optional(totals(**read)) : std::nullopt;
+}
+
+check::Findings Cluster::finish() {
+  await("the platform's open calls", [&] { return open_calls_ == 0; });
+  for (const BattleId& battle : battles_) begin_command(battle, command::End{});
+  await("the viewers' open votes", [&] {
+    return std::ranges::all_of(viewers_, [](const SimViewer& one) { return one.client().open_votes() == 0; });
+  });
+  for (const BattleId& battle : battles_) {
+    if (!end(battle)) recorder_.miss_final(battle);
+  }
+  for (SimViewer& viewer : viewers_) viewer.close();
+  return check::judge(recorder_.record());
+}
+
+NodeId Cluster::busiest(Role role, const BattleId& battle) {
+  std::pair<uint64_t, NodeId> best{0, NodeId::none};
+  for (const NodeId id : with_role(role)) {
+    if (!sim().running(id)) continue;
+    uint64_t load = 0;
+    for (const Part* part : sim().node(id).parts()) load += part->load_of(battle);
+    best = std::max(best, {load, id});
+  }
+  return best.second;
+}
+
+}  // namespace duelcast::test

@@ -1,0 +1,78 @@
+// A whole simulated cluster with its clients and the platform, in words for stories. The promises are checked
+// all along, and `finish` gives the findings.
+#pragma once
+
+#include "check/judge.h"
+#include "sim/people.h"
+
+namespace duelcast::test {
+
+inline constexpr Shape kSmallCluster{
+    .edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1};
+
+// Hosts "host0", "host1" and so on, in rooms of the same names, on thin media.
+BattleSpec thin_battle(size_t hosts = 2, Duration voting = 300s, Duration result = 1s);
+
+class Cluster : public Machines {
+ public:
+  using Created = std::function<void(const BattleId&)>;
+
+  explicit Cluster(const Shape& shape = kSmallCluster, uint64_t seed = 1);
+  ~Cluster();
+
+  // The platform tries each of its calls on one edge after another until it has a lasting answer.
+  void begin_create(const BattleSpec& spec, Created created);
+  void begin_command(const BattleId& battle, command::Command command, Reply<BattlePtr> reply = {});
+  VoteId gift(const BattleId& battle, HostNumber host, uint32_t points);
+  // Has the first two mixers make a segment, for the `identical` check. It is tried once.
+  void compare_mixers(const Rendition& rendition, Index index);
+
+  // These run the world until they are done, and throw if that takes too long.
+  BattleId create(const BattleSpec& spec = thin_battle());
+  Result<BattlePtr> command(const BattleId& battle, command::Command command);
+  // It has had its first segment.
+  SimViewer& join(const BattleId& battle, Layout layout = {}, client::EdgeNumber edge = 0);
+  Code switch_to(SimViewer& viewer, Layout layout);
+  VoteAnswer vote(SimViewer& viewer, HostNumber host);
+  // Ends the battle, and gives its final by host number, or nothing if it is lost.
+  std::optional<std::vector<uint64_t>> end(const BattleId& battle);
+  // Waits for the open votes, ends every battle, closes the viewers and judges the record.
+  check::Findings finish();
+
+  // Its token opens every battle that host0 is in.
+  SimViewer& add_viewer(client::EdgeNumber edge = 0);
+  SimHost& add_host(const BattleId& battle, const std::string& id);
+  // The newest feed of that host. Creating a battle starts one for each of its hosts.
+  SimHost& host(const BattleId& battle, const std::string& id) { return *feeds_.at({battle, id}); }
+
+  void run_for(Duration span) { sim().run_for(span); }
+  // Throws std::runtime_error, naming `what`, if the condition stays false.
+  void await(const std::string& what, const std::function<bool()>& condition, Duration limit = 15s);
+
+  // The node that leads a battle's shard, or NodeId::none.
+  NodeId stage_leader(const BattleId& battle) {
+    return leader_of(sim(), battle.shard.cell, battle.shard.log);
+  }
+  // The running node of that role which does most for the battle.
+  NodeId busiest(Role role, const BattleId& battle);
+
+  check::Recorder& recorder() { return recorder_; }
+  uint64_t draw(uint64_t below) { return sim().rng()() % below; }
+
+  std::map<VoteId, VoteAnswer> gift_answers;
+
+ private:
+  // Calls `attempt` on a random edge now and then, until it has set its flag.
+  using Attempt = std::function<void(Edge&, std::shared_ptr<bool> done)>;
+  void retry(Attempt attempt, std::shared_ptr<bool> done = std::make_shared<bool>());
+  void on_some_edge(std::function<void(Edge&)> action);
+
+  check::Recorder recorder_;
+  std::deque<SimViewer> viewers_;
+  std::deque<SimHost> hosts_;
+  std::map<std::pair<BattleId, std::string>, SimHost*> feeds_;
+  std::vector<BattleId> battles_;
+  size_t open_calls_ = 0;
+};
+
+}  // namespace duelcast::test

@@ -1,0 +1,139 @@
+#include "sim/crowd.h"
+
+namespace duelcast::test {
+
+Crowd::Crowd(Cluster& cluster) : cluster_(cluster) {
+  BattleSpec spec = thin_battle(2 + cluster.draw(2));
+  spec.media.segment_ms = std::array{500, 500, 250, 1000}[cluster.draw(4)];
+  current_.fill(cluster.create(spec));
+  start_short_battle();
+  for (const size_t series : {0, 0, 0, 1, 1}) add_watcher(series);
+  every(150ms, [this] { vote(); });
+  every(900ms,
+        [this] { cluster_.gift(current_[cluster_.draw(2)], cluster_.draw(2), 2 + cluster_.draw(999)); });
+  every(500ms, [this] { anyone().switch_to(any_layout()); });
+  every(2s, [this] { compare_mixers(); });
+  every(4s, [this] { change_roster(); });
+  every(5s, [this] { disturb_someone(); });
+}
+
+void Crowd::later(Duration low, Duration high, std::function<void()> action) {
+  cluster_.sim().after(cluster_.sim().between(low, high), [this, action = std::move(action)] {
+    if (!stopped_) action();
+  });
+}
+
+void Crowd::every(Duration mean, std::function<void()> action) {
+  later(0us, 2 * mean, [this, mean, action = std::move(action)] {
+    action();
+    every(mean, action);
+  });
+}
+
+Layout Crowd::any_layout() {
+  static constexpr std::array kChoices = {kGridFocus, seat_focus(0), seat_focus(1), pair_focus(1, 0),
+                                          kLeaderFocus};
+  return {kChoices[cluster_.draw(kChoices.size())], static_cast<Size>(cluster_.draw(kSizes))};
+}
+
+void Crowd::add_watcher(size_t series) {
+  SimViewer& viewer = cluster_.add_viewer(cluster_.draw(cluster_.with_role(Role::edge).size()));
+  viewer.line().latency = cluster_.sim().between(1ms, 30ms);
+  watchers_.push_back({&viewer, series});
+  const auto join = [this, &viewer, series] { viewer.join(current_[series], any_layout()); };
+  viewer.after_run = [this, join](Code code) {
+    if (code != Code::ok) later(0ms, 400ms, join);
+  };
+  // One answer in eight is taken as lost, and its vote goes again through whichever edge another viewer has.
+  viewer.after_answer = [this](client::Cast cast, VoteAnswer answer) {
+    if (!answer.saved() || std::exchange(cast.duplicate, true) || cluster_.draw(8) != 0) return;
+    later(0s, 4s, [this, cast] { anyone().resend(cast); });
+  };
+  later(100ms, 1s, join);
+}
+
+// Its voting closes by itself or on command, often with a burst of votes around that moment.
+void Crowd::start_short_battle() {
+  const Duration voting = std::chrono::seconds(2 + cluster_.draw(4));
+  cluster_.begin_create(thin_battle(2, voting), [this, voting](const BattleId& battle) {
+    current_[1] = battle;
+    const Duration close = cluster_.draw(2) == 0 ? voting : cluster_.sim().between(1s, voting);
+    if (close < voting)
+      later(close, close, [this, battle] { cluster_.begin_command(battle, command::Close{}); });
+    for (int i = 0; i < 6; ++i) {
+      later(close - 50ms, close + 500ms, [this, battle] { cluster_.gift(battle, cluster_.draw(2), 2); });
+    }
+    later(close + 1s, close + 3s, [this] { start_short_battle(); });
+  });
+}
+
+void Crowd::vote() {
+  SimViewer& viewer = anyone();
+  if (viewer.client().watching()) viewer.vote(cluster_.draw(2));
+}
+
+void Crowd::compare_mixers() {
+  const SimViewer& viewer = anyone();
+  if (!viewer.client().watching()) return;
+  const Segment& last = viewer.segments.back();
+  cluster_.compare_mixers({viewer.client().battle(), last.layout}, last.header.index);
+}
+
+void Crowd::change_roster() {
+  const BattleId battle = long_battle();
+  const uint64_t change = cluster_.draw(4);
+  if (change == 0) return cluster_.begin_command(battle, command::UnseatHost{"guest"});
+  if (change == 1) return cluster_.begin_command(battle, command::BlankHost{"host1", cluster_.draw(2) == 0});
+  cluster_.begin_command(battle, command::SeatHost{{"guest", "Guest", "guest"}},
+                         [=, this](const auto& seated) {
+                           if (seated) cluster_.add_host(battle, "guest");
+                         });
+}
+
+void Crowd::disturb_someone() {
+  if (calm_) return;
+  SimViewer& viewer = anyone();
+  SimHost& host = cluster_.host(long_battle(), "host0");
+  if (viewer.line().stalled || host.line().offline) return;
+  const uint64_t kind = cluster_.draw(3);
+  const auto set = [this, &viewer, &host, kind](bool on) {
+    static constexpr std::array kWho = {"a host is offline", "a viewer is offline", "a viewer stalls"};
+    cluster_.note(kWho[kind] + std::string(on ? "" : " no more"));
+    if (kind == 0) host.go_offline(on);
+    if (kind == 1) viewer.go_offline(on);
+    if (kind == 2) viewer.stall(on);
+  };
+  set(true);
+  cluster_.sim().after(cluster_.sim().between(200ms, 4s), [set] { set(false); });
+}
+
+void Crowd::demand_progress() {
+  struct Before {
+    size_t switches;
+    VoteId vote;
+  };
+  std::map<const SimViewer*, Before> before;
+  const SimHost& host = cluster_.host(long_battle(), "host1");
+  const size_t chunks = host.chunks_saved;
+  for (const auto& [viewer, series] : watchers_) {
+    if (series != 0) continue;
+    cluster_.await("a viewer's run", [viewer = viewer] { return viewer->client().watching(); });
+    before[viewer] = {viewer->switches.size(), viewer->vote(0)};
+  }
+  for (const auto& [watching, series] : watchers_) {
+    if (series != 0) continue;
+    SimViewer& viewer = *watching;
+    const Before& then = before.at(&viewer);
+    cluster_.await("a saved vote", [&] { return viewer.answers.contains(then.vote); });
+    if (!viewer.answers.at(then.vote).saved())
+      throw std::runtime_error("a vote in an open battle was refused");
+    cluster_.await("a switch", [&] {
+      if (viewer.client().wanted_layout() == viewer.client().layout()) viewer.switch_to(any_layout());
+      return std::find(viewer.switches.begin() + then.switches, viewer.switches.end(), Code::ok) !=
+             viewer.switches.end();
+    });
+  }
+  cluster_.await("a saved chunk", [&] { return host.chunks_saved > chunks; });
+}
+
+}  // namespace duelcast::test

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+
+// Random traffic on two series of battles: a long one whose roster changes, and short ones that follow each
+// other. It must outlive every later run of the world.
+class Crowd {
+ public:
+  explicit Crowd(Cluster& cluster);
+
+  // Hosts and viewers stop dropping and stalling.
+  void calm_down() { calm_ = true; }
+  // Throws unless the long battle's hosts are heard, and its viewers can switch and vote.
+  void demand_progress();
+  // No new battles, joins, taps or votes.
+  void stop() { stopped_ = true; }
+
+  const BattleId& long_battle() const { return current_[0]; }
+
+ private:
+  struct Watcher {
+    SimViewer* viewer;
+    size_t series;
+  };
+
+  void add_watcher(size_t series);
+  void start_short_battle();
+  void every(Duration mean, std::function<void()> action);
+  void later(Duration low, Duration high, std::function<void()> action);
+  SimViewer& anyone() { return *watchers_[cluster_.draw(watchers_.size())].viewer; }
+  Layout any_layout();
+  void vote();
+  void compare_mixers();
+  void change_roster();
+  void disturb_someone();
+
+  Cluster& cluster_;
+  std::array<BattleId, 2> current_;
+  std::vector<Watcher> watchers_;
+  bool calm_ = false;
+  bool stopped_ = false;
+};
+
+}  // namespace duelcast::test

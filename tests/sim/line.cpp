@@ -1,0 +1,154 @@
+#include "sim/line.h"
+
+#include "protocol/frame.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Duration kRetransmit = 40ms;
+constexpr size_t kReceiveBuffer = 8192;
+
+// Takes the first frame's payload off a run of whole WebSocket frames.
+std::string_view take_frame(wire::Reader& frames) {
+  invariant(frames.get<uint8_t>() == 0x82, "an edge sends whole binary frames");
+  uint64_t size = frames.get<uint8_t>();
+  if (size >= 126) {
+    const std::string_view length = frames.take(size == 126 ? 2 : 8);
+    size = 0;
+    for (const char byte : length) size = size << 8U | static_cast<uint8_t>(byte);
+  }
+  return frames.take(size);
+}
+
+}  // namespace
+
+Pipe::Pipe(Line& line, NodeId edge) : line_(line), machines_(line.machines_), edge_(edge) {}
+
+void Pipe::push(Queue& queue, Signal signal, std::string_view message) {
+  const Duration delay = machines_.sim().between(line_.latency, line_.latency * 5 / 4);
+  queue.push_back({machines_.now() + delay, signal, std::string(message)});
+  if (queue.size() == 1) pump_in(queue, delay);
+}
+
+void Pipe::pump_in(Queue& queue, Duration delay) {
+  machines_.sim().after(delay, [self = shared_from_this(), &queue] { self->pump(queue); });
+}
+
+bool Pipe::held_up(const Queue& queue) const {
+  return line_.offline || machines_.silent(edge_) || (&queue == &down_ && line_.stalled && !client_gone_);
+}
+
+void Pipe::pump(Queue& queue) {
+  if (held_up(queue)) return pump_in(queue, kRetransmit);
+  Packet packet = std::move(queue.front());
+  queue.pop_front();
+  if (!queue.empty()) pump_in(queue, queue.front().due - machines_.now());
+  if (&queue == &up_) {
+    reach_edge(std::move(packet));
+  } else if (!client_gone_) {
+    line_.deliver(packet.signal, packet.message);
+  }
+}
+
+void Pipe::reach_edge(Packet packet) {
+  EdgeProcess* process = machines_.edge(edge_);
+  if (process == nullptr || edge_lost_) return push(down_, Signal::close, {});
+  if (packet.signal == Signal::open) process->pipes.push_back(shared_from_this());
+  machines_.sim().after(
+      0us, edge_, [self = shared_from_this(), packet = std::move(packet)] { self->handle_at_edge(packet); });
+}
+
+void Pipe::handle_at_edge(const Packet& packet) {
+  if (edge_closed_) return;
+  try {
+    if (packet.signal == Signal::open) {
+      push(down_, Signal::open, {});
+      session_ = line_.open_(machines_.edge(edge_)->edge, *this);
+    } else if (packet.signal == Signal::close) {
+      end_session();
+    } else if (packet.message.size() > session_->max_message_bytes()) {
+      throw Refusal(Code::too_large, "the message is too large");
+    } else {
+      session_->on_message(packet.message);
+    }
+  } catch (const Refusal& refusal) {
+    send(protocol::framed(protocol::Goodbye{refusal.code(), refusal.what()}), nullptr);
+    close();
+  }
+}
+
+void Pipe::send(std::string_view frames, const SharedFrame* shared) {
+  if (edge_closed_) return;
+  for (const std::string_view part : {frames, shared == nullptr ? "" : shared->bytes.view()}) {
+    for (wire::Reader reader(part); !reader.rest().empty();) push(down_, Signal::message, take_frame(reader));
+  }
+}
+
+size_t Pipe::unsent() {
+  size_t bytes = 0;
+  for (const Packet& packet : down_) bytes += packet.message.size();
+  const bool buffering = line_.stalled && !line_.offline && !machines_.silent(edge_);
+  return buffering ? bytes - std::min(bytes, kReceiveBuffer) : bytes;
+}
+
+void Pipe::close() {
+  if (std::exchange(edge_closed_, true)) return;
+  push(down_, Signal::close, {});
+  machines_.sim().after(0us, edge_, [self = shared_from_this()] { self->end_session(); });
+}
+
+void Pipe::end_session() {
+  edge_closed_ = true;
+  session_.reset();
+  std::erase(machines_.edge(edge_)->pipes, shared_from_this());
+}
+
+// What a machine without power had not delivered is lost. Its reset is held up until it is back.
+void Pipe::lose_edge() {
+  edge_closed_ = edge_lost_ = true;
+  session_.reset();
+  if (machines_.silent(edge_)) {
+    for (Packet& packet : down_) packet.signal = Signal::close;
+  }
+  push(down_, Signal::close, {});
+}
+
+Line::Line(Machines& machines, client::Client& client, Open open)
+    : machines_(machines), client_(client), open_(std::move(open)) {}
+
+void Line::connect(client::EdgeNumber edge) {
+  pipe_ = std::make_shared<Pipe>(*this, node_id("edge" + std::to_string(edge)));
+  pipe_->to_edge(Pipe::Signal::open);
+}
+
+void Line::disconnect() {
+  pipe_->lose_client();
+  pipe_->to_edge(Pipe::Signal::close);
+  pipe_.reset();
+}
+
+void Line::deliver(Pipe::Signal signal, std::string_view message) {
+  machines_.add_to_digest(message);
+  if (signal == Pipe::Signal::open) {
+    client_.on_open(machines_.now());
+  } else if (signal == Pipe::Signal::close) {
+    client_.on_closed(machines_.now());
+  } else {
+    client_.on_message(machines_.now(), message);
+  }
+  arm();
+}
+
+void Line::arm() {
+  const Time wake = client_.next_wake();
+  if (wake >= armed_) return;
+  armed_ = wake;
+  machines_.sim().after(wake - machines_.now(), [this, wake] {
+    if (armed_ != wake) return;
+    armed_ = kNever;
+    client_.on_wake(machines_.now());
+    arm();
+  });
+}
+
+}  // namespace duelcast::test

@@ -1,0 +1,86 @@
+// A client's network: ordered, delayed connections to the sessions of simulated edges.
+#pragma once
+
+#include "client/client.h"
+#include "sim/machines.h"
+
+namespace duelcast::test {
+
+class Line;
+
+// One connection, from the client's first packet until both ends have let go.
+class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
+ public:
+  enum class Signal : uint8_t { open, message, close };
+
+  Pipe(Line& line, NodeId edge);
+
+  void to_edge(Signal signal, std::string_view message = {}) { push(up_, signal, message); }
+  void lose_client() { client_gone_ = true; }
+  void lose_edge();
+
+  void send(std::string_view frames, const SharedFrame* shared) override;
+  size_t unsent() override;
+  void close() override;
+
+ private:
+  struct Packet {
+    Time due;
+    Signal signal;
+    std::string message;
+  };
+  using Queue = std::deque<Packet>;
+
+  void push(Queue& queue, Signal signal, std::string_view message);
+  void pump_in(Queue& queue, Duration delay);
+  void pump(Queue& queue);
+  bool held_up(const Queue& queue) const;
+  void reach_edge(Packet packet);
+  void handle_at_edge(const Packet& packet);
+  void end_session();
+
+  Line& line_;
+  Machines& machines_;
+  NodeId edge_;
+  std::unique_ptr<Session> session_;
+  Queue up_;
+  Queue down_;
+  bool client_gone_ = false;
+  bool edge_closed_ = false;
+  bool edge_lost_ = false;
+};
+
+class Line final : public client::Transport {
+ public:
+  using Open = std::function<std::unique_ptr<Session>(Edge&, Socket&)>;
+
+  // Edge number `n` is the node "edgeN". The client is not touched before the first connect.
+  Line(Machines& machines, client::Client& client, Open open);
+
+  void connect(client::EdgeNumber edge) override;
+  void send(std::string_view message) override { pipe_->to_edge(Pipe::Signal::message, message); }
+  void disconnect() override;
+
+  // Schedules the client's next wake-up. Call it after each direct call to the client.
+  void arm();
+
+  // Nothing passes either way, and nothing is closed.
+  bool offline = false;
+  // Arrivals wait in the receive buffer.
+  bool stalled = false;
+  // One way. Each packet takes up to a quarter longer.
+  Duration latency = 5ms;
+
+ private:
+  friend class Pipe;
+
+  void deliver(Pipe::Signal signal, std::string_view message);
+
+  Machines& machines_;
+  client::Client& client_;
+  Open open_;
+  std::shared_ptr<Pipe> pipe_;
+  Time armed_ = kNever;
+};
+
+}  // namespace duelcast::test

@@ -1,0 +1,127 @@
+#include "sim/machines.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "delivery/mixer.h"
+#include "delivery/relay.h"
+#include "sim/line.h"
+#include "stage/stage.h"
+#include "tally/tally.h"
+
+namespace duelcast::test {
+
+EdgeProcess::~EdgeProcess() {
+  for (const auto& pipe : pipes) pipe->lose_edge();
+}
+
+Machines::Machines(const Shape& shape, uint64_t seed) : sim_(make_fleet(shape), seed) {
+  sim_.tap = [this](NodeId, NodeId, const Bytes& message) { add_to_digest(message.view()); };
+  for (const auto& [id, member] : sim_.fleet().members()) start(id);
+  for (const auto& [number, cell] : sim_.fleet().cells()) {
+    found_cell(sim_, number);
+    for (const NodeId id : cell.members) back_up(id);
+  }
+}
+
+std::vector<NodeId> Machines::with_role(Role role) const {
+  const auto ids = sim_.fleet().with_role(role);
+  return {ids.begin(), ids.end()};
+}
+
+void Machines::start(NodeId id) {
+  sim_.start(id, [this, id](Node& node) -> std::shared_ptr<void> {
+    Storage& storage = storage_[id];
+    switch (node.self().role) {
+      case Role::relay:
+        return std::make_shared<Relay>(node);
+      case Role::mixer:
+        return std::make_shared<Mixer>(node);
+      case Role::tally:
+        return std::make_shared<Tally>(node, storage.disk);
+      case Role::stage:
+        if (!storage.results) storage.results.emplace();
+        return std::make_shared<Stage>(node, storage.disk, *storage.results);
+      case Role::edge:
+        break;
+    }
+    auto process = std::make_shared<EdgeProcess>(node);
+    edges_[id] = process;
+    return process;
+  });
+}
+
+void Machines::crash(NodeId id, Crash how) {
+  note(member(id).name + (how == Crash::kill ? " is killed" : " loses power"));
+  if (how == Crash::power) powerless_.insert(id);
+  sim_.crash(id, how == Crash::power);
+  if (how == Crash::power) disk(id).lose_power(sim_.rng());
+}
+
+void Machines::restart(NodeId id, DiskState disk) {
+  static constexpr std::array kDisks = {"", " on an old disk", " on an empty disk", " with a flipped bit"};
+  note(member(id).name + " restarts" + kDisks[static_cast<size_t>(disk)]);
+  Storage& storage = storage_.at(id);
+  if (disk == DiskState::old) {
+    const Storage& backup = backups_.at(id);
+    storage.disk = backup.disk;
+    storage.disk.append_error = storage.disk.sync_error = 0;
+    if (backup.results) storage.results = backup.results->copy();
+  } else if (disk == DiskState::empty) {
+    storage = {};
+  } else if (disk == DiskState::flipped_bit) {
+    storage.disk.flip_bit(sim_.rng());
+  }
+  if (disk != DiskState::intact) damaged_.insert(id);
+  powerless_.erase(id);
+  start(id);
+}
+
+void Machines::pause(NodeId id, bool paused) {
+  note(member(id).name + (paused ? " is paused" : " goes on"));
+  sim_.pause(id, paused);
+}
+
+void Machines::cut(NodeId id, bool cut) {
+  note(member(id).name + (cut ? " is cut off" : " is connected again"));
+  if (cut) {
+    cut_.insert(id);
+  } else {
+    cut_.erase(id);
+  }
+  sim_.isolate(id, cut);
+}
+
+void Machines::back_up(NodeId id) {
+  const Storage& storage = storage_.at(id);
+  backups_[id].disk = storage.disk;
+  if (storage.results) backups_[id].results = storage.results->copy();
+}
+
+bool Machines::damaged(NodeId id) {
+  if (!damaged_.contains(id)) return false;
+  if (sim_.running(id) && std::ranges::all_of(replica_of(sim_, id).status(), &LogStatus::voter)) {
+    damaged_.erase(id);
+  }
+  return damaged_.contains(id);
+}
+
+bool Machines::cells_settled() {
+  return std::ranges::all_of(sim_.fleet().cells(),
+                             [&](const auto& cell) { return settled(sim_, cell.first); });
+}
+
+EdgeProcess* Machines::edge(NodeId id) const { return edges_.at(id).lock().get(); }
+
+void Machines::note(const std::string& event) {
+  const std::string line = fmt::format("{:8.3f} {}", to_seconds(now() - began_), event);
+  spdlog::info("{}", line);
+  story_ += line + '\n';
+}
+
+void Machines::add_to_digest(std::string_view message) {
+  digest_ = hash64(message, digest_ + now().time_since_epoch().count());
+}
+
+}  // namespace duelcast::test

@@ -1,0 +1,86 @@
+// The nodes of a simulated fleet, with the real logic of their roles, their disks and what can befall them.
+#pragma once
+
+#include "edge/edge.h"
+#include "stage/results.h"
+#include "support/cells.h"
+
+namespace duelcast::test {
+
+class Pipe;
+
+// One life of an edge, with its client connections.
+struct EdgeProcess {
+  explicit EdgeProcess(Node& node) : edge(node) {}
+  ~EdgeProcess();
+
+  Edge edge;
+  std::vector<std::shared_ptr<Pipe>> pipes;
+};
+
+enum class Crash : uint8_t {
+  // The process dies. Peers see resets, and the disk keeps all that was written.
+  kill,
+  // The machine loses power. Peers hear nothing, and unsynced writes are dropped or torn.
+  power,
+};
+
+enum class DiskState : uint8_t { intact, old, empty, flipped_bit };
+
+class Machines {
+ public:
+  // Starts every node and founds every cell.
+  Machines(const Shape& shape, uint64_t seed);
+
+  Sim& sim() { return sim_; }
+  Time now() const { return sim_.now(); }
+  std::vector<NodeId> with_role(Role role) const;
+  const Member& member(NodeId id) const { return *sim_.fleet().find(id); }
+
+  void crash(NodeId id, Crash how = Crash::kill);
+  void restart(NodeId id, DiskState disk = DiskState::intact);
+  void pause(NodeId id, bool paused = true);
+  // No traffic passes to or from it, that of clients included.
+  void cut(NodeId id, bool cut = true);
+  // Keeps the node's disk as it is now, for DiskState::old. At first that is just after the founding.
+  void back_up(NodeId id);
+  SimDisk& disk(NodeId id) { return storage_.at(id).disk; }
+
+  // Whether it returned with a damaged disk, and is not yet a voter again.
+  bool damaged(NodeId id);
+  bool cells_settled();
+  bool is_cut(NodeId id) const { return cut_.contains(id); }
+  // Whether a connection to it gets no answer at all, not even a refusal.
+  bool silent(NodeId id) const { return is_cut(id) || powerless_.contains(id); }
+  // Null unless it runs.
+  EdgeProcess* edge(NodeId id) const;
+
+  // Adds a line to the story that a failure prints.
+  void note(const std::string& event);
+  const std::string& story() const { return story_; }
+  // Covers every message so far and its time, so two runs with one digest went alike.
+  uint64_t digest() const { return digest_; }
+  void add_to_digest(std::string_view message);
+
+ private:
+  struct Storage {
+    SimDisk disk;
+    std::optional<ResultStore> results;
+  };
+
+  void start(NodeId id);
+
+  std::map<NodeId, Storage> storage_;
+  std::map<NodeId, Storage> backups_;
+  std::map<NodeId, std::weak_ptr<EdgeProcess>> edges_;
+  std::set<NodeId> cut_;
+  std::set<NodeId> powerless_;
+  std::set<NodeId> damaged_;
+  std::string story_;
+  uint64_t digest_ = 0;
+  // After all that its nodes use.
+  Sim sim_;
+  Time began_ = sim_.now();
+};
+
+}  // namespace duelcast::test

@@ -1,0 +1,200 @@
+#include "sim/mischief.h"
+
+#include <cerrno>
+
+namespace duelcast::test {
+
+using Kind = check::Outage::Kind;
+
+std::vector<std::vector<NodeId>> Mischief::groups(Role role) {
+  std::map<CellNumber, std::vector<NodeId>> by_cell;
+  for (const NodeId id : cluster_.with_role(role)) by_cell[cluster_.member(id).cell].push_back(id);
+  std::vector<std::vector<NodeId>> all;
+  for (auto& [cell, nodes] : by_cell) {
+    std::ranges::shuffle(nodes, cluster_.sim().rng());
+    const auto busiest = std::ranges::find(nodes, cluster_.busiest(role, battle_));
+    if (busiest != nodes.end() && chance(2)) std::iter_swap(nodes.begin(), busiest);
+    all.push_back(nodes);
+  }
+  return all;
+}
+
+NodeId Mischief::any_node() {
+  static constexpr std::array kOdds = {Role::edge,  Role::relay, Role::mixer, Role::stage,
+                                       Role::stage, Role::tally, Role::tally};
+  const auto all = groups(kOdds[cluster_.draw(kOdds.size())]);
+  return all[cluster_.draw(all.size())].front();
+}
+
+void Mischief::undo_in(Duration span, std::optional<NodeId> victim, std::function<void()> undo) {
+  ++open_faults_;
+  if (victim) failing_.insert(*victim);
+  cluster_.sim().after(span, [this, victim, undo = std::move(undo)] {
+    undo();
+    --open_faults_;
+    if (victim) failing_.erase(*victim);
+  });
+}
+
+void Mischief::await_undoing() {
+  cluster_.await("the faults' end", [&] { return open_faults_ == 0; });
+}
+
+DiskState Mischief::choose_disk(NodeId id) {
+  const Cell* cell = cluster_.sim().fleet().find_cell(cluster_.member(id).cell);
+  if (cell == nullptr || chance(2)) return DiskState::intact;
+  const size_t others = std::ranges::count_if(
+      cell->members, [&](NodeId other) { return other != id && cluster_.damaged(other); });
+  if (others >= cell->members.size() / 2) return DiskState::intact;
+  static constexpr std::array kDamage = {DiskState::old, DiskState::old, DiskState::empty, DiskState::empty,
+                                         DiskState::flipped_bit};
+  return kDamage[cluster_.draw(kDamage.size())];
+}
+
+void Mischief::crash(NodeId id, Crash how, Duration span) {
+  cluster_.crash(id, how);
+  undo_in(span, id, [this, id] { cluster_.restart(id, choose_disk(id)); });
+}
+
+void Mischief::fail(NodeId id, Duration span) {
+  const uint64_t kind = cluster_.draw(4);
+  if (kind == 0) {
+    cluster_.pause(id);
+    undo_in(span, id, [this, id] { cluster_.pause(id, false); });
+  } else if (kind == 1) {
+    cluster_.cut(id);
+    undo_in(span, id, [this, id] { cluster_.cut(id, false); });
+  } else {
+    crash(id, kind == 2 ? Crash::kill : Crash::power, span);
+  }
+}
+
+void Mischief::fail_disk(NodeId id, Duration span) {
+  SimDisk& disk = cluster_.disk(id);
+  cluster_.note(cluster_.member(id).name + "'s disk fails");
+  (chance(2) ? disk.append_error : disk.sync_error) = chance(2) ? ENOSPC : EIO;
+  undo_in(span, id, [this, id, &disk] {
+    cluster_.note(cluster_.member(id).name + "'s disk works again");
+    disk.append_error = disk.sync_error = 0;
+  });
+}
+
+void Mischief::fail_link(Duration span) {
+  const NodeId from = any_node();
+  const NodeId to = any_node();
+  if (from == to) return;
+  const std::string link = "the link from " + cluster_.member(from).name + " to " + cluster_.member(to).name;
+  if (chance(3)) {
+    cluster_.note(link + " is reset");
+    return cluster_.sim().break_session(from, to);
+  }
+  cluster_.note(link + " is blocked");
+  cluster_.sim().block(from, to, true);
+  undo_in(span, {}, [=, this] {
+    cluster_.note(link + " is open");
+    cluster_.sim().block(from, to, false);
+  });
+}
+
+// A minority cannot reach the rest of its cell, but everybody else reaches both sides.
+void Mischief::split_cell(Duration span) {
+  const std::vector<NodeId> cell = groups(chance(2) ? Role::stage : Role::tally).front();
+  const size_t minority = 1 + cluster_.draw(cell.size() / 2);
+  const auto set = [this, cell, minority](bool split) {
+    for (size_t i = 0; i < minority; ++i) {
+      cluster_.note(cluster_.member(cell[i]).name +
+                    (split ? " is split from its cell" : " is back in its cell"));
+      for (size_t j = minority; j < cell.size(); ++j) {
+        cluster_.sim().block(cell[i], cell[j], split);
+        cluster_.sim().block(cell[j], cell[i], split);
+      }
+    }
+  };
+  set(true);
+  undo_in(span, {}, [set] { set(false); });
+}
+
+void Mischief::step_clock() {
+  const NodeId id = any_node();
+  const bool forward = chance(2);
+  cluster_.note(cluster_.member(id).name + "'s clock steps an hour " + (forward ? "on" : "back"));
+  cluster_.sim().step_wall_clock(id, forward ? 1h : -1h);
+}
+
+// Now and then a message or a disk job takes far longer than usual.
+void Mischief::make_slow() {
+  cluster_.note("links and disks become uneven");
+  Sim& sim = cluster_.sim();
+  undo_in(between(1s, 8s), {}, [&sim, latency = sim.latency, work_time = sim.work_time] {
+    sim.latency = latency;
+    sim.work_time = work_time;
+  });
+  sim.latency = [this](NodeId, NodeId) { return between(100us, chance(40) ? 400ms : 10ms); };
+  sim.work_time = [this](NodeId, Workers) { return between(200us, chance(40) ? 300ms : 15ms); };
+}
+
+void Mischief::fail_minorities() {
+  for (int round = 0; round < 3; ++round) {
+    cluster_.run_for(between(300ms, 2s));
+    if (chance(3)) step_clock();
+    cluster_.back_up(any_node());
+    for (const Role role : kRoles) {
+      if (chance(2)) continue;
+      for (const auto& nodes : groups(role)) {
+        const size_t victims = 1 + cluster_.draw(std::max<size_t>((nodes.size() - 1) / 2, 1));
+        for (size_t i = 0; i < victims; ++i) fail(nodes[i], between(10ms, 3s));
+      }
+    }
+    await_undoing();
+    cluster_.await("the cells to settle", [&] { return cluster_.cells_settled(); });
+  }
+}
+
+void Mischief::cause_outage() {
+  cluster_.run_for(between(500ms, 5s));
+  const Duration span = between(100ms, 7s);
+  const bool blackout = chance(4);
+  const Role lost = kRoles[cluster_.draw(kRoles.size())];
+  for (const Role role : kRoles) {
+    if (!blackout && role != lost) continue;
+    for (const auto& nodes : groups(role)) {
+      const bool majority = !blackout && (role == Role::stage || role == Role::tally);
+      for (size_t i = 0; i < (majority ? nodes.size() / 2 + 1 : nodes.size()); ++i) {
+        blackout ? crash(nodes[i], Crash::power, span) : fail(nodes[i], span);
+      }
+    }
+  }
+  for (const Kind kind : {Kind::tally, Kind::role}) {
+    if (!blackout && (kind == Kind::tally) != (lost == Role::tally)) continue;
+    cluster_.recorder().begin_outage(kind, cluster_.now());
+    undo_in(span, {}, [this, kind] { cluster_.recorder().end_outage(kind, cluster_.now()); });
+  }
+  await_undoing();
+  // Long enough for the bar to be judged again.
+  cluster_.run_for(3500ms);
+}
+
+void Mischief::run_wild() {
+  cluster_.run_for(between(0s, 2s));
+  cluster_.recorder().begin_outage(Kind::partition, cluster_.now());
+  if (chance(2)) make_slow();
+  const Duration gap = between(200ms, 1500ms);
+  for (const Time end = cluster_.now() + 8s; cluster_.now() < end; cluster_.run_for(between(0ms, gap))) {
+    const Duration span = between(1ms, chance(2) ? 400ms : 3s);
+    const NodeId id = any_node();
+    const uint64_t kind = cluster_.draw(12);
+    if (kind < 2) {
+      fail_link(span);
+    } else if (kind < 4) {
+      split_cell(span);
+    } else if (kind == 4) {
+      chance(2) ? step_clock() : cluster_.back_up(id);
+    } else if (!failing_.contains(id)) {
+      kind == 5 ? fail_disk(id, span) : fail(id, span);
+    }
+  }
+  await_undoing();
+  cluster_.recorder().end_outage(Kind::partition, cluster_.now());
+}
+
+}  // namespace duelcast::test

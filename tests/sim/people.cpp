@@ -1,0 +1,122 @@
+#include "sim/people.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+namespace duelcast::test {
+
+client::Edges edges_from(const Machines& machines, client::EdgeNumber first) {
+  std::vector<client::EdgeNumber> edges(machines.with_role(Role::edge).size());
+  std::iota(edges.begin(), edges.end(), 0);
+  std::swap(edges.front(), edges.at(first));
+  return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
+}
+
+SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant)
+    : machines_(machines),
+      witness_(recorder),
+      line_(
+          machines, viewer_,
+          [grant = std::move(grant)](Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
+      viewer_(line_, edges_from(machines, edge), machines.sim().rng()(), *this, &witness_) {}
+
+void SimViewer::join(const BattleId& battle, Layout layout) {
+  viewer_.join(machines_.now(), battle, layout, {machines_.now()});
+  line_.arm();
+}
+
+bool SimViewer::switch_to(Layout layout) {
+  const bool tapped = viewer_.switch_to(machines_.now(), layout, {machines_.now()});
+  line_.arm();
+  return tapped;
+}
+
+VoteId SimViewer::vote(HostNumber host) {
+  const VoteId id{machines_.sim().rng()(), machines_.sim().rng()()};
+  viewer_.vote(machines_.now(), viewer_.battle(), id, host);
+  line_.arm();
+  return id;
+}
+
+void SimViewer::resend(const client::Cast& cast) {
+  viewer_.resend(machines_.now(), cast);
+  line_.arm();
+}
+
+void SimViewer::close() { viewer_.close(machines_.now()); }
+
+void SimViewer::stall(bool stalled) {
+  line_.stalled = stalled;
+  witness_.set_stalled(machines_.now(), stalled);
+  viewer_.set_stalled(machines_.now(), stalled);
+  line_.arm();
+}
+
+void SimViewer::go_offline(bool offline) {
+  line_.offline = offline;
+  if (!offline) viewer_.reconnect(machines_.now());
+  stall(offline);
+}
+
+void SimViewer::on_segment(Time /*now*/, const client::Arrival& segment) {
+  segments.push_back(wire::decode<Segment>(segment.bytes.substr(1)));
+}
+
+void SimViewer::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> /*next*/) {
+  run_ends.push_back(code);
+  if (code != Code::ok && code != Code::ended) machines_.note("a run ends: " + std::string(name_of(code)));
+  if (after_run) after_run(code);
+}
+
+void SimViewer::on_switched(Time /*now*/, const client::Tap& /*tap*/, Code code) { switches.push_back(code); }
+
+void SimViewer::on_vote_answered(Time /*now*/, const client::Cast& cast, VoteAnswer answer) {
+  answers[cast.vote.id] = answer;
+  if (after_answer) after_answer(cast, answer);
+}
+
+void SimViewer::on_connection_lost(Time /*now*/, const Error& error) {
+  ++lost_connections;
+  spdlog::debug("a viewer goes to edge{}: {}", viewer_.edge(), error.message);
+}
+
+SimHost::SimHost(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge,
+                 const BattleId& battle, const std::string& id)
+    : machines_(machines),
+      recorder_(recorder),
+      battle_(battle),
+      line_(machines, host_,
+            [grant = Grant{battle, "", id}](Edge& door, Socket& socket) {
+              return door.open_host(socket, grant);
+            }),
+      host_(line_, edges_from(machines, edge), machines.sim().rng()(), *this) {
+  host_.feed(machines.now(), battle);
+  line_.arm();
+}
+
+void SimHost::go_offline(bool offline) {
+  line_.offline = offline;
+  host_.set_stalled(machines_.now(), offline);
+  if (!offline) host_.reconnect(machines_.now());
+  line_.arm();
+}
+
+void SimHost::on_feed_started(Time /*now*/, const protocol::FeedStarted& feed) {
+  if (!std::exchange(feed_, feed)) send_chunk();
+}
+
+void SimHost::on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& answer) {
+  if (answer.code == Code::ok) ++chunks_saved;
+}
+
+void SimHost::send_chunk() {
+  if (stopped) return;
+  const Duration length = feed_->media.segment();
+  if (!line_.offline) {
+    host_.send_chunk(recorder_.capture(battle_, feed_->host, feed_->media, machines_.now() - length));
+  }
+  machines_.sim().after(length, [this] { send_chunk(); });
+}
+
+}  // namespace duelcast::test

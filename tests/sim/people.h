@@ -1,0 +1,82 @@
+// The real clients on simulated lines, with what a story wants to know of them.
+#pragma once
+
+#include "check/witness.h"
+#include "client/host.h"
+#include "sim/line.h"
+
+namespace duelcast::test {
+
+// Every edge, with `first` in front.
+client::Edges edges_from(const Machines& machines, client::EdgeNumber first);
+
+class SimViewer final : private client::ViewerListener {
+ public:
+  SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant);
+
+  void join(const BattleId& battle, Layout layout);
+  bool switch_to(Layout layout);
+  VoteId vote(HostNumber host);
+  // Sends a vote that was first sent elsewhere, or a duplicate.
+  void resend(const client::Cast& cast);
+  void close();
+  // It stops reading, with the connection open.
+  void stall(bool stalled);
+  // It drops off the network without closing. Back on it, it connects anew.
+  void go_offline(bool offline);
+
+  const client::Viewer& client() const { return viewer_; }
+  Line& line() { return line_; }
+
+  // In order of arrival.
+  std::vector<Segment> segments;
+  std::vector<Code> switches;
+  std::vector<Code> run_ends;
+  std::map<VoteId, VoteAnswer> answers;
+  size_t lost_connections = 0;
+
+  std::function<void(Code)> after_run;
+  std::function<void(const client::Cast&, VoteAnswer)> after_answer;
+
+ private:
+  void on_segment(Time now, const client::Arrival& segment) override;
+  void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
+  void on_switched(Time now, const client::Tap& tap, Code code) override;
+  void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
+  void on_connection_lost(Time now, const Error& error) override;
+
+  Machines& machines_;
+  check::Witness witness_;
+  Line line_;
+  client::Viewer viewer_;
+};
+
+// Sends a chunk for each segment duration until its feed is over.
+class SimHost final : private client::HostListener {
+ public:
+  SimHost(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, const BattleId& battle,
+          const std::string& id);
+
+  // Its frames of that time are never sent.
+  void go_offline(bool offline);
+
+  Line& line() { return line_; }
+
+  size_t chunks_saved = 0;
+  std::optional<Error> stopped;
+
+ private:
+  void on_feed_started(Time now, const protocol::FeedStarted& feed) override;
+  void on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) override;
+  void on_stopped(Time /*now*/, const Error& error) override { stopped = error; }
+  void send_chunk();
+
+  Machines& machines_;
+  check::Recorder& recorder_;
+  BattleId battle_;
+  std::optional<protocol::FeedStarted> feed_;
+  Line line_;
+  client::Host host_;
+};
+
+}  // namespace duelcast::test
