@@ -9,6 +9,10 @@ namespace {
 // the picture by a period.
 constexpr Duration kJitter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
+// Longer than an election, and well within the 3 s by which the bar may trail.
+constexpr Duration kOutage = 1200ms;
+constexpr Duration kLeastWaitForCounts = 100ms;
+constexpr Duration kLongestWaitForCounts = 600ms;
 
 }  // namespace
 
@@ -55,7 +59,20 @@ void Cutter::schedule(const Staged& staged, Clock& clock) {
   if (staged.battle.phase == Phase::voting && left < staged.period()) clock.close.set(staged.cut_at + left);
 }
 
+// After an outage of the stage, the counts in hand lack the votes answered meanwhile, so the first cut gives
+// the lanes a moment to report. A stepped wall clock can cost one cut that moment, and no more.
+bool Cutter::waits_for_counts(const Staged& staged, Clock& clock) const {
+  const WallMs last_cut = staged.timeline.cuts.rbegin()->second.header.cut_ms;
+  const std::chrono::milliseconds gap(static_cast<int64_t>(term_.node.world().wall_ms() - last_cut));
+  if (abs(gap) < staged.period() + kOutage) return false;
+  const Time now = term_.node.now();
+  if (now - clock.waiting_since > kOutage) clock.waiting_since = now;
+  return now - clock.waiting_since <
+         (scorer_.stale(staged.battle) ? kLongestWaitForCounts : kLeastWaitForCounts);
+}
+
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
+  if (waits_for_counts(staged, clock)) return clock.cut.set_in(kLeastWaitForCounts);
   scorer_.propose_counts(staged.serial());
   term_.propose(step::MakeCut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)});
 }

@@ -21,6 +21,7 @@ class Cutter : public Observer {
     Clock(Cutter& cutter, const Staged& staged);
 
     Time slot;
+    Time waiting_since;
     Timer cut;
     Timer close;
     // By seat: when the newest chunk came, and for how many cuts in a row one was to spare.
@@ -29,6 +30,7 @@ class Cutter : public Observer {
   };
 
   void schedule(const Staged& staged, Clock& clock);
+  bool waits_for_counts(const Staged& staged, Clock& clock) const;
   void propose_cut(const Staged& staged, Clock& clock);
   uint8_t pick_skips(const Staged& staged, Clock& clock) const;
 
