@@ -14,7 +14,13 @@ constexpr size_t kAnswersInFrame = 30;
 
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
 
-bool Outlet::congested() { return socket_.unsent() > since_segment_; }
+bool Outlet::congested(Time now) {
+  const Flight flight = socket_.flight();
+  if (flight.unsent > since_segment_) return true;
+  if (std::exchange(resends_, flight.resends) == flight.resends) return false;
+  pacer_.delivered_late(now - flight.since_delivery);
+  return pacer_.segment_time(0) > now;
+}
 
 Time Outlet::take(Time now, std::string& out) {
   while (!messages_.empty()) {

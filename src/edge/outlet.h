@@ -24,8 +24,9 @@ class Outlet {
   bool flooded() const;
   Time last_sent() const { return last_sent_; }
 
-  // Whether the last segment has yet to reach the viewer's machine.
-  bool congested();
+  // Whether the last segment has yet to reach the viewer's machine, or did so too late for the next to go
+  // now.
+  bool congested(Time now);
   // Sends `prefix` and the segment, with the small messages that may go along.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
@@ -42,7 +43,8 @@ class Outlet {
   // Whole frames, each shorter than 126 bytes.
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;
-  size_t since_segment_ = 0;
+  uint32_t since_segment_ = 0;
+  uint32_t resends_ = 0;
   Time last_sent_;
 };
 

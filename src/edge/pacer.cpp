@@ -24,6 +24,8 @@ void Pacer::resume(Time last_segment) {
   paid_until_ = std::max(paid_until_, last_segment + depth());
 }
 
+void Pacer::delivered_late(Time when) { resume(when - from_seconds(kJitterS)); }
+
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
 double Pacer::rate() const {
   return (kCap * kWindowS - kSegmentShare * segment_ms_ / 1000 - kMessageBurstS) / (kWindowS + kJitterS);

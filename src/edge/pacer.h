@@ -15,6 +15,8 @@ class Pacer {
   void set_rendition(const Media& media, size_t rung);
   // A segment arrived at this time on an earlier connection.
   void resume(Time last_segment);
+  // The network held up the last segment, which arrived as if sent at this time.
+  void delivered_late(Time when);
 
   // The earliest times at which these bytes may go.
   Time segment_time(size_t bytes) const;

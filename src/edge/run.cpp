@@ -190,7 +190,7 @@ Time Run::try_send(Time now, Index index) {
   if (tap_ && wanted == nullptr) due = std::max(due, needed_at_ - kBufferKept);
   if (due > now) return next_send_ = due;
 
-  if (outlet_.congested()) {
+  if (outlet_.congested(now)) {
     held_up_since_ = std::min(held_up_since_, now);
     if (auto_size_ && auto_size_->wants_lower(now - held_up_since_)) step_size(now, false);
     return now + kSocketPoll;

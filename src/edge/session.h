@@ -14,6 +14,16 @@ struct SharedFrame {
   mutable std::shared_ptr<void> transport_copy;
 };
 
+// How the bytes that were sent to a client have fared.
+struct Flight {
+  // As Socket::unsent.
+  size_t unsent = 0;
+  // Rises whenever the network has lost something.
+  uint32_t resends = 0;
+  // How long ago the last delivered bytes would have been sent, had nothing held them up.
+  Duration since_delivery{};
+};
+
 // A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.
 class Socket {
  public:
@@ -22,6 +32,7 @@ class Socket {
   virtual void send(std::string_view frames, const SharedFrame* shared = nullptr) = 0;
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
+  virtual Flight flight() { return {unsent()}; }
   // Closes after what was sent. No more messages come, and the session is destroyed later.
   virtual void close() = 0;
 };

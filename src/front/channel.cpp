@@ -1,6 +1,8 @@
 #include "front/channel.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/ioctl.h>
@@ -106,6 +108,16 @@ size_t Channel::unacknowledged() const {
   int bytes = 0;
   ::ioctl(socket_.get(), SIOCOUTQ, &bytes);
   return tls_ ? tls_->plain_bytes(bytes) : bytes;
+}
+
+// One system call, unless bytes are still on their way.
+Flight Channel::flight() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 ? 0 : unacknowledged(),
+          info.tcpi_total_retrans,
+          std::chrono::milliseconds(info.tcpi_last_ack_recv) + Duration(info.tcpi_min_rtt)};
 }
 
 ssize_t Channel::tls_outcome(int result) const {

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "edge/session.h"
 #include "front/descriptor.h"
 
 namespace duelcast::front {
@@ -36,6 +37,7 @@ class Channel {
   void end_writing();
   // Bytes that the kernel holds and the client has not acknowledged, without TLS's own.
   size_t unacknowledged() const;
+  Flight flight() const;
 
  private:
   struct Tls;

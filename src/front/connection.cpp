@@ -13,6 +13,12 @@ Connection::Connection(Poller& poller, Channel channel) : poller_(poller), chann
   update_watch();
 }
 
+Flight Connection::flight() const {
+  Flight flight = channel_.flight();
+  if (backlog_) flight.unsent += backlog_->bytes;
+  return flight;
+}
+
 Connection::~Connection() {
   --poller_.traffic().connections;
   if (backlog_) poller_.traffic().backlog_bytes -= backlog_->bytes;

@@ -44,6 +44,7 @@ class Connection : public Pollable {
   bool plain() const { return channel_.plain(); }
   bool blocked() const { return backlog_ != nullptr; }
   size_t unacknowledged() const { return (backlog_ ? backlog_->bytes : 0) + channel_.unacknowledged(); }
+  Flight flight() const;
 
   Poller& poller_;
 

@@ -59,6 +59,7 @@ class WebSocket final : public Connection, public Socket {
   }
 
   size_t unsent() override { return unacknowledged(); }
+  Flight flight() override { return Connection::flight(); }
 
   void close() override {
     write(close_frame(close_code::normal));

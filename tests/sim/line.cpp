@@ -34,18 +34,18 @@ void Pipe::pump_in(Queue& queue, Duration delay) {
   machines_.sim().after(delay, [self = shared_from_this(), &queue] { self->pump(queue); });
 }
 
-bool Pipe::held_up(const Queue& queue) const {
-  return line_.offline || machines_.silent(edge_) || (&queue == &down_ && line_.stalled && !client_gone_);
-}
+bool Pipe::path_down() const { return line_.offline || machines_.silent(edge_); }
 
 void Pipe::pump(Queue& queue) {
-  if (held_up(queue)) return pump_in(queue, kRetransmit);
+  if (&queue == &down_ && path_down()) ++resends_;
+  if (path_down() || (&queue == &down_ && line_.stalled && !client_gone_)) return pump_in(queue, kRetransmit);
   Packet packet = std::move(queue.front());
   queue.pop_front();
   if (!queue.empty()) pump_in(queue, queue.front().due - machines_.now());
   if (&queue == &up_) {
     reach_edge(std::move(packet));
   } else if (!client_gone_) {
+    delivered_ = machines_.now();
     line_.deliver(packet.signal, packet.message);
   }
 }
@@ -87,9 +87,11 @@ void Pipe::send(std::string_view frames, const SharedFrame* shared) {
 size_t Pipe::unsent() {
   size_t bytes = 0;
   for (const Packet& packet : down_) bytes += packet.message.size();
-  const bool buffering = line_.stalled && !line_.offline && !machines_.silent(edge_);
+  const bool buffering = line_.stalled && !path_down();
   return buffering ? bytes - std::min(bytes, kReceiveBuffer) : bytes;
 }
+
+Flight Pipe::flight() { return {unsent(), resends_, machines_.now() - delivered_ + line_.latency}; }
 
 void Pipe::close() {
   if (std::exchange(edge_closed_, true)) return;

@@ -21,6 +21,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
 
   void send(std::string_view frames, const SharedFrame* shared) override;
   size_t unsent() override;
+  Flight flight() override;
   void close() override;
 
  private:
@@ -34,7 +35,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void push(Queue& queue, Signal signal, std::string_view message);
   void pump_in(Queue& queue, Duration delay);
   void pump(Queue& queue);
-  bool held_up(const Queue& queue) const;
+  bool path_down() const;
   void reach_edge(Packet packet);
   void handle_at_edge(const Packet& packet);
   void end_session();
@@ -45,6 +46,8 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   std::unique_ptr<Session> session_;
   Queue up_;
   Queue down_;
+  Time delivered_;
+  uint32_t resends_ = 0;
   bool client_gone_ = false;
   bool edge_closed_ = false;
   bool edge_lost_ = false;
