@@ -46,7 +46,7 @@ void Client::reconnect(Time now) {
 void Client::fail(Time now, const Error& error) {
   const bool was_open = connected();
   stop();
-  if (!is_transient(error.code)) {
+  if (!goes_on_after(error.code)) {
     stopped(now, error);
     return;
   }

@@ -87,6 +87,7 @@ class Client {
   virtual void received(Time now, uint8_t type, std::string_view message) = 0;
   // An open connection is gone, and another will be tried.
   virtual void lost(Time now, const Error& error) = 0;
+  virtual bool goes_on_after(Code code) { return is_transient(code); }
   virtual void stopped(Time now, const Error& error) = 0;
   virtual void counted(Time /*now*/, size_t /*bytes*/) {}
   // How long the edge may be silent now, if it owes anything.

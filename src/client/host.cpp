@@ -8,6 +8,7 @@ Host::Host(Transport& transport, Edges edges, uint64_t seed, HostListener& liste
 void Host::feed(Time now, const BattleId& battle) {
   close();
   battle_ = battle;
+  unconfirmed_ = 0;
   start(now);
 }
 
@@ -43,8 +44,14 @@ void Host::received(Time now, uint8_t type, std::string_view message) {
 }
 
 void Host::lost(Time now, const Error& error) {
-  started_ = false;
+  if (!std::exchange(started_, false) && error.code != Code::displaced) ++unconfirmed_;
   listener_.on_connection_lost(now, error);
+}
+
+bool Host::goes_on_after(Code code) {
+  if (code != Code::displaced || unconfirmed_ == 0) return is_transient(code);
+  --unconfirmed_;
+  return true;
 }
 
 void Host::stopped(Time now, const Error& error) {

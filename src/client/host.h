@@ -35,6 +35,7 @@ class Host final : public Client {
   void opened(Time now) override;
   void received(Time now, uint8_t type, std::string_view message) override;
   void lost(Time now, const Error& error) override;
+  bool goes_on_after(Code code) override;
   void stopped(Time now, const Error& error) override;
   std::optional<Duration> patience() const override { return segment_ + kSilenceMargin; }
   Time next_deadline() const override { return kNever; }
@@ -45,6 +46,8 @@ class Host final : public Client {
   Duration segment_ = 1s;
   std::optional<protocol::Chunk> waiting_;
   uint32_t next_number_ = 0;
+  // Connections given up before FeedStarted. Each may yet start, and so displace a later one.
+  uint32_t unconfirmed_ = 0;
   bool started_ = false;
 };
 

@@ -46,5 +46,18 @@ TEST_F(HostTest, DoesNotFightBackWhenDisplaced) {
   EXPECT_EQ(attempts.size(), 1);
 }
 
+TEST_F(HostTest, ComesBackOnceIfItsOwnAbandonedConnectionMayHaveDisplacedIt) {
+  host_.feed(now, kBattle);
+  accept(host_);
+  pass(host_, 1300ms);
+  start_feed();
+  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  EXPECT_EQ(stopped_, Code::ok);
+
+  start_feed();
+  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  EXPECT_EQ(stopped_, Code::displaced);
+}
+
 }  // namespace
 }  // namespace duelcast::test

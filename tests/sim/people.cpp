@@ -110,6 +110,11 @@ void SimHost::on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& answe
   if (answer.code == Code::ok) ++chunks_saved;
 }
 
+void SimHost::on_stopped(Time /*now*/, const Error& error) {
+  stopped = error;
+  if (error.code != Code::ended) machines_.note("a feed stops: " + error.message);
+}
+
 void SimHost::send_chunk() {
   if (stopped) return;
   const Duration length = feed_->media.segment();

@@ -68,7 +68,7 @@ class SimHost final : private client::HostListener {
  private:
   void on_feed_started(Time now, const protocol::FeedStarted& feed) override;
   void on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) override;
-  void on_stopped(Time /*now*/, const Error& error) override { stopped = error; }
+  void on_stopped(Time /*now*/, const Error& error) override;
   void send_chunk();
 
   Machines& machines_;
