@@ -5,6 +5,7 @@ install(TARGETS duelcast)
 install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
+install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
 # The unit names /usr/bin, so it belongs to the package alone.
 install(FILES packaging/duelcast.service DESTINATION /lib/systemd/system COMPONENT systemd EXCLUDE_FROM_ALL)
 

@@ -91,7 +91,9 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   const size_t cells_before = file.cells.size();
   const std::vector<FleetMachine> machines = machines_for(options, file);
   grow(file, wanted_shape(command, options, file));
-  const bool new_cells = file.cells.size() > cells_before;
+  std::string new_cells;
+  for (size_t i = cells_before; i < file.cells.size(); ++i)
+    new_cells += fmt::format(" {}", file.cells[i].number);
   place_on_machines(file, machines);
   for (const std::string& name : options.remove) remove_drained(file, name);
   file.save(options.path);
@@ -102,7 +104,7 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
     fmt::print("No node is needed on {}\n", machine.name);
   }
   fmt::print("Copy it to every machine{}.\n",
-             new_cells ? ", start the nodes, then run `duelcast found`" : "");
+             new_cells.empty() ? "" : ", start the nodes, then run `duelcast found" + new_cells + "`");
 }
 
 }  // namespace

@@ -41,7 +41,11 @@ uint64_t RealWorld::random() {
 
 void RealWorld::work(Workers workers, std::function<void()> job, std::function<void()> done) {
   Pool& pool = pools_[static_cast<size_t>(workers)];
-  if (!pool.threads) pool.threads.emplace(workers == Workers::mixing ? node_.settings().mixer_threads : 1);
+  if (const size_t size = workers == Workers::mixing ? node_.settings().mixer_threads : 1;
+      pool.size != size) {
+    if (pool.threads) pool.threads->join();
+    pool.threads.emplace(pool.size = size);
+  }
   ++pool.open_jobs;
   post(*pool.threads, [this, &pool, job = std::move(job), done = std::move(done)]() mutable {
     std::exchange(job, nullptr)();

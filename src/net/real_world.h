@@ -33,6 +33,7 @@ class RealWorld : public World {
   struct Pool {
     // Started at the first job, as most roles need one kind or none.
     std::optional<boost::asio::thread_pool> threads;
+    size_t size = 0;
     size_t open_jobs = 0;
   };
 

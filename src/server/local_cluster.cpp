@@ -94,7 +94,8 @@ void LocalCluster::pause(const std::string& name, bool paused) {
 void LocalCluster::wait_until_ready(Duration limit) {
   repeat_until_done(limit, [this]() -> std::string {
     throw_if_one_died(*children_);
-    const std::vector<std::string> names = children_->wanted();
+    std::vector<std::string> names = children_->wanted();
+    std::erase_if(names, [this](const std::string& name) { return file_.node(name).member.draining; });
     const std::vector<Result<HttpAnswer>> answers = ask_nodes(file_, names, "/readyz");
     std::vector<std::string> waiting;
     for (size_t i = 0; i < names.size(); ++i) {

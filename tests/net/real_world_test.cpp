@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <numeric>
 
 #include "net/live_node.h"
@@ -32,6 +33,22 @@ TEST_F(RealWorldTest, JobsRunInOrderOffTheLoopAndFinishOnIt) {
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(ran, expected);
   EXPECT_EQ(finished, expected);
+}
+
+TEST_F(RealWorldTest, TheMixingPoolFollowsItsSetting) {
+  std::latch all_at_once(3);
+  int open = 4;
+  const auto done = [&] {
+    if (--open == 0) world.stop();
+  };
+  world.work(
+      Workers::mixing, [] {}, done);
+  world.node().change_fleet(make_fleet({.relays = 2, .settings = {.mixer_threads = 3}}));
+  for (int i = 0; i < 3; ++i)
+    world.work(
+        Workers::mixing, [&] { all_at_once.arrive_and_wait(); }, done);
+  world.run();
+  EXPECT_EQ(open, 0);
 }
 
 TEST_F(RealWorldTest, ATimerNeverFiresEarly) {

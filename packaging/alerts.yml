@@ -1,0 +1,44 @@
+# Example Prometheus rules. They expect a job named "duelcast" that scrapes every node's admin port.
+groups:
+  - name: duelcast
+    rules:
+      - alert: NodeDown
+        expr: up{job="duelcast"} == 0
+        for: 30s
+      - alert: NodeWaits
+        expr: duelcast_ready == 0
+        for: 1m
+      - alert: CellHasNoLeader
+        expr: duelcast_log_leaderless > 0
+        for: 5s
+        labels: {severity: page}
+        annotations: {summary: "Votes or pictures have stopped. Run `duelcast status`."}
+      - alert: FinalLost
+        expr: increase(duelcast_stage_finals_lost_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "A tally cell lost counted votes, so a battle has no result."}
+      - alert: DiskFailing
+        expr: duelcast_log_disk_failing == 1
+        for: 10s
+        labels: {severity: page}
+      - alert: FleetFileRefused
+        expr: duelcast_fleet_file_refused == 1
+        for: 1m
+      - alert: RunsBroken
+        expr: sum(rate(duelcast_runs_broken_total[5m])) * 60 > 0.001 * sum(duelcast_viewers)
+      - alert: SegmentsLate
+        expr: sum(rate(duelcast_segments_late_total[5m])) > 0.01 * sum(rate(duelcast_segments_sent_total[5m]))
+      - alert: SwitchesRefused
+        expr: sum(rate(duelcast_switches_total{outcome="refused"}[5m])) > 0.01 * sum(rate(duelcast_switches_total[5m]))
+        annotations: {summary: "Add mixers if duelcast_mixer_load_share is high."}
+      - alert: JoinsRefused
+        expr: sum(rate(duelcast_joins_total{outcome="refused"}[5m])) > 0.05 * sum(rate(duelcast_joins_total[5m]))
+      - alert: VotesShed
+        expr: rate(duelcast_tally_votes_shed_total[1m]) > 0 or rate(duelcast_edge_votes_shed_total[1m]) > 0
+        for: 1m
+      - alert: LinkBacklog
+        expr: duelcast_link_queued_bytes > 32e6
+        for: 30s
+      - alert: WebhooksWaiting
+        expr: duelcast_stage_webhooks_waiting > 0 and on(instance) rate(duelcast_webhook_posts_total{outcome="failed"}[10m]) > 0
+        for: 10m
