@@ -2,12 +2,35 @@
 
 namespace duelcast::check {
 
+void SwitchGroup::add(const TimedTap& tap) {
+  ++count;
+  if (tap.code == Code::ok) {
+    to_arrival.add(tap.arrived - tap.tap.intent.scheduled);
+    to_display.add(tap.displayed - tap.tap.intent.scheduled);
+  } else if (tap.code == Code::superseded || tap.code == Code::ended) {
+    ++untimed;
+  } else {
+    ++refusals;
+    ++to_arrival.infinite;
+    ++to_display.infinite;
+  }
+}
+
 void SwitchGroup::merge(const SwitchGroup& other) {
   count += other.count;
   refusals += other.refusals;
   untimed += other.untimed;
   to_arrival.merge(other.to_arrival);
   to_display.merge(other.to_display);
+}
+
+void Timings::add_tap(const TimedTap& tap, std::span<const WallMs> hits) {
+  for (const WallMs fault : hits) fault_hit[fault].add(tap);
+  if (!hits.empty()) return;
+  all.add(tap);
+  if ((tap.tap.intent.marks & kStorm) != 0) storm.add(tap);
+  if ((tap.tap.intent.marks & kCold) != 0) cold.add(tap);
+  if ((tap.tap.intent.marks & kSmall) != 0) small.add(tap);
 }
 
 double Timings::stall_share() const {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "check/histogram.h"
-#include "model/ids.h"
+#include "client/viewer.h"
 
 namespace duelcast::check {
 
@@ -16,6 +16,19 @@ inline constexpr uint8_t kSmall = 4;
 // For a join that follows the end of a battle.
 inline constexpr uint8_t kAfterEnd = 8;
 
+inline constexpr Duration kAfterFault = 5s;
+
+// A tap with its answer.
+struct TimedTap {
+  client::Tap tap;
+  Code code = Code::ok;
+  Time arrived = kNever;
+  Time displayed = kNever;
+
+  // Whether it was not yet displayed at a fault, or tapped soon after it.
+  bool overlaps(Time fault) const { return displayed > fault && tap.intent.scheduled <= fault + kAfterFault; }
+};
+
 struct SwitchGroup {
   uint64_t count = 0;
   uint64_t refusals = 0;
@@ -24,6 +37,7 @@ struct SwitchGroup {
   Histogram to_arrival;
   Histogram to_display;
 
+  void add(const TimedTap& tap);
   void merge(const SwitchGroup& other);
 };
 
@@ -51,6 +65,8 @@ struct Timings {
   uint64_t stalled_us = 0;
   uint64_t broken_runs = 0;
 
+  // Adds it to the groups of the faults that hit it, or else to those of its marks.
+  void add_tap(const TimedTap& tap, std::span<const WallMs> hits);
   double stall_share() const;
   void merge(const Timings& other);
 };

@@ -8,7 +8,6 @@ namespace duelcast::check {
 namespace {
 
 constexpr Duration kSwitchLimit = 2s;
-constexpr Duration kAfterFault = 5s;
 // The time to read what waited in the receive buffer during a stall.
 constexpr Duration kAfterStall = 1s;
 // A viewer has caught up once segments come this soon after their cuts.
@@ -24,8 +23,6 @@ bool satisfies(Layout given, Layout asked) {
   given.size &= ~protocol::kAutoSize;
   return given.landscape() == wanted.landscape() && given.rung() <= wanted.rung();
 }
-
-bool is_overtaken(Code code) { return code == Code::superseded || code == Code::ended; }
 
 }  // namespace
 
@@ -182,47 +179,28 @@ void Witness::check_switch(Time now, const client::Arrival& segment, Time displa
 }
 
 void Witness::time_taps_displayed_by(Time by) {
-  std::erase_if(answered_, [&](const Answered& answered) {
+  std::erase_if(answered_, [&](const TimedTap& answered) {
     if (answered.displayed <= by) time_tap(answered);
     return answered.displayed <= by;
   });
 }
 
-void Witness::time_tap(const Answered& answered) {
-  const Time tapped = answered.tap.intent.scheduled;
-  const auto add = [&](SwitchGroup& group) {
-    ++group.count;
-    if (answered.code == Code::ok) {
-      group.to_arrival.add(answered.arrived - tapped);
-      group.to_display.add(answered.displayed - tapped);
-    } else if (is_overtaken(answered.code)) {
-      ++group.untimed;
-    } else {
-      ++group.refusals;
-      ++group.to_arrival.infinite;
-      ++group.to_display.infinite;
-    }
-  };
+void Witness::time_tap(const TimedTap& answered) {
   Timings& timings = recorder_.record().timings;
-  if (impaired_) return add(timings.impaired);
-  if (disturbed(tapped, answered.displayed)) return add(timings.in_outage);
-  bool hit = false;
+  if (impaired_) return timings.impaired.add(answered);
+  if (disturbed(answered.tap.intent.scheduled, answered.displayed)) return timings.in_outage.add(answered);
+  if (diverted_) return diverted_(answered);
+  std::vector<WallMs> hits;
   for (const Time fault : faults_) {
-    if (answered.displayed <= fault || tapped > fault + kAfterFault) continue;
-    add(timings.fault_hit[recorder_.wall(fault)]);
-    hit = true;
+    if (answered.overlaps(fault)) hits.push_back(recorder_.wall(fault));
   }
-  if (hit) return;
-  add(timings.all);
-  if ((answered.tap.intent.marks & kStorm) != 0) add(timings.storm);
-  if ((answered.tap.intent.marks & kCold) != 0) add(timings.cold);
-  if ((answered.tap.intent.marks & kSmall) != 0) add(timings.small);
+  timings.add_tap(answered, hits);
 }
 
 void Witness::on_vote(Time /*now*/, const client::Cast& cast) { recorder_.vote_sent(cast); }
 
 void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
-  recorder_.vote_answered(now, cast, answer, !impaired_ && !stalled_since(cast.first_sent));
+  recorder_.vote_answered(now, cast, answer, times_vote(cast));
 }
 
 // A message is metered once it has been handled, because a segment may change the rung in force.

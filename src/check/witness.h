@@ -20,9 +20,13 @@ class Witness final : public client::ViewerListener {
   void set_stalled(Time now, bool stalled);
   // A node that served its battle or connection fails at `at`. Call it then, or up to 5 s before.
   void hit_by_fault(Time at);
+  // For an owner that groups taps later, with Timings::add_tap: it gets all but `impaired` and `in_outage`.
+  void divert_taps(std::function<void(const TimedTap&)> take) { diverted_ = std::move(take); }
   // It has waited in vain for the final.
   void give_up_on_final(Time now);
 
+  // False if the viewer's own link may have held the vote up.
+  bool times_vote(const client::Cast& cast) const { return !impaired_ && !stalled_since(cast.first_sent); }
   // How long after its cut the last segment came, less the least such time in this run.
   Duration behind_by() const { return lag_ - least_lag_; }
 
@@ -37,21 +41,12 @@ class Witness final : public client::ViewerListener {
   void on_bytes(Time now, size_t bytes) override;
 
  private:
-  // A tap with its answer. It waits here until it is displayed, as a fault before then changes its group.
-  struct Answered {
-    client::Tap tap;
-    Code code = Code::ok;
-    // Both are the time of the answer, unless the code is ok.
-    Time arrived;
-    Time displayed;
-  };
-
   void check_order(const client::Arrival& segment);
   void check_switch(Time now, const client::Arrival& segment, Time displayed);
   void check_answer_time(Time now, const client::Tap& tap);
   void time_segment(Time now, Player::Showing showing, const IndexRecord& index);
   void time_join(Time now, Code code);
-  void time_tap(const Answered& answered);
+  void time_tap(const TimedTap& answered);
   void time_taps_displayed_by(Time by);
   void meter();
   bool stalled_since(Time from) const { return stall_ends_ >= from; }
@@ -67,7 +62,9 @@ class Witness final : public client::ViewerListener {
   std::optional<client::Intent> joining_;
   std::optional<Index> last_index_;
   std::optional<client::Tap> switching_;
-  std::vector<Answered> answered_;
+  // Taps wait here until they are displayed, as a fault before then changes their group.
+  std::vector<TimedTap> answered_;
+  std::function<void(const TimedTap&)> diverted_;
   std::vector<Time> faults_;
   Time last_segment_;
   Time stall_ends_ = Time::min();

@@ -19,5 +19,6 @@ void add_watch(CLI::App& app);
 void add_vote(CLI::App& app);
 void add_demo(CLI::App& app);
 void add_token(CLI::App& app);
+void add_load(CLI::App& app);
 
 }  // namespace duelcast

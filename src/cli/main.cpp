@@ -27,6 +27,7 @@ void add_commands(CLI::App& app) {
   add_vote(app);
   add_demo(app);
   add_token(app);
+  add_load(app);
 }
 
 int fail(const std::exception& error, int status) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -65,6 +66,13 @@ std::string version_of_files(const std::vector<std::filesystem::path>& paths) {
         fmt::format("{} {} {} {};", state.st_ino, state.st_size, state.st_ctim.tv_sec, state.st_ctim.tv_nsec);
   }
   return version;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace duelcast

@@ -11,6 +11,9 @@ std::string read_whole_file(const std::filesystem::path& path);
 // Atomic and durable. The file keeps its owner and mode. A new one is readable by its owner only.
 void replace_file(const std::filesystem::path& path, std::string_view text);
 
+// To the hard limit.
+void raise_descriptor_limit();
+
 // Closes a file descriptor.
 class OpenFile {
  public:

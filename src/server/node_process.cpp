@@ -1,7 +1,6 @@
 #include "server/node_process.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <boost/asio/signal_set.hpp>
 
@@ -34,13 +33,6 @@ std::vector<std::filesystem::path> watched_files(const std::filesystem::path& pa
     if (tls) paths.insert(paths.end(), {tls->cert, tls->key, tls->ca});
   }
   return paths;
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 class NodeProcess {

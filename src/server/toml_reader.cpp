@@ -81,6 +81,29 @@ int64_t TomlReader::integer(std::string_view key, int64_t low, int64_t high,
   return *value;
 }
 
+double TomlReader::number(std::string_view key, double low, double high, std::optional<double> fallback) {
+  const toml::node* node = take(key, !fallback);
+  if (node == nullptr) return *fallback;
+  const std::optional<double> value = node->value<double>();
+  if (!value || !(*value >= low && *value <= high)) {
+    refuse(key, fmt::format("must be a number from {} to {}{}", low, high,
+                            value ? fmt::format(", not {}", *value) : ""));
+  }
+  return *value;
+}
+
+std::vector<double> TomlReader::numbers(std::string_view key, size_t count, double low, double high) {
+  const std::string wanted = fmt::format("must be a list of {} numbers from {} to {}", count, low, high);
+  std::vector<double> values;
+  for (const toml::node& item : take_array(key, wanted)) {
+    const std::optional<double> value = item.value<double>();
+    if (!value || !(*value >= low && *value <= high)) refuse(key, wanted);
+    values.push_back(*value);
+  }
+  if (values.size() != count) refuse(key, wanted);
+  return values;
+}
+
 bool TomlReader::flag(std::string_view key) {
   const toml::node* node = take(key);
   if (node != nullptr && !node->is_boolean()) refuse(key, "must be true or false");

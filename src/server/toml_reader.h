@@ -20,6 +20,10 @@ class TomlReader {
   // Without a fallback, the key is required.
   std::string text(std::string_view key, std::optional<std::string> fallback = {});
   int64_t integer(std::string_view key, int64_t low, int64_t high, std::optional<int64_t> fallback = {});
+  // An integer is taken too.
+  double number(std::string_view key, double low, double high, std::optional<double> fallback = {});
+  // Exactly `count` of them.
+  std::vector<double> numbers(std::string_view key, size_t count, double low, double high);
   // False if absent.
   bool flag(std::string_view key);
   // These three take an absent key as empty.

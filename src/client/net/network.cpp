@@ -27,7 +27,7 @@ void Alarm::set(Time when) {
 
 Network::Network(asio::io_context& io, const Options& options)
     : io_(io),
-      tls_(asio::ssl::context::tls_client),
+      tls_(client_tls(options.ca)),
       poll_every_(options.poll_every),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       readiness_(io),
@@ -35,12 +35,6 @@ Network::Network(asio::io_context& io, const Options& options)
       buffer_(kReadBytes),
       random_(std::random_device()()) {
   if (epoll_ < 0) throw std::system_error(errno, std::generic_category(), "epoll_create1");
-  tls_.set_verify_mode(asio::ssl::verify_peer);
-  if (options.ca.empty()) {
-    tls_.set_default_verify_paths();
-  } else if (SSL_CTX_load_verify_file(tls_.native_handle(), options.ca.c_str()) != 1) {
-    throw Refusal(Code::malformed, "cannot read certificates from " + options.ca.string());
-  }
   if (poll_every_ == Duration::zero()) {
     readiness_.assign(dup(epoll_));
     wait_for_sockets();

@@ -14,6 +14,7 @@
 
 #include "client/client.h"
 #include "client/net/address.h"
+#include "net/tls.h"
 
 namespace duelcast::client {
 
@@ -67,7 +68,7 @@ class Network {
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
 
   boost::asio::io_context& io() { return io_; }
-  boost::asio::ssl::context& tls() { return tls_; }
+  boost::asio::ssl::context& tls() { return *tls_; }
 
  private:
   friend class Alarm;
@@ -81,7 +82,7 @@ class Network {
   void poll_by(Time when);
 
   boost::asio::io_context& io_;
-  boost::asio::ssl::context tls_;
+  TlsContext tls_;
   Duration poll_every_;
   std::deque<Address> addresses_;
   absl::flat_hash_map<std::string, EdgeNumber> numbers_;

@@ -30,6 +30,7 @@ class WebSocket final : public Transport {
   void connect(EdgeNumber edge) override;
   void send(std::string_view message) override;
   void disconnect() override;
+  const std::string& token() const { return token_; }
   // Bytes that the kernel has not taken yet.
   size_t unsent() const { return unsent_.size(); }
 

@@ -1,0 +1,61 @@
+#include "load/api.h"
+
+namespace duelcast::load {
+namespace {
+
+constexpr size_t kEdgesInUse = 4;
+constexpr Duration kAvoidFor = 2s;
+// Both grow with each attempt.
+constexpr Duration kPatience = 400ms;
+constexpr Duration kRest = 25ms;
+constexpr int kMostGrowth = 10;
+
+}  // namespace
+
+struct Api::Call {
+  client::HttpRequest request;
+  Reply<client::HttpAnswer> reply;
+  Code patient_with;
+  int failures = 0;
+};
+
+Api::Api(client::Network& network, size_t edges, size_t first)
+    : network_(network), http_(network), first_(first * kEdgesInUse), avoided_until_(edges), random_(first) {}
+
+void Api::call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with) {
+  attempt(std::make_shared<Call>(Call{std::move(request), std::move(reply), patient_with}));
+}
+
+void Api::call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply) {
+  http_.send(pick(), std::move(request), std::move(reply));
+}
+
+void Api::attempt(const std::shared_ptr<Call>& call) {
+  const client::EdgeNumber edge = pick();
+  call->request.timeout = kPatience * (call->failures + 1);
+  http_.send(edge, call->request, [this, call, edge](Result<client::HttpAnswer> answer) {
+    const bool transient = !answer && is_transient(answer.error().code);
+    if (answer || (!transient && answer.error().code != call->patient_with))
+      return call->reply(std::move(answer));
+    if (transient) avoided_until_[edge] = client::steady_now() + kAvoidFor;
+    after(kRest * call->failures, [this, call] { attempt(call); });
+    call->failures = std::min(call->failures + 1, kMostGrowth);
+  });
+}
+
+void Api::after(Duration delay, std::function<void()> then) {
+  auto timer = std::make_shared<boost::asio::steady_timer>(network_.io(), delay);
+  timer->async_wait([timer, then = std::move(then)](boost::system::error_code) { then(); });
+}
+
+client::EdgeNumber Api::pick() {
+  const size_t edges = avoided_until_.size();
+  const Time now = client::steady_now();
+  boost::container::static_vector<client::EdgeNumber, kEdgesInUse> usable;
+  for (size_t i = first_; i < first_ + edges && usable.size() < kEdgesInUse; ++i) {
+    if (avoided_until_[i % edges] <= now) usable.push_back(i % edges);
+  }
+  return usable.empty() ? random_.below(edges) : usable[random_.below(usable.size())];
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/net/http_client.h"
+#include "load/random.h"
+
+namespace duelcast::load {
+
+// HTTP calls to any edge, repeated on others until they have a lasting answer.
+class Api {
+ public:
+  // A part keeps to a few edges, from `first` on, so that a large fleet does not cost it many connections.
+  Api(client::Network& network, size_t edges, size_t first);
+
+  // It also goes on while the answer is `patient_with`.
+  void call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with = Code::ok);
+  void call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply);
+  // Unlike an Alarm, it cannot be cancelled.
+  void after(Duration delay, std::function<void()> then);
+
+ private:
+  struct Call;
+
+  void attempt(const std::shared_ptr<Call>& call);
+  client::EdgeNumber pick();
+
+  client::Network& network_;
+  client::HttpClient http_;
+  size_t first_;
+  std::vector<Time> avoided_until_;
+  Random random_;
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "load/context.h"
+
+namespace duelcast::load {
+
+class ScriptedViewer;
+
+// One part's viewers, and their votes wherever those go.
+class Audience {
+ public:
+  struct Seen {
+    BattleNumber battle = 0;
+    Layout layout;
+    Index index = 0;
+  };
+
+  Audience(Context& context, Share share, uint64_t key, size_t slots);
+  ~Audience();
+
+  // Any action but those of hosts and battles.
+  void perform(Time now, const Action& action);
+  void dismiss_all(Time now);
+  // After the last close. Viewers on bad links leave at once, and with `overdue` so do the others.
+  void wind_down(Time now, bool overdue);
+
+  // How many have ever had a first segment.
+  size_t served() const { return served_; }
+  bool idle() const;
+  size_t open_votes() const;
+  // The newest segment of a random viewer.
+  std::optional<Seen> sample(Random& random) const;
+
+ private:
+  friend class ScriptedViewer;
+
+  struct Duplicate {
+    Time due;
+    BulkVoter::Parcel parcel;
+    std::weak_ptr<ScriptedViewer> voter;
+  };
+
+  void vote(Time now, const Action& action, ScriptedViewer& viewer);
+  void replace(Time now, std::shared_ptr<ScriptedViewer>& place, std::shared_ptr<ScriptedViewer> fresh);
+  // Sends it once more later, if the scenario draws it so.
+  void answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer, std::weak_ptr<ScriptedViewer> voter);
+  void send_duplicates(Time now);
+  bool goes_elsewhere() { return random_.chance(context_.scenario.votes.elsewhere_share); }
+
+  Context& context_;
+  Share share_;
+  uint64_t key_;
+  Random random_;
+  Tastes tastes_;
+  ReceptionCounter receptions_;
+  BulkVoter bulk_;
+  std::deque<Duplicate> duplicates_;
+  client::Alarm duplicate_alarm_;
+  std::vector<std::shared_ptr<ScriptedViewer>> viewers_;
+  size_t served_ = 0;
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,75 @@
+#include "load/bad_link.h"
+
+namespace duelcast::load {
+namespace {
+
+constexpr Duration kStepDownEvery = 2s;
+
+}  // namespace
+
+BadLink::BadLink(Context& context, client::WebSocket& socket, client::Viewer& viewer, check::Witness& witness)
+    : context_(context),
+      socket_(socket),
+      viewer_(viewer),
+      witness_(witness),
+      alarm_(context.network, [this](Time now) { on_alarm(now); }) {}
+
+// The buffer holds about one segment, so that the edge feels the link.
+void BadLink::impair(uint32_t bits_per_s) {
+  witness_.set_impaired();
+  socket_.set_receive_buffer(std::max<uint32_t>(bits_per_s / 8 * context_.scenario.media.segment() / 1s, 1));
+}
+
+void BadLink::make_slow(uint32_t bits_per_s) {
+  impair(bits_per_s);
+  slow_bytes_per_s_ = std::max(1.0, context_.scenario.viewers.slow_ratio * bits_per_s / 8);
+}
+
+void BadLink::make_stalling(uint32_t bits_per_s, Duration phase) {
+  impair(bits_per_s);
+  stall_phase_ = phase;
+}
+
+void BadLink::on_segment(Time now) {
+  if (!std::exchange(begun_, true)) {
+    if (stall_phase_) stall_turn_ = now + *stall_phase_;
+    socket_.limit_reading(slow_bytes_per_s_);
+    apply(now);
+  }
+  if (slow_bytes_per_s_ != 0 && witness_.behind_by() >= kStepDownEvery * (steps_down_ + 1)) step_down(now);
+}
+
+void BadLink::step_down(Time now) {
+  ++steps_down_;
+  Layout layout = viewer_.wanted_layout();
+  if (layout.rung() == 0) return;
+  --layout.size;
+  viewer_.switch_to(now, layout, {now});
+}
+
+void BadLink::drop(Time now, Time until) {
+  back_at_ = dropped() ? std::max(back_at_, until) : until;
+  apply(now);
+}
+
+void BadLink::on_alarm(Time now) {
+  if (now >= stall_turn_) {
+    const Duration stall = std::min(context_.scenario.viewers.stall, kMishapPeriod);
+    stalled_ = !stalled_;
+    stall_turn_ += stalled_ ? stall : kMishapPeriod - stall;
+  }
+  const bool back = now >= back_at_;
+  if (back) back_at_ = kNever;
+  apply(now);
+  if (back) viewer_.reconnect(now);
+}
+
+void BadLink::apply(Time now) {
+  socket_.set_silent(dropped());
+  socket_.set_reading(!stalled_);
+  viewer_.set_stalled(now, stalled_ || dropped());
+  witness_.set_stalled(now, stalled_ || dropped() || (begun_ && slow_bytes_per_s_ != 0));
+  alarm_.set(std::min(stall_turn_, back_at_));
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,157 @@
+#include "load/bulk_voter.h"
+
+#include "client/net/web_socket.h"
+
+namespace duelcast::load {
+namespace {
+
+constexpr size_t kLines = 4;
+constexpr size_t kBatchVotes = 500;
+// A line that has owed an answer for this long is used only if all do.
+constexpr Duration kSlow = 300ms;
+constexpr Duration kSilence = 2500ms;
+
+}  // namespace
+
+// The connection to one edge.
+class BulkVoter::Line final : public client::Client {
+ public:
+  Line(BulkVoter& voter, std::unique_ptr<client::WebSocket> socket, client::EdgeNumber edge)
+      : Client(*socket, std::make_shared<const std::vector<client::EdgeNumber>>(1, edge), edge),
+        voter_(voter),
+        socket_(std::move(socket)) {
+    socket_->drive(*this);
+    start(client::steady_now());
+  }
+
+  bool prompt(Time now) const { return connected() && (!owes_since_ || now < *owes_since_ + kSlow); }
+
+  void add(Time now, const Parcel& parcel) {
+    filling_.push_back(parcel);
+    if (filling_.size() == kBatchVotes) flush(now);
+  }
+
+  void flush(Time now) {
+    if (filling_.empty()) return;
+    protocol::BulkVotes message{next_batch_++};
+    std::ranges::stable_sort(filling_, {}, [](const Parcel& parcel) { return parcel.cast.battle; });
+    for (const Parcel& parcel : filling_) {
+      const auto& [battle, vote, first_sent, duplicate] = parcel.cast;
+      if (message.groups.empty() || message.groups.back().battle != battle)
+        message.groups.push_back({battle});
+      message.groups.back().ids.push_back(vote.id);
+      message.groups.back().hosts.push_back(vote.host);
+      message.groups.back().gifts.push_back(vote.gift);
+    }
+    if (!owes_since_) {
+      owes_since_ = now;
+      expect_answer(now);
+    }
+    batches_[message.batch] = {now + voter_.timeout_, std::exchange(filling_, {})};
+    send(message);
+    socket_->review_deadline();
+  }
+
+ private:
+  struct Batch {
+    Time resend_at;
+    std::vector<Parcel> parcels;
+  };
+
+  void received(Time now, uint8_t type, std::string_view message) override {
+    if (type != protocol::BulkAnswers::kType) return;
+    succeed();
+    const auto [number, answers] = wire::decode<protocol::BulkAnswers>(message.substr(1));
+    const auto batch = batches_.find(number);
+    if (batch != batches_.end()) settle(now, batch, answers);
+    owes_since_ = number + 1 == next_batch_ || batches_.empty() ? std::nullopt : std::optional(now);
+  }
+
+  // Votes with no lasting verdict stay in the batch until its resend.
+  void settle(Time now, std::map<uint32_t, Batch>::iterator batch, const std::vector<VoteAnswer>& answers) {
+    std::vector<Parcel>& parcels = batch->second.parcels;
+    if (answers.size() != parcels.size())
+      throw Refusal(Code::malformed, "a batch has too many or few answers");
+    const std::vector<Parcel> sent = std::exchange(parcels, {});
+    for (size_t i = 0; i < sent.size(); ++i) {
+      if (answers[i].verdict == Verdict::retry || answers[i].verdict == Verdict::rate_limited) {
+        parcels.push_back(sent[i]);
+      } else {
+        --voter_.open_votes_;
+        voter_.answered_(now, sent[i], answers[i]);
+      }
+    }
+    if (parcels.empty()) batches_.erase(batch);
+  }
+
+  void resend_due(Time by) {
+    for (; !batches_.empty() && batches_.begin()->second.resend_at <= by; batches_.erase(batches_.begin())) {
+      for (Parcel& parcel : batches_.begin()->second.parcels) {
+        parcel.avoid = edge();
+        --voter_.open_votes_;
+        voter_.send(parcel);
+      }
+    }
+  }
+
+  void opened(Time now) override { lost(now, {}); }
+  void lost(Time /*now*/, const Error& /*error*/) override {
+    owes_since_.reset();
+    resend_due(kNever);
+  }
+  void stopped(Time /*now*/, const Error& error) override {
+    throw Refusal(error.code, "cannot send the platform's votes: " + error.message);
+  }
+  std::optional<Duration> patience() const override {
+    return owes_since_ ? std::optional(kSilence) : std::nullopt;
+  }
+  Time next_deadline() const override {
+    return batches_.empty() ? kNever : batches_.begin()->second.resend_at;
+  }
+  void run_deadlines(Time now) override { resend_due(now); }
+
+  BulkVoter& voter_;
+  std::unique_ptr<client::WebSocket> socket_;
+  std::vector<Parcel> filling_;
+  std::map<uint32_t, Batch> batches_;
+  std::optional<Time> owes_since_;
+  uint32_t next_batch_ = 0;
+};
+
+BulkVoter::BulkVoter(client::Network& network, const Platform& platform, Share share, Duration timeout,
+                     Answered answered)
+    : timeout_(timeout), answered_(std::move(answered)), alarm_(network, [this](Time now) { flush(now); }) {
+  const size_t edges = platform.all_edges()->size();
+  for (size_t line = 0; line < std::min(kLines, edges); ++line) {
+    auto socket = std::make_unique<client::WebSocket>(network, "/v1/votes", platform.key());
+    lines_.push_back(std::make_unique<Line>(*this, std::move(socket), (share.part * kLines + line) % edges));
+  }
+}
+
+BulkVoter::~BulkVoter() = default;
+
+void BulkVoter::send(const Parcel& parcel) {
+  ++open_votes_;
+  unsent_.push_back(parcel);
+  alarm_.set_by(Time());
+}
+
+void BulkVoter::flush(Time now) {
+  ++turn_;
+  for (const Parcel& parcel : std::exchange(unsent_, {})) pick_line(now, parcel.avoid).add(now, parcel);
+  for (const auto& line : lines_) line->flush(now);
+}
+
+BulkVoter::Line& BulkVoter::pick_line(Time now, std::optional<client::EdgeNumber> avoid) {
+  const auto merit = [&](const Line& line) {
+    return std::tuple(line.connected(), line.edge() != avoid, line.prompt(now));
+  };
+  Line* best = nullptr;
+  for (size_t i = turn_; i < turn_ + lines_.size(); ++i) {
+    Line& line = *lines_[i % lines_.size()];
+    if (best == nullptr || merit(line) > merit(*best)) best = &line;
+  }
+  return *best;
+}
+
+}  // namespace duelcast::load

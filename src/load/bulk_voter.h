@@ -1,0 +1,44 @@
+// The platform's own vote connections. They carry gifts, resends through another edge, and the open votes of
+// viewers who have left.
+#pragma once
+
+#include "check/recorder.h"
+#include "load/platform.h"
+
+namespace duelcast::load {
+
+class BulkVoter {
+ public:
+  struct Parcel {
+    client::Cast cast;
+    // False if the voter's own link held it up.
+    bool timed = true;
+    std::optional<client::EdgeNumber> avoid;
+  };
+  // With a verdict that is not worth retrying.
+  using Answered = std::function<void(Time now, const Parcel& parcel, VoteAnswer answer)>;
+
+  BulkVoter(client::Network& network, const Platform& platform, Share share, Duration timeout,
+            Answered answered);
+  ~BulkVoter();
+
+  // Sends it with the next batch, and again after each timeout until it is answered.
+  void send(const Parcel& parcel);
+  size_t open_votes() const { return open_votes_; }
+
+ private:
+  class Line;
+
+  void flush(Time now);
+  Line& pick_line(Time now, std::optional<client::EdgeNumber> avoid);
+
+  Duration timeout_;
+  Answered answered_;
+  std::vector<std::unique_ptr<Line>> lines_;
+  std::vector<Parcel> unsent_;
+  client::Alarm alarm_;
+  size_t open_votes_ = 0;
+  size_t turn_ = 0;
+};
+
+}  // namespace duelcast::load

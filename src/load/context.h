@@ -1,0 +1,30 @@
+#pragma once
+
+#include "load/bulk_voter.h"
+#include "load/part_record.h"
+#include "load/tastes.h"
+
+namespace duelcast::load {
+
+// Hosts drop, and viewers stall, once in this period.
+inline constexpr Duration kMishapPeriod = 30s;
+// How long a viewer waits for the final.
+inline constexpr Duration kFinalPatience = 5s;
+
+// What the hosts and viewers of one part share.
+struct Context {
+  const Scenario& scenario;
+  const std::vector<PlannedBattle>& plan;
+  client::Network& network;
+  Platform& platform;
+  check::Recorder& recorder;
+  PartRecord& record;
+  // Unknown during the setup.
+  Time zero = kNever;
+
+  // 0 until time 0.
+  Duration elapsed(Time now) const { return now > zero ? now - zero : Duration::zero(); }
+  void note(const std::string& incident) { ++record.incidents[incident]; }
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,201 @@
+#include "load/faults.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "front/battle_json.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Event::Kind;
+
+constexpr Duration kSurveyAhead = 1s;
+// The top ranks and the first of an event's own. A battle beyond them counts as served by no victim, which
+// holds its viewers to the stricter limit.
+constexpr Rank kSurveyedRanks = 1000;
+
+std::vector<Rank> ranks_served(const FleetFile& fleet, const std::vector<std::string>& victims,
+                               const Loads& loads) {
+  std::set<Rank> ranks;
+  for (const std::string& name : victims) {
+    if (fleet.node(name).member.role == Role::edge || !loads.contains(name)) continue;
+    for (const auto& [rank, load] : loads.at(name)) {
+      if (load > 0) ranks.insert(rank);
+    }
+  }
+  return {ranks.begin(), ranks.end()};
+}
+
+}  // namespace
+
+Faults::Faults(const Scenario& scenario, LocalCluster& cluster, UsageMeter& meter,
+               const PrivateNetwork* network, fs::path notices)
+    : scenario_(scenario),
+      cluster_(cluster),
+      meter_(meter),
+      network_(network),
+      notices_(std::move(notices)),
+      battles_(plan_battles(scenario)),
+      ids_(cluster.file(), run_key(scenario, {})) {
+  for (const NodeEntry& node : cluster.file().nodes) {
+    if (node.member.role != Role::stage) continue;
+    const auto status = parse_json(cluster.admin_get(node.member.name, "/status"));
+    ids_.learn(node.member.cell, status.at("epoch").to_number<Epoch>());
+  }
+  std::map<Duration, std::vector<const Event*>> by_time;
+  for (const Event& event : scenario.events) {
+    if (event.is_fault()) by_time[event.at].push_back(&event);
+  }
+  for (const auto& [at, events] : by_time) {
+    const auto loads = std::make_shared<std::future<Loads>>();
+    plan(at - kSurveyAhead, Order::survey, [this, loads, events = events] { *loads = start_survey(events); });
+    plan(at, Order::strike, [this, loads, events = events] { strike(events, loads->get()); });
+  }
+}
+
+void Faults::plan(Duration at, Order order, std::function<void()> step) {
+  steps_.emplace(std::pair(at, order), std::move(step));
+}
+
+void Faults::advance(const std::function<Duration()>& clock) {
+  clock_ = clock;
+  while (next_due() <= clock()) {
+    const auto step = steps_.extract(steps_.begin());
+    try {
+      step.mapped()();
+    } catch (const std::exception& error) {
+      failures_.push_back(fmt::format("the fault step at {} s could not be carried out: {}",
+                                      to_seconds(step.key().first), error.what()));
+    }
+  }
+}
+
+std::future<Loads> Faults::start_survey(const std::vector<const Event*>& events) const {
+  std::map<Rank, BattleId> battles;
+  const auto add = [&](Ranks ranks) {
+    for (Rank rank = ranks.first; ranks.holds(rank) && rank < ranks.first + kSurveyedRanks; ++rank) {
+      battles[rank] = ids_.of(battle_at(battles_, rank, clock_()));
+    }
+  };
+  std::set<Role> roles;
+  for (const Event* event : events) {
+    add(scenario_.ranks_of(*event));
+    if (event->role != Event::Role::edge) add({1, scenario_.battles.count});
+    for (const Role role : roles_of(*event)) roles.insert(role);
+  }
+  std::vector<std::string> names = healthy();
+  std::erase_if(names, [&](const std::string& name) {
+    return !roles.contains(cluster_.file().node(name).member.role);
+  });
+  return std::async(std::launch::async, survey, cluster_.file(), names, battles);
+}
+
+void Faults::strike(const std::vector<const Event*>& events, const Loads& loads) {
+  const FleetFile& fleet = cluster_.file();
+  std::vector<Blow> blows;
+  std::vector<std::string> victims;
+  std::set<std::string> failed = failed_;
+  for (const Event* event : events) {
+    const Blow& blow = blows.emplace_back(
+        Blow{event, pick_victims(*event, scenario_.ranks_of(*event), fleet, failed, loads)});
+    failed.insert(blow.victims.begin(), blow.victims.end());
+    victims.insert(victims.end(), blow.victims.begin(), blow.victims.end());
+    if (event->kind == Kind::cut) cut_.insert(blow.victims.begin(), blow.victims.end());
+  }
+  meter_.sample(victims);
+  failed_ = failed;
+
+  const Duration began = clock_();
+  apply_cuts();
+  std::map<Duration, std::vector<Blow>> mends;
+  // Killing waits for each process in turn, so all are stopped first.
+  for (const std::string& name : victims) {
+    if (!cut_.contains(name)) cluster_.pause(name);
+  }
+  for (const Blow& blow : blows) {
+    if (blow.event->kind != Kind::kill) mends[blow.event->at + blow.event->outage].push_back(blow);
+    if (blow.event->kind != Kind::kill && blow.event->kind != Kind::restart) continue;
+    for (const std::string& name : blow.victims) {
+      cluster_.kill(name);
+      meter_.forget(name);
+    }
+  }
+  append_notice(notices_, Fault{began, victims, ranks_served(fleet, victims, loads)});
+  announce_outages(clock_());
+  for (const auto& [at, mended] : mends) plan(at, Order::mend, [this, mended = mended] { mend(mended); });
+}
+
+void Faults::mend(const std::vector<Blow>& blows) {
+  for (const auto& [event, victims] : blows) {
+    for (const std::string& name : victims) {
+      if (event->kind == Kind::restart) replace_disk(name, event->disk);
+      failed_.erase(name);
+      cut_.erase(name);
+    }
+  }
+  announce_outages(clock_());
+  for (const auto& [event, victims] : blows) {
+    for (const std::string& name : victims) {
+      if (event->kind == Kind::restart) cluster_.start(name);
+      if (event->kind == Kind::pause) cluster_.pause(name, false);
+    }
+  }
+  apply_cuts();
+}
+
+void Faults::apply_cuts() {
+  std::vector<std::string> addresses;
+  for (const std::string& name : cut_) addresses.push_back(cluster_.address(name));
+  if (addresses != dropped_addresses_) network_->cut_off(addresses);
+  dropped_addresses_ = addresses;
+}
+
+void Faults::announce_outages(Duration at) {
+  const std::set<check::Outage::Kind> now = outages_from(cluster_.file(), failed_);
+  for (const auto kind : {check::Outage::Kind::tally, check::Outage::Kind::role}) {
+    if (now.contains(kind) != outages_.contains(kind))
+      append_notice(notices_, OutageChange{at, kind, now.contains(kind)});
+  }
+  outages_ = now;
+}
+
+fs::path Faults::old_disk(const std::string& name) const { return cluster_.data_folder(name) += ".old"; }
+
+void Faults::copy_disks() {
+  if (std::ranges::count(scenario_.events, Event::Disk::old, &Event::disk) == 0) return;
+  for (const std::string& name : healthy()) {
+    if (!exists(cluster_.data_folder(name))) continue;
+    cluster_.pause(name);
+    siginfo_t stopped{};
+    waitid(P_PID, cluster_.pid(name), &stopped, WSTOPPED | WEXITED | WNOWAIT);
+    fs::copy(cluster_.data_folder(name), old_disk(name), fs::copy_options::recursive);
+    cluster_.pause(name, false);
+  }
+}
+
+void Faults::replace_disk(const std::string& name, Event::Disk disk) {
+  const fs::path folder = cluster_.data_folder(name);
+  if (disk == Event::Disk::intact || !exists(folder)) return;
+  remove_all(folder);
+  if (disk == Event::Disk::old) fs::copy(old_disk(name), folder, fs::copy_options::recursive);
+}
+
+std::vector<std::string> Faults::healthy() const {
+  std::vector<std::string> names;
+  for (const NodeEntry& node : cluster_.file().nodes) {
+    if (!failed_.contains(node.member.name)) names.push_back(node.member.name);
+  }
+  return names;
+}
+
+std::vector<std::string> Faults::failures() {
+  std::vector<std::string> all = failures_;
+  for (const std::string& name : healthy()) {
+    if (cluster_.pid(name) == 0) all.push_back(name + " died by itself: --data keeps its log");
+  }
+  return all;
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,49 @@
+// What the parts of a run and its merge are told while it goes on: a file with one JSON object on each line.
+#pragma once
+
+#include <fstream>
+#include <variant>
+
+#include "check/record.h"
+#include "load/scenario.h"
+
+namespace duelcast::load {
+
+// Time 0. The other notices count from it.
+struct Start {
+  WallMs wall_ms = 0;
+};
+
+// Nodes that failed together.
+struct Fault {
+  Duration at{};
+  std::vector<std::string> nodes;
+  // The ranks whose battles the nodes other than edges served. Empty for all of them.
+  std::optional<std::vector<Rank>> ranks;
+};
+
+struct OutageChange {
+  Duration at{};
+  check::Outage::Kind kind = check::Outage::Kind::role;
+  bool begins = true;
+};
+
+using Notice = std::variant<Start, Fault, OutageChange>;
+
+void append_notice(const std::filesystem::path& file, const Notice& notice);
+
+class NoticeReader {
+ public:
+  // An empty path gives no notices. Throws Refusal if the file cannot be read.
+  explicit NoticeReader(std::filesystem::path file);
+
+  // Those added since the last call. Throws Refusal, naming the line.
+  std::vector<Notice> read();
+
+ private:
+  std::filesystem::path file_;
+  std::ifstream stream_;
+  size_t lines_ = 0;
+};
+
+}  // namespace duelcast::load

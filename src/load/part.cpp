@@ -1,0 +1,244 @@
+#include "load/part.h"
+
+#include <fmt/ranges.h>
+
+#include <ctime>
+
+#include "load/audience.h"
+#include "load/owned_battles.h"
+
+namespace duelcast::load {
+namespace {
+
+using client::steady_now;
+
+constexpr Duration kTick = 1ms;
+constexpr Duration kReviewEvery = 20ms;
+// Sockets are read between turns, so that a burst of actions does not make the edges look slow.
+constexpr Duration kLongestTurn = 2ms;
+// The setup takes this long at least, which spreads the viewers' send phases evenly.
+constexpr Duration kShortestRamp = 1s;
+constexpr size_t kJoinsPerSecond = 4000;
+constexpr size_t kJoinsAtOnce = 500;
+constexpr size_t kBattlesAtOnce = 100;
+constexpr Duration kSetupPatience = 30s;
+// After the last close or fault. A viewer has 5 s for the final, and may take as long to learn of the close.
+constexpr Duration kLastWatch = 2 * kFinalPatience;
+constexpr Duration kLastAnswers = 25s;
+constexpr Duration kSampleEvery = 1s;
+
+double own_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share share) {
+  RunIdentity run{
+      .scenario_hash = scenario.hash, .parts = share.parts, .segment_ms = scenario.media.segment_ms};
+  for (const NodeEntry& node : fleet.nodes) {
+    ++run.nodes[node.member.role];
+    if (node.member.role == Role::edge) run.edge_names.push_back(node.member.name);
+  }
+  return run;
+}
+
+class Part {
+ public:
+  Part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options)
+      : options_(options),
+        key_(run_key(scenario, options.start_ms)),
+        schedule_(scenario),
+        network_(io_, {options.ca, kTick}),
+        platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
+        recorder_(steady_now(), client::wall_now(), key_),
+        record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
+        context_{scenario, schedule_.battles(), network_, platform_, recorder_, record_},
+        battles_(context_),
+        audience_(context_, options.share, key_, schedule_.slots()),
+        notices_(options.notices),
+        random_(key_, options.share.part) {}
+
+  PartRecord play() {
+    open_battles();
+    seat_viewers();
+    await_start();
+    follow_schedule();
+    wind_down();
+    record_.record = std::move(recorder_.record());
+    return std::move(record_);
+  }
+
+ private:
+  // Runs the sockets, and `step` between them, until it gives true.
+  void run_until(Duration every, const std::function<bool(Time)>& step) {
+    client::Alarm alarm(network_, [&](Time now) {
+      if (step(now)) return io_.stop();
+      alarm.set(now + every);
+    });
+    alarm.set(steady_now());
+    io_.restart();
+    io_.run();
+  }
+
+  // `advance` gives how many of the `total` are ready.
+  void set_up(std::string_view what, size_t total, const std::function<size_t(Time)>& advance) {
+    size_t best = 0;
+    Time deadline = steady_now() + kSetupPatience;
+    run_until(2 * kTick, [&](Time now) {
+      const size_t ready = advance(now);
+      if (ready > std::exchange(best, std::max(best, ready))) deadline = now + kSetupPatience;
+      const bool too_late = options_.start_ms && client::wall_now() >= *options_.start_ms;
+      if (ready < total && (too_late || now >= deadline)) {
+        throw std::runtime_error(
+            fmt::format("{}: {} of {} {}. Incidents: {}",
+                        too_late ? "time 0 came before the setup was done" : "the setup is stuck", ready,
+                        total, what, record_.incidents));
+      }
+      return ready >= total;
+    });
+  }
+
+  size_t own_share_of(size_t count) const {
+    return (count + options_.share.parts - 1 - options_.share.part) / options_.share.parts;
+  }
+  uint32_t own(size_t nth) const { return nth * options_.share.parts + options_.share.part; }
+
+  void open_battles() {
+    bool learnt = false;
+    platform_.learn_shards([&] { learnt = true; });
+    set_up("lists of stage cells are complete", 1, [&](Time) { return learnt; });
+    const size_t total = own_share_of(context_.scenario.battles.count);
+    size_t opened = 0;
+    set_up("battles are fed", total, [&](Time) {
+      const size_t ready = opened - battles_.starting();
+      while (opened < std::min(total, ready + kBattlesAtOnce)) battles_.open(own(opened++));
+      return ready;
+    });
+  }
+
+  void seat_viewers() {
+    const size_t total = own_share_of(context_.scenario.viewers.count);
+    const double gap_s = std::ceil(double(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
+    Time next = steady_now();
+    size_t arrived = 0;
+    set_up("viewers are watching", total, [&](Time now) {
+      next = std::max(next, now - kReviewEvery);
+      for (; arrived < std::min(total, audience_.served() + kJoinsAtOnce) && next <= now;
+           next += from_seconds(gap_s)) {
+        audience_.perform(now, schedule_.starting_viewer(own(arrived++)));
+      }
+      return audience_.served();
+    });
+  }
+
+  void await_start() {
+    if (options_.start_ms) {
+      take(Start{*options_.start_ms});
+    } else {
+      options_.ready();
+    }
+    run_until(kTick, [&](Time now) {
+      for (const Notice& notice : notices_.read()) std::visit([&](auto& kind) { take(kind); }, notice);
+      return now >= context_.zero;
+    });
+    // The promises hold during the setup too, but its waits are not the scenario's.
+    recorder_.record().timings = {.broken_runs = recorder_.record().timings.broken_runs};
+  }
+
+  void take(const Start& start) {
+    record_.run.start_ms = start.wall_ms;
+    const Time now = steady_now();
+    context_.zero =
+        now + std::chrono::milliseconds(static_cast<int64_t>(start.wall_ms - recorder_.wall(now)));
+  }
+  void take(const Fault& /*fault*/) {}
+  void take(const OutageChange& change) {
+    if (change.begins) return recorder_.begin_outage(change.kind, context_.zero + change.at);
+    recorder_.end_outage(change.kind, context_.zero + change.at);
+  }
+
+  void read_notices(Time now) {
+    if (now < next_notices_) return;
+    next_notices_ = now + kReviewEvery;
+    for (const Notice& notice : notices_.read()) std::visit([&](auto& kind) { take(kind); }, notice);
+  }
+
+  void follow_schedule() {
+    const double cpu_before = own_cpu_s();
+    const Share share = options_.share;
+    Time next_sample = context_.zero + kSampleEvery * share.part;
+    run_until(1us, [&](Time began) {
+      read_notices(began);
+      if (began >= next_sample) {
+        next_sample += kSampleEvery * share.parts;
+        sample_mixers();
+      }
+      while (const std::optional<Action> action = schedule_.next(began - context_.zero)) {
+        const bool of_battle = action->kind == Action::Kind::close || action->kind == Action::Kind::drop_host;
+        if (of_battle ? !platform_.owns(action->battle) : !share.has(action->slot)) continue;
+        const Time now = steady_now();
+        perform(now, *action);
+        if (now >= began + kLongestTurn) return false;
+      }
+      return began >= context_.zero + context_.scenario.duration;
+    });
+    record_.cpu_s = own_cpu_s() - cpu_before;
+  }
+
+  void perform(Time now, const Action& action) {
+    record_.lateness.add(now - (context_.zero + action.at));
+    if (action.kind == Action::Kind::close) return battles_.close(action.battle);
+    if (action.kind != Action::Kind::drop_host) return audience_.perform(now, action);
+    battles_.drop_host(action.battle, action.host, context_.zero + action.until);
+  }
+
+  // Has two mixers make a segment that a viewer has just received.
+  void sample_mixers() {
+    const size_t mixers = record_.run.nodes[Role::mixer];
+    const std::optional<Audience::Seen> seen = audience_.sample(random_);
+    if (!seen || mixers < 2) return;
+    for (const size_t rank : {0U, 1 + random_.below(mixers - 1)}) {
+      const std::string rest =
+          fmt::format("/segments/{}/{}?mixer={}", to_string(seen->layout), seen->index, rank);
+      platform_.api().call_once(platform_.request("GET", seen->battle, rest), [this, seen](auto answer) {
+        if (!answer) return context_.note(fmt::format("samples refused as {}", name_of(answer.error().code)));
+        recorder_.sample(platform_.id(seen->battle), answer->body, answer->headers["duelcast-mixer"]);
+      });
+    }
+  }
+
+  void wind_down() {
+    const Time calm = context_.zero + context_.scenario.calm_from();
+    run_until(kReviewEvery, [&](Time now) {
+      read_notices(now);
+      audience_.wind_down(now, now >= calm + kLastWatch);
+      return now >= calm + kLastAnswers ||
+             (audience_.idle() && audience_.open_votes() + battles_.reading() == 0);
+    });
+    audience_.dismiss_all(steady_now());
+    battles_.read_finals_again();
+    const Time deadline = steady_now() + kLastWatch;
+    run_until(kReviewEvery, [&](Time now) { return now >= deadline || battles_.reading() == 0; });
+    battles_.give_up();
+  }
+
+  const PartOptions& options_;
+  uint64_t key_;
+  Schedule schedule_;
+  boost::asio::io_context io_{1};
+  client::Network network_;
+  Platform platform_;
+  check::Recorder recorder_;
+  PartRecord record_;
+  Context context_;
+  OwnedBattles battles_;
+  Audience audience_;
+  NoticeReader notices_;
+  Time next_notices_;
+  Random random_;
+};
+
+}  // namespace
+
+PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options) {
+  return Part(scenario, fleet, options).play();
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,22 @@
+// One process's share of a run. It needs no word from the other parts.
+#pragma once
+
+#include "load/part_record.h"
+#include "load/platform.h"
+
+namespace duelcast::load {
+
+struct PartOptions {
+  Share share;
+  // Trusted for the edges' TLS.
+  std::filesystem::path ca;
+  // Time 0. Without it, the part calls `ready` after its setup and waits for a Start among the notices.
+  std::optional<WallMs> start_ms;
+  std::function<void()> ready;
+  std::filesystem::path notices;
+};
+
+// Throws if the setup fails or is not finished by time 0.
+PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options);
+
+}  // namespace duelcast::load

@@ -1,0 +1,46 @@
+// All that one part hands to the merge.
+#pragma once
+
+#include "check/record.h"
+#include "load/tap_log.h"
+#include "load/usage.h"
+
+namespace duelcast::load {
+
+// What the records of one run have in common.
+struct RunIdentity {
+  // Of the scenario as scaled.
+  uint64_t scenario_hash = 0;
+  WallMs start_ms = 0;
+  uint32_t parts = 1;
+  uint16_t segment_ms = 500;
+  // Of the whole fleet, edges in the order of their numbers.
+  std::vector<std::string> edge_names;
+  std::map<Role, uint64_t> nodes;
+
+  bool operator==(const RunIdentity&) const = default;
+};
+
+inline constexpr const char* kSkippedTaps = "taps skipped while joining or dropped";
+
+struct PartRecord {
+  RunIdentity run;
+  // From 1.
+  uint32_t part = 1;
+  check::Record record;
+  TapLog taps;
+  // How long after its scheduled time each action was performed.
+  check::Histogram lateness;
+  // What the service bar does not judge but a reader wants to know, such as lost connections, by name.
+  std::map<std::string, uint64_t> incidents;
+  // This process's own, from time 0 to the last close.
+  double cpu_s = 0;
+  // The first part watches the nodes of a run that is not local.
+  std::optional<FleetUsage> usage;
+
+  // Both throw.
+  void save(const std::filesystem::path& file) const;
+  static PartRecord load(const std::filesystem::path& file);
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,106 @@
+#include "load/platform.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "front/battle_json.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kTokenSlack = 1h;
+
+std::string host_id(HostNumber host) { return fmt::format("host{}", host); }
+std::string room(Rank rank, HostNumber host) { return fmt::format("room{}-{}", rank, host); }
+
+// The run cannot go on without these answers.
+const std::string& body_of(const Result<client::HttpAnswer>& answer, std::string_view task) {
+  if (answer) return answer->body;
+  throw Refusal(answer.error().code, fmt::format("cannot {}: {}", task, answer.error().message));
+}
+
+}  // namespace
+
+Platform::Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
+                   const std::vector<PlannedBattle>& plan, Share share, uint64_t key)
+    : network_(network),
+      fleet_(fleet),
+      scenario_(scenario),
+      plan_(plan),
+      share_(share),
+      all_edges_(network.edges_of(fleet.edge_urls())),
+      api_(network, all_edges_->size(), share.part),
+      ids_(fleet, key),
+      created_(plan.size()) {}
+
+void Platform::learn_shards(std::function<void()> then) {
+  if (ids_.complete()) return then();
+  api_.call({"POST", "/v1/battle-ids", key()}, [this, then](auto answer) {
+    const json::value minted = parse_json(body_of(answer, "mint a battle ID"));
+    const LogId shard = parse_battle_id(minted.at("id").as_string()).shard;
+    ids_.learn(shard.cell, shard.epoch);
+    learn_shards(then);
+  });
+}
+
+// The close itself is a command at the scheduled time, because time 0 is not known while battles are set up.
+BattleSpec Platform::spec(BattleNumber battle) const {
+  const PlannedBattle& planned = plan_[battle];
+  const bool starting = battle < scenario_.battles.count;
+  const Duration voting = planned.close - planned.start + (starting ? kLongestSetup : 0s);
+  BattleSpec spec{.media = scenario_.media};
+  spec.voting_ms = std::chrono::ceil<std::chrono::milliseconds>(std::max<Duration>(voting, 1s)).count();
+  for (HostNumber host = 0; host < planned.hosts; ++host) {
+    spec.hosts.push_back({host_id(host), fmt::format("Host {}", host), room(planned.rank, host)});
+  }
+  return spec;
+}
+
+void Platform::when_created(BattleNumber battle, std::function<void()> then) {
+  if (created_[battle]) return then();
+  auto& waiting = waiting_[battle];
+  waiting.push_back(std::move(then));
+  if (waiting.size() > 1) return;
+
+  client::HttpRequest call = request(owns(battle) ? "PUT" : "GET", battle);
+  if (owns(battle)) call.body = json::serialize(spec_to_json(spec(battle)));
+  const auto done = [this, battle](auto answer) {
+    body_of(answer, "create a battle");
+    created_[battle] = true;
+    const auto waited = waiting_.extract(battle);
+    for (const auto& waiter : waited.mapped()) waiter();
+  };
+  api_.call(std::move(call), done, owns(battle) ? Code::ok : Code::unknown_battle);
+}
+
+std::string Platform::sign(TokenRole role, Grant grant) const {
+  const int64_t expires_s = client::wall_now() / 1000 + (scenario_.duration + kTokenSlack) / 1s;
+  return sign_token(fleet_.secrets.keys.tokens.front(), {role, std::move(grant), expires_s});
+}
+
+std::string Platform::viewer_token(Rank rank, uint64_t viewer) const {
+  return sign(TokenRole::viewer, {.room = room(rank, 0), .host = fmt::format("{:x}", viewer)});
+}
+
+std::string Platform::host_token(BattleNumber battle, HostNumber host) const {
+  return sign(TokenRole::host, {.battle = id(battle), .host = host_id(host)});
+}
+
+void Platform::find_edges(BattleNumber battle, const std::string& token,
+                          std::function<void(client::Edges)> then) {
+  client::HttpRequest call = request("GET", battle, "/edges");
+  call.bearer = token;
+  api_.call(std::move(call), [this, then = std::move(then)](auto answer) {
+    const json::value found = parse_json(body_of(answer, "find an edge"));
+    then(network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges"))));
+  });
+}
+
+client::HttpRequest Platform::request(std::string method, BattleNumber battle, std::string_view rest) const {
+  return {std::move(method), fmt::format("/v1/battles/{}{}", to_string(id(battle)), rest), key()};
+}
+
+}  // namespace duelcast::load

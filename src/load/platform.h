@@ -1,0 +1,63 @@
+// What a platform's back end does for its apps: it names battles, creates them and signs tokens.
+#pragma once
+
+#include "front/tokens.h"
+#include "load/api.h"
+#include "load/battle_ids.h"
+
+namespace duelcast::load {
+
+// Which of a run's parts this is, from 0. A part has every `parts`-th slot and rank.
+struct Share {
+  uint32_t part = 0;
+  uint32_t parts = 1;
+
+  bool has(uint32_t place) const { return place % parts == part; }
+};
+
+class Platform {
+ public:
+  // A run's starting battles must be created no longer than this before time 0.
+  static constexpr Duration kLongestSetup = 600s;
+
+  // Registers the fleet's edges with the network, in order. `key` tells this run's battles from another's.
+  Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
+           const std::vector<PlannedBattle>& plan, Share share, uint64_t key);
+
+  // Mints IDs until it has seen the epoch of every stage cell.
+  void learn_shards(std::function<void()> then);
+  BattleId id(BattleNumber battle) const { return ids_.of(battle); }
+  bool owns(BattleNumber battle) const { return share_.has(plan_[battle].rank - 1); }
+
+  // Creates the battle if this part owns it, and otherwise waits until its owner has.
+  void when_created(BattleNumber battle, std::function<void()> then);
+  bool created(BattleNumber battle) const { return created_[battle]; }
+
+  // It opens all the battles of the rank, through the room of their first host.
+  std::string viewer_token(Rank rank, uint64_t viewer) const;
+  std::string host_token(BattleNumber battle, HostNumber host) const;
+  void find_edges(BattleNumber battle, const std::string& token, std::function<void(client::Edges)> then);
+  const client::Edges& all_edges() const { return all_edges_; }
+
+  // A request with the platform's key, for the battle's address and then `rest`.
+  client::HttpRequest request(std::string method, BattleNumber battle, std::string_view rest = {}) const;
+  const std::string& key() const { return fleet_.secrets.keys.platform.front(); }
+  Api& api() { return api_; }
+
+ private:
+  BattleSpec spec(BattleNumber battle) const;
+  std::string sign(TokenRole role, Grant grant) const;
+
+  client::Network& network_;
+  const FleetFile& fleet_;
+  const Scenario& scenario_;
+  const std::vector<PlannedBattle>& plan_;
+  Share share_;
+  client::Edges all_edges_;
+  Api api_;
+  BattleIds ids_;
+  std::vector<bool> created_;
+  std::map<BattleNumber, std::vector<std::function<void()>>> waiting_;
+};
+
+}  // namespace duelcast::load

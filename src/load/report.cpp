@@ -1,0 +1,238 @@
+#include "load/report.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <cmath>
+
+#include "check/judge.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace json = boost::json;
+using check::Promise;
+
+constexpr double kOnTimeS = 0.05;
+
+json::value finite_or_null(double value) { return std::isfinite(value) ? json::value(value) : json::value(); }
+double p99(const check::Histogram& waits) { return waits.quantile(0.99); }
+
+json::object to_json(const check::Histogram& waits) {
+  return {{"count", waits.count()},
+          {"p50_s", finite_or_null(waits.quantile(0.5))},
+          {"p99_s", finite_or_null(p99(waits))},
+          {"max_s", finite_or_null(waits.maximum())}};
+}
+
+json::object to_json(const check::SwitchGroup& group) {
+  return {{"count", group.count},
+          {"refusals", group.refusals},
+          {"untimed", group.untimed},
+          {"to_arrival", to_json(group.to_arrival)},
+          {"to_display", to_json(group.to_display)}};
+}
+
+template <class Number>
+json::object by_role(const std::map<Role, Number>& values) {
+  json::object object;
+  for (const auto& [role, value] : values) object[name_of(role)] = value;
+  return object;
+}
+
+void require_one_run(const Scenario& scenario, std::vector<PartRecord>& parts) {
+  const auto require = [](bool holds, const std::string& problem) {
+    if (!holds) throw Refusal(Code::malformed, problem);
+  };
+  require(!parts.empty(), "there is no record to merge");
+  std::ranges::sort(parts, {}, &PartRecord::part);
+  const RunIdentity& run = parts.front().run;
+  require(run.scenario_hash == scenario.hash, "the records are of another scenario file or scale");
+  for (size_t i = 0; i < std::max<size_t>(run.parts, parts.size()); ++i) {
+    require(i >= parts.size() || parts[i].run == run, "the records are of different runs");
+    require(i >= parts.size() || parts[i].part > i, fmt::format("part {} is given twice", i));
+    require(i < parts.size() && parts[i].part == i + 1,
+            fmt::format("part {} of {} is missing", i + 1, run.parts));
+  }
+}
+
+PartRecord merge(std::vector<PartRecord> parts) {
+  PartRecord all = std::move(parts.front());
+  for (const PartRecord& part : std::span(parts).subspan(1)) {
+    all.record.merge(part.record);
+    std::ranges::copy(part.taps.taps, std::back_inserter(all.taps.taps));
+    std::ranges::copy(part.taps.receptions, std::back_inserter(all.taps.receptions));
+    all.lateness.merge(part.lateness);
+    for (const auto& [incident, count] : part.incidents) all.incidents[incident] += count;
+    all.cpu_s += part.cpu_s;
+  }
+  return all;
+}
+
+class Reporter {
+ public:
+  Reporter(const Scenario& scenario, Evidence evidence)
+      : scenario_(scenario), all_(merge(std::move(evidence.parts))), failures_(std::move(evidence.failures)) {
+    if (evidence.usage) all_.usage = evidence.usage;
+    for (const Notice& notice : evidence.notices) {
+      if (const auto* fault = std::get_if<Fault>(&notice)) faults_.push_back(*fault);
+    }
+    if (scenario.has_faults() && faults_.empty())
+      failures_.emplace_back("no fault of the scenario was carried out");
+    findings_ = check::judge(all_.record);
+    group_taps(std::move(all_.taps), faults_, all_.run.edge_names, plan_battles(scenario), findings_.timings);
+  }
+
+  json::object report() {
+    report_ = {{"passed", false},
+               {"generator_kept_up", p99(all_.lateness) <= kOnTimeS},
+               {"scale", scenario_.scale},
+               {"viewers", scenario_.viewers.count},
+               {"battles", scenario_.battles.count},
+               {"votes_counted", findings_.votes_counted}};
+    if (p99(all_.lateness) > kOnTimeS) {
+      failures_.push_back(fmt::format(
+          "the generator fell behind: 1% of its actions were {:.3f} s late or more", p99(all_.lateness)));
+    }
+    add_service_bar();
+    add_promises();
+    add_switches();
+    add_costs();
+    add_details();
+    report_["failures"] = json::value_from(failures_);
+    report_["passed"] = failures_.empty();
+    return std::move(report_);
+  }
+
+ private:
+  template <class Number>
+  void add_limited(std::string_view key, Number value, double calm_limit, double fault_limit) {
+    const double limit = faults_.empty() ? calm_limit : fault_limit;
+    report_[key] = std::isfinite(value) ? json::value(value) : json::value();
+    limits_[key] = limit;
+    if (!(value <= limit)) failures_.push_back(fmt::format("{} is {:.4g}, over {}", key, 1.0 * value, limit));
+  }
+
+  void add_service_bar() {
+    const check::Timings& timings = findings_.timings;
+    double hit = 0;
+    for (const auto& [at, group] : timings.fault_hit) hit = std::max(hit, p99(group.to_display));
+    const double worst = std::max(
+        {p99(timings.storm.to_display), p99(timings.cold.to_display), p99(timings.small.to_display)});
+    const double mixed = all_.usage ? all_.usage->segments_mixed : 0;
+    if (mixed == 0) failures_.emplace_back("no mixer reported what it mixed");
+
+    add_limited("tap_to_display_p99_s", worst, 1.0, 1.0);
+    add_limited("fault_hit_tap_to_display_p99_s", hit, 2.0, 2.0);
+    add_limited("join_p99_s", std::max(p99(timings.join), p99(timings.join_after_end)), 1.0, 1.5);
+    add_limited("camera_to_screen_p99_s", p99(timings.camera_to_screen), 2.5, 3.0);
+    add_limited("stall_share", timings.stall_share(), 0.001, 0.015);
+    add_limited("broken_runs", timings.broken_runs, 0, 0);
+    add_limited("vote_ack_p99_s", p99(timings.vote_ack), 0.25, 1.5);
+    add_limited("votes_unanswered", findings_.votes_unanswered, 0, 0);
+    add_limited("final_p99_s", p99(timings.final_on_screen), 2.0, 3.0);
+    add_limited("mixed_per_watched", mixed / static_cast<double>(findings_.segments_watched), 1.1, 1.15);
+  }
+
+  bool exercised(Promise promise) {
+    if (promise == Promise::identical) return all_.run.nodes[Role::mixer] > 1;
+    return promise != Promise::switching || all_.incidents.contains(kSkippedTaps) ||
+           findings_.timings.all.count > 0 || !findings_.timings.fault_hit.empty();
+  }
+
+  void add_promises() {
+    json::object promises;
+    json::array examples;
+    for (const Promise promise : check::kPromises) {
+      const check::Score& score = findings_.scores[promise];
+      const std::string_view name = name_of(promise);
+      promises[name] = {{"checked", score.checked}, {"violations", score.violations}};
+      for (const std::string& example : score.examples)
+        examples.emplace_back(fmt::format("{}: {}", name, example));
+      if (score.violations > 0)
+        failures_.push_back(fmt::format("{} was broken {} times", name, score.violations));
+      if (score.checked == 0 && exercised(promise))
+        failures_.push_back(fmt::format("nothing checked {}", name));
+    }
+    report_["promises"] = promises;
+    report_["violations"] = examples;
+  }
+
+  void add_switches() {
+    const check::Timings& timings = findings_.timings;
+    check::SwitchGroup hit;
+    json::array by_fault;
+    for (const auto& [at_ms, group] : timings.fault_hit) {
+      hit.merge(group);
+      by_fault.emplace_back(to_json(group)).as_object()["at_s"] = static_cast<double>(at_ms) / 1000;
+    }
+    report_["switches"] = {{"storm", to_json(timings.storm)},
+                           {"cold", to_json(timings.cold)},
+                           {"small", to_json(timings.small)},
+                           {"fault_hit", to_json(hit)},
+                           {"all", to_json(timings.all)},
+                           {"bad_links", to_json(timings.impaired)},
+                           {"in_outage", to_json(timings.in_outage)}};
+    report_["switches_by_fault"] = by_fault;
+  }
+
+  void add_costs() {
+    const FleetUsage usage = all_.usage.value_or(FleetUsage{});
+    double cpu_s = 0;
+    for (const auto& [role, used] : usage.cpu_s) cpu_s += used;
+    report_["cpu_s"] = by_role(usage.cpu_s);
+    report_["peak_rss_bytes"] =
+        by_role(std::map<Role, uint64_t>(usage.peak_rss_bytes.begin(), usage.peak_rss_bytes.end()));
+    report_["viewers_per_core"] =
+        finite_or_null(scenario_.viewers.count * to_seconds(scenario_.duration) / cpu_s);
+    report_["internal_bytes_share"] = finite_or_null(usage.link_bytes / usage.client_bytes);
+    report_["origin_requests_peak_per_s"] = static_cast<uint64_t>(usage.origin_requests_peak_per_s);
+    report_["origin_requests"] = static_cast<uint64_t>(usage.origin_requests);
+    report_["segments"] = {{"mixed", static_cast<uint64_t>(usage.segments_mixed)},
+                           {"watched", findings_.segments_watched},
+                           {"received", findings_.segments_received}};
+  }
+
+  void add_details() {
+    const check::Timings& timings = findings_.timings;
+    const Media& media = scenario_.media;
+    report_["waits"] = {{"join", to_json(timings.join)},
+                        {"join_after_end", to_json(timings.join_after_end)},
+                        {"camera_to_screen", to_json(timings.camera_to_screen)},
+                        {"vote_ack", to_json(timings.vote_ack)},
+                        {"final", to_json(timings.final_on_screen)},
+                        {"close_delay", to_json(timings.close_delay)}};
+    report_["limits"] = limits_;
+    report_["duration_s"] = to_seconds(scenario_.duration);
+    report_["media"] = {{"profile", scenario_.profile},
+                        {"rungs_bits_per_s", json::value_from(media.rung_bits_per_s)},
+                        {"mix_cpu_ms", media.mix_cpu_us / 1000.0},
+                        {"segment_ms", all_.run.segment_ms}};
+    report_["nodes"] = by_role(all_.run.nodes);
+    report_["generator"] = {
+        {"parts", all_.run.parts}, {"cpu_s", all_.cpu_s}, {"lateness", to_json(all_.lateness)}};
+    json::array faults;
+    for (const Fault& fault : faults_) {
+      faults.push_back({{"at_s", to_seconds(fault.at)}, {"nodes", json::value_from(fault.nodes)}});
+    }
+    report_["faults"] = faults;
+    report_["incidents"] = json::value_from(all_.incidents);
+  }
+
+  const Scenario& scenario_;
+  PartRecord all_;
+  std::vector<std::string> failures_;
+  std::vector<Fault> faults_;
+  check::Findings findings_;
+  json::object report_;
+  json::object limits_;
+};
+
+}  // namespace
+
+json::object make_report(const Scenario& scenario, Evidence evidence) {
+  require_one_run(scenario, evidence.parts);
+  return Reporter(scenario, std::move(evidence)).report();
+}
+
+}  // namespace duelcast::load

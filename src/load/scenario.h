@@ -1,0 +1,115 @@
+// A scenario file, as docs/scenario-format.md defines it.
+#pragma once
+
+#include <algorithm>
+#include <filesystem>
+#include <optional>
+
+#include "model/media.h"
+
+namespace duelcast::load {
+
+// A battle's place by audience, from 1.
+using Rank = uint32_t;
+
+struct Ranks {
+  Rank first = 1;
+  Rank last = 1;
+
+  bool holds(Rank rank) const { return rank >= first && rank <= last; }
+  bool operator==(const Ranks&) const = default;
+};
+
+struct Event {
+  enum class Kind : uint8_t {
+    storm,
+    flip,
+    burst,
+    end,
+    join,
+    drop_viewers,
+    drop_hosts,
+    kill,
+    restart,
+    pause,
+    cut
+  };
+  enum class Target : uint8_t { leader, any };
+  enum class Role : uint8_t { edge, mixer, tally, other };
+  enum class Pick : uint8_t { one, minority, majority, all };
+  enum class Disk : uint8_t { intact, old, empty };
+
+  Kind kind = Kind::storm;
+  Duration at{};
+  // Empty for all of them.
+  std::optional<Ranks> battles;
+  uint64_t count = 1;
+  Duration over{};
+  Target to = Target::leader;
+  Duration outage = 5s;
+  Role role = Role::edge;
+  Pick pick = Pick::one;
+  Disk disk = Disk::intact;
+
+  bool is_fault() const { return kind >= Kind::kill; }
+};
+
+std::string_view name_of(Event::Kind kind);
+
+struct Scenario {
+  struct Battles {
+    uint32_t count = 40'000;
+    std::array<double, 5> host_mix = {30, 10, 35, 5, 20};
+    uint32_t top_hosts = 0;
+    Duration length = 300s;
+  };
+  struct Hosts {
+    double late_share = 0;
+    Duration late = 500ms;
+    double drop_share = 0;
+    Duration drop = 3s;
+  };
+  struct Viewers {
+    uint32_t count = 8'000'000;
+    double battle_skew = 1.1;
+    double focus_skew = 1.5;
+    double size_skew = 1.5;
+    Duration stay = 180s;
+    double switches_per_s = 33'333;
+    double slow_share = 0;
+    double slow_ratio = 0.7;
+    double stall_share = 0;
+    Duration stall = 4s;
+  };
+  struct Votes {
+    double per_s = 100'000;
+    double gift_share = 0;
+    Duration timeout = 1s;
+    double duplicate_share = 0;
+    double elsewhere_share = 0.5;
+  };
+
+  // Tells the records of this file and scale from others.
+  uint64_t hash = 0;
+  uint64_t seed = 1;
+  double scale = 1;
+  Duration duration = 60s;
+  std::string profile = "thin";
+  Media media;
+  Battles battles;
+  Hosts hosts;
+  Viewers viewers;
+  Votes votes;
+  // By time, and then in file order.
+  std::vector<Event> events;
+
+  bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
+  // When the last battle has closed and the last outage is over.
+  Duration calm_from() const;
+  Ranks ranks_of(const Event& event) const { return event.battles.value_or(Ranks{1, battles.count}); }
+};
+
+// Throws Refusal, naming the line and the key. Events that start after the run are left out, with a warning.
+Scenario read_scenario(const std::filesystem::path& file, double scale);
+
+}  // namespace duelcast::load

@@ -1,0 +1,215 @@
+#include "load/scripted_viewer.h"
+
+#include <fmt/format.h>
+
+namespace duelcast::load {
+namespace {
+
+constexpr uint32_t kSmallBattle = 50;
+// A viewer that has reached none of its own edges for this long tries them all.
+constexpr Duration kWidenAfter = 1500ms;
+constexpr Duration kRejoinAfter = 250ms;
+// Taps in an outage are never logged, so their places are dropped in the end.
+constexpr size_t kTapsKept = 256;
+
+}  // namespace
+
+ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
+    : audience_(audience),
+      context_(audience.context_),
+      random_(arrival.draw),
+      socket_(context_.network, "/v1/watch",
+              context_.platform.viewer_token(context_.plan[arrival.battle].rank, arrival.draw)),
+      witness_(context_.recorder),
+      viewer_(socket_, context_.platform.all_edges(), random_.next(), *this, &witness_),
+      alarm_(context_.network, [this](Time now) { on_alarm(now); }),
+      battle_(arrival.battle),
+      layout_(audience.tastes_.for_join(context_.plan[battle_].hosts, random_)) {
+  const Scenario& scenario = context_.scenario;
+  socket_.drive(viewer_);
+  viewer_.set_vote_timeout(scenario.votes.timeout);
+  witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });
+  const uint32_t bitrate = scenario.media.rung_bits_per_s[layout_.rung()];
+  if (random_.chance(scenario.viewers.slow_share)) link().make_slow(bitrate);
+  if (random_.chance(scenario.viewers.stall_share)) {
+    link().make_stalling(bitrate, Duration(random_.below(kMishapPeriod.count())));
+  }
+}
+
+BadLink& ScriptedViewer::link() {
+  if (!link_) link_ = std::make_unique<BadLink>(context_, socket_, viewer_, witness_);
+  return *link_;
+}
+
+void ScriptedViewer::arrive(Time scheduled) {
+  const auto found = [this, scheduled, alive = weak_from_this()](client::Edges edges) {
+    if (alive.expired()) return;
+    viewer_.set_edges(std::move(edges));
+    join({scheduled});
+  };
+  context_.platform.when_created(battle_, [this, found, alive = weak_from_this()] {
+    if (!alive.expired()) context_.platform.find_edges(battle_, socket_.token(), found);
+  });
+}
+
+void ScriptedViewer::join(client::Intent intent) {
+  const Time now = client::steady_now();
+  if (link_) link_->forget_steps();
+  viewer_.join(now, context_.platform.id(battle_), layout_, intent);
+  state_ = State::voting;
+  if (!viewer_.connected()) alarm_.set_by(widen_at_ = now + kWidenAfter);
+}
+
+void ScriptedViewer::leave(Time now) {
+  viewer_.close(now);
+  for (const client::Cast& cast : viewer_.take_votes()) audience_.bulk_.send(parcel_of(cast));
+}
+
+void ScriptedViewer::drop(Time now, Time until) {
+  link().drop(now, until);
+  receive_from(now, {});
+}
+
+void ScriptedViewer::tap(Time now, const Action& action) {
+  const PlannedBattle& planned = context_.plan[battle_];
+  if (dropped() || !viewer_.watching() || state_ == State::moving) {
+    return context_.note(kSkippedTaps);
+  }
+  const Layout layout = audience_.tastes_.for_switch(action, viewer_.wanted_layout(), planned.hosts);
+  client::Intent intent{context_.zero + action.at};
+  if (action.kind != Action::Kind::switch_background) intent.marks |= check::kStorm;
+  if (action.audience < kSmallBattle) intent.marks |= check::kSmall;
+  if (tapped_.size() == kTapsKept) tapped_.erase(tapped_.begin());
+  tapped_.emplace_back(intent.scheduled, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, layout});
+  viewer_.switch_to(now, layout, intent);
+  socket_.review_deadline();
+}
+
+void ScriptedViewer::log_tap(const check::TimedTap& timed) {
+  const auto& [tapped, marks] = timed.tap.intent;
+  const auto place = std::ranges::find(tapped_, tapped, &std::pair<Time, Outlet>::first);
+  const Outlet outlet = place != tapped_.end() ? place->second : Outlet{uint16_t(viewer_.edge()), battle_};
+  if (place != tapped_.end()) tapped_.erase(place);
+  const auto us = [](Duration span) { return static_cast<uint64_t>(span.count()); };
+  context_.record.taps.taps.push_back({outlet, us(context_.elapsed(tapped)), us(timed.arrived - tapped),
+                                       us(timed.displayed - tapped), timed.code, marks, lost_});
+}
+
+void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
+  const bool burst = action.kind == Action::Kind::vote_burst;
+  if (!burst && state_ != State::voting && state_ != State::arriving) return;
+  const BattleNumber battle = burst ? action.battle : battle_;
+  if (dropped() || state_ == State::arriving || !context_.platform.created(battle)) {
+    context_.platform.when_created(battle, [] {});
+    return context_.note("votes skipped while joining or dropped");
+  }
+  if (!viewer_.vote(now, context_.platform.id(battle), id, action.host % context_.plan[battle].hosts)) {
+    context_.note("votes skipped with too many unanswered");
+  }
+  socket_.review_deadline();
+}
+
+bool ScriptedViewer::resend(Time now, const client::Cast& cast) {
+  socket_.review_deadline();
+  return !dropped() && viewer_.resend(now, cast);
+}
+
+BulkVoter::Parcel ScriptedViewer::parcel_of(const client::Cast& cast) const {
+  return {cast, witness_.times_vote(cast), viewer_.edge()};
+}
+
+bool ScriptedViewer::take_resend(Time /*now*/, const client::Cast& cast) {
+  if (!audience_.goes_elsewhere()) return false;
+  audience_.bulk_.send(parcel_of(cast));
+  return true;
+}
+
+void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
+  audience_.answered(now, parcel_of(cast), answer, weak_from_this());
+  if (answer.verdict == Verdict::closed) {
+    if (cast.battle == viewer_.battle()) learn_of_close(now);
+  } else if (!answer.saved()) {
+    context_.note(fmt::format("votes with verdict {}", static_cast<int>(answer.verdict)));
+  }
+}
+
+void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
+  if (!std::exchange(served_, true)) ++audience_.served_;
+  if (state_ == State::moving) return;
+  index_ = segment.index;
+  receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout});
+  if (link_) link_->on_segment(now);
+  if (segment.phase == Phase::counting) learn_of_close(now);
+  if (segment.phase >= Phase::result) move_on(now, check::kAfterEnd);
+}
+
+void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet) {
+  if (outlet == outlet_) return;
+  const uint64_t at_us = context_.elapsed(now).count();
+  if (outlet_) audience_.receptions_.end(*outlet_, at_us);
+  if (outlet) audience_.receptions_.begin(*outlet, at_us);
+  outlet_ = outlet;
+}
+
+void ScriptedViewer::learn_of_close(Time now) {
+  if (state_ != State::voting) return;
+  state_ = State::awaiting_final;
+  alarm_.set_by(move_on_at_ = now + kFinalPatience);
+  if (const auto next = context_.plan[battle_].next) context_.platform.when_created(*next, [] {});
+}
+
+// To the battle that now holds the rank. After a broken run, that may be the same one.
+void ScriptedViewer::move_on(Time now, uint8_t marks) {
+  const Duration elapsed = context_.elapsed(now);
+  const BattleNumber next = battle_at(context_.plan, context_.plan[battle_].rank, elapsed);
+  move_on_at_ = kNever;
+  if (elapsed >= context_.scenario.duration || (next == battle_ && marks == check::kAfterEnd)) {
+    viewer_.leave(now);
+    state_ = State::finished;
+    return;
+  }
+  state_ = State::moving;
+  context_.platform.when_created(next,
+                                 [this, next, intent = client::Intent{now, marks}, alive = weak_from_this()] {
+                                   if (alive.expired()) return;
+                                   layout_ = audience_.tastes_.for_join(context_.plan[next].hosts, random_);
+                                   battle_ = next;
+                                   join(intent);
+                                 });
+}
+
+void ScriptedViewer::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/) {
+  receive_from(now, {});
+  if (code == Code::ok || state_ == State::moving) return;
+  context_.note(fmt::format("runs {}ended as {}", link_ ? "on bad links " : "", name_of(code)));
+  state_ = State::awaiting_final;
+  alarm_.set_by(move_on_at_ = now + kRejoinAfter);
+}
+
+void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
+  if (outlet_) lost_ = {outlet_->edge, context_.elapsed(now).count()};
+  receive_from(now, {});
+  context_.note(
+      fmt::format("viewer {}lost its connection: {}", link_ ? "on a bad link " : "", error.message));
+  alarm_.set_by(widen_at_ = now + kWidenAfter);
+}
+
+void ScriptedViewer::on_alarm(Time now) {
+  if (now >= widen_at_) {
+    widen_at_ = kNever;
+    if (!viewer_.connected()) viewer_.set_edges(context_.platform.all_edges());
+  }
+  if (now >= move_on_at_) {
+    const bool waited_in_vain = viewer_.watching();
+    if (waited_in_vain) witness_.give_up_on_final(now);
+    move_on(now, waited_in_vain ? check::kAfterEnd : 0);
+  }
+  alarm_.set_by(std::min(widen_at_, move_on_at_));
+}
+
+std::optional<Audience::Seen> ScriptedViewer::newest() const {
+  if (!outlet_ || state_ != State::voting) return std::nullopt;
+  return Audience::Seen{battle_, outlet_->layout, index_};
+}
+
+}  // namespace duelcast::load

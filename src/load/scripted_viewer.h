@@ -1,0 +1,70 @@
+#pragma once
+
+#include "load/audience.h"
+#include "load/bad_link.h"
+
+namespace duelcast::load {
+
+// A viewer who follows one rank from battle to battle, on one connection.
+class ScriptedViewer final : public client::ViewerListener,
+                             public std::enable_shared_from_this<ScriptedViewer> {
+ public:
+  ScriptedViewer(Audience& audience, const Action& arrival);
+
+  // Asks where to connect, and joins.
+  void arrive(Time scheduled);
+  // Its open votes go to the platform.
+  void leave(Time now);
+  void tap(Time now, const Action& action);
+  void vote(Time now, const Action& action, const VoteId& id);
+  bool resend(Time now, const client::Cast& cast);
+  void drop(Time now, Time until);
+  void give_up_on_final(Time now) { witness_.give_up_on_final(now); }
+
+  bool impaired() const { return link_ && link_->impaired(); }
+  // Its rank's last battle is over.
+  bool finished() const { return state_ == State::finished; }
+  size_t open_votes() const { return viewer_.open_votes(); }
+  std::optional<Audience::Seen> newest() const;
+
+ private:
+  enum class State : uint8_t { arriving, voting, awaiting_final, moving, finished };
+
+  void on_segment(Time now, const client::Arrival& segment) override;
+  void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
+  void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
+  bool take_resend(Time now, const client::Cast& cast) override;
+  void on_connection_lost(Time now, const Error& error) override;
+
+  BadLink& link();
+  bool dropped() const { return link_ && link_->dropped(); }
+  void join(client::Intent intent);
+  void learn_of_close(Time now);
+  void move_on(Time now, uint8_t marks);
+  void on_alarm(Time now);
+  void receive_from(Time now, std::optional<Outlet> outlet);
+  void log_tap(const check::TimedTap& timed);
+  BulkVoter::Parcel parcel_of(const client::Cast& cast) const;
+
+  Audience& audience_;
+  Context& context_;
+  Random random_;
+  client::WebSocket socket_;
+  check::Witness witness_;
+  client::Viewer viewer_;
+  std::unique_ptr<BadLink> link_;
+  client::Alarm alarm_;
+  Time move_on_at_ = kNever;
+  Time widen_at_ = kNever;
+  BattleNumber battle_;
+  Layout layout_;
+  State state_ = State::arriving;
+  bool served_ = false;
+  Index index_ = 0;
+  std::optional<Outlet> outlet_;
+  // The edge in use at each recent tap, by the tap's scheduled time.
+  std::vector<std::pair<Time, Outlet>> tapped_;
+  std::optional<std::pair<uint16_t, uint64_t>> lost_;
+};
+
+}  // namespace duelcast::load

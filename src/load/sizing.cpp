@@ -1,0 +1,115 @@
+#include "load/sizing.h"
+
+#include "load/random.h"
+
+namespace duelcast::load {
+namespace {
+
+// What one process can hold at all, with room for a battle's uneven spread and a dead peer's share.
+constexpr double kMostConnections = 14'000;
+constexpr double kMostEdgeBitsPerS = 400e6;
+// What one process carries with ease.
+constexpr double kEasyConnections = 4'000;
+constexpr double kEasyActionsPerS = 10'000;
+constexpr double kEasyCores = 0.4;
+constexpr double kEasyFeedBitsPerS = 300e6;
+constexpr double kEasyBattles = 1'500;
+constexpr double kEasyVotesPerS = 1e6;
+// A rendition's cost apart from the scenario's mixing, in cores: for itself, and for each bit a second.
+constexpr double kRenditionCores = 1e-4;
+constexpr double kBitCores = 2e-10;
+
+struct Demand {
+  double viewers = 0;
+  double hosts = 0;
+  double mean_bits_per_s = 0;
+  double actions_per_s = 0;
+  double mixing_cores = 0;
+};
+
+double mean_hosts(const Scenario::Battles& battles) {
+  const Odds odds(battles.host_mix);
+  double mean = 0;
+  for (size_t place = 0; place < odds.size(); ++place) mean += odds.share(place) * (place + 2.0);
+  return std::max<double>(mean, battles.count <= 8 ? battles.top_hosts : 0);
+}
+
+Demand demand_of(const Scenario& scenario) {
+  Demand demand{.viewers = 1.0 * scenario.viewers.count,
+                .actions_per_s = scenario.votes.per_s + scenario.viewers.switches_per_s};
+  double bursts = 0;
+  for (const Event& event : scenario.events) {
+    if (event.kind == Event::Kind::join) demand.viewers += event.count;
+    // Actions all at once must still be out within the generator's 50 ms.
+    bursts = std::max(bursts, event.count / std::max(to_seconds(event.over), 0.1));
+  }
+  demand.actions_per_s += bursts;
+  const double hosts = mean_hosts(scenario.battles);
+  demand.hosts = hosts * scenario.battles.count;
+  const auto& rungs = scenario.media.rung_bits_per_s;
+  demand.mean_bits_per_s = std::max(1.0 * rungs[2], (rungs[0] + rungs[1] + rungs[2] + rungs[3]) / 4.0);
+
+  // As if viewers were scattered evenly over the layouts.
+  const double layouts = (1 + hosts * hosts) * kSizes;
+  const Odds odds = Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew);
+  double renditions = 0;
+  for (size_t place = 0; place < odds.size(); ++place) {
+    renditions += -layouts * std::expm1(-demand.viewers * odds.share(place) / layouts);
+  }
+  const double mixing = scenario.media.mix_cpu_us * 1e-6 * demand.mean_bits_per_s / rungs.back();
+  demand.mixing_cores = renditions * (mixing + kRenditionCores + kBitCores * demand.mean_bits_per_s);
+  return demand;
+}
+
+size_t faults_on(const Scenario& scenario, Event::Role role, std::optional<Event::Kind> kind = {}) {
+  return std::ranges::count_if(scenario.events, [&](const Event& event) {
+    return event.is_fault() && event.role == role && event.kind == kind.value_or(event.kind);
+  });
+}
+
+// Three members cannot readmit a restarted one while another is dead.
+size_t cell_size(const Scenario& scenario) {
+  for (const Event::Role role : {Event::Role::tally, Event::Role::other}) {
+    if (faults_on(scenario, role, Event::Kind::kill) > 0 && faults_on(scenario, role) > 1) return 5;
+  }
+  return 3;
+}
+
+// What would be `easy`, as far as the cores allow, and at least what is `needed`.
+size_t count(double needed, double easy, double cores) {
+  return std::ceil(std::max(needed, std::min(easy, std::floor(cores))));
+}
+
+}  // namespace
+
+Sizing size_for(const Scenario& scenario, size_t cores) {
+  const Demand demand = demand_of(scenario);
+  // Two must be left after the faults.
+  const auto fewest = [&](Event::Role role) {
+    return 2.0 +
+           std::max<size_t>(faults_on(scenario, role, Event::Kind::kill), faults_on(scenario, role) > 0);
+  };
+  const double connections = demand.viewers + demand.hosts;
+  const double bits_per_s = demand.viewers * demand.mean_bits_per_s;
+  const double feed_bits_per_s = demand.hosts * scenario.media.rung_bits_per_s.back();
+  const double full = std::max(connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS);
+  const double easy =
+      std::max({full, connections / kEasyConnections, demand.actions_per_s / kEasyActionsPerS});
+  const double spare_edges = fewest(Event::Role::edge) - 2;
+
+  Sizing sizing;
+  FleetShape& shape = sizing.shape;
+  shape.edges = count(std::max(full, 2.0) + spare_edges, easy, cores / 2.5);
+  shape.relays = count(fewest(Event::Role::other), shape.edges / 6.0, cores / 8.0);
+  shape.mixers = count(fewest(Event::Role::mixer), demand.mixing_cores / kEasyCores, cores);
+  shape.stage_cells = count(
+      std::max(1.0, scenario.battles.count / 8000.0),
+      std::max(feed_bits_per_s / kEasyFeedBitsPerS, scenario.battles.count / kEasyBattles), cores / 8.0);
+  shape.tally_cells = count(1, demand.actions_per_s / kEasyVotesPerS, cores / 8.0);
+  shape.cell_size = cell_size(scenario);
+  sizing.parts =
+      count(connections / kMostConnections, easy + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
+  return sizing;
+}
+
+}  // namespace duelcast::load

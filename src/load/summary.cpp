@@ -1,0 +1,70 @@
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "load/report.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace json = boost::json;
+
+std::string show(const json::value& value) {
+  if (value.is_null()) return "infinite";
+  if (value.is_string()) return std::string(value.get_string());
+  if (!value.is_double()) return json::serialize(value);
+  return value.get_double() < 1000 ? fmt::format("{:.4g}", value.get_double())
+                                   : fmt::format("{:.0f}", value.get_double());
+}
+
+// "edge 4, relay 2"
+std::string show_all(const json::value& object) {
+  std::vector<std::string> items;
+  for (const auto& [key, value] : object.as_object()) items.push_back(std::string(key) + " " + show(value));
+  return fmt::to_string(fmt::join(items, ", "));
+}
+
+}  // namespace
+
+std::string summarize(const json::object& report) {
+  const json::value root = report;
+  const auto at = [&](std::string_view pointer) { return show(root.at_pointer(pointer)); };
+  std::string text;
+  const auto out = std::back_inserter(text);
+
+  fmt::format_to(out, "Scale {}: {} viewers, {} battles, {} votes counted. Media {}, mix_cpu_ms {}.\n",
+                 at("/scale"), at("/viewers"), at("/battles"), at("/votes_counted"), at("/media/profile"),
+                 at("/media/mix_cpu_ms"));
+  fmt::format_to(out, "Nodes: {}.\n", show_all(report.at("nodes")));
+  for (const json::value& fault : report.at("faults").as_array()) {
+    fmt::format_to(out, "Fault at {} s: {}\n", show(fault.at("at_s")), show(fault.at("nodes")));
+  }
+  fmt::format_to(out, "\n{:<32}{:>10}{:>10}\n", "Service bar", "measured", "limit");
+  for (const auto& [key, limit] : report.at("limits").as_object()) {
+    fmt::format_to(out, "{:<32}{:>10}{:>10}\n", std::string(key), show(report.at(key)), show(limit));
+  }
+  fmt::format_to(out, "\n{:<32}{:>10}{:>10}\n", "Promise", "checked", "broken");
+  for (const auto& [key, score] : report.at("promises").as_object()) {
+    fmt::format_to(out, "{:<32}{:>10}{:>10}\n", std::string(key), show(score.at("checked")),
+                   show(score.at("violations")));
+  }
+  constexpr std::string_view kRow = "{:<32}{:>10}{:>10}{:>10}{:>10}{:>10}\n";
+  fmt::format_to(out, "\n");
+  fmt::format_to(out, kRow, "Tap to display", "taps", "refused", "p50 s", "p99 s", "max s");
+  for (const auto& [key, group] : report.at("switches").as_object()) {
+    if (group.at("count").to_number<uint64_t>() == 0) continue;
+    const json::value& waits = group.at("to_display");
+    fmt::format_to(out, kRow, std::string(key), show(group.at("count")), show(group.at("refusals")),
+                   show(waits.at("p50_s")), show(waits.at("p99_s")), show(waits.at("max_s")));
+  }
+  fmt::format_to(out, "\nCPU seconds: {}. Viewers per core: {}.\n", show_all(report.at("cpu_s")),
+                 at("/viewers_per_core"));
+  fmt::format_to(out, "Generator: {} parts, {} CPU seconds, p99 lateness {} s.\n", at("/generator/parts"),
+                 at("/generator/cpu_s"), at("/generator/lateness/p99_s"));
+  for (const json::value& line : report.at("violations").as_array()) fmt::format_to(out, "{}\n", show(line));
+  for (const json::value& line : report.at("failures").as_array())
+    fmt::format_to(out, "Failed: {}\n", show(line));
+  return text + (report.at("passed").as_bool() ? "PASSED\n" : "FAILED\n");
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,93 @@
+#include "load/tap_log.h"
+
+#include <algorithm>
+#include <set>
+
+namespace duelcast::load {
+namespace {
+
+class Receptions {
+ public:
+  explicit Receptions(std::vector<Reception> all) : all_(std::move(all)) {
+    std::ranges::sort(all_);
+    // Each reaches as far as any earlier one of its outlet, so one look is enough.
+    for (size_t i = 1; i < all_.size(); ++i) {
+      if (all_[i].outlet == all_[i - 1].outlet)
+        all_[i].until_us = std::max(all_[i].until_us, all_[i - 1].until_us);
+    }
+  }
+
+  bool cover(const Outlet& outlet, uint64_t at_us) const {
+    const auto later = std::ranges::lower_bound(all_, Reception{outlet, at_us + 1, 0});
+    return later != all_.begin() && std::prev(later)->outlet == outlet && at_us < std::prev(later)->until_us;
+  }
+
+ private:
+  std::vector<Reception> all_;
+};
+
+// Whom the faults of one moment touched.
+struct Damage {
+  std::set<uint16_t> edges;
+  std::set<Rank> ranks;
+  bool all_ranks = false;
+
+  bool served(const LoggedTap& tap, Rank rank, Duration at) const {
+    const bool lost_since = tap.lost && Duration(tap.lost->second) >= at && edges.contains(tap.lost->first);
+    return all_ranks || ranks.contains(rank) || edges.contains(tap.outlet.edge) || lost_since;
+  }
+};
+
+std::map<Duration, Damage> damage_of(const std::vector<Fault>& faults,
+                                     const std::vector<std::string>& edges) {
+  std::map<Duration, Damage> by_time;
+  for (const Fault& fault : faults) {
+    Damage& damage = by_time[fault.at];
+    for (const std::string& node : fault.nodes) {
+      if (const auto edge = std::ranges::find(edges, node); edge != edges.end()) {
+        damage.edges.insert(edge - edges.begin());
+      } else if (fault.ranks) {
+        damage.ranks.insert(fault.ranks->begin(), fault.ranks->end());
+      } else {
+        damage.all_ranks = true;
+      }
+    }
+  }
+  return by_time;
+}
+
+}  // namespace
+
+void ReceptionCounter::begin(const Outlet& outlet, uint64_t at_us) {
+  ++open_.try_emplace(outlet, Open{at_us}).first->second.viewers;
+}
+
+void ReceptionCounter::end(const Outlet& outlet, uint64_t at_us) {
+  const auto open = open_.find(outlet);
+  if (--open->second.viewers > 0) return;
+  log_.receptions.push_back({outlet, open->second.from_us, at_us});
+  open_.erase(open);
+}
+
+void group_taps(TapLog log, const std::vector<Fault>& faults, const std::vector<std::string>& edge_names,
+                const std::vector<PlannedBattle>& plan, check::Timings& timings) {
+  const Receptions receptions(std::move(log.receptions));
+  const std::map<Duration, Damage> damages = damage_of(faults, edge_names);
+  for (const LoggedTap& logged : log.taps) {
+    const Time tapped{Duration(logged.tapped_us)};
+    check::TimedTap tap{{.intent = {tapped, logged.marks}},
+                        logged.code,
+                        tapped + Duration(logged.arrival_us),
+                        tapped + Duration(logged.display_us)};
+    if (!receptions.cover(logged.outlet, logged.tapped_us)) tap.tap.intent.marks |= check::kCold;
+    std::vector<WallMs> hits;
+    for (const auto& [at, damage] : damages) {
+      if (tap.overlaps(Time(at)) && damage.served(logged, plan.at(logged.outlet.battle).rank, at)) {
+        hits.push_back(at / 1ms);
+      }
+    }
+    timings.add_tap(tap, hits);
+  }
+}
+
+}  // namespace duelcast::load

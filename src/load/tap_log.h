@@ -1,0 +1,75 @@
+// Whether a tap was cold, or hit by a fault, depends on what other parts saw. So a part only logs its taps
+// and what its viewers received, and the merge puts the taps in their groups. Times count from time 0.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "check/timings.h"
+#include "load/notices.h"
+#include "load/plan.h"
+
+namespace duelcast::load {
+
+// A rendition at one edge. Edges are numbered in the order of the fleet file.
+struct Outlet {
+  uint16_t edge = 0;
+  uint64_t battle = 0;
+  Layout layout;
+
+  auto operator<=>(const Outlet&) const = default;
+  template <class H>
+  friend H AbslHashValue(H hash, const Outlet& outlet) {
+    return H::combine(std::move(hash), outlet.edge, outlet.battle, outlet.layout);
+  }
+};
+
+struct LoggedTap {
+  // The edge in use at the tap, and the rendition asked for.
+  Outlet outlet;
+  uint64_t tapped_us = 0;
+  // Both count from the tap.
+  uint64_t arrival_us = 0;
+  uint64_t display_us = 0;
+  Code code = Code::ok;
+  uint8_t marks = 0;
+  // The last edge that the viewer lost, and when.
+  std::optional<std::pair<uint16_t, uint64_t>> lost;
+};
+
+// A span in which some viewer was receiving from an outlet.
+struct Reception {
+  Outlet outlet;
+  uint64_t from_us = 0;
+  uint64_t until_us = 0;
+
+  auto operator<=>(const Reception&) const = default;
+};
+
+struct TapLog {
+  std::vector<LoggedTap> taps;
+  std::vector<Reception> receptions;
+};
+
+// Makes one reception of those that overlap.
+class ReceptionCounter {
+ public:
+  explicit ReceptionCounter(TapLog& log) : log_(log) {}
+
+  void begin(const Outlet& outlet, uint64_t at_us);
+  void end(const Outlet& outlet, uint64_t at_us);
+
+ private:
+  struct Open {
+    uint64_t from_us = 0;
+    uint32_t viewers = 0;
+  };
+
+  TapLog& log_;
+  absl::flat_hash_map<Outlet, Open> open_;
+};
+
+// Adds the taps of a whole run to `timings`. The fault groups are keyed by milliseconds from time 0.
+void group_taps(TapLog log, const std::vector<Fault>& faults, const std::vector<std::string>& edge_names,
+                const std::vector<PlannedBattle>& plan, check::Timings& timings);
+
+}  // namespace duelcast::load

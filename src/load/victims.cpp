@@ -1,0 +1,124 @@
+#include "load/victims.h"
+
+#include <fmt/format.h>
+
+#include "front/battle_json.h"
+#include "net/http_call.h"
+
+namespace duelcast::load {
+namespace {
+
+struct Candidate {
+  uint64_t load = 0;
+  std::string name;
+};
+// A cell's healthy members, or those of a role that has no cells.
+using Group = std::vector<Candidate>;
+
+bool replicated(Role role) { return role == Role::stage || role == Role::tally; }
+
+uint64_t load_on(const Loads& loads, const std::string& name, Ranks ranks) {
+  uint64_t sum = 0;
+  if (!loads.contains(name)) return 0;
+  for (const auto& [rank, load] : loads.at(name)) sum += ranks.holds(rank) ? load : 0;
+  return sum;
+}
+
+// The busiest first, both within and among the groups.
+std::vector<Group> serving(Role role, std::map<CellNumber, Group> by_cell) {
+  std::vector<Group> groups;
+  for (auto& [cell, group] : by_cell) {
+    std::ranges::stable_sort(group, std::greater(), &Candidate::load);
+    groups.push_back(std::move(group));
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](const Group& group) { return group.front().load; });
+  if (groups.front().front().load == 0) return groups;
+  std::erase_if(groups, [](const Group& group) { return group.front().load == 0; });
+  if (!replicated(role)) std::erase_if(groups.front(), [](const Candidate& node) { return node.load == 0; });
+  return groups;
+}
+
+size_t share_of(size_t nodes, Event::Pick pick) {
+  if (pick == Event::Pick::all) return nodes;
+  if (pick == Event::Pick::majority) return nodes / 2 + 1;
+  return pick == Event::Pick::one ? 1 : std::max<size_t>(1, (nodes - 1) / 2);
+}
+
+}  // namespace
+
+std::vector<Role> roles_of(const Event& fault) {
+  if (fault.role == Event::Role::other) return {Role::relay, Role::stage};
+  return {fault.role == Event::Role::edge    ? Role::edge
+          : fault.role == Event::Role::mixer ? Role::mixer
+                                             : Role::tally};
+}
+
+Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
+             const std::map<Rank, BattleId>& battles) {
+  std::vector<HttpCall> calls;
+  for (const auto& [rank, id] : battles) {
+    for (const std::string& name : names) {
+      calls.push_back({.url = fleet.node(name).admin_url() + "/status?battle=" + to_string(id), .limit = 1s});
+    }
+  }
+  const std::vector<Result<HttpAnswer>> answers = call_http(calls);
+  Loads loads;
+  auto answer = answers.begin();
+  for (const auto& [rank, id] : battles) {
+    for (const std::string& name : names) {
+      if (*answer && (*answer)->status == 200) {
+        loads[name][rank] = parse_json((*answer)->body).at("load").to_number<uint64_t>();
+      }
+      ++answer;
+    }
+  }
+  return loads;
+}
+
+std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
+                                      const std::set<std::string>& failed, const Loads& loads) {
+  std::vector<std::string> victims;
+  for (const Role role : roles_of(fault)) {
+    if (role == Role::relay && fleet.fleet()->with_role(role).empty()) continue;
+    std::map<CellNumber, Group> by_cell;
+    for (const NodeEntry& node : fleet.nodes) {
+      const Member& member = node.member;
+      if (member.role != role || failed.contains(member.name)) continue;
+      by_cell[member.cell].push_back({load_on(loads, member.name, ranks), member.name});
+    }
+    if (by_cell.empty()) throw std::runtime_error(fmt::format("no {} is healthy", name_of(role)));
+    for (const Group& group : serving(role, std::move(by_cell))) {
+      for (size_t i = 0; i < share_of(group.size(), fault.pick); ++i) victims.push_back(group[i].name);
+      if (fault.pick == Event::Pick::one) break;
+    }
+  }
+  return victims;
+}
+
+std::set<check::Outage::Kind> outages_from(const FleetFile& fleet, const std::set<std::string>& failed) {
+  // Each group's nodes, and how many of them have failed.
+  std::map<std::pair<Role, CellNumber>, std::pair<size_t, size_t>> groups;
+  for (const NodeEntry& node : fleet.nodes) {
+    auto& [size, down] = groups[{node.member.role, node.member.cell}];
+    ++size;
+    down += failed.count(node.member.name);
+  }
+  bool role_lost = false;
+  bool tally_cell_lost = false;
+  bool tally_cell_left = false;
+  for (const auto& [group, counts] : groups) {
+    const auto [size, down] = counts;
+    const bool lost = replicated(group.first) ? 2 * down > size : down == size;
+    if (group.first == Role::tally) {
+      (lost ? tally_cell_lost : tally_cell_left) = true;
+    } else {
+      role_lost = role_lost || lost;
+    }
+  }
+  std::set<check::Outage::Kind> outages;
+  if (tally_cell_lost && !tally_cell_left) outages.insert(check::Outage::Kind::tally);
+  if (role_lost || (tally_cell_lost && tally_cell_left)) outages.insert(check::Outage::Kind::role);
+  return outages;
+}
+
+}  // namespace duelcast::load
