@@ -77,5 +77,6 @@ trimmed, so the replay had stored the battle again. The tests now trim the log f
 - **Cut 0 comes at the creation, and cut 1 up to a period early.** That spreads battles that are created together.
 - **Voting closes between two cuts**, when its time is up, and not at the next index. The cut that would have closed it
   can then show the result, a period sooner. If the leader dies just then, that cut closes it.
-- **The wall clock decides one thing:** when a stored result is old enough to drop. A clock that is days fast drops
-  results that many days early on its node.
+- **The wall clock decides two things.** One is when a stored result is old enough to drop. A clock that is days fast drops
+  results that many days early on its node. The other is whether a gap between cuts was an outage, so a step delays one
+  cut by the wait for counts.
