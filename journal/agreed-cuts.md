@@ -44,6 +44,9 @@ Each battle has a slot in every period. A late cut is made at once and the slots
 is no drift and less than a period of backlog. A new leader takes its slots from when it applied each newest cut. That is
 never too early, so voting lasts at least `voting_s` of real time without any wall clock.
 
+Cutting at once proved wrong after a long outage: the whole-cluster simulation (seed 26) showed a first cut with the counts
+from before it. So after a gap of more than a period plus 1.2 s, that cut waits 100 to 600 ms for the lanes to report.
+
 Only one cut of a battle is in the log at a time. If a commit takes longer than a period, the picture slows down.
 
 ## Which connection of a host is newer
