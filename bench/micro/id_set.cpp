@@ -1,5 +1,6 @@
-// The ID set beside stock hash tables: time an insert, resident bytes an ID, and the longest batch of 500.
-// The arguments are the number of sets and the IDs in all. One ID in a hundred is a retry.
+// The ID set beside stock hash tables: time an insert, resident bytes an ID, the longest batch of 500, and
+// the slowest 300,000 inserts, which are a tenth of a second of a finale. The arguments are the number of
+// sets and the IDs in all. One ID in a hundred is a retry.
 #include "tally/id_set.h"
 
 #include <absl/container/flat_hash_map.h>
@@ -17,6 +18,7 @@ namespace duelcast {
 namespace {
 
 constexpr size_t kBatch = 500;
+constexpr size_t kStretchBatches = 600;
 
 struct Item {
   VoteId id;
@@ -26,7 +28,11 @@ struct Item {
 // Each contender inserts a batch, and says how many of its IDs were new.
 template <size_t kAhead>
 struct Ours {
-  explicit Ours(size_t count) : sets(count, IdSet(std::random_device()())) {}
+  explicit Ours(size_t count) {
+    std::mt19937_64 keys(std::random_device{}());
+    sets.reserve(count);
+    while (sets.size() < count) sets.emplace_back(keys());
+  }
 
   size_t insert(std::span<const Item> items) {
     size_t added = 0;
@@ -79,6 +85,8 @@ void fill(benchmark::State& state) {
     Sets contender(sets);
     std::chrono::duration<double> total{};
     std::chrono::duration<double> longest{};
+    std::chrono::duration<double> stretch_start{};
+    std::chrono::duration<double> slowest_stretch{};
     size_t added = 0;
     std::array<Item, kBatch> items;
     for (size_t batch = 0; batch < batches; ++batch) {
@@ -90,17 +98,21 @@ void fill(benchmark::State& state) {
       const std::chrono::duration<double> took = Clock::now() - start;
       total += took;
       longest = std::max(longest, took);
+      if (batch % kStretchBatches == 0) {
+        slowest_stretch = std::max(slowest_stretch, total - std::exchange(stretch_start, total));
+      }
     }
     if (added != batches * kBatch * 99 / 100) state.SkipWithError("the set is not exact");
     state.SetIterationTime(total.count());
     state.counters["ns_an_insert"] = total.count() * 1e9 / static_cast<double>(batches * kBatch);
     state.counters["bytes_an_id"] = (resident_bytes() - bytes_before) / static_cast<double>(added);
     state.counters["longest_pause_ms"] = longest.count() * 1e3;
+    state.counters["slowest_stretch_ms"] = slowest_stretch.count() * 1e3;
   }
 }
 
 void sizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->Args({1, 30'000'000})->Args({300, 30'000'000})->Args({30'000, 30'000'000});
+  benchmark->Args({1, 30'000'000})->Args({6, 30'000'000})->Args({30'000, 30'000'000});
   benchmark->Args({240'000, 1'200'000});
   benchmark->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 }

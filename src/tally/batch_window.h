@@ -3,6 +3,8 @@
 // thousand votes a second on, it stays at its longest and the batches grow instead.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "node/node.h"
 
 namespace duelcast {
@@ -29,7 +31,8 @@ class BatchWindow {
   // Call it after adding to the batches.
   void added(size_t votes) {
     votes_ += votes;
-    if (votes_ >= kFullBatchVotes * batches_.size()) {
+    if (votes_ >= kFullBatchVotes * batches_.size() && next_flush_ != Time()) {
+      next_flush_ = {};
       timer_.set_soon();
     } else if (!timer_.pending()) {
       timer_.set(std::max(node_.now(), next_flush_));
@@ -52,8 +55,9 @@ class BatchWindow {
   std::function<Duration()> longest_;
   Send send_;
   std::vector<std::pair<LogId, Batch>> batches_;
-  absl::flat_hash_map<uint64_t, size_t> places_;
+  boost::unordered_flat_map<uint64_t, size_t> places_;
   size_t votes_ = 0;
+  // Zero once the batches are full.
   Time next_flush_{};
   Timer timer_;
 };

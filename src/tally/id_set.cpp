@@ -13,8 +13,13 @@ namespace {
 
 constexpr uint32_t kFirstTableBits = 4;
 constexpr size_t kFirstBlockRecords = 8;
-// Slots moved for each insert. The old table then takes in 1/64 of its capacity before it is gone.
-constexpr size_t kSweepSlots = 64;
+// Six slots move for each insert, so the old table takes in a sixth of its capacity before it is gone. A
+// faster sweep touches fresh memory faster than the system supplies it.
+constexpr size_t kSweepEvery = 16;
+constexpr size_t kSweepSlots = 6 * kSweepEvery;
+
+// From 1/2 to 2/3, so that lanes which fill at the same rate do not all grow at once.
+size_t growth_point(size_t capacity, uint64_t key) { return capacity * (64 + key % 22) / 128; }
 
 size_t records_in(size_t block) { return kFirstBlockRecords << block; }
 size_t records_before(size_t block) { return records_in(block) - kFirstBlockRecords; }
@@ -60,12 +65,12 @@ HostNumber IdSet::find(const VoteId& id, uint32_t hash) const {
 }
 
 HostNumber IdSet::insert(const VoteId& id, uint32_t hash, HostNumber host) {
-  if (size_ >= table_.capacity() * 11 / 16) start_growing();
+  if (size_ == grow_at_) start_growing();
   uint64_t& slot = probe(id, hash);
   if (slot != 0) return host_in(record_of(slot));
   append(id, host);
   slot = uint64_t{hash} << 32U | size_;
-  if (old_.slots) sweep();
+  if (old_.slots && size_ % kSweepEvery == 0) sweep();
   return kNoHost;
 }
 
@@ -87,6 +92,7 @@ void IdSet::start_growing() {
   old_ = std::move(table_);
   table_.bits = std::max(kFirstTableBits, old_.bits + 1);
   table_.slots = std::static_pointer_cast<uint64_t[]>(zeroed_pages(table_.capacity() * sizeof(uint64_t)));
+  grow_at_ = growth_point(table_.capacity(), key_);
   if (!old_.slots) return;
   sweep_start_ = std::find(old_.slots.get(), old_.slots.get() + old_.capacity(), 0) - old_.slots.get();
   swept_ = 0;

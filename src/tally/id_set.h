@@ -60,6 +60,7 @@ class IdSet {
   uint32_t sweep_start_ = 0;
   uint32_t swept_ = 0;
   uint32_t size_ = 0;
+  uint32_t grow_at_ = 0;
   uint32_t block_room_ = 0;
   char* next_record_ = nullptr;
   std::vector<std::shared_ptr<char[]>> blocks_;

@@ -40,16 +40,22 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered) {
-  const uint32_t call = open_call(votes.size(), std::move(answered));
   if (votes.empty() || ballot.lanes.empty() || waiting_ >= kMaxWaitingVotes) {
     shed_ += votes.size();
-    refused_.push_back(call);
+    refused_.push_back(open_call(votes.size(), std::move(answered)));
     return refuse_timer_.set_soon();
   }
-  for (uint32_t place = 0; place < votes.size(); ++place) {
-    Batch& batch = window_.batch_for(lane_of(ballot, votes[place].id));
-    batch.writer.add(ballot.poll, votes[place]);
-    batch.tickets.push_back({call, place});
+  const auto add = [&](const Vote& vote, Ticket ticket) -> Batch& {
+    Batch& batch = window_.batch_for(lane_of(ballot, vote.id));
+    batch.writer.add(ballot.poll, vote);
+    batch.tickets.push_back(ticket);
+    return batch;
+  };
+  if (votes.size() == 1) {
+    add(votes[0], {kAlone, 0}).alone.push_back(std::move(answered));
+  } else {
+    const uint32_t call = open_call(votes.size(), std::move(answered));
+    for (uint32_t place = 0; place < votes.size(); ++place) add(votes[place], {call, place});
   }
   waiting_ += votes.size();
   window_.added(votes.size());
@@ -79,16 +85,23 @@ void VoteRouter::finish_call(uint32_t number) {
 void VoteRouter::send(const LogId& lane, Batch& batch) {
   const size_t votes = batch.tickets.size();
   const bool by_relay = votes < kRelayBelowVotes && edges_in(node_) >= kRelayFromEdges;
-  sender_.send(lane, batch.writer.take(), votes, by_relay,
-               [this, tickets = std::move(batch.tickets)](auto answers) { settle(tickets, answers); });
+  Bytes bytes = batch.writer.take();
+  sender_.send(lane, std::move(bytes), votes, by_relay,
+               [this, sent = std::move(batch)](auto answers) { settle(sent, answers); });
 }
 
-void VoteRouter::settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers) {
-  waiting_ -= tickets.size();
-  for (size_t i = 0; i < tickets.size(); ++i) {
-    Call& call = calls_[tickets[i].call];
-    if (!answers.empty()) call.answers[tickets[i].place] = answers[i];
-    if (--call.unanswered == 0) finish_call(tickets[i].call);
+void VoteRouter::settle(const Batch& batch, std::span<const VoteAnswer> answers) {
+  waiting_ -= batch.tickets.size();
+  auto alone = batch.alone.begin();
+  for (size_t i = 0; i < batch.tickets.size(); ++i) {
+    const auto [call, place] = batch.tickets[i];
+    const VoteAnswer answer = answers.empty() ? VoteAnswer{Verdict::retry} : answers[i];
+    if (call == kAlone) {
+      (*alone++)({&answer, 1});
+    } else {
+      calls_[call].answers[place] = answer;
+      if (--calls_[call].unanswered == 0) finish_call(call);
+    }
   }
 }
 

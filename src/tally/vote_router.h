@@ -29,7 +29,7 @@ class VoteRouter : public Part {
  private:
   struct Call {
     Answered answered;
-    absl::InlinedVector<VoteAnswer, 8> answers;
+    absl::InlinedVector<VoteAnswer, 24> answers;
     size_t unanswered = 0;
   };
   // Where a vote's answer goes.
@@ -37,17 +37,21 @@ class VoteRouter : public Part {
     uint32_t call;
     uint32_t place;
   };
+  // As a ticket's call: the vote was cast alone, and the batch's next callback is its own. That spares it
+  // the cache misses of a Call.
+  static constexpr uint32_t kAlone = UINT32_MAX;
   struct Batch {
     BatchWriter writer;
     std::vector<Ticket> tickets;
+    std::vector<Answered> alone;
   };
 
   uint32_t open_call(size_t votes, Answered answered);
   void finish_call(uint32_t number);
   void send(const LogId& lane, Batch& batch);
-  void settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers);
+  void settle(const Batch& batch, std::span<const VoteAnswer> answers);
 
-  // Reused, so that a single vote allocates nothing.
+  // Of several votes each. Their places are reused.
   std::deque<Call> calls_;
   std::vector<uint32_t> free_calls_;
   // Answered at the end of this turn of the loop.
