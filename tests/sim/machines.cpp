@@ -101,9 +101,10 @@ void Machines::back_up(NodeId id) {
 
 bool Machines::damaged(NodeId id) {
   if (!damaged_.contains(id)) return false;
-  if (sim_.running(id) && std::ranges::all_of(replica_of(sim_, id).status(), &LogStatus::voter)) {
-    damaged_.erase(id);
-  }
+  const auto repaired = [](const LogStatus& log) {
+    return log.voter && log.leader != NodeId::none && log.commit > 0 && log.lag == 0;
+  };
+  if (sim_.running(id) && std::ranges::all_of(replica_of(sim_, id).status(), repaired)) damaged_.erase(id);
   return damaged_.contains(id);
 }
 

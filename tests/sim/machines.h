@@ -46,7 +46,7 @@ class Machines {
   void back_up(NodeId id);
   SimDisk& disk(NodeId id) { return storage_.at(id).disk; }
 
-  // Whether it returned with a damaged disk, and is not yet a voter again.
+  // Whether it returned with a damaged disk, and has not yet caught up and become a voter.
   bool damaged(NodeId id);
   bool cells_settled();
   bool is_cut(NodeId id) const { return cut_.contains(id); }

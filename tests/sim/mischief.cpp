@@ -190,7 +190,7 @@ void Mischief::run_wild() {
     } else if (kind == 4) {
       chance(2) ? step_clock() : cluster_.back_up(id);
     } else if (!failing_.contains(id)) {
-      kind == 5 ? fail_disk(id, span) : fail(id, span);
+      kind == 5 && cluster_.member(id).cell != 0 ? fail_disk(id, span) : fail(id, span);
     }
   }
   await_undoing();
