@@ -116,7 +116,7 @@ bool Machines::cells_settled() {
 EdgeProcess* Machines::edge(NodeId id) const { return edges_.at(id).lock().get(); }
 
 void Machines::note(const std::string& event) {
-  const std::string line = fmt::format("{:8.3f} {}", to_seconds(now() - began_), event);
+  const std::string line = fmt::format("{:8.3f} {}", to_seconds(age()), event);
   spdlog::info("{}", line);
   story_ += line + '\n';
 }

@@ -34,6 +34,7 @@ class Machines {
 
   Sim& sim() { return sim_; }
   Time now() const { return sim_.now(); }
+  Duration age() const { return now() - began_; }
   std::vector<NodeId> with_role(Role role) const;
   const Member& member(NodeId id) const { return *sim_.fleet().find(id); }
 

@@ -15,11 +15,12 @@ client::Edges edges_from(const Machines& machines, client::EdgeNumber first) {
 
 SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant)
     : machines_(machines),
+      seed_(machines.sim().rng()()),
       witness_(recorder),
       line_(
           machines, viewer_,
           [grant = std::move(grant)](Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
-      viewer_(line_, edges_from(machines, edge), machines.sim().rng()(), *this, &witness_) {}
+      viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {}
 
 void SimViewer::join(const BattleId& battle, Layout layout) {
   viewer_.join(machines_.now(), battle, layout, {machines_.now()});
@@ -61,6 +62,11 @@ void SimViewer::go_offline(bool offline) {
 
 void SimViewer::on_segment(Time /*now*/, const client::Arrival& segment) {
   segments.push_back(wire::decode<Segment>(segment.bytes.substr(1)));
+  if (!spdlog::should_log(spdlog::level::debug)) return;
+  const CutHeader& header = segments.back().header;
+  trace(fmt::format("has {} in {}, {} ms after its cut, with {}", check::describe(viewer_.battle(), header.index),
+                    to_string(segment.layout), static_cast<int64_t>(machines_.sim().wall_ms() - header.cut_ms),
+                    fmt::join(header.counts, ":")));
 }
 
 void SimViewer::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> /*next*/) {
@@ -78,7 +84,11 @@ void SimViewer::on_vote_answered(Time /*now*/, const client::Cast& cast, VoteAns
 
 void SimViewer::on_connection_lost(Time /*now*/, const Error& error) {
   ++lost_connections;
-  spdlog::debug("a viewer goes to edge{}: {}", viewer_.edge(), error.message);
+  trace("starts over: " + error.message);
+}
+
+void SimViewer::trace(const std::string& event) const {
+  spdlog::debug("{:8.3f} viewer {:04x} on edge{} {}", to_seconds(machines_.age()), seed_ & 0xffffU, viewer_.edge(), event);
 }
 
 SimHost::SimHost(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge,

@@ -44,8 +44,10 @@ class SimViewer final : private client::ViewerListener {
   void on_switched(Time now, const client::Tap& tap, Code code) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   void on_connection_lost(Time now, const Error& error) override;
+  void trace(const std::string& event) const;
 
   Machines& machines_;
+  uint64_t seed_;
   check::Witness witness_;
   Line line_;
   client::Viewer viewer_;

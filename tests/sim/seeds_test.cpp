@@ -91,6 +91,7 @@ void name_seed_on_abort(uint64_t seed) {
 class Seeds : public testing::Test {
   void SetUp() override {
     spdlog::set_level(spdlog::level::critical);
+    spdlog::set_pattern("[%l] %v");
     spdlog::cfg::load_env_levels();
   }
 };
