@@ -9,6 +9,8 @@ namespace {
 // the picture by a period.
 constexpr Duration kJitter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
+// A new leader has just asked the lanes for their counts. A cut before they answer would repeat the last bar.
+constexpr Duration kRoundTrip = 10ms;
 // Longer than an election, and well within the 3 s by which the bar may trail.
 constexpr Duration kOutage = 1200ms;
 constexpr Duration kLeastWaitForCounts = 100ms;
@@ -24,6 +26,7 @@ Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
 Cutter::Cutter(Term& term, Scorer& scorer)
     : term_(term),
       scorer_(scorer),
+      first_cut_(term.node.now() + kRoundTrip),
       cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
       missed_(
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
@@ -53,7 +56,7 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 }
 
 void Cutter::schedule(const Staged& staged, Clock& clock) {
-  clock.cut.set(Term::tick_from(clock.slot));
+  clock.cut.set(std::max(Term::tick_from(clock.slot), first_cut_));
   // Closing between two cuts lets the very next one show the result.
   const Duration left = staged.voting_left(*staged.battle.newest);
   if (staged.battle.phase == Phase::voting && left < staged.period()) clock.close.set(staged.cut_at + left);

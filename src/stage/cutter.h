@@ -36,6 +36,7 @@ class Cutter : public Observer {
 
   Term& term_;
   Scorer& scorer_;
+  Time first_cut_;
   // The battles that have not ended, by serial.
   std::map<uint64_t, Clock> clocks_;
   uint64_t& cuts_;

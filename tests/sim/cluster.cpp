@@ -55,7 +55,8 @@ void Cluster::begin_create(const BattleSpec& spec, Created created) {
     const auto id = edge.stage().mint();
     if (!id || std::exchange(*done, true)) return;
     --open_calls_;
-    note(fmt::format("the platform creates {}, with segments of {} ms", to_string(*id), spec.media.segment_ms));
+    note(fmt::format("the platform creates {}, with segments of {} ms", to_string(*id),
+                     spec.media.segment_ms));
     recorder_.schedule_close(*id, now() + std::chrono::milliseconds(spec.voting_ms));
     begin_command(*id, command::Create{spec}, [this, spec, created, id](const Result<BattlePtr>& battle) {
       if (!battle) throw std::runtime_error("a battle was refused: " + battle.error().message);

@@ -64,8 +64,9 @@ void SimViewer::on_segment(Time /*now*/, const client::Arrival& segment) {
   segments.push_back(wire::decode<Segment>(segment.bytes.substr(1)));
   if (!spdlog::should_log(spdlog::level::debug)) return;
   const CutHeader& header = segments.back().header;
-  trace(fmt::format("has {} in {}, {} ms after its cut, with {}", check::describe(viewer_.battle(), header.index),
-                    to_string(segment.layout), static_cast<int64_t>(machines_.sim().wall_ms() - header.cut_ms),
+  trace(fmt::format("has {} in {}, {} ms after its cut, with {}",
+                    check::describe(viewer_.battle(), header.index), to_string(segment.layout),
+                    static_cast<int64_t>(machines_.sim().wall_ms() - header.cut_ms),
                     fmt::join(header.counts, ":")));
 }
 
@@ -88,7 +89,8 @@ void SimViewer::on_connection_lost(Time /*now*/, const Error& error) {
 }
 
 void SimViewer::trace(const std::string& event) const {
-  spdlog::debug("{:8.3f} viewer {:04x} on edge{} {}", to_seconds(machines_.age()), seed_ & 0xffffU, viewer_.edge(), event);
+  spdlog::debug("{:8.3f} viewer {:04x} on edge{} {}", to_seconds(machines_.age()), seed_ & 0xffffU,
+                viewer_.edge(), event);
 }
 
 SimHost::SimHost(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge,
