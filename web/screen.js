@@ -7,7 +7,7 @@ const BUFFER_S = 0.25;
 const CATCH_UP_ABOVE_S = 0.32;
 const SKIP_ABOVE_S = 1.5;
 const KEPT_SEGMENTS = 40;
-const TYPE = 'video/mp4; codecs="avc1.64001f"';
+const TYPE = 'video/mp4; codecs="avc1.640020"';
 
 // iPhones have only the managed kind.
 const Managed = /** @type {typeof MediaSource | undefined} */ (Reflect.get(globalThis, "ManagedMediaSource"));

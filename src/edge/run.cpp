@@ -14,8 +14,19 @@ constexpr Duration kSocketPoll = 20ms;
 // Slots lie on a grid, so that one wake-up serves many viewers.
 using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 200>>;
 
-Layout without_auto(Layout layout) {
-  return {layout.focus, static_cast<Size>(layout.size & ~protocol::kAutoSize)};
+bool is_auto(Layout layout) { return (layout.size & protocol::kAutoSize) != 0; }
+
+// The layout that a request starts with. An automatic size takes the best allowed rung up to `top_rung`, or
+// else the lowest above it.
+Layout resolve(const Battle& battle, Layout asked, size_t top_rung = kRungs) {
+  if (!is_auto(asked)) return asked;
+  asked.size &= ~protocol::kAutoSize;
+  const size_t lowest = asked.size - asked.rung();
+  const size_t top = lowest + std::min(asked.rung(), top_rung);
+  for (size_t size = lowest, found = 0; size < std::min(lowest + kRungs, kSizes); ++size) {
+    if ((battle.spec.sizes >> size & 1U) != 0 && (found++ == 0 || size <= top)) asked.size = size;
+  }
+  return asked;
 }
 
 Focus own_room_focus(const Battle& battle, const Grant& grant, Size size) {
@@ -58,15 +69,14 @@ void Run::open(const BattleId& id, const Result<Battles::Held>& battle, const Gr
   wake_.set_soon();
   if (!battle) return end(battle.error().code);
   battle_ = *battle;
-  Layout layout = without_auto(join_.layout);
+  Layout layout = resolve(this->battle(), join_.layout);
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = own_room_focus(this->battle(), grant, layout.size);
   if (const Code code = admit(layout, grant); code != Code::ok) return end(code);
 
   audience_.carry(1, 0);
   follow(layout);
-  if (layout.size != join_.layout.size) auto_size_ = std::make_unique<AutoSize>();
-  top_rung_ = layout.rung();
+  set_sizing(join_.layout);
   if (join_.last_segment_age_ms != protocol::kNoLastSegment) {
     outlet_.pacer().resume(joined_at_ - join_.last_segment_age_ms * 1ms);
   }
@@ -89,6 +99,12 @@ void Run::follow(Layout layout) {
   audience_.carry(0, int64_t{bits_per_s(layout)} - std::exchange(carried_bits_per_s_, bits_per_s(layout)));
 }
 
+void Run::set_sizing(Layout asked) {
+  if (!is_auto(asked)) auto_size_.reset();
+  if (is_auto(asked) && !auto_size_) auto_size_ = std::make_unique<AutoSize>();
+  top_rung_ = asked.rung();
+}
+
 void Run::tap(const protocol::Switch& request) {
   answer_tap(Code::superseded);
   tap_ = {request.tap, request.layout, audience_.node().now() - request.age_ms * 1ms};
@@ -105,14 +121,9 @@ bool Run::aim_at(Layout layout) {
 // Opens the target of a new tap, and gives up a target that is refused or too late.
 void Run::settle_target(Time now) {
   if (tap_ && target_.stream() == nullptr) {
-    Layout layout = without_auto(tap_->layout);
-    if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
     // A change of focus keeps the rung that the automatic size has found.
-    if (auto_size_ && layout.size != tap_->layout.size && layout.rung() > current_.layout().rung()) {
-      const Layout lower{layout.focus,
-                         static_cast<Size>(layout.size - layout.rung() + current_.layout().rung())};
-      if (offers(battle(), lower)) layout = lower;
-    }
+    const Layout layout = resolve(battle(), tap_->layout, auto_size_ ? current_.layout().rung() : kRungs);
+    if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
     if (!aim_at(layout)) return answer_tap(Code::overloaded);
   }
   if (target_.stream() == nullptr) return;
@@ -209,10 +220,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, bool swit
   if (switching) target_.close();
   if (switching && tap_) {
     ++(now - tap_->made <= period + kPlayerBuffer - kBufferKept ? counters.switches : counters.slow_switches);
-    const Layout asked = without_auto(tap_->layout);
-    if (asked.size == tap_->layout.size) auto_size_.reset();
-    if (asked.size != tap_->layout.size && !auto_size_) auto_size_ = std::make_unique<AutoSize>();
-    top_rung_ = asked.rung();
+    set_sizing(tap_->layout);
     tap_.reset();
   }
   outlet_.send_segment(now, prefix, segment.frame);

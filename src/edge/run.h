@@ -57,6 +57,7 @@ class Run {
   uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
   Code admit(Layout layout, const Grant& grant) const;
   void follow(Layout layout);
+  void set_sizing(Layout asked);
   bool aim_at(Layout layout);
   void settle_target(Time now);
   void answer_tap(Code code);

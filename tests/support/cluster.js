@@ -80,7 +80,7 @@ export class Cluster {
 
   /** Has `duelcast host` send a test picture. */
   feed(battle, number) {
-    const child = this.spawn(binary, ["host", "--fleet", this.fleetPath, battle, `host${number}`]);
+    const child = this.spawn(binary, ["host", "--fleet", this.fleetPath, battle, "--as", `host${number}`]);
     child.stdout.resume();
     return child;
   }

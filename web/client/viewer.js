@@ -1,6 +1,7 @@
 // A Duelcast viewer for browsers, and for any runtime with fetch and WebSocket. It resumes on another edge
 // without a gap, and sends a vote again under the same ID until it is answered.
 import { Connection } from "./connection.js";
+import { AUTO } from "./layouts.js";
 import { encodeJoin, encodeSwitch, encodeVote, isTransient } from "./messages.js";
 import { toHex } from "./wire.js";
 
@@ -13,7 +14,7 @@ import { toHex } from "./wire.js";
  * @property {(media: Media) => void} [joined] Once for each run, before its first segment.
  * @property {(segment: Segment) => void} [segment]
  * @property {(code: string, nextBattle?: string) => void} [ended] The run has ended, or its join was refused.
- * @typedef {{battle: string, layout: Layout, nextIndex?: number, media?: Media, served: boolean}} Run
+ * @typedef {{battle: string, layout: Layout, nextIndex?: number, shownSize?: number, media?: Media, served: boolean}} Run
  * @typedef {{number: number, layout: Layout, at: number, resolve: (code: string) => void}} Tap
  */
 
@@ -162,13 +163,18 @@ export class Viewer {
 
   #askToJoin() {
     if (!this.#run) return;
-    const { battle, layout, nextIndex } = this.#run;
+    const { battle, nextIndex, shownSize } = this.#run;
+    let { layout } = this.#run;
+    // A link too slow for its rung looks like a silent edge, so the automatic size resumes a rung lower.
+    const stepsDown = layout.size >= AUTO && shownSize !== undefined;
+    if (stepsDown) layout = { ...layout, size: AUTO + shownSize - Math.min(shownSize % 4, 1) };
     this.#run.served = false;
     this.#request = this.#nextNumber();
     this.#overtaken.clear();
     this.#connection.send(
       encodeJoin(this.#request, battle, layout, nextIndex, performance.now() - this.#lastSegmentAt),
     );
+    if (stepsDown && !this.#tap) this.#connection.send(encodeSwitch(this.#nextNumber(), this.#run.layout, 0));
   }
 
   #resume() {
@@ -228,6 +234,7 @@ export class Viewer {
       this.#endRun(message.code, message.next);
     } else if (message.type === "segment" && run.served) {
       this.#connection.succeed();
+      run.shownSize = message.segment.layout.size;
       run.nextIndex = message.segment.index + 1;
       this.#listener.segment?.(message.segment);
     }

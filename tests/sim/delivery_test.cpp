@@ -1,0 +1,284 @@
+// Switching, mixing on demand and the delivery tree, on the whole simulated cluster.
+#include <gmock/gmock.h>
+
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* kMixed = R"(segments_mixed_total{for="viewers"})";
+
+class Delivery : public testing::Test {
+ protected:
+  void start(const Shape& shape = kSmallCluster, const BattleSpec& spec = thin_battle(6)) {
+    cluster.emplace(shape);
+    battle = cluster->create(spec);
+    cluster->run_for(1s);
+  }
+
+  // Spread over the edges, and over the period.
+  std::vector<SimViewer*> crowd(size_t viewers, Layout layout = {}) {
+    const size_t edges = cluster->with_role(Role::edge).size();
+    std::vector<SimViewer*> people;
+    for (size_t i = 0; i < viewers; ++i) {
+      people.push_back(&cluster->add_viewer(i % edges));
+      people.back()->join(battle, layout);
+      cluster->run_for(Duration(500ms) / viewers);
+    }
+    cluster->run_for(1s);
+    return people;
+  }
+
+  double total(Role role, const std::string& metric) {
+    double sum = 0;
+    for (const NodeId id : cluster->with_role(role)) {
+      if (cluster->sim().running(id)) sum += cluster->sim().node(id).metrics().value(metric);
+    }
+    return sum;
+  }
+
+  // How much a metric grows while the action runs.
+  double growth(Role role, const std::string& metric, const std::function<void()>& action) {
+    const double before = total(role, metric);
+    action();
+    return total(role, metric) - before;
+  }
+
+  double requests_in_storm(size_t viewers) {
+    start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    const auto people = crowd(viewers);
+    const double requests = growth(Role::mixer, "origin_requests_total", [&] {
+      for (size_t i = 0; i < viewers; ++i) {
+        people[i]->switch_to({seat_focus(i / 8 % 4), 0});
+        cluster->run_for(Duration(1s) / viewers);
+      }
+      cluster->run_for(1s);
+    });
+    for (const SimViewer* viewer : people) EXPECT_THAT(viewer->switches, ElementsAre(Code::ok));
+    return requests;
+  }
+
+  double stalls() { return total(Role::edge, "segments_late_total"); }
+
+  void TearDown() override { EXPECT_EQ(cluster->finish().scores.examples(), ""); }
+
+  std::optional<Cluster> cluster;
+  BattleId battle;
+};
+
+TEST_F(Delivery, AColdSwitchLandsOnTheVeryNextSegment) {
+  start();
+  SimViewer& viewer = cluster->join(battle);
+  for (Focus focus = 1; focus < kFocuses; ++focus) {
+    cluster->run_for(cluster->sim().between(0ms, 450ms));
+    const size_t had = viewer.segments.size();
+    const Layout layout{focus, static_cast<Size>(focus % kSizes)};
+    ASSERT_EQ(cluster->switch_to(viewer, layout), Code::ok);
+    ASSERT_EQ(viewer.segments.size(), had + 1);
+    EXPECT_EQ(viewer.segments.back().layout, layout);
+  }
+  EXPECT_EQ(stalls(), 0);
+}
+
+TEST_F(Delivery, OnlyWatchedRenditionsAreMixedAndEachOnce) {
+  start();
+  EXPECT_EQ(total(Role::mixer, kMixed), 0);
+  auto people = crowd(30);
+  people.push_back(&cluster->join(battle, {seat_focus(2), 3}));
+  EXPECT_NEAR(growth(Role::mixer, kMixed, [&] { cluster->run_for(10s); }), 2 * 20, 2);
+
+  for (SimViewer* viewer : people) viewer->close();
+  cluster->run_for(1s);
+  EXPECT_EQ(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 0);
+  for (const Role role : {Role::edge, Role::relay, Role::mixer}) EXPECT_EQ(total(role, "renditions"), 0);
+  EXPECT_EQ(total(Role::mixer, "mixer_battles"), 0);
+}
+
+TEST_F(Delivery, AStormAsksTheMixersOnceOrTwiceForEachLayoutAndSubscriber) {
+  // Four layouts, for two direct edges and one relay each.
+  EXPECT_LE(requests_in_storm(640), 2 * 4 * 3);
+}
+
+TEST_F(Delivery, ALaterTapSupersedesAnOpenOneAndABadOneChangesNothing) {
+  start(kSmallCluster, thin_battle(2));
+  SimViewer& viewer = cluster->join(battle);
+  viewer.switch_to({seat_focus(0), 1});
+  viewer.switch_to({seat_focus(1), 1});
+  cluster->run_for(1s);
+  viewer.switch_to({seat_focus(5), 1});
+  cluster->run_for(1s);
+  EXPECT_THAT(viewer.switches, ElementsAre(Code::superseded, Code::ok, Code::unknown_layout));
+  EXPECT_EQ(viewer.segments.back().layout, (Layout{seat_focus(1), 1}));
+}
+
+TEST_F(Delivery, AViewerStartsWithItsOwnRoomsHostBig) {
+  BattleSpec spec = thin_battle(3);
+  std::swap(spec.hosts[0], spec.hosts[2]);
+  start(kSmallCluster, spec);
+  const SimViewer& from_host0 = cluster->join(battle, {protocol::kOwnRoomFocus, 2});
+  EXPECT_EQ(from_host0.segments[0].layout, (Layout{seat_focus(2), 2}));
+}
+
+TEST_F(Delivery, ALeadFlipCausesNoSwitchForViewersWhoFollowTheLead) {
+  start();
+  const SimViewer& viewer = cluster->join(battle, {kLeaderFocus, 1});
+  const auto big_seat = [&] {
+    const CutHeader& header = viewer.segments.back().header;
+    return tile_seats(kLeaderFocus, header.seating, header.counts)[0];
+  };
+  const double requests = growth(Role::mixer, "origin_requests_total", [&] {
+    for (const HostNumber host : {3, 4}) {
+      cluster->gift(battle, host, 100 * host);
+      cluster->run_for(2s);
+      EXPECT_EQ(big_seat(), host);
+    }
+  });
+  EXPECT_EQ(requests, 0);
+}
+
+TEST_F(Delivery, TheAutomaticSizeStepsDownOnASlowLinkAndUpAgain) {
+  start();
+  SimViewer& viewer = cluster->join(battle, {kGridFocus, protocol::kAutoSize | 3});
+  const auto rung = [&] { return viewer.segments.back().layout.rung(); };
+  EXPECT_EQ(rung(), 3);
+  // A queue builds up on the link.
+  for (; viewer.line().latency < 600ms; cluster->run_for(500ms)) viewer.line().latency += 50ms;
+  cluster->await("a lower rung", [&] { return rung() < 3; });
+  for (; viewer.line().latency > 5ms; cluster->run_for(500ms)) viewer.line().latency -= 10ms;
+  cluster->await(
+      "the top rung", [&] { return rung() == 3; }, 90s);
+  EXPECT_THAT(viewer.run_ends, testing::IsEmpty());
+}
+
+TEST_F(Delivery, TheAutomaticSizeKeepsToTheAllowedSizes) {
+  BattleSpec spec = thin_battle();
+  spec.sizes = 0b0110;
+  start(kSmallCluster, spec);
+  EXPECT_EQ(cluster->join(battle, {kGridFocus, protocol::kAutoSize | 3}).segments[0].layout.size, 2);
+}
+
+TEST_F(Delivery, ViewersDoNotNoticeAMixerOrARelayThatDiesOrFreezes) {
+  start({.edges = 5, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  const auto people = crowd(50);
+  for (const Role role : {Role::mixer, Role::relay}) {
+    for (const Crash how : {Crash::kill, Crash::power}) {
+      const NodeId victim = cluster->busiest(role, battle);
+      cluster->crash(victim, how);
+      cluster->run_for(3s);
+      cluster->restart(victim);
+      cluster->run_for(7s + cluster->sim().between(0ms, 500ms));
+    }
+  }
+  EXPECT_EQ(stalls(), 0);
+  for (const SimViewer* viewer : people) EXPECT_EQ(viewer->lost_connections, 0);
+  // Everything has gone back to one mixer.
+  EXPECT_NEAR(growth(Role::mixer, kMixed, [&] { cluster->run_for(10s); }), 20, 1);
+}
+
+TEST_F(Delivery, ADrainingEdgeHandsItsViewersOverWithoutAGap) {
+  start();
+  const auto people = crowd(30);
+  for (Part* part : cluster->sim().node(node_id("edge0")).parts()) part->on_drain();
+  cluster->run_for(4s);
+  EXPECT_EQ(cluster->sim().node(node_id("edge0")).metrics().value("viewers"), 0);
+  EXPECT_EQ(total(Role::edge, "viewers"), 30);
+}
+
+TEST_F(Delivery, AFullEdgeSendsViewersOnAndKeepsItsOwn) {
+  Shape shape = kSmallCluster;
+  shape.settings.edge_viewers = 4;
+  start(shape);
+  for (int i = 0; i < 10; ++i) cluster->join(battle, {}, 0);
+  EXPECT_EQ(cluster->sim().node(node_id("edge0")).metrics().value("viewers"), 4);
+  EXPECT_EQ(total(Role::edge, "viewers"), 10);
+}
+
+TEST_F(Delivery, FieldCaseMixersAreFull) {
+  BattleSpec spec = thin_battle(6);
+  // Rung 0 takes a fifth of a mixer.
+  spec.media.rung_bits_per_s = {10'000, 10'000, 10'000, 10'000};
+  spec.media.mix_cpu_us = 190'000;
+  start({.edges = 3, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1}, spec);
+  cluster->sim().work_time = [](NodeId, Workers workers) { return workers == Workers::mixing ? 95ms : 1ms; };
+  const auto people = crowd(13);
+  for (Focus focus = 1; focus < 12; ++focus) people[focus]->switch_to({focus, 0});
+  cluster->run_for(2s);
+
+  std::multiset<Code> answers;
+  for (const SimViewer* viewer : people) answers.insert(viewer->switches.begin(), viewer->switches.end());
+  EXPECT_EQ(answers.count(Code::ok), 3);
+  EXPECT_EQ(answers.count(Code::overloaded), 8);
+  EXPECT_EQ(growth(Role::edge, "segments_late_total", [&] { cluster->run_for(3s); }), 0);
+  EXPECT_EQ(total(Role::mixer, "renditions"), 4);
+  EXPECT_LE(total(Role::mixer, "mix_queue_jobs"), 4);
+}
+
+TEST_F(Delivery, ABattleThatOutgrowsOneMixerSpillsToTheOthers) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.mix_cpu_us = 160'000;
+  start({.edges = 3, .relays = 1, .mixers = 3, .stage_cells = 1, .tally_cells = 1}, spec);
+  cluster->sim().work_time = [](NodeId, Workers workers) { return workers == Workers::mixing ? 20ms : 1ms; };
+  const auto people = crowd(12);
+  for (Focus focus = 1; focus < 12; ++focus) people[focus]->switch_to({focus, 0});
+  cluster->run_for(1500ms);
+  for (Focus focus = 1; focus < 12; ++focus) EXPECT_THAT(people[focus]->switches, ElementsAre(Code::ok));
+  for (const NodeId id : cluster->with_role(Role::mixer)) {
+    EXPECT_LE(cluster->sim().node(id).metrics().value("mixer_load_share"), 0.3);
+  }
+}
+
+TEST_F(Delivery, FieldCaseAStormMeetsAFrozenMixer) {
+  start({.edges = 20, .relays = 2, .mixers = 3, .stage_cells = 1, .tally_cells = 1});
+  const auto people = crowd(100);
+  const NodeId first_choice = cluster->busiest(Role::mixer, battle);
+  cluster->pause(first_choice);
+  for (SimViewer* viewer : people) viewer->switch_to({seat_focus(4), 1});
+  cluster->run_for(2s);
+  for (const SimViewer* viewer : people) EXPECT_THAT(viewer->switches, ElementsAre(Code::ok));
+  EXPECT_NEAR(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 10, 1);
+
+  cluster->recorder().begin_outage(check::Outage::Kind::role, cluster->now());
+  for (const NodeId id : cluster->with_role(Role::mixer)) cluster->pause(id);
+  size_t messages = 0;
+  cluster->sim().tap = [&](NodeId, NodeId to, const Bytes&) {
+    messages += cluster->member(to).role == Role::mixer;
+  };
+  for (SimViewer* viewer : people) viewer->switch_to({seat_focus(5), 1});
+  cluster->run_for(2s);
+  for (const SimViewer* viewer : people) {
+    EXPECT_THAT(viewer->switches, ElementsAre(Code::ok, testing::Ne(Code::ok)));
+    EXPECT_EQ(viewer->lost_connections, 0);
+  }
+  // Once the mixers are known to be silent, nobody asks them again.
+  cluster->run_for(2s);
+  messages = 0;
+  cluster->run_for(2s);
+  cluster->sim().tap = {};
+  EXPECT_EQ(messages, 0);
+
+  for (const NodeId id : cluster->with_role(Role::mixer)) cluster->pause(id, false);
+  const size_t had = people[0]->segments.size();
+  cluster->run_for(2s);
+  EXPECT_GE(people[0]->segments.size(), had + 3);
+}
+
+TEST_F(Delivery, FieldCaseOneViewerStopsReading) {
+  BattleSpec spec = thin_battle(2);
+  spec.media.rung_bits_per_s = {100'000, 150'000, 200'000, 400'000};
+  start(kSmallCluster, spec);
+  const auto people = crowd(100);
+  SimViewer& stuck = *people[7];
+  stuck.stall(true);
+  cluster->run_for(20s);
+  EXPECT_EQ(stalls(), 0);
+  EXPECT_EQ(total(Role::edge, "viewers"), 99);
+  EXPECT_LE(total(Role::edge, "cached_segment_bytes"), 3 * 4 * spec.media.segment_budget(0));
+  stuck.stall(false);
+  cluster->run_for(1s);
+  EXPECT_THAT(stuck.run_ends, ElementsAre(Code::out_of_window));
+}
+
+}  // namespace
+}  // namespace duelcast::test
