@@ -29,8 +29,8 @@ std::string head_of(const HttpResponse& response, bool keep_alive, std::string_v
 }  // namespace
 
 HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOptions& options,
-                               const HttpHandler& handler)
-    : Connection(poller, std::move(channel)), options_(options), handler_(handler) {
+                               const HttpHandler& handler, Idle& idle)
+    : Connection(poller, std::move(channel)), options_(options), handler_(handler), idle_(idle) {
   poller_.set_deadline(*this, options_.request_time);
 }
 
@@ -46,6 +46,7 @@ void HttpConnection::on_end() {
 }
 
 void HttpConnection::on_progress() {
+  unlink();
   for (size_t served = 0; open() && !exchange_ && !blocked(); ++served) {
     if (upgrade_) return std::exchange(upgrade_, nullptr)(poller_, release(), std::move(input_));
     if (input_.empty() || !parse()) break;
@@ -56,7 +57,9 @@ void HttpConnection::on_progress() {
     }
   }
   if (input_.empty()) input_.shrink_to_fit();
-  if (open()) pause_reading(input_.size() > kMaxHeaderBytes);
+  if (!open()) return;
+  pause_reading(input_.size() > kMaxHeaderBytes);
+  if (used_ && input_.empty() && !parser_ && !exchange_ && !blocked()) idle_.push_back(*this);
 }
 
 void HttpConnection::on_deadline() {

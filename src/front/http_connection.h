@@ -8,10 +8,18 @@
 namespace duelcast::front {
 
 // Reads requests, and has one answered at a time.
-class HttpConnection final : public Connection {
+class HttpConnection final
+    : public Connection,
+      public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  // `options` and `handler` outlive it.
-  HttpConnection(Poller& poller, Channel channel, const HttpOptions& options, const HttpHandler& handler);
+  // Those between requests, the longest idle first.
+  using Idle = boost::intrusive::list<HttpConnection, boost::intrusive::constant_time_size<false>>;
+
+  // `options`, `handler` and `idle` outlive it.
+  HttpConnection(Poller& poller, Channel channel, const HttpOptions& options, const HttpHandler& handler,
+                 Idle& idle);
+
+  using Connection::drop;
 
  private:
   using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
@@ -34,6 +42,7 @@ class HttpConnection final : public Connection {
 
   const HttpOptions& options_;
   const HttpHandler& handler_;
+  Idle& idle_;
   std::string input_;
   std::unique_ptr<Parser> parser_;
   std::shared_ptr<Exchange> exchange_;

@@ -108,11 +108,14 @@ struct HttpServer::Parts {
 
   void accept(Descriptor socket) {
     const size_t connections = poller.traffic().connections;
-    const bool full = connections >= options.max_connections;
+    const bool at_limit = connections >= options.max_connections;
+    const bool full = at_limit && idle.empty();
+    // Browsers keep a connection open after asking where to connect. It must not cost a viewer its place.
+    if (at_limit && !full) idle.pop_front_and_dispose([](HttpConnection* oldest) { oldest->drop(); });
     if (full) ++refused;
-    if (connections >= options.max_connections + kMaxRefusing) return;
+    if (full && connections >= options.max_connections + kMaxRefusing) return;
     poller.make<HttpConnection>(Channel(std::move(socket), tls ? tls->native_handle() : nullptr),
-                                full ? refusal_options : options, full ? refuse : handler);
+                                full ? refusal_options : options, full ? refuse : handler, idle);
   }
 
   HttpOptions options;
@@ -128,6 +131,7 @@ struct HttpServer::Parts {
   Metrics unread_metrics;
   Metrics& metrics;
   uint64_t& refused;
+  HttpConnection::Idle idle;
   Poller poller;
 };
 

@@ -70,7 +70,8 @@ struct HttpOptions {
   boost::asio::ip::tcp::endpoint listen{boost::asio::ip::address_v4::loopback(), 0};
   // Without it, connections are plain.
   std::optional<Certificate> tls;
-  // Upgraded ones included. Further connections get a 503. 0 is as many as the descriptor limit allows.
+  // Upgraded ones included. A further one displaces the longest idle HTTP connection, or else gets a 503.
+  // 0 is as many as the descriptor limit allows.
   size_t max_connections = 0;
   size_t max_body_bytes = 64 * 1024;
   // From a connection's start, or a later request's first byte, to the request's last byte.

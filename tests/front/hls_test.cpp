@@ -81,14 +81,9 @@ TEST_F(Hls, FfmpegDecodesEveryFrameOfALiveBattleToItsEnd) {
   const std::string command = fmt::format(
       "no_proxy=127.0.0.1 timeout 120 ffprobe -v error -live_start_index 0 -count_frames -show_entries "
       "stream=nb_read_frames -of csv=p=0 "
-      "'http://127.0.0.1:{}{}?token={}' 2>&1",
+      "'http://127.0.0.1:{}{}?token={}'",
       door->endpoint().port(), entry(), viewer);
-  auto output = std::async(std::launch::async, [&] {
-    const std::unique_ptr<FILE, int (*)(FILE*)> pipe(::popen(command.c_str(), "r"), ::pclose);
-    std::string text(4096, 0);
-    text.resize(std::fread(text.data(), 1, text.size(), pipe.get()));
-    return text;
-  });
+  auto output = std::async(std::launch::async, [&] { return shell(command).output; });
   // The battle moves only while the player waits for the edge, so a slow machine loses no segment.
   Metrics& metrics = sim.node(node_id("edge0")).metrics();
   double sent = metrics.value("client_sent_bytes_total");

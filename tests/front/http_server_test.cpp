@@ -148,6 +148,22 @@ TEST_P(Http, PastTheLimitClientsAreToldSoUntilThereIsRoom) {
   EXPECT_EQ(metrics.value("client_connections_refused_total"), 1);
 }
 
+TEST_P(Http, AtTheLimitTheLongestIdleConnectionMakesRoom) {
+  start({.max_connections = 3});
+  Peer busy = connect();
+  Peer oldest = connect();
+  Peer newer = connect();
+  for (Peer* peer : {&busy, &oldest, &newer}) peer->call(request_text("GET", "/"));
+  busy.send(request_text("GET", "/later"));
+  loop.until([&] { return !waiting.empty(); });
+
+  EXPECT_EQ(connect().call(request_text("GET", "/")).result_int(), 200);
+  EXPECT_EQ(oldest.rest(), "");
+  EXPECT_EQ(newer.call(request_text("GET", "/")).result_int(), 200);
+  waiting[0](HttpResponse::text("kept"));
+  EXPECT_EQ(busy.response().body(), "kept");
+}
+
 TEST_P(Http, AClientThatReadsNothingHoldsOneResponse) {
   start();
   Peer peer = connect();

@@ -1,6 +1,7 @@
 #include "front/peer.h"
 
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <boost/beast/http/parser.hpp>
@@ -24,17 +25,6 @@ void Loop::until(const std::function<bool()>& condition) {
     if (std::chrono::steady_clock::now() > limit) throw std::runtime_error("waited in vain");
     turn();
   }
-}
-
-TestCertificate::TestCertificate(const std::string& common_name) {
-  std::string pattern = std::filesystem::temp_directory_path() / "duelcast-tls-XXXXXX";
-  folder_ = ::mkdtemp(pattern.data());
-  const std::string command = fmt::format(
-      "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={} -out '{}' -keyout "
-      "'{}' "
-      "2>/dev/null",
-      common_name, files().chain_file, files().key_file);
-  if (std::system(command.c_str()) != 0) throw std::runtime_error("openssl made no certificate");
 }
 
 std::string client_frame(std::string_view payload, uint8_t first_byte) {
@@ -80,6 +70,7 @@ Peer::Peer(Loop& loop, const tcp::endpoint& server, bool tls) : loop_(loop) {
 }
 
 size_t Peer::offer(std::string_view bytes) {
+  ERR_clear_error();
   const int written = BIO_write(stream_.get(), bytes.data(), static_cast<int>(bytes.size()));
   if (written <= 0 && !BIO_should_retry(stream_.get())) throw std::runtime_error("the connection has ended");
   return std::max(written, 0);
@@ -147,6 +138,8 @@ void Peer::read_more() {
 
 bool Peer::pull() {
   std::array<char, 64 * 1024> buffer;
+  // Otherwise another peer's error would count as this one's.
+  ERR_clear_error();
   const int size = BIO_read(stream_.get(), buffer.data(), buffer.size());
   if (size > 0) input_.append(buffer.data(), size);
   ended_ = size <= 0 && !BIO_should_retry(stream_.get());

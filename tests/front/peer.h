@@ -4,10 +4,10 @@
 #include <openssl/bio.h>
 
 #include <boost/asio/io_context.hpp>
-#include <filesystem>
 
 #include "front/frame_reader.h"
 #include "front/http_server.h"
+#include "support/system.h"
 
 namespace duelcast::test {
 
@@ -24,14 +24,12 @@ struct Loop {
 // A self-signed certificate, in a folder that goes with it.
 class TestCertificate {
  public:
-  explicit TestCertificate(const std::string& common_name = "localhost");
-  TestCertificate(const TestCertificate&) = delete;
-  ~TestCertificate() { remove_all(folder_); }
-
-  Certificate files() const { return {folder_ / "cert.pem", folder_ / "key.pem"}; }
+  explicit TestCertificate(const std::string& name = "edge") : made_(make_self_signed(folder_, name)) {}
+  Certificate files() const { return {made_.cert, made_.key}; }
 
  private:
-  std::filesystem::path folder_;
+  TempFolder folder_;
+  SelfSigned made_;
 };
 
 using Response = boost::beast::http::response<boost::beast::http::string_body>;

@@ -1,6 +1,8 @@
 // Media tracks, and the records of a log's files.
 #include "log/records.h"
 #include "media/cuts.h"
+#include "media/h264/chunk.h"
+#include "media/h264/test_picture.h"
 #include "media/synthetic/frames.h"
 #include "support/fuzzer.h"
 
@@ -17,6 +19,17 @@ TEST(Fuzz, ASyntheticChunkThatAnEdgeAcceptsCanBeMixed) {
          EXPECT_NO_THROW(
              EXPECT_LE(mix_afresh(cut_of(kThin, {Bytes(input), other}), {}).size(), kThin.segment_budget(0)));
        });
+}
+
+TEST(Fuzz, AnH264ChunkThatAnEdgeAcceptsAlwaysMixesToTheSameBytes) {
+  const Media media{.codec = CodecKind::h264, .fps = 4};
+  const Bytes chunk =
+      h264::make_chunk(media, {h264::test_picture(64, 64, 0, 0), h264::test_picture(64, 64, 0, 1)});
+  fuzz({std::string(chunk.view())}, 500, [&](const std::string& input) {
+    find_codec(media)->check_chunk(media, 0, input);
+    const Cut cut = cut_of(media, {Bytes(input)});
+    EXPECT_NO_THROW(EXPECT_TRUE(mix_afresh(cut, {}) == mix_afresh(cut, {})));
+  });
 }
 
 TEST(Fuzz, SyntheticSegments) {

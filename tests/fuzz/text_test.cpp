@@ -1,4 +1,4 @@
-// What people and platforms write: JSON bodies, names, tokens and the fleet file.
+// What people and platforms write: JSON bodies, names, tokens, the fleet file and scenarios.
 #include <gtest/gtest.h>
 
 #include <boost/json/serialize.hpp>
@@ -7,9 +7,11 @@
 #include "base/wire.h"
 #include "front/battle_json.h"
 #include "front/tokens.h"
+#include "load/scenario.h"
 #include "server/files.h"
 #include "server/fleet_plan.h"
 #include "support/fuzzer.h"
+#include "support/system.h"
 
 namespace duelcast::test {
 namespace {
@@ -61,9 +63,17 @@ TEST(Fuzz, NoAlteredTokenGrantsAnythingElse) {
   });
 }
 
+TEST(Fuzz, Scenarios) {
+  std::vector<std::string> samples;
+  for (const std::string name : {"peak-faults", "explosion", "top-battle"}) {
+    samples.push_back(read_whole_file(DUELCAST_SOURCE_DIR "/scenarios/" + name + ".toml"));
+  }
+  fuzz(samples, 3000, [](const std::string& input) { load::parse_scenario(input, 0.002); });
+}
+
 TEST(Fuzz, FleetFiles) {
-  const std::filesystem::path path =
-      testing::TempDir() + "fuzz-fleet-" + std::to_string(::getpid()) + ".toml";
+  const TempFolder folder;
+  const std::filesystem::path path = folder / "fleet.toml";
   FleetFile sample{
       .secrets = {std::string(64, 'n'), {{std::string(64, 'p')}, {{"one", std::string(64, 't')}}}}};
   grow(sample, {.edges = 1, .relays = 1, .mixers = 1, .cell_size = 1});
@@ -75,7 +85,6 @@ TEST(Fuzz, FleetFiles) {
     const FleetFile file = FleetFile::load(path);
     EXPECT_EQ(file.fleet()->members().size(), file.nodes.size());
   });
-  remove(path);
 }
 
 }  // namespace

@@ -49,10 +49,9 @@ const Route& find_route(Call& call) {
 }
 
 std::string credential_of(const HttpRequest& request) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view header = request.header("Authorization");
-  const std::string given(header);
-  if (absl::StartsWithIgnoreCase(given, "Bearer ")) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  const std::string given(request.header("Authorization"));
+  if (absl::StartsWithIgnoreCase(given, kScheme)) {
     return std::string(absl::StripAsciiWhitespace(given.substr(kScheme.size())));
   }
   if (auto token = request.query("token")) return std::move(*token);

@@ -1,6 +1,8 @@
 // Segments, and what a player needs before them.
 #include "front/calls/segments.h"
 
+#include <map>
+
 #include "media/codec.h"
 
 namespace duelcast::front {
@@ -53,7 +55,11 @@ Bytes init_segment(const Battle& battle, Size size) {
   require_h264(battle);
   const Codec* codec = find_codec(battle.spec.media);
   if (codec == nullptr) throw Refusal(Code::unsupported, "this edge lacks the battle's codec version");
-  return codec->init_segment(battle.spec.media, size);
+  // Making one opens an encoder, and every joining player asks. There are a few hundred at most.
+  thread_local std::map<std::tuple<const Codec*, uint8_t, Size>, Bytes> made;
+  Bytes& init = made[{codec, battle.spec.media.fps, size}];
+  if (init.empty()) init = codec->init_segment(battle.spec.media, size);
+  return init;
 }
 
 std::span<const Route> segment_routes() {
