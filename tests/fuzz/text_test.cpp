@@ -18,6 +18,14 @@ namespace {
 
 const BattleSpec kSpec{.hosts = {{"ana", "Aña", "r1"}, {"bo", "Bo", "r2"}}, .focuses = 0x83, .sizes = 6};
 
+std::filesystem::path file_with(const std::string& text, const TempFolder& folder) {
+  std::filesystem::path path = folder / "mutant.toml";
+  // Truncating would wait for the disk.
+  remove(path);
+  std::ofstream(path, std::ios::binary) << text;
+  return path;
+}
+
 TEST(Fuzz, BattleSpecs) {
   fuzz({serialize(spec_to_json(kSpec))}, 20'000, [](const std::string& input) {
     const BattleSpec spec = spec_from_json(parse_json(input));
@@ -68,7 +76,9 @@ TEST(Fuzz, Scenarios) {
   for (const std::string name : {"peak-faults", "explosion", "top-battle"}) {
     samples.push_back(read_whole_file(DUELCAST_SOURCE_DIR "/scenarios/" + name + ".toml"));
   }
-  fuzz(samples, 3000, [](const std::string& input) { load::parse_scenario(input, 0.002); });
+  const TempFolder folder;
+  fuzz(samples, 3000,
+       [&](const std::string& input) { load::read_scenario(file_with(input, folder), 0.002); });
 }
 
 TEST(Fuzz, FleetFiles) {
@@ -80,9 +90,7 @@ TEST(Fuzz, FleetFiles) {
   place_on_machines(sample, {{"here", "127.0.0.1"}});
   sample.save(path);
   fuzz({read_whole_file(path)}, 2000, [&](const std::string& input) {
-    remove(path);
-    std::ofstream(path, std::ios::binary) << input;
-    const FleetFile file = FleetFile::load(path);
+    const FleetFile file = FleetFile::load(file_with(input, folder));
     EXPECT_EQ(file.fleet()->members().size(), file.nodes.size());
   });
 }
