@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
 #include <future>
 #include <thread>
 
@@ -42,17 +43,11 @@ class LiveNode {
   }
   ~LiveNode() { world.stop(); }
 
-  // Runs the action on the node's thread.
-  template <class Action>
-  auto start(Action action) {
-    std::packaged_task<decltype(action())()> task(std::move(action));
-    auto result = task.get_future();
-    net::asio::post(world.io(), [task = std::move(task)]() mutable { task(); });
-    return result;
-  }
+  // These two run the action on the node's thread.
+  void start(std::function<void()> action) { net::asio::post(world.io(), std::move(action)); }
   template <class Action>
   auto call(Action action) {
-    return start(std::move(action)).get();
+    return net::asio::post(world.io(), net::asio::use_future(std::move(action))).get();
   }
 
   void configure(const net::LinkConfig& config) {
@@ -64,10 +59,10 @@ class LiveNode {
   // Holds up the node's thread, as SIGSTOP would, until the result is destroyed.
   std::promise<void> freeze() {
     std::promise<void> thaw;
-    std::promise<void> frozen;
-    const auto held = frozen.get_future();
-    start([frozen = std::move(frozen), thawed = thaw.get_future()]() mutable {
-      frozen.set_value();
+    const auto frozen = std::make_shared<std::promise<void>>();
+    const auto held = frozen->get_future();
+    start([frozen, thawed = thaw.get_future().share()] {
+      frozen->set_value();
       thawed.wait();
     });
     held.wait();
