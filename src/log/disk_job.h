@@ -1,7 +1,6 @@
 #pragma once
 
-#include <system_error>
-
+#include "node/disk.h"
 #include "node/node.h"
 
 namespace duelcast::raft {
@@ -9,23 +8,10 @@ namespace duelcast::raft {
 inline constexpr Duration kDiskRetry = 200ms;
 
 // Runs `job` on a worker. `done` gets the text of the disk's error, which is empty after a success.
-inline void run_disk_job(Node& node, Workers workers, std::function<void()> job,
-                         std::function<void(const std::string&)> done) {
-  auto error = std::make_shared<std::string>();
-  node.world().work(
-      workers,
-      [error, job = std::move(job)] {
-        try {
-          job();
-        } catch (const std::system_error& failure) {
-          *error = failure.what();
-        }
-      },
-      [&node, error, done = std::move(done)] {
-        if (!error->empty())
-          ++node.metrics().counter("log_disk_errors_total", "Failed disk jobs of the logs.");
-        done(*error);
-      });
-}
+void run_disk_job(Node& node, Workers workers, std::function<void()> job,
+                  std::function<void(const std::string&)> done);
+
+// For use in a job. A crash leaves the old file or the whole new one.
+void replace_file(Disk& disk, const std::string& name, const std::vector<Bytes>& pieces);
 
 }  // namespace duelcast::raft

@@ -25,9 +25,9 @@ std::vector<NodeId> preference_for(const Cell& cell, LogNumber log) {
 Log::Log(Context& context, LogNumber number, Machine& machine, StoredLog stored)
     : context_(context),
       node_(context.node),
-      number_(number),
       machine_(machine),
       preference_(preference_for(*node_.fleet().find_cell(node_.self().cell), number)),
+      number_(number),
       ballot_(stored.ballot),
       entries_(std::move(stored.entries)),
       synced_(entries_.base().index),

@@ -128,10 +128,17 @@ class Log {
 
   Context& context_;
   Node& node_;
-  const LogNumber number_;
   Machine& machine_;
   // The members, the one that should lead first.
   std::vector<NodeId> preference_;
+
+  const LogNumber number_;
+  State state_ = State::follower;
+  bool voter_ = false;
+  // Between the machine's on_lead and on_follow.
+  bool serving_ = false;
+  bool ack_due_ = false;
+  std::optional<OwnAdmission> admission_;
 
   Ballot ballot_;
   Ticket ballot_ticket_ = kFirstTicket;
@@ -145,10 +152,6 @@ class Log {
   // The machine gets these before any entry.
   std::optional<std::vector<Bytes>> to_restore_;
 
-  bool voter_ = false;
-  std::optional<OwnAdmission> admission_;
-
-  State state_ = State::follower;
   Timer election_timer_{node_, [this] { on_election_timer(); }};
   std::vector<Grant> grants_;
   unsigned lost_elections_ = 0;
@@ -160,14 +163,11 @@ class Log {
   Time leader_heard_;
   LogIndex leader_commit_ = 0;
   LogIndex agreed_ = 0;
-  bool ack_due_ = false;
   SnapshotReceiver receiver_;
   std::optional<Snapshot> received_;
 
   std::vector<Progress> progress_;
   LogIndex opening_ = 0;
-  // Between the machine's on_lead and on_follow.
-  bool serving_ = false;
   Time handed_over_;
   // The last Append that was encoded, which the next follower most likely needs too.
   struct {

@@ -43,6 +43,7 @@ void replay(Entries& entries, const EntryHead& head, const Bytes& data) {
 }
 
 void load_wal(Stored& stored, uint64_t number, const Bytes& file) {
+  stored.last_file = file;
   WalFile& summary = stored.files.emplace_back(WalFile{number, file.size()});
   for (const Record& record : read_records(stored, wal_name(number), file)) {
     if (const auto* entry = std::get_if<EntryHead>(&record.head)) {

@@ -28,6 +28,8 @@ struct Stored {
   FileHead head;
   std::vector<StoredLog> logs;
   std::vector<WalFile> files;
+  // The bytes of the last of them, whose end may never have been synced.
+  Bytes last_file;
   // The bytes that could not be read, for each file that has any.
   std::map<std::string, size_t> unreadable;
 };

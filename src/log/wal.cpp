@@ -11,12 +11,15 @@ struct Wal::Batch {
   std::string file;
   size_t offset = 0;
   size_t bytes = 0;
-  // The last file of the process before, which may have died before it synced what has now been read.
+  // The last file of the process before. What was read of it may exist only in the page cache, and a sync
+  // that once failed there will now succeed without saving it, so it is written again.
   std::string inherited_file;
+  Bytes inherited;
   bool failed = false;
 
   void write(Disk& disk) {
-    if (!inherited_file.empty()) disk.sync(inherited_file);
+    if (!inherited.empty()) replace_file(disk, inherited_file, {inherited});
+    inherited = {};
     if (failed) {
       // After a failed sync the file may hold anything, so syncing again would prove nothing.
       disk.append(file, {});
@@ -30,7 +33,12 @@ struct Wal::Batch {
 };
 
 Wal::Wal(Node& node, Disk& disk, const Stored& stored, std::function<void()> changed)
-    : node_(node), disk_(disk), changed_(std::move(changed)), head_(stored.head), files_(stored.files) {
+    : node_(node),
+      disk_(disk),
+      changed_(std::move(changed)),
+      head_(stored.head),
+      files_(stored.files),
+      inherited_(stored.last_file) {
   for (const StoredLog& log : stored.logs) {
     ballots_.push_back(log.ballot);
     covered_.push_back(log.entries.base());
@@ -58,7 +66,10 @@ void Wal::flush() {
   const bool first = next_ticket_ == kFirstTicket;
   if (batch_ || head_.epoch == 0 || (waiting_.empty() && !first)) return;
   batch_ = std::make_shared<Batch>();
-  if (first && !files_.empty()) batch_->inherited_file = wal_name(files_.back().number);
+  if (!inherited_.empty()) {
+    batch_->inherited_file = wal_name(files_.back().number);
+    batch_->inherited = std::exchange(inherited_, {});
+  }
   if (first || files_.back().bytes >= file_limit()) start_file(*batch_);
   WalFile& file = files_.back();
   batch_->file = wal_name(file.number);

@@ -47,6 +47,7 @@ class Wal {
   std::vector<Ballot> ballots_;
   std::vector<Position> covered_;
   std::vector<WalFile> files_;
+  Bytes inherited_;
   // Files from this number on are still in use, whatever their entries.
   uint64_t newest_saved_file_ = 0;
   bool removing_ = false;

@@ -55,7 +55,7 @@ TEST(Founding, AMemberThatIsDownMightHoldDataSoItPreventsFounding) {
 
 TEST(Founding, AWholeCellThatReturnsEmptyDoesNotStartUntilItIsFoundedAnew) {
   Rig rig;
-  Leaders& leaders = rig.sim.start<Leaders>(rig.edge);
+  auto& leaders = rig.sim.start<Leaders>(rig.edge);
   ASSERT_TRUE(rig.sim.run_until([&] { return leaders.epoch(Rig::kCell) != 0; }));
   const Epoch before = leaders.epoch(Rig::kCell);
   const SimDisk earlier = rig.disks[rig.members[2]];

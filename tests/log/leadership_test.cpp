@@ -97,7 +97,7 @@ TEST_P(Leadership, ElectionsSucceedOnDisksThatTakeHalfASecondToSync) {
 }
 
 TEST_P(Leadership, AWatcherHearsOfEachNewLeaderWithoutAsking) {
-  Leaders& leaders = rig_.sim.start<Leaders>(rig_.edge);
+  auto& leaders = rig_.sim.start<Leaders>(rig_.edge);
   const LogId log = rig_.replica(first_).id(0);
   NodeId told = leaders.leader(log);
   leaders.listen([&](CellNumber) { told = leaders.leader(log); });

@@ -1,6 +1,8 @@
 // Random faults under load, then healing. DUELCAST_SEEDS=first-last picks the seeds.
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "log/rig.h"
 
 namespace duelcast::test {
@@ -26,8 +28,9 @@ class Storm {
     propose();
     const Duration longest_calm = std::array<Duration, 3>{60ms, 300ms, 900ms}[pick(3)];
     for (int step = 0; step < 60 && !testing::Test::HasFailure(); ++step) {
-      disturb(rig_.members[pick(rig_.members.size())]);
-      sim_.run_for(sim_.between(0s, longest_calm));
+      const NodeId leader = rig_.leader();
+      disturb(leader != NodeId::none && pick(4) == 0 ? leader : rig_.members[pick(rig_.members.size())]);
+      pick(2) == 0 ? sim_.run_for(sim_.between(0s, longest_calm)) : run_to_a_delicate_moment();
     }
     for (const NodeId id : rig_.members) mend(id);
     rig_.heal();
@@ -43,6 +46,23 @@ class Storm {
 
  private:
   size_t pick(size_t choices) { return sim_.rng()() % choices; }
+
+  // Just after a commit, or after some member's term, leader or right to vote has changed.
+  void run_to_a_delicate_moment() {
+    const auto state = [this, commits = pick(2) == 0] {
+      if (commits) return rig_.histories[0].commands.size();
+      uint64_t sum = 0;
+      for (const NodeId id : rig_.members) {
+        if (!sim_.running(id)) continue;
+        const LogStatus status = rig_.replica(id).status()[0];
+        sum += 2 * status.term + static_cast<uint32_t>(status.leader) + (status.voter ? 1 : 0);
+      }
+      return sum;
+    };
+    for (size_t changes = 1 + pick(8); changes > 0; --changes) {
+      if (!sim_.run_until([&, before = state()] { return state() != before; }, 500ms)) return;
+    }
+  }
 
   // Every member that believes it leads gets proposals, stale leaders too.
   void propose() {
@@ -149,6 +169,12 @@ class Storm {
   uint64_t proposals_ = 0;
 };
 
+// For a broken invariant, which ends the process.
+std::string replay_hint;
+void print_replay_hint(int /*signal*/) {
+  std::ignore = ::write(STDERR_FILENO, replay_hint.data(), replay_hint.size());
+}
+
 class RandomFaults : public testing::TestWithParam<size_t> {};
 
 TEST_P(RandomFaults, LoseNothingCommittedAndEndInProgress) {
@@ -157,10 +183,13 @@ TEST_P(RandomFaults, LoseNothingCommittedAndEndInProgress) {
   if (const char* range = std::getenv("DUELCAST_SEEDS")) {
     ASSERT_EQ(std::sscanf(range, "%lu-%lu", &first, &last), 2) << "DUELCAST_SEEDS must be first-last";
   }
+  const auto earlier_handler = std::signal(SIGABRT, print_replay_hint);
   for (uint64_t seed = first; seed <= last && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("replay with DUELCAST_SEEDS={0}-{0}", seed));
-    Storm(GetParam(), seed).run();
+    replay_hint = fmt::format("replay with DUELCAST_SEEDS={0}-{0}\n", seed);
+    SCOPED_TRACE(replay_hint);
+    EXPECT_NO_THROW(Storm(GetParam(), seed).run());
   }
+  std::signal(SIGABRT, earlier_handler);
 }
 
 INSTANTIATE_TEST_SUITE_P(Cells, RandomFaults, testing::Values(1, 3, 5), testing::PrintToStringParamName());

@@ -1,6 +1,8 @@
 // Snapshots, trimming, flow control and disk trouble.
 #include "base/hash.h"
 #include "log/inspect.h"
+#include "log/messages.h"
+#include "log/records.h"
 #include "log/rig.h"
 
 namespace duelcast::test {
@@ -82,6 +84,28 @@ TEST(Replication, AFollowerWithASlowDiskIsSentOneWindowAndHoldsUpNobody) {
   EXPECT_TRUE(rig.converges(30s));
 }
 
+TEST(Replication, AnEntryOfAnEarlierTermIsNotCommittedByCopiesAlone) {
+  Rig rig;
+  const std::vector<NodeId> members = rig.by_role();
+  rig.partition({});
+  // So large that the next leader's first entry travels in a message of its own.
+  rig.propose(members[0], std::string(2 * kMiB, 'x'));
+  rig.sim.run_for(3s);
+
+  bool copied = false;
+  bool hold_up = false;
+  rig.sim.tap = [&](NodeId from, NodeId, const Bytes& message) {
+    hold_up = copied && from == members[0] && wire::decode<uint16_t>(message) == raft::Append::kType;
+    copied = copied || message.size() > kMiB;
+  };
+  rig.sim.latency = [&](NodeId, NodeId) { return hold_up ? 150ms : 1ms; };
+  rig.partition({{members[0], members[1]}});
+  ASSERT_TRUE(rig.sim.run_until([&] { return rig.disks[members[1]].bytes() > kMiB; }));
+  rig.sim.run_for(100ms);
+  EXPECT_TRUE(rig.histories[0].commands.empty());
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.histories[0].commands.size() == 1; }));
+}
+
 struct Failure {
   int SimDisk::*call;
   int error;
@@ -160,6 +184,23 @@ TEST(Damage, ATornTailIsDroppedAndLaterEntriesAreStillFound) {
                          std::array{Bytes("half of a record that was never synced")});
   rig.restart(only);
   ASSERT_TRUE(rig.commit("after"));
+  rig.restart(only);
+  EXPECT_TRUE(rig.converges());
+}
+
+TEST(Damage, EntriesThatAKilledProcessNeverSyncedSurviveAFailedSyncOfItsSuccessor) {
+  Rig rig({.members = 1});
+  const NodeId only = rig.leader();
+  SimDisk& disk = rig.disks[only];
+  rig.sim.crash(only);
+  const raft::Record unsynced{raft::EntryHead{.previous = {1, 1}, .term = 1}, Bytes("unsynced")};
+  disk.append(disk.list().back(), raft::frame({&unsynced, 1}));
+  disk.sync_error = EIO;
+  rig.start(only);
+  rig.sim.run_for(1s);
+  disk.sync_error = 0;
+  ASSERT_TRUE(rig.commit("after"));
+  ASSERT_TRUE(rig.recorder(only).has("unsynced"));
   rig.restart(only);
   EXPECT_TRUE(rig.converges());
 }
