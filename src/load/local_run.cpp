@@ -97,7 +97,7 @@ class LocalRun {
         network_(network_for(scenario)),
         folder_(options.folder),
         notices_(folder_.path() / "notices.jsonl"),
-        cluster_({.folder = folder_.path(), .shape = options.sizing.shape}),
+        cluster_({.folder = folder_.path(), .shape = options.sizing.shape, .own_tls = options.tls}),
         meter_(cluster_.file(), [this](const std::string& name) { return cluster_.pid(name); }),
         faults_(scenario, cluster_, meter_, network_ ? &*network_ : nullptr, notices_) {
     replace_file(notices_, "");

@@ -5,6 +5,7 @@
 
 #include "server/admin_client.h"
 #include "server/children.h"
+#include "server/self_signed.h"
 
 namespace duelcast {
 namespace {
@@ -22,6 +23,11 @@ FleetFile new_fleet(const LocalCluster::Options& options) {
                  .webhook = options.webhook};
   grow(file, options.shape);
   place_on_loopback(file);
+  if (options.own_tls) {
+    file.link_tls = write_self_signed(absolute(options.folder), file.nodes);
+    file.client_tls = {file.link_tls->cert, file.link_tls->key};
+    for (NodeEntry& node : file.nodes) node.member.url.clear();
+  }
   file.fleet();
   return file;
 }

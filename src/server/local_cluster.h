@@ -23,6 +23,8 @@ class LocalCluster {
     std::optional<TlsFiles> client_tls;
     std::optional<TlsFiles> link_tls;
     std::optional<Webhook> webhook;
+    // TLS to clients and between nodes, with a self-signed certificate in the folder.
+    bool own_tls = false;
   };
 
   // Starts every node, founds the cells if the fleet is new, and returns once all are ready.

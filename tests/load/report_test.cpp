@@ -1,0 +1,138 @@
+// Reports of made-up records: what the merge decides, and that each limit can fail a run.
+#include "load/report.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "scenarios.h"
+
+namespace duelcast::load {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kSecond = 1'000'000;
+
+class Report : public testing::Test {
+ protected:
+  // A passing run of two parts.
+  Report() {
+    for (uint32_t part = 1; part <= 2; ++part) {
+      PartRecord& record = evidence_.parts.emplace_back();
+      record.run = {.scenario_hash = scenario_.hash,
+                    .parts = 2,
+                    .edge_names = {"edge0", "edge1"},
+                    .nodes = {{Role::mixer, 2}}};
+      record.part = part;
+      for (const check::Promise promise : check::kPromises) record.record.scores[promise].checked = 1;
+    }
+    first().record.battles[{}].indexes[0].copies.push_back({});
+    evidence_.usage = FleetUsage{.segments_mixed = 1};
+  }
+
+  PartRecord& first() { return evidence_.parts[0]; }
+  PartRecord& second() { return evidence_.parts[1]; }
+  boost::json::value at(std::string_view pointer) const {
+    return boost::json::value(make_report(scenario_, evidence_)).at_pointer(pointer);
+  }
+  void tap(uint16_t edge, uint64_t battle, uint64_t at_s, uint64_t wait_us = kSecond / 2) {
+    first().taps.taps.push_back({{edge, battle, {}}, at_s * kSecond, wait_us, wait_us});
+  }
+
+  Scenario scenario_ = scenario_of("battles = {count = 2}");
+  Evidence evidence_;
+};
+
+TEST_F(Report, ATapIsColdUnlessAnyPartWasReceivingItsRenditionFromItsEdge) {
+  second().taps.receptions = {{{0, 0, {}}, 0, 5 * kSecond}, {{0, 0, {}}, kSecond, 2 * kSecond}};
+  tap(0, 0, 3);
+  EXPECT_EQ(at("/switches/cold/count"), 0);
+  tap(0, 0, 6);
+  tap(1, 0, 3);
+  tap(0, 1, 3);
+  EXPECT_EQ(at("/switches/cold/count"), 3);
+  EXPECT_EQ(at("/passed"), true);
+}
+
+TEST_F(Report, AFaultHitsTheViewersOfItsEdgesAndBattlesForFiveSeconds) {
+  evidence_.notices = {Fault{10s, {"edge0"}}, Fault{30s, {"mixer0"}, {{2}}}};
+  tap(0, 0, 9, 3 * kSecond / 2);
+  tap(1, 0, 14);
+  first().taps.taps.back().lost = {0, 11 * kSecond};
+  tap(1, 1, 31);
+  tap(0, 0, 9);
+  tap(1, 0, 11);
+  tap(0, 0, 16);
+  tap(1, 0, 31);
+  EXPECT_EQ(at("/switches_by_fault/0/count"), 2);
+  EXPECT_EQ(at("/switches_by_fault/1/count"), 1);
+  EXPECT_EQ(at("/switches/all/count"), 4);
+  EXPECT_EQ(at("/passed"), true);
+}
+
+TEST_F(Report, ARefusedTapIsAnInfiniteWaitWrittenAsNull) {
+  tap(0, 0, 1);
+  first().taps.taps.back().code = Code::overloaded;
+  EXPECT_TRUE(at("/tap_to_display_p99_s").is_null());
+  EXPECT_EQ(at("/passed"), false);
+}
+
+TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
+  const Evidence good = evidence_;
+  const auto expect_failure = [&](const std::string& cause) {
+    EXPECT_THAT(summarize(make_report(scenario_, evidence_)), HasSubstr("Failed: " + cause));
+    EXPECT_EQ(at("/passed"), false);
+    EXPECT_EQ(at("/failures").as_array().size(), 1) << cause;
+    evidence_ = good;
+  };
+  const auto timings = [&]() -> check::Timings& { return second().record.timings; };
+  tap(0, 0, 1, kSecond + kSecond / 50);
+  expect_failure("tap_to_display_p99_s");
+  evidence_.notices = {Fault{1s, {"edge0"}}};
+  tap(0, 0, 1, 2 * kSecond + kSecond / 20);
+  expect_failure("fault_hit_tap_to_display_p99_s");
+  timings().join.add(100ms, 1000);
+  timings().join_after_end.add(1100ms);
+  expect_failure("join_p99_s");
+  timings().camera_to_screen.add(2600ms);
+  expect_failure("camera_to_screen_p99_s");
+  timings().watched_us = 1000;
+  timings().stalled_us = 2;
+  expect_failure("stall_share");
+  timings().broken_runs = 1;
+  expect_failure("broken_runs");
+  timings().vote_ack.add(260ms);
+  expect_failure("vote_ack_p99_s");
+  second().record.votes_sent = 1;
+  expect_failure("votes_unanswered");
+  timings().final_on_screen.add(2100ms);
+  expect_failure("final_p99_s");
+  evidence_.usage->segments_mixed = 2;
+  expect_failure("mixed_per_watched");
+  second().lateness.add(60ms);
+  expect_failure("the generator fell behind");
+  second().record.battles[{}].indexes[0].copies.push_back({.hash = 1});
+  expect_failure("identical was broken");
+  first().record.scores[check::Promise::identical] = second().record.scores[check::Promise::identical] = {};
+  expect_failure("nothing checked identical");
+}
+
+TEST_F(Report, TheMergeTakesEachPartOfOneRunOnce) {
+  const Evidence good = evidence_;
+  const auto expect_refusal = [&](const std::string& cause) {
+    EXPECT_THAT([&] { at(""); }, testing::ThrowsMessage<Refusal>(HasSubstr(cause)));
+    evidence_ = good;
+  };
+  evidence_.parts.pop_back();
+  expect_refusal("part 2 of 2 is missing");
+  second().part = 1;
+  expect_refusal("part 1 is given twice");
+  second().run.start_ms = 1;
+  expect_refusal("different runs");
+  ++scenario_.hash;
+  expect_refusal("another scenario file or scale");
+}
+
+}  // namespace
+}  // namespace duelcast::load

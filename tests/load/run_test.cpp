@@ -1,0 +1,90 @@
+// Short runs on real processes. They assert the promises, and nothing about speed.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+#include <future>
+
+#include "client/net/network.h"
+#include "scenarios.h"
+#include "server/files.h"
+#include "server/local_cluster.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace json = boost::json;
+
+const std::string kSmall = R"(
+  duration_s = 6
+  battles = {count = 3, top_hosts = 3}
+  viewers = {count = 60, switches_per_s = 10, stay_s = 20, slow_share = 0.05, stall_share = 0.05}
+  votes = {per_s = 50, gift_share = 0.1, duplicate_share = 0.2}
+)";
+
+class LoadRun : public testing::Test {
+ protected:
+  void write_scenario(const std::string& events) {
+    std::ofstream(folder_ / "test.toml") << kSmall << "event = [" << events << "]";
+  }
+  test::Ran load(const std::string& options) const {
+    return test::shell(
+        fmt::format("cd '{}' && '{}' load test.toml {}", folder_.path().string(), DUELCAST_BINARY, options));
+  }
+
+  json::value expect_promises_kept(const std::string& options) {
+    const test::Ran ran = load(options + " --report report.json");
+    SCOPED_TRACE(ran.output);
+    json::value report = json::parse(read_whole_file(folder_ / "report.json"));
+    for (const auto& [promise, score] : report.at("promises").as_object()) {
+      EXPECT_GT(score.at("checked").as_int64(), 0) << promise;
+      EXPECT_EQ(score.at("violations"), 0) << promise;
+    }
+    EXPECT_GT(report.at("votes_counted").as_int64(), 100);
+    EXPECT_EQ(report.at("votes_unanswered"), 0);
+    EXPECT_EQ(report.at("broken_runs"), 0);
+    EXPECT_GT(report.at_pointer("/cpu_s/edge").as_double(), 0);
+    EXPECT_EQ(ran.status, report.at("passed").as_bool() ? 0 : 1);
+    return report;
+  }
+
+  test::TempFolder folder_;
+};
+
+TEST_F(LoadRun, EveryEventOfHostsAndViewersKeepsThePromisesOverTls) {
+  write_scenario(R"(
+    {kind = "burst", at_s = 0.5, battles = [1, 1], count = 200, over_s = 3}, {kind = "flip", at_s = 1},
+    {kind = "storm", at_s = 1, count = 40, over_s = 0.5, to = "any"}, {kind = "join", at_s = 1, count = 10},
+    {kind = "drop_viewers", at_s = 2, count = 5, for_s = 1}, {kind = "drop_hosts", at_s = 2, for_s = 1},
+    {kind = "end", at_s = 3, battles = [1, 1]})");
+  const json::value report = expect_promises_kept("--local --tls --parts 2 --edges 3");
+  EXPECT_EQ(report.at_pointer("/nodes/edge"), 3);
+  EXPECT_GT(report.at_pointer("/switches/storm/count").as_int64(), 0);
+}
+
+TEST_F(LoadRun, EveryKindOfFaultKeepsThePromises) {
+  write_scenario(R"(
+    {kind = "kill", at_s = 1, role = "mixer"}, {kind = "restart", at_s = 1, role = "tally", for_s = 1, disk = "old"},
+    {kind = "pause", at_s = 2, role = "other", for_s = 1}, {kind = "cut", at_s = 3, role = "edge", for_s = 2})");
+  const json::value report = expect_promises_kept("--local");
+  EXPECT_EQ(report.at("faults").as_array().size(), 3);
+  EXPECT_TRUE(report.at("incidents").as_object().contains("viewer lost its connection: the edge is silent"));
+}
+
+TEST_F(LoadRun, PartsThatNeverTalkMergeIntoOneReport) {
+  write_scenario(R"({kind = "end", at_s = 3})");
+  const LocalCluster cluster({.folder = folder_ / "cluster", .binary = DUELCAST_BINARY});
+  const auto play = [this, start = client::wall_now() + 12'000](int part) {
+    return load(
+        fmt::format("--fleet cluster/fleet.toml --part {0}/2 --start {1} --record {0}.record", part, start));
+  };
+  auto other = std::async(std::launch::async, play, 1);
+  for (const test::Ran& ran : {play(2), other.get()}) ASSERT_EQ(ran.status, 0) << ran.output;
+
+  expect_promises_kept("--merge 1.record 2.record");
+  EXPECT_THAT(load("--merge 2.record").output, testing::HasSubstr("part 1 of 2 is missing"));
+  EXPECT_THAT(load("--merge test.toml").output, testing::HasSubstr("it is no record of this version"));
+}
+
+}  // namespace
+}  // namespace duelcast::load

@@ -1,0 +1,143 @@
+#include "load/schedule.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "load/tastes.h"
+#include "scenarios.h"
+
+namespace duelcast::load {
+namespace {
+
+using Kind = Action::Kind;
+
+// Nothing happens in it but what a test adds.
+const std::string kQuiet = R"(
+  duration_s = 10
+  battles = {count = 2, top_hosts = 6, length_s = 80000}
+  viewers = {count = 1000, stay_s = 1e12, switches_per_s = 0}
+)";
+const std::string kNoVotes = "votes = {per_s = 0}\n";
+
+std::vector<Action> actions_of(const Scenario& scenario, std::optional<Kind> kind = {},
+                               Duration step = 100s) {
+  Schedule schedule(scenario);
+  std::vector<Action> actions;
+  for (Duration until{}; until < scenario.duration + step; until += step) {
+    while (const auto action = schedule.next(until)) {
+      if (action->kind == kind.value_or(action->kind)) actions.push_back(*action);
+    }
+  }
+  return actions;
+}
+
+TEST(Schedule, ItIsTheSameHoweverSlowlyItIsRead) {
+  const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.0005);
+  const std::vector<Action> actions = actions_of(scenario);
+  EXPECT_EQ(actions, actions_of(scenario, {}, 7ms));
+  EXPECT_TRUE(std::ranges::is_sorted(actions, {}, &Action::at));
+  EXPECT_EQ(std::ranges::count(actions, Kind::vote_burst, &Action::kind), 15'000);
+  EXPECT_NEAR(std::ranges::count(actions, Kind::vote_background, &Action::kind), 3000, 200);
+  EXPECT_NEAR(std::ranges::count(actions, Kind::switch_background, &Action::kind), 1000, 120);
+  EXPECT_NEAR(std::ranges::count(actions, Kind::arrive, &Action::kind), 1333, 140);
+}
+
+TEST(Schedule, InAStormNobodyTapsTwiceUntilEverybodyHas) {
+  const auto taps = actions_of(
+      scenario_of(kQuiet + kNoVotes + "event = [{kind = 'storm', at_s = 1, count = 1500, over_s = 3}]"),
+      Kind::switch_to_leader);
+  ASSERT_EQ(taps.size(), 1500);
+  std::set<Slot> tapped;
+  for (const Action& tap : std::span(taps).first(1000)) tapped.insert(tap.slot);
+  EXPECT_EQ(tapped.size(), 1000);
+  EXPECT_EQ(taps[500].at, 2s);
+}
+
+TEST(Schedule, AfterAFlipTheNewLeaderGetsEveryVoteUntilItIsAhead) {
+  const auto votes = actions_of(scenario_of(kQuiet + kNoVotes + R"(event = [
+    {kind = 'burst', at_s = 0, battles = [1, 1], count = 100_000, over_s = 10}, {kind = 'flip', at_s = 5}])"),
+                                Kind::vote_burst);
+  std::array<int, 2> sent{};
+  auto vote = votes.begin();
+  for (; vote->at <= 5s; ++vote) ++sent.at(vote->host);
+  EXPECT_NEAR(sent[0], 25'500, 400);
+  for (; sent[1] <= sent[0]; ++vote, ++sent[1]) ASSERT_EQ(vote->host, 1);
+  EXPECT_NEAR(std::count_if(vote, votes.end(), [](auto& later) { return later.host == 1; }),
+              0.51 * (votes.end() - vote), 400);
+}
+
+TEST(Schedule, OneBackgroundVoteInFiveNamesAnOutsiderAndSomeAreGifts) {
+  const auto votes =
+      actions_of(scenario_of(kQuiet + "votes = {per_s = 1000, gift_share = 0.1}"), Kind::vote_background);
+  EXPECT_NEAR(std::ranges::count_if(votes, [](auto& vote) { return vote.host >= 2; }), 2000, 150);
+  EXPECT_NEAR(std::ranges::count_if(votes, [](auto& vote) { return vote.gift >= 2; }), 1000, 120);
+  EXPECT_LE(std::ranges::max(votes, {}, &Action::gift).gift, 1000);
+}
+
+TEST(Schedule, ABurstStaysWithItsBattlePastTheClose) {
+  const Scenario scenario = scenario_of(kQuiet + kNoVotes + R"(event = [
+    {kind = 'burst', at_s = 1, battles = [1, 1], count = 100, over_s = 8}, {kind = 'end', at_s = 4, battles = [1, 1]}])");
+  EXPECT_THAT(actions_of(scenario, Kind::vote_burst),
+              testing::AllOf(testing::SizeIs(100), testing::Each(testing::Field(&Action::battle, 0))));
+  const auto plan = plan_battles(scenario);
+  EXPECT_EQ(plan[0].close, 4s);
+  EXPECT_EQ(battle_at(plan, 1, 4s), plan[0].next);
+  EXPECT_EQ(plan[*plan[0].next].close, 10s);
+}
+
+TEST(Schedule, BattlesAgeUnlessAnEventListsTheirRank) {
+  const auto plan = plan_battles(scenario_of(R"(duration_s = 30
+    battles = {count = 1000, length_s = 20}
+    event = [{kind = 'flip', at_s = 1, battles = [1, 100]}])"));
+  for (const PlannedBattle& battle : plan) {
+    EXPECT_GT(battle.close, battle.start);
+    EXPECT_TRUE(battle.rank > 100 || battle.close == 30s);
+  }
+  EXPECT_NEAR(plan.size() - 1000, 900 * 30 / 20, 60);
+}
+
+TEST(Schedule, ExtraViewersAreNotReplaced) {
+  const auto actions = actions_of(scenario_of(kNoVotes + R"(duration_s = 30
+    battles = {count = 5}
+    viewers = {count = 20, stay_s = 1, switches_per_s = 0}
+    event = [{kind = 'join', at_s = 1, battles = [3, 3], count = 200}])"));
+  std::map<Slot, std::vector<Kind>> extras;
+  for (const Action& action : actions) {
+    if (action.slot >= 20) extras[action.slot].push_back(action.kind);
+  }
+  EXPECT_EQ(extras.size(), 200);
+  EXPECT_THAT(extras,
+              testing::Each(testing::Pair(testing::_, testing::ElementsAre(Kind::arrive, Kind::leave))));
+}
+
+TEST(Schedule, ViewersDropAtOnceAndComeBackSpreadOut) {
+  const auto drops = actions_of(
+      scenario_of(kQuiet + kNoVotes +
+                  "event = [{kind = 'drop_viewers', at_s = 1, count = 2000, for_s = 2, over_s = 4}]"),
+      Kind::drop_viewer);
+  ASSERT_EQ(drops.size(), 1000);
+  EXPECT_EQ(drops.back().at, 1s);
+  EXPECT_EQ(drops.front().until, 3s);
+  EXPECT_EQ(drops[500].until, 4s);
+}
+
+TEST(Tastes, ASwitchAlwaysChangesTheLayoutAndReachesAllOfThem) {
+  const Tastes tastes({});
+  const Layout current{seat_focus(0), 2};
+  std::set<Layout> scattered;
+  int resized = 0;
+  for (uint64_t draw = 0; draw < 10'000; ++draw) {
+    scattered.insert(tastes.for_switch({.kind = Kind::switch_to_any, .draw = draw}, current, 6));
+    const Layout layout = tastes.for_switch({.kind = Kind::switch_background, .draw = draw}, current, 2);
+    ASSERT_NE(layout.focus == current.focus, layout.size == current.size);
+    resized += layout.size != current.size;
+  }
+  EXPECT_EQ(scattered.size(), 295);
+  EXPECT_NEAR(resized, 1000, 120);
+  EXPECT_EQ(tastes.for_switch({.kind = Kind::switch_to_leader}, current, 2), (Layout{pair_focus(0, 1), 2}));
+}
+
+}  // namespace
+}  // namespace duelcast::load

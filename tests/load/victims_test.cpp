@@ -1,0 +1,55 @@
+#include "load/victims.h"
+
+#include <gmock/gmock.h>
+
+#include "server/fleet_plan.h"
+
+namespace duelcast::load {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Outage = check::Outage::Kind;
+
+class Victims : public testing::Test {
+ protected:
+  Victims() { grow(fleet_, {.edges = 4, .tally_cells = 2}); }
+
+  std::vector<std::string> pick(Event::Role role, Event::Pick pick,
+                                const std::set<std::string>& failed = {}) {
+    return pick_victims({.role = role, .pick = pick}, {1, 1}, fleet_, failed, loads_);
+  }
+
+  FleetFile fleet_;
+  Loads loads_ = {{"edge0", {{2, 99}}}, {"edge1", {{1, 5}}},  {"edge2", {{1, 9}}},  {"edge3", {{1, 1}}},
+                  {"tally1", {{1, 3}}}, {"tally5", {{1, 4}}}, {"stage2", {{1, 2}}}, {"relay1", {{1, 1}}}};
+};
+
+TEST_F(Victims, TheBusiestHealthyNodesForThoseBattlesComeFirst) {
+  EXPECT_THAT(pick(Event::Role::edge, Event::Pick::one), ElementsAre("edge2"));
+  EXPECT_THAT(pick(Event::Role::edge, Event::Pick::one, {"edge2"}), ElementsAre("edge1"));
+  EXPECT_THAT(pick(Event::Role::edge, Event::Pick::majority), ElementsAre("edge2", "edge1"));
+  EXPECT_THAT(pick(Event::Role::edge, Event::Pick::all), ElementsAre("edge2", "edge1", "edge3"));
+  EXPECT_THAT(pick(Event::Role::other, Event::Pick::one), ElementsAre("relay1", "stage2"));
+}
+
+TEST_F(Victims, AReplicatedRoleIsPickedWithinEachCell) {
+  EXPECT_THAT(pick(Event::Role::tally, Event::Pick::one), ElementsAre("tally5"));
+  EXPECT_THAT(pick(Event::Role::tally, Event::Pick::minority), ElementsAre("tally5", "tally1"));
+  EXPECT_THAT(pick(Event::Role::tally, Event::Pick::majority),
+              ElementsAre("tally5", "tally3", "tally1", "tally0"));
+}
+
+TEST_F(Victims, ARoleWithNoHealthyNodeCannotBeHit) {
+  EXPECT_THROW(pick(Event::Role::mixer, Event::Pick::one, {"mixer0", "mixer1"}), std::runtime_error);
+}
+
+TEST_F(Victims, OnlyAMajorityOrAWholeRoleIsAnOutage) {
+  EXPECT_THAT(outages_from(fleet_, {"edge0", "mixer0", "stage0", "tally0", "tally3"}), IsEmpty());
+  EXPECT_THAT(outages_from(fleet_, {"mixer0", "mixer1"}), ElementsAre(Outage::role));
+  EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1"}), ElementsAre(Outage::role));
+  EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1", "tally3", "tally4"}), ElementsAre(Outage::tally));
+}
+
+}  // namespace
+}  // namespace duelcast::load
