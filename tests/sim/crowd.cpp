@@ -33,7 +33,8 @@ void Crowd::every(Duration mean, std::function<void()> action) {
 Layout Crowd::any_layout() {
   static constexpr std::array kChoices = {kGridFocus, seat_focus(0), seat_focus(1), pair_focus(1, 0),
                                           kLeaderFocus};
-  return {kChoices[cluster_.draw(kChoices.size())], static_cast<Size>(cluster_.draw(kSizes))};
+  const Size automatic = cluster_.draw(6) == 0 ? protocol::kAutoSize : 0;
+  return {kChoices[cluster_.draw(kChoices.size())], static_cast<Size>(cluster_.draw(kSizes) + automatic)};
 }
 
 void Crowd::add_watcher(size_t series) {
@@ -69,7 +70,9 @@ void Crowd::start_short_battle() {
 
 void Crowd::vote() {
   SimViewer& viewer = anyone();
-  if (viewer.client().watching()) viewer.vote(cluster_.draw(2));
+  if (!viewer.client().watching()) return;
+  // Now and then the answers need more than the bitrate leaves over.
+  for (int taps = cluster_.draw(50) == 0 ? 40 : 1; taps > 0; --taps) viewer.vote(cluster_.draw(2));
 }
 
 void Crowd::compare_mixers() {

@@ -78,6 +78,11 @@ void Machines::restart(NodeId id, DiskState disk) {
   start(id);
 }
 
+void Machines::drain(NodeId id) {
+  note(member(id).name + " drains");
+  for (Part* part : sim_.node(id).parts()) part->on_drain();
+}
+
 void Machines::pause(NodeId id, bool paused) {
   note(member(id).name + (paused ? " is paused" : " goes on"));
   sim_.pause(id, paused);

@@ -40,6 +40,8 @@ class Machines {
 
   void crash(NodeId id, Crash how = Crash::kill);
   void restart(NodeId id, DiskState disk = DiskState::intact);
+  // As on SIGTERM: it hands over what it can.
+  void drain(NodeId id);
   void pause(NodeId id, bool paused = true);
   // No traffic passes to or from it, that of clients included.
   void cut(NodeId id, bool cut = true);

@@ -69,6 +69,12 @@ void Mischief::fail(NodeId id, Duration span) {
   }
 }
 
+// It is killed in time, whether or not it has drained by then.
+void Mischief::restart_gently(NodeId id) {
+  cluster_.drain(id);
+  undo_in(between(10ms, 2s), {}, [this, id] { crash(id, Crash::kill, between(10ms, 1s)); });
+}
+
 void Mischief::fail_disk(NodeId id, Duration span) {
   SimDisk& disk = cluster_.disk(id);
   cluster_.note(cluster_.member(id).name + "'s disk fails");
@@ -142,7 +148,9 @@ void Mischief::fail_minorities() {
       if (chance(2)) continue;
       for (const auto& nodes : groups(role)) {
         const size_t victims = 1 + cluster_.draw(std::max<size_t>((nodes.size() - 1) / 2, 1));
-        for (size_t i = 0; i < victims; ++i) fail(nodes[i], between(10ms, 3s));
+        for (size_t i = 0; i < victims; ++i) {
+          chance(6) ? restart_gently(nodes[i]) : fail(nodes[i], between(10ms, 3s));
+        }
       }
     }
     await_undoing();

@@ -10,7 +10,7 @@ class Mischief {
  public:
   Mischief(Cluster& cluster, const BattleId& battle) : cluster_(cluster), battle_(battle) {}
 
-  // A few times, a minority of some roles fails at once. Nothing is excused.
+  // A few times, a minority of some roles fails or is restarted at once. Nothing is excused.
   void fail_minorities();
   // A whole role or a cell's majority is lost for a while, or every machine loses power.
   void cause_outage();
@@ -20,6 +20,7 @@ class Mischief {
  private:
   void fail(NodeId id, Duration span);
   void crash(NodeId id, Crash how, Duration span);
+  void restart_gently(NodeId id);
   void fail_disk(NodeId id, Duration span);
   void fail_link(Duration span);
   void split_cell(Duration span);

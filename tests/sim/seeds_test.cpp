@@ -24,6 +24,9 @@ struct Ending {
   check::Scores scores;
 };
 
+// These go on until the ended battles have left the logs for the stored results, and then read them again.
+bool has_aftermath(uint64_t seed) { return seed % 13 == 0; }
+
 Shape shape_of(uint64_t seed) {
   Shape shape = kSmallCluster;
   shape.cell_size = seed % 2 == 0 ? 3 : 5;
@@ -31,6 +34,7 @@ Shape shape_of(uint64_t seed) {
   shape.logs = 1 + seed / 8 % 2;
   // So small that snapshots are made, sent and restored all the time.
   if (seed % 3 != 0) shape.settings.log_snapshot_bytes = seed % 3 == 1 ? 2000 : 40'000;
+  if (has_aftermath(seed)) shape.settings.keep_vote_ids = 15s;
   return shape;
 }
 
@@ -43,14 +47,21 @@ Ending play(uint64_t seed) {
     Mischief mischief(*cluster, crowd.long_battle());
     static constexpr std::array kWays = {&Mischief::fail_minorities, &Mischief::cause_outage,
                                          &Mischief::run_wild, &Mischief::run_wild};
-    (mischief.*kWays[seed / 2 % kWays.size()])();
+    const auto way = kWays[seed / 2 % kWays.size()];
+    (mischief.*way)();
 
     cluster->note("all faults are undone");
     crowd.calm_down();
     cluster->await("the cells to settle", [&] { return cluster->cells_settled(); });
     crowd.demand_progress();
     crowd.stop();
-    const check::Findings findings = cluster->finish();
+    check::Findings findings = cluster->finish();
+    if (has_aftermath(seed)) {
+      cluster->run_for(12s);
+      for (int i = 0; i < 2; ++i) (mischief.*way)();
+      cluster->await("the cells to settle", [&] { return cluster->cells_settled(); });
+      findings = cluster->finish();
+    }
     ending.scores = findings.scores;
     if (findings.votes_unanswered > 0) ending.problems += "votes were left unanswered\n";
     if (findings.timings.broken_runs > 0) ending.problems += "a run was broken\n";
