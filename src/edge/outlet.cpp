@@ -1,16 +1,31 @@
 #include "edge/outlet.h"
 
+#include <algorithm>
+
 namespace duelcast {
 namespace {
 
 constexpr size_t kMaxMessageBytes = 512;
 constexpr size_t kMaxAnswers = 512;
+constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
 // Keeps the frame's header at two bytes.
 constexpr size_t kAnswersInFrame = 30;
 
 }  // namespace
+
+// A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer
+// still, and resend more.
+void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
+  const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);
+  if (waiting == answers_.end() || answers_.size() < kMergeFrom) {
+    answers_.push_back({tag, answer});
+  } else if (!waiting->answer.saved() && answer.verdict != Verdict::retry &&
+             answer.verdict != Verdict::rate_limited) {
+    waiting->answer = answer;
+  }
+}
 
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
 

@@ -17,7 +17,7 @@ class Outlet {
   void queue(const Message& message) {
     messages_ += protocol::framed(message);
   }
-  void queue_answer(uint16_t tag, VoteAnswer answer) { answers_.push_back({tag, answer}); }
+  void queue_answer(uint16_t tag, VoteAnswer answer);
   bool has_messages() const { return !messages_.empty(); }
   bool idle() const { return messages_.empty() && answers_.empty(); }
   // The viewer asks for more answers than its bitrate can carry.
