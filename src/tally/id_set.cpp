@@ -117,8 +117,20 @@ void IdSet::sweep() {
     while (to[place] != 0) place = table_.wrap(place + 1);
     to[place] = slot;
   }
-  swept_ = swept;
-  if (swept >= old_.capacity()) old_ = {};
+  release_swept(sweep_start_ + std::exchange(swept_, swept));
+}
+
+// The page that the sweep has just left goes back at once, for the new table to take. The page where it
+// started stays, since the last run reaches into it.
+void IdSet::release_swept(size_t last_stop) {
+  constexpr size_t kPageSlots = kHugePageBytes / sizeof(uint64_t);
+  const size_t page = last_stop / kPageSlots;
+  if (swept_ >= old_.capacity()) {
+    old_ = {};
+  } else if ((sweep_start_ + swept_) / kPageSlots > page &&
+             page * kPageSlots >= sweep_start_ + kPageSlots / 2) {
+    release_page(old_.slots.get() + old_.wrap(page * kPageSlots));
+  }
 }
 
 void IdSet::share_records(std::vector<Bytes>& pieces) const {

@@ -52,6 +52,7 @@ class IdSet {
   void append(const VoteId& id, HostNumber host);
   void start_growing();
   void sweep();
+  void release_swept(size_t last_stop);
 
   uint64_t key_;
   Table table_;

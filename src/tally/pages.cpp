@@ -9,16 +9,17 @@
 namespace duelcast {
 
 std::shared_ptr<void> zeroed_pages(size_t bytes) {
-  constexpr size_t kHugePage = 2U << 20U;
-  if (bytes < kHugePage) return std::make_shared<uint64_t[]>((bytes + 7) / 8);
+  if (bytes < kHugePageBytes) return std::make_shared<uint64_t[]>((bytes + 7) / 8);
 
-  size_t room = bytes + kHugePage;
+  size_t room = bytes + kHugePageBytes;
   void* start = mmap(nullptr, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   invariant(start != MAP_FAILED, "there is memory for vote IDs");
   const std::shared_ptr<void> mapping(start, [room](void* mapped) { munmap(mapped, room); });
-  std::align(kHugePage, bytes, start, room);
+  std::align(kHugePageBytes, bytes, start, room);
   madvise(start, bytes, MADV_HUGEPAGE);
   return {mapping, start};
 }
+
+void release_page(void* page) { madvise(page, kHugePageBytes, MADV_DONTNEED); }
 
 }  // namespace duelcast

@@ -194,5 +194,28 @@ TEST(Faults, AnEmptyFollowerCatchesUpFromASnapshotUnderLoad) {
   EXPECT_EQ(rig.metric(late, "tally_vote_ids"), rig.acknowledged);
 }
 
+TEST(Faults, RandomCutsAndPausesOfEveryRoleLeaveTheFinalExact) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    VoteRig rig({.edges = 16, .relays = 2, .tally_cells = 2, .settings = {.log_snapshot_bytes = 5000}}, seed);
+    Sim& sim = rig.sim;
+    const auto any_node = [&] {
+      const auto nodes = sim.fleet().with_role(
+          std::array{Role::tally, Role::tally, Role::relay, Role::stage}[sim.rng()() % 4]);
+      return nodes[sim.rng()() % nodes.size()];
+    };
+    rig.keep_voting(5);
+    for (int fault = 0; fault < 10; ++fault) {
+      const auto harm = fault % 2 == 0 ? &Sim::isolate : &Sim::pause;
+      const NodeId victim = any_node();
+      (sim.*harm)(victim, true);
+      sim.after(sim.between(50ms, 2s), [&sim, harm, victim] { (sim.*harm)(victim, false); });
+      sim.break_session(any_node(), nth(Role::edge, sim.rng()() % 16));
+      sim.run_for(sim.between(0ms, 600ms));
+    }
+    rig.expect_exact_final();
+  }
+}
+
 }  // namespace
 }  // namespace duelcast::test

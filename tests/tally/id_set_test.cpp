@@ -43,12 +43,13 @@ TEST(IdSet, FindsTheIdThatMakesItGrowWhereverItLands) {
 }
 
 TEST(IdSet, StaysExactOnHugePages) {
-  constexpr uint64_t kIds = 500'000;
+  constexpr uint64_t kIds = 800'000;
   IdSet set(2);
   for (uint64_t number = 0; number < kIds; ++number) {
     ASSERT_EQ(insert(set, number, number % 32), kNoHost);
     ASSERT_EQ(insert(set, number / 2, 0), number / 2 % 32);
   }
+  for (uint64_t number = 0; number < kIds; ++number) ASSERT_EQ(find(set, number), number % 32);
   EXPECT_EQ(set.size(), kIds);
   EXPECT_EQ(find(set, kIds), kNoHost);
 }
