@@ -66,7 +66,8 @@ void Link::flush() {
 }
 
 Time Link::check(Time now, Duration stalled) {
-  if (healthy_ && !in_use(now)) return kNever;
+  const bool probing = !healthy_ && listed();
+  if (!probing && !in_use(now)) return kNever;
   last_heard_ = std::min(now, last_heard_ + stalled);
   if (channel_ && now - last_heard_ >= World::kLinkSilence && channel_->has_input()) last_heard_ = now;
 

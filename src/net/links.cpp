@@ -64,6 +64,7 @@ void Links::declare_gauges() {
 
 void Links::configure(LinkConfig config) {
   context_.config = std::move(config);
+  context_.watch();
   // NOLINTNEXTLINE(modernize-loop-convert): the deque can grow meanwhile.
   for (size_t i = 0; i < links_.size(); ++i) {
     if (links_[i].connected() && !links_[i].listed()) links_[i].end_session("it has left the fleet");

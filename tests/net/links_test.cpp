@@ -19,6 +19,10 @@ TlsContext own_authority(const TempFolder& folder, const std::string& name) {
   return mutual_tls(files.cert, files.key, files.cert);
 }
 
+bool resting(LiveNode& node) {
+  return node.call([&] { return node.world.node().next_timer() == kNever; });
+}
+
 void expect_every_size_to_arrive(Pair& pair) {
   std::mt19937 random(1);
   LiveNode::Events notes;
@@ -136,9 +140,6 @@ TEST(Links, PingsStopOnALinkThatIsNoLongerInUse) {
   Pair pair;
   pair.ana->say("hello");
   ASSERT_TRUE(pair.bo->hears("hello"));
-  const auto resting = [](LiveNode& node) {
-    return node.call([&] { return node.world.node().next_timer() == kNever; });
-  };
   ASSERT_TRUE(eventually([&] { return resting(*pair.ana) && resting(*pair.bo); }));
   EXPECT_GT(pair.bo->metric("link_sent_bytes_total"), 0);
   EXPECT_EQ(pair.ana->metric("links_open"), 1);
@@ -200,6 +201,22 @@ TEST(Links, NorDoesANodeThatThePeerDoesNotList) {
   pair.config.endpoints.erase(kAna);
   pair.bo->configure(pair.config);
   expect_no_session(pair);
+}
+
+TEST(Links, APeerThatLeavesTheFleetIsNotProbedUntilItReturns) {
+  Pair pair;
+  pair.ana->say("hello");
+  ASSERT_TRUE(pair.bo->hears("hello"));
+  pair.bo.reset();
+  net::LinkConfig alone = pair.config;
+  alone.endpoints.erase(kBo);
+  pair.ana->configure(alone);
+  ASSERT_TRUE(pair.ana->hears("reset"));
+  ASSERT_TRUE(eventually([&] { return resting(*pair.ana); }));
+
+  pair.bo.emplace(kBo, pair.config);
+  pair.ana->configure(pair.config);
+  EXPECT_TRUE(pair.ana->finds_peer(true));
 }
 
 TEST(Links, AWrongProofOrAStrayClientDisplacesNobody) {
