@@ -76,7 +76,10 @@ void SimViewer::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> /*
   if (after_run) after_run(code);
 }
 
-void SimViewer::on_switched(Time /*now*/, const client::Tap& /*tap*/, Code code) { switches.push_back(code); }
+void SimViewer::on_switched(Time /*now*/, const client::Tap& tap, Code code) {
+  switches.push_back(code);
+  trace(fmt::format("has tap {} answered {}", tap.number, name_of(code)));
+}
 
 void SimViewer::on_vote_answered(Time /*now*/, const client::Cast& cast, VoteAnswer answer) {
   answers[cast.vote.id] = answer;
