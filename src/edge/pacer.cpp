@@ -11,6 +11,8 @@ constexpr double kSegmentShare = 0.95;
 constexpr double kCatchUp = 1.05;
 // In seconds of the bitrate.
 constexpr double kMessageBurstS = 0.12;
+// What is left of a short window's 0.25 s for a late segment, when a whole burst of messages comes with it.
+constexpr double kLateS = 0.12;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void Pacer::resume(Time last_segment) {
   paid_until_ = std::max(paid_until_, last_segment + depth());
 }
 
-void Pacer::delivered_late(Time when) { resume(when - from_seconds(kJitterS)); }
+void Pacer::delivered_late(Time when) { resume(when - from_seconds(kLateS)); }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
 double Pacer::rate() const {

@@ -10,6 +10,8 @@ constexpr Duration kAnswerWithin = 1600ms;
 constexpr Duration kPlayerBuffer = 300ms;
 // A segment in the old layout waits for the new one until the player has this much left.
 constexpr Duration kBufferKept = 100ms;
+constexpr Duration kLeastWait = 30ms;
+constexpr Duration kLongestWait = 200ms;
 constexpr Duration kSocketPoll = 20ms;
 // Slots lie on a grid, so that one wake-up serves many viewers.
 using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 200>>;
@@ -184,6 +186,13 @@ Time Run::step(Time now) {
   return wake;
 }
 
+// Until when a segment in the old layout waits for the tap's. The old one often comes first, so a player with
+// little in its buffer would never switch, did it not wait a moment anyway, and longer at the last chance.
+Time Run::wait_for_target(const delivery::Stored& old) const {
+  const bool last_chance = old.arrived + media().segment() + kLongestWait > tap_->made + kAnswerWithin;
+  return std::max(needed_at_ - kBufferKept, old.arrived + (last_chance ? kLongestWait : kLeastWait));
+}
+
 // Returns when to try again, or kNever to wait for a segment.
 Time Run::try_send(Time now, Index index) {
   const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr;
@@ -198,7 +207,7 @@ Time Run::try_send(Time now, Index index) {
   Pacer pacer = outlet_.pacer();
   if (wanted != nullptr) pacer.set_rendition(media(), target_.layout().rung());
   Time due = std::max(slot_, pacer.segment_time(prefix.size() + segment->frame.bytes.size()));
-  if (tap_ && wanted == nullptr) due = std::max(due, needed_at_ - kBufferKept);
+  if (tap_ && wanted == nullptr) due = std::max(due, wait_for_target(*segment));
   if (due > now) return next_send_ = due;
 
   if (outlet_.congested(now)) {

@@ -63,6 +63,7 @@ class Run {
   void answer_tap(Code code);
   void step_size(Time now, bool up);
   Code obstacle(Index index) const;
+  Time wait_for_target(const delivery::Stored& old) const;
   Time try_send(Time now, Index index);
   void send(Time now, Index index, const delivery::Stored& segment, bool switching, std::string_view prefix);
 
