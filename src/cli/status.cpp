@@ -130,8 +130,9 @@ void status(const StatusOptions& options) {
     print_nodes(file, reports, !query.empty());
     print_cells(file, reports);
   }
-  const auto ready = [](const json::value& report) { return report.at("ready").as_bool(); };
-  if (!std::ranges::all_of(reports, ready)) throw CLI::RuntimeError(1);
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (!reports[i].at("ready").as_bool() && !file.nodes[i].member.draining) throw CLI::RuntimeError(1);
+  }
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ AdminPort::AdminPort(boost::asio::io_context& io, Node& node, const boost::asio:
   Metrics& metrics = node.metrics();
   metrics.gauge("cpu_seconds", "CPU that this process has used", cpu_seconds);
   metrics.gauge("resident_bytes", "Memory that this process holds", resident_bytes);
-  metrics.gauge("ready", "1 if the node waits for nothing", [this] { return waits().empty() ? 1 : 0; });
+  metrics.gauge("ready", "1 if /readyz answers 200", [this] { return waits().empty() ? 1 : 0; });
   metrics.gauge("fleet_file_refused", "1 while the fleet file on disk is not the one in force",
                 [this] { return fleet_trouble_.empty() ? 0 : 1; });
   sample_cpu();
@@ -86,9 +86,7 @@ void AdminPort::handle(const HttpRequest& request, const Respond& respond) {
   } else if (reads && path == "/healthz") {
     respond(HttpResponse::text("ok\n"));
   } else if (reads && path == "/readyz") {
-    std::vector<std::string> causes = waits();
-    // Tells a load balancer, as such an edge takes no clients.
-    if (node_.self().role == Role::edge && node_.self().draining) causes.emplace_back("the edge is draining");
+    const std::vector<std::string> causes = waits();
     respond(causes.empty() ? HttpResponse::text("ready\n")
                            : HttpResponse::text(fmt::format("{}\n", fmt::join(causes, "; ")), 503));
   } else if (reads && path == "/status") {
