@@ -12,7 +12,8 @@ namespace duelcast::front {
 // sockets, instead of copying the frame for each.
 class FrameFiles {
  public:
-  static constexpr size_t kMinBytes = 16 * 1024;
+  // Below this, copying is about as cheap.
+  static constexpr size_t kMinBytes = 24 * 1024;
   // Making a file costs about as much as this many sends save.
   static constexpr size_t kSendsFirst = 12;
   // With this many open, further frames are copied.

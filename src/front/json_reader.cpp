@@ -64,7 +64,7 @@ double JsonReader::number() const {
 
 uint32_t JsonReader::thousandths() const {
   constexpr double kMost = 4'000'000;
-  if (!(number() >= 0 && number() <= kMost)) refuse(fmt::format("must be a number from 0 to {}", kMost));
+  if (number() < 0 || number() > kMost) refuse(fmt::format("must be a number from 0 to {}", kMost));
   return static_cast<uint32_t>(std::llround(number() * 1000));
 }
 

@@ -129,7 +129,7 @@ TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
   EXPECT_EQ(api.operations().size(), front::routes().size());
 
   for (const auto& [method, path, callers, description] : api.operations()) {
-    SCOPED_TRACE(method + " " + path);
+    SCOPED_TRACE(fmt::format("{} {}", method, path));
     EXPECT_EQ(std::ranges::count_if(front::routes(),
                                     [&, &method = method, &path = path](const front::Route& route) {
                                       return route.path == path && to_string(route.method) == method;
@@ -215,7 +215,7 @@ TEST_F(Door, BadCallsNameTheirCause) {
   EXPECT_THAT(
       refusal("POST", battle + "/votes", token({id_of(battle)}), vote_body(1, "bo", R"(, "points": 9)")),
       StartsWith("403 forbidden: only the platform may send points"));
-  for (const std::string host : {"c", "d", "e", "f"}) ok("PUT", battle + "/hosts/" + host);
+  for (const std::string host : {"c", "d", "e", "f"}) ok("PUT", fmt::format("{}/hosts/{}", battle, host));
   EXPECT_EQ(refusal("PUT", battle + "/hosts/g"), "409 conflict: all six seats are taken");
 }
 

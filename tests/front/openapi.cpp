@@ -26,7 +26,7 @@ void forbid_other_keys(json::value& schema) {
 }
 
 bool matches(const std::string& pattern, std::string_view target) {
-  const std::regex expression(std::regex_replace(pattern, std::regex("\\{\\w+\\}"), "[^/?]+") + "(\\?.*)?");
+  const std::regex expression(std::regex_replace(pattern, std::regex(R"(\{\w+\})"), "[^/?]+") + "(\\?.*)?");
   return std::regex_match(target.begin(), target.end(), expression);
 }
 
