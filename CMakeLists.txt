@@ -36,13 +36,18 @@ target_link_libraries(duelcast PRIVATE duelcast_core)
 
 include(packaging/install.cmake)
 
+file(GLOB bench_common_sources CONFIGURE_DEPENDS bench/common/*.cpp)
+add_library(bench_common STATIC EXCLUDE_FROM_ALL ${bench_common_sources})
+target_include_directories(bench_common PUBLIC bench)
+target_link_libraries(bench_common PUBLIC duelcast_core)
+
 # Each folder of bench/ with a main.cpp becomes FOLDER_bench, which its run script builds.
 file(GLOB bench_mains CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/bench bench/*/main.cpp)
 list(TRANSFORM bench_mains REPLACE "/.*" "")
 foreach(folder ${bench_mains})
   file(GLOB sources CONFIGURE_DEPENDS bench/${folder}/*.cpp)
   add_executable(${folder}_bench EXCLUDE_FROM_ALL ${sources})
-  target_link_libraries(${folder}_bench PRIVATE duelcast_core)
+  target_link_libraries(${folder}_bench PRIVATE bench_common)
 endforeach()
 
 if(DUELCAST_TESTS)

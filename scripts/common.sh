@@ -10,20 +10,27 @@ job_count() {
   echo "${JOBS:-$(($(nproc) < by_memory ? $(nproc) : by_memory))}"
 }
 
-# install_packages build|tests: installs whatever is missing from that part of packages.txt.
-install_packages() {
-  local last='$' package missing=() as_root=()
-  [[ $1 == build ]] && last='/^# tests/'
-  while read -r package; do
+# install_missing PACKAGE...
+install_missing() {
+  local package missing=() as_root=()
+  for package in "$@"; do
     # Node.js from its makers includes npm, and clashes with Debian's.
     [[ $package == npm ]] && command -v npm >/dev/null && continue
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
-  done < <(sed -n "1,${last}p" scripts/packages.txt | grep '^[a-z0-9]')
+  done
   ((${#missing[@]} > 0)) || return 0
   echo "Installing ${missing[*]}"
   ((EUID == 0)) || as_root=(sudo)
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}"
+}
+
+# install_packages build|tests: installs whatever is missing from that part of packages.txt.
+install_packages() {
+  local last='$' packages
+  [[ $1 == build ]] && last='/^# tests/'
+  mapfile -t packages < <(sed -n "1,${last}p" scripts/packages.txt | grep '^[a-z0-9]')
+  install_missing "${packages[@]}"
 }
 
 install_node_modules() {

@@ -1,13 +1,12 @@
-// usage: video_bench FOLDER, which gets its scratch files.
+// Writes its scratch files into the current folder.
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
-#include <map>
 #include <random>
 
 #include "base/wire.h"
+#include "common/report.h"
 #include "ffmpeg.h"
 #include "media/codec.h"
 #include "media/h264/chunk.h"
@@ -29,14 +28,7 @@ constexpr double kLeastPsnr = 24;
 // By the product of the focus's and the size's popularity in the scenarios.
 constexpr std::array<Layout, 8> kBusiest = {{{0, 2}, {1, 2}, {0, 1}, {2, 2}, {0, 3}, {3, 2}, {1, 1}, {0, 0}}};
 
-using Report = std::map<std::string, double>;
-
 double cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-double median(std::vector<double> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
 
 // Both sides get the same H.264 from the hosts.
 std::vector<CutPtr> record_battle() {
@@ -100,7 +92,7 @@ void time_one_layout(const std::vector<CutPtr>& cuts, Report& report) {
   report["mix_360x640_cpu_ms"] = median(mixing);
 }
 
-void run() {
+Report measure() {
   const std::vector<CutPtr> cuts = record_battle();
   const double ours = mix_busiest(cuts);
   double theirs = 0;
@@ -115,21 +107,10 @@ void run() {
                    {"ffmpeg_eight_layouts_cpu_ms", 1000 * theirs / kSegments},
                    {"worst_psnr_db", psnr}};
   time_one_layout(cuts, report);
-  std::vector<std::string> fields;
-  for (const auto& [key, value] : report) fields.push_back(fmt::format("\"{}\": {:.2f}", key, value));
-  fmt::print("{{{}}}\n", fmt::join(fields, ", "));
+  return report;
 }
 
 }  // namespace
 }  // namespace duelcast::bench
 
-int main(int argc, char** argv) {
-  try {
-    if (argc != 2) throw std::runtime_error("usage: video_bench FOLDER");
-    std::filesystem::current_path(argv[1]);
-    duelcast::bench::run();
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "%s\n", error.what());
-    return 1;
-  }
-}
+int main() { return duelcast::bench::run_main(duelcast::bench::measure); }
