@@ -175,9 +175,11 @@ std::optional<std::vector<uint64_t>> Cluster::end(const BattleId& battle) {
 check::Findings Cluster::finish() {
   await("the platform's open calls", [&] { return open_calls_ == 0; });
   for (const BattleId& battle : battles_) begin_command(battle, command::End{});
-  await("the viewers' open votes", [&] {
-    return std::ranges::all_of(viewers_, [](const SimViewer& one) { return one.client().open_votes() == 0; });
-  });
+  for (const SimViewer& viewer : viewers_) {
+    await(
+        "a viewer's open votes", [&] { return viewer.client().open_votes() == 0; },
+        kPatience + viewer.time_for_answers());
+  }
   for (const BattleId& battle : battles_) {
     if (!end(battle)) recorder_.miss_final(battle);
   }

@@ -17,6 +17,8 @@ class Cluster : public Machines {
  public:
   using Created = std::function<void(const BattleId&)>;
 
+  static constexpr Duration kPatience = 15s;
+
   explicit Cluster(const Shape& shape = kSmallCluster, uint64_t seed = 1);
   ~Cluster();
 
@@ -47,7 +49,7 @@ class Cluster : public Machines {
 
   void run_for(Duration span) { sim().run_for(span); }
   // Throws std::runtime_error, naming `what`, if the condition stays false.
-  void await(const std::string& what, const std::function<bool()>& condition, Duration limit = 15s);
+  void await(const std::string& what, const std::function<bool()>& condition, Duration limit = kPatience);
 
   // The node that leads a battle's shard, or NodeId::none.
   NodeId stage_leader(const BattleId& battle) {

@@ -127,7 +127,9 @@ void Crowd::demand_progress() {
     if (series != 0) continue;
     SimViewer& viewer = *watching;
     const Before& then = before.at(&viewer);
-    cluster_.await("a saved vote", [&] { return viewer.answers.contains(then.vote); });
+    cluster_.await(
+        "a saved vote", [&] { return viewer.answers.contains(then.vote); },
+        Cluster::kPatience + viewer.time_for_answers());
     if (!viewer.answers.at(then.vote).saved())
       throw std::runtime_error("a vote in an open battle was refused");
     cluster_.await("a switch", [&] {
