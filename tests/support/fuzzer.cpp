@@ -67,7 +67,7 @@ class Mutator {
   std::string edge_case() {
     // clang-format off
     static const std::vector<std::string> cases = {
-        {0}, "\x01", "\x7e", "\x7f", "\x80", "\xff", "\xff\xff\xff\xff", std::string(9, '\xff') + "\x01",
+        {0}, "\x01", "~", "\x7f", "\x80", "\xff", "\xff\xff\xff\xff", std::string(9, '\xff') + "\x01",
         "0", "-1", "65536", "4294967296", "18446744073709551615", "1e999", "0.0001", "nan", "null", "true",
         "[]", "{}", R"("")", R"(\ud800)", "%00", "%ff", "/", "\r\n"};
     // clang-format on

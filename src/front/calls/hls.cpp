@@ -87,6 +87,7 @@ void init(const Call& call) {
   });
 }
 
+// NOLINTBEGIN(clang-analyzer-cplusplus.NewDeleteLeaks): it misreads a captured std::function.
 void fragment(const Call& call) {
   const Index index = parse_whole("the index", call.arguments[3], 0, kMaxIndex);
   const auto answer = [respond = call.respond](const Edge::Fetched& fetched) {
@@ -101,6 +102,7 @@ void fragment(const Call& call) {
     edge.fetch(rendition, index, reply);
   });
 }
+// NOLINTEND(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 }  // namespace
 
