@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 #include <sched.h>
 
-#include <boost/json/serialize.hpp>
 #include <cstdio>
 #include <ranges>
 
+#include "base/json_text.h"
 #include "cli/options.h"
 #include "load/local_run.h"
 #include "load/part.h"
@@ -49,8 +49,7 @@ void require_writable(const fs::path& file) {
 void report(const LoadOptions& options, const load::Scenario& scenario, load::Evidence evidence) {
   const boost::json::object report = load::make_report(scenario, std::move(evidence));
   fmt::print("{}", load::summarize(report));
-  if (!options.report.empty() &&
-      !(std::ofstream(options.report) << boost::json::serialize(report) << std::endl)) {
+  if (!options.report.empty() && !(std::ofstream(options.report) << json_text(report) << std::endl)) {
     throw std::runtime_error("cannot write " + options.report.string());
   }
   if (!report.at("passed").as_bool()) throw CLI::RuntimeError(1);

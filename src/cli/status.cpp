@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/json_text.h"
 #include "cli/options.h"
 #include "server/admin_client.h"
 
@@ -60,7 +61,7 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
     row(node.member.name, node.address, report.at("draining").as_bool() ? "draining" : state,
         fmt::format("{:.0f}%", 100 * report.at("cores").to_number<double>()),
         fmt::format("{} MB", report.at("resident_bytes").to_number<uint64_t>() / 1'000'000),
-        with_battle ? json::serialize(report.at("load")) : "", notes_on(report));
+        with_battle ? json_text(report.at("load")) : "", notes_on(report));
   }
 }
 
@@ -125,7 +126,7 @@ void status(const StatusOptions& options) {
   json::array reports;
   for (size_t i = 0; i < names.size(); ++i) reports.push_back(report_of(file.nodes[i], answers[i]));
   if (options.as_json) {
-    fmt::print("{}\n", json::serialize(reports));
+    fmt::print("{}\n", json_text(reports));
   } else {
     print_nodes(file, reports, !query.empty());
     print_cells(file, reports);

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include <boost/json/serialize.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
+#include "base/json_text.h"
 #include "front/http_server.h"
 
 namespace duelcast {
@@ -55,7 +55,7 @@ HttpResponse HttpResponse::text(std::string body, unsigned status) {
 }
 
 HttpResponse HttpResponse::json(const boost::json::value& body, unsigned status) {
-  return {status, "application/json", Bytes(boost::json::serialize(body) + "\n")};
+  return {status, "application/json", Bytes(json_text(body) + "\n")};
 }
 
 HttpResponse HttpResponse::error(const Error& error) {

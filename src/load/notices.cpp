@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/json_text.h"
 #include "front/battle_json.h"
 
 namespace duelcast::load {
@@ -46,8 +47,7 @@ Notice from_json(const json::object& line) {
 
 void append_notice(const std::filesystem::path& file, const Notice& notice) {
   // One write, so that a reader never meets half a line.
-  const std::string line =
-      json::serialize(std::visit([](auto& kind) { return to_json(kind); }, notice)) + '\n';
+  const std::string line = json_text(std::visit([](auto& kind) { return to_json(kind); }, notice)) + '\n';
   std::ofstream stream(file, std::ios::app);
   if (!(stream << line << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }

@@ -27,7 +27,13 @@ constexpr Duration kLastWatch = 2 * kFinalPatience;
 constexpr Duration kLastAnswers = 25s;
 constexpr Duration kSampleEvery = 1s;
 
-double own_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+// How long this thread has run, and how long it has waited for a core, in seconds.
+std::pair<double, double> own_times() {
+  double waited_ns = 0;
+  std::string ran;
+  std::ifstream("/proc/thread-self/schedstat") >> ran >> waited_ns;
+  return {static_cast<double>(std::clock()) / CLOCKS_PER_SEC, waited_ns * 1e-9};
+}
 
 RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share share) {
   RunIdentity run{
@@ -68,11 +74,14 @@ class Part {
  private:
   // Runs the sockets, and `step` between them, until it gives true.
   void run_until(Duration every, const std::function<bool(Time)>& step) {
-    client::Alarm alarm(network_, [&](Time now) {
+    boost::asio::steady_timer timer(io_);
+    const std::function<void(boost::system::error_code)> turn = [&](boost::system::error_code) {
+      const Time now = steady_now();
       if (step(now)) return io_.stop();
-      alarm.set(now + every);
-    });
-    alarm.set(steady_now());
+      timer.expires_at(now + every);
+      timer.async_wait(turn);
+    };
+    timer.async_wait(turn);
     io_.restart();
     io_.run();
   }
@@ -161,10 +170,10 @@ class Part {
   }
 
   void follow_schedule() {
-    const double cpu_before = own_cpu_s();
+    const auto before = own_times();
     const Share share = options_.share;
     Time next_sample = context_.zero + kSampleEvery * share.part;
-    run_until(1us, [&](Time began) {
+    run_until(kTick, [&](Time began) {
       read_notices(began);
       if (began >= next_sample) {
         next_sample += kSampleEvery * share.parts;
@@ -179,7 +188,9 @@ class Part {
       }
       return began >= context_.zero + context_.scenario.duration;
     });
-    record_.cpu_s = own_cpu_s() - cpu_before;
+    const auto after = own_times();
+    record_.cpu_s = after.first - before.first;
+    record_.starved_s = after.second - before.second;
   }
 
   void perform(Time now, const Action& action) {

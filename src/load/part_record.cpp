@@ -16,7 +16,8 @@ constexpr std::string_view kFormat = "duelcast load record 1\n";
 void PartRecord::save(const std::filesystem::path& file) const {
   std::ofstream stream(file, std::ios::binary);
   stream << kFormat
-         << wire::encode(run, part, check::encode_record(record), taps, lateness, incidents, cpu_s, usage);
+         << wire::encode(run, part, check::encode_record(record), taps, lateness, incidents, cpu_s, starved_s,
+                         usage);
   if (!stream.flush()) throw std::runtime_error("cannot write " + file.string());
 }
 
@@ -29,7 +30,7 @@ PartRecord PartRecord::load(const std::filesystem::path& file) {
     PartRecord loaded;
     std::string_view record;
     auto fields = std::tie(loaded.run, loaded.part, record, loaded.taps, loaded.lateness, loaded.incidents,
-                           loaded.cpu_s, loaded.usage);
+                           loaded.cpu_s, loaded.starved_s, loaded.usage);
     wire::Reader(std::string_view(bytes).substr(kFormat.size())).get(fields);
     loaded.record = check::decode_record(record);
     return loaded;

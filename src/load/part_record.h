@@ -33,8 +33,9 @@ struct PartRecord {
   check::Histogram lateness;
   // What the service bar does not judge but a reader wants to know, such as lost connections, by name.
   std::map<std::string, uint64_t> incidents;
-  // This process's own, from time 0 to the last close.
+  // This process's own, from time 0 to the last close: running, and waiting for a core.
   double cpu_s = 0;
+  double starved_s = 0;
   // The first part watches the nodes of a run that is not local.
   std::optional<FleetUsage> usage;
 

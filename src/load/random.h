@@ -17,7 +17,8 @@ class Random {
   uint64_t next() { return mix64(key_, ++drawn_); }
   // From 0 up to, but without, 1.
   double unit() { return static_cast<double>(next() >> 11U) * 0x1p-53; }
-  uint32_t below(uint32_t bound) { return (next() >> 32U) * bound >> 32U; }
+  static uint32_t below(uint32_t bound, uint64_t drawn) { return (drawn >> 32U) * bound >> 32U; }
+  uint32_t below(uint32_t bound) { return below(bound, next()); }
   bool chance(double share) { return unit() < share; }
   double exponential(double mean) { return -mean * std::log1p(-unit()); }
 

@@ -65,6 +65,7 @@ PartRecord merge(std::vector<PartRecord> parts) {
     all.lateness.merge(part.lateness);
     for (const auto& [incident, count] : part.incidents) all.incidents[incident] += count;
     all.cpu_s += part.cpu_s;
+    all.starved_s += part.starved_s;
   }
   return all;
 }
@@ -209,8 +210,10 @@ class Reporter {
                         {"mix_cpu_ms", media.mix_cpu_us / 1000.0},
                         {"segment_ms", all_.run.segment_ms}};
     report_["nodes"] = by_role(all_.run.nodes);
-    report_["generator"] = {
-        {"parts", all_.run.parts}, {"cpu_s", all_.cpu_s}, {"lateness", to_json(all_.lateness)}};
+    report_["generator"] = {{"parts", all_.run.parts},
+                            {"cpu_s", all_.cpu_s},
+                            {"waited_for_cpu_s", all_.starved_s},
+                            {"lateness", to_json(all_.lateness)}};
     json::array faults;
     for (const Fault& fault : faults_) {
       faults.push_back({{"at_s", to_seconds(fault.at)}, {"nodes", json::value_from(fault.nodes)}});

@@ -10,6 +10,8 @@ enum Source : uint32_t { kChurn, kSwitches, kVotes, kFirstEvent, kCloses = 0xfff
 
 constexpr uint64_t kStream = 2;
 constexpr uint64_t kStartingStream = 3;
+constexpr uint64_t kLookAhead = 8;
+constexpr double kHalfMicrosecond = 0.5e-6;
 constexpr double kLeaderShare = 0.51;
 constexpr double kOutsiderShare = 0.2;
 constexpr uint32_t kSmallestGift = 2;
@@ -23,6 +25,7 @@ Schedule::Schedule(const Scenario& scenario)
       by_close_(plan_.size()),
       battle_odds_(Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew)),
       random_(scenario.seed, kStream),
+      key_(random_.next()),
       audiences_(scenario.battles.count + 1),
       live_(scenario.battles.count + 1),
       races_(plan_.size()),
@@ -50,7 +53,7 @@ Action Schedule::starting_viewer(Slot slot) const {
 std::optional<Action> Schedule::next(Duration until) {
   while (!cursors_.empty()) {
     Cursor cursor = cursors_.top();
-    const Duration at = from_seconds(cursor.at_s);
+    const Duration at(static_cast<int64_t>((cursor.at_s + kHalfMicrosecond) * 1e6));
     if (at > until) break;
     cursors_.pop();
     std::optional<Action> action = step(cursor);
@@ -213,7 +216,13 @@ std::optional<Slot> Schedule::pick(Ranks ranks, Crowd& crowd, bool once) {
         if (ranks.holds(ranks_[slot])) deck.push_back(slot);
       }
     }
-    Slot& card = deck[random_.below(deck.size())];
+    // A big crowd is not in the cache, and every part goes through all of its millions of votes.
+    const auto card_of = [&](uint64_t pick) -> Slot& {
+      return deck[Random::below(deck.size(), mix64(key_, pick))];
+    };
+    __builtin_prefetch(&card_of(picks_ + 2 * kLookAhead));
+    __builtin_prefetch(&ranks_[card_of(picks_ + kLookAhead)]);
+    Slot& card = card_of(picks_++);
     const Slot slot = card;
     const bool still_there = ranks.holds(ranks_[slot]);
     if (once || !still_there) {

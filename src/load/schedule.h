@@ -99,6 +99,9 @@ class Schedule {
   std::vector<BattleNumber> by_close_;
   Odds battle_odds_;
   Random random_;
+  // Picks from crowds have a stream of their own, which can be read ahead.
+  uint64_t key_;
+  uint64_t picks_ = 0;
   std::priority_queue<Cursor> cursors_;
   // By slot, and 0 for an empty one.
   std::vector<Rank> ranks_;

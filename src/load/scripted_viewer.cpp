@@ -42,20 +42,21 @@ BadLink& ScriptedViewer::link() {
 }
 
 void ScriptedViewer::arrive(Time scheduled) {
-  const auto found = [this, scheduled, alive = weak_from_this()](client::Edges edges) {
+  wish_ = {scheduled};
+  const auto found = [this, alive = weak_from_this()](client::Edges edges) {
     if (alive.expired()) return;
     viewer_.set_edges(std::move(edges));
-    join({scheduled});
+    join();
   };
   context_.platform.when_created(battle_, [this, found, alive = weak_from_this()] {
     if (!alive.expired()) context_.platform.find_edges(battle_, socket_.token(), found);
   });
 }
 
-void ScriptedViewer::join(client::Intent intent) {
+void ScriptedViewer::join() {
   const Time now = client::steady_now();
   if (link_) link_->forget_steps();
-  viewer_.join(now, context_.platform.id(battle_), layout_, intent);
+  viewer_.join(now, context_.platform.id(battle_), layout_, *wish_);
   state_ = State::voting;
   if (!viewer_.connected()) alarm_.set_by(widen_at_ = now + kWidenAfter);
 }
@@ -63,6 +64,10 @@ void ScriptedViewer::join(client::Intent intent) {
 void ScriptedViewer::leave(Time now) {
   viewer_.close(now);
   for (const client::Cast& cast : viewer_.take_votes()) audience_.bulk_.send(parcel_of(cast));
+  // A join that never got as far as asking an edge is a wait too.
+  if (state_ != State::arriving && state_ != State::moving) return;
+  witness_.on_join(now, context_.platform.id(battle_), layout_, *wish_);
+  witness_.on_run_ended(now, Code::ok, {});
 }
 
 void ScriptedViewer::drop(Time now, Time until) {
@@ -136,6 +141,7 @@ void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAn
 void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (!std::exchange(served_, true)) ++audience_.served_;
   if (state_ == State::moving) return;
+  wish_.reset();
   index_ = segment.index;
   receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout});
   if (link_) link_->on_segment(now);
@@ -169,21 +175,23 @@ void ScriptedViewer::move_on(Time now, uint8_t marks) {
     return;
   }
   state_ = State::moving;
-  context_.platform.when_created(next,
-                                 [this, next, intent = client::Intent{now, marks}, alive = weak_from_this()] {
-                                   if (alive.expired()) return;
-                                   layout_ = audience_.tastes_.for_join(context_.plan[next].hosts, random_);
-                                   battle_ = next;
-                                   join(intent);
-                                 });
+  if (!wish_) wish_ = {now, marks};
+  context_.platform.when_created(next, [this, next, alive = weak_from_this()] {
+    if (alive.expired()) return;
+    layout_ = audience_.tastes_.for_join(context_.plan[next].hosts, random_);
+    battle_ = next;
+    join();
+  });
 }
 
 void ScriptedViewer::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/) {
   receive_from(now, {});
   if (code == Code::ok || state_ == State::moving) return;
-  context_.note(fmt::format("runs {}ended as {}", link_ ? "on bad links " : "", name_of(code)));
+  context_.note(
+      fmt::format("{} {}ended as {}", wish_ ? "joins" : "runs", link_ ? "on bad links " : "", name_of(code)));
   state_ = State::awaiting_final;
-  alarm_.set_by(move_on_at_ = now + kRejoinAfter);
+  const bool closed = context_.elapsed(now) >= context_.plan[battle_].close;
+  alarm_.set_by(move_on_at_ = closed ? now : now + kRejoinAfter);
 }
 
 void ScriptedViewer::on_connection_lost(Time now, const Error& error) {

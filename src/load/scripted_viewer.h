@@ -38,7 +38,7 @@ class ScriptedViewer final : public client::ViewerListener,
 
   BadLink& link();
   bool dropped() const { return link_ && link_->dropped(); }
-  void join(client::Intent intent);
+  void join();
   void learn_of_close(Time now);
   void move_on(Time now, uint8_t marks);
   void on_alarm(Time now);
@@ -54,6 +54,8 @@ class ScriptedViewer final : public client::ViewerListener,
   client::Viewer viewer_;
   std::unique_ptr<BadLink> link_;
   client::Alarm alarm_;
+  // Since when it has wanted a first segment, across refused joins.
+  std::optional<client::Intent> wish_;
   Time move_on_at_ = kNever;
   Time widen_at_ = kNever;
   BattleNumber battle_;

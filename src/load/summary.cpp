@@ -59,8 +59,9 @@ std::string summarize(const json::object& report) {
   }
   fmt::format_to(out, "\nCPU seconds: {}. Viewers per core: {}.\n", show_all(report.at("cpu_s")),
                  at("/viewers_per_core"));
-  fmt::format_to(out, "Generator: {} parts, {} CPU seconds, p99 lateness {} s.\n", at("/generator/parts"),
-                 at("/generator/cpu_s"), at("/generator/lateness/p99_s"));
+  fmt::format_to(out, "Generator: {} parts, {} CPU seconds, {} s waiting for a core, p99 lateness {} s.\n",
+                 at("/generator/parts"), at("/generator/cpu_s"), at("/generator/waited_for_cpu_s"),
+                 at("/generator/lateness/p99_s"));
   for (const json::value& line : report.at("violations").as_array()) fmt::format_to(out, "{}\n", show(line));
   for (const json::value& line : report.at("failures").as_array())
     fmt::format_to(out, "Failed: {}\n", show(line));

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/json/serialize.hpp>
 
+#include "base/json_text.h"
 #include "front/battle_json.h"
 #include "net/crypto.h"
 
@@ -41,7 +41,7 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
     boost::asio::post(io_, [done = std::move(done), delivered = !webhook_] { done(delivered); });
     return;
   }
-  const std::string body = boost::json::serialize(battle_to_json(battle));
+  const std::string body = json_text(battle_to_json(battle));
   const std::string time = std::to_string(node_.world().wall_ms() / 1000);
   const std::string signature = absl::BytesToHexString(hmac_sha256(webhook_->secret, time + "." + body));
   HttpCall call{webhook_->url,

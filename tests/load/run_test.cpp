@@ -43,7 +43,7 @@ class LoadRun : public testing::Test {
     EXPECT_GT(report.at("votes_counted").as_int64(), 100);
     EXPECT_EQ(report.at("votes_unanswered"), 0);
     EXPECT_EQ(report.at("broken_runs"), 0);
-    EXPECT_GT(report.at_pointer("/cpu_s/edge").as_double(), 0);
+    EXPECT_GT(report.at_pointer("/cpu_s/edge").to_number<double>(), 0);
     EXPECT_EQ(ran.status, report.at("passed").as_bool() ? 0 : 1);
     return report;
   }
