@@ -9,8 +9,8 @@ constexpr double kWindowS = 10;
 constexpr double kJitterS = 0.2;
 constexpr double kSegmentShare = 0.95;
 constexpr double kCatchUp = 1.05;
-// In seconds of the bitrate.
-constexpr double kMessageBurstS = 0.12;
+// In seconds of the bitrate. With the jitter, it must fit the 0.275 s that a short window is allowed.
+constexpr double kMessageBurstS = 0.07;
 // What is left of a short window's 0.25 s for a late segment, when a whole burst of messages comes with it.
 constexpr double kLateS = 0.12;
 
