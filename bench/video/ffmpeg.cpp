@@ -26,15 +26,16 @@ double ffmpeg(const std::string& arguments) {
   return children_cpu_s() - before;
 }
 
-// The settings of media/h264/encoder.cpp, with a keyframe for each segment.
+// The settings of media/h264/encoder.cpp, with a keyframe for each segment. x264's own rate control
+// stands in for ours, at the same bitrate.
 std::string encoder_options(const Media& media, Layout layout) {
   const size_t bits = 8 * media.segment_budget(layout.rung());
   return fmt::format(
-      "-c:v libx264 -threads 1 -preset superfast -tune zerolatency -crf 23 -maxrate {} -bufsize {} -level "
+      "-c:v libx264 -threads 1 -preset superfast -tune zerolatency -crf 26 -maxrate {} -bufsize {} -level "
       "3.2 "
-      "-x264-params cpu-independent=1:stitchable=1:scenecut=0:keyint={}:vbv-init=0.9:aq-strength=0.25 "
+      "-x264-params cpu-independent=1:stitchable=1:scenecut=0:keyint={}:aq-strength=0.25 "
       "-movflags cmaf+frag_keyframe+empty_moov",
-      bits * 500 / media.segment_ms, bits * 566 / 1000, media.frames_in(0));
+      bits * 1000 / media.segment_ms, bits, media.frames_in(0));
 }
 
 }  // namespace

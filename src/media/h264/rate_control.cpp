@@ -5,6 +5,7 @@
 namespace duelcast::h264 {
 namespace {
 
+constexpr int kCoarsest = 51;
 // Kept back for each frame, in case it has to repeat the last picture.
 constexpr size_t kRepeatBytes = 24;
 
@@ -39,7 +40,7 @@ void RateControl::take_frame(size_t size) {
   // One share is held back, for a frame that comes out larger than planned.
   const size_t share = spare / (frames_left_ + 1);
   const int change = size < share * 2 / 3 ? -1 : std::min(6, steps_to_shrink(size, share) * 2 / 3);
-  quantiser_ = std::clamp(quantiser_ + change, kFinest, kCoarsest);
+  quantiser_ = std::clamp(quantiser_ + change, finest_, kCoarsest);
   frozen_ = spare < size;
 }
 

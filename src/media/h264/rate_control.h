@@ -8,7 +8,7 @@ namespace duelcast::h264 {
 
 class RateControl {
  public:
-  RateControl(size_t frames, size_t bytes) : frames_left_(frames), bytes_left_(bytes) {}
+  RateControl(size_t frames, size_t bytes, int finest) : frames_left_(frames), bytes_left_(bytes), finest_(finest), quantiser_(finest) {}
 
   // For the next frame.
   int quantiser() const;
@@ -24,11 +24,11 @@ class RateControl {
 
   size_t frames_left_;
   size_t bytes_left_;
-  int quantiser_ = kFinest;
+  int finest_;
+  int quantiser_;
   bool frozen_ = false;
 
-  static constexpr int kFinest = 26;
-  static constexpr int kCoarsest = 51;
+  
 };
 
 }  // namespace duelcast::h264
