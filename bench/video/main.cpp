@@ -22,7 +22,7 @@ constexpr size_t kHosts = 4;
 constexpr int kSeconds = 8;
 constexpr size_t kSegments = kSeconds * 1000 / kMedia.segment_ms;
 constexpr size_t kFrames = kSeconds * kMedia.fps;
-// Both sides encode with loss, so they agree only roughly. Another host's picture scores under 20.
+// Both sides encode with loss, so they agree only roughly. A wrong or misplaced picture scores far less.
 constexpr double kLeastPsnr = 24;
 
 // By the product of the focus's and the size's popularity in the scenarios.
@@ -48,6 +48,7 @@ std::vector<CutPtr> record_battle() {
     }
   }
   std::vector<CutPtr> shared;
+  shared.reserve(cuts.size());
   for (const Cut& cut : cuts) shared.push_back(std::make_shared<Cut>(cut));
   return shared;
 }
@@ -75,20 +76,27 @@ double mix_busiest(const std::vector<CutPtr>& cuts) {
   return spent;
 }
 
-// The grid at 360x640 alone, with decoding timed apart from scaling, drawing and encoding.
+void decode_hosts(const Cut& cut) {
+  h264::Clip pictures;
+  for (Seat seat = 0; seat < kHosts; ++seat) {
+    h264::decode_chunk(kMedia, cut.tiles[seat].chunk.view(), kMedia.frames_in(0), false,
+                       [&](const h264::Picture& picture) { pictures.push_back(picture); });
+  }
+}
+
+// The grid at 360x640 alone. Mixing is what it takes beyond decoding: scaling, drawing, encoding and muxing.
 void time_one_layout(const std::vector<CutPtr>& cuts, Report& report) {
-  std::vector<double> decoding;
+  std::vector<double> whole;
   std::vector<double> mixing;
   for (const CutPtr& cut : cuts) {
-    const auto scene = find_codec(kMedia)->open(cut);
     const double start = cpu_s();
-    scene->decode();
+    decode_hosts(*cut);
     const double decoded = cpu_s();
-    make_segment(*scene, *cut, {kGridFocus, 1});
-    decoding.push_back(1000 * (decoded - start));
-    mixing.push_back(1000 * (cpu_s() - decoded));
+    make_segment(*find_codec(kMedia)->open(cut), *cut, {kGridFocus, 1});
+    whole.push_back(1000 * (cpu_s() - decoded));
+    mixing.push_back(whole.back() - 1000 * (decoded - start));
   }
-  report["decode_four_hosts_cpu_ms"] = median(decoding);
+  report["decode_and_mix_360x640_cpu_ms"] = median(whole);
   report["mix_360x640_cpu_ms"] = median(mixing);
 }
 

@@ -9,8 +9,6 @@ namespace duelcast {
 class Scene {
  public:
   virtual ~Scene() = default;
-  // Decodes now, and not in the first mix.
-  virtual void decode() = 0;
   // The tracks of the layout's segment, whose encoding takes at most `budget` bytes. They depend on the cut,
   // the layout and the budget alone.
   virtual std::vector<Track> mix(Layout layout, size_t budget) = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "media/h264/geometry.h"
@@ -54,7 +55,7 @@ std::vector<std::string> draw_bars(const View& view, int columns) {
 std::vector<std::string> draw_tiles(const View& view, int columns, int rows) {
   const h264::Rect bounds = h264::picture_bounds(view.layout.size);
   const int top = h264::panel_bounds(view.layout.size).height;
-  const auto row_at = [&](int y) { return (y - top) * rows / (bounds.height - top); };
+  const auto row_at = [&](int y) { return std::lround(1.0 * (y - top) * rows / (bounds.height - top)); };
   const auto column_at = [&](int x) { return x * columns / bounds.width; };
 
   // Each row's pieces, by their first column.

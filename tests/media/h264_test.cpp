@@ -118,7 +118,7 @@ TEST(H264, AFlippedBitGivesTheSamePicturesWithAndWithoutSimd) {
   const auto decoded = [](const std::string& damaged) {
     std::string pixels;
     try {
-      for (const Picture& picture : decode_chunk(kSlowVideo, damaged, 3, false)) pixels += pixels_of(picture);
+      decode_chunk(kSlowVideo, damaged, 3, false, [&](const Picture& picture) { pixels += pixels_of(picture); });
     } catch (const Refusal&) {
       pixels = "refused";
     }

@@ -2,13 +2,14 @@
 
 #include <libyuv/cpu_id.h>
 
-#include <cstdio>
+#include <fstream>
 
 extern "C" {
 #include <libavutil/cpu.h>
 }
 
 #include "base/hash.h"
+#include "support/system.h"
 #include "media/h264/chunk.h"
 #include "media/h264/geometry.h"
 #include "media/h264/test_picture.h"
@@ -44,17 +45,11 @@ NoSimd::~NoSimd() {
 }
 
 std::string run_on_file(std::string_view bytes, const std::string& command) {
-  FILE* file = std::tmpfile();
-  std::fwrite(bytes.data(), 1, bytes.size(), file);
-  std::fflush(file);
-  FILE* pipe = popen(("FILE=/dev/fd/" + std::to_string(fileno(file)) + "; " + command).c_str(), "r");
-  std::string output;
-  std::array<char, 65536> buffer{};
-  while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), pipe))
-    output.append(buffer.data(), size);
-  EXPECT_EQ(pclose(pipe), 0) << command;
-  std::fclose(file);
-  return output;
+  const test::TempFolder folder;
+  std::ofstream(folder / "video.mp4") << bytes;
+  const test::Ran ran = test::shell("FILE=" + (folder / "video.mp4").string() + "; " + command);
+  EXPECT_EQ(ran.status, 0) << ran.output;
+  return ran.output;
 }
 
 Picture play(const Cut& cut, Layout layout) {

@@ -1,7 +1,6 @@
 #include "tools/video_file.h"
 
-#include <filesystem>
-
+#include "support/system.h"
 #include "media/h264/chunk.h"
 #include "video.h"
 
@@ -10,15 +9,13 @@ namespace {
 
 class VideoFileTest : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_NE(mkdtemp(folder_.data()), nullptr); }
-  void TearDown() override { std::filesystem::remove_all(folder_); }
-
   std::string made(const std::string& name, const std::string& arguments) {
-    run_on_file("", "cd " + folder_ + " && ffmpeg -nostdin -y -v error " + arguments + " " + name);
-    return folder_ + "/" + name;
+    const test::Ran ran = test::shell("cd " + folder_.path().string() + " && ffmpeg -nostdin -y -v error " + arguments + " " + name);
+EXPECT_EQ(ran.status, 0) << ran.output;
+return folder_ / name;
   }
 
-  std::string folder_ = testing::TempDir() + "duelcast-XXXXXX";
+  test::TempFolder folder_;
 };
 
 Picture first_picture(const std::string& path) { return tools::VideoFile(path).clip(kSlowVideo, 0)[0]; }
@@ -60,7 +57,9 @@ TEST_F(VideoFileTest, AnySizeAndFormatBecomesAChunkThatEdgesTake) {
     EXPECT_EQ(clip[0].bounds(), bounds) << name;
     const Bytes chunk = make_chunk(kSlowVideo, clip);
     EXPECT_NO_THROW(find_codec(kSlowVideo)->check_chunk(kSlowVideo, 0, chunk.view())) << name;
-    EXPECT_EQ(decode_chunk(kSlowVideo, chunk.view(), 3, false).size(), 3) << name;
+    size_t pictures = 0;
+decode_chunk(kSlowVideo, chunk.view(), 3, false, [&](const Picture&) { ++pictures; });
+EXPECT_EQ(pictures, 3) << name;
   }
 }
 
@@ -79,7 +78,7 @@ TEST_F(VideoFileTest, AnyFrameRatePlaysAtItsOwnSpeedAndRepeats) {
 TEST_F(VideoFileTest, AFileWithoutVideoIsRefusedByName) {
   const std::string sound = made("sound.wav", "-f lavfi -i sine=d=0.1");
   EXPECT_THAT([&] { tools::VideoFile{sound}; }, is_refused(Code::malformed, "cannot find video in " + sound));
-  EXPECT_THAT([&] { tools::VideoFile{folder_ + "/none"}; }, is_refused(Code::malformed, "No such file"));
+  EXPECT_THAT([&] { tools::VideoFile{folder_ / "none"}; }, is_refused(Code::malformed, "No such file"));
 }
 
 }  // namespace

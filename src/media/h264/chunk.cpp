@@ -125,12 +125,12 @@ std::vector<std::string_view> read_frames(const Media& media, std::string_view t
   return frames;
 }
 
-Clip decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held) {
+void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held, const std::function<void(const Picture&)>& take) {
   const auto frames = read_frames(media, video_track(chunk));
   const size_t kept = held ? 1 : std::min(shown, frames.size());
   const auto decoder = open_decoder();
-  Clip clip;
-  size_t decoded = 0;
+  size_t taken = 0;
+size_t decoded = 0;
   for (size_t sent = 0; sent <= frames.size(); ++sent) {
     // The last round drains the decoder.
     const auto packet = sent < frames.size() ? padded_packet(frames[sent]) : nullptr;
@@ -141,12 +141,12 @@ Clip decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool
       if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) break;
       av::check(result, "decode a frame");
       const Picture picture = picture_of(std::move(frame));
-      if (decoded++ == (held ? frames.size() - 1 : clip.size() * frames.size() / kept))
-        clip.push_back(picture);
+      if (decoded++ != (held ? frames.size() - 1 : taken * frames.size() / kept)) continue;
+++taken;
+take(picture);
     }
   }
   require(decoded == frames.size(), "a frame gave no picture");
-  return clip;
 }
 
 }  // namespace duelcast::h264

@@ -13,8 +13,8 @@ Bytes make_chunk(const Media& media, const Clip& pictures);
 // video.
 std::vector<std::string_view> read_frames(const Media& media, std::string_view track);
 
-// The pictures that a segment of `shown` frames needs: at most that many, or for a held tile the last. Throws
+// Gives the pictures that a segment of `shown` frames needs: at most that many, or for a held tile the last. Throws
 // Refusal at any sign of damage, since decoders differ in how they would conceal it.
-Clip decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held);
+void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held, const std::function<void(const Picture&)>& take);
 
 }  // namespace duelcast::h264

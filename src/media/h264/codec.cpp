@@ -1,5 +1,7 @@
 #include "media/h264/codec.h"
 
+#include <malloc.h>
+
 #include "base/error.h"
 #include "media/h264/backdrop.h"
 #include "media/h264/chunk.h"
@@ -38,14 +40,18 @@ Encoding encoding_of(const Media& media, Size size) {
   return {bounds.width, bounds.height, media.fps, Packing::fragment, panel_bounds(size).height};
 }
 
+// Every index allocates and frees some 100 MB of pictures. By default glibc hands them back to the kernel, and
+// faulting them in again takes a sixth of the CPU. The process now stays at its peak size instead.
+void keep_freed_memory() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+}
+
 class VideoScene final : public Scene {
  public:
   explicit VideoScene(CutPtr cut)
       : cut_(std::move(cut)), frames_(cut_->media.frames_in(cut_->header.index)), store_(*cut_) {}
-
-  void decode() override {
-    for (Seat seat = 0; seat < kSeats; ++seat) store_.decoded(seat);
-  }
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
     const size_t room = track_room(budget);
@@ -93,7 +99,9 @@ class VideoScene final : public Scene {
 class VideoCodec final : public Codec {
  public:
   std::shared_ptr<Scene> open(CutPtr cut) const override {
-    return std::make_shared<VideoScene>(std::move(cut));
+    static std::once_flag tuned;
+ std::call_once(tuned, keep_freed_memory);
+ return std::make_shared<VideoScene>(std::move(cut));
   }
   Bytes init_segment(const Media& media, Size size) const override {
     return Bytes(cmaf_init(encoding_of(media, size)));

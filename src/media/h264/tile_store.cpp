@@ -5,51 +5,58 @@
 #include "media/h264/scaler.h"
 
 namespace duelcast::h264 {
+namespace {
 
-const Clip& TileStore::decoded(Seat seat) {
-  return once({seat, 0}, [&] { return decode(seat); });
+// No tile is narrower.
+constexpr int kSmallestWidth = 56;
+
+// Halving a picture as soon as it is decoded finds it still in the CPU's cache.
+void add_with_halves(std::vector<Clip>& levels, Picture picture) {
+  for (size_t level = 0;; ++level) {
+    if (level == levels.size()) levels.emplace_back();
+    levels[level].push_back(picture);
+    if (picture.width() < 2 * kSmallestWidth || picture.height() < 32) return;
+    picture = halved(picture);
+  }
 }
 
+}  // namespace
+
 const Clip& TileStore::source_for(Seat seat, Rect rect) {
-  const Clip* clip = &decoded(seat);
-  for (int halvings = 1; !clip->empty(); ++halvings) {
-    if (clip->front().width() < 2 * rect.width || clip->front().height() < 2 * rect.height) break;
-    clip = &once({seat, halvings}, [&] {
-      Clip halves;
-      for (const Picture& picture : *clip) halves.push_back(halved(picture));
-      return halves;
-    });
-  }
-  return *clip;
+  Source& source = sources_[seat];
+  std::call_once(source.made, [&] { source.levels = decode(seat); });
+  const auto covers = [&](const Clip& clip) { return clip[0].width() >= rect.width && clip[0].height() >= rect.height; };
+  size_t level = 0;
+  while (level + 1 < source.levels.size() && covers(source.levels[level + 1])) ++level;
+  return source.levels[level];
 }
 
 const Clip& TileStore::scaled(Seat seat, Rect rect) {
-  return once({seat, 0, rect.width, rect.height}, [&] {
+  std::unique_lock lock(mutex_);
+  Scaled& entry = scaled_[{seat, rect.width, rect.height}];
+  lock.unlock();
+  std::call_once(entry.made, [&] {
     Clip clip;
     for (const Picture& picture : source_for(seat, rect)) {
       scale_to_fill(picture, clip.emplace_back(Picture::allocate(rect.width, rect.height)));
     }
-    return clip;
+    entry.clip = std::move(clip);
   });
-}
-
-const Clip& TileStore::once(Key key, const std::function<Clip()>& make) {
-  std::unique_lock lock(mutex_);
-  Entry& entry = entries_[key];
-  lock.unlock();
-  std::call_once(entry.made, [&] { entry.clip = make(); });
   return entry.clip;
 }
 
-Clip TileStore::decode(Seat seat) const {
+std::vector<Clip> TileStore::decode(Seat seat) const {
   const Tile& tile = cut_.tiles[seat];
   const bool held = tile.state == TileState::held;
-  if (cut_.header.seating[seat] == kNoHost || (tile.state != TileState::live && !held)) return {};
+  std::vector<Clip> levels(1);
+  if (cut_.header.seating[seat] == kNoHost || (tile.state != TileState::live && !held)) return levels;
   try {
-    return decode_chunk(cut_.media, tile.chunk.view(), cut_.media.frames_in(cut_.header.index), held);
+    decode_chunk(cut_.media, tile.chunk.view(), cut_.media.frames_in(cut_.header.index), held,
+                 [&](const Picture& picture) { add_with_halves(levels, picture); });
   } catch (const Refusal&) {
-    return {};
+    return std::vector<Clip>(1);
   }
+  return levels;
 }
 
 }  // namespace duelcast::h264

@@ -3,37 +3,39 @@
 #include <map>
 #include <mutex>
 
-#include "media/h264/encoder.h"
+#include "media/h264/picture.h"
 #include "model/cut.h"
 
 namespace duelcast::h264 {
 
-// The hosts' pictures for one cut. Each is decoded, halved or scaled once, by the first thread that asks.
+// The hosts' pictures for one cut. Each is decoded or scaled once, by the first thread that asks.
 class TileStore {
  public:
   explicit TileStore(const Cut& cut) : cut_(cut) {}
 
-  // Empty if the seat shows no picture.
-  const Clip& decoded(Seat seat);
-  // Halved as often as it stays as large as `rect`.
+  // Halved as often as it stays as large as `rect`. Empty if the seat shows no picture.
   const Clip& source_for(Seat seat, Rect rect);
   // At the size of `rect`.
   const Clip& scaled(Seat seat, Rect rect);
 
  private:
-  // A seat, a number of halvings, and the width and height of a scaled copy.
-  using Key = std::array<int, 4>;
-  struct Entry {
+  struct Source {
+    std::once_flag made;
+    // As sent, and then each half the size of the one before.
+    std::vector<Clip> levels;
+  };
+  struct Scaled {
     std::once_flag made;
     Clip clip;
   };
 
-  const Clip& once(Key key, const std::function<Clip()>& make);
-  Clip decode(Seat seat) const;
+  std::vector<Clip> decode(Seat seat) const;
 
   const Cut& cut_;
+  std::array<Source, kSeats> sources_;
   std::mutex mutex_;
-  std::map<Key, Entry> entries_;
+  // By seat, width and height.
+  std::map<std::array<int, 3>, Scaled> scaled_;
 };
 
 }  // namespace duelcast::h264

@@ -36,12 +36,8 @@ class SyntheticScene final : public Scene {
  public:
   explicit SyntheticScene(CutPtr cut) : cut_(std::move(cut)) {}
 
-  void decode() override {
-    std::call_once(verified_, [this] { verify_chunks(); });
-  }
-
   std::vector<Track> mix(Layout layout, size_t budget) override {
-    decode();
+    std::call_once(verified_, [this] { verify_chunks(); });
     spend_cpu(configured_cost(cut_->media, layout));
 
     const size_t room = track_room(budget);

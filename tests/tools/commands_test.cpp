@@ -1,0 +1,117 @@
+#include <fstream>
+#include <future>
+
+#include "base/wire.h"
+#include "model/segment.h"
+#include "server/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+class Commands : public ClusterTest {
+ protected:
+  void create(const std::string& codec) {
+    start();
+    id = insist("POST", "/v1/battle-ids").at("id").as_string();
+    insist("PUT", "/v1/battles/" + id,
+           R"({"hosts": [{"id": "ana", "name": "Ana\u001b[2J", "room": "r1"}, {"id": "bo", "name": "Bo", "room": "r2"}],
+               "result_s": 1, "media": {"fps": 8, "codec": ")" + codec + "\"}}");
+  }
+
+  // Its output goes to NAME.txt.
+  std::future<Ran> in_background(const std::string& name, const std::string& arguments) {
+    return std::async(std::launch::async, [=, this] { return command(fmt::format("{} > {}.txt 2>&1", arguments, name)); });
+  }
+
+  std::string output_of(const std::string& name) { return shell("cat " + (folder / (name + ".txt")).string()).output; }
+
+  void wait_for(const std::string& name, const std::string& pattern) {
+    EXPECT_TRUE(eventually([&] { return testing::Value(output_of(name), ContainsRegex(pattern)); }))
+        << pattern << " is not in " << output_of(name);
+  }
+
+  void end_battle() { insist("POST", "/v1/battles/" + id + "/end"); }
+
+  std::string id;
+};
+
+TEST_F(Commands, AViewerSeesAHostSwitchesAndVotesByKeyAndGetsTheResult) {
+  create("synthetic");
+  shell("printf 1b > " + (folder / "keys").string());
+  auto host = in_background("host", "host " + id + " --as ana");
+  auto viewer = in_background("viewer", "watch " + id + " < keys");
+  wait_for("viewer", R"(seat1.portrait1 [0-9:]+ \| Bo 1 \(no video\) \| Ana\[2J 0 \(live [0-9]+\))");
+  EXPECT_THAT(command("vote " + id + " ana --points 1500").output, HasSubstr("counted for ana"));
+  end_battle();
+  EXPECT_EQ(viewer.get().status, 0);
+  EXPECT_EQ(host.get().status, 0);
+  EXPECT_THAT(output_of("viewer"), HasSubstr("Vote for Bo: counted"));
+  EXPECT_THAT(output_of("viewer"), HasSubstr("Winner: Ana[2J | Bo 1 (no video) | Ana[2J 1,500"));
+  EXPECT_THAT(output_of("host"), ContainsRegex("ended. [1-9][0-9]* chunks were saved"));
+}
+
+TEST_F(Commands, AHostsVideoFileFillsItsTile) {
+  create("h264");
+  ASSERT_EQ(shell("ffmpeg -v error -f lavfi -i color=white:s=1918x1078:r=50:d=1 " + (folder / "white.mkv").string()).status, 0);
+  auto host = in_background("host", "host " + id + " --as bo --video white.mkv");
+  const auto fetch = [&](const std::string& target) {
+    return shell(fmt::format("curl -sf --noproxy '*' -H 'Authorization: Bearer {}' {}/v1/battles/{}/{}",
+                             cluster->file().secrets.keys.platform[0], cluster->file().edge_urls()[0], id, target));
+  };
+  EXPECT_TRUE(eventually([&] {
+    const Ran fetched = fetch("segments/seat1.portrait0/newest");
+    if (fetched.status != 0) return false;
+    std::ofstream(folder / "seen.mp4") << fetch("init/portrait0.mp4").output
+        << wire::decode<Segment>(std::string_view(fetched.output).substr(1)).tracks.at(0).data.view();
+    const Ran pixel = shell("ffmpeg -v error -i " + (folder / "seen.mp4").string() + " -vf crop=2:2:40:200 -f rawvideo -pix_fmt gray -");
+    return pixel.status == 0 && static_cast<uint8_t>(pixel.output.at(0)) > 240;
+  }));
+  end_battle();
+  EXPECT_EQ(host.get().status, 0) << output_of("host");
+}
+
+TEST_F(Commands, AVoteCountsOnceForItsFirstChoiceAndNotAfterTheClose) {
+  create("synthetic");
+  const std::string same = " --id 0F8FAD5B-D9CB-469F-A165-70867728950E";
+  EXPECT_THAT(command("vote " + id + " ana" + same).output, HasSubstr(": counted for ana"));
+  EXPECT_THAT(command("vote " + id + " bo" + same).output, HasSubstr(": already_counted for ana"));
+  EXPECT_EQ(final_points("/v1/battles/" + id), 1);
+  const Ran late = command("vote " + id + " bo");
+  EXPECT_THAT(late.output, HasSubstr(": closed"));
+  EXPECT_EQ(late.status, 1);
+}
+
+TEST_F(Commands, MistakesAreNamed) {
+  create("synthetic");
+  ASSERT_EQ(shell("ffmpeg -v error -f lavfi -i testsrc=d=0.1 " + (folder / "clip.mkv").string()).status, 0);
+  const std::pair<std::string, std::string> mistakes[] = {
+      {"watch 12", "32 hex digits"},
+      {"watch " + id + " --layout big", "FOCUS.SIZE"},
+      {"watch " + id + " --layout seat4.portrait0", "unknown_layout"},
+      {"watch " + id + " --token wrong", "JWT"},
+      {"watch " + id + " --fleet none.toml", "give --edge or --fleet"},
+      {"vote " + id + " nobody", "host"},
+      {"host " + id, "--as"},
+      {"host " + id + " --as nobody", "host"},
+      {"host " + id + " --as ana --video none.mp4", "cannot open none.mp4"},
+      {"host " + id + " --as ana --video clip.mkv", "codec is h264"}};
+  for (const auto& [arguments, cause] : mistakes) {
+    const Ran ran = command(arguments + " < /dev/null");
+    EXPECT_NE(ran.status, 0) << arguments;
+    EXPECT_THAT(ran.output, HasSubstr(cause)) << arguments;
+  }
+}
+
+TEST(Demo, BothBattlesEndExactlyAndNothingIsLeftBehind) {
+  const TempFolder folder;
+  const Ran ran = shell(fmt::format("TMPDIR='{}' '{}' demo --seconds 4", folder.path().string(), DUELCAST_BINARY));
+  EXPECT_EQ(ran.status, 0) << ran.output;
+  EXPECT_THAT(ran.output, ContainsRegex("Killed mixer.*The result is exact.*/player/#battle=.*The result is exact"));
+  EXPECT_TRUE(is_empty(folder.path()));
+}
+
+}  // namespace
+}  // namespace duelcast::test
