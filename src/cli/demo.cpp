@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/temp_folder.h"
 #include "cli/commands.h"
 #include "front/battle_json.h"
 #include "server/local_cluster.h"
@@ -14,24 +15,6 @@ struct DemoOptions {
 };
 
 constexpr Duration kKeptVoting = 1h;
-
-class ScratchFolder {
- public:
-  ScratchFolder() {
-    if (mkdtemp(path_.data()) == nullptr) throw std::system_error(errno, std::generic_category(), path_);
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ScratchFolder& operator=(const ScratchFolder&) = delete;
-  ~ScratchFolder() {
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-  }
-
-  const std::string& path() const { return path_; }
-
- private:
-  std::string path_ = std::filesystem::temp_directory_path() / "duelcast-demo-XXXXXX";
-};
 
 std::string mixer_of(const LocalCluster& cluster, const BattleId& battle) {
   std::pair<uint64_t, std::string> busiest;
@@ -48,7 +31,7 @@ void demo(const DemoOptions& options) {
   // First, so that Ctrl-C is caught while the cluster starts.
   tools::Gateway gateway;
   tools::Screen screen;
-  const ScratchFolder folder;
+  const TempFolder folder;
   LocalCluster cluster({.folder = folder.path(), .settings = {.mixer_threads = 2}});
   const FleetFile& fleet = cluster.file();
   gateway.set_edges(fleet.edge_urls());

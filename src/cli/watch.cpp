@@ -4,7 +4,7 @@
 namespace duelcast {
 namespace {
 
-constexpr const char* kKeys = "0-5 big tile   g grid   l leader   +/- size   a-f vote   q quit";
+constexpr const char* kKeys = "0-5 big  g grid  l leader  +/- size  a-f vote  q quit";
 
 struct WatchOptions {
   Access access;

@@ -55,13 +55,10 @@ const Codec* find_codec(const Media& media) {
 }
 
 std::optional<std::string> check_codecs() {
-  static const uint64_t hash = h264::golden_hash();
-  if (hash == h264::kGoldenHash) return std::nullopt;
+  static const std::optional<std::string> difference = h264::find_difference();
+  if (!difference) return std::nullopt;
   h264_differs = true;
-  return fmt::format(
-      "H.264 battles are declined: the golden segment's hash is {:#x} and should be {:#x}, so this machine's "
-      "x264, FFmpeg or font differs from Debian 12's",
-      hash, h264::kGoldenHash);
+  return "H.264 battles are declined: " + *difference;
 }
 
 Bytes make_segment(Scene& scene, const Cut& cut, Layout layout) {

@@ -1,8 +1,13 @@
 #include <future>
 
+extern "C" {
+#include <libavutil/cpu.h>
+}
+
 #include "media/h264/chunk.h"
 #include "media/h264/geometry.h"
 #include "media/h264/golden.h"
+#include "media/h264/scaler.h"
 #include "media/tracks.h"
 #include "video.h"
 
@@ -23,6 +28,13 @@ TEST(H264, TheGoldenSegmentIsTheSameWithAndWithoutSimd) {
   EXPECT_EQ(check_codecs(), std::nullopt);
   const NoSimd plain;
   EXPECT_EQ(golden_hash(), kGoldenHash);
+}
+
+TEST(H264, ADecoderThatOverflowsDifferentlyIsNoticed) {
+  const NoSimd plain;
+  EXPECT_THAT(find_difference(), testing::Optional(testing::HasSubstr("damaged chunk")));
+  av_force_cpu_flags(AV_CPU_FLAG_MMX | AV_CPU_FLAG_MMXEXT | AV_CPU_FLAG_SSE | AV_CPU_FLAG_SSE2);
+  EXPECT_EQ(find_difference(), std::nullopt);
 }
 
 TEST(H264, BytesDependOnNeitherSimdNorThreadsNorWhatElseWasMixed) {
@@ -58,6 +70,18 @@ TEST(H264, NoiseStaysUnderTheCapAtTheLowestBitrate) {
       play(cut, layout);
     }
   }
+}
+
+TEST(H264, ASuddenChangeOfSceneIsShownWithinTheCap) {
+  Cut cut = video_battle(kSlowVideo, 2);
+  Clip pictures = {Picture::allocate(360, 640), Picture::allocate(360, 640)};
+  pictures[0].fill(kSeatColours[0]);
+  scale_to_fill(noise(90, 160, 1), pictures[1]);
+  pictures[1].part({100, 240, 160, 160}).fill(kSeatColours[2]);
+  cut.tiles[0].chunk = make_chunk(cut.media, pictures);
+  const Layout layout{seat_focus(0), 1};
+  EXPECT_LE(mix_afresh(cut, layout).size(), segment_room(cut.media, layout));
+  EXPECT_TRUE(looks_like(play(cut, layout), 180, 300, kSeatColours[2]));
 }
 
 TEST(H264, FfmpegPlaysAcrossSwitchesUnderOneInitSegment) {
@@ -113,12 +137,13 @@ TEST(H264, AChunkThatWillNotDecodeGivesThePlaceholder) {
   }
 }
 
-TEST(H264, AFlippedBitGivesTheSamePicturesWithAndWithoutSimd) {
+TEST(H264, EachFlippedBitOfATestChunkIsRefusedOrDecodesAlikeWithoutSimd) {
   const Bytes chunk = test_chunk(kSlowVideo, 0, 96, 160);
   const auto decoded = [](const std::string& damaged) {
     std::string pixels;
     try {
-      decode_chunk(kSlowVideo, damaged, 3, false, [&](const Picture& picture) { pixels += pixels_of(picture); });
+      decode_chunk(kSlowVideo, damaged, 3, false,
+                   [&](const Picture& picture) { pixels += pixels_of(picture); });
     } catch (const Refusal&) {
       pixels = "refused";
     }
@@ -151,6 +176,9 @@ TEST(H264, ChunksThatBreakTheFormatAreRefusedWithTheirCause) {
   EXPECT_THAT(checking(std::vector(9, good[1])), is_refused(Code::bad_chunk, "send 1 to 8"));
   EXPECT_THAT(checking({good[1]}), is_refused(Code::bad_chunk, "IDR"));
   EXPECT_THAT(checking({good[0], "junk"}), is_refused(Code::bad_chunk, "start code"));
+  std::string sliced;
+  for (int slice = 0; slice < 17; ++slice) sliced += good[1];
+  EXPECT_THAT(checking({good[0], sliced}), is_refused(Code::bad_chunk, "16 slices"));
   EXPECT_THAT(checking(huge), is_refused(Code::bad_chunk, "1920x1088"));
   EXPECT_THAT(checking({good[0], huge[0]}), is_refused(Code::bad_chunk, "SPS must not change"));
 }

@@ -9,10 +9,10 @@ extern "C" {
 }
 
 #include "base/hash.h"
-#include "support/system.h"
 #include "media/h264/chunk.h"
 #include "media/h264/geometry.h"
 #include "media/h264/test_picture.h"
+#include "support/system.h"
 
 namespace duelcast::h264 {
 

@@ -1,7 +1,7 @@
 #include "tools/video_file.h"
 
-#include "support/system.h"
 #include "media/h264/chunk.h"
+#include "support/system.h"
 #include "video.h"
 
 namespace duelcast::h264 {
@@ -10,9 +10,10 @@ namespace {
 class VideoFileTest : public testing::Test {
  protected:
   std::string made(const std::string& name, const std::string& arguments) {
-    const test::Ran ran = test::shell("cd " + folder_.path().string() + " && ffmpeg -nostdin -y -v error " + arguments + " " + name);
-EXPECT_EQ(ran.status, 0) << ran.output;
-return folder_ / name;
+    const test::Ran ran = test::shell("cd " + folder_.path().string() + " && ffmpeg -nostdin -y -v error " +
+                                      arguments + " " + name);
+    EXPECT_EQ(ran.status, 0) << ran.output;
+    return folder_ / name;
   }
 
   test::TempFolder folder_;
@@ -58,8 +59,8 @@ TEST_F(VideoFileTest, AnySizeAndFormatBecomesAChunkThatEdgesTake) {
     const Bytes chunk = make_chunk(kSlowVideo, clip);
     EXPECT_NO_THROW(find_codec(kSlowVideo)->check_chunk(kSlowVideo, 0, chunk.view())) << name;
     size_t pictures = 0;
-decode_chunk(kSlowVideo, chunk.view(), 3, false, [&](const Picture&) { ++pictures; });
-EXPECT_EQ(pictures, 3) << name;
+    decode_chunk(kSlowVideo, chunk.view(), 3, false, [&](const Picture&) { ++pictures; });
+    EXPECT_EQ(pictures, 3) << name;
   }
 }
 

@@ -16,17 +16,22 @@ class Commands : public ClusterTest {
   void create(const std::string& codec) {
     start();
     id = insist("POST", "/v1/battle-ids").at("id").as_string();
-    insist("PUT", "/v1/battles/" + id,
-           R"({"hosts": [{"id": "ana", "name": "Ana\u001b[2J", "room": "r1"}, {"id": "bo", "name": "Bo", "room": "r2"}],
-               "result_s": 1, "media": {"fps": 8, "codec": ")" + codec + "\"}}");
+    insist(
+        "PUT", "/v1/battles/" + id,
+        R"({"hosts": [{"id": "ana", "name": "Ana\u001b[2J", "room": "r1"}, {"id": "bo", "name": "Bo", "room": "r2"}],
+               "result_s": 1, "media": {"fps": 8, "codec": ")" +
+            codec + "\"}}");
   }
 
   // Its output goes to NAME.txt.
   std::future<Ran> in_background(const std::string& name, const std::string& arguments) {
-    return std::async(std::launch::async, [=, this] { return command(fmt::format("{} > {}.txt 2>&1", arguments, name)); });
+    return std::async(std::launch::async,
+                      [=, this] { return command(fmt::format("{} > {}.txt 2>&1", arguments, name)); });
   }
 
-  std::string output_of(const std::string& name) { return shell("cat " + (folder / (name + ".txt")).string()).output; }
+  std::string output_of(const std::string& name) {
+    return shell("cat " + (folder / (name + ".txt")).string()).output;
+  }
 
   void wait_for(const std::string& name, const std::string& pattern) {
     EXPECT_TRUE(eventually([&] { return testing::Value(output_of(name), ContainsRegex(pattern)); }))
@@ -55,18 +60,24 @@ TEST_F(Commands, AViewerSeesAHostSwitchesAndVotesByKeyAndGetsTheResult) {
 
 TEST_F(Commands, AHostsVideoFileFillsItsTile) {
   create("h264");
-  ASSERT_EQ(shell("ffmpeg -v error -f lavfi -i color=white:s=1918x1078:r=50:d=1 " + (folder / "white.mkv").string()).status, 0);
+  ASSERT_EQ(
+      shell("ffmpeg -v error -f lavfi -i color=white:s=1918x1078:r=50:d=1 " + (folder / "white.mkv").string())
+          .status,
+      0);
   auto host = in_background("host", "host " + id + " --as bo --video white.mkv");
   const auto fetch = [&](const std::string& target) {
     return shell(fmt::format("curl -sf --noproxy '*' -H 'Authorization: Bearer {}' {}/v1/battles/{}/{}",
-                             cluster->file().secrets.keys.platform[0], cluster->file().edge_urls()[0], id, target));
+                             cluster->file().secrets.keys.platform[0], cluster->file().edge_urls()[0], id,
+                             target));
   };
   EXPECT_TRUE(eventually([&] {
     const Ran fetched = fetch("segments/seat1.portrait0/newest");
     if (fetched.status != 0) return false;
-    std::ofstream(folder / "seen.mp4") << fetch("init/portrait0.mp4").output
+    std::ofstream(folder / "seen.mp4")
+        << fetch("init/portrait0.mp4").output
         << wire::decode<Segment>(std::string_view(fetched.output).substr(1)).tracks.at(0).data.view();
-    const Ran pixel = shell("ffmpeg -v error -i " + (folder / "seen.mp4").string() + " -vf crop=2:2:40:200 -f rawvideo -pix_fmt gray -");
+    const Ran pixel = shell("ffmpeg -v error -i " + (folder / "seen.mp4").string() +
+                            " -vf crop=2:2:40:200 -f rawvideo -pix_fmt gray -");
     return pixel.status == 0 && static_cast<uint8_t>(pixel.output.at(0)) > 240;
   }));
   end_battle();
@@ -107,9 +118,11 @@ TEST_F(Commands, MistakesAreNamed) {
 
 TEST(Demo, BothBattlesEndExactlyAndNothingIsLeftBehind) {
   const TempFolder folder;
-  const Ran ran = shell(fmt::format("TMPDIR='{}' '{}' demo --seconds 4", folder.path().string(), DUELCAST_BINARY));
+  const Ran ran =
+      shell(fmt::format("TMPDIR='{}' '{}' demo --seconds 4", folder.path().string(), DUELCAST_BINARY));
   EXPECT_EQ(ran.status, 0) << ran.output;
-  EXPECT_THAT(ran.output, ContainsRegex("Killed mixer.*The result is exact.*/player/#battle=.*The result is exact"));
+  EXPECT_THAT(ran.output,
+              ContainsRegex("Killed mixer.*The result is exact.*/player/#battle=.*The result is exact"));
   EXPECT_TRUE(is_empty(folder.path()));
 }
 

@@ -12,7 +12,8 @@ namespace {
 // Each colour becomes a | in front of its text.
 std::vector<std::string> uncoloured(std::vector<std::string> lines) {
   for (std::string& line : lines) {
-    for (int colour = 41; colour <= 46; ++colour) boost::replace_all(line, "\x1b[97;" + std::to_string(colour) + "m", "|");
+    for (int colour = 41; colour <= 46; ++colour)
+      boost::replace_all(line, "\x1b[97;" + std::to_string(colour) + "m", "|");
     boost::replace_all(line, "\x1b[0m", "");
   }
   return lines;
@@ -20,7 +21,10 @@ std::vector<std::string> uncoloured(std::vector<std::string> lines) {
 
 View three_hosts(Layout layout) {
   View view{.layout = layout,
-            .header = {.index = 9, .countdown = 20, .seating = {0, 1, 2, kNoHost, kNoHost, kNoHost}, .counts = {0, 1023, 7}},
+            .header = {.index = 9,
+                       .countdown = 20,
+                       .seating = {0, 1, 2, kNoHost, kNoHost, kNoHost},
+                       .counts = {0, 1023, 7}},
             .names = {"Ana", "Bo"}};
   const auto tiles = synthetic::empty_frame(layout, view.header).tiles;
   view.tiles.assign(tiles.begin(), tiles.end());
@@ -30,17 +34,17 @@ View three_hosts(Layout layout) {
 
 TEST(View, TheBigTileStandsAboveTheSmallOnes) {
   EXPECT_THAT(uncoloured(draw_view(three_hosts({seat_focus(1), 1}), 36, 12)),
-              testing::ElementsAre("0:10   seat1.portrait1, segment 9   ",  //
-                                   "0 Ana    | 0                         ",  //
-                                   "1 Bo     |       1,023               ",  //
-                                   "2 host 2 |  7                        ",  //
-                                   "|                                    ",  //
-                                   "|                                    ",  //
-                                   "|                 Bo                 ",  //
-                                   "|               live 0               ",  //
-                                   "|                                    ",  //
-                                   "|                                    ",  //
-"|       Ana        |      host 2      ",  //
+              testing::ElementsAre("0:10   seat1.portrait1, segment 9   ",    //
+                                   "0 Ana    | 0                         ",   //
+                                   "1 Bo     |       1,023               ",   //
+                                   "2 host 2 |  7                        ",   //
+                                   "|                                    ",   //
+                                   "|                                    ",   //
+                                   "|                 Bo                 ",   //
+                                   "|               live 0               ",   //
+                                   "|                                    ",   //
+                                   "|                                    ",   //
+                                   "|       Ana        |      host 2      ",  //
                                    "|     no video     |     no video     "));
 }
 
@@ -51,7 +55,9 @@ TEST(View, ATinyTerminalLosesTheTilesFirst) {
 TEST(Terminal, TextIsFittedByItsWidthAndCannotControlTheTerminal) {
   EXPECT_EQ(fitted("小明小明", 5), "小明 ");
   EXPECT_EQ(fitted("e\u0301", 3, true), " e\u0301 ");
-  EXPECT_EQ(printable("a\x1b[2J\r\n\xc2\x9b\xff" "b"), "a[2Jb");
+  EXPECT_EQ(printable("a\x1b[2J\r\n\xc2\x9b\xff"
+                      "b"),
+            "a[2Jb");
 }
 
 }  // namespace

@@ -14,7 +14,10 @@ namespace {
 constexpr int kMinSide = 16;
 constexpr int kMaxSide = 1280;
 constexpr int kMaxPixels = 720 * 1280;
+// Slices may overlap, so their number bounds the work of decoding a frame.
+constexpr size_t kMaxSlices = 16;
 constexpr std::string_view kStartCode("\0\0\1", 3);
+constexpr int kSliceUnit = 1;
 constexpr int kIdrUnit = 5;
 constexpr int kSpsUnit = 7;
 
@@ -57,6 +60,8 @@ void check_units(const std::vector<std::string_view>& frames) {
     require(
         frame.starts_with(kStartCode) || (frame.starts_with('\0') && frame.substr(1).starts_with(kStartCode)),
         "a frame must begin with a start code");
+    require(units_of_type(frame, kSliceUnit).size() + units_of_type(frame, kIdrUnit).size() <= kMaxSlices,
+            "a frame may have 16 slices at most");
     for (const std::string_view sps : units_of_type(frame, kSpsUnit)) {
       require(sps == first[0], "the SPS must not change within a chunk");
     }
@@ -108,9 +113,16 @@ Picture picture_of(av::Ptr<AVFrame> frame) {
 }  // namespace
 
 Bytes make_chunk(const Media& media, const Clip& pictures) {
-  const Encoding encoding{pictures.at(0).width(), pictures[0].height(), media.fps, Packing::chunk};
-  return video_chunk(wire::encode(encode(encoding, pictures.size(), media.segment_budget(kRungs - 1),
-                                         [&](size_t k) { return pictures[k]; })));
+  Encoding encoding{pictures.at(0).width(), pictures[0].height(), media.fps, Packing::chunk};
+  Bytes chunk;
+  // A host's picture will be encoded a second time, so it starts fine.
+  for (const int finest : {18, 38, 51}) {
+    encoding.finest = finest;
+    chunk = video_chunk(wire::encode(encode(encoding, pictures.size(), media.segment_budget(kRungs - 1),
+                                            [&](size_t k) { return pictures[k]; })));
+    if (chunk.size() <= media.max_chunk_bytes()) break;
+  }
+  return chunk;
 }
 
 std::vector<std::string_view> read_frames(const Media& media, std::string_view track) {
@@ -125,12 +137,13 @@ std::vector<std::string_view> read_frames(const Media& media, std::string_view t
   return frames;
 }
 
-void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held, const std::function<void(const Picture&)>& take) {
+void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held,
+                  const std::function<void(const Picture&)>& take) {
   const auto frames = read_frames(media, video_track(chunk));
   const size_t kept = held ? 1 : std::min(shown, frames.size());
   const auto decoder = open_decoder();
   size_t taken = 0;
-size_t decoded = 0;
+  size_t decoded = 0;
   for (size_t sent = 0; sent <= frames.size(); ++sent) {
     // The last round drains the decoder.
     const auto packet = sent < frames.size() ? padded_packet(frames[sent]) : nullptr;
@@ -142,8 +155,8 @@ size_t decoded = 0;
       av::check(result, "decode a frame");
       const Picture picture = picture_of(std::move(frame));
       if (decoded++ != (held ? frames.size() - 1 : taken * frames.size() / kept)) continue;
-++taken;
-take(picture);
+      ++taken;
+      take(picture);
     }
   }
   require(decoded == frames.size(), "a frame gave no picture");

@@ -6,15 +6,16 @@
 
 namespace duelcast::h264 {
 
-// Pictures of one size, encoded as a chunk within the top rung's bytes.
+// Pictures of one size, encoded as a chunk of about the top rung's bytes at most.
 Bytes make_chunk(const Media& media, const Clip& pictures);
 
 // The frames of a track. Throws Refusal if its headers break the format's rules or limits. It decodes no
 // video.
 std::vector<std::string_view> read_frames(const Media& media, std::string_view track);
 
-// Gives the pictures that a segment of `shown` frames needs: at most that many, or for a held tile the last. Throws
-// Refusal at any sign of damage, since decoders differ in how they would conceal it.
-void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held, const std::function<void(const Picture&)>& take);
+// Gives the pictures that a segment of `shown` frames needs: at most that many, or for a held tile the last.
+// Throws Refusal at any sign of damage, since decoders differ in how they would conceal it.
+void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held,
+                  const std::function<void(const Picture&)>& take);
 
 }  // namespace duelcast::h264

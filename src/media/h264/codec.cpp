@@ -17,31 +17,30 @@ namespace {
 constexpr uint32_t kMinBitsPerS = 100'000;
 
 // For admission, as measured by bench/video. Decoding is for four hosts at 720x1280.
-constexpr Duration kDecodeFrameCost = 6ms;
+constexpr Duration kDecodeFrameCost = 7ms;
 constexpr int kMixedPixelsPerMicrosecond = 90;
 
 enum class Detail : uint8_t { moving, still, no_pictures, black };
 
 struct Step {
   Detail detail;
-  // Of the room, as the encoder's target.
-  size_t percent;
+  int finest_quantiser;
 };
 
 // The encoder's cap is not a guarantee, so a segment that comes out too large is made again one step down.
-constexpr Step kLadder[] = {{Detail::moving, 100},
-                            {Detail::moving, 70},
-                            {Detail::still, 60},
-                            {Detail::no_pictures, 60},
-                            {Detail::black, 60}};
+constexpr Step kLadder[] = {{Detail::moving, 26},
+                            {Detail::moving, 40},
+                            {Detail::still, 40},
+                            {Detail::no_pictures, 26},
+                            {Detail::black, 51}};
 
 Encoding encoding_of(const Media& media, Size size) {
   const Rect bounds = picture_bounds(size);
   return {bounds.width, bounds.height, media.fps, Packing::fragment, panel_bounds(size).height};
 }
 
-// Every index allocates and frees some 100 MB of pictures. By default glibc hands them back to the kernel, and
-// faulting them in again takes a sixth of the CPU. The process now stays at its peak size instead.
+// Every index allocates and frees some 100 MB of pictures. By default glibc hands them back to the kernel,
+// and faulting them in again takes a sixth of the CPU. The process now stays at its peak size instead.
 void keep_freed_memory() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TOP_PAD, 64 << 20);
@@ -56,14 +55,15 @@ class VideoScene final : public Scene {
   std::vector<Track> mix(Layout layout, size_t budget) override {
     const size_t room = track_room(budget);
     for (const Step step : kLadder) {
-      std::string fragment = make_fragment(layout, step.detail, room * step.percent / 100);
+      std::string fragment = make_fragment(layout, step, room);
       if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}};
     }
     invariant_broken("a black picture fits the lowest bitrate", std::source_location::current());
   }
 
  private:
-  std::string make_fragment(Layout layout, Detail detail, size_t bytes) {
+  std::string make_fragment(Layout layout, Step step, size_t bytes) {
+    const Detail detail = step.detail;
     const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
     const Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
     if (detail == Detail::black) canvas.fill(kBlack);
@@ -73,7 +73,8 @@ class VideoScene final : public Scene {
       }
       return canvas;
     };
-    const Encoding encoding = encoding_of(cut_->media, layout.size);
+    Encoding encoding = encoding_of(cut_->media, layout.size);
+    encoding.finest = step.finest_quantiser;
     return cmaf_fragment(
         cut_->media, cut_->header.index, encoding,
         encode(encoding, frames_, bytes - std::min(bytes, fragment_overhead(frames_)), draw_frame));
@@ -100,8 +101,8 @@ class VideoCodec final : public Codec {
  public:
   std::shared_ptr<Scene> open(CutPtr cut) const override {
     static std::once_flag tuned;
- std::call_once(tuned, keep_freed_memory);
- return std::make_shared<VideoScene>(std::move(cut));
+    std::call_once(tuned, keep_freed_memory);
+    return std::make_shared<VideoScene>(std::move(cut));
   }
   Bytes init_segment(const Media& media, Size size) const override {
     return Bytes(cmaf_init(encoding_of(media, size)));

@@ -86,8 +86,7 @@ std::string encode_frame(x264_t* encoder, const Picture& picture, size_t k, int 
 std::vector<std::string> encode(const Encoding& encoding, size_t frames, size_t bytes,
                                 const FrameSource& source) {
   std::vector<float> offsets = quantiser_offsets(encoding);
-  // A host's picture will be encoded a second time, so it starts finer.
-  RateControl rate(frames, bytes, encoding.packing == Packing::chunk ? 18 : 26);
+  RateControl rate(frames, bytes, encoding.finest);
   Encoder encoder(nullptr, x264_encoder_close);
   Picture picture = source(0);
   std::vector<std::string> encoded(frames);

@@ -18,6 +18,8 @@ struct Encoding {
   Packing packing = Packing::fragment;
   // This many rows at the top hold text, and get a finer quantiser.
   int sharp_rows = 0;
+  // The lowest quantiser to use. A high one leaves room for a sudden change of scene.
+  int finest = 26;
 };
 
 // Gives frame `k`. The picture may be overwritten by the next call.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 namespace duelcast::h264 {
 
@@ -10,5 +12,13 @@ inline constexpr uint64_t kGoldenHash = 0x8884fc5cc3d1ee7c;
 // The hash of a small segment and its init segment, which between them use the decoder, the scaler, the font,
 // the encoder under its cap, and the muxer.
 uint64_t golden_hash();
+
+// A chunk that breaks the standard's limits on coefficients can still decode, and the pixels then depend on
+// how the decoder's arithmetic overflows. All mixers must overflow alike: as FFmpeg's x86-64 SIMD code does.
+inline constexpr uint64_t kOverflowHash = 0xf9c78d7b1ef83dca;
+uint64_t overflow_hash();
+
+// How this machine departs from the reference, if it does.
+std::optional<std::string> find_difference();
 
 }  // namespace duelcast::h264

@@ -8,7 +8,8 @@ namespace duelcast::h264 {
 
 class RateControl {
  public:
-  RateControl(size_t frames, size_t bytes, int finest) : frames_left_(frames), bytes_left_(bytes), finest_(finest), quantiser_(finest) {}
+  RateControl(size_t frames, size_t bytes, int finest)
+      : frames_left_(frames), bytes_left_(bytes), finest_(finest), quantiser_(finest) {}
 
   // For the next frame.
   int quantiser() const;
@@ -27,8 +28,6 @@ class RateControl {
   int finest_;
   int quantiser_;
   bool frozen_ = false;
-
-  
 };
 
 }  // namespace duelcast::h264

@@ -25,7 +25,9 @@ void add_with_halves(std::vector<Clip>& levels, Picture picture) {
 const Clip& TileStore::source_for(Seat seat, Rect rect) {
   Source& source = sources_[seat];
   std::call_once(source.made, [&] { source.levels = decode(seat); });
-  const auto covers = [&](const Clip& clip) { return clip[0].width() >= rect.width && clip[0].height() >= rect.height; };
+  const auto covers = [&](const Clip& clip) {
+    return clip[0].width() >= rect.width && clip[0].height() >= rect.height;
+  };
   size_t level = 0;
   while (level + 1 < source.levels.size() && covers(source.levels[level + 1])) ++level;
   return source.levels[level];
