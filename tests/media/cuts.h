@@ -12,7 +12,7 @@ namespace duelcast {
 inline Cut cut_of(const Media& media, const std::vector<Bytes>& chunks, Index index = 7) {
   Cut cut{.media = media, .header = {.index = index, .cut_ms = 1'799'100'000'000, .countdown = 90}};
   cut.header.seating.fill(kNoHost);
-  for (Seat seat = 0; seat < chunks.size(); ++seat) {
+  for (size_t seat = 0; seat < chunks.size(); ++seat) {
     cut.header.seating[seat] = seat;
     cut.header.counts.push_back(100 * seat);
     cut.tiles[seat] = {TileState::live, "Host " + std::to_string(seat), chunks[seat]};

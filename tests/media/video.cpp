@@ -24,7 +24,7 @@ Bytes test_chunk(const Media& media, HostNumber host, int width, int height) {
 
 Cut video_battle(const Media& media, size_t hosts) {
   std::vector<Bytes> chunks;
-  for (HostNumber host = 0; host < hosts; ++host) chunks.push_back(test_chunk(media, host));
+  for (size_t host = 0; host < hosts; ++host) chunks.push_back(test_chunk(media, host));
   return cut_of(media, chunks);
 }
 

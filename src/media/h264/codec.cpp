@@ -65,7 +65,7 @@ class VideoScene final : public Scene {
   std::string make_fragment(Layout layout, Step step, size_t bytes) {
     const Detail detail = step.detail;
     const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
-    const Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
+    Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
     if (detail == Detail::black) canvas.fill(kBlack);
     const auto draw_frame = [&](size_t k) {
       if (detail == Detail::moving || (detail == Detail::still && k == 0)) {

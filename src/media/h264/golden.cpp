@@ -34,7 +34,7 @@ uint64_t golden_hash() {
 }
 
 uint64_t overflow_hash() {
-  const Picture noise = Picture::allocate(64, 64);
+  Picture noise = Picture::allocate(64, 64);
   auto frames =
       encode({.width = 64, .height = 64, .packing = Packing::chunk, .finest = 10}, 3, 1 << 20, [&](size_t k) {
         for (int at = 0; at < 64 * 64 * 3 / 2; ++at) noise.planes[0].data[at] = mix64(k, at);
