@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/wire.h"
 #include "media/h264/ffmpeg.h"
@@ -27,9 +28,9 @@ void require(bool holds, const char* problem) {
 
 // A host's damage is reported to that host, and must not fill a node's log.
 av::Ptr<AVCodecContext> quiet_context() {
-  auto context = av::own(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)));
-  context->log_level_offset = AV_LOG_TRACE;
-  return context;
+  static std::once_flag silenced;
+  std::call_once(silenced, av_log_set_level, AV_LOG_FATAL);
+  return av::own(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)));
 }
 
 av::Ptr<AVPacket> padded_packet(std::string_view frame) {
