@@ -84,11 +84,11 @@ void Client::on_open(Time now) {
 
 void Client::on_message(Time now, std::string_view message) {
   if (!connected()) return;
-  heard_ = now;
   counted(now, message.size() + protocol::frame_header_size(message.size()));
   try {
     wire::Reader reader(message);
     const auto type = reader.get<uint8_t>();
+    if (ends_silence(type)) heard_ = now;
     if (type == protocol::Goodbye::kType) {
       const auto goodbye = reader.get<protocol::Goodbye>();
       fail(now, {goodbye.code, goodbye.message});

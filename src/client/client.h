@@ -92,6 +92,7 @@ class Client {
   virtual void counted(Time /*now*/, size_t /*bytes*/) {}
   // How long the edge may be silent now, if it owes anything.
   virtual std::optional<Duration> patience() const = 0;
+  virtual bool ends_silence(uint8_t /*type*/) const { return true; }
   virtual Time next_deadline() const = 0;
   virtual void run_deadlines(Time now) = 0;
 

@@ -27,13 +27,12 @@ Viewer::Viewer(Transport& transport, Edges edges, uint64_t seed, ViewerListener&
     : Client(transport, std::move(edges), seed), listener_(listener), witness_(witness) {}
 
 void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent) {
-  const bool was_quiet = !patience();
   end_run(now, Code::ok);
   battle_ = battle;
   layout_ = layout;
   phase_ = Phase::voting;
   announced_ = false;
-  if (was_quiet) expect_answer(now);
+  expect_answer(now);
   ask_to_join(now);
   start(now);
   tell(&ViewerListener::on_join, now, battle, layout, intent);
@@ -206,6 +205,13 @@ void Viewer::handle(Time now, const protocol::VoteAnswers& answers) {
 std::optional<Duration> Viewer::patience() const {
   if (run_ != Run::none) return segment_ + kSilenceMargin;
   return votes_.size() > 0 ? std::optional(kVotePatience) : std::nullopt;
+}
+
+// Counting from a vote's answer would notice a lost edge up to a segment later, and the run would stay that
+// much behind.
+bool Viewer::ends_silence(uint8_t type) const {
+  return run_ == Run::none || type == Segment::kType || type == protocol::Hold::kType ||
+         type == protocol::Joined::kType;
 }
 
 Time Viewer::next_deadline() const {

@@ -106,6 +106,7 @@ class Viewer final : public Client {
   void stopped(Time now, const Error& error) override;
   void counted(Time now, size_t bytes) override;
   std::optional<Duration> patience() const override;
+  bool ends_silence(uint8_t type) const override;
   Time next_deadline() const override;
   void run_deadlines(Time now) override;
 

@@ -66,7 +66,12 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   frames += prefix;
   socket_.send(frames, &segment);
   since_segment_ = 0;
-  last_sent_ = now;
+  last_beat_ = now;
+}
+
+void Outlet::hold(Time now) {
+  queue(protocol::Hold{});
+  last_beat_ = now;
 }
 
 Time Outlet::flush(Time now) {
@@ -75,7 +80,6 @@ Time Outlet::flush(Time now) {
   if (!frames.empty()) {
     socket_.send(frames);
     since_segment_ += frames.size();
-    last_sent_ = now;
   }
   return more;
 }

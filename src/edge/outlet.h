@@ -18,11 +18,13 @@ class Outlet {
     messages_ += protocol::framed(message);
   }
   void queue_answer(uint16_t tag, VoteAnswer answer);
+  void hold(Time now);
   bool has_messages() const { return !messages_.empty(); }
   bool idle() const { return messages_.empty() && answers_.empty(); }
   // The viewer asks for more answers than its bitrate can carry.
   bool flooded() const;
-  Time last_sent() const { return last_sent_; }
+  // Of the last segment or Hold, from which the viewer counts a silence.
+  Time last_beat() const { return last_beat_; }
 
   // Whether the last segment has yet to reach the viewer's machine, or did so too late for the next to go
   // now.
@@ -45,7 +47,7 @@ class Outlet {
   std::vector<protocol::VoteAnswers::Item> answers_;
   uint32_t since_segment_ = 0;
   uint32_t resends_ = 0;
-  Time last_sent_;
+  Time last_beat_;
 };
 
 }  // namespace duelcast

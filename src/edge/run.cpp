@@ -64,7 +64,7 @@ Run::~Run() {
   if (carried_bits_per_s_ > 0) audience_.carry(-1, -int64_t{carried_bits_per_s_});
 }
 
-Duration Run::hold_after() const { return battle_ ? media().segment() + 100ms : 300ms; }
+Duration Run::hold_after() const { return started_ ? media().segment() + 100ms : 300ms; }
 
 void Run::open(const BattleId& id, const Result<Battles::Held>& battle, const Grant& grant) {
   if (battle_ || over_ || id != join_.battle) return;

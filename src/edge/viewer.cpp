@@ -120,7 +120,7 @@ void Viewer::step() {
   if (!audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {
     // Just after a segment, the viewer has the most time to resume.
-    if (!run_ || outlet_.last_sent() == now || now >= leave_at_ + kLeaveWithin)
+    if (!run_ || outlet_.last_beat() == now || now >= leave_at_ + kLeaveWithin)
       return close(Code::draining, "");
     wake = std::min(wake, leave_at_ + kLeaveWithin);
   } else {
@@ -132,11 +132,11 @@ void Viewer::step() {
 
 // Says Hold when a run has been silent for too long. Returns when to look again.
 Time Viewer::keep_alive(Time now) {
-  if (!run_) return std::max(last_heard_, outlet_.last_sent()) + kIdleLimit;
+  if (!run_) return std::max(last_heard_, outlet_.last_beat()) + kIdleLimit;
   const Time silent_since =
-      run_->started() ? outlet_.last_sent() : std::max(outlet_.last_sent(), run_->joined_at());
+      run_->started() ? outlet_.last_beat() : std::max(outlet_.last_beat(), run_->joined_at());
   if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
-  if (outlet_.idle()) outlet_.queue(protocol::Hold{});
+  outlet_.hold(now);
   return now + run_->hold_after();
 }
 

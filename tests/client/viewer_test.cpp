@@ -58,9 +58,11 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
   bool takes_resends_ = false;
 };
 
-TEST_F(ViewerTest, ResumesOnAnotherEdgeAfterASilence) {
+TEST_F(ViewerTest, ResumesOnAnotherEdgeWhenNeitherASegmentNorAHoldComes) {
   watch();
-  wait(799ms);
+  wait(400ms);
+  edge_says(VoteAnswers{});
+  wait(399ms);
   EXPECT_TRUE(viewer_.connected());
   wait(1ms);
   accept(viewer_);

@@ -123,10 +123,9 @@ void WebSocket::take(std::span<char> input) {
   if (upgrade_ && !finish_upgrade(input)) return;
   const uint32_t generation = generation_;
   const Time now = steady_now();
-  client_->on_progress(now);
   // A message may lie in the reader, which a disconnect from inside the client would free.
   FrameReader reader = std::move(reader_);
-  while (generation == generation_) {
+  for (bool first = true; generation == generation_; first = false) {
     std::optional<FrameReader::Message> message;
     try {
       message = reader.next(input, kMaxMessageBytes);
@@ -136,6 +135,7 @@ void WebSocket::take(std::span<char> input) {
     }
     if (!message) {
       reader_ = std::move(reader);
+      if (first) client_->on_progress(now);
       return;
     }
     if (message->opcode == Opcode::binary) client_->on_message(now, message->payload);
