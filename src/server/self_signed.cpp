@@ -42,7 +42,7 @@ TlsFiles write_self_signed(const std::filesystem::path& folder, const std::vecto
   X509_EXTENSION_free(names);
   invariant(X509_sign(certificate, key.get(), EVP_sha256()) > 0, "a new key can sign");
 
-  const TlsFiles files{.cert = folder / "tls.crt", .key = folder / "tls.key", .ca = folder / "tls.crt"};
+  TlsFiles files{.cert = folder / "tls.crt", .key = folder / "tls.key", .ca = folder / "tls.crt"};
   write_pem(files.cert, [&](BIO* out) { return PEM_write_bio_X509(out, certificate); });
   write_pem(files.key, [&](BIO* out) { return PEM_write_bio_PrivateKey(out, key.get(), {}, {}, 0, {}, {}); });
   return files;

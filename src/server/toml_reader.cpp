@@ -19,6 +19,11 @@ std::string without_long_quotes(std::string_view description) {
                      without_long_quotes(description.substr(end)));
 }
 
+// False for NaN.
+bool within(std::optional<double> value, double low, double high) {
+  return value && *value >= low && *value <= high;
+}
+
 toml::table parse(const std::filesystem::path& path) {
   try {
     return toml::parse(read_whole_file(path));
@@ -85,7 +90,7 @@ double TomlReader::number(std::string_view key, double low, double high, std::op
   const toml::node* node = take(key, !fallback);
   if (node == nullptr) return *fallback;
   const std::optional<double> value = node->value<double>();
-  if (!value || !(*value >= low && *value <= high)) {
+  if (!within(value, low, high)) {
     refuse(key, fmt::format("must be a number from {} to {}{}", low, high,
                             value ? fmt::format(", not {}", *value) : ""));
   }
@@ -97,7 +102,7 @@ std::vector<double> TomlReader::numbers(std::string_view key, size_t count, doub
   std::vector<double> values;
   for (const toml::node& item : take_array(key, wanted)) {
     const std::optional<double> value = item.value<double>();
-    if (!value || !(*value >= low && *value <= high)) refuse(key, wanted);
+    if (!within(value, low, high)) refuse(key, wanted);
     values.push_back(*value);
   }
   if (values.size() != count) refuse(key, wanted);
