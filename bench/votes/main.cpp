@@ -1,0 +1,76 @@
+// usage: votes_bench [throughput] [redis] [latency] [leader-kill] [leader-freeze]
+#include <fmt/format.h>
+
+#include "common/finale.h"
+#include "front/battle_json.h"
+#include "redis.h"
+
+namespace duelcast::bench {
+namespace {
+
+constexpr BurstPlan kFlatOut;
+constexpr BurstPlan kPeak{.votes_per_s = 3e6};
+
+void measure_throughput(Report& report) {
+  Finale finale(kFlatOut);
+  const BurstResult result = finale.run();
+  report["votes_per_s"] = result.votes / result.seconds;
+  report["cpu_ns_per_vote"] = finale.cpu_ns_per_vote();
+}
+
+void measure_redis(Report& report) {
+  Redis redis;
+  const double before = redis.cpu_s();
+  const BurstResult result = redis.run(kFlatOut);
+  const double nanoseconds = (redis.cpu_s() - before) * 1e9 / result.votes;
+  fmt::print(stderr, "{:.0f} s\n", result.seconds);
+  report["redis_votes_per_s"] = result.votes / result.seconds;
+  report["redis_cpu_ns_per_vote"] = nanoseconds;
+  if (report.contains("cpu_ns_per_vote")) report["redis_cpu_ratio"] = nanoseconds / report["cpu_ns_per_vote"];
+}
+
+void measure_latency(Report& report) {
+  Finale finale(kPeak);
+  const BurstResult result = finale.run();
+  report["ack_p50_s"] = result.acks.quantile(0.5);
+  report["ack_p99_s"] = result.acks.quantile(0.99);
+  report["peak_cpu_ns_per_vote"] = finale.cpu_ns_per_vote();
+}
+
+// A tally node's load is highest if it leads the most of the battle's lanes.
+std::string busiest_tally(Finale& finale) {
+  std::pair<uint64_t, std::string> busiest;
+  for (const NodeEntry& node : finale.cluster().file().nodes) {
+    if (node.member.role != Role::tally) continue;
+    const std::string status = finale.cluster().nodes().admin_get(
+        node.member.name, "/status?battle=" + to_string(finale.battles()[0]));
+    busiest = std::max(busiest, {parse_json(status).at("load").to_number<uint64_t>(), node.member.name});
+  }
+  return busiest.second;
+}
+
+// SIGKILL closes the node's connections, so its peers know at once. SIGSTOP is as silent as a loss of power.
+void measure_leader_loss(Report& report, const std::string& key, bool silent) {
+  Finale finale(kPeak);
+  const BurstResult result = finale.run([&] {
+    std::this_thread::sleep_for(from_seconds(kPeak.votes / kPeak.votes_per_s / 2));
+    LocalCluster& nodes = finale.cluster().nodes();
+    silent ? nodes.pause(busiest_tally(finale)) : nodes.kill(busiest_tally(finale));
+  });
+  report[key] = result.acks.quantile(0.99);
+}
+
+}  // namespace
+}  // namespace duelcast::bench
+
+int main(int argc, char** argv) {
+  using namespace duelcast::bench;
+  const Parts parts = {
+      {"throughput", measure_throughput},
+      {"redis", measure_redis},
+      {"latency", measure_latency},
+      {"leader-kill", [](Report& report) { measure_leader_loss(report, "leader_kill_ack_p99_s", false); }},
+      {"leader-freeze",
+       [](Report& report) { measure_leader_loss(report, "leader_freeze_ack_p99_s", true); }}};
+  return run_main([&] { return run_parts(parts, {argv + 1, argv + argc}); });
+}
