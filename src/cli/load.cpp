@@ -56,6 +56,13 @@ void report(const LoadOptions& options, const load::Scenario& scenario, load::Ev
 }
 
 void play_locally(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
+  // Several times what a core can carry. A forgotten --scale would otherwise start a thousand processes.
+  constexpr size_t kHopelessViewersPerCore = 50'000;
+  if (scenario.viewers.count > kHopelessViewersPerCore * usable_cores() && command.count("--parts") == 0) {
+    throw Refusal(Code::malformed,
+                  fmt::format("{} cores cannot carry {} viewers: lower --scale, or insist with --parts",
+                              usable_cores(), scenario.viewers.count));
+  }
   // The options were parsed over the defaults, so those given are read again over the sizing.
   options.run.sizing = load::size_for(scenario, usable_cores());
   for (CLI::Option* option : command.parse_order()) option->run_callback();
@@ -76,11 +83,15 @@ void play_one_part(const LoadOptions& options, const load::Scenario& scenario) {
                                                load::Platform::kLongestSetup / 1s, now));
   }
   const FleetFile fleet = FleetFile::load(options.fleet);
+  const Duration offset = load::measure_clock_offset(fleet);
   std::optional<load::UsageWatcher> watcher;
-  if (share.part == 0) watcher.emplace(fleet, options.start_ms, scenario.duration);
-  load::PartRecord record = load::play_part(
-      scenario, fleet,
-      {.share = share, .ca = options.ca, .start_ms = options.start_ms, .notices = options.faults});
+  if (share.part == 0) watcher.emplace(fleet, options.start_ms - offset / 1ms, scenario.duration);
+  load::PartRecord record = load::play_part(scenario, fleet,
+                                            {.share = share,
+                                             .ca = options.ca,
+                                             .start_ms = options.start_ms,
+                                             .notices = options.faults,
+                                             .clock_offset = offset});
   if (watcher) record.usage = watcher->finish();
   record.save(options.record);
 }

@@ -11,7 +11,9 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = Event::Kind;
 
-constexpr Duration kSurveyAhead = 1s;
+// A survey starts as late as it can, so that it finds the battles that the fault will.
+constexpr Duration kSurveyPerRank = 2ms;
+constexpr Duration kShortestSurvey = 250ms;
 // The top ranks and the first of an event's own. A battle beyond them counts as served by no victim, which
 // holds its viewers to the stricter limit.
 constexpr Rank kSurveyedRanks = 1000;
@@ -44,13 +46,14 @@ Faults::Faults(const Scenario& scenario, LocalCluster& cluster, UsageMeter& mete
     const auto status = parse_json(cluster.admin_get(node.member.name, "/status"));
     ids_.learn(node.member.cell, status.at("epoch").to_number<Epoch>());
   }
+  const Duration ahead = kShortestSurvey + kSurveyPerRank * std::min(scenario.battles.count, kSurveyedRanks);
   std::map<Duration, std::vector<const Event*>> by_time;
   for (const Event& event : scenario.events) {
     if (event.is_fault()) by_time[event.at].push_back(&event);
   }
   for (const auto& [at, events] : by_time) {
     const auto loads = std::make_shared<std::future<Loads>>();
-    plan(at - kSurveyAhead, Order::survey, [this, loads, events = events] { *loads = start_survey(events); });
+    plan(at - ahead, Order::survey, [this, loads, events = events] { *loads = start_survey(events); });
     plan(at, Order::strike, [this, loads, events = events] { strike(events, loads->get()); });
   }
 }

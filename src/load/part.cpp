@@ -53,7 +53,7 @@ class Part {
         schedule_(scenario),
         network_(io_, {options.ca, kTick}),
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
-        recorder_(steady_now(), client::wall_now(), key_),
+        recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
         context_{scenario, schedule_.battles(), network_, platform_, recorder_, record_},
         battles_(context_),
@@ -93,7 +93,7 @@ class Part {
     run_until(2 * kTick, [&](Time now) {
       const size_t ready = advance(now);
       if (ready > std::exchange(best, std::max(best, ready))) deadline = now + kSetupPatience;
-      const bool too_late = options_.start_ms && client::wall_now() >= *options_.start_ms;
+      const bool too_late = options_.start_ms && recorder_.wall(now) >= *options_.start_ms;
       if (ready < total && (too_late || now >= deadline)) {
         throw std::runtime_error(
             fmt::format("{}: {} of {} {}. Incidents: {}",

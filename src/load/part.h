@@ -14,7 +14,12 @@ struct PartOptions {
   std::optional<WallMs> start_ms;
   std::function<void()> ready;
   std::filesystem::path notices;
+  // Added to this machine's clock, so that the parts' records can be compared.
+  Duration clock_offset{};
 };
+
+// How far the clock of the fleet's first node is ahead of this machine's. Throws if it does not answer.
+Duration measure_clock_offset(const FleetFile& fleet);
 
 // Throws if the setup fails or is not finished by time 0.
 PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options);

@@ -11,7 +11,7 @@ constexpr double kMostEdgeBitsPerS = 400e6;
 // What one process carries with ease.
 constexpr double kEasyConnections = 4'000;
 constexpr double kEasyActionsPerS = 10'000;
-constexpr double kEasyCores = 0.4;
+constexpr double kEasyCores = 0.6;
 constexpr double kEasyFeedBitsPerS = 300e6;
 constexpr double kEasyBattles = 1'500;
 constexpr double kEasyVotesPerS = 1e6;

@@ -136,6 +136,7 @@ json::object AdminPort::status(const HttpRequest& request) const {
                          {"role", name_of(self.role)},
                          {"version", DUELCAST_VERSION},
                          {"pid", getpid()},
+                         {"wall_ms", node_.world().wall_ms()},
                          {"ready", causes.empty()},
                          {"draining", stopping_ || self.draining},
                          {"waiting_for", json::array(causes.begin(), causes.end())},

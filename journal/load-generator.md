@@ -1,0 +1,45 @@
+# The load generator
+
+## The problem
+
+One process has 20,000 descriptors, so 160,000 viewers on one machine already need a dozen processes, and the top battle
+needs about 150 machines that cannot count on a channel between them. Yet the scenario format is global: a flip lasts
+until the new leader is ahead in votes *sent by everybody*, a storm picks from a battle's whole audience, and `cold` and
+`small` depend on other viewers.
+
+## One schedule, computed everywhere
+
+| Option | Verdict |
+|---|---|
+| A coordinator hands out actions | Not tried: it needs the channel, and its delays would be part of every wait |
+| Each part draws its own share with its own seed | Not tried: the run would change with the number of parts, and flips and audiences would be guesses |
+| Every part computes the whole schedule and skips what is not its own | Chosen |
+
+The price is that each part walks every vote. For the unscaled top battle (3 million actions a second) that took 0.36 and
+0.41 CPU seconds a second at first, half of it in picking a random voter from a 4 MB deck. Giving the picks a stream of
+their own, which can be read ahead and prefetched, and cheaper rounding brought it to 0.22. The whole peak went from 0.57
+to 0.29, with 0.5 s of setup. These are single runs on a machine at a load average of 30 to 45.
+
+## Groups are decided at the merge
+
+The first plan was to mark a tap cold if no viewer *of the same part* was receiving that rendition on that edge. With
+hundreds of parts and edges nearly every tap would be marked, and the warm ones would hide the cold p99. So parts log their
+taps and the spans in which they received each rendition, and the merge groups them. `fault_hit` is decided there too,
+so faults on other machines can be described afterwards. A record therefore grows with taps, unlike the other checks.
+
+## Departures
+
+- Battle IDs are derived from the run and a cell's epoch, where a platform would mint them. Finding them by listing would
+  have each of hundreds of parts read all 40,000 battles. The cost: new battles do not avoid a sick cell, which can only
+  make a run look worse.
+- Battles are closed by the `end` call and not by `voting_s`, because a local run does not know time 0 while it creates
+  them. Load runs therefore do not exercise the timed close.
+- Resends through another edge use the bulk vote socket. Over HTTP, a tally outage in a finale would hold one connection
+  for each open vote.
+
+## Wrong guesses
+
+- The schedule was first driven by the same alarms as the clients' deadlines. Those wait until all pending input is read,
+  so that a busy generator blames no edge for silence, and that is wrong for an open-loop schedule. It now has its own timer.
+- Late actions at scale 0.02 looked like a fault of the generator. A part was running 0.2 s a second and waiting 0.7 s for
+  a core on a machine with no idle time. The report now gives that wait.

@@ -1,0 +1,81 @@
+// The client sockets against a real edge.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "client/net/http_client.h"
+#include "client/net/web_socket.h"
+#include "client/viewer.h"
+#include "server/local_cluster.h"
+#include "support/system.h"
+
+namespace duelcast::client {
+namespace {
+
+class ClientNet : public testing::Test, public ViewerListener {
+ protected:
+  ClientNet() { std::signal(SIGPIPE, SIG_IGN); }
+
+  Error join_until_stopped(const Network::Options& options, const std::string& token) {
+    Network network(io_, options);
+    WebSocket socket(network, "/v1/watch", token);
+    Viewer viewer(socket, network.edges_of(cluster_.file().edge_urls()), 1, *this);
+    socket.drive(viewer);
+    viewer.join(steady_now(), {}, {}, {});
+    io_.run();
+    return stopped_;
+  }
+
+  void on_stopped(Time /*now*/, const Error& error) override {
+    stopped_ = error;
+    io_.stop();
+  }
+
+  test::TempFolder folder_;
+  LocalCluster cluster_{{.folder = folder_.path(),
+                         .binary = DUELCAST_BINARY,
+                         .shape = {.edges = 1, .relays = 1, .mixers = 1, .cell_size = 1},
+                         .own_tls = true}};
+  Network::Options trusting_{cluster_.file().client_tls->cert};
+  std::string key_ = cluster_.file().secrets.keys.platform.front();
+  boost::asio::io_context io_;
+  Error stopped_;
+};
+
+TEST_F(ClientNet, ABadTokenStopsTheViewer) {
+  EXPECT_EQ(join_until_stopped(trusting_, "nonsense").code, Code::unauthorized);
+}
+
+TEST_F(ClientNet, AnUntrustedCertificateStopsTheViewer) {
+  const std::string token = sign_token(cluster_.file().secrets.keys.tokens.front(),
+                                       {.grant = {.room = "a"}, .expires_s = std::time(nullptr) + 600});
+  EXPECT_EQ(join_until_stopped({test::make_self_signed(folder_, "stranger").cert}, token).code,
+            Code::unauthorized);
+}
+
+TEST_F(ClientNet, HttpNamesRefusalsAndOutlivesAKeptConnection) {
+  Network network(io_, trusting_);
+  HttpClient http(network);
+  const auto get = [&](const std::string& bearer) {
+    Code code = Code::ok;
+    http.send(network.number_of(cluster_.file().edge_urls().front()),
+              {.target = "/v1/battles", .bearer = bearer, .timeout = 60s}, [&](auto answer) {
+                code = answer ? Code::ok : answer.error().code;
+                io_.stop();
+              });
+    io_.restart();
+    io_.run();
+    return code;
+  };
+  EXPECT_EQ(get("nonsense"), Code::unauthorized);
+  cluster_.kill("edge0");
+  cluster_.start("edge0");
+  cluster_.wait_until_ready();
+  EXPECT_EQ(get("nonsense"), Code::unauthorized);
+  EXPECT_TRUE(test::eventually([&] { return get(key_) == Code::ok; }));
+  cluster_.kill("edge0");
+  EXPECT_EQ(get(key_), Code::unavailable);
+}
+
+}  // namespace
+}  // namespace duelcast::client
