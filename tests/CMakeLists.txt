@@ -18,3 +18,8 @@ foreach(folder ${test_files})
   target_link_libraries(${folder}_test PRIVATE test_support GTest::gtest_main)
   gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
 endforeach()
+
+# Running the planted bugs takes minutes, but their patches must not go stale unnoticed.
+file(GLOB planted_bugs CONFIGURE_DEPENDS sim/planted/*.patch)
+add_test(NAME planted_bugs_still_apply COMMAND git apply --check ${planted_bugs}
+  WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

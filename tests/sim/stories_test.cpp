@@ -54,5 +54,74 @@ TEST_F(Story, TheRunGoesOnWhenTheStageLeaderAndTheMixerDie) {
   EXPECT_EQ(viewer.lost_connections, 0);
 }
 
+TEST_F(Story, TheFirstCutAfterAStageOutageHasTheVotesSavedMeanwhile) {
+  const BattleId battle = create();
+  SimViewer& viewer = join(battle);
+
+  for (const NodeId id : with_role(Role::stage)) pause(id);
+  recorder().begin_outage(check::Outage::Kind::role, now());
+  run_for(2s);
+  ASSERT_EQ(vote(viewer, 1).verdict, Verdict::counted);
+  run_for(4s);
+  const size_t before = viewer.segments.size();
+  for (const NodeId id : with_role(Role::stage)) pause(id, false);
+  recorder().end_outage(check::Outage::Kind::role, now());
+
+  await("the next segment", [&] { return viewer.segments.size() > before; });
+  EXPECT_THAT(viewer.segments[before].header.counts, ElementsAre(0, 1));
+}
+
+// With short segments the silence rule allows for a delay of more than a segment.
+TEST_F(Story, ASegmentThatAShortCutHeldUpDoesNotArriveTogetherWithTheNext) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 250;
+  SimViewer& viewer = join(create(spec));
+  const auto await_segment = [&] {
+    await("a segment", [&, before = viewer.segments.size()] { return viewer.segments.size() > before; });
+    return now();
+  };
+
+  await_segment();
+  run_for(200ms);
+  viewer.line().offline = true;
+  run_for(290ms);
+  viewer.line().offline = false;
+  const Time held_up = await_segment();
+
+  EXPECT_GE(await_segment() - held_up, 100ms);
+  EXPECT_EQ(viewer.lost_connections, 0);
+}
+
+// One of the edges goes through the relays, where a new layout can take a slower way than the old.
+TEST_F(Story, ASwitchSucceedsAfterLateCutsHaveUsedUpThePlayersBuffer) {
+  const BattleId battle = create();
+  const std::array viewers = {&join(battle, {}, 0), &join(battle, {}, 1), &join(battle, {}, 2)};
+
+  // The cuts slip by small steps, so that no edge gives up its upstream.
+  const Time began = now();
+  sim().latency = [this, began](NodeId from, NodeId to) -> Duration {
+    const bool cut = member(from).role == Role::stage && member(to).role == Role::mixer;
+    if (cut) return std::min<Duration>((now() - began) / 20, 290ms);
+    return from == node_id("relay1") ? 10ms : 1ms;
+  };
+  run_for(7s);
+  for (SimViewer* viewer : viewers) {
+    for (Size size = 0; size < kSizes; ++size) EXPECT_EQ(switch_to(*viewer, {kLeaderFocus, size}), Code::ok);
+  }
+}
+
+TEST_F(Story, ResentVotesDoNotCrowdOutTheAnswersAtTheLowestRung) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 1000;
+  SimViewer& viewer = join(create(spec));
+
+  for (int i = 0; i < 55; ++i) viewer.vote(0);
+  run_for(5s);
+  const VoteId last = viewer.vote(1);
+  await(
+      "its answer", [&] { return viewer.answers.contains(last); }, 6s);
+  EXPECT_EQ(viewer.answers.size(), 56);
+}
+
 }  // namespace
 }  // namespace duelcast::test
