@@ -5,7 +5,7 @@ namespace duelcast {
 void Timer::set(Time when) {
   unlink();
   when_ = when;
-  if (when != kNever) node_.timers_.insert(*this);
+  if (when != kNever) node_.timers_[when].push_back(*this);
 }
 
 void Timer::set_in(Duration delay) { set(node_.now() + delay); }
@@ -26,10 +26,15 @@ void Node::receive(NodeId from, const Bytes& message) {
   if (handler != handlers_.end()) handler->second(from, reader);
 }
 
+Time Node::next_timer() {
+  while (!timers_.empty() && timers_.begin()->second.empty()) timers_.erase(timers_.begin());
+  return timers_.empty() ? kNever : timers_.begin()->first;
+}
+
 Time Node::run_timers() {
   const Time start = now();
   while (next_timer() <= start) {
-    Timer& timer = *timers_.begin();
+    Timer& timer = timers_.begin()->second.front();
     timer.unlink();
     timer.fire_();
   }

@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/list.hpp>
 
 #include "base/wire.h"
 #include "node/metrics.h"
@@ -16,8 +16,7 @@ class Node;
 // Calls back once for each setting. It may be set, cancelled or destroyed at any time, also by its own
 // callback if that touches nothing afterwards. Equal times fire in the order of setting.
 class Timer
-    : public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
-                                             boost::intrusive::optimize_size<true>> {
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   Timer(Node& node, std::function<void()> fire) : node_(node), fire_(std::move(fire)) {}
   Timer(const Timer&) = delete;
@@ -32,8 +31,6 @@ class Timer
   void set_soon();
   void cancel() { unlink(); }
   bool pending() const { return is_linked(); }
-
-  bool operator<(const Timer& other) const { return when_ < other.when_; }
 
  private:
   friend class Node;
@@ -109,7 +106,7 @@ class Node {
   void receive(NodeId from, const Bytes& message);
   // Fires the timers that are due, and returns next_timer().
   Time run_timers();
-  Time next_timer() const { return timers_.empty() ? kNever : timers_.begin()->when_; }
+  Time next_timer();
   void peer_health_changed(NodeId peer);
   void peer_reset(NodeId peer);
   // The new fleet must still list this node.
@@ -126,7 +123,9 @@ class Node {
   Metrics metrics_;
   std::vector<Part*> parts_;
   absl::flat_hash_map<uint16_t, std::function<void(NodeId, wire::Reader&)>> handlers_;
-  boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
+  // Viewers' timers share a few hundred times, so setting one touches little memory. A list that has become
+  // empty stays until it is the first.
+  absl::btree_map<Time, boost::intrusive::list<Timer, boost::intrusive::constant_time_size<false>>> timers_;
 };
 
 }  // namespace duelcast

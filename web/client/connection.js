@@ -7,6 +7,7 @@ const CONNECT_MS = 1000;
  * @typedef {object} Owner
  * @property {() => void} opened
  * @property {(message: ReturnType<typeof decode>) => void} received
+ * @property {() => boolean} watching
  * @property {() => number} patienceMs How long the edge may be silent now.
  * @property {() => void} unreachable Every edge has failed in a row. A refused token looks the same.
  */
@@ -79,8 +80,10 @@ export class Connection {
     };
     socket.onmessage = ({ data }) => {
       if (socket !== this.#socket) return;
-      this.owner.received(decode(data));
-      this.expect();
+      const message = decode(data);
+      this.owner.received(message);
+      // An answer does not put off the next segment or Hold.
+      if (message.type !== "voteAnswers" || !this.owner.watching()) this.expect();
     };
   }
 }

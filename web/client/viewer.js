@@ -81,6 +81,7 @@ export class Viewer {
     this.#connection = new Connection(edges, token, {
       opened: () => this.#resume(),
       received: (message) => this.#receive(message),
+      watching: () => this.#run !== undefined,
       patienceMs: () => (this.#run ? (this.#run.media?.segmentMs ?? 1000) + 300 : this.#votes.size ? 2500 : Infinity),
       unreachable: () => this.#checkToken(),
     });
