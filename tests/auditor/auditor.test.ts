@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { DOCTORED } from "./doctored.ts";
+import { History } from "./history.ts";
+import { CHECKS, judge, report } from "./judge.ts";
+import { readRecord } from "./record.ts";
+
+const folder = mkdtempSync(join(tmpdir(), "duelcast-audit-"));
+let allPassed = true;
+after(() => allPassed && rmSync(folder, { recursive: true }));
+
+function audit(name: string, options: string) {
+  const main = fileURLToPath(new URL("main.ts", import.meta.url));
+  const command = ["--import", "tsx", main, "--out", join(folder, name), ...options.split(" ")];
+  const { status, stdout, stderr } = spawnSync(process.execPath, command, { encoding: "utf8" });
+  allPassed &&= status === 0;
+  assert.equal(status, 0, stdout + stderr);
+}
+
+const recordOf = (name: string) => readRecord(join(folder, name, "record.jsonl"));
+
+test("cells of 3 keep every promise through faults, a tally outage and a finale in which every node dies", () =>
+  audit("three", "--seed 1 --seconds 26 --viewers 12 --battles 2"));
+
+test("cells of 5 keep every promise while minorities fail", () =>
+  audit("five", "--seed 2 --seconds 20 --viewers 12 --battles 2 --cell-size 5 --faults minority"));
+
+test("an H.264 battle keeps every promise through mixer crashes", () =>
+  audit("video", "--seed 3 --seconds 10 --viewers 3 --battles 1 --codec h264 --faults mixer"));
+
+for (const promise of Object.keys(CHECKS)) {
+  test(`the ${promise} check fails on a doctored record`, async () => {
+    const entries = await recordOf(promise === "video" ? "video" : "three");
+    const [honest] = judge(entries, [promise]);
+    for (const [lie, doctor] of Object.entries(DOCTORED[promise])) {
+      const copy = new History(structuredClone(entries));
+      doctor(copy);
+      assert.ok(judge(copy.entries, [promise])[0].violations > honest.violations, `it missed ${lie}`);
+    }
+  });
+}
+
+test("a promise that nothing checked fails the run", async () => {
+  const entries = (await recordOf("three")).filter(({ kind }) => kind !== "copy");
+  const findings = judge(entries, ["identical"]);
+  assert.equal(findings[0].violations, 0);
+  assert.equal(report(findings).passed, false);
+});

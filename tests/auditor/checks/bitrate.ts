@@ -1,0 +1,64 @@
+import type { Check, History } from "../history.ts";
+import type { Entry } from "../record.ts";
+
+const LONG_MS = 10_000;
+const JITTER_MS = 250;
+
+/** `rate` is the highest in force on either side of the message, in bytes a millisecond. */
+type Message = { at: number; earliest: number; bytes: number; rate: number };
+
+function messagesOf(history: History, entries: Entry[]) {
+  const messages: Message[] = [];
+  let rate = 0;
+  for (const entry of entries) {
+    // Until its first segment, a viewer is at the rate that it asked for.
+    if (entry.kind === "join" && !rate) rate = history.media(entry.battle).rungs_kbit[entry.layout.size % 4] / 8;
+    if (entry.kind === "received")
+      messages.push({ at: entry.at, earliest: history.arrival(entry.at), bytes: entry.bytes, rate });
+    if (entry.kind !== "segment") continue;
+    const next = history.bytesPerMs(history.content(entry.hash));
+    messages[messages.length - 1].rate = Math.max(rate, next);
+    rate = next;
+  }
+  return messages.filter((message) => message.rate > 0);
+}
+
+/** The first window from this message on that holds too much. A window over 20 s is made of shorter ones. */
+function excess(messages: Message[], start: number) {
+  const from = messages[start].earliest;
+  let [bytes, rate, largest] = [0, 0, 0];
+  for (let end = start; end < messages.length && messages[end].at - from < 2.1 * LONG_MS; end++) {
+    const ms = messages[end].at - from;
+    bytes += messages[end].bytes;
+    rate = Math.max(rate, messages[end].rate);
+    largest = Math.max(largest, messages[end].bytes);
+    const fillsLong = (messages[end + 1]?.at ?? Infinity) - from > LONG_MS;
+    const short = ms < LONG_MS ? 1.1 * rate * (ms + JITTER_MS) + largest : Infinity;
+    const limit = Math.min(short, fillsLong ? 1.1 * rate * Math.max(ms, LONG_MS) : Infinity);
+    if (bytes > limit) return { ms, bytes, limit, kbit: rate * 8 };
+  }
+}
+
+export const bitrateChecks: Record<string, Check> = {
+  bitrate: {
+    run(history, expect) {
+      for (const [client, entries] of history.viewers) {
+        const messages = messagesOf(history, entries);
+        for (const [start, { at }] of messages.entries()) {
+          const window = excess(messages, start);
+          expect(!window, at, { client, window });
+        }
+      }
+    },
+  },
+
+  segment_size: {
+    run(history, expect) {
+      for (const content of history.contents.values()) {
+        const { battle, layout, bytes, at } = content;
+        const limit = 0.95 * history.bytesPerMs(content) * history.media(battle).segment_ms;
+        expect(bytes <= limit, at, { battle, layout, bytes, limit });
+      }
+    },
+  },
+};

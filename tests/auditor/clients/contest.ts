@@ -1,0 +1,203 @@
+import { spawn } from "node:child_process";
+import { setTimeout as sleep } from "node:timers/promises";
+import { binary } from "../binary.ts";
+import { type Ballot, now, type Spec } from "../record.ts";
+import { bigSeats, Focus, type Layout, layoutName, message, Type } from "../wire.ts";
+import { hostId, postVote, sendBulk } from "./backend.ts";
+import { Host } from "./host.ts";
+import { SEGMENT_MS } from "./link.ts";
+import { probeRefusals, probeSocket } from "./probes.ts";
+import { freshId, type Session, until } from "./session.ts";
+
+export type Ending = "end" | "timer" | "close" | "take-down";
+
+const THIN = { codec: "synthetic", segment_ms: SEGMENT_MS, fps: 8, rungs_kbit: [40, 80, 160, 320] };
+const H264 = { codec: "h264", segment_ms: SEGMENT_MS, fps: 10, rungs_kbit: [200, 400, 800, 1600] };
+
+/** The platform's side of one battle, from its creation to its result. */
+export class Contest {
+  battle = "";
+  hosts;
+  layouts: Layout[];
+  #spec: Spec;
+  #random;
+  #final = false;
+  #feeds: { stop(): void }[] = [];
+  #choices: Omit<Ballot, "ballot">[] = [];
+  #tasks: Promise<unknown>[] = [];
+
+  constructor(
+    readonly session: Session,
+    readonly name: string,
+    room: string,
+    readonly seconds: number,
+    readonly ending: Ending,
+  ) {
+    const real = session.plan.codec === "h264";
+    this.#random = session.random(name);
+    // Seat 5 stays unused, for the probes, and the guest takes another.
+    this.hosts = real ? 2 : 2 + this.#random.below(3);
+    const focuses = Array.from({ length: Focus.leader + 1 }, (_, focus) => focus).filter(
+      (focus) => focus === Focus.leader || bigSeats(focus).every((seat) => seat < this.hosts),
+    );
+    const sizes = real ? [0, 1] : [0, 1, 2, 3, 4, 5, 6, 7];
+    this.layouts = (real ? [1, 2] : focuses).flatMap((focus) => sizes.map((size) => ({ focus, size })));
+    this.#spec = {
+      hosts: Array.from({ length: this.hosts }, (_, number) => ({
+        id: hostId(number),
+        name: `Host ${number}`,
+        room: `${room}-${number}`,
+      })),
+      voting_s: ending === "timer" ? seconds : 3600,
+      result_s: 2,
+      reference: name,
+      media: real ? H264 : THIN,
+    };
+  }
+
+  async create() {
+    const { session } = this;
+    this.battle = (await session.demand("POST", "battle-ids"))?.id;
+    session.record.add("creating", { battle: this.battle, spec: this.#spec });
+    const [created] = await Promise.all([this.#put(), this.#put()]);
+    if (!created) throw new Error(`could not create ${this.name}`);
+    for (let number = 0; number < this.hosts; number++) this.#feed(number);
+    this.#tasks.push(this.#vote(), this.#sample(), probeRefusals(session, this.battle, this.#spec));
+    this.#tasks.push(session.plan.codec === "h264" ? this.#fetchInits() : this.#moderate());
+  }
+
+  async finish(next: string | null) {
+    const { session, battle, ending } = this;
+    const named = ending === "end" ? next : null;
+    if (ending !== "timer") {
+      session.record.add("ending", { battle, how: ending, next: named });
+      await session.call(ending, "POST", battle, { path: `/${ending}`, body: named ? { next } : undefined });
+    }
+    const read = () => session.call("read", "GET", battle);
+    await until(async () => (await read())?.outcome !== "pending", undefined, 200);
+    await this.revisit();
+    this.#final = true;
+    await until(async () => (await read())?.phase === "ended", undefined, 300);
+    await Promise.all(this.#tasks);
+    for (const feed of this.#feeds) feed.stop();
+  }
+
+  /** After the final: reads it, creates the battle again, and repeats old votes for other hosts. */
+  async revisit(call = "read") {
+    const { session, battle } = this;
+    const again = Array.from({ length: 20 }, () => this.#duplicate());
+    await Promise.all([
+      session.call(call, "GET", battle),
+      session.call("token read", "GET", battle, { token: session.token({ role: "viewer", battle }) }),
+      this.#put(),
+      sendBulk(session, again),
+      postVote(session, this.#duplicate()),
+    ]);
+  }
+
+  #put = () => this.session.call("create", "PUT", this.battle, { body: this.#spec });
+
+  #feed(number: number) {
+    const { session, battle } = this;
+    if (session.plan.codec === "synthetic") {
+      this.#feeds.push(new Host(session, `${this.name} ${hostId(number)}`, battle, hostId(number)));
+      return;
+    }
+    const child = spawn(binary, ["host", "--fleet", session.fleetPath, "--as", hostId(number), battle], {
+      stdio: "ignore",
+    });
+    this.#feeds.push({ stop: () => child.kill("SIGKILL") });
+  }
+
+  #choose() {
+    const gift = this.#random.chance(0.3)
+      ? this.#random.chance(0.01)
+        ? 2 ** 32 - 1
+        : this.#random.pick([1, 7, 1000])
+      : 0;
+    const host = this.#random.below(this.hosts);
+    const choice = { battle: this.battle, id: freshId(), host, gift };
+    this.#choices.push(choice);
+    return choice;
+  }
+
+  #duplicate(of = this.#random.pick(this.#choices)) {
+    return { ...of, host: this.#random.below(this.hosts) };
+  }
+
+  /** New votes and old ones, and pairs that race through two edges for different hosts. */
+  async #vote() {
+    const { session } = this;
+    const sent = [];
+    while (!this.#final) {
+      const fresh = Array.from({ length: 10 }, () => this.#choose());
+      const single = this.#choose();
+      sent.push(
+        sendBulk(session, [...fresh, this.#duplicate(fresh[0]), this.#duplicate(), this.#duplicate(single)]),
+        postVote(session, single),
+      );
+      await sleep(this.#random.between(200, 500));
+    }
+    await Promise.all(sent);
+  }
+
+  /** Has two mixers make a segment again that a viewer got, at once or many seconds later. */
+  async #sample() {
+    const { session, battle } = this;
+    while (!this.#final) {
+      await sleep(700);
+      const seen = this.#random.pick(session.recent.filter((item) => item.battle === battle));
+      if (!seen) continue;
+      const { layout, cut } = seen.segment;
+      for (const rank of [0, 1]) {
+        const path = `battles/${battle}/segments/${layoutName(layout)}/${cut.index}?mixer=${rank}`;
+        const { status, headers, data } = await session.request("GET", path, undefined, undefined, 100);
+        if (status !== 200) continue;
+        session.record.add("copy", {
+          battle,
+          layout,
+          index: cut.index,
+          hash: session.keep(battle, data),
+          mixer: headers.get("Duelcast-Mixer") ?? "",
+        });
+      }
+    }
+  }
+
+  async #fetchInits() {
+    for (const size of [0, 1]) {
+      const { data } = await this.session.request("GET", `battles/${this.battle}/init/portrait${size}.mp4`);
+      this.session.record.add("init", { battle: this.battle, size, data: data.toString("base64") });
+    }
+  }
+
+  async #moderate() {
+    const { session, battle } = this;
+    const guest = hostId(this.hosts);
+    const change = (call: string, method: string, host: string, suffix = "", body?: object) =>
+      session.call(call, method, battle, { path: `/hosts/${host}${suffix}`, host, body });
+    const guestToken = session.token({ role: "host", battle, sub: guest });
+    const steps = [
+      () => change("seat", "PUT", guest, "", { name: "Guest", room: "guest" }).then(() => this.#feed(this.hosts)),
+      () => change("blank", "POST", hostId(1), "/blank"),
+      // Viewers are of the first two hosts' rooms, so those keep their seats.
+      () => change("leave", "DELETE", this.hosts > 2 ? hostId(2) : guest),
+      () => change("unblank", "POST", hostId(1), "/unblank"),
+      () => change("remove", "POST", guest, "/remove"),
+      () =>
+        probeSocket(
+          session,
+          "a removed host's feed",
+          "forbidden",
+          "feed",
+          guestToken,
+          message(Type.startFeed).id(battle),
+        ),
+    ];
+    const deadline = now() + this.seconds * 1000 - 2500;
+    for (const step of steps) {
+      await sleep(this.seconds * 100);
+      if (now() < deadline) await step();
+    }
+  }
+}

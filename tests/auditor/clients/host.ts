@@ -1,0 +1,98 @@
+import { randomBytes } from "node:crypto";
+import type { Entry } from "../record.ts";
+import { message, Type, writeChunk } from "../wire.ts";
+import { Link, SEGMENT_MS } from "./link.ts";
+import type { Session } from "./session.ts";
+
+type Feed = { link: Link; tile?: number; chunks: number; frames: number; displaced: boolean };
+
+/** A synthetic camera. It drops out, restarts its frame numbers, changes network and now and then sends a bad chunk. */
+export class Host {
+  #random;
+  #edge;
+  #feed!: Feed;
+  #pulse;
+  #stopped = false;
+  #restingTicks = 0;
+
+  constructor(
+    readonly session: Session,
+    readonly client: string,
+    readonly battle: string,
+    readonly id: string,
+  ) {
+    this.#random = session.random(client);
+    this.#edge = session.nextEdge();
+    this.#connect();
+    this.#pulse = setInterval(() => this.#tick(), SEGMENT_MS);
+  }
+
+  stop() {
+    this.#stopped = true;
+    clearInterval(this.#pulse);
+    this.#feed.link.drop("left");
+  }
+
+  #tick() {
+    const feed = this.#feed;
+    if (feed.tile === undefined || !feed.link.open || this.#restingTicks-- > 0) return;
+    if (this.#random.chance(0.02)) this.#restingTicks = this.#random.below(8);
+    // Fixed places, so that every run has each of these.
+    if (feed.chunks % 25 === 3) this.#send(feed, this.#random.pick(["damaged", "other tile"] as const));
+    this.#send(feed, "none");
+    if (feed.chunks === 8 && this.#random.chance(0.6)) this.#connect(feed);
+  }
+
+  #send(feed: Feed, flaw: Entry<"chunk">["flaw"]) {
+    const host = feed.tile ?? 0;
+    const payloads = Array.from({ length: 3 + this.#random.below(3) }, () => randomBytes(200));
+    const { chunk, sources } = writeChunk(
+      flaw === "other tile" ? host + 1 : host,
+      feed.frames,
+      payloads,
+      flaw === "damaged" ? 1 : 0,
+    );
+    feed.frames += payloads.length;
+    const number = feed.chunks++;
+    this.session.record.add("chunk", { ...feed.link.names, battle: this.battle, host, number, sources, flaw });
+    feed.link.send(message(Type.chunk).u32(number).bytes(chunk));
+  }
+
+  /** Starts a feed. An `old` one stays open, and sends again once the new one has started. */
+  #connect(old?: Feed) {
+    if (this.#stopped) return;
+    const { session } = this;
+    this.#edge = session.edgeAfter(this.#edge);
+    const token = session.token({ role: "host", battle: this.battle, sub: this.id });
+    const link: Link = new Link(session, this.client, this.#edge, "feed", token, {
+      open: () => link.send(message(Type.startFeed).id(this.battle)),
+      message: (type, reader) => {
+        if (type === Type.chunkAnswer)
+          session.record.add("chunkAnswer", { ...link.names, number: reader.u32(), code: reader.code() });
+        if (type !== Type.feedStarted) return;
+        feed.tile = reader.u8();
+        if (old?.link.open) this.#haunt(old);
+      },
+      lost: (cause) => {
+        if (feed.tile === undefined) old?.link.drop("left");
+        if (feed.displaced || (feed !== this.#feed && cause === "displaced"))
+          session.record.add("displaced", { ...link.names, goodbye: cause });
+        const over = ["ended", "forbidden", "taken_down"].includes(cause);
+        if (feed === this.#feed && !over) setTimeout(() => this.#connect(), 50);
+      },
+    });
+    const feed: Feed = { link, chunks: 0, frames: 0, displaced: false };
+    this.#feed = feed;
+  }
+
+  #haunt(old: Feed) {
+    old.displaced = true;
+    this.#send(old, "displaced");
+    const again = setInterval(() => old.link.open && this.#send(old, "displaced"), SEGMENT_MS);
+    setTimeout(() => {
+      clearInterval(again);
+      old.link.drop("no Goodbye");
+    }, 5000).unref();
+    again.unref();
+  }
+}

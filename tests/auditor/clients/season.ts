@@ -1,0 +1,48 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { now } from "../record.ts";
+import { Contest, type Ending } from "./contest.ts";
+import { freshId, type Session, until } from "./session.ts";
+import { Viewer } from "./viewer.ts";
+
+const ROUND_S = 25;
+
+/** One audience's battles, one after another. The last closes at `closeAt`. Each is added to `contests`. */
+export async function playSeason(session: Session, season: number, closeAt: number, contests: Contest[]) {
+  const { plan } = session;
+  const room = freshId();
+  const random = session.random(`season${season}`);
+  const viewers = Array.from({ length: Math.ceil(plan.viewers / plan.battles) }, (_, number) => {
+    const token = session.token({ role: "viewer", room: `${room}-${number % 2}` });
+    return new Viewer(session, `viewer${season}.${number}`, token, number % 2);
+  });
+  const rounds = plan.codec === "h264" ? 1 : Math.max(2, Math.round(plan.seconds / ROUND_S));
+  const seconds = plan.seconds / rounds;
+  const endings: Ending[] = ["end", "timer", "take-down", "close"];
+  const finishing = [];
+  let last: Contest | undefined;
+  for (let round = 0; round < rounds; round++) {
+    const contest = new Contest(
+      session,
+      `battle${season}.${round}`,
+      room,
+      seconds,
+      endings[(season * 2 + round) % endings.length],
+    );
+    await contest.create();
+    contests.push(contest);
+    finishing.push(last?.finish(contest.battle));
+    for (const viewer of viewers) viewer.watch(contest);
+    await sleep(Math.max(0, closeAt - (rounds - round - 1) * seconds * 1000 - 2000 - now()));
+    const storm = random.pick(contest.layouts);
+    for (const viewer of viewers) viewer.switchTo(contest.battle, storm);
+    await sleep(2000);
+    last = contest;
+  }
+  await Promise.all([...finishing, last?.finish(null)]);
+  await until(() => viewers.every((viewer) => viewer.done));
+  for (const viewer of viewers) {
+    if (!viewer.done)
+      session.record.add("failure", { what: `${viewer.client} still waits for a run's end or a verdict` });
+    viewer.stop();
+  }
+}

@@ -1,0 +1,79 @@
+// The seeded schedule. Each role fails by itself, so the faults of different roles overlap.
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Session } from "../clients/session.ts";
+import { now } from "../record.ts";
+import type { Action, Node } from "./node.ts";
+
+const TALLY_OUTAGE_MS = 6000;
+
+async function strike(session: Session, victims: Node[], action: Action, ms: number, outage?: "tally" | "all") {
+  await Promise.all(victims.map((node) => node.harm(action)));
+  const from = now();
+  await sleep(ms);
+  if (outage) session.record.add("outage", { of: outage, from });
+  await Promise.all(victims.map((node) => node.heal(action)));
+  // Until then a member may still be old or empty, and counts against its cell's minority.
+  await Promise.all(victims.map((node) => node.awaitReady()));
+}
+
+export const killEverything = (session: Session, nodes: Node[], ms: number) =>
+  strike(session, nodes, "kill", ms, "all");
+
+async function busiest(nodes: Node[], battle: string) {
+  const loads = await Promise.all(nodes.map((node) => node.loadOf(battle)));
+  return nodes[loads.indexOf(Math.max(...loads))];
+}
+
+async function troubleRole(session: Session, nodes: Node[], stopAt: number, newestBattle: () => string) {
+  const { role } = nodes[0];
+  const { faults } = session.plan;
+  const random = session.random(`${role} faults`);
+  const hasDisk = role === "stage" || role === "tally";
+  const kinds: Action[] = hasDisk ? ["kill", "pause", "cut", "old disk", "empty disk"] : ["kill", "pause", "cut"];
+  const actions = faults === "mixer" ? (["kill"] as const) : random.shuffled(kinds);
+  const minority = Math.floor((nodes.length - 1) / 2);
+  for (let turn = 0; ; turn++) {
+    await sleep(hasDisk ? random.between(1000, 3000) : random.between(2000, 5000));
+    const ms = random.between(300, 3000);
+    const order = random.shuffled(nodes);
+    if (now() + ms > stopAt) return;
+    if (role === "tally" && faults === "all" && turn % 8 === 1) {
+      await strike(
+        session,
+        order.slice(minority),
+        random.pick(["kill", "pause", "cut"] as const),
+        TALLY_OUTAGE_MS,
+        "tally",
+      );
+      continue;
+    }
+    const victims =
+      role === "mixer"
+        ? [await busiest(nodes, newestBattle())]
+        : order.slice(0, hasDisk ? 1 + random.below(minority) : 1);
+    await strike(session, victims, actions[turn % actions.length], ms);
+  }
+}
+
+export async function playFaults(session: Session, nodes: Node[], closeAt: number, newestBattle: () => string) {
+  const { faults } = session.plan;
+  const roles = { all: nodes, minority: nodes, mixer: nodes.filter((node) => node.role === "mixer"), none: [] }[
+    faults
+  ].map((node) => node.role);
+  const random = session.random("finale");
+  const blackoutAt = closeAt + random.between(-1500, 300);
+  const stopAt = faults === "all" ? blackoutAt - 500 : closeAt + 3000;
+  await Promise.all(
+    [...new Set(roles)].map((role) =>
+      troubleRole(
+        session,
+        nodes.filter((node) => node.role === role),
+        stopAt,
+        newestBattle,
+      ),
+    ),
+  );
+  if (faults !== "all") return;
+  await sleep(Math.max(0, blackoutAt - now()));
+  await killEverything(session, nodes, random.between(500, 2000));
+}

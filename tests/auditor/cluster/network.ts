@@ -1,0 +1,43 @@
+// The auditor's cluster lives in namespaces of its own. So its ports are free, its firewall rules touch nothing
+// else, and its processes end with it.
+import { execFile, spawnSync } from "node:child_process";
+import { readlinkSync } from "node:fs";
+import { promisify } from "node:util";
+
+export const run = promisify(execFile);
+
+const currentNetwork = () => readlinkSync("/proc/self/ns/net");
+
+/** True only in the process that `rerunInPrivate` started. */
+export const isPrivate = () =>
+  process.pid === 1 && ![undefined, currentNetwork()].includes(process.env.AUDITOR_OUTER_NETWORK);
+
+/** Runs this program again in new namespaces, and gives its exit status. */
+export function rerunInPrivate() {
+  const command = [process.execPath, ...process.execArgv, ...process.argv.slice(1)];
+  const env = { ...process.env, AUDITOR_OUTER_NETWORK: currentNetwork() };
+  const { status, error } = spawnSync("unshare", ["--map-root-user", "--net", "--pid", "--kill-child", ...command], {
+    stdio: "inherit",
+    env,
+  });
+  if (error) throw error;
+  return status ?? 1;
+}
+
+export class Network {
+  static async open() {
+    if (!isPrivate()) throw new Error("the auditor changes only a network of its own");
+    await run("ip", ["link", "set", "lo", "up"]);
+    // Dropping on input gives the sender no error.
+    await run("nft", [
+      `table ip auditor { set cut { type ipv4_addr; }; chain input { type filter hook input priority 0;
+      ip saddr @cut drop; ip daddr @cut drop; }; }`,
+    ]);
+    return new Network();
+  }
+
+  private constructor() {}
+
+  cut = (address: string) => run("nft", [`add element ip auditor cut { ${address} }`]);
+  heal = (address: string) => run("nft", [`delete element ip auditor cut { ${address} }`]);
+}

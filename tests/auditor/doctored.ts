@@ -1,0 +1,187 @@
+// Ways to falsify a real record. Each must make the check that it is listed under fail.
+import assert from "node:assert/strict";
+import { deliveries } from "./checks/runs.ts";
+import type { History } from "./history.ts";
+import type { Entry, Kind } from "./record.ts";
+import { Flag, Phase, Tile } from "./wire.ts";
+
+function some<T>(item: T | undefined): T {
+  assert.ok(item, "the record has nothing of this kind to doctor");
+  return item;
+}
+
+type Doctor = (record: History) => unknown;
+
+/** Changes every entry of a kind that is chosen. */
+const each =
+  <K extends Kind>(
+    kind: K,
+    change: (entry: Entry<K>, record: History) => unknown,
+    chosen = (_: Entry<K>) => true,
+  ): Doctor =>
+  (record) =>
+    record
+      .all(kind)
+      .filter(chosen)
+      .map((entry) => change(entry, record));
+
+/** Sets fields of the first entry of a kind that is chosen. */
+const set =
+  <K extends Kind>(kind: K, fields: Partial<Entry<K>>, chosen = (_: Entry<K>) => true): Doctor =>
+  (record) =>
+    Object.assign(some(record.all(kind).find(chosen)), fields);
+
+const drop = (record: History, entry?: Entry) => record.entries.splice(record.entries.indexOf(some(entry)), 1);
+const repeat = (record: History, entry?: Entry) =>
+  record.entries.splice(record.entries.indexOf(some(entry)), 0, some(entry));
+const delivered = (record: History) => [...deliveries(record)];
+const middle = <T>(items: T[]) => some(items[items.length >> 1]);
+const taken = (answer: { code: string }) => answer.code === "ok";
+const firstTile = (record: History, state: number) =>
+  some(
+    record
+      .all("content")
+      .flatMap(({ frames }) => frames[0].tiles)
+      .find((tile) => tile.state === state),
+  );
+
+export const DOCTORED: Record<string, Record<string, Doctor>> = {
+  votes: {
+    "a final that is one point short": (record) =>
+      Object.assign(some([...record.finals.values()][0]).hosts[0], {
+        points: ([...record.finals.values()][0].hosts[0].points ?? 0) - 1,
+      }),
+    "a final with a vote that nobody was told is saved": each("verdict", (answer) =>
+      Object.assign(answer, { verdict: "closed" }),
+    ),
+  },
+  verdicts: {
+    "closed before the close": set("verdict", { verdict: "closed" }),
+    "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
+  },
+  first_choice: {
+    "a repeat that counts for another host": set(
+      "verdict",
+      { host: 5 },
+      ({ verdict }) => verdict === "already_counted",
+    ),
+    "a repeat that counts again": each(
+      "verdict",
+      (answer) => Object.assign(answer, { verdict: "counted" }),
+      ({ verdict }) => verdict === "already_counted",
+    ),
+  },
+  final_fixed: {
+    "a final that changes": (record) =>
+      some(record.all("answer").findLast(({ call }) => call === "read")).body.hosts.pop(),
+    "a result picture with other counts": each(
+      "content",
+      ({ cut }) => cut.counts[0]--,
+      ({ cut }) => cut.phase === Phase.result,
+    ),
+  },
+  bar_monotonic: {
+    "a bar that falls": (record) =>
+      some(record.all("content").findLast(({ cut }) => cut.counts[0] > 0)).cut.counts.fill(0),
+    "a bar ahead of the votes": each("vote", (vote) => Object.assign(vote, { at: vote.at + 3000 })),
+  },
+  bar_fresh: { "a bar 3.1 s late": each("verdict", (answer) => Object.assign(answer, { at: answer.at - 3100 })) },
+  no_majority: {
+    "an acknowledgement with no majority": each("outage", (outage) => Object.assign(outage, { at: outage.at + 5000 })),
+    "a frozen bar that does not say so": each("content", ({ cut }) =>
+      Object.assign(cut, { flags: cut.flags & ~Flag.stale }),
+    ),
+  },
+  gapless: {
+    "a missing segment": (record) =>
+      drop(record, some(delivered(record).find((d, i, all) => d.before && all[i + 1]?.before)).entry),
+    "a repeated segment": (record) => repeat(record, middle(record.all("segment"))),
+  },
+  resume: {
+    "a resumed run that skips": (record) => some(delivered(record).find(({ resumed }) => resumed)).content.cut.index++,
+  },
+  join: { "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })) },
+  run_end: {
+    "a run that the system ends": set("runEnded", { code: "out_of_window" }),
+    "an end before the last segment": each("content", ({ cut }) => Object.assign(cut, { flags: 0 })),
+  },
+  hold: {
+    "a healthy edge that falls silent": each("lost", (lost) =>
+      Object.assign(lost, { cause: "silent", at: lost.at + 900 }),
+    ),
+  },
+  switch: { "a switch that takes over 2 s": each("tap", (tap) => Object.assign(tap, { at: tap.at - 2000 })) },
+  switch_effect: {
+    "a switch to another layout": each("switch", (sent) => Object.assign(sent, { layout: { focus: 36, size: 0 } })),
+  },
+  switch_answers: {
+    "two answers": (record) => repeat(record, record.all("switched").find(taken)),
+    "no answer": each("switched", (answer, record) => drop(record, answer), taken),
+  },
+  identical: { "a mixer with other bytes": set("copy", { hash: "other" }) },
+  one_timeline: {
+    "layouts with different cuts": each("content", ({ cut, layout }) => Object.assign(cut, { cutMs: layout.size })),
+  },
+  frames: {
+    "a frame of another layout": (record) => middle(record.all("content")).frames[1].layout.focus++,
+    "a bad checksum": (record) => Object.assign(middle(record.all("content")).frames[1], { intact: false }),
+    "another host in a tile": (record) => firstTile(record, Tile.live).host++,
+  },
+  tiles: {
+    "a frame that no host sent": (record) => Object.assign(firstTile(record, Tile.live), { source: "1/1" }),
+    "chunks out of order": each("chunk", (chunk) => Object.assign(chunk, { at: -chunk.at })),
+  },
+  chunk_answers: {
+    "a damaged chunk that is saved": set("chunkAnswer", { code: "ok" }, ({ code }) => code === "bad_chunk"),
+  },
+  displaced: {
+    "a displaced feed in the picture": each("chunk", (chunk) => Object.assign(chunk, { flaw: "displaced" })),
+  },
+  bitrate: {
+    "a fifth more than the bitrate": each("segment", (entry, record) => {
+      const received = record.links.get(entry.link)?.findLast(({ kind, at }) => kind === "received" && at <= entry.at);
+      Object.assign(some(received), { bytes: 1.2 * 500 * record.bytesPerMs(record.content(entry.hash)) });
+    }),
+    "one burst": (record) =>
+      Object.assign(middle(record.all("received").filter(({ client }) => client.startsWith("viewer"))), {
+        bytes: 500_000,
+      }),
+  },
+  segment_size: { "a segment over its cap": set("content", { bytes: 20_000 }) },
+  create: {
+    "a repeated create that starts afresh": (record) =>
+      some(record.all("answer").findLast(({ call }) => call === "create")).body.created_ms++,
+  },
+  roster: {
+    "a blanked host in the picture": (record) => Object.assign(firstTile(record, Tile.blanked), { state: Tile.live }),
+    "a change that misses the next cut": each("content", ({ cut }) => cut.version--),
+  },
+  take_down: {
+    "a picture after the take-down": each("answer", ({ body }) => Object.assign(body, { newest_index: 0 })),
+  },
+  refusals: { "bad input that is accepted": set("probe", { got: "200" }) },
+  webhook: {
+    "a wrong signature": set("webhook", { signature: "v1=00" }),
+    "a failed post that is not repeated": each(
+      "webhook",
+      (post, record) => drop(record, post),
+      ({ accepted }) => accepted,
+    ),
+  },
+  restart: {
+    "a result that a restart changes": each(
+      "answer",
+      ({ body }) => body.hosts.pop(),
+      ({ call }) => call === "read after restart",
+    ),
+  },
+  progress: { "a node that never returns": set("ready", { ready: false }) },
+  video: {
+    "a fragment that is cut short": (record) =>
+      Object.assign(record.all("content")[0], { fragment: record.all("content")[0].fragment.slice(0, 400) }),
+    "the wrong host in the big tile": each("content", ({ layout }) =>
+      Object.assign(layout, { focus: 3 - layout.focus }),
+    ),
+    "a wrong timestamp": each("content", ({ cut }) => cut.index++),
+  },
+};

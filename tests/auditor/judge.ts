@@ -1,0 +1,59 @@
+import { barChecks } from "./checks/bar.ts";
+import { battleChecks } from "./checks/battles.ts";
+import { bitrateChecks } from "./checks/bitrate.ts";
+import { pictureChecks } from "./checks/pictures.ts";
+import { runChecks } from "./checks/runs.ts";
+import { switchChecks } from "./checks/switches.ts";
+import { videoChecks } from "./checks/video.ts";
+import { voteChecks } from "./checks/votes.ts";
+import { type Check, History } from "./history.ts";
+import type { Entry } from "./record.ts";
+
+export const CHECKS: Record<string, Check> = {
+  ...voteChecks,
+  ...barChecks,
+  ...runChecks,
+  ...switchChecks,
+  ...pictureChecks,
+  ...videoChecks,
+  ...bitrateChecks,
+  ...battleChecks,
+};
+
+const EXAMPLES = 3;
+
+export type Finding = { promise: string; checked: number; violations: number; examples: string[] };
+
+export function judge(entries: Entry[], promises = Object.keys(CHECKS)): Finding[] {
+  const history = new History(entries);
+  return promises
+    .filter((promise) => CHECKS[promise].applies?.(history.plan) ?? true)
+    .map((promise) => {
+      const finding: Finding = { promise, checked: 0, violations: 0, examples: [] };
+      CHECKS[promise].run(history, (holds, at, evidence) => {
+        finding.checked++;
+        if (holds || ++finding.violations > EXAMPLES) return;
+        const load =
+          history
+            .all("stall")
+            .findLast((stall) => stall.at < at)
+            ?.loadAverage.toFixed(0) ?? "unknown";
+        finding.examples.push(
+          `at ${((at - history.plan.at) / 1000).toFixed(2)} s, load average ${load}: ${JSON.stringify(evidence)}`,
+        );
+      });
+      return finding;
+    });
+}
+
+export function report(findings: Finding[]) {
+  const kept = ({ checked, violations }: Finding) => checked > 0 && violations === 0;
+  const row = (name: string, checked: unknown, violations: unknown) =>
+    `${name.padEnd(18)}${String(checked).padStart(9)}${String(violations).padStart(12)}`;
+  const lines = findings.flatMap(({ promise, checked, violations, examples }) => [
+    row(promise, checked, violations) + (checked ? "" : "  NOT CHECKED"),
+    ...examples.map((example) => `    ${example}`),
+  ]);
+  const passed = findings.every(kept);
+  return { passed, text: [row("promise", "checked", "violations"), ...lines, passed ? "PASSED" : "FAILED"].join("\n") };
+}

@@ -1,0 +1,100 @@
+import { randomInt } from "node:crypto";
+import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { parseArgs } from "node:util";
+import { isPrivate, rerunInPrivate } from "./cluster/network.ts";
+import { judge, report } from "./judge.ts";
+import { play } from "./play.ts";
+import { type Plan, readRecord } from "./record.ts";
+
+const USAGE = `Usage: npm run audit -- [OPTIONS]
+  --seed N         Of the faults and the clients' choices; a fresh one by default
+  --seconds N      Until the last battles close (60)
+  --viewers N      In all (60)
+  --battles N      At a time (3)
+  --cell-size 3|5
+  --codec synthetic|h264
+  --faults all|minority|mixer|none
+  --fleet FILE     Audit this running fleet, with no faults
+  --out FOLDER     A new folder for the record and the nodes' logs. Without it, only a failed run's are kept
+  --check RECORD   Only judge this record`;
+
+function refuse(cause: string): never {
+  console.error(`${cause}\n${USAGE}`);
+  process.exit(2);
+}
+
+function readOptions() {
+  const type = "string";
+  try {
+    return parseArgs({
+      options: {
+        seed: { type },
+        seconds: { type },
+        viewers: { type },
+        battles: { type },
+        "cell-size": { type },
+        codec: { type },
+        faults: { type },
+        fleet: { type },
+        out: { type },
+        check: { type },
+        help: { type: "boolean" },
+      },
+    }).values;
+  } catch (error) {
+    refuse(String(error));
+  }
+}
+
+const options = readOptions();
+
+function whole(name: "seed" | "seconds" | "viewers" | "battles", usual: number, least: number) {
+  const value = Number(options[name] ?? usual);
+  return Number.isInteger(value) && value >= least
+    ? value
+    : refuse(`--${name} takes a whole number of at least ${least}`);
+}
+
+function oneOf<T extends string>(name: "cell-size" | "codec" | "faults", ...choices: T[]) {
+  return (
+    choices.find((choice) => choice === (options[name] ?? choices[0])) ??
+    refuse(`--${name} takes ${choices.join(" or ")}`)
+  );
+}
+
+async function check(path: string) {
+  const { text, passed } = report(judge(await readRecord(path)));
+  console.log(text);
+  return passed;
+}
+
+async function main() {
+  if (options.help) {
+    console.log(USAGE);
+    return 0;
+  }
+  if (options.check) return (await check(options.check)) ? 0 : 1;
+  const plan: Plan = {
+    seed: whole("seed", randomInt(1e9), 0),
+    seconds: whole("seconds", 60, 10),
+    viewers: whole("viewers", 60, 1),
+    battles: whole("battles", 3, 1),
+    cellSize: Number(oneOf("cell-size", "3", "5")),
+    codec: oneOf("codec", "synthetic", "h264"),
+    faults: options.fleet ? oneOf("faults", "none") : oneOf("faults", "all", "minority", "mixer", "none"),
+    fleet: options.fleet,
+  };
+  if (!plan.fleet && !isPrivate()) return rerunInPrivate();
+  for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+  if (options.out) mkdirSync(options.out);
+  const folder = options.out ?? mkdtempSync(join(tmpdir(), "duelcast-audit-"));
+  console.log(JSON.stringify(plan));
+  const passed = await check(await play(plan, folder));
+  if (passed && !options.out) rmSync(folder, { recursive: true });
+  else console.log(`The record and the logs are in ${folder}`);
+  return passed ? 0 : 1;
+}
+
+process.exit(await main());

@@ -1,0 +1,132 @@
+// The record: all that passes from the clients to the checker. One JSON object a line, with times in ms since 1970.
+import { once } from "node:events";
+import { createReadStream, createWriteStream } from "node:fs";
+import { loadavg } from "node:os";
+import { createInterface } from "node:readline";
+import type { Layout, Segment } from "./wire.ts";
+
+export type Plan = {
+  seed: number;
+  seconds: number;
+  viewers: number;
+  /** Battles that run side by side. */
+  battles: number;
+  cellSize: number;
+  codec: "synthetic" | "h264";
+  faults: "all" | "minority" | "mixer" | "none";
+  /** The fleet file of a running fleet, which the auditor does not control. */
+  fleet?: string;
+};
+
+export type Media = { codec: string; segment_ms: number; fps: number; rungs_kbit: number[] };
+export type Spec = {
+  hosts: { id: string; name: string; room: string }[];
+  voting_s: number;
+  result_s: number;
+  reference: string;
+  media: Media;
+};
+export type Battle = {
+  id: string;
+  version: number;
+  phase: string;
+  outcome: string;
+  reference: string;
+  created_ms: number;
+  newest_index: number | null;
+  hosts: {
+    id: string;
+    number: number;
+    seat: number | null;
+    blanked: boolean;
+    removed: boolean;
+    points?: number;
+    free_points?: number;
+    gift_points?: number;
+  }[];
+};
+export type Ballot = { ballot: number; battle: string; id: string; host: number; gift: number };
+
+type OnLink = { client: string; link: number };
+type Fields = {
+  plan: Plan;
+  finished: object;
+  /** The auditor's own event loop did not run. */
+  stall: { from: number; loadAverage: number };
+  fault: { node: string; action: string };
+  healed: { node: string };
+  ready: { node: string; ready: boolean };
+  crashed: { node: string; cause: string };
+  /** From when it was complete until its repair began. */
+  outage: { of: "tally" | "all"; from: number };
+  creating: { battle: string; spec: Spec };
+  ending: { battle: string; how: string; next: string | null };
+  answer: { call: string; battle: string; host?: string; sentAt: number; body: Battle };
+  /** A call that had to succeed, and did not. */
+  failure: { what: string };
+  probe: { what: string; expected: string; got: string };
+  webhook: { body: string; timestamp: string; signature: string; expectedSignature: string; accepted: boolean };
+  vote: Ballot & { via: string };
+  verdict: { ballot: number; verdict: string; host: number };
+  content: Segment & { battle: string; hash: string; bytes: number };
+  copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
+  init: { battle: string; size: number; data: string };
+  connected: OnLink & { edge: string };
+  received: OnLink & { bytes: number };
+  lost: OnLink & { cause: string };
+  join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
+  joinAnswer: OnLink & { request: number; code: string; layout?: Layout };
+  segment: OnLink & { hash: string };
+  runEnded: OnLink & { battle: string; code: string; next: string | null };
+  tap: { client: string; tap: number; layout: Layout };
+  switch: OnLink & { tap: number; layout: Layout };
+  switched: OnLink & { tap: number; code: string };
+  /** The viewer refused its own tap. */
+  gaveUp: { client: string; tap: number };
+  chunk: OnLink & {
+    battle: string;
+    host: number;
+    number: number;
+    sources: string[];
+    flaw: "none" | "damaged" | "other tile" | "displaced";
+  };
+  chunkAnswer: OnLink & { number: number; code: string };
+  displaced: OnLink & { goodbye: string };
+};
+
+export type Kind = keyof Fields;
+export type Entry<K extends Kind = Kind> = { [Each in K]: { kind: Each; at: number } & Fields[Each] }[K];
+
+export const now = () => performance.timeOrigin + performance.now();
+
+const PULSE_MS = 10;
+const LEAST_STALL_MS = 40;
+
+export class Recorder {
+  #file;
+  #pulse;
+
+  constructor(path: string) {
+    this.#file = createWriteStream(path);
+    let last = now();
+    this.#pulse = setInterval(() => {
+      if (now() - last > LEAST_STALL_MS) this.add("stall", { from: last, loadAverage: loadavg()[0] });
+      last = now();
+    }, PULSE_MS);
+  }
+
+  add<K extends Kind>(kind: K, fields: Fields[K]) {
+    if (!this.#file.writableEnded) this.#file.write(`${JSON.stringify({ kind, at: now(), ...fields })}\n`);
+  }
+
+  async close() {
+    clearInterval(this.#pulse);
+    await once(this.#file.end(), "close");
+  }
+}
+
+export async function readRecord(path: string) {
+  const entries: Entry[] = [];
+  for await (const line of createInterface(createReadStream(path))) entries.push(JSON.parse(line));
+  return entries;
+}
