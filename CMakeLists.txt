@@ -39,6 +39,7 @@ include(packaging/install.cmake)
 file(GLOB bench_common_sources CONFIGURE_DEPENDS bench/common/*.cpp)
 add_library(bench_common STATIC EXCLUDE_FROM_ALL ${bench_common_sources})
 target_include_directories(bench_common PUBLIC bench)
+target_compile_definitions(bench_common PRIVATE DUELCAST_SOURCE="${PROJECT_SOURCE_DIR}")
 target_link_libraries(bench_common PUBLIC duelcast_core)
 
 # Each folder of bench/ with a main.cpp becomes FOLDER_bench, which its run script builds.

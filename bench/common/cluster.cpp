@@ -9,12 +9,12 @@ namespace {
 
 constexpr size_t kOpenCalls = 32;
 
+}  // namespace
+
 std::filesystem::path binary() {
   const char* named = std::getenv("DUELCAST_BINARY");
   return named != nullptr ? named : std::filesystem::canonical("/proc/self/exe").replace_filename("duelcast");
 }
-
-}  // namespace
 
 Cluster::Cluster(const FleetShape& shape, const Settings& settings)
     : folder_(std::filesystem::absolute(fmt::format("cluster-{:x}", tools::random_number()))),

@@ -6,10 +6,12 @@
 
 namespace duelcast::bench {
 
+// The `duelcast` that lies beside this program, or the one that $DUELCAST_BINARY names.
+std::filesystem::path binary();
+
 class Cluster {
  public:
-  // Runs the `duelcast` that lies beside this program, or the one that $DUELCAST_BINARY names, in a new
-  // folder under the current one.
+  // Runs in a new folder under the current one.
   explicit Cluster(const FleetShape& shape, const Settings& settings = {});
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;

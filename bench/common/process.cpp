@@ -8,6 +8,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 
+#include "server/admin_client.h"
+
 namespace duelcast::bench {
 
 double cpu_s_of(pid_t pid) {
@@ -25,6 +27,16 @@ uint16_t free_port() {
   return ip::tcp::acceptor(io, {ip::address_v4::loopback(), 0}).local_endpoint().port();
 }
 
+void wait_for_port(uint16_t port) {
+  repeat_until_done(10s, [port]() -> std::string {
+    namespace ip = boost::asio::ip;
+    boost::asio::io_context io;
+    boost::system::error_code error;
+    std::ignore = ip::tcp::socket(io).connect({ip::address_v4::loopback(), port}, error);
+    return error ? "a peer does not listen: " + error.message() : "";
+  });
+}
+
 Process::Process(std::vector<std::string> command) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
@@ -38,6 +50,11 @@ Process::Process(std::vector<std::string> command) {
   execvp(arguments[0], arguments.data());
   std::perror(arguments[0]);
   _exit(127);
+}
+
+bool Process::running() const {
+  siginfo_t ended{};
+  return waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid == 0;
 }
 
 Process::~Process() {

@@ -13,6 +13,8 @@ namespace duelcast::bench {
 double cpu_s_of(pid_t pid);
 // A port that is free on 127.0.0.1.
 uint16_t free_port();
+// Throws unless something soon listens there.
+void wait_for_port(uint16_t port);
 
 // A program found on the PATH, which writes to standard error. It is killed with this object, or with the
 // thread that made it.
@@ -24,6 +26,7 @@ class Process {
   ~Process();
 
   pid_t pid() const { return pid_; }
+  bool running() const;
 
  private:
   pid_t pid_ = 0;

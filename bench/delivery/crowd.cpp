@@ -1,0 +1,156 @@
+#include "crowd.h"
+
+#include <sys/epoll.h>
+
+#include <deque>
+
+#include "base/hash.h"
+#include "client/net/network.h"
+#include "client/net/stream.h"
+#include "front/descriptor.h"
+#include "load/random.h"
+#include "media/synthetic/frames.h"
+#include "media/tracks.h"
+#include "tools/gateway.h"
+
+namespace duelcast::bench {
+namespace {
+
+constexpr size_t kThreads = 4;
+constexpr Duration kArrival = 2s;
+constexpr Duration kPollEvery = 2ms;
+
+void require(bool holds, const char* problem) {
+  if (!holds) throw std::runtime_error(problem);
+}
+
+// The first copy of a segment is verified frame by frame, and the others must have its hash.
+class Inspector {
+ public:
+  explicit Inspector(const Media& media) : media_(media) {}
+
+  Index inspect(Layout expected, std::string_view segment) {
+    wire::Reader reader(segment);
+    require(reader.get<uint8_t>() == Segment::kType, "a viewer got something other than a segment");
+    require(reader.get<Layout>() == expected, "a segment has the wrong layout");
+    const auto index = reader.get<Index>();
+    const uint64_t hash = hash64(segment);
+    const auto [known, added] = hashes_.try_emplace({expected, index}, hash);
+    require(known->second == hash, "two copies of a segment differ");
+    if (added) {
+      const auto whole = wire::decode<Segment>(Bytes::copy(segment.substr(1)));
+      synthetic::verify_mixed_track(media_, expected, whole.header, whole.tracks.at(0).data.view(),
+                                    [](const synthetic::MixedFrame& /*frame*/) {});
+    }
+    return index;
+  }
+
+ private:
+  Media media_;
+  absl::flat_hash_map<std::pair<Layout, Index>, uint64_t> hashes_;
+};
+
+}  // namespace
+
+class Crowd::Thread {
+ public:
+  Thread(Crowd& crowd, Service service, std::vector<Layout> layouts)
+      : crowd_(crowd),
+        service_(std::move(service)),
+        layouts_(std::move(layouts)),
+        inspector_(service_.media) {}
+
+  void run() {
+    const Time start = client::steady_now();
+    while (!crowd_.stopping_) {
+      const Time now = client::steady_now();
+      while (viewers_.size() < layouts_.size() &&
+             start + kArrival * viewers_.size() / layouts_.size() <= now) {
+        connect(now);
+      }
+      for (; !ticks_.empty() && ticks_.begin()->first <= now;) {
+        auto tick = ticks_.extract(ticks_.begin());
+        tick.mapped()->talk->tick(*tick.mapped());
+        tick.key() += service_.media.segment();
+        ticks_.insert(std::move(tick));
+      }
+      if (!read()) std::this_thread::sleep_for(kPollEvery);
+    }
+  }
+
+ private:
+  struct Viewer : Talk::Line {
+    Viewer(Thread& thread, Layout layout)
+        : thread(thread),
+          layout(layout),
+          stream({.endpoint = thread.service_.endpoint}, thread.no_tls_, {.spread = tools::random_number()}),
+          talk(thread.service_.talk(layout)) {}
+
+    void send(std::string_view bytes) override {
+      require(stream.write(bytes) == bytes.size(), "a viewer could not send");
+    }
+    void got_segment(std::string_view segment) override {
+      const Index index = thread.inspector_.inspect(layout, segment);
+      require(std::exchange(next, index + 1).value_or(index) == index, "a run has a gap");
+      ++thread.crowd_.segments_;
+    }
+
+    Thread& thread;
+    Layout layout;
+    client::Stream stream;
+    std::unique_ptr<Talk> talk;
+    std::optional<Index> next;
+  };
+
+  void connect(Time now) {
+    Viewer& viewer = viewers_.emplace_back(*this, layouts_[viewers_.size()]);
+    epoll_event event{EPOLLIN, {&viewer}};
+    require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, viewer.stream.descriptor(), &event) == 0, "epoll is full");
+    ticks_.emplace(now + kPollEvery, &viewer);
+  }
+
+  // Returns whether more may be waiting.
+  bool read() {
+    std::array<epoll_event, 256> events;
+    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    for (int i = 0; i < count; ++i) {
+      Viewer& viewer = *static_cast<Viewer*>(events[i].data.ptr);
+      const std::optional<size_t> size = viewer.stream.read(buffer_);
+      require(size.has_value(), "a viewer lost its connection");
+      viewer.talk->received(viewer, std::span(buffer_).first(*size));
+    }
+    return count == std::ssize(events);
+  }
+
+  Crowd& crowd_;
+  Service service_;
+  std::vector<Layout> layouts_;
+  Inspector inspector_;
+  boost::asio::ssl::context no_tls_{boost::asio::ssl::context::tls_client};
+  front::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::deque<Viewer> viewers_;
+  std::multimap<Time, Viewer*> ticks_;
+  std::vector<char> buffer_ = std::vector<char>(256 * 1024);
+};
+
+Crowd::Crowd(const Service& service, size_t viewers) {
+  const load::Odds odds = load::Odds::skewed(kRenditions, 1.0);
+  load::Random random(tools::random_number());
+  std::array<std::vector<Layout>, kThreads> layouts;
+  for (size_t i = 0; i < viewers; ++i) {
+    layouts[i % kThreads].push_back(layout_of(i < kRenditions ? i : odds.draw(random)));
+  }
+  for (const std::vector<Layout>& share : layouts) {
+    threads_.push_back(
+        std::async(std::launch::async, [this, service, share] { Thread(*this, service, share).run(); }));
+  }
+}
+
+uint64_t Crowd::segments() {
+  for (std::future<void>& thread : threads_) {
+    if (thread.wait_for(0s) == std::future_status::ready) thread.get();
+  }
+  return segments_;
+}
+
+}  // namespace duelcast::bench

@@ -1,0 +1,62 @@
+// The viewers of every side: raw sockets on a few threads, which poll and never sleep on a socket. On
+// loopback a sender would otherwise pay for waking them.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <future>
+
+#include "model/media.h"
+
+namespace duelcast::bench {
+
+inline constexpr size_t kViewers = 10'000;
+inline constexpr size_t kRenditions = 50;
+
+// All on the top rung.
+constexpr Layout layout_of(size_t rendition) {
+  return {static_cast<Focus>(rendition / 2), static_cast<Size>(rendition % 2 * kRungs + kRungs - 1)};
+}
+
+// One connection's side of a protocol. It throws at anything unexpected.
+class Talk {
+ public:
+  class Line {
+   public:
+    virtual ~Line() = default;
+    virtual void send(std::string_view bytes) = 0;
+    virtual void got_segment(std::string_view segment) = 0;
+  };
+
+  virtual ~Talk() = default;
+  // Once the connection is open, and then once in every segment duration.
+  virtual void tick(Line& line) = 0;
+  virtual void received(Line& line, std::span<char> bytes) = 0;
+};
+
+struct Service {
+  boost::asio::ip::tcp::endpoint endpoint;
+  Media media;
+  // Any thread may call it.
+  std::function<std::unique_ptr<Talk>(Layout)> talk;
+};
+
+// Checks that every viewer gets a gapless run of whole, valid segments in its layout.
+class Crowd {
+ public:
+  // Connects over two seconds. Every rendition gets one viewer, and the rest are skewed.
+  Crowd(const Service& service, size_t viewers);
+  ~Crowd() { stopping_ = true; }
+
+  // Throws if a viewer has met a wrong answer.
+  uint64_t segments();
+
+ private:
+  class Thread;
+
+  std::atomic<bool> stopping_ = false;
+  std::atomic<uint64_t> segments_ = 0;
+  std::vector<std::future<void>> threads_;
+};
+
+}  // namespace duelcast::bench
