@@ -83,13 +83,6 @@ export class History {
   /** The length of a span, less the auditor's own stalls. */
   elapsedMs = (from: number, to: number) => to - from - this.stalledMs(from, to);
 
-  /** The earliest that something read at `at` can have arrived. */
-  arrival(at: number) {
-    // A stall's backlog is read in the few turns of the event loop that follow it.
-    const stall = this.#stalls.findLast((each) => each.from < at);
-    return stall && at - stall.at < 40 ? stall.from : at;
-  }
-
   edgeOf(link: number) {
     return need(this.links, link).find((entry) => entry.kind === "connected")?.edge;
   }

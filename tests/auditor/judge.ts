@@ -6,7 +6,7 @@ import { runChecks } from "./checks/runs.ts";
 import { switchChecks } from "./checks/switches.ts";
 import { videoChecks } from "./checks/video.ts";
 import { voteChecks } from "./checks/votes.ts";
-import { type Check, History } from "./history.ts";
+import { type Check, groupBy, History } from "./history.ts";
 import type { Entry } from "./record.ts";
 
 export const CHECKS: Record<string, Check> = {
@@ -56,4 +56,17 @@ export function report(findings: Finding[]) {
   ]);
   const passed = findings.every(kept);
   return { passed, text: [row("promise", "checked", "violations"), ...lines, passed ? "PASSED" : "FAILED"].join("\n") };
+}
+
+/** What the run held, and how much of it the auditor's own stalls hid from the checks of time. */
+export function summarise(entries: Entry[]) {
+  const history = new History(entries);
+  const [from, to] = [history.plan.at, entries[entries.length - 1].at];
+  const counts = (names: string[]) =>
+    [...groupBy(names.sort(), (name) => name)].map(([name, all]) => `${name} ${all.length}`).join(", ");
+  return [
+    `Faults: ${counts(history.all("fault").map(({ action }) => action)) || "none"}`,
+    `Switches: ${counts([...history.all("switched").map(({ code }) => code), ...history.all("gaveUp").map(() => "given up")])}`,
+    `The auditor itself stalled for ${(history.stalledMs(from, to) / 1000).toFixed(1)} s of ${((to - from) / 1000).toFixed(1)} s`,
+  ].join("\n");
 }

@@ -4,7 +4,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { isPrivate, rerunInPrivate } from "./cluster/network.ts";
-import { judge, report } from "./judge.ts";
+import { judge, report, summarise } from "./judge.ts";
 import { play } from "./play.ts";
 import { type Plan, readRecord } from "./record.ts";
 
@@ -65,8 +65,9 @@ function oneOf<T extends string>(name: "cell-size" | "codec" | "faults", ...choi
 }
 
 async function check(path: string) {
-  const { text, passed } = report(judge(await readRecord(path)));
-  console.log(text);
+  const entries = await readRecord(path);
+  const { text, passed } = report(judge(entries));
+  console.log(`${summarise(entries)}\n${text}`);
   return passed;
 }
 

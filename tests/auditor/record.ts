@@ -72,7 +72,8 @@ type Fields = {
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
   init: { battle: string; size: number; data: string };
   connected: OnLink & { edge: string };
-  received: OnLink & { bytes: number };
+  /** It arrived between `earliest` and `at`. */
+  received: OnLink & { bytes: number; earliest: number };
   lost: OnLink & { cause: string };
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
   joinAnswer: OnLink & { request: number; code: string; layout?: Layout };
@@ -103,6 +104,8 @@ const PULSE_MS = 10;
 const LEAST_STALL_MS = 40;
 
 export class Recorder {
+  /** The pulse before the last. The sockets were read after it, so whatever is read now came later. */
+  lastDrained = now();
   #file;
   #pulse;
 
@@ -111,6 +114,7 @@ export class Recorder {
     let last = now();
     this.#pulse = setInterval(() => {
       if (now() - last > LEAST_STALL_MS) this.add("stall", { from: last, loadAverage: loadavg()[0] });
+      this.lastDrained = last;
       last = now();
     }, PULSE_MS);
   }

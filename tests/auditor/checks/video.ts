@@ -22,7 +22,9 @@ function decode(history: History, contents: Content[]) {
   const panel = even(height / 6);
   const filter = `crop=2:2:${width - 4}:${panel + even(((height - panel) * 3) / 4) - 8},scale=1:1:in_color_matrix=bt709`;
   const options =
-    "-v error -xerror -err_detect explode -f mp4 -i - -fps_mode passthrough -pix_fmt rgb24 -f rawvideo".split(" ");
+    "-v error -threads 1 -filter_threads 1 -xerror -err_detect explode -f mp4 -i - -fps_mode passthrough -pix_fmt rgb24 -f rawvideo".split(
+      " ",
+    );
   const input = Buffer.concat(
     [init, ...contents.map(({ fragment }) => fragment)].map((text) => Buffer.from(text, "base64")),
   );

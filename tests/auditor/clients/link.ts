@@ -79,7 +79,8 @@ export class Link {
   #receive(data: Buffer) {
     if (this.#closed) return;
     this.#heardAt = now();
-    this.session.record.add("received", { ...this.names, bytes: framed(data.length) });
+    const { record } = this.session;
+    record.add("received", { ...this.names, bytes: framed(data.length), earliest: record.lastDrained });
     const reader = new Reader(data);
     const type = reader.u8();
     if (type === Type.goodbye) this.drop(reader.code());
