@@ -159,7 +159,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   take_down: {
     "a picture after the take-down": each("answer", ({ body }) => Object.assign(body, { newest_index: 0 })),
   },
-  refusals: { "bad input that is accepted": set("probe", { got: "200" }) },
+  probes: { "bad input that is accepted": set("probe", { got: "200" }) },
   webhook: {
     "a wrong signature": set("webhook", { signature: "v1=00" }),
     "a failed post that is not repeated": each(

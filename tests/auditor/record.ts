@@ -74,7 +74,7 @@ type Fields = {
   connected: OnLink & { edge: string };
   /** It arrived between `earliest` and `at`. */
   received: OnLink & { bytes: number; earliest: number };
-  lost: OnLink & { cause: string };
+  lost: OnLink & { cause: string; heardAt: number };
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
   joinAnswer: OnLink & { request: number; code: string; layout?: Layout };
   segment: OnLink & { hash: string };

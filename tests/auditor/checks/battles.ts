@@ -78,7 +78,7 @@ export const battleChecks: Record<string, Check> = {
     },
   },
 
-  refusals: {
+  probes: {
     run(history, expect) {
       for (const probe of history.all("probe")) expect(probe.got === probe.expected, probe.at, probe);
     },

@@ -3,6 +3,8 @@ import type { Entry } from "../record.ts";
 import { bigSeats, Focus, layoutName, NOBODY, Tile } from "../wire.ts";
 
 const HELD_MS = 2000;
+/** The docs give a chunk's answer no deadline, so this stands for "never". */
+const ANSWER_MS = 8000;
 
 export function frameCount(history: History, { battle, cut }: Content) {
   const { segment_ms, fps } = history.media(battle);
@@ -142,6 +144,11 @@ export const pictureChecks: Record<string, Check> = {
               ? answer.code !== "ok"
               : answer.code === "bad_chunk";
         expect(!!flaw && right, answer.at, { answer, flaw });
+      }
+      for (const chunk of chunks.values()) {
+        const { link, at } = chunk;
+        const hadTime = history.elapsedMs(at, history.links.get(link)?.at(-1)?.at ?? at) > ANSWER_MS;
+        if (hadTime && !history.inOutage("all", at, at + ANSWER_MS)) expect(false, at, { unanswered: chunk });
       }
     },
   },

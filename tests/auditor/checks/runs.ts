@@ -112,18 +112,17 @@ export const runChecks: Record<string, Check> = {
   hold: {
     run(history, expect) {
       // Clients drop a connection after the documented silence, so each such drop needs a harmed edge.
-      for (const { link, at, cause, client } of history.all("lost")) {
+      for (const { link, at, cause, client, heardAt } of history.all("lost")) {
         if (client === "probe" || client === "backend") continue;
         const entries = history.links.get(link) ?? [];
-        const heard = entries.findLast(({ kind }) => ["received", "connected", "join"].includes(kind))?.at ?? at;
         const isOpen = entries.some(({ kind }) => kind === "join" || kind === "chunk");
-        const broken = (cause === "silent" && isOpen && history.elapsedMs(heard, at) > 790) || cause === "malformed";
-        expect(!broken || history.harmed(link, heard, at), at, {
+        const broken = (cause === "silent" && isOpen && history.elapsedMs(heardAt, at) > 790) || cause === "malformed";
+        expect(!broken || history.harmed(link, heardAt, at), at, {
           client,
           link,
           cause,
           edge: history.edgeOf(link),
-          silentMs: at - heard,
+          silentMs: at - heardAt,
         });
       }
     },

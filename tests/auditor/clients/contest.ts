@@ -6,7 +6,7 @@ import { bigSeats, Focus, type Layout, layoutName, message, Type } from "../wire
 import { hostId, postVote, sendBulk } from "./backend.ts";
 import { Host } from "./host.ts";
 import { SEGMENT_MS } from "./link.ts";
-import { probeRefusals, probeSocket } from "./probes.ts";
+import { probeDirectory, probeRefusals, probeSocket } from "./probes.ts";
 import { freshId, type Session, until } from "./session.ts";
 
 export type Ending = "end" | "timer" | "close" | "take-down";
@@ -63,6 +63,7 @@ export class Contest {
     if (!created) throw new Error(`could not create ${this.name}`);
     for (let number = 0; number < this.hosts; number++) this.#feed(number);
     this.#tasks.push(this.#vote(), this.#sample(), probeRefusals(session, this.battle, this.#spec));
+    this.#tasks.push(probeDirectory(session, this.battle), this.#readWithToken());
     this.#tasks.push(session.plan.codec === "h264" ? this.#fetchInits() : this.#moderate());
   }
 
@@ -88,7 +89,7 @@ export class Contest {
     const again = Array.from({ length: 20 }, () => this.#duplicate());
     await Promise.all([
       session.call(call, "GET", battle),
-      session.call("token read", "GET", battle, { token: session.token({ role: "viewer", battle }) }),
+      this.#readWithToken(),
       this.#put(),
       sendBulk(session, again),
       postVote(session, this.#duplicate()),
@@ -96,6 +97,11 @@ export class Contest {
   }
 
   #put = () => this.session.call("create", "PUT", this.battle, { body: this.#spec });
+
+  #readWithToken() {
+    const { session, battle } = this;
+    return session.call("token read", "GET", battle, { token: session.token({ role: "viewer", battle }) });
+  }
 
   #feed(number: number) {
     const { session, battle } = this;

@@ -25,7 +25,7 @@ export class Link {
     readonly session: Session,
     client: string,
     readonly edge: Edge,
-    path: string,
+    readonly path: string,
     credential: string,
     readonly listener: Listener,
   ) {
@@ -60,7 +60,7 @@ export class Link {
 
   drop(cause: string) {
     if (this.#closed) return;
-    if (this.open) this.session.record.add("lost", { ...this.names, cause });
+    if (this.open) this.session.record.add("lost", { ...this.names, cause, heardAt: this.#heardAt });
     this.#closed = true;
     this.open = false;
     clearTimeout(this.#timer);
@@ -78,11 +78,11 @@ export class Link {
 
   #receive(data: Buffer) {
     if (this.#closed) return;
-    this.#heardAt = now();
     const { record } = this.session;
     record.add("received", { ...this.names, bytes: framed(data.length), earliest: record.lastDrained });
     const reader = new Reader(data);
     const type = reader.u8();
+    if (this.path !== "watch" || type === Type.segment || type === Type.hold) this.#heardAt = now();
     if (type === Type.goodbye) this.drop(reader.code());
     else this.listener.message(type, reader);
   }

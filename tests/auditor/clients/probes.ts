@@ -1,6 +1,6 @@
-// Bad input, sent beside the load. Each has a documented refusal.
+// Bad input, sent beside the load. Each has a documented refusal. Also the calls that only list things.
 import { setTimeout as sleep } from "node:timers/promises";
-import { now, type Spec } from "../record.ts";
+import { type Battle, now, type Spec } from "../record.ts";
 import { isTransient, message, type Reader, Type, type Writer } from "../wire.ts";
 import { hostId } from "./backend.ts";
 import { Link } from "./link.ts";
@@ -41,6 +41,32 @@ export async function probeSocket(
     if (!isTransient(got) && !["closed", "silent", "idle", "retry", "HTTP 503"].includes(got)) break;
   }
   session.record.add("probe", { what, expected, got });
+}
+
+/** A running battle is listed once, across pages, and its edges are the fleet's. */
+export async function probeDirectory(session: Session, battle: string) {
+  const listed: string[] = [];
+  let cursor = "";
+  do {
+    const page: { battles: Battle[]; cursor: string | null } | undefined = await session.demand(
+      "GET",
+      `battles?limit=2${cursor}`,
+    );
+    listed.push(...(page?.battles ?? []).map(({ id }) => id));
+    cursor = page?.cursor ? `&cursor=${encodeURIComponent(page.cursor)}` : "";
+  } while (cursor);
+  session.record.add("probe", {
+    what: "times listed",
+    expected: "1",
+    got: String(listed.filter((id) => id === battle).length),
+  });
+  const urls: string[] = (await session.demand("GET", `battles/${battle}/edges`))?.edges ?? [];
+  const known = urls.length > 0 && urls.every((url) => session.edges.some((edge) => edge.url === url));
+  session.record.add("probe", {
+    what: "where to connect",
+    expected: "known edges",
+    got: known ? "known edges" : `[${urls}]`,
+  });
 }
 
 export async function probeRefusals(session: Session, battle: string, spec: Spec) {
