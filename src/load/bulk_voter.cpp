@@ -146,10 +146,10 @@ BulkVoter::Line& BulkVoter::pick_line(Time now, std::optional<client::EdgeNumber
   const auto merit = [&](const Line& line) {
     return std::tuple(line.connected(), line.edge() != avoid, line.prompt(now));
   };
-  Line* best = nullptr;
+  Line* best = lines_[turn_ % lines_.size()].get();
   for (size_t i = turn_; i < turn_ + lines_.size(); ++i) {
     Line& line = *lines_[i % lines_.size()];
-    if (best == nullptr || merit(line) > merit(*best)) best = &line;
+    if (merit(line) > merit(*best)) best = &line;
   }
   return *best;
 }

@@ -92,8 +92,10 @@ class Reporter {
                {"battles", scenario_.battles.count},
                {"votes_counted", findings_.votes_counted}};
     if (p99(all_.lateness) > kOnTimeS) {
-      failures_.push_back(fmt::format(
-          "the generator fell behind: 1% of its actions were {:.3f} s late or more", p99(all_.lateness)));
+      failures_.push_back(
+          fmt::format("the generator fell behind: 1% of its actions were {:.3f} s late or more, which also "
+                      "spoils every check of time",
+                      p99(all_.lateness)));
     }
     add_service_bar();
     add_promises();

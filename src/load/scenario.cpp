@@ -173,7 +173,7 @@ Duration Scenario::calm_from() const {
 }
 
 Scenario read_scenario(const std::filesystem::path& file, double scale) {
-  if (!(scale > 0 && scale <= 1)) {
+  if (std::isnan(scale) || scale <= 0 || scale > 1) {
     throw Refusal(Code::malformed, fmt::format("the scale must be above 0 and at most 1, not {}", scale));
   }
   Scenario scenario{.hash = hash64(read_whole_file(file), std::bit_cast<uint64_t>(scale)),

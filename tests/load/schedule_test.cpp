@@ -95,7 +95,7 @@ TEST(Schedule, BattlesAgeUnlessAnEventListsTheirRank) {
     EXPECT_GT(battle.close, battle.start);
     EXPECT_TRUE(battle.rank > 100 || battle.close == 30s);
   }
-  EXPECT_NEAR(plan.size() - 1000, 900 * 30 / 20, 60);
+  EXPECT_NEAR(plan.size() - 1000, 900 * 1.5, 60);
 }
 
 TEST(Schedule, ExtraViewersAreNotReplaced) {

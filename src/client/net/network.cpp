@@ -80,7 +80,8 @@ void Network::poll() {
     if (WebSocket* socket = by_descriptor_[events[i].data.fd]) socket->on_ready();
   }
   // Epoll takes turns, so every socket that was ready has been read once this many events have passed.
-  if (count < kEventsAtOnce || (events_since_ += count) > by_descriptor_.size()) {
+  events_since_ += std::max(count, 0);
+  if (count < kEventsAtOnce || events_since_ > by_descriptor_.size()) {
     read_until_ = count < kEventsAtOnce ? began : pass_began_;
     pass_began_ = began;
     events_since_ = 0;

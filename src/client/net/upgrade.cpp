@@ -54,7 +54,10 @@ std::optional<Error> Upgrade::read(std::span<char>& input) {
   auto& [parser, unparsed] = *answer_;
   unparsed.append(input.data(), input.size());
   boost::system::error_code error;
+#ifndef __clang_analyzer__  // It misreads Beast's error codes, and reports in Beast, out of reach of a
+                            // comment.
   unparsed.erase(0, parser.put(boost::asio::buffer(unparsed), error));
+#endif
   if (error && error != http::error::need_more) {
     return Error{Code::unavailable, "the answer is not HTTP: " + error.message()};
   }

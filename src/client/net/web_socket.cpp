@@ -82,7 +82,7 @@ void WebSocket::on_ready() {
     settle();
   }
   // TLS wants the write that began its handshake to finish it.
-  if ((watched_ & EPOLLIN) != 0 && !(upgrade_ && !unsent_.empty())) read(network_.buffer_.size());
+  if ((watched_ & EPOLLIN) != 0 && (!upgrade_ || unsent_.empty())) read(network_.buffer_.size());
   alarm_.set_by(client_->next_wake());
 }
 
