@@ -37,6 +37,7 @@ export class History {
   #byKind;
   #stalls: Entry<"stall">[];
   #faults;
+  #outages;
 
   constructor(readonly entries: Entry[]) {
     this.#byKind = groupBy(entries, (entry) => entry.kind);
@@ -60,6 +61,7 @@ export class History {
       from: at,
       to: this.all("ready").find((ready) => ready.node === node && ready.at > at)?.at ?? Infinity,
     }));
+    this.#outages = this.all("outage").map((outage) => this.#spanOf(outage));
   }
 
   all<K extends Kind>(kind: K) {
@@ -94,16 +96,19 @@ export class History {
     return this.#faults.some((fault) => fault.from <= to && fault.to >= from && matches(fault.node));
   }
 
-  /** Whether an outage overlaps the span. One lasts from its first fault until its last node is ready. */
-  inOutage(of: "tally" | "all", from: number, to: number) {
-    return this.all("outage").some((outage) => {
-      if (outage.of !== "all" && outage.of !== of) return false;
-      const faults = this.#faults.filter(
-        (fault) =>
-          fault.from <= outage.from && fault.to >= outage.at && (outage.of === "all" || fault.node.startsWith(of)),
-      );
-      return faults.some((fault) => fault.from <= to && (outage.of === "all" ? fault.to : outage.at) >= from);
-    });
+  /** Whether an outage that stops the tally, or one that stops the picture, overlaps the span. */
+  inOutage(stops: "tally" | "picture", from: number, to: number) {
+    return this.#outages.some((outage) => outage.stops.includes(stops) && outage.from <= to && outage.to >= from);
+  }
+
+  /** It starts with its first fault. The tally is due at its repair, and anything else once the nodes are ready. */
+  #spanOf({ of, from, at, nodes }: Entry<"outage">) {
+    const faults = this.#faults.filter((fault) => nodes.includes(fault.node) && fault.from <= from && fault.to >= at);
+    return {
+      stops: of === "all" ? ["tally", "picture"] : [of === "tally" ? "tally" : "picture"],
+      from: Math.min(...faults.map((fault) => fault.from)),
+      to: of === "tally" ? at : Math.max(...faults.map((fault) => fault.to)),
+    };
   }
 
   /** The earliest time at which the battle may close. */

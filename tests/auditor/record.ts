@@ -57,8 +57,8 @@ type Fields = {
   healed: { node: string };
   ready: { node: string; ready: boolean };
   crashed: { node: string; cause: string };
-  /** From when it was complete until its repair began. */
-  outage: { of: "tally" | "all"; from: number };
+  /** Of a whole role, a cell's majority or "all" nodes, from when it was complete until its repair began. */
+  outage: { of: string; from: number; nodes: string[] };
   creating: { battle: string; spec: Spec };
   ending: { battle: string; how: string; next: string | null };
   answer: { call: string; battle: string; host?: string; sentAt: number; body: Battle };

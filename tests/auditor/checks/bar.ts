@@ -63,7 +63,7 @@ export const barChecks: Record<string, Check> = {
       } of deliveries(history)) {
         if (history.inOutage("tally", at - FRESH_MS, at)) continue;
         // The auditor's stalls are the viewer's own link.
-        const excusedMs = history.inOutage("all", runStart, at) ? Infinity : history.stalledMs(runStart, at);
+        const excusedMs = history.inOutage("picture", runStart, at) ? Infinity : history.stalledMs(runStart, at);
         const from = Math.max(Math.min(cut.cutMs, at), at - excusedMs);
         if (history.inOutage("tally", from - FRESH_MS, from)) continue;
         const due = cut.counts.map((_, host) => saved(battle, host, from - FRESH_MS));
@@ -99,7 +99,7 @@ export const barChecks: Record<string, Check> = {
           });
         }
         expect(
-          during.some(({ cut, at }) => cut.cutMs > from + FRESH_MS && at < to),
+          during.some(({ cut, at }) => cut.cutMs > from + FRESH_MS && at < to) || history.inOutage("picture", from, to),
           to,
           "no picture late in the outage",
         );

@@ -5,12 +5,13 @@ import { now } from "../record.ts";
 import type { Action, Node } from "./node.ts";
 
 const TALLY_OUTAGE_MS = 6000;
+const KEEPS_DISK: Action[] = ["kill", "pause", "cut"];
 
-async function strike(session: Session, victims: Node[], action: Action, ms: number, outage?: "tally" | "all") {
+async function strike(session: Session, victims: Node[], action: Action, ms: number, outage?: string) {
   await Promise.all(victims.map((node) => node.harm(action)));
   const from = now();
   await sleep(ms);
-  if (outage) session.record.add("outage", { of: outage, from });
+  if (outage) session.record.add("outage", { of: outage, from, nodes: victims.map(({ name }) => name) });
   await Promise.all(victims.map((node) => node.heal(action)));
   // Until then a member may still be old or empty, and counts against its cell's minority.
   await Promise.all(victims.map((node) => node.awaitReady()));
@@ -29,7 +30,7 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
   const { faults } = session.plan;
   const random = session.random(`${role} faults`);
   const hasDisk = role === "stage" || role === "tally";
-  const kinds: Action[] = hasDisk ? ["kill", "pause", "cut", "old disk", "empty disk"] : ["kill", "pause", "cut"];
+  const kinds: Action[] = hasDisk ? [...KEEPS_DISK, "old disk", "empty disk"] : KEEPS_DISK;
   const actions = faults === "mixer" ? (["kill"] as const) : random.shuffled(kinds);
   const minority = Math.floor((nodes.length - 1) / 2);
   for (let turn = 0; ; turn++) {
@@ -37,14 +38,9 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
     const ms = random.between(300, 3000);
     const order = random.shuffled(nodes);
     if (now() + ms > stopAt) return;
-    if (role === "tally" && faults === "all" && turn % 8 === 1) {
-      await strike(
-        session,
-        order.slice(minority),
-        random.pick(["kill", "pause", "cut"] as const),
-        TALLY_OUTAGE_MS,
-        "tally",
-      );
+    if (faults === "all" && turn % 8 === (role === "tally" ? 1 : 4)) {
+      const lost = hasDisk ? order.slice(minority) : order;
+      await strike(session, lost, random.pick(KEEPS_DISK), role === "tally" ? TALLY_OUTAGE_MS : ms, role);
       continue;
     }
     const victims =
