@@ -48,6 +48,10 @@ class Recorder {
   const IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
                              const client::Arrival& segment, bool behind);
 
+  // Whether the client's own process has just kept input waiting. Such bytes were not sent faster, so they
+  // are left out of `bitrate`.
+  std::function<bool(Time)> reads_late = [](Time) { return false; };
+
  private:
   void verify(const BattleId& id, const Media& media, std::string_view segment, IndexRecord& index);
   WallMs judged_as_of(Time now, const CutHeader& header, bool behind) const;

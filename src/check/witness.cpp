@@ -208,7 +208,7 @@ void Witness::on_bytes(Time now, size_t bytes) {
   meter();
   recorder_.record().bytes_received += bytes;
   unmetered_at_ = now;
-  unmetered_bytes_ = bytes;
+  unmetered_bytes_ = recorder_.reads_late(now) ? 0 : bytes;
 }
 
 void Witness::meter() {

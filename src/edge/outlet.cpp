@@ -31,8 +31,9 @@ bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || ans
 
 bool Outlet::congested(Time now) {
   const Flight flight = socket_.flight();
-  if (flight.unsent > since_segment_) return true;
-  if (std::exchange(resends_, flight.resends) == flight.resends) return false;
+  const bool was_held_up = std::exchange(held_up_, flight.unsent > since_segment_);
+  if (held_up_) return true;
+  if (std::exchange(resends_, flight.resends) == flight.resends && !was_held_up) return false;
   pacer_.delivered_late(now - flight.since_delivery);
   return pacer_.segment_time(0) > now;
 }

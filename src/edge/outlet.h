@@ -47,6 +47,7 @@ class Outlet {
   std::vector<protocol::VoteAnswers::Item> answers_;
   uint32_t since_segment_ = 0;
   uint32_t resends_ = 0;
+  bool held_up_ = false;
   Time last_beat_;
 };
 

@@ -233,6 +233,8 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, bool swit
     tap_.reset();
   }
   outlet_.send_segment(now, prefix, segment.frame);
+  // The process may have been stopped before the bytes left.
+  if (const Time after = audience_.node().now(); after > now + kSocketPoll) outlet_.pacer().resume(after);
   ++counters.segments;
 
   const auto& head = current_.stream()->head();

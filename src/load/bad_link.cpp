@@ -26,7 +26,8 @@ void BadLink::make_slow(uint32_t bits_per_s) {
 }
 
 void BadLink::make_stalling(uint32_t bits_per_s, Duration phase) {
-  impair(bits_per_s);
+  // With room for only one segment, a real network's round trips hold a viewer back even while it reads.
+  impair(4 * bits_per_s);
   stall_phase_ = phase;
 }
 

@@ -13,6 +13,7 @@ namespace {
 using client::steady_now;
 
 constexpr Duration kTick = 1ms;
+constexpr Duration kOwnStall = 100ms;
 constexpr Duration kReviewEvery = 20ms;
 // Sockets are read between turns, so that a burst of actions does not make the edges look slow.
 constexpr Duration kLongestTurn = 2ms;
@@ -59,7 +60,13 @@ class Part {
         battles_(context_),
         audience_(context_, options.share, key_, schedule_.slots()),
         notices_(options.notices),
-        random_(key_, options.share.part) {}
+        random_(key_, options.share.part) {
+    recorder_.reads_late = [this](Time now) {
+      const bool late = network_.input_age(now) > kOwnStall;
+      if (late) context_.note("messages left out of bitrate, as the generator read them late");
+      return late;
+    };
+  }
 
   PartRecord play() {
     open_battles();

@@ -67,6 +67,9 @@ class Network {
   Edges edges_of(std::span<const std::string> urls);
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
 
+  // The longest that input which is read now can have waited in its socket.
+  Duration input_age(Time now) const { return now - read_until_; }
+
   boost::asio::io_context& io() { return io_; }
   boost::asio::ssl::context& tls() { return *tls_; }
 
