@@ -59,6 +59,11 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, bool watching) const {
          static_cast<double>(bits_per_s_ + bits_per_s) <= settings.edge_mbit_per_s * 1e6 * slack;
 }
 
+double Audience::load() const {
+  return std::max(static_cast<double>(runs_) / node_.settings().edge_viewers,
+                  static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6));
+}
+
 void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;

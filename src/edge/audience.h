@@ -39,6 +39,8 @@ class Audience : public Part {
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
   // go a little over the limits, which is the slack for taking over from a dead edge.
   bool has_room(size_t runs, uint32_t bits_per_s, bool watching) const;
+  // The share in use of the nearer limit.
+  double load() const;
   void carry(int runs, int64_t bits_per_s);
 
   bool draining() const { return draining_; }

@@ -12,12 +12,15 @@ namespace {
 constexpr Duration kMemory = 180s;
 // A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
 constexpr double kEdgeShare = 1.0 / 64;
+// An edge is crowded above this multiple of the mean load, plus a battle's share.
+constexpr double kCrowded = 1.05;
 constexpr size_t kChoices = 5;
 constexpr size_t kMaxBattles = 200'000;
 
 }  // namespace
 
-Directions::Directions(Node& node) : node_(node), sweep_(node, [this] { sweep(); }) {}
+Directions::Directions(Node& node, std::function<double()> own_load)
+    : node_(node), loads_(node, std::move(own_load)), sweep_(node, [this] { sweep(); }) {}
 
 double Directions::recent(const Askers& askers) const {
   return askers.count * std::exp(-to_seconds(node_.now() - askers.counted) / to_seconds(kMemory));
@@ -34,12 +37,17 @@ std::vector<std::string> Directions::edges_for(const BattleId& battle) {
 
   std::vector<NodeId> ranked = delivery::rank_for(fleet, Role::edge, battle, edges);
   while (ranked.size() > 1 && fleet.find(ranked.back())->draining) ranked.pop_back();
+  const double crowded = kCrowded * loads_.mean() + kEdgeShare;
+  const auto others =
+      std::ranges::stable_partition(ranked, [&](NodeId edge) { return loads_.of(edge) <= crowded; });
+  std::ranges::stable_partition(others, [&](NodeId edge) { return std::isfinite(loads_.of(edge)); });
+  const size_t roomy = ranked.size() - others.size();
   // Each further choice comes from a set twice as wide, and the last from all the edges.
   std::vector<std::string> urls;
   auto width = static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U)));
   for (size_t place = 0; place < std::min(kChoices, ranked.size()); ++place, width *= 2) {
-    width = place + 1 == kChoices ? ranked.size() : std::min(width, ranked.size());
-    std::swap(ranked[place], ranked[place + node_.world().random() % (width - place)]);
+    width = place + 1 == kChoices ? roomy : std::min(width, roomy);
+    if (width > place) std::swap(ranked[place], ranked[place + node_.world().random() % (width - place)]);
     urls.push_back(fleet.find(ranked[place])->url);
   }
   return urls;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node.h"
+#include "edge/load_board.h"
 
 namespace duelcast {
 
@@ -8,10 +8,11 @@ namespace duelcast {
 // and a large one widens with its audience.
 //
 // No edge knows a battle's audience. But clients ask edges at random, so each sees its share of the recent
-// askers, and scales that up. The answer is only a hint, so a rough estimate does no harm.
+// askers, and scales that up. The answer is only a hint, so a rough estimate does no harm. Edges
+// that are fuller than the others, or have gone quiet, are passed over.
 class Directions {
  public:
-  explicit Directions(Node& node);
+  Directions(Node& node, std::function<double()> own_load);
 
   std::vector<std::string> edges_for(const BattleId& battle);
 
@@ -24,6 +25,7 @@ class Directions {
   void sweep();
 
   Node& node_;
+  EdgeLoads loads_;
   absl::flat_hash_map<BattleId, Askers> askers_;
   Timer sweep_;
 };

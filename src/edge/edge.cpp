@@ -25,7 +25,7 @@ struct Edge::Parts {
   delivery::Subscriber subscriber{node};
   Fetches fetches{node, battles, subscriber.streams()};
   Audience audience{node, battles, voting, subscriber.streams()};
-  Directions directions{node};
+  Directions directions{node, [this] { return audience.load(); }};
 };
 
 Edge::Edge(Node& node) : parts_(std::make_unique<Parts>(node)) {}

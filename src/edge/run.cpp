@@ -129,7 +129,8 @@ void Run::settle_target(Time now) {
     if (!aim_at(layout)) return answer_tap(Code::overloaded);
   }
   if (target_.stream() == nullptr) return;
-  if (const Code code = target_.stream()->refusal(); code != Code::ok) return answer_tap(code);
+  if (const Code code = target_.stream()->refusal(); code != Code::ok)
+    return answer_tap(code == Code::taken_down ? Code::ended : code);
   if (tap_ && now >= tap_->made + kAnswerWithin) answer_tap(Code::timeout);
 }
 

@@ -9,7 +9,11 @@ namespace {
 
 struct ManyEdges : testing::Test {
   ManyEdges() {
-    for (const NodeId id : sim.fleet().with_role(Role::edge)) edges.push_back(&sim.start<Directions>(id));
+    sim.start<LoadBoard>(node_id("relay0"));
+    for (const NodeId id : sim.fleet().with_role(Role::edge)) {
+      std::function<double()> load = [this, name = sim.fleet().find(id)->name] { return loads[name]; };
+      edges.push_back(&sim.start<Directions>(id, load));
+    }
   }
 
   // How many viewers each edge gets when each asks a random edge and takes its first choice.
@@ -19,7 +23,8 @@ struct ManyEdges : testing::Test {
     return placed;
   }
 
-  Sim sim{make_fleet({.edges = 40})};
+  std::map<std::string, double> loads;
+  Sim sim{make_fleet({.edges = 40, .relays = 1})};
   std::vector<Directions*> edges;
   BattleId battle{{1, 1, 0}, 77};
 };
@@ -30,6 +35,25 @@ TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
   const auto placed = place(200'000);
   ASSERT_EQ(placed.size(), 40);
   for (const auto& [edge, viewers] : placed) EXPECT_NEAR(viewers, 5000, 1250) << edge;
+}
+
+TEST_F(ManyEdges, ACrowdedEdgeGetsNoNewViewersUntilTheOthersCatchUp) {
+  const std::string home = edges[0]->edges_for(battle)[0];
+  loads[home] = 0.5;
+  sim.run_for(3s);
+  EXPECT_FALSE(place(50).contains(home));
+  for (auto& [edge, load] : loads) load = 0.5;
+  sim.run_for(3s);
+  EXPECT_TRUE(place(50).contains(home));
+}
+
+TEST_F(ManyEdges, ADeadEdgeIsSoonLeftOut) {
+  const std::string home = edges[0]->edges_for(battle)[0];
+  Directions& asked = *edges[home == "edge0" ? 1 : 0];
+  sim.run_for(3s);
+  sim.crash(node_id(home));
+  sim.run_for(4s);
+  EXPECT_EQ(std::ranges::count(asked.edges_for(battle), home), 0);
 }
 
 TEST_F(ManyEdges, TheFallbacksAreDifferentEdges) {
