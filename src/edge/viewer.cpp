@@ -5,8 +5,6 @@
 namespace duelcast {
 namespace {
 
-// A viewer may use this much of its rates at once.
-constexpr Duration kBurst = 2s;
 // For a connection with no run.
 constexpr Duration kIdleLimit = 120s;
 // Small messages wait this long for a segment, which saves a system call and a packet.
@@ -51,7 +49,7 @@ void Viewer::on_message(std::string_view message) {
 
 void Viewer::join(const protocol::Join& request) {
   leave();
-  if (!within_rate(taps_paid_until_, audience_.node().settings().viewer_switches_per_s)) {
+  if (!within_rate(taps_, audience_.node().settings().viewer_switches_per_s)) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
   run_.emplace(audience_, outlet_, wake_, request, watched_);
@@ -64,7 +62,7 @@ void Viewer::join(const protocol::Join& request) {
 
 void Viewer::tap(const protocol::Switch& request) {
   if (!run_ || run_->over()) return outlet_.queue(protocol::Switched{request.tap, Code::not_watching});
-  if (!within_rate(taps_paid_until_, audience_.node().settings().viewer_switches_per_s)) {
+  if (!within_rate(taps_, audience_.node().settings().viewer_switches_per_s)) {
     return outlet_.queue(protocol::Switched{request.tap, Code::rate_limited});
   }
   run_->tap(request);
@@ -78,7 +76,7 @@ void Viewer::vote(const protocol::CastVote& request) {
     viewer->outlet_.queue_answer(tag, answers[0]);
     viewer->wake_.set_soon();
   };
-  if (!within_rate(votes_paid_until_, audience_.node().settings().viewer_votes_per_s)) {
+  if (!within_rate(votes_, audience_.node().settings().viewer_votes_per_s)) {
     return answered(std::array{VoteAnswer{Verdict::rate_limited}});
   }
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
@@ -91,15 +89,10 @@ void Viewer::leave() {
   run_.reset();
 }
 
-bool Viewer::within_rate(Time& paid_until, uint32_t per_s) {
-  const Time now = audience_.node().now();
-  const Time after = std::max(paid_until, now) + Duration(1s) / std::max(per_s, 1U);
-  if (after > now + kBurst) {
-    ++audience_.counters.limited;
-    return false;
-  }
-  paid_until = after;
-  return true;
+bool Viewer::within_rate(Allowance& allowance, uint32_t per_s) {
+  const bool taken = allowance.take(audience_.node().now(), per_s);
+  if (!taken) ++audience_.counters.limited;
+  return taken;
 }
 
 void Viewer::send_away(Time when) {

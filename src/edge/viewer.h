@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/allowance.h"
 #include "edge/run.h"
 
 namespace duelcast {
@@ -21,7 +22,7 @@ class Viewer : public Session {
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request);
   void leave();
-  bool within_rate(Time& paid_until, uint32_t per_s);
+  bool within_rate(Allowance& allowance, uint32_t per_s);
   void step();
   Time keep_alive(Time now);
   void close(Code code, const std::string& message);
@@ -34,8 +35,8 @@ class Viewer : public Session {
   Outlet outlet_;
   std::optional<Run> run_;
   Time last_heard_;
-  Time taps_paid_until_;
-  Time votes_paid_until_;
+  Allowance taps_;
+  Allowance votes_;
   Time leave_at_ = kNever;
   Grant grant_;
 };

@@ -18,9 +18,10 @@ HttpOptions for_clients(HttpOptions options, Metrics& metrics) {
 struct FrontDoor::Parts {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
       : keys(std::move(options.keys)),
+        limits(node),
         server(io, for_clients(std::move(options.http), node.metrics()),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
-                 front::dispatch({edge, node, keys, files, request, respond});
+                 front::dispatch({edge, node, keys, files, limits, request, respond});
                }) {
     node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
                          [this] { return files.open_files(); });
@@ -28,6 +29,7 @@ struct FrontDoor::Parts {
 
   Keys keys;
   front::FrameFiles files;
+  front::TokenLimits limits;
   HttpServer server;
 };
 

@@ -225,6 +225,25 @@ TEST_F(Door, AVoteThatCannotBeSavedIsToldToComeAgain) {
   EXPECT_THAT(refusal("POST", battle + "/votes", kKey, vote_body(1, "bo")), StartsWith("503 unavailable"));
 }
 
+TEST_F(Door, AViewersTokenVotesNoFasterOverHttpThanOverAWebSocket) {
+  const std::string votes = create() + "/votes";
+  const std::string eager = token({.room = "ana"});
+  ok("GET", votes.substr(0, votes.rfind('/')), eager);
+  // The edge refuses an unknown host by itself, so time can stand still.
+  const auto burst = static_cast<int>(2 * Settings().viewer_votes_per_s);
+  loop.tick = [] {};
+  for (int vote = 0; vote < burst; ++vote)
+    ASSERT_THAT(refusal("POST", votes, eager, vote_body(vote, "cy")), StartsWith("404"));
+  client.emplace(loop, door->endpoint());
+  EXPECT_THAT(refusal("POST", votes, eager, vote_body(100, "bo")), StartsWith("429 rate_limited"));
+
+  loop.tick = [this] { sim.run_for(1ms); };
+  EXPECT_EQ(ok("POST", votes, token({.room = "bo"}), vote_body(101, "bo")).at("verdict"), "counted");
+  sim.run_for(5s);
+  EXPECT_EQ(sim.node(node_id("edge0")).metrics().value("http_voters"), 0);
+  EXPECT_EQ(ok("POST", votes, eager, vote_body(100, "bo")).at("verdict"), "counted");
+}
+
 TEST_F(Door, BrowsersOfOtherOriginsMayCall) {
   const Response response = client->call(request_text("OPTIONS", "/v1/battles/any/votes"));
   EXPECT_EQ(response.result_int(), 204);

@@ -84,6 +84,8 @@ HttpResponse preflight() {
 
 }  // namespace
 
+std::string Call::credential() const { return credential_of(request); }
+
 boost::json::value Call::body() const {
   const std::string& text = request.message.body();
   return text.empty() ? boost::json::value(boost::json::object_kind) : parse_json(text);

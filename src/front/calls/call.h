@@ -6,6 +6,7 @@
 #include "edge/edge.h"
 #include "front/frame_files.h"
 #include "front/http_server.h"
+#include "front/token_limits.h"
 #include "front/tokens.h"
 
 namespace duelcast::front {
@@ -16,6 +17,7 @@ struct Call {
   // An empty body reads as {}.
   boost::json::value body() const;
   bool from_platform() const { return !claims; }
+  std::string credential() const;
 
   // Goes on with the edge's copy of the battle, if the caller may see it.
   void with_battle(std::function<void(const BattlePtr&)> next) const;
@@ -26,6 +28,7 @@ struct Call {
   Node& node;
   const Keys& keys;
   FrameFiles& files;
+  TokenLimits& limits;
   const HttpRequest& request;
   const Respond& respond;
   // What the route's {NAME} segments matched.

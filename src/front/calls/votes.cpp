@@ -65,6 +65,8 @@ void cast(const Call& call) {
     if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may send points");
     vote.gift = points->whole(1, std::numeric_limits<uint32_t>::max());
   }
+  if (!call.from_platform() && !call.limits.take_vote(call.credential()))
+    return call.respond(response_to({Verdict::rate_limited}, {}));
   call.with_battle(Cast{call.edge, call.respond, vote, reader.at("host").text(), call.from_platform()});
 }
 
