@@ -8,6 +8,10 @@ namespace duelcast {
 namespace {
 
 constexpr double kTakeoverSlack = 1.08;
+// Far less than a player's buffer, and more than a busy machine's scheduler adds.
+constexpr Duration kMostLateness = 30ms;
+// An edge with fewer runs is not late because of them.
+constexpr int64_t kFewRuns = 250;
 // Viewers leave over this long, so that the other edges meet no herd.
 constexpr Duration kStopSpread = 2s;
 constexpr Duration kDrainSpread = 5s;
@@ -37,6 +41,9 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Strea
       counters(node.metrics()),
       draining_(node.self().draining) {
   node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
+  node.metrics().gauge("edge_lateness_seconds",
+                       "How late sends have been of late. From 0.03 on, joins are refused",
+                       [this] { return to_seconds(lateness_.recent()); });
   node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
                        [this] { return bits_per_s_; });
 }
@@ -53,6 +60,7 @@ Viewer* Audience::find(uint32_t number) const {
 }
 
 bool Audience::has_room(size_t runs, uint32_t bits_per_s, bool watching) const {
+  if (runs > 0 && lateness_.recent() > kMostLateness * (watching ? 3 : 1)) return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&
@@ -67,6 +75,7 @@ double Audience::load() const {
 void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;
+  lateness_.set_on(runs_ >= kFewRuns);
 }
 
 void Audience::on_drain() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "delivery/stream.h"
+#include "edge/lateness.h"
 #include "edge/voting.h"
 
 namespace duelcast {
@@ -37,7 +38,8 @@ class Audience : public Part {
   Viewer* find(uint32_t number) const;
 
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
-  // go a little over the limits, which is the slack for taking over from a dead edge.
+  // go a little over the limits, which is the slack for taking over from a dead edge. An edge that runs late
+  // takes no more runs, whatever the limits say.
   bool has_room(size_t runs, uint32_t bits_per_s, bool watching) const;
   // The share in use of the nearer limit.
   double load() const;
@@ -57,6 +59,7 @@ class Audience : public Part {
   uint32_t next_number_ = 0;
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;
+  Lateness lateness_{node_};
   bool stopping_ = false;
   bool draining_ = false;
 };
