@@ -24,19 +24,20 @@ double own_memory_of(pid_t pid) {
   return kibibytes * 1024;
 }
 
-// The server gets the last core. This thread, and those that it starts, get the others.
+// The server gets a core in the middle, as the first and the last often take interrupts. This thread, and
+// those that it starts, get the others.
 void set_apart(pid_t server) {
   static const cpu_set_t kAll = [] {
     cpu_set_t all;
     sched_getaffinity(0, sizeof all, &all);
     return all;
   }();
-  int last = CPU_SETSIZE - 1;
-  while (!CPU_ISSET(last, &kAll)) --last;
+  int middle = -1;
+  for (int left = CPU_COUNT(&kAll) / 2; left >= 0;) left -= CPU_ISSET(++middle, &kAll) ? 1 : 0;
   cpu_set_t own{};
   cpu_set_t others = kAll;
-  CPU_SET(last, &own);
-  CPU_CLR(last, &others);
+  CPU_SET(middle, &own);
+  CPU_CLR(middle, &others);
   if (sched_setaffinity(server, sizeof own, &own) != 0 || sched_setaffinity(0, sizeof others, &others) != 0) {
     throw std::runtime_error("this benchmark needs two cores or more");
   }

@@ -18,6 +18,10 @@ struct Demand {
   Index from = 0;
 };
 
+// A mixer's refusal of a rendition that it would take if that insisted. With no room at all, it says
+// Code::overloaded. Neither a relay nor an edge passes this one on.
+inline constexpr Code kBusy = Code::rate_limited;
+
 // Where a rendition's timeline stands.
 struct Head {
   Index newest = 0;

@@ -71,7 +71,8 @@ class Mixer::MixedStream : public Stream {
     const double threads = node_.settings().mixer_threads / mixer_.queue_.slowdown();
     if (!mixer_.budget_.admits(rendition(), media, demand(), threads)) {
       ++mixer_.declined_;
-      refuse(Code::overloaded);
+      const bool busy = mixer_.budget_.admits(rendition(), media, {demand().need, true}, threads);
+      refuse(busy ? kBusy : Code::overloaded);
       return false;
     }
     mixer_.budget_.add(rendition(), media);

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kDirectEdges = 2;
 constexpr size_t kRelayChoices = 2;
 constexpr size_t kHomeMixers = 2;
-constexpr size_t kSpillMixers = 12;
+constexpr size_t kSpillMixers = kMostChoices - kRelayChoices - kHomeMixers;
 // About how many edges one relay sends one rendition to.
 constexpr size_t kRelayFanOut = 64;
 

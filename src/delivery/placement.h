@@ -6,6 +6,8 @@
 
 namespace duelcast::delivery {
 
+inline constexpr size_t kMostChoices = 16;
+
 // A role's first `count` choices for a battle.
 std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& battle, size_t count);
 

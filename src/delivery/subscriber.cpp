@@ -1,6 +1,7 @@
 #include "delivery/subscriber.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "delivery/placement.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kQuiet = 100ms;
 // An upstream that still talks is more likely waiting for the stage, and gets longer.
 constexpr Duration kPatience = 700ms;
 constexpr Duration kRememberRefusal = 300ms;
+constexpr Duration kLongestBackOff = 2s;
 constexpr Duration kSettle = 2s;
 
 }  // namespace
@@ -33,12 +35,14 @@ class Subscriber::RemoteStream : public Stream {
     home_ = first_healthy();
     settled_at_ = node_.now() + kSettle;
     demand_.insist = false;
+    full_.reset();
     try_from(0);
   }
 
   void handle(NodeId from, const Subscribed& message) {
     if (from != upstream_) return;
     demand_.need = Need::running;
+    full_.reset();
     demand_.from = std::max(demand_.from, message.from);
     accepted(message.head, message.from);
     expect_next();
@@ -65,7 +69,8 @@ class Subscriber::RemoteStream : public Stream {
         message.code == Code::overloaded && member != nullptr && member->role == Role::relay;
     const bool about_upstream = is_transient(message.code) || message.code == Code::unsupported;
     if (all_full || !about_upstream) return give_up(message.code);
-    met_full_ |= message.code == Code::overloaded;
+    met_full_ |= message.code == Code::overloaded || message.code == kBusy;
+    if (message.code == Code::overloaded) full_.set(position_);
     try_from(position_ + 1);
   }
 
@@ -94,14 +99,20 @@ class Subscriber::RemoteStream : public Stream {
     return position < choices_.size() ? choices_[position] : NodeId::none;
   }
 
-  // Walks the choices, and if some were only busy, walks them again insisting.
+  size_t next_with_room(size_t position) const {
+    for (position = next_healthy(position); position < choices_.size() && full_[position];)
+      position = next_healthy(position + 1);
+    return position;
+  }
+
+  // Walks the choices, and then walks those that were only busy again, insisting.
   void try_from(size_t position) {
     stop();
     interrupted();
     if (position == 0 && !demand_.insist) met_full_ = false;
-    position_ = next_healthy(position);
+    position_ = next_with_room(position);
     if (position_ >= choices_.size() && met_full_ && !std::exchange(demand_.insist, true)) {
-      position_ = next_healthy(0);
+      position_ = next_with_room(0);
     }
     if (position_ >= choices_.size()) return deadline_.set_soon();
     upstream_ = choices_[position_];
@@ -116,7 +127,8 @@ class Subscriber::RemoteStream : public Stream {
   }
 
   void on_deadline() {
-    if (upstream_ == NodeId::none) return give_up(met_full_ ? Code::overloaded : Code::unavailable);
+    if (upstream_ == NodeId::none)
+      return met_full_ ? give_up(Code::overloaded, owner_.note_all_full()) : give_up(Code::unavailable);
     const bool quiet = node_.now() - owner_.last_heard_[upstream_] >= kQuiet;
     if (!quiet && !hurried_ && !std::exchange(waited_, true)) return deadline_.set_in(kPatience - kLate);
     size_t position = next_healthy(position_ + 1);
@@ -129,9 +141,9 @@ class Subscriber::RemoteStream : public Stream {
     try_from(position);
   }
 
-  void give_up(Code code) {
+  void give_up(Code code, Duration remember = kRememberRefusal) {
     deadline_.cancel();
-    refused(code, kRememberRefusal);
+    refused(code, remember);
   }
 
   Subscriber& owner_;
@@ -143,6 +155,8 @@ class Subscriber::RemoteStream : public Stream {
   Time settled_at_;
   Demand demand_;
   bool met_full_ = false;
+  // The choices that have had no room at all in this walk.
+  std::bitset<kMostChoices> full_;
   // It has moved for lateness, or given a talking upstream more time, since the last segment.
   bool hurried_ = false;
   bool waited_ = false;
@@ -167,6 +181,13 @@ Subscriber::Subscriber(Node& node)
   route<Subscribed>();
   route<Deliver>();
   route<Refuse>();
+}
+
+// The longer the mixers have been full, the less likely a retry is to find room.
+Duration Subscriber::note_all_full() {
+  const Time now = node_.now();
+  if (now - std::exchange(last_full_, now) > 2 * kLongestBackOff) full_since_ = now;
+  return std::clamp((now - full_since_) / 2, kRememberRefusal, kLongestBackOff);
 }
 
 void Subscriber::on_peer_health(NodeId peer) {

@@ -23,6 +23,11 @@ class Subscriber : public Part {
   void route();
   void leave(NodeId peer, bool subscribed);
 
+  // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
+  Duration note_all_full();
+
+  Time full_since_;
+  Time last_full_;
   absl::flat_hash_map<NodeId, Time> last_heard_;
   uint64_t& moves_;
   Streams streams_;
