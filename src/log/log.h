@@ -43,6 +43,7 @@ class Log {
   LogIndex propose(Bytes command);
   bool leads() const { return serving_; }
   bool caught_up() const { return voter_ && applied() >= admission_->place; }
+  LogIndex in_machine() const { return to_restore_ ? 0 : applied_; }
   bool handing_over() const;
   size_t backlog() const { return entries_.bytes_after(applied_); }
   size_t memory_bytes() const { return entries_.bytes_after(0); }

@@ -71,6 +71,8 @@ bool Replica::leads(LogNumber log) const { return member_->logs()[log].leads(); 
 
 bool Replica::caught_up(LogNumber log) const { return member_->logs()[log].caught_up(); }
 
+LogIndex Replica::applied(LogNumber log) const { return member_->logs()[log].in_machine(); }
+
 LogIndex Replica::propose(LogNumber log, Bytes entry) {
   return member_->logs()[log].propose(std::move(entry));
 }

@@ -56,6 +56,8 @@ class Replica : public Part {
   bool leads(LogNumber log) const;
   // Whether this node has caught up since it started, and so may hand out committed state.
   bool caught_up(LogNumber log) const;
+  // The last entry that the machine has, or 0 while it waits for a snapshot.
+  LogIndex applied(LogNumber log) const;
 
   // Leaders only. Unless on_follow comes first, a later apply has this index and this entry.
   LogIndex propose(LogNumber log, Bytes entry);

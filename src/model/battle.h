@@ -1,6 +1,7 @@
 // A battle as the platform asks for it, and as its stage reports it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "model/media.h"
@@ -69,6 +70,9 @@ struct Ballot {
   Poll poll;
   std::vector<LogId> lanes;
   uint64_t key = 0;
+
+  // The number of lanes, if it is not one of them.
+  size_t position_of(const LogId& lane) const { return std::ranges::find(lanes, lane) - lanes.begin(); }
 };
 
 // A final is `lost` when a lane's disks lost counted votes. No number is published then.

@@ -8,8 +8,7 @@ namespace {
 // A screen trails the stage by less than this, so a vote tapped while its countdown shows time counts.
 constexpr Duration kCountdownMargin = 2s;
 
-}  // namespace
-
+// Raises each of `maxima` to its counterpart in `points`, and says whether any rose.
 bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
   if (maxima.size() < points.size()) maxima.resize(points.size());
   bool rose = false;
@@ -20,6 +19,8 @@ bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
   }
   return rose;
 }
+
+}  // namespace
 
 Duration BattleState::head_start() const {
   // Steps of the golden ratio spread any run of serials evenly.
@@ -49,14 +50,14 @@ void BattleState::cut(WallMs now, bool stale) {
   if (stale && battle.outcome == Outcome::pending) header.flags |= CutHeader::kStale;
   if (battle.outcome == Outcome::lost) header.flags |= CutHeader::kLost;
   header.version = battle.version;
+  if (battle.outcome == Outcome::pending) battle.points = sum();
   for (const Points& points : sum()) header.counts.push_back(points.total());
   timeline.cut(battle, std::move(header));
 }
 
-void BattleState::count(const LanePoints& points) {
-  if (battle.outcome != Outcome::pending) return;
-  for (size_t lane = 0; lane < points.size(); ++lane) raise(maxima[lane], points[lane]);
-  battle.points = sum();
+void BattleState::count(const LogId& lane, const std::vector<Points>& points) {
+  const size_t position = battle.ballot.position_of(lane);
+  if (battle.outcome == Outcome::pending && position < maxima.size()) raise(maxima[position], points);
 }
 
 void BattleState::finalize(const step::Finalize& step) {
@@ -64,8 +65,9 @@ void BattleState::finalize(const step::Finalize& step) {
   for (size_t lane = 0; lane < maxima.size(); ++lane) {
     std::vector<Points> sealed = step.sealed[lane];
     lost |= raise(sealed, maxima[lane]);
+    maxima[lane] = sealed;
   }
-  count(step.sealed);
+  battle.points = sum();
   battle.outcome = lost ? Outcome::lost : Outcome::exact;
   if (lost) battle.points.clear();
   if (battle.phase == Phase::counting) battle.phase = Phase::result;

@@ -4,9 +4,6 @@
 
 namespace duelcast::stage {
 
-// Raises each of `maxima` to its counterpart in `points`, and says whether any rose.
-bool raise(std::vector<Points>& maxima, const std::vector<Points>& points);
-
 // All that a shard replicates of one battle.
 struct BattleState {
   Battle battle;
@@ -29,7 +26,7 @@ struct BattleState {
   Duration voting_left(Index index) const;
 
   void cut(WallMs now, bool stale);
-  void count(const LanePoints& points);
+  void count(const LogId& lane, const std::vector<Points>& points);
   void finalize(const step::Finalize& step);
 
  private:

@@ -9,12 +9,6 @@ namespace {
 // the picture by a period.
 constexpr Duration kJitter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
-// A new leader has just asked the lanes for their counts. A cut before they answer would repeat the last bar.
-constexpr Duration kRoundTrip = 10ms;
-// Longer than an election, and well within the 3 s by which the bar may trail.
-constexpr Duration kOutage = 1200ms;
-constexpr Duration kLeastWaitForCounts = 100ms;
-constexpr Duration kLongestWaitForCounts = 600ms;
 
 }  // namespace
 
@@ -26,7 +20,6 @@ Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
 Cutter::Cutter(Term& term, Scorer& scorer)
     : term_(term),
       scorer_(scorer),
-      first_cut_(term.node.now() + kRoundTrip),
       cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
       missed_(
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
@@ -56,27 +49,13 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 }
 
 void Cutter::schedule(const Staged& staged, Clock& clock) {
-  clock.cut.set(std::max(Term::tick_from(clock.slot), first_cut_));
+  clock.cut.set(Term::tick_from(clock.slot));
   // Closing between two cuts lets the very next one show the result.
   const Duration left = staged.voting_left(*staged.battle.newest);
   if (staged.battle.phase == Phase::voting && left < staged.period()) clock.close.set(staged.cut_at + left);
 }
 
-// After an outage of the stage, the counts in hand lack the votes answered meanwhile, so the first cut gives
-// the lanes a moment to report. A stepped wall clock can cost one cut that moment, and no more.
-bool Cutter::waits_for_counts(const Staged& staged, Clock& clock) const {
-  const WallMs last_cut = staged.timeline.cuts.rbegin()->second.header.cut_ms;
-  const std::chrono::milliseconds gap(static_cast<int64_t>(term_.node.world().wall_ms() - last_cut));
-  if (abs(gap) < staged.period() + kOutage) return false;
-  const Time now = term_.node.now();
-  if (now - clock.waiting_since > kOutage) clock.waiting_since = now;
-  return now - clock.waiting_since <
-         (scorer_.stale(staged.battle) ? kLongestWaitForCounts : kLeastWaitForCounts);
-}
-
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
-  if (waits_for_counts(staged, clock)) return clock.cut.set_in(kLeastWaitForCounts);
-  scorer_.propose_counts(staged.serial());
   term_.propose(step::MakeCut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)});
 }
 

@@ -21,7 +21,6 @@ class Cutter : public Observer {
     Clock(Cutter& cutter, const Staged& staged);
 
     Time slot;
-    Time waiting_since;
     Timer cut;
     Timer close;
     // By seat: when the newest chunk came, and for how many cuts in a row one was to spare.
@@ -30,13 +29,11 @@ class Cutter : public Observer {
   };
 
   void schedule(const Staged& staged, Clock& clock);
-  bool waits_for_counts(const Staged& staged, Clock& clock) const;
   void propose_cut(const Staged& staged, Clock& clock);
   uint8_t pick_skips(const Staged& staged, Clock& clock) const;
 
   Term& term_;
   Scorer& scorer_;
-  Time first_cut_;
   // The battles that have not ended, by serial.
   std::map<uint64_t, Clock> clocks_;
   uint64_t& cuts_;

@@ -15,26 +15,23 @@ Scorer::Scorer(Term& term)
 
 Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
 
-void Scorer::on_reports(const LogId& lane, std::span<const LaneReport> reports) {
-  for (const LaneReport& report : reports) {
-    const auto found = scores_.find(report.serial);
-    if (found == scores_.end()) continue;
-    Score& score = found->second;
-    const std::vector<LogId>& lanes = term_.state.find(report.serial)->battle.ballot.lanes;
-    const size_t position = std::ranges::find(lanes, lane) - lanes.begin();
-    if (position == lanes.size()) continue;
-    score.rose |= raise(score.most[position], report.points);
-    if (report.state == LaneReport::State::open || score.ends[position]) continue;
-    score.ends[position] = report;
-    try_final(report.serial, score);
-  }
+// Even counts that change nothing go through the log, since a deposed leader may not know their battle.
+void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, std::function<void()> committed) {
+  term_.propose_later(step::Count{group.reach.lane, group.reports}, urgent ? Term::kTick / 2 : Term::kTick,
+                      std::move(committed));
+  for_each_report(group.reports, [&](const LaneReport& report) {
+    if (report.state != LaneReport::State::open) note_end(group.reach.lane, report);
+  });
 }
 
-void Scorer::propose_counts(uint64_t serial) {
-  const auto found = scores_.find(serial);
-  if (found != scores_.end() && std::exchange(found->second.rose, false)) {
-    term_.propose(step::Count{serial, found->second.most});
-  }
+void Scorer::note_end(const LogId& lane, const LaneReport& report) {
+  const auto found = scores_.find(report.serial);
+  if (found == scores_.end()) return;
+  Score& score = found->second;
+  const size_t position = term_.state.find(report.serial)->battle.ballot.position_of(lane);
+  if (position == score.ends.size() || score.ends[position]) return;
+  score.ends[position] = report;
+  try_final(report.serial, score);
 }
 
 bool Scorer::stale(const Battle& battle) const {
@@ -51,12 +48,8 @@ void Scorer::on_change(const Staged& staged) {
     }
     return;
   }
-  const auto [found, added] = scores_.try_emplace(staged.serial());
-  Score& score = found->second;
-  if (added) {
-    score.most = staged.maxima;
-    score.ends.resize(staged.maxima.size());
-  }
+  Score& score = scores_[staged.serial()];
+  score.ends.resize(battle.ballot.lanes.size());
   if (battle.phase == Phase::voting || std::exchange(score.sealing, true)) return;
   try_final(staged.serial(), score);
   term_.services.lanes.seal(battle.ballot);
@@ -71,7 +64,6 @@ void Scorer::try_final(uint64_t serial, Score& score) {
     step.lost |= end->state == LaneReport::State::lost;
   }
   score.proposed = true;
-  propose_counts(serial);
   term_.propose(step);
 }
 

@@ -4,16 +4,14 @@
 
 namespace duelcast::stage {
 
-// A leader's dealings with the tally: it gathers the lanes' counts for the cuts, seals closed battles and
+// A leader's dealings with the tally: it logs the lanes' counts, seals closed battles and
 // proposes their finals.
 class Scorer : public Observer {
  public:
   explicit Scorer(Term& term);
   ~Scorer() override;
 
-  void on_reports(const LogId& lane, std::span<const LaneReport> reports);
-  // Proposes what the lanes have reported since the battle's last cut.
-  void propose_counts(uint64_t serial);
+  void on_reports(const tally::Counts::Group& group, bool urgent, std::function<void()> committed);
   bool stale(const Battle& battle) const;
 
   void on_change(const Staged& staged) override;
@@ -21,15 +19,13 @@ class Scorer : public Observer {
  private:
   // A battle without a final.
   struct Score {
-    LanePoints most;
-    // Whether `most` is ahead of the log.
-    bool rose = false;
     // By lane: its last word.
     std::vector<std::optional<LaneReport>> ends;
     bool sealing = false;
     bool proposed = false;
   };
 
+  void note_end(const LogId& lane, const LaneReport& report);
   void try_final(uint64_t serial, Score& score);
 
   Term& term_;

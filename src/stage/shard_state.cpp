@@ -2,6 +2,7 @@
 
 #include "base/wire.h"
 #include "stage/rules.h"
+#include "tally/lane_report.h"
 
 namespace duelcast::stage {
 namespace {
@@ -62,7 +63,9 @@ class ShardState::Applier {
   }
 
   void operator()(const step::Count& step) {
-    if (Staged* staged = find(step.serial)) staged->count(step.points);
+    for_each_report(step.reports, [&](const LaneReport& report) {
+      if (Staged* staged = find(report.serial)) staged->count(step.lane, report.points);
+    });
   }
 
   void operator()(const step::CloseVoting& step) {

@@ -18,9 +18,10 @@ class Shard : public Machine {
   Leader* leader() const { return leader_.get(); }
   void stop() { leader_.reset(); }
 
-  void apply(LogIndex /*index*/, const Bytes& entry) override {
+  void apply(LogIndex index, const Bytes& entry) override {
     const uint64_t settled = state_.books().settled;
     state_.apply(entry, services_.node.now(), leader_ ? leader_->observers() : std::span<Observer* const>());
+    if (leader_) leader_->on_applied(index);
     if (state_.books().settled != settled) services_.archive.catch_up(log_);
   }
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
@@ -115,8 +116,9 @@ class Stage::Parts : public Part {
     });
   }
 
-  void on_reports(const LogId& shard, const LogId& lane, std::span<const LaneReport> reports) {
-    if (Leader* leader = leader_of(shard)) leader->scorer().on_reports(lane, reports);
+  void on_reports(const tally::Counts::Group& group, bool urgent, std::function<void()> committed) {
+    if (Leader* leader = leader_of(group.reach.shard))
+      leader->scorer().on_reports(group, urgent, std::move(committed));
   }
 
   void add_gauge(const std::string& name, const std::string& help, size_t (*read)(const ShardState&)) {

@@ -42,10 +42,11 @@ struct MakeCut {
   // One bit for each seat that drops its older chunk first.
   uint8_t skips = 0;
 };
-// Raises the maxima.
+// Raises one lane's maxima.
 struct Count {
-  uint64_t serial = 0;
-  LanePoints points;
+  LogId lane;
+  // See for_each_report.
+  Bytes reports;
 };
 struct CloseVoting {
   uint64_t serial = 0;

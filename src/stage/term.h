@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "stage/archive.h"
 #include "stage/outbox.h"
 #include "stage/stage.h"
@@ -24,14 +26,17 @@ class Term {
  public:
   // Cuts are made on ticks, which all shards of a node share. So do their entries' writes and messages.
   static constexpr Duration kTick = 25ms;
-  static Time tick_from(Time time) { return time + (kTick - time.time_since_epoch() % kTick) % kTick; }
+  static Time tick_from(Time time, Duration tick = kTick) {
+    return time + (tick - time.time_since_epoch() % tick) % tick;
+  }
 
   Term(Services& shared, LogNumber log, const ShardState& shard_state);
 
   // The step joins the entry that is proposed at the end of this turn.
   void propose(const Step& step);
-  // The step can wait for the next tick.
-  void propose_later(const Step& step);
+  // The step can wait for the next tick. `applied` is not called if the term ends first.
+  void propose_later(const Step& step, Duration tick = kTick, std::function<void()> applied = {});
+  void on_applied(LogIndex index);
   // Bytes that are not applied yet.
   size_t backlog() const { return services.replica.backlog(shard.log) + entry_.size(); }
 
@@ -51,6 +56,8 @@ class Term {
   void flush();
 
   std::string entry_;
+  std::vector<std::function<void()>> waiting_for_entry_;
+  std::deque<std::pair<LogIndex, std::vector<std::function<void()>>>> waiting_;
   Timer flush_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

@@ -12,20 +12,17 @@ namespace {
 constexpr Duration kPausePerMessage = 400us;
 constexpr Duration kPausePerReport = 8us;
 constexpr Duration kLongestPause = 80ms;
-
-void add(tally::Counts& counts, const LogId& shard, const LogId& lane, LaneReport report) {
-  auto& groups = counts.groups;
-  if (groups.empty() || groups.back().shard != shard || groups.back().lane != lane) {
-    groups.push_back({shard, lane});
-  }
-  groups.back().reports.push_back(std::move(report));
-}
+// So many waiting votes are worth an extra commit at the stage.
+constexpr size_t kUrgentVotes = 2000;
 
 void add_all(tally::Counts& counts, const Lane& lane, std::span<const LogId> shards) {
   if (!lane.caught_up()) return;
   for (const LogId& shard : shards) {
+    std::string reports;
     lane.state().report_shard(
-        shard, [&](const LogId&, LaneReport report) { add(counts, shard, lane.id(), std::move(report)); });
+        shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
+    if (!reports.empty())
+      counts.groups.push_back({{shard, lane.id(), lane.applied()}, Bytes(std::move(reports))});
   }
 }
 
@@ -34,27 +31,17 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const LogId> sha
 CountReporter::CountReporter(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes)
     : Part(node),
       lanes_(lanes),
-      // No Confirm that was meant for an earlier process should match a round.
-      last_round_(node.world().random() >> 16U),
       round_timer_(node, [this] { send_round(); }),
-      release_timer_(node, [this] { release(); }),
       heartbeat_timer_(node, [this] { send_heartbeats(); }),
-      reports_(node.metrics().counter("tally_reports_total", "Changed counts of a battle sent to a stage.")),
-      overdue_(node.metrics().counter("tally_unconfirmed_rounds_total",
-                                      "Rounds of answers released before a stage confirmed their counts.")) {
+      reports_(node.metrics().counter("tally_reports_total", "Changed counts of a battle sent to a stage.")) {
   node.on<tally::Watch>([this](NodeId from, tally::Watch message) { watch(from, std::move(message)); });
   node.on<tally::Recount>([this](NodeId from, const tally::Recount& message) { recount(from, message); });
-  node.on<tally::Confirm>([this](NodeId from, tally::Confirm message) { confirm(from, message.round); });
-  node.metrics().gauge("tally_held_answers", "Batches of answers that wait for a stage to confirm counts.",
-                       [this] { return held_; });
+  node.on<tally::Confirm>([this](NodeId from, const tally::Confirm& message) { confirm(from, message); });
 }
 
-void CountReporter::wake() { round_timer_.set_by(std::max(node_.now(), next_round_)); }
-
-void CountReporter::answer(NodeId to, tally::Answers answers) {
-  for_next_round_.emplace_back(to, std::move(answers));
-  ++held_;
-  wake();
+void CountReporter::wake(size_t votes) {
+  votes_in_round_ += votes;
+  round_timer_.set_by(std::max(node_.now(), next_round_));
 }
 
 void CountReporter::watch(NodeId from, tally::Watch watch) {
@@ -62,68 +49,84 @@ void CountReporter::watch(NodeId from, tally::Watch watch) {
   std::ranges::sort(watch.shards);
   Watcher& watcher = watchers_[from];
   std::vector<LogId> added;
-  std::ranges::set_difference(watch.shards, watcher.shards, std::back_inserter(added));
-  watcher.shards = std::move(watch.shards);
+  std::ranges::set_difference(watch.shards, watcher.watch.shards, std::back_inserter(added));
+  watcher = {std::move(watch), watcher.last_sent};
 
-  tally::Counts counts{.leading = leading()};
+  tally::Counts counts{.watch = watcher.watch.number, .leading = leading()};
   for (const auto& lane : lanes_) add_all(counts, *lane, added);
   node_.send(from, counts);
   heartbeat_timer_.set_by(node_.now() + kHeartbeat);
 }
 
 void CountReporter::recount(NodeId from, const tally::Recount& recount) {
-  const auto watcher = watchers_.find(from);
-  if (watcher == watchers_.end()) return;
-  tally::Counts counts;
-  for (const LogNumber lane : recount.lanes) {
-    if (lane < lanes_.size()) add_all(counts, *lanes_[lane], watcher->second.shards);
+  const auto found = watchers_.find(from);
+  if (found == watchers_.end()) return;
+  Watcher& watcher = found->second;
+  tally::Counts counts{.watch = watcher.watch.number};
+  for (const LogNumber number : recount.lanes) {
+    if (number >= lanes_.size() || !lanes_[number]->caught_up()) continue;
+    const Lane& lane = *lanes_[number];
+    if (std::exchange(watcher.recounted[number], lane.applied()) != lane.applied()) {
+      add_all(counts, lane, watcher.watch.shards);
+    }
   }
   if (!counts.groups.empty()) node_.send(from, counts);
 }
 
-std::map<NodeId, tally::Counts> CountReporter::take_changes() {
-  std::map<NodeId, tally::Counts> messages;
-  std::optional<LogId> last_shard;
-  // Two nodes watch a shard while its old leader has not heard of the new one.
-  std::vector<tally::Counts*> readers;
-  for (const auto& lane : lanes_) {
-    const LogId id = lane->id();
-    lane->state().take_changes([&](const LogId& shard, LaneReport report) {
-      if (std::exchange(last_shard, shard) != shard) {
-        readers.clear();
-        for (const auto& [node, watcher] : watchers_) {
-          if (std::ranges::binary_search(watcher.shards, shard)) readers.push_back(&messages[node]);
-        }
-      }
-      reports_ += readers.size();
-      for (size_t i = 1; i < readers.size(); ++i) add(*readers[i], shard, id, report);
-      if (!readers.empty()) add(*readers[0], shard, id, std::move(report));
-    });
+// A follower passes a stage's word on, since the stage may have no link to the leader.
+void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
+  const Member* sender = node_.fleet().find(from);
+  for (const tally::Reach& reach : confirm.reaches) {
+    if (reach.lane.log >= lanes_.size() || reach.lane != lanes_[reach.lane.log]->id()) continue;
+    Lane& lane = *lanes_[reach.lane.log];
+    if (lane.leads()) {
+      lane.held().confirm(reach.shard, reach.index);
+    } else if (sender != nullptr && sender->role == Role::stage) {
+      const NodeId leader = lane.leader();
+      if (leader != NodeId::none && leader != node_.id()) node_.send(leader, tally::Confirm{{reach}});
+    }
   }
-  return messages;
+}
+
+// Gives the number of reports. Two nodes watch a shard while its old leader has not heard of the new one.
+size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages) {
+  size_t count = 0;
+  std::map<LogId, std::string> changes;
+  lane.state().take_changes([&](const LogId& shard, const LaneReport& report) {
+    wire::Writer(changes[shard]).put(report);
+    ++count;
+  });
+  for (auto& [shard, reports] : changes) {
+    const tally::Counts::Group group{{shard, lane.id(), lane.applied()}, Bytes(std::move(reports))};
+    bool watched = false;
+    for (const auto& [node, watcher] : watchers_) {
+      if (!std::ranges::binary_search(watcher.watch.shards, shard)) continue;
+      messages[node].groups.push_back(group);
+      watched = true;
+    }
+    lane.held().await(shard, lane.applied(), watched);
+  }
+  lane.held().reported(lane.applied());
+  return count;
 }
 
 void CountReporter::send_round() {
+  std::map<NodeId, tally::Counts> messages;
+  int64_t reports = 0;
+  for (const auto& lane : lanes_) {
+    if (lane->leads()) reports += static_cast<int64_t>(report_changes(*lane, messages));
+  }
   const Time now = node_.now();
-  const uint64_t reports_before = reports_;
-  std::map<NodeId, tally::Counts> messages = take_changes();
-  Round round{++last_round_, now + kLongestHold, {}, std::exchange(for_next_round_, {})};
+  const bool urgent = std::exchange(votes_in_round_, 0) >= kUrgentVotes;
   const std::vector<LogId> led = leading();
   for (auto& [to, counts] : messages) {
-    counts.round = round.number;
-    counts.leading = led;
-    node_.send(to, counts);
     Watcher& watcher = watchers_[to];
     watcher.last_sent = now;
-    if (watcher.overdue) continue;
-    watcher.sent_round = round.number;
-    if (node_.healthy(to)) round.awaited.push_back(to);
+    node_.send(to, tally::Counts{watcher.watch.number, urgent, led, std::move(counts.groups)});
   }
-  const auto reports = static_cast<int64_t>(reports_ - reports_before);
+  reports_ += reports;
   next_round_ =
       now + std::min(kLongestPause, kPausePerMessage * std::ssize(messages) + kPausePerReport * reports);
-  rounds_.push_back(std::move(round));
-  release();
 }
 
 void CountReporter::send_heartbeats() {
@@ -141,44 +144,6 @@ std::vector<LogId> CountReporter::leading() const {
     if (lane->committing()) led.push_back(lane->id());
   }
   return led;
-}
-
-void CountReporter::confirm(NodeId from, uint64_t round) {
-  const auto watcher = watchers_.find(from);
-  if (watcher == watchers_.end() || round > last_round_) return;
-  if (round >= watcher->second.sent_round) watcher->second.overdue = false;
-  stop_awaiting(from, round);
-}
-
-void CountReporter::on_peer_health(NodeId peer) {
-  if (!node_.healthy(peer)) stop_awaiting(peer, last_round_);
-}
-
-void CountReporter::on_peer_reset(NodeId peer) {
-  if (watchers_.erase(peer) > 0) stop_awaiting(peer, last_round_);
-}
-
-void CountReporter::stop_awaiting(NodeId watcher, uint64_t through_round) {
-  for (Round& round : rounds_) {
-    if (round.number <= through_round) std::erase(round.awaited, watcher);
-  }
-  release();
-}
-
-// In order, since "already counted" can rest on the counts of an earlier round.
-void CountReporter::release() {
-  for (; !rounds_.empty(); rounds_.pop_front()) {
-    const Round& round = rounds_.front();
-    if (!round.awaited.empty() && node_.now() < round.deadline) return release_timer_.set(round.deadline);
-    overdue_ += round.awaited.empty() ? 0 : 1;
-    for (const NodeId late : std::vector(round.awaited)) {
-      watchers_[late].overdue = true;
-      for (Round& later : rounds_) std::erase(later.awaited, late);
-    }
-    for (const auto& [to, answers] : round.held) node_.send(to, answers);
-    held_ -= round.held.size();
-  }
-  release_timer_.cancel();
 }
 
 }  // namespace duelcast

@@ -25,11 +25,15 @@ Lane::Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number)
       reporter_(reporter),
       number_(number),
       state_(node.world().random()),
-      propose_timer_(node, [this] { propose(); }),
+      held_(node),
       answered_(node.metrics().counter("tally_votes_total", "Votes decided by lanes that this node leads.")),
       shed_(node.metrics().counter("tally_votes_shed_total", "Votes told to retry by a full backlog.")) {}
 
 LogId Lane::id() const { return tally_.replica().id(number_); }
+
+NodeId Lane::leader() const { return tally_.replica().status()[number_].leader; }
+
+LogIndex Lane::applied() const { return tally_.replica().applied(number_); }
 
 bool Lane::caught_up() const { return leads_ || tally_.replica().caught_up(number_); }
 
@@ -50,10 +54,9 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
     shed_ += count;
     return answer_all(Verdict::retry);
   }
-  batches_.push_back(votes.batch);
   batch_bytes_ += votes.batch.size();
-  senders_.push_back({from, votes.request, count});
-  propose_timer_.set_soon();
+  senders_.push_back({from, votes.request, count, votes.batch});
+  tally_.gathered(count);
 }
 
 void Lane::take(NodeId from, const tally::Orders& orders) {
@@ -65,22 +68,23 @@ void Lane::take(NodeId from, const tally::Orders& orders) {
   std::ranges::copy(orders.orders.expire, std::back_inserter(orders_.expire));
   std::ranges::copy_if(orders.orders.forget_below, std::back_inserter(orders_.forget_below),
                        [this](const Poll& mark) { return mark.serial > state_.forgotten_below(mark.shard); });
-  if (!orders_.empty()) propose_timer_.set_soon();
+  if (!orders_.empty()) tally_.gathered(0);
 }
 
 void Lane::report_lost(NodeId to, const tally::Orders& orders) {
   tally::Counts counts;
   for (const Poll& poll : orders.orders.seal) {
-    counts.groups.push_back({poll.shard, orders.lane, {{poll.serial, LaneReport::State::lost}}});
+    const LaneReport report{poll.serial, LaneReport::State::lost};
+    counts.groups.push_back({{poll.shard, orders.lane}, Bytes(wire::encode(report))});
   }
   if (!counts.groups.empty()) node_.send(to, counts);
 }
 
 void Lane::propose() {
+  if (senders_.empty() && orders_.empty()) return;
   std::string entry = wire::encode(kEntryVersion, EntryHead{tally_.full(), std::exchange(orders_, {})});
   entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
-  for (const Bytes& batch : batches_) entry.append(batch.view());
-  batches_.clear();
+  for (const Sender& sender : senders_) entry.append(sender.batch.view());
   const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
   proposals_.push_back({index, node_.now(), std::exchange(senders_, {})});
 }
@@ -93,17 +97,17 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   state_.count(reader.rest(), head.full, answers_);
   state_.obey(head.orders);
   if (proposals_.empty() || proposals_.front().index != index) return;
-  answer(proposals_.front().senders);
+  answer(proposals_.front());
   proposals_.pop_front();
-  reporter_.wake();
+  reporter_.wake(answers_.size());
 }
 
-void Lane::answer(const std::vector<Sender>& senders) {
+void Lane::answer(Proposal& proposal) {
   answered_ += answers_.size();
   auto next = answers_.begin();
-  for (const Sender& sender : senders) {
+  for (Sender& sender : proposal.senders) {
     const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(sender.votes));
-    reporter_.answer(sender.node, {sender.request, {first, next}});
+    held_.hold(proposal.index, sender.node, std::move(sender.batch), {sender.request, {first, next}});
   }
 }
 
@@ -117,12 +121,11 @@ void Lane::on_lead() {
 void Lane::on_follow() {
   leads_ = false;
   state_.track_changes(false);
-  propose_timer_.cancel();
+  held_.give_up();
   proposals_.push_back({.senders = std::exchange(senders_, {})});
   for (const Proposal& proposal : std::exchange(proposals_, {})) {
     for (const Sender& sender : proposal.senders) node_.send(sender.node, tally::Answers{sender.request});
   }
-  batches_.clear();
   batch_bytes_ = 0;
   orders_ = {};
 }

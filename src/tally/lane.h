@@ -1,10 +1,11 @@
-// One lane on one node. The leader gathers what arrives in a turn of the loop into one log entry, and answers
-// when that entry is applied.
+// One lane on one node. The leader gathers what arrives into one log entry, and has its answers when that
+// entry is applied.
 #pragma once
 
 #include <deque>
 
 #include "log/replica.h"
+#include "tally/held_answers.h"
 #include "tally/lane_state.h"
 #include "tally/messages.h"
 
@@ -22,15 +23,21 @@ class Lane : public Machine {
 
   void take(NodeId from, const tally::Votes& votes);
   void take(NodeId from, const tally::Orders& orders);
+  // Proposes what it has gathered, if anything.
+  void propose();
 
   LogId id() const;
   bool leads() const { return leads_; }
+  NodeId leader() const;
   bool caught_up() const;
+  LogIndex applied() const;
   // It leads, and no proposal is stuck.
   bool committing() const;
   size_t backlog() const;
   LaneState& state() { return state_; }
   const LaneState& state() const { return state_; }
+  HeldAnswers& held() { return held_; }
+  const HeldAnswers& held() const { return held_; }
 
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
@@ -43,6 +50,7 @@ class Lane : public Machine {
     NodeId node;
     uint64_t request;
     size_t votes;
+    Bytes batch;
   };
   struct Proposal {
     LogIndex index = 0;
@@ -51,22 +59,20 @@ class Lane : public Machine {
   };
 
   void report_lost(NodeId to, const tally::Orders& orders);
-  void propose();
-  void answer(const std::vector<Sender>& senders);
+  void answer(Proposal& proposal);
 
   Node& node_;
   Tally& tally_;
   CountReporter& reporter_;
   LogNumber number_;
   LaneState state_;
+  HeldAnswers held_;
   bool leads_ = false;
 
   // The next entry.
-  std::vector<Bytes> batches_;
   size_t batch_bytes_ = 0;
   std::vector<Sender> senders_;
   LaneOrders orders_;
-  Timer propose_timer_;
 
   std::deque<Proposal> proposals_;
   std::vector<VoteAnswer> answers_;

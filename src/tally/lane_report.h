@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wire.h"
 #include "model/battle.h"
 
 namespace duelcast {
@@ -17,6 +18,16 @@ struct LaneReport {
   // By host number. It may be shorter than the roster.
   std::vector<Points> points;
 };
+
+// Reports travel, and lie in the stage's log, encoded one after another. Throws Refusal if they are
+// malformed.
+void for_each_report(const Bytes& reports, auto visit) {
+  LaneReport report;
+  for (wire::Reader reader(reports); !reader.rest().empty();) {
+    reader.get(report);
+    visit(std::as_const(report));
+  }
+}
 
 // What a stage asks of a lane. Each order may be repeated.
 struct LaneOrders {

@@ -17,9 +17,11 @@ T* prefetch(T* object) {
 
 }  // namespace
 
-LaneReport LaneState::Box::report() const {
-  using State = LaneReport::State;
-  return {poll.serial, status == Status::open ? State::open : State::sealed, {points.begin(), points.end()}};
+const LaneReport& LaneState::Box::report(LaneReport& report) const {
+  report.serial = poll.serial;
+  report.state = status == Status::open ? LaneReport::State::open : LaneReport::State::sealed;
+  report.points.assign(points.begin(), points.end());
+  return report;
 }
 
 struct LaneState::Step {
@@ -125,17 +127,18 @@ void LaneState::track_changes(bool tracking) {
 }
 
 void LaneState::take_changes(const Visit& visit) {
-  std::ranges::sort(changed_, {}, [](const Box* box) { return box->poll.shard; });
+  LaneReport room;
   for (Box* box : changed_) {
     box->changed = false;
-    visit(box->poll.shard, box->report());
+    visit(box->poll.shard, box->report(room));
   }
   changed_.clear();
 }
 
 void LaneState::report_shard(const LogId& shard, const Visit& visit) const {
+  LaneReport room;
   for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
-    if (at->second.status != Status::expired) visit(shard, at->second.report());
+    if (at->second.status != Status::expired) visit(shard, at->second.report(room));
   }
 }
 
@@ -163,7 +166,8 @@ std::vector<Bytes> LaneState::snapshot() const {
   for (const auto& [poll, box] : boxes_) {
     const size_t before = pieces.size();
     box.ids.share_records(pieces);
-    saved.battles.push_back({poll, box.status, box.report().points, pieces.size() - before});
+    saved.battles.push_back(
+        {poll, box.status, {box.points.begin(), box.points.end()}, pieces.size() - before});
   }
   pieces[0] = Bytes(wire::encode(Saved::kVersion, saved));
   return pieces;

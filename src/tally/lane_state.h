@@ -17,7 +17,7 @@ namespace duelcast {
 
 class LaneState {
  public:
-  using Visit = std::function<void(const LogId& shard, LaneReport report)>;
+  using Visit = std::function<void(const LogId& shard, const LaneReport& report)>;
 
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
@@ -29,7 +29,6 @@ class LaneState {
 
   // Only a leader needs to know what has changed. Starting counts every battle as changed.
   void track_changes(bool tracking);
-  // Both visit in the order of shards.
   void take_changes(const Visit& visit);
   void report_shard(const LogId& shard, const Visit& visit) const;
 
@@ -47,7 +46,8 @@ class LaneState {
   // One battle's share of the lane. Once expired it is a tombstone, until its shard's mark passes it.
   struct Box {
     Box(const Poll& poll, uint64_t key) : ids(key), poll(poll) {}
-    LaneReport report() const;
+    // Fills in `report`, whose room is thus reused, and gives it back.
+    const LaneReport& report(LaneReport& report) const;
 
     IdSet ids;
     Status status = Status::open;

@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kFreshFor = 5 * CountReporter::kHeartbeat / 2;
 constexpr Duration kTick = 100ms;
 constexpr Duration kRepeatSeals = 300ms;
-constexpr Duration kRepeatRecount = 500ms;
 
 // The lanes of a tally cell. None until it is known to be founded.
 std::vector<LogId> lanes_of(const Cell& cell, Leaders& leaders) {
@@ -26,6 +25,7 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders, Reported reported)
     : Part(node),
       leaders_(leaders),
       reported_(std::move(reported)),
+      confirm_timer_(node, [this] { confirm(); }),
       flush_timer_(node, [this] { flush(); }),
       tick_timer_(node, [this] { tick(); }) {
   node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
@@ -39,7 +39,7 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders, Reported reported)
 }
 
 void LaneWatcher::watch(const LogId& shard) {
-  if (!shards_.insert(shard).second) return;
+  if (!shards_.try_emplace(shard, watch_number_ + 1).second) return;
   announce_shards();
 }
 
@@ -51,16 +51,25 @@ void LaneWatcher::unwatch(const LogId& shard) {
   announce_shards();
 }
 
+tally::Watch LaneWatcher::current_watch() const {
+  tally::Watch watch{watch_number_};
+  for (const auto& [shard, added] : shards_) watch.shards.push_back(shard);
+  return watch;
+}
+
 // Every change is sent, so that a shard that is dropped and watched again gets all its counts again.
 void LaneWatcher::announce_shards() {
-  const tally::Watch watch{{shards_.begin(), shards_.end()}};
+  ++watch_number_;
+  const tally::Watch watch = current_watch();
   for (const NodeId member : told_) node_.send(member, watch);
   send_watches();
 }
 
-bool LaneWatcher::fresh(const LogId& lane) const {
+bool LaneWatcher::fresh(const LogId& lane) const { return heard_within(lane, kFreshFor); }
+
+bool LaneWatcher::heard_within(const LogId& lane, Duration span) const {
   const auto heard = heard_.find(lane);
-  return heard != heard_.end() && node_.now() - heard->second < kFreshFor;
+  return heard != heard_.end() && node_.now() - heard->second < span;
 }
 
 std::vector<LogId> LaneWatcher::pick_lanes() {
@@ -112,16 +121,27 @@ void LaneWatcher::forget_below(const LogId& shard, uint64_t serial) {
 
 void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
   for (const LogId& lane : counts.leading) heard_[lane] = node_.now();
-  for (const auto& [shard, lane, reports] : counts.groups) {
-    if (!shards_.contains(shard)) continue;
-    if (const auto sealing = sealing_.find(lane); sealing != sealing_.end()) {
-      for (const LaneReport& report : reports) {
-        if (report.state != LaneReport::State::open) sealing->second.polls.erase({shard, report.serial});
-      }
-    }
-    reported_(shard, lane, reports);
+  for (const tally::Counts::Group& group : counts.groups) {
+    const tally::Reach& reach = group.reach;
+    const auto shard = shards_.find(reach.shard);
+    if (shard == shards_.end()) continue;
+    const auto sealing = sealing_.find(reach.lane);
+    for_each_report(group.reports, [&](const LaneReport& report) {
+      if (report.state == LaneReport::State::open || sealing == sealing_.end()) return;
+      sealing->second.polls.erase({reach.shard, report.serial});
+    });
+    // Changes that were meant for an earlier spell of leading build on counts that may never have committed.
+    const bool whole = counts.watch >= shard->second;
+    reported_(group, counts.urgent, [this, from, reach, whole] {
+      if (!whole) return;
+      confirms_[from].reaches.push_back(reach);
+      confirm_timer_.set_soon();
+    });
   }
-  if (counts.round != 0) node_.send(from, tally::Confirm{counts.round});
+}
+
+void LaneWatcher::confirm() {
+  for (const auto& [member, confirm] : std::exchange(confirms_, {})) node_.send(member, confirm);
 }
 
 void LaneWatcher::flush() {
@@ -137,7 +157,7 @@ void LaneWatcher::send_watches() {
   if (shards_.empty()) return;
   for (const NodeId member : node_.fleet().with_role(Role::tally)) {
     if (node_.healthy(member) && told_.insert(member).second) {
-      node_.send(member, tally::Watch{{shards_.begin(), shards_.end()}});
+      node_.send(member, current_watch());
     }
   }
 }
@@ -153,15 +173,14 @@ void LaneWatcher::repeat_seals() {
   }
 }
 
-// A leader that this node cannot hear may have answered votes. Its followers know of them too.
+// A leader that this node cannot hear may be holding answers. Its followers know the counts too.
 void LaneWatcher::recount_silent_lanes() {
   for (const auto& [number, cell] : node_.fleet().cells()) {
     tally::Recount recount;
     for (const LogId& lane : lanes_of(cell, leaders_)) {
-      if (!fresh(lane)) recount.lanes.push_back(lane.log);
+      if (!heard_within(lane, World::kLinkSilence)) recount.lanes.push_back(lane.log);
     }
     if (recount.lanes.empty() || shards_.empty()) continue;
-    next_recount_ = node_.now() + kRepeatRecount;
     for (const NodeId member : cell.members) {
       if (node_.healthy(member)) node_.send(member, recount);
     }
@@ -170,7 +189,7 @@ void LaneWatcher::recount_silent_lanes() {
 
 void LaneWatcher::tick() {
   flush();
-  if (node_.now() >= next_recount_) recount_silent_lanes();
+  recount_silent_lanes();
   absl::erase_if(heard_, [this](const auto& entry) { return node_.now() - entry.second >= kFreshFor; });
   tick_timer_.set_in(kTick);
 }

@@ -10,7 +10,9 @@ namespace duelcast {
 // A stage node's way to the tally, for the shards that it leads.
 class LaneWatcher : public Part {
  public:
-  using Reported = std::function<void(const LogId& shard, const LogId& lane, std::span<const LaneReport>)>;
+  // Call `committed` once the shard's log has the reports. Voters' answers wait for that.
+  using Reported =
+      std::function<void(const tally::Counts::Group& group, bool urgent, std::function<void()> committed)>;
 
   LaneWatcher(Node& node, Leaders& leaders, Reported reported);
 
@@ -43,8 +45,11 @@ class LaneWatcher : public Part {
     Time asked_at{};
   };
 
+  bool heard_within(const LogId& lane, Duration span) const;
   void take(NodeId from, const tally::Counts& counts);
+  void confirm();
   void flush();
+  tally::Watch current_watch() const;
   void announce_shards();
   void send_watches();
   void repeat_seals();
@@ -53,7 +58,9 @@ class LaneWatcher : public Part {
 
   Leaders& leaders_;
   Reported reported_;
-  absl::btree_set<LogId> shards_;
+  // Each with the number of the Watch that added it.
+  absl::btree_map<LogId, uint64_t> shards_;
+  uint64_t watch_number_ = 0;
   // The tally nodes whose current session has been sent `shards_`.
   absl::btree_set<NodeId> told_;
   // When each lane's leader was last heard.
@@ -61,7 +68,8 @@ class LaneWatcher : public Part {
   absl::btree_map<LogId, Sealing> sealing_;
   // Emptied at the end of each turn of the loop.
   absl::btree_map<LogId, LaneOrders> orders_;
-  Time next_recount_{};
+  absl::btree_map<NodeId, tally::Confirm> confirms_;
+  Timer confirm_timer_;
   Timer flush_timer_;
   Timer tick_timer_;
 };

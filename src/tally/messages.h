@@ -25,6 +25,8 @@ struct Answers {
 // that are new in it.
 struct Watch {
   static constexpr uint16_t kType = 310;
+  // Higher than the sender's last.
+  uint64_t number = 0;
   std::vector<LogId> shards;
 };
 // Asks any replica for all its counts of lanes whose leader is silent.
@@ -32,22 +34,32 @@ struct Recount {
   static constexpr uint16_t kType = 311;
   std::vector<LogNumber> lanes;
 };
+// One shard's counts in one lane, up to an entry of the lane's log.
+struct Reach {
+  LogId shard;
+  LogId lane;
+  uint64_t index = 0;
+};
 struct Counts {
   static constexpr uint16_t kType = 312;
   struct Group {
-    LogId shard;
-    LogId lane;
-    std::vector<LaneReport> reports;
+    // With the groups before it, since the shard was first watched.
+    Reach reach;
+    // See for_each_report.
+    Bytes reports;
   };
-  // Unless it is 0, answers to voters wait for a Confirm with this number.
-  uint64_t round = 0;
+  // The number of the last Watch that the sender has taken.
+  uint64_t watch = 0;
+  // Many votes wait for these counts to be confirmed.
+  bool urgent = false;
   // The lanes that the sender leads, and whose counts are current with this message.
   std::vector<LogId> leading;
   std::vector<Group> groups;
 };
+// The shards have committed these counts.
 struct Confirm {
   static constexpr uint16_t kType = 313;
-  uint64_t round = 0;
+  std::vector<Reach> reaches;
 };
 // From a stage node to a lane's leader.
 struct Orders {

@@ -6,6 +6,11 @@
 namespace duelcast {
 namespace {
 
+// A commit costs the cell as much as some thousands of votes, however few it holds.
+constexpr Duration kProposalGap = 20ms;
+constexpr size_t kFullProposalVotes = 10'000;
+
+size_t held_in(const Lane& lane) { return lane.held().size(); }
 size_t ids_in(const Lane& lane) { return lane.state().ids(); }
 
 }  // namespace
@@ -23,6 +28,8 @@ Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<Co
   metrics.gauge("tally_vote_ids", "Vote IDs held in memory.", [this] { return sum(ids_in); });
   metrics.gauge("tally_polls", "Battles held, once for each lane, expired ones included.",
                 [this] { return sum([](const Lane& lane) { return lane.state().polls(); }); });
+  metrics.gauge("tally_held_answers", "Batches of answers that wait for a stage to commit their counts.",
+                [this] { return sum(held_in); });
   metrics.gauge("tally_backlog_bytes", "Votes taken and not yet committed.",
                 [this] { return sum([](const Lane& lane) { return lane.backlog(); }); });
 }
@@ -38,6 +45,20 @@ void Tally::route_to_lanes() {
     lanes_[message.lane.log]->take(from, message);
   });
 }
+
+void Tally::gathered(size_t votes) {
+  gathered_ += votes;
+  propose_timer_.set_by(
+      std::max(node_.now(), proposed_at_ + (gathered_ < kFullProposalVotes ? kProposalGap : 0s)));
+}
+
+void Tally::propose() {
+  gathered_ = 0;
+  proposed_at_ = node_.now();
+  for (const auto& lane : lanes_) lane->propose();
+}
+
+bool Tally::drained() const { return sum(held_in) == 0; }
 
 size_t Tally::sum(size_t (*measure)(const Lane&)) const {
   size_t total = 0;

@@ -16,18 +16,25 @@ class Tally : public Part {
   Replica& replica() { return *replica_; }
   // Whether this node holds Settings::tally_vote_ids IDs. Its lanes then answer new votes with `retry`.
   bool full() const;
+  // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
+  void gathered(size_t votes);
 
+  bool drained() const override;
   // 3 for each of the battle's lanes that this node leads, and 1 for each that it follows.
   uint64_t load_of(const BattleId& battle) const override;
 
  private:
   template <class Message>
   void route_to_lanes();
+  void propose();
   size_t sum(size_t (*measure)(const Lane&)) const;
 
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::unique_ptr<CountReporter> reporter_;
   std::unique_ptr<Replica> replica_;
+  size_t gathered_ = 0;
+  Time proposed_at_;
+  Timer propose_timer_{node_, [this] { propose(); }};
 };
 
 }  // namespace duelcast

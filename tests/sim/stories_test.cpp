@@ -54,21 +54,24 @@ TEST_F(Story, TheRunGoesOnWhenTheStageLeaderAndTheMixerDie) {
   EXPECT_EQ(viewer.lost_connections, 0);
 }
 
-TEST_F(Story, TheFirstCutAfterAStageOutageHasTheVotesSavedMeanwhile) {
+TEST_F(Story, AVoteInAStageOutageIsAnsweredOnlyOnceNoCutCanMissIt) {
   const BattleId battle = create();
   SimViewer& viewer = join(battle);
 
   for (const NodeId id : with_role(Role::stage)) pause(id);
   recorder().begin_outage(check::Outage::Kind::role, now());
   run_for(2s);
-  ASSERT_EQ(vote(viewer, 1).verdict, Verdict::counted);
+  const VoteId id = viewer.vote(1);
   run_for(4s);
-  const size_t before = viewer.segments.size();
+  EXPECT_FALSE(viewer.answers.contains(id));
   for (const NodeId id : with_role(Role::stage)) pause(id, false);
   recorder().end_outage(check::Outage::Kind::role, now());
 
-  await("the next segment", [&] { return viewer.segments.size() > before; });
-  EXPECT_THAT(viewer.segments[before].header.counts, ElementsAre(0, 1));
+  await("the answer", [&] { return viewer.answers.contains(id); });
+  EXPECT_TRUE(viewer.answers.at(id).saved());
+  const WallMs answered = sim().wall_ms();
+  await("the next cut", [&] { return viewer.segments.back().header.cut_ms >= answered; });
+  EXPECT_THAT(viewer.segments.back().header.counts, ElementsAre(0, 1));
 }
 
 // With short segments the silence rule allows for a delay of more than a segment.

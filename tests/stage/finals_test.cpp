@@ -36,6 +36,25 @@ TEST_P(LeaderDies, DuringTheCloseAndTheFinalIsExactAndAnnounced) {
   for (const Battle& copy : announced) EXPECT_EQ(copy.points, battle.points);
 }
 
+TEST_P(LeaderDies, WithTheWholeTallyCellJustAfterAnAnswerAndTheBarStillShowsTheVotes) {
+  const BattleId id = create();
+  vote(id, 0, 40);
+  sim.run_for(delay());
+  kill_leader(id);
+  for (const NodeId member : sim.fleet().find_cell(kTallyCell)->members) sim.crash(member, true);
+  sim.run_for(2s);
+  EXPECT_THAT(newest(id).header.counts, ElementsAre(40, 0));
+}
+
+TEST_P(LeaderDies, JustBeforeVotesAndTheirCellJustAfterTheAnswerAndTheBarStillShowsThem) {
+  const BattleId id = create();
+  sim.after(delay(), [&] { kill_leader(id); });
+  vote(id, 1, 40);
+  for (const NodeId member : sim.fleet().find_cell(kTallyCell)->members) sim.crash(member, true);
+  sim.run_for(2s);
+  EXPECT_THAT(newest(id).header.counts, ElementsAre(0, 40));
+}
+
 TEST_P(LeaderDies, DuringARetriedCreateAndOneBattleStarts) {
   const BattleId id = mint();
   BattleSpec spec = small_spec();
@@ -98,7 +117,7 @@ TEST(Final, ASealedCountBelowTheMaximumIsLostEvenIfTheSumIsHigher) {
   stage::BattleState state;
   state.battle = stage::new_battle({}, small_spec(), 0);
   state.maxima.resize(2);
-  state.count({{Points{5, 0}}, {}});
+  state.maxima[0] = {Points{5, 0}};
   state.finalize({.sealed = {{Points{4, 0}}, {Points{9, 0}}}});
   EXPECT_EQ(state.battle.outcome, Outcome::lost);
 }

@@ -1,3 +1,4 @@
+#include "tally/held_answers.h"
 #include "vote_rig.h"
 
 namespace duelcast::test {
@@ -32,16 +33,36 @@ TEST(Counts, WithAnyFourOfNineNodesCutOffTheBarHasEveryAcknowledgedVote) {
   }
 }
 
-TEST(Counts, AFrozenStageDelaysVotesOnlyOnce) {
+TEST(Counts, NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong) {
   VoteRig rig;
   rig.keep_voting(5);
   rig.sim.run_for(100ms);
   rig.sim.pause(nth(Role::stage, 0), true);
-  rig.sim.run_for(200ms);
-  EXPECT_FALSE(rig.sim.run_until([&] { return rig.unanswered > 15; }, 3s));
+  EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 3s));
+  const Time asked = rig.sim.now();
+  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::retry);
+  EXPECT_LT(rig.sim.now() - asked, 50ms);
   rig.sim.pause(nth(Role::stage, 0), false);
-  rig.sim.run_for(1s);
   EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 1s));
+  EXPECT_LE(rig.unanswered, 20);
+  EXPECT_EQ(rig.vote(1, 1), (VoteAnswer{Verdict::already_counted, 0}));
+}
+
+TEST(Counts, AShardWithoutALeaderHoldsUpTheVotesOfOthersOnlyOnce) {
+  VoteRig rig({.logs = 1});
+  const auto vote_in_a_dead_shard = [&](uint64_t id) {
+    const LogId shard = std::exchange(rig.ballot.poll.shard, {7, 1, 1});
+    auto answers = rig.cast(std::array{Vote{{id, 0}, 0}});
+    rig.ballot.poll.shard = shard;
+    return answers;
+  };
+  for (uint64_t id = 0; id < 10; ++id) {
+    const Time asked = rig.sim.now();
+    const auto unsaved = vote_in_a_dead_shard(id);
+    EXPECT_EQ(rig.vote(id, 0).verdict, Verdict::counted);
+    EXPECT_EQ(rig.await(unsaved).verdict, Verdict::retry);
+    EXPECT_LT(rig.sim.now() - asked, 50ms + (id == 0 ? HeldAnswers::kLongestHold : 0s));
+  }
 }
 
 TEST(Counts, ANewStageLeaderGetsThemFromALoneFollower) {
@@ -51,7 +72,8 @@ TEST(Counts, ANewStageLeaderGetsThemFromALoneFollower) {
   const NodeId leader = rig.lane_leader();
   rig.sim.crash(leader);
   rig.sim.crash(rig.members()[rig.members()[0] == leader ? 1 : 0]);
-  rig.sim.crash(nth(Role::stage, 0));
+  rig.crash_stage();
+  rig.forget_counts();
   rig.sim.run_for(2s);
   rig.start_stage(1);
   rig.sim.run_for(100ms);

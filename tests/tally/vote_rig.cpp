@@ -27,14 +27,21 @@ VoteRig::VoteRig(Shape shape, uint64_t seed) : sim(fleet_of(shape), seed) {
 }
 
 void VoteRig::start_stage(size_t number) {
-  shares_.clear();
-  LaneWatcher::Reported reported = [this](const LogId&, const LogId& lane,
-                                          std::span<const LaneReport> reports) {
-    for (const LaneReport& report : reports) take(lane, report);
+  const NodeId id = nth(Role::stage, number);
+  for (auto& [lane, share] : shares_) share.state = LaneReport::State::open;
+  LaneWatcher::Reported reported = [this, number](const tally::Counts::Group& group, bool, auto committed) {
+    sim.after(stage_commit, [this, number, group, committed] {
+      if (number != stage_) return;
+      for_each_report(group.reports, [&](const LaneReport& report) { take(group.reach.lane, report); });
+      committed();
+    });
   };
-  watcher = &sim.start<WithLeaders<LaneWatcher>>(nth(Role::stage, number), reported).logic;
+  stage_ = number;
+  watcher = &sim.start<WithLeaders<LaneWatcher>>(id, reported).logic;
   watcher->watch(kShard);
 }
+
+void VoteRig::crash_stage() { sim.crash(nth(Role::stage, std::exchange(stage_, SIZE_MAX))); }
 
 void VoteRig::take(const LogId& lane, const LaneReport& report) {
   if (report.serial != ballot.poll.serial || std::ranges::count(ballot.lanes, lane) == 0) return;

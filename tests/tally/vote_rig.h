@@ -34,8 +34,10 @@ class VoteRig {
   explicit VoteRig(Shape shape = {}, uint64_t seed = 1);
 
   void start_tally(NodeId id) { sim.start<Tally>(id, disks[id]); }
-  // The stage node takes over the shard, knowing no counts.
+  // The stage node takes over the shard, knowing the counts that were committed.
   void start_stage(size_t number);
+  void crash_stage();
+  void forget_counts() { shares_.clear(); }
   std::span<const NodeId> members(CellNumber cell = kCell) const {
     return sim.fleet().find_cell(cell)->members;
   }
@@ -65,6 +67,7 @@ class VoteRig {
   SimDisks disks;
   LaneWatcher* watcher = nullptr;
   Ballot ballot;
+  Duration stage_commit = 5ms;
   // Of keep_voting. Each vote is one point.
   uint64_t sent = 0;
   uint64_t acknowledged = 0;
@@ -83,6 +86,7 @@ class VoteRig {
 
   std::vector<VoteRouter*> routers_;
   std::map<LogId, Share> shares_;
+  size_t stage_ = 0;
   size_t votes_a_tick_ = 0;
 };
 
