@@ -68,6 +68,12 @@ let through at about ten a second. It now adds 200 ms for each open vote.
 
 A limit remains. A viewer works off lost time at 5%, so enough lost edges in quick succession put it more than 3 s behind.
 
+## The long run
+
+At commit eae9c3d, `tests/sim/run-seeds 1 100000 3` passed every seed, half of them with cells of 3 and half with cells of 5.
+It took 26 ms of CPU a seed on a shared 32-core Xeon. An earlier run of the same range had 3 failures, and another, stopped at
+85,350 seeds, had 1. All four are described above.
+
 ## Planted bugs
 
 `tests/sim/planted/run 2000` applies each patch to a scratch copy. At commit 140a8a4:
