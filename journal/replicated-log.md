@@ -80,8 +80,6 @@ and 1,000 on five) caught only the first four, so neither kind of test can repla
 
 ## Known limits
 
-- `Machine::snapshot` and `Machine::restore` run on the node's thread. A restore that takes longer than 300 ms costs
-  that node the lead of its other logs.
-- An empty member takes the first epoch that it hears. If another member holds a disk from before the cell was founded
-  anew, it can take that one, and both must then be wiped.
+- `Machine::snapshot` and `Machine::restore` run on the node's thread. A member hands over its other logs while it
+  receives a large snapshot, but during the restore it counts toward no majority.
 - A damaged file stays until snapshots cover it, and is reported at each start until then.

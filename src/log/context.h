@@ -33,13 +33,18 @@ struct Context {
   Nonce nonce = 0;
   std::vector<Peer> peers;
   bool stopping = false;
+  // Restoring a large snapshot will silence the node for longer than its followers would wait.
+  bool will_stall = false;
 
   size_t members() const { return peers.size() + 1; }
   size_t majority() const { return members() / 2 + 1; }
   Epoch epoch() const { return wal.head().epoch; }
-  bool draining() const { return stopping || node.self().draining; }
-  bool takes_part(const Peer& peer) const {
-    return peer.epoch == epoch() && peer.disk_works && node.now() < peer.heard + kElectionTimeout;
+  bool draining() const { return stopping || will_stall || node.self().draining; }
+  bool hears(const Peer& peer) const { return node.now() < peer.heard + kElectionTimeout; }
+  bool takes_part(const Peer& peer) const { return peer.epoch == epoch() && peer.disk_works && hears(peer); }
+  // An empty member that is in reach will join as soon as it can, so nobody waits for it.
+  bool misses(const Peer& peer) const {
+    return epoch() == 0 || peer.epoch == 0 ? !hears(peer) : !takes_part(peer);
   }
   void count(const std::string& name, const std::string& help) const { ++node.metrics().counter(name, help); }
 };

@@ -6,6 +6,8 @@ namespace {
 
 // A member with more than this left to apply would stall the log if it took over.
 constexpr size_t kMaxUnappliedBytesToLead = 4U << 20U;
+// A machine restores this much well within an election timeout.
+constexpr size_t kLargeSnapshotBytes = 8U << 20U;
 
 }  // namespace
 
@@ -65,6 +67,10 @@ void Log::receive(Peer& from, const SnapshotPart& part) {
   if (!hear_leader(from, part.term)) return;
   ack_due_ = true;
   if (auto whole = receiver_.add(part)) received_ = std::move(whole);
+}
+
+bool Log::awaits_large_snapshot() const {
+  return receiver_.received_bytes() >= kLargeSnapshotBytes && (receiver_.under_way() || received_);
 }
 
 // It is kept until a save succeeds, so a failing disk costs no second transfer.

@@ -172,8 +172,7 @@ LogStatus Log::status() const {
   } else {
     if (!context_.wal.works()) status.waits_for.push_back(node_.id());
     for (const Peer& peer : context_.peers) {
-      const bool present = context_.epoch() == 0 ? node_.healthy(peer.id) : context_.takes_part(peer);
-      if (!present) status.waits_for.push_back(peer.id);
+      if (context_.misses(peer)) status.waits_for.push_back(peer.id);
     }
   }
   return status;

@@ -45,6 +45,7 @@ class Log {
   bool caught_up() const { return voter_ && applied() >= admission_->place; }
   LogIndex in_machine() const { return to_restore_ ? 0 : applied_; }
   bool handing_over() const;
+  bool awaits_large_snapshot() const;
   size_t backlog() const { return entries_.bytes_after(applied_); }
   size_t memory_bytes() const { return entries_.bytes_after(0); }
   // How much the log may grow from one snapshot to the next.

@@ -24,7 +24,7 @@ CellMember::CellMember(Node& node, Disk& disk, Stored stored, const std::vector<
   }
   node.on<Pulse>([this](NodeId from, const Pulse& pulse) { on_pulse(from, pulse); });
   const auto to_its_log = [this](NodeId from, auto message) {
-    if (Peer* peer = admit(from, message.epoch)) route(*peer, std::move(message));
+    if (Peer* peer = admit(from, message.epoch, /*from_leader=*/true)) route(*peer, std::move(message));
   };
   node.on<Append>(to_its_log);
   node.on<SnapshotPart>(to_its_log);
@@ -40,14 +40,23 @@ Peer* CellMember::find_peer(NodeId id) {
   return found == context_.peers.end() ? nullptr : &*found;
 }
 
-Peer* CellMember::admit(NodeId from, Epoch epoch) {
+// A member's disk may be from before the cell was founded anew, so an empty node takes an epoch only from a
+// leader, or once it has heard everybody. Without a leader, an election would need everybody anyway.
+Peer* CellMember::admit(NodeId from, Epoch epoch, bool from_leader) {
   Peer* peer = find_peer(from);
   if (peer == nullptr) return nullptr;
   peer->epoch = epoch;
   peer->heard = node_.now();
-  if (context_.epoch() == 0) wal_.set_epoch(epoch);
+  if (epoch == 0) return nullptr;
+  if (context_.epoch() == 0 && (from_leader || all_are_empty_or_in(epoch))) wal_.set_epoch(epoch);
   work_.set_soon();
   return epoch == context_.epoch() ? peer : nullptr;
+}
+
+bool CellMember::all_are_empty_or_in(Epoch epoch) const {
+  return std::ranges::all_of(context_.peers, [&](const Peer& peer) {
+    return (peer.epoch == 0 || peer.epoch == epoch) && context_.hears(peer);
+  });
 }
 
 template <class Message>
@@ -59,7 +68,7 @@ void CellMember::route(Peer& from, Message message) {
 }
 
 void CellMember::on_pulse(NodeId from, const Pulse& pulse) {
-  Peer* peer = admit(from, pulse.epoch);
+  Peer* peer = admit(from, pulse.epoch, /*from_leader=*/!pulse.beats.empty());
   if (peer == nullptr) return;
   peer->disk_works = pulse.disk_works;
   if (std::exchange(peer->nonce, pulse.nonce) != pulse.nonce) {
@@ -97,11 +106,12 @@ void CellMember::work() {
     for (Log& log : logs_) log.start();
     founding_.on_founded();
   }
+  context_.will_stall = std::ranges::any_of(logs_, &Log::awaits_large_snapshot);
   ++first_log_;
   for (size_t i = 0; i < logs_.size(); ++i) logs_[(first_log_ + i) % logs_.size()].advance();
   if (pulse_due_) spread_leaders();
   wal_.flush();
-  if (started_) send_pulses();
+  if (started_ || context_.epoch() == 0) send_pulses();
   for (Log& log : logs_) {
     if (log.apply()) work_.set_by(node_.now() + kApplyPause);
   }

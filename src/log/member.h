@@ -20,8 +20,9 @@ class CellMember {
 
  private:
   Peer* find_peer(NodeId id);
-  // Null unless the sender is a member in this epoch. An empty node takes the first epoch that it hears.
-  Peer* admit(NodeId from, Epoch epoch);
+  // Null unless the sender is a member in this epoch.
+  Peer* admit(NodeId from, Epoch epoch, bool from_leader);
+  bool all_are_empty_or_in(Epoch epoch) const;
   template <class Message>
   void route(Peer& from, Message message);
   void on_pulse(NodeId from, const Pulse& pulse);

@@ -98,7 +98,7 @@ bool Replica::drained() const { return std::ranges::none_of(member_->logs(), &Lo
 
 std::string Replica::waiting_for() const {
   const raft::Context& context = member_->context();
-  if (context.epoch() == 0) return "the cell to be founded, or a member that has its data";
+  if (context.epoch() == 0) return "the cell to be founded, a leader, or all members to agree on an epoch";
   if (!context.wal.works()) return "the disk: " + context.wal.trouble();
   for (size_t number = 0; number < member_->logs().size(); ++number) {
     const Log& log = member_->logs()[number];
@@ -108,8 +108,7 @@ std::string Replica::waiting_for() const {
     }
     std::string text = fmt::format("a leader of log {}", number);
     for (const raft::Peer& peer : context.peers) {
-      if (!context.takes_part(peer))
-        text += fmt::format("; {} {}", peer.name, why_absent(peer, context.epoch()));
+      if (context.misses(peer)) text += fmt::format("; {} {}", peer.name, why_absent(peer, context.epoch()));
     }
     return text;
   }

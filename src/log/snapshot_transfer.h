@@ -29,6 +29,7 @@ class SnapshotReceiver {
   // Gives the snapshot with its last part. A part out of turn is left over from a lost transfer, and ignored.
   std::optional<Snapshot> add(const SnapshotPart& part);
   uint64_t received_bytes() const { return received_; }
+  bool under_way() const { return snapshot_.last.index != 0; }
 
  private:
   void finish_full_pieces();

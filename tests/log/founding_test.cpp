@@ -77,5 +77,25 @@ TEST(Founding, AWholeCellThatReturnsEmptyDoesNotStartUntilItIsFoundedAnew) {
   EXPECT_EQ(leaders.epoch(Rig::kCell), after);
 }
 
+TEST(Founding, AnEmptyMemberIgnoresADiskOfAnEarlierEpochThatItHearsFirst) {
+  Rig rig({.members = 5});
+  const NodeId stale = rig.members[3];
+  const NodeId empty = rig.members[4];
+  const SimDisk earlier = rig.disks[stale];
+  for (const NodeId id : rig.members) rig.sim.crash(id);
+  for (const NodeId id : rig.members) rig.restart_with(id, {});
+  rig.histories[0] = {};
+  const Epoch epoch = found_cell(rig.sim, Rig::kCell);
+
+  rig.partition({{rig.members[0], rig.members[1], rig.members[2]}, {stale, empty}});
+  rig.restart_with(stale, earlier);
+  rig.restart_with(empty, {});
+  rig.sim.run_for(3s);
+  rig.heal();
+
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.voter(empty); }));
+  EXPECT_EQ(rig.replica(empty).id(0).epoch, epoch);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -60,6 +60,23 @@ TEST(Snapshots, ALateFollowerGetsOneInBoundedPartsWhileTheLogMovesOn) {
   EXPECT_LT(largest, 1.2 * kMiB);
 }
 
+TEST(Snapshots, AMemberLeadsNothingWhileItRestoresALargeOne) {
+  Rig rig({.logs = 3});
+  const NodeId leader = rig.leader(0);
+  const NodeId late = rig.leader(1);
+  rig.recorder(leader).ballast = Bytes(std::string(40 * kMiB, 'b'));
+  rig.sim.crash(late);
+  fill(rig, 100, 100'000);
+
+  // The transfer outlasts the time after which a member that has returned gets its logs back.
+  rig.sim.latency = [&](NodeId from, NodeId) { return from == late ? 100ms : 1ms; };
+  rig.sim.work_time = [&](NodeId id, Workers kind) { return id == late && kind == Workers::bulk ? 3s : 1ms; };
+  rig.start(late);
+  ASSERT_TRUE(rig.sim.run_until([&] { return !rig.recorder(late).ballast.empty(); }));
+  EXPECT_EQ(rig.metric(late, "log_leading"), 0);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.leader(1) == late; }));
+}
+
 TEST(Replication, ProposalsShareASyncAndTheLeaderDoesNotWaitForItsOwn) {
   Rig rig({.logs = 3});
   rig.sim.run_for(100ms);
