@@ -39,6 +39,13 @@ groups:
       - alert: LinkBacklog
         expr: duelcast_link_queued_bytes > 32e6
         for: 30s
+      - alert: ResultStoreFailing
+        expr: increase(duelcast_stage_store_failures_total[10m]) > 0
+        annotations: {summary: "A stage node cannot read or write its results. Its log has the cause."}
+      - alert: WebhookGivenUp
+        expr: increase(duelcast_stage_webhooks_given_up_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "A final never reached the platform. The stage's log names the battle."}
       - alert: WebhooksWaiting
         expr: duelcast_stage_webhooks_waiting > 0 and on(instance) rate(duelcast_webhook_posts_total{outcome="failed"}[10m]) > 0
         for: 10m

@@ -1,5 +1,7 @@
 #include "stage/announcer.h"
 
+#include <spdlog/spdlog.h>
+
 namespace duelcast::stage {
 namespace {
 
@@ -13,12 +15,19 @@ Announcer::Announcer(Term& term)
     : term_(term),
       failures_(
           term.node.metrics().counter("stage_webhook_failures_total", "Finals that must be sent again")),
+      given_up_(
+          term.node.metrics().counter("stage_webhooks_given_up_total", "Finals that will never be sent")),
       timer_(term.node, [this] { send_due(); }) {
   for (const auto& [serial, id] : term.state.books().unnotified) add(serial);
 }
 
 void Announcer::on_change(const Staged& staged) {
   if (term_.state.books().unnotified.contains(staged.serial())) add(staged.serial());
+}
+
+void Announcer::on_given_up(const BattleId& battle) {
+  ++given_up_;
+  spdlog::error("the platform has not taken the final of {}, and it is sent no more", to_string(battle));
 }
 
 void Announcer::add(uint64_t serial) {
@@ -47,9 +56,10 @@ void Announcer::send(uint64_t serial, const BattleId& id) {
   if (const Staged* staged = term_.state.find(serial)) return term_.services.notifier(staged->battle, done);
   Archive& archive = term_.services.archive;
   const bool complete = archive.stored(term_.shard) >= term_.state.books().retired;
-  archive.find(id, term_.guard([this, done, complete](const Result<BattlePtr>& found) {
+  archive.find(id, term_.guard([this, id, done, complete](const Result<BattlePtr>& found) {
     if (found && *found) return term_.services.notifier(**found, done);
-    // A result that is no longer kept is given up.
+    // The result is no longer kept.
+    if (found && complete) on_given_up(id);
     done(found && complete);
   }));
 }

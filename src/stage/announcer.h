@@ -12,6 +12,7 @@ class Announcer : public Observer {
   explicit Announcer(Term& term);
 
   void on_change(const Staged& staged) override;
+  void on_given_up(const BattleId& battle) override;
 
  private:
   void add(uint64_t serial);
@@ -25,6 +26,7 @@ class Announcer : public Observer {
   std::set<std::pair<Time, uint64_t>> due_;
   size_t in_flight_ = 0;
   uint64_t& failures_;
+  uint64_t& given_up_;
   Timer timer_;
 };
 

@@ -27,7 +27,10 @@ Archive::Archive(Node& node, ResultStore& store, const Replica& replica,
       ask_at_(shards_.size()),
       failures_(node.metrics().counter("stage_store_failures_total", "Failed calls to the result store")),
       timer_(node, [this] { tick(); }) {
-  node.on<StoredMarks>([this](NodeId from, StoredMarks message) { marks_[from] = std::move(message.marks); });
+  node.on<StoredMarks>([this](NodeId from, StoredMarks message) {
+    marks_[from] = std::move(message.marks);
+    clocks_[from] = message.wall_ms;
+  });
   node.on<AskResults>([this](NodeId from, const AskResults& ask) { send_page(from, ask); });
   node.on<ResultPage>([this](NodeId /*from*/, ResultPage page) { write(std::move(page)); });
   node.metrics().gauge("stage_store_jobs", "Calls that wait for the result store", [this] { return jobs_; });
@@ -57,9 +60,13 @@ void Archive::catch_up(LogNumber log) {
   const uint64_t mark = stored(shard);
   if (shard.epoch == 0 || writing_[log] || mark >= state.books().settled) return;
   if (mark >= state.books().retired) {
+    // One wrong clock must not drop a result early. So its age counts from the latest clock, and up to the
+    // time that a majority has reached.
+    const std::vector<WallMs> clocks = cell_clocks();
+    if (clocks[clocks.size() / 2] == 0) return;
     ResultPage page{shard, mark, std::min(state.books().settled, mark + kPageResults)};
     for (uint64_t sequence = mark + 1; sequence <= page.mark; ++sequence) {
-      page.results.push_back({sequence, state.find_result(sequence)->battle});
+      page.results.push_back({sequence, state.find_result(sequence)->battle, clocks.back()});
     }
     return write(std::move(page));
   }
@@ -103,12 +110,13 @@ void Archive::work(std::function<void()> job, std::function<void(bool)> done) {
 void Archive::tick() {
   timer_.set_in(kTick);
   for (const NodeId peer : members()) {
-    if (peer != node_.id() && node_.healthy(peer)) node_.send(peer, StoredMarks{marks_[node_.id()]});
+    if (peer == node_.id() || !node_.healthy(peer)) continue;
+    node_.send(peer, StoredMarks{marks_[node_.id()], node_.world().wall_ms()});
   }
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
   if (node_.now() < prune_at_) return;
   prune_at_ = kNever;
-  const WallMs now = node_.world().wall_ms();
+  const WallMs now = cell_clocks()[members().size() / 2];
   const WallMs before = now - std::min<WallMs>(now, node_.settings().keep_results / 1ms);
   work([&store = store_, before] { store.prune(before, kPruneResults); },
        [this](bool /*worked*/) { prune_at_ = node_.now() + kPruneEvery; });
@@ -137,6 +145,14 @@ void Archive::send_page(NodeId to, const AskResults& ask) {
          if (page->results.size() == kPageResults) page->mark = page->results.back().sequence;
          if (worked) node_.send(to, *page);
        });
+}
+
+std::vector<WallMs> Archive::cell_clocks() const {
+  std::vector<WallMs> clocks{node_.world().wall_ms()};
+  for (const auto& [peer, clock] : clocks_) clocks.push_back(clock);
+  clocks.resize(members().size());
+  std::ranges::sort(clocks);
+  return clocks;
 }
 
 uint64_t Archive::mark_of(NodeId member, const LogId& shard) const {

@@ -22,6 +22,7 @@ class Archive : public Part {
   void catch_up(LogNumber log);
 
   std::string waiting_for() const override;
+  void on_peer_reset(NodeId peer) override { clocks_.erase(peer); }
 
  private:
   // Runs `job` on the bulk thread. `done` learns whether it worked.
@@ -29,6 +30,8 @@ class Archive : public Part {
   void tick();
   void write(ResultPage page);
   void send_page(NodeId to, const AskResults& ask);
+  // The members' wall clocks in rising order, with 0 for one that is not known.
+  std::vector<WallMs> cell_clocks() const;
   uint64_t mark_of(NodeId member, const LogId& shard) const;
   const std::vector<NodeId>& members() const;
 
@@ -36,6 +39,8 @@ class Archive : public Part {
   const Replica& replica_;
   std::vector<const ShardState*> shards_;
   std::map<NodeId, std::map<LogId, uint64_t>> marks_;
+  // As the other members last told them.
+  std::map<NodeId, WallMs> clocks_;
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;

@@ -112,6 +112,7 @@ using FeedReplies = Batch<221, NotLeader, Answer, FeedNews>;
 struct StoredMarks {
   static constexpr uint16_t kType = 230;
   std::map<LogId, uint64_t> marks;
+  WallMs wall_ms = 0;
 };
 struct AskResults {
   static constexpr uint16_t kType = 231;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <sqlite3.h>
 
+#include "base/hash.h"
 #include "base/wire.h"
 
 namespace duelcast {
@@ -15,9 +16,10 @@ constexpr const char* kSchema = R"(
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   BEGIN;
-  CREATE TABLE IF NOT EXISTS results (id BLOB PRIMARY KEY, shard BLOB, sequence INT, closed_ms INT, battle BLOB);
+  CREATE TABLE IF NOT EXISTS results (
+    id BLOB PRIMARY KEY, shard BLOB, sequence INT, kept_from INT, battle BLOB, checksum INT);
   CREATE INDEX IF NOT EXISTS results_by_sequence ON results (shard, sequence);
-  CREATE INDEX IF NOT EXISTS results_by_age ON results (closed_ms);
+  CREATE INDEX IF NOT EXISTS results_by_age ON results (kept_from);
   CREATE TABLE IF NOT EXISTS marks (shard BLOB PRIMARY KEY, sequence INT);
 )";
 
@@ -49,10 +51,9 @@ class Query {
     return status == SQLITE_ROW;
   }
   uint64_t number(int column) { return sqlite3_column_int64(statement_.get(), column); }
-  template <class T>
-  T decoded(int column) {
+  std::string_view bytes(int column) {
     const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_.get(), column));
-    return wire::decode<T>(std::string_view(data, sqlite3_column_bytes(statement_.get(), column)));
+    return {data, static_cast<size_t>(sqlite3_column_bytes(statement_.get(), column))};
   }
 
  private:
@@ -68,6 +69,12 @@ class Query {
   std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_{nullptr, sqlite3_finalize};
   int bound_ = 0;
 };
+
+// From a row that starts with a battle and its checksum. SQLite itself would not notice a flipped bit.
+Battle checked_battle(Query& row) {
+  if (hash64(row.bytes(0)) != row.number(1)) throw std::runtime_error("a stored result is damaged");
+  return wire::decode<Battle>(row.bytes(0));
+}
 
 uint64_t format_of(sqlite3* database) {
   Query query(database, "PRAGMA user_version");
@@ -99,7 +106,7 @@ ResultStore ResultStore::copy() const {
 std::map<LogId, uint64_t> ResultStore::marks() const {
   std::map<LogId, uint64_t> marks;
   for (Query query(database_.get(), "SELECT shard, sequence FROM marks"); query.step();) {
-    marks[query.decoded<LogId>(0)] = query.number(1);
+    marks[wire::decode<LogId>(query.bytes(0))] = query.number(1);
   }
   return marks;
 }
@@ -108,9 +115,9 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
   sqlite3* database = database_.get();
   execute(database, "BEGIN");
   try {
-    for (const auto& [sequence, battle] : results) {
-      Query(database, "REPLACE INTO results VALUES (?, ?, ?, ?, ?)", battle.id, shard, sequence,
-            battle.closed_ms, battle)
+    for (const auto& [sequence, battle, kept_from] : results) {
+      Query(database, "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", battle.id, shard, sequence, kept_from,
+            battle, hash64(wire::encode(battle)))
           .step();
     }
     Query(database, "REPLACE INTO marks VALUES (?, ?)", shard, mark).step();
@@ -123,24 +130,24 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
 }
 
 std::optional<Battle> ResultStore::find(const BattleId& id) const {
-  Query query(database_.get(), "SELECT battle FROM results WHERE id = ?", id);
+  Query query(database_.get(), "SELECT battle, checksum FROM results WHERE id = ?", id);
   if (!query.step()) return std::nullopt;
-  return query.decoded<Battle>(0);
+  return checked_battle(query);
 }
 
 std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, size_t limit) const {
-  Query query(
-      database_.get(),
-      "SELECT sequence, battle FROM results WHERE shard = ? AND sequence > ? ORDER BY sequence LIMIT ?",
-      shard, after, limit);
+  Query query(database_.get(),
+              "SELECT battle, checksum, sequence, kept_from FROM results "
+              "WHERE shard = ? AND sequence > ? ORDER BY sequence LIMIT ?",
+              shard, after, limit);
   std::vector<StoredResult> results;
-  while (query.step()) results.push_back({query.number(0), query.decoded<Battle>(1)});
+  while (query.step()) results.push_back({query.number(2), checked_battle(query), query.number(3)});
   return results;
 }
 
 void ResultStore::prune(WallMs before, size_t limit) {
   Query(database_.get(),
-        "DELETE FROM results WHERE rowid IN (SELECT rowid FROM results WHERE closed_ms < ? LIMIT ?)", before,
+        "DELETE FROM results WHERE rowid IN (SELECT rowid FROM results WHERE kept_from < ? LIMIT ?)", before,
         limit)
       .step();
 }

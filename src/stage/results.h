@@ -14,10 +14,12 @@ namespace duelcast {
 struct StoredResult {
   uint64_t sequence = 0;
   Battle battle;
+  // Its time in the store counts from here.
+  WallMs kept_from = 0;
 };
 
 // One stage node's ended battles, in SQLite. Calls block, so the stage makes them on its bulk thread.
-// Failures throw std::runtime_error.
+// Failures, and a result whose checksum is wrong, throw std::runtime_error.
 //
 // A simulation keeps one store in memory for each node, across crashes. It restarts a node with a new store
 // for an empty disk, and with an earlier `copy` for an old one.
@@ -34,7 +36,7 @@ class ResultStore {
   void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark);
   std::optional<Battle> find(const BattleId& id) const;
   std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit) const;
-  // Drops up to `limit` battles that closed before that time.
+  // Drops up to `limit` battles that are kept from before that time.
   void prune(WallMs before, size_t limit);
 
  private:

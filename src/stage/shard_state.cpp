@@ -78,7 +78,9 @@ class ShardState::Applier {
     staged->finalize(step);
     staged->final_at = now_;
     if (step.notify) books_.unnotified.emplace(step.serial, staged->battle.id);
-    if (books_.unnotified.size() > kMaxUnnotified) books_.unnotified.erase(books_.unnotified.begin());
+    if (books_.unnotified.size() > kMaxUnnotified) {
+      tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
+    }
     changed(*staged);
   }
 

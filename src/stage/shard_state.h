@@ -25,6 +25,8 @@ class Observer {
   // A battle is new, settled, or has a new version.
   virtual void on_change(const Staged& /*staged*/) {}
   virtual void on_cut(const Staged& /*staged*/) {}
+  // Too many finals wait for the platform, so this one will never be announced.
+  virtual void on_given_up(const BattleId& /*battle*/) {}
   virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}
   // A feed is open and has saved its chunks up to `sequence`, or with any other code than ok it is over.
   virtual void on_feed(const Feed& /*feed*/, uint64_t /*sequence*/, Code /*code*/) {}

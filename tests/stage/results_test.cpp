@@ -58,6 +58,26 @@ TEST_F(Results, AResultIsDroppedAfterItsTime) {
   EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
+TEST_F(Results, ALeaderWhoseClockIsFarAheadDropsNoResultEarly) {
+  const BattleId id = play();
+  sim.step_wall_clock(leader(id), std::chrono::days(400));
+  sim.run_for(30s);
+  EXPECT_EQ(must(id, command::Create{small_spec()}).phase, Phase::ended);
+}
+
+TEST_F(Results, AResultStampedByAClockFarBehindIsKeptForItsTime) {
+  const BattleId id = create();
+  const NodeId slow = leader(id);
+  sim.step_wall_clock(slow, -std::chrono::days(400));
+  must(id, command::End{});
+  wait_until_retired(id);
+  sim.step_wall_clock(slow, std::chrono::days(400));
+  sim.run_for(30s);
+  EXPECT_EQ(must(id, command::Create{small_spec()}).phase, Phase::ended);
+  sim.run_for(45s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
 TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
   const LogId shard = mint().shard;
   constexpr uint64_t kBattles = 600;
@@ -105,6 +125,35 @@ TEST_F(Results, ALeaderWithAnOldStoreClaimsNoAbsence) {
   start_stage(keeper);
   wait_for([&] { return settled(sim, kStageCell); });
   EXPECT_THAT(must(id, command::Create{small_spec()}).points, ElementsAre(Points{4, 0}, Points{}));
+}
+
+TEST_F(Results, AWebhookThatOutlivesItsResultIsCountedAsGivenUp) {
+  webhook = [](const Battle& /*battle*/, const auto& done) { done(false); };
+  const BattleId id = play();
+  const Metrics& metrics = sim.node(leader(id)).metrics();
+  wait_for([&] { return metrics.value("stage_webhooks_waiting") == 0; }, 200s);
+  EXPECT_EQ(metrics.value("stage_webhooks_given_up_total"), 1);
+}
+
+TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
+  using namespace stage;
+  struct : Observer {
+    void on_given_up(const BattleId& battle) override { battles.push_back(battle.nonce); }
+    std::vector<uint64_t> battles;
+  } given_up;
+  Observer* const observer = &given_up;
+  ShardState state;
+  for (uint64_t serial = 1; serial <= ShardState::kMaxUnnotified + 2; ++serial) {
+    const std::string entry = wire::encode(kFormat, WallMs{9},
+                                           Step(step::Run{.battle = {{1, 1, 0}, serial},
+                                                          .command = command::Create{small_spec()},
+                                                          .searched = serial,
+                                                          .window = 4}),
+                                           Step(step::Finalize{.serial = serial, .notify = true}),
+                                           Step(step::Settle{serial}), Step(step::Retire{serial}));
+    state.apply(Bytes(entry), {}, {&observer, 1});
+  }
+  EXPECT_THAT(given_up.battles, ElementsAre(1, 2));
 }
 
 TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
