@@ -1,6 +1,12 @@
 #include "client/host.h"
 
 namespace duelcast::client {
+namespace {
+
+// After this long, whoever displaces the host is another device and not a connection that it gave up.
+constexpr Duration kLatestStart = 30s;
+
+}  // namespace
 
 Host::Host(Transport& transport, Edges edges, uint64_t seed, HostListener& listener)
     : Client(transport, std::move(edges), seed), listener_(listener) {}
@@ -31,6 +37,7 @@ uint32_t Host::send_chunk(Bytes chunk) {
 void Host::opened(Time /*now*/) { send(protocol::StartFeed{battle_}); }
 
 void Host::received(Time now, uint8_t type, std::string_view message) {
+  if (now > last_unconfirmed_ + kLatestStart) unconfirmed_ = 0;
   if (type == protocol::FeedStarted::kType) {
     const auto feed = wire::decode<protocol::FeedStarted>(message.substr(1));
     succeed();
@@ -44,7 +51,10 @@ void Host::received(Time now, uint8_t type, std::string_view message) {
 }
 
 void Host::lost(Time now, const Error& error) {
-  if (!std::exchange(started_, false) && error.code != Code::displaced) ++unconfirmed_;
+  if (!std::exchange(started_, false) && error.code != Code::displaced) {
+    ++unconfirmed_;
+    last_unconfirmed_ = now;
+  }
   listener_.on_connection_lost(now, error);
 }
 

@@ -48,6 +48,7 @@ class Host final : public Client {
   uint32_t next_number_ = 0;
   // Connections given up before FeedStarted. Each may yet start, and so displace a later one.
   uint32_t unconfirmed_ = 0;
+  Time last_unconfirmed_;
   bool started_ = false;
 };
 

@@ -59,5 +59,18 @@ TEST_F(HostTest, ComesBackOnceIfItsOwnAbandonedConnectionMayHaveDisplacedIt) {
   EXPECT_EQ(stopped_, Code::displaced);
 }
 
+TEST_F(HostTest, AConnectionAbandonedLongAgoIsNoReasonToFightBack) {
+  host_.feed(now, kBattle);
+  accept(host_);
+  pass(host_, 1300ms);
+  start_feed();
+  for (int i = 0; i < 120; ++i) {
+    pass(host_, 500ms);
+    host_.on_message(now, encode(Hold{}));
+  }
+  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  EXPECT_EQ(stopped_, Code::displaced);
+}
+
 }  // namespace
 }  // namespace duelcast::test
