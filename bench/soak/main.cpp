@@ -96,9 +96,9 @@ Report soak(const std::vector<std::string>& arguments) {
   const size_t duration_s = arguments.size() > 2 ? std::stoul(arguments[2]) : 1200;
   const uint64_t seed = arguments.size() > 3 ? std::stoull(arguments[3]) : 1;
   if (duration_s < 2 * kWarmUpS) throw std::runtime_error("a run must last at least 600 s");
-  replace_file("soak.toml",
-               fmt::format("seed = {}\nduration_s = {}\n{}{}", seed, duration_s, read_whole_file(arguments[0]),
-                           random_faults(static_cast<double>(duration_s), seed)));
+  replace_file("soak.toml", fmt::format("seed = {}\nduration_s = {}\n{}{}", seed, duration_s,
+                                        read_whole_file(arguments[0]),
+                                        random_faults(static_cast<double>(duration_s), seed)));
   std::ofstream table(arguments[1]);
   Report report;
   judge_growth(play(duration_s, table), duration_s - kWarmUpS, report);

@@ -1,0 +1,176 @@
+// Nodes that are cut off, frozen or dead, while a battle runs on the whole cluster.
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "sim/live_battle.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+
+class Partitions : public LiveBattle {};
+
+TEST_P(Partitions, WithoutATallyMajorityThePictureGoesOnAndTheBarFreezesAndSaysSo) {
+  start();
+  const std::vector<NodeId> tally = leader_first(Role::tally);
+  for (const size_t victim : {1, 2}) cluster->cut(tally[victim]);
+  set_outage(Role::tally, true);
+  expect_picture_for(3s);
+  const std::vector<uint64_t> bar = on_screen().counts;
+  const std::vector<uint64_t> saved = saved_points();
+  for (SimViewer* viewer : viewers) viewer->switches.clear();
+
+  expect_picture_for(7s);
+  EXPECT_EQ(on_screen().counts, bar);
+  EXPECT_TRUE(on_screen().has(CutHeader::kStale));
+  EXPECT_EQ(saved_points(), saved);
+  viewers[0]->switch_to({pair_focus(0, 1), 1});
+  cluster->run_for(1s);
+  EXPECT_THAT(viewers[0]->switches, Contains(Code::ok));
+  for (const SimViewer* viewer : viewers) {
+    EXPECT_THAT(viewer->switches, Each(testing::AnyOf(Code::ok, Code::superseded)));
+  }
+
+  set_outage(Role::tally, false);
+  for (const size_t victim : {1, 2}) cluster->cut(tally[victim], false);
+  expect_picture_for(3s);
+  EXPECT_FALSE(on_screen().has(CutHeader::kStale));
+  EXPECT_GT(on_screen().counts, bar);
+  cluster->run_for(4s);
+  expect_exact_final();
+}
+
+// The checker is told of no outage, so it holds every segment to the 3 s.
+TEST_P(Partitions, WithAnyFourOfNineTallyNodesCutOffTheBarShowsEveryAcknowledgedVote) {
+  Shape shape = kSmallCluster;
+  shape.tally_cells = 3;
+  for (unsigned victims = 0, way = 0; victims < 1U << 9U; ++victims) {
+    // Three seeds share the 126 ways.
+    if (std::popcount(victims) != 4 || ++way % 3 != GetParam() % 3) continue;
+    if (cluster) TearDown();
+    start(shape);
+    const auto set = [&](bool cut) {
+      for (unsigned i = 0; i < 9; ++i) {
+        if ((victims >> i & 1U) != 0) cluster->cut(node_id("tally" + std::to_string(i)), cut);
+      }
+    };
+    set(true);
+    expect_picture_for(5s);
+    set(false);
+    expect_exact_final();
+  }
+}
+
+// The random faults excuse the bar while links fail like this. Here nothing does.
+TEST_P(Partitions, TheBarStaysFreshWhileALeaderCannotSendOrHearSomeOfTheOthers) {
+  for (const Role role : {Role::stage, Role::tally}) {
+    for (const Role others : {Role::stage, Role::tally}) {
+      for (const auto& [mute, deaf] : {std::pair(true, false), {false, true}, {true, true}}) {
+        if (cluster) TearDown();
+        start();
+        const NodeId leader = leader_of(role);
+        // In its own cell all the others, and in the other cell its leader.
+        std::vector<NodeId> peers = leader_first(others);
+        peers = role == others ? std::vector(peers.begin() + 1, peers.end()) : std::vector{peers[0]};
+        cluster->note(fmt::format("{} is {}{}toward {}", cluster->member(leader).name, mute ? "mute " : "",
+                                  deaf ? "deaf " : "", cluster->member(peers[0]).name));
+        const auto block = [&](bool out, bool in) {
+          for (const NodeId peer : peers) {
+            cluster->sim().block(leader, peer, out);
+            cluster->sim().block(peer, leader, in);
+          }
+        };
+        block(mute, deaf);
+        cluster->run_for(7s);
+        block(false, false);
+        expect_exact_final();
+      }
+    }
+  }
+}
+
+TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
+  start();
+  const std::array sleepers = {leader_of(Role::stage), lane_leader(), cluster->busiest(Role::mixer, battle)};
+  for (const NodeId id : sleepers) cluster->pause(id);
+  cluster->run_for(2s);
+  expect_picture_for(3s);
+  for (const NodeId id : sleepers) cluster->pause(id, false);
+  expect_picture_for(5s);
+  expect_exact_final();
+}
+
+TEST_P(Partitions, AStageLeaderAndALaneLeaderDieTogether) {
+  start();
+  for (const NodeId id : {leader_of(Role::stage), lane_leader()}) cluster->crash(id, Crash::power);
+  cluster->run_for(1500ms);
+  expect_picture_for(4s);
+  expect_voting();
+  expect_exact_final();
+}
+
+TEST_P(Partitions, ALeaderDiesAtAnyMomentOfTheClose) {
+  vote_gap = 15ms;
+  for (const Role role : {Role::stage, Role::tally}) {
+    for (const Duration delay : {1ms, 2ms, 3ms, 4ms, 6ms, 8ms, 12ms, 20ms, 40ms}) {
+      if (cluster) TearDown();
+      start();
+      const NodeId victim = leader_of(role);
+      cluster->begin_command(battle, command::Close{});
+      cluster->run_for(delay);
+      cluster->crash(victim, Crash::power);
+      cluster->await("the result on screen", [&] { return on_screen().phase == Phase::result; });
+      expect_exact_final();
+      EXPECT_EQ(on_screen().counts, saved_points());
+    }
+  }
+}
+
+TEST_P(Partitions, ALeaderDiesAtAnyMomentOfACreateThatIsThenRetried) {
+  for (const Duration delay : {1ms, 2ms, 3ms, 4ms, 6ms, 8ms, 12ms}) {
+    if (cluster) TearDown();
+    start();
+    const BattleId id{battle.shard, cluster->sim().rng()()};
+    const NodeId victim = leader_of(Role::stage);
+    std::optional<Result<BattlePtr>> first;
+    cluster->begin_command(id, command::Create{thin_battle()}, [&](const auto& answer) { first = answer; });
+    cluster->run_for(delay);
+    cluster->crash(victim, Crash::power);
+    cluster->await("the battle", [&] { return first.has_value(); });
+
+    const Result<BattlePtr> again = cluster->command(id, command::Create{thin_battle()});
+    ASSERT_TRUE(*first && again);
+    EXPECT_EQ(wire::encode((*again)->ballot), wire::encode((**first)->ballot));
+    EXPECT_EQ(metric(leader_of(Role::stage), "stage_battles"), 2);
+    EXPECT_THAT(cluster->end(id), testing::Optional(Each(0)));
+  }
+}
+
+TEST_P(Partitions, VotesThatALeaderTookBeforeItWasCutOffRaceTheClose) {
+  vote_gap = 15ms;
+  for (const Duration delay : {0ms, 100ms, 300ms, 400ms, 700ms, 1100ms}) {
+    if (cluster) TearDown();
+    start();
+    const std::vector<NodeId> tally = leader_first(Role::tally);
+    const auto split = [&](bool on) {
+      for (const NodeId follower : {tally[1], tally[2]}) {
+        cluster->sim().block(tally[0], follower, on);
+        cluster->sim().block(follower, tally[0], on);
+      }
+    };
+    split(true);
+    cluster->run_for(delay);
+    cluster->begin_command(battle, command::Close{});
+    cluster->run_for(1500ms);
+    split(false);
+    expect_exact_final();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Partitions, story_seeds(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test
