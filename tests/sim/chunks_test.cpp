@@ -1,0 +1,60 @@
+// A cut's chunks must outlast whatever the cut itself outlasts.
+#include <gmock/gmock.h>
+
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+Shape with_frequent_snapshots() {
+  Shape shape = kSmallCluster;
+  shape.settings.log_snapshot_bytes = 8000;
+  return shape;
+}
+
+class Chunks : public testing::TestWithParam<uint64_t>, protected Cluster {
+ protected:
+  Chunks() : Cluster(with_frequent_snapshots(), GetParam()) {}
+
+  // Freshly mixed. Empty if the mixer cannot make it.
+  Bytes mix(const Rendition& rendition, Index index) {
+    std::optional<Result<Edge::Fetched>> answer;
+    edge(node_id("edge0"))->edge.audit(rendition, index, 0, [&](auto fetched) { answer = fetched; });
+    await("the segment", [&] { return answer.has_value(); });
+    return *answer ? (*answer)->segment : Bytes();
+  }
+
+  void lose_all_power() {
+    for (const auto& [id, member] : sim().fleet().members()) crash(id, Crash::power);
+    recorder().begin_outage(check::Outage::Kind::role, now());
+    recorder().begin_outage(check::Outage::Kind::tally, now());
+    run_for(1s);
+    for (const auto& [id, member] : sim().fleet().members()) restart(id);
+    recorder().end_outage(check::Outage::Kind::role, now());
+    recorder().end_outage(check::Outage::Kind::tally, now());
+  }
+};
+
+TEST_P(Chunks, GiveTheSameBytesAndAGaplessRunAfterEveryNodeLosesPower) {
+  const Rendition rendition{create(), {}};
+  SimViewer& viewer = join(rendition.battle);
+  run_for(12s + 1ms * static_cast<int64_t>(draw(40'000)));
+  // Near the window's far end, and the newest that a viewer has.
+  const Index newest = viewer.segments.back().header.index;
+  std::map<Index, Bytes> before{{newest - 20, {}}, {newest, {}}};
+  for (auto& [index, segment] : before) ASSERT_FALSE((segment = mix(rendition, index)).empty());
+
+  lose_all_power();
+  await("the cells to settle", [&] { return cells_settled(); });
+
+  for (const auto& [index, segment] : before) EXPECT_TRUE(mix(rendition, index) == segment) << index;
+  run_for(5s);
+  EXPECT_GE(viewer.segments.back().header.index, newest + 8);
+  EXPECT_THAT(viewer.run_ends, testing::IsEmpty());
+  EXPECT_EQ(finish().scores.examples(), "") << story();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Chunks, testing::Range<uint64_t>(1, 21));
+
+}  // namespace
+}  // namespace duelcast::test
