@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "stage/archive.h"
+#include "stage/chunk_store.h"
 #include "stage/outbox.h"
 #include "stage/stage.h"
 #include "tally/lane_watcher.h"
@@ -15,6 +16,7 @@ struct Services {
   Replica& replica;
   LaneWatcher& lanes;
   Archive& archive;
+  ChunkStore& chunks;
   Notifier notifier;
   Outbox<ClientReplies> clients{node};
   Outbox<CutReplies> mixers{node};
