@@ -1,6 +1,7 @@
 #include "stage/chunk_store.h"
 
 #include "base/hash.h"
+#include "log/disk_job.h"
 
 namespace duelcast::stage {
 namespace {
@@ -9,7 +10,11 @@ constexpr Duration kSweepEvery = 250ms;
 // How long a chunk may take to reach a majority, and how long one that no shard names is kept.
 constexpr Duration kSpreadLimit = 2s;
 constexpr Duration kGrace = 4s;
+constexpr Duration kFileSpan = 2s;
+constexpr std::string_view kFilePrefix = "chunks-";
 constexpr size_t kMaxQueuedBytes = 16U << 20U;
+
+std::string file_name(uint64_t number) { return std::string(kFilePrefix) + std::to_string(number); }
 
 Digest digest_of(const Bytes& chunk) {
   const XXH128_hash_t hash = XXH3_128bits(chunk.data(), chunk.size());
@@ -18,9 +23,10 @@ Digest digest_of(const Bytes& chunk) {
 
 }  // namespace
 
-ChunkStore::ChunkStore(Node& node, Disk& /*disk*/, const Replica& replica,
-                       std::vector<const ShardState*> shards, std::function<void()> arrived)
+ChunkStore::ChunkStore(Node& node, Disk& disk, const Replica& replica, std::vector<const ShardState*> shards,
+                       std::function<void()> arrived)
     : Part(node),
+      disk_(disk),
       replica_(replica),
       shards_(std::move(shards)),
       arrived_(std::move(arrived)),
@@ -39,7 +45,63 @@ ChunkStore::ChunkStore(Node& node, Disk& /*disk*/, const Replica& replica,
       node_.send(from, CopyChunk{digest, found->second.chunk});
     }
   });
+  load();
   sweep_.set_in(kSweepEvery);
+}
+
+void ChunkStore::load() {
+  for (const std::string& name : disk_.list()) {
+    if (!name.starts_with(kFilePrefix)) continue;
+    const uint64_t file = std::stoull(name.substr(kFilePrefix.size()));
+    files_.insert(file);
+    for (const raft::Record& record : raft::parse(name, disk_.read(name)).records) {
+      if (!record.body.empty()) held_[digest_of(record.body)] = {record.body, node_.now(), file};
+    }
+  }
+}
+
+// A failed write tells nobody, and the next goes to a new file.
+void ChunkStore::write() {
+  if (writing_ || unwritten_.empty()) return;
+  std::vector<raft::Record> records;
+  if (file_began_ == Time() || node_.now() - file_began_ > kFileSpan) {
+    files_.insert(files_.empty() ? 1 : *files_.rbegin() + 1);
+    file_began_ = node_.now();
+    records.push_back({raft::FileHead{}});
+  }
+  const uint64_t file = *files_.rbegin();
+  std::erase_if(unwritten_, [this](const auto& entry) { return !held_.contains(entry.first); });
+  for (const auto& [digest, sender] : unwritten_) {
+    held_[digest].file = file;
+    records.push_back({raft::PieceHead{}, held_[digest].chunk});
+  }
+  writing_ = true;
+  raft::run_disk_job(
+      node_, Workers::bulk,
+      [&disk = disk_, name = file_name(file), records = std::move(records)] {
+        disk.append(name, raft::frame(records));
+        disk.sync(name);
+      },
+      [this, written = std::exchange(unwritten_, {})](const std::string& error) {
+        writing_ = false;
+        flush_.set_soon();
+        if (!error.empty()) {
+          file_began_ = {};
+          return;
+        }
+        for (const auto& [digest, sender] : written) receipts_[sender].digests.push_back(digest);
+      });
+}
+
+void ChunkStore::remove_unneeded_files() {
+  uint64_t oldest = files_.empty() ? 0 : *files_.rbegin();
+  for (const auto& [digest, held] : held_) oldest = held.file == 0 ? oldest : std::min(oldest, held.file);
+  while (!files_.empty() && *files_.begin() < oldest) {
+    raft::run_disk_job(
+        node_, Workers::bulk, [&disk = disk_, name = file_name(*files_.begin())] { disk.remove(name); },
+        [](const std::string& /*error*/) {});
+    files_.erase(files_.begin());
+  }
 }
 
 void ChunkStore::spread(const Bytes& chunk, std::function<void(const Digest&)> safe) {
@@ -64,7 +126,7 @@ const Bytes* ChunkStore::find(std::string_view digest) {
 
 void ChunkStore::hold(const Digest& digest, Bytes chunk, NodeId sender) {
   held_[digest] = {std::move(chunk), node_.now()};
-  receipts_[sender].digests.push_back(digest);
+  unwritten_.emplace_back(digest, sender);
   flush_.set_soon();
 }
 
@@ -85,6 +147,7 @@ void ChunkStore::tell_peers(const Bytes& message) {
 }
 
 void ChunkStore::flush() {
+  write();
   if (!to_ask_.digests.empty()) tell_peers(pack(std::exchange(to_ask_, {})));
   for (const auto& [to, receipt] : std::exchange(receipts_, {})) {
     if (to != node_.id()) {
@@ -114,6 +177,7 @@ void ChunkStore::sweep() {
     for (auto& [digest, held] : held_) held.needed_at = now;
   }
   absl::erase_if(held_, [&](const auto& entry) { return now - entry.second.needed_at > kGrace; });
+  remove_unneeded_files();
 }
 
 }  // namespace duelcast::stage

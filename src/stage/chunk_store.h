@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "log/replica.h"
+#include "log/records.h"
 #include "stage/shard_state.h"
 
 namespace duelcast::stage {
@@ -26,7 +26,8 @@ struct AskChunks {
 };
 
 // One member's chunks, replicated beside the log. A leader copies a chunk to the others and logs its digest
-// once a majority holds it. Each member asks the others for the chunks that its shards name and it lacks.
+// once a majority has synced it. Each member asks the others for the chunks that its shards name and it
+// lacks.
 class ChunkStore : public Part {
  public:
   // `arrived` is called when a chunk that was asked for has come.
@@ -44,6 +45,7 @@ class ChunkStore : public Part {
   struct Held {
     Bytes chunk;
     Time needed_at;
+    uint64_t file = 0;
   };
   struct Spreading {
     Time since;
@@ -55,9 +57,13 @@ class ChunkStore : public Part {
   void hold(const Digest& digest, Bytes chunk, NodeId sender);
   void on_held(NodeId holder, const Digest& digest);
   void tell_peers(const Bytes& message);
+  void load();
+  void write();
+  void remove_unneeded_files();
   void flush();
   void sweep();
 
+  Disk& disk_;
   const Replica& replica_;
   std::vector<const ShardState*> shards_;
   std::function<void()> arrived_;
@@ -68,6 +74,12 @@ class ChunkStore : public Part {
   std::set<Digest> asked_;
   AskChunks to_ask_;
   size_t missing_ = 0;
+  // For the next write, with who waits for each.
+  std::vector<std::pair<Digest, NodeId>> unwritten_;
+  bool writing_ = false;
+  // By number. Chunks go to the last.
+  std::set<uint64_t> files_;
+  Time file_began_;
   Timer flush_{node_, [this] { flush(); }};
   Timer sweep_{node_, [this] { sweep(); }};
 };
