@@ -49,8 +49,7 @@ void Audience::take(NodeId from, const Fetch& fetch) {
   Outbox<CutReplies>& mixers = term_.services.mixers;
   const Timeline& timeline = staged->timeline;
   if (const auto kept = timeline.cuts.find(fetch.index); kept != timeline.cuts.end()) {
-    if (auto cut = expand(*staged, kept->second)) return mixers.send(from, CutSent{fetch.battle, 0, *cut});
-    stalled_fetches_.emplace(from, fetch.battle, fetch.index);
+    mixers.send(from, CutSent{fetch.battle, 0, timeline.expand(staged->battle, kept->second)});
   } else if (fetch.index < staged->battle.newest) {
     mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
   } else if (staged->battle.phase == Phase::ended) {
@@ -85,38 +84,11 @@ void Audience::on_cut(const Staged& staged) {
   for (auto& [mixer, follower] : found->second.followers) send_cuts(staged, mixer, follower);
 }
 
-std::optional<Cut> Audience::expand(const Staged& staged, const KeptCut& kept) {
-  Cut cut = staged.timeline.expand(staged.battle, kept);
-  bool whole = true;
-  for (Tile& tile : cut.tiles) {
-    if (tile.chunk.empty()) continue;
-    const Bytes* chunk = term_.services.chunks.find(tile.chunk.view());
-    if (chunk != nullptr) tile.chunk = *chunk;
-    whole &= chunk != nullptr;
-  }
-  if (whole) return cut;
-  resume_.set_by(term_.node.now() + kRetry);
-  return {};
-}
-
-void Audience::resume() {
-  for (const BattleId& id : std::exchange(stalled_, {})) {
-    if (const Staged* staged = term_.state.find(id)) on_cut(*staged);
-  }
-  for (const auto& [from, id, index] : std::exchange(stalled_fetches_, {})) take(from, Fetch{id, index});
-}
-
 void Audience::send_cuts(const Staged& staged, NodeId to, Follower& follower) {
   const Timeline& timeline = staged.timeline;
   for (auto kept = timeline.cuts.lower_bound(follower.next.value_or(*staged.battle.newest));
        kept != timeline.cuts.end(); ++kept) {
-    std::optional<Cut> cut = expand(staged, kept->second);
-    if (!cut) {
-      follower.next = kept->first;
-      stalled_.insert(staged.battle.id);
-      return;
-    }
-    CutSent sent{staged.battle.id, follower.subscription, std::move(*cut)};
+    CutSent sent{staged.battle.id, follower.subscription, timeline.expand(staged.battle, kept->second)};
     for (Tile& tile : sent.cut.tiles) {
       if (follower.primed && tile.state == TileState::held) tile.chunk = {};
     }

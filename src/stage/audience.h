@@ -17,8 +17,6 @@ class Audience : public Observer {
   void take(NodeId from, const Unfollow& unfollow);
   void take(NodeId from, const Fetch& fetch);
   void forget(NodeId peer);
-  // Tries again what waits for a chunk.
-  void resume_soon() { resume_.set_soon(); }
 
   void on_change(const Staged& staged) override;
   void on_cut(const Staged& staged) override;
@@ -39,9 +37,6 @@ class Audience : public Observer {
     bool empty() const { return watchers.empty() && followers.empty(); }
   };
 
-  // Empty while this member lacks one of its chunks.
-  std::optional<Cut> expand(const Staged& staged, const KeptCut& kept);
-  void resume();
   void send_cuts(const Staged& staged, NodeId to, Follower& follower);
   // Finds out what became of a battle that is not in memory.
   void resolve(const BattleId& id);
@@ -55,9 +50,6 @@ class Audience : public Observer {
   std::set<BattleId> unresolved_;
   uint64_t last_read_ = 0;
   Timer retry_;
-  std::set<BattleId> stalled_;
-  std::set<std::tuple<NodeId, BattleId, Index>> stalled_fetches_;
-  Timer resume_{term_.node, [this] { resume(); }};
 };
 
 }  // namespace duelcast::stage

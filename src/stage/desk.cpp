@@ -59,13 +59,7 @@ void Desk::list(NodeId from, const List& list) {
 }
 
 void Desk::add_chunk(const step::AddChunk& chunk) {
-  if (term_.backlog() < kChunkBacklog) {
-    return term_.services.chunks.spread(
-        chunk.chunk,
-        term_.guard([this, source = chunk.source, sequence = chunk.sequence](const Digest& digest) {
-          term_.propose_later(step::AddChunk{source, sequence, Bytes(digest)});
-        }));
-  }
+  if (term_.backlog() < kChunkBacklog) return term_.propose_later(chunk);
   ++refused_;
   on_feed(chunk.source.feed, chunk.sequence, Code::overloaded);
 }

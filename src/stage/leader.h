@@ -43,7 +43,6 @@ class Leader {
     }
   }
 
-  void on_chunk_repaired() { audience_.resume_soon(); }
   void forget(NodeId peer) { audience_.forget(peer); }
   // Has every client of this term ask again, which it would not do if this node were elected again.
   void resign() {

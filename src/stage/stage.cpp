@@ -56,14 +56,7 @@ class Stage::Parts : public Part {
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
         archive_(node, results, replica_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
-        chunks_(node, disk, replica_,
-                of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); }),
-                [this] {
-                  for (const Shard& shard : shards_) {
-                    if (shard.leader() != nullptr) shard.leader()->on_chunk_repaired();
-                  }
-                }),
-        services_{node, replica_, lanes_, archive_, chunks_, std::move(notifier)} {
+        services_{node, replica_, lanes_, archive_, std::move(notifier)} {
     serve<ClientRequests>(services_.clients);
     serve<CutRequests>(services_.mixers);
     serve<FeedRequests>(services_.feeds);
@@ -141,7 +134,6 @@ class Stage::Parts : public Part {
   LaneWatcher lanes_;
   Replica replica_;
   Archive archive_;
-  ChunkStore chunks_;
   Services services_;
 };
 

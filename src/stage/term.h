@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "stage/archive.h"
-#include "stage/chunk_store.h"
 #include "stage/outbox.h"
 #include "stage/stage.h"
 #include "tally/lane_watcher.h"
@@ -16,7 +15,6 @@ struct Services {
   Replica& replica;
   LaneWatcher& lanes;
   Archive& archive;
-  ChunkStore& chunks;
   Notifier notifier;
   Outbox<ClientReplies> clients{node};
   Outbox<CutReplies> mixers{node};
