@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kApplyBytesPerTurn = 1U << 20U;
 // Lets the disk shrink after the state has, however little is logged.
 constexpr Duration kMaxSnapshotAge = 5min;
+// Between snapshots that ripen side by side. They are few, because none is taken while nothing is applied.
+constexpr Duration kRipeningGap = 5s;
 constexpr size_t kMaxTailBytes = 64U << 20U;
 // Beyond this much more, a follower that is too slow starts again from a snapshot.
 constexpr size_t kMaxBytesKeptForFollowers = 256U << 20U;
@@ -133,9 +135,10 @@ bool Log::apply() {
 
 // A tail stays, because a member that was briefly away catches up faster from it than from a snapshot.
 void Log::trim_memory() {
-  const size_t tail = std::max<size_t>(node_.settings().log_snapshot_bytes / 4,
-                                       std::min(snapshot_file_.bytes() / 2, kMaxTailBytes));
-  const size_t most = kMaxBytesKeptForFollowers + snapshot_interval_bytes();
+  const size_t tail =
+      std::max<size_t>(node_.settings().log_snapshot_bytes / 4,
+                       std::min((snapshot_file_.bytes() + left_out_bytes_) / 2, kMaxTailBytes));
+  const size_t most = kMaxBytesKeptForFollowers + snapshot_interval_bytes() + left_out_bytes_;
   while (entries_.base().index < std::min(applied_, synced_)) {
     const LogIndex first = entries_.base().index + 1;
     if (entries_.bytes_after(first) < (first <= keep_after_ ? tail : most)) break;
@@ -149,15 +152,27 @@ size_t Log::snapshot_interval_bytes() const {
   return bytes + bytes * rank_of(node_.id()) / 8;
 }
 
+bool Log::snapshot_due(bool crowded) const {
+  if (!ripening_.empty()) {
+    const Ripening& newest = ripening_.back();
+    return entries_.offset(applied_) - newest.offset >= snapshot_interval_bytes() &&
+           node_.now() >= newest.taken + kRipeningGap;
+  }
+  return entries_.offset(applied_) - snapshot_offset_ >= snapshot_interval_bytes() ||
+         node_.now() >= snapshot_file_.saved_at() + kMaxSnapshotAge ||
+         (crowded && context_.wal.holds_oldest_file(number_));
+}
+
 void Log::consider_snapshot(bool crowded) {
+  while (!ripening_.empty() && ripening_.front().last.index <= snapshot_file_.index()) ripening_.pop_front();
   if (applied_ <= snapshot_file_.index() || snapshot_file_.busy() || received_) return;
   const uint64_t offset = entries_.offset(applied_);
-  const bool due = offset - snapshot_offset_ >= snapshot_interval_bytes() ||
-                   node_.now() >= snapshot_file_.saved_at() + kMaxSnapshotAge ||
-                   (crowded && context_.wal.holds_oldest_file(number_));
-  if (!due) return;
-  snapshot_file_.save({applied(), machine_.snapshot()}, term(),
-                      [this, offset] { snapshot_offset_ = offset; });
+  if (snapshot_due(crowded)) ripening_.push_back({applied(), offset, node_.now(), machine_.outline()});
+  if (ripening_.empty() || !ripening_.front().outline.ripe()) return;
+  const Ripening& ripe = ripening_.front();
+  left_out_bytes_ = offset - ripe.offset;
+  snapshot_file_.save({ripe.last, ripe.outline.pieces}, term(),
+                      [this, offset = ripe.offset] { snapshot_offset_ = offset; });
 }
 
 LogStatus Log::status() const {

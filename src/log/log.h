@@ -35,7 +35,8 @@ class Log {
   void advance();
   // Gives the machine a bounded share of the committed entries, and returns whether more are waiting.
   bool apply();
-  // Saves a snapshot if one is due, or if the log holds back the trimming of `crowded` files.
+  // Takes a snapshot if one is due, or if the log holds back the trimming of `crowded` files, and saves it
+  // once it is ripe.
   void consider_snapshot(bool crowded);
   // Hands over to a member that should lead this log rather than this one, and returns whether it did.
   bool give_way();
@@ -82,6 +83,13 @@ class Log {
     Kind kind = Kind::rejoin;
   };
 
+  struct Ripening {
+    Position last;
+    uint64_t offset = 0;
+    Time taken;
+    Outline outline;
+  };
+
   // log.cpp
   Position applied() const { return entries_.position(applied_); }
   void set_ballot(Ballot ballot);
@@ -92,6 +100,7 @@ class Log {
   void note_synced();
   void note_admission();
   void trim_memory();
+  bool snapshot_due(bool crowded) const;
 
   // election.cpp
   size_t rank_of(NodeId member) const;
@@ -151,6 +160,10 @@ class Log {
   LogIndex keep_after_ = 0;
   SnapshotFile snapshot_file_;
   uint64_t snapshot_offset_ = 0;
+  // Oldest first.
+  std::deque<Ripening> ripening_;
+  // How much the log grew while the saved snapshot ripened, which bounds what it left out.
+  size_t left_out_bytes_ = 0;
   // The machine gets these before any entry.
   std::optional<std::vector<Bytes>> to_restore_;
 

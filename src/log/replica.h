@@ -12,6 +12,14 @@ class CellMember;
 
 using LogIndex = uint64_t;
 
+// A snapshot that leaves out what later entries will discard anyway. Restoring it and applying them gives the
+// whole state again, at the latest when a leader begins to serve.
+struct Outline {
+  std::vector<Bytes> pieces;
+  // Whether those entries have been applied. Only then is the outline saved. It is asked often.
+  std::function<bool()> ripe = [] { return true; };
+};
+
 // The state that one log drives. `apply`, `snapshot` and `restore` must act alike on every replica.
 class Machine {
  public:
@@ -24,6 +32,8 @@ class Machine {
   // state.
   virtual std::vector<Bytes> snapshot() = 0;
   virtual void restore(std::vector<Bytes> pieces) = 0;
+  // What this member's own disk gets in place of `snapshot`.
+  virtual Outline outline() { return {snapshot()}; }
 
   // This node leads, and has applied every entry of earlier leaders.
   virtual void on_lead() = 0;

@@ -203,6 +203,33 @@ std::vector<Bytes> ShardState::snapshot() {
   return pieces;
 }
 
+Outline ShardState::outline() {
+  struct LeftOut {
+    uint64_t serial = 0;
+    Index last_cut = 0;
+    ChunkNumber last_chunk = 0;
+  };
+  std::vector<LeftOut> left_out;
+  std::string head = wire::encode(kFormat, books_);
+  for (auto& [serial, staged] : battles_) {
+    Timeline& timeline = staged.timeline;
+    left_out.push_back({serial, staged.battle.newest.value_or(0), timeline.last_chunk});
+    auto cuts = std::exchange(timeline.cuts, {});
+    auto chunks = std::exchange(timeline.chunks, {});
+    wire::Writer(head).put<BattleState>(staged);
+    timeline.cuts = std::move(cuts);
+    timeline.chunks = std::move(chunks);
+  }
+  return {{Bytes(std::move(head))}, [this, left_out = std::move(left_out)]() mutable {
+            for (; !left_out.empty(); left_out.pop_back()) {
+              const auto [serial, last_cut, last_chunk] = left_out.back();
+              const Staged* staged = find(serial);
+              if (staged != nullptr && staged->timeline.keeps_any_up_to(last_cut, last_chunk)) return false;
+            }
+            return true;
+          }};
+}
+
 void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   *this = {};
   wire::Reader reader(pieces.at(0).view());

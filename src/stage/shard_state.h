@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/error.h"
+#include "log/replica.h"
 #include "stage/battle_state.h"
 
 namespace duelcast::stage {
@@ -51,6 +52,8 @@ class ShardState {
 
   void apply(const Bytes& entry, Time now, std::span<Observer* const> observers);
   std::vector<Bytes> snapshot();
+  // Without the cuts and chunks, which are in the log already. It is ripe once they have left the window.
+  Outline outline();
   void restore(std::vector<Bytes> pieces, Time now);
 
   const Staged* find(const BattleId& id) const;

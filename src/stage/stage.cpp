@@ -25,6 +25,7 @@ class Shard : public Machine {
     if (state_.books().settled != settled) services_.archive.catch_up(log_);
   }
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
+  Outline outline() override { return state_.outline(); }
   void restore(std::vector<Bytes> pieces) override {
     state_.restore(std::move(pieces), services_.node.now());
   }

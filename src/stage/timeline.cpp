@@ -47,14 +47,23 @@ void Timeline::cut(const Battle& battle, CutHeader header) {
   if (cuts.size() > window) drop_oldest_cut();
 }
 
+bool Timeline::keeps_any_up_to(Index index, ChunkNumber chunk) const {
+  return (!cuts.empty() && cuts.begin()->first <= index) ||
+         (!chunks.empty() && chunks.begin()->first <= chunk);
+}
+
 Cut Timeline::expand(const Battle& battle, const KeptCut& kept) const {
   Cut cut{battle.spec.media, kept.header};
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const HostNumber host = kept.header.seating[seat];
     if (host == kNoHost) continue;
-    const ChunkNumber chunk = kept.chunks[seat];
-    cut.tiles[seat] = {kept.states[seat], battle.hosts[host].spec.name,
-                       chunk == 0 ? Bytes() : chunks.at(chunk)};
+    Tile& tile = cut.tiles[seat] = {kept.states[seat], battle.hosts[host].spec.name};
+    if (const auto chunk = chunks.find(kept.chunks[seat]); chunk != chunks.end()) {
+      tile.chunk = chunk->second;
+    } else if (kept.chunks[seat] != 0) {
+      // The cell has lost committed entries, as one of a single member does when its disk is damaged.
+      tile.state = TileState::placeholder;
+    }
   }
   return cut;
 }

@@ -57,6 +57,7 @@ struct Timeline {
   void vacate(Seat seat);
   // Completes the header's seating and takes a chunk for each seated host.
   void cut(const Battle& battle, CutHeader header);
+  bool keeps_any_up_to(Index index, ChunkNumber chunk) const;
   // The cut as mixers get it.
   Cut expand(const Battle& battle, const KeptCut& kept) const;
 

@@ -1,6 +1,7 @@
 // A cut's chunks must outlast whatever the cut itself outlasts.
 #include <gmock/gmock.h>
 
+#include "log/records.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {
@@ -52,6 +53,19 @@ TEST_P(Chunks, GiveTheSameBytesAndAGaplessRunAfterEveryNodeLosesPower) {
   EXPECT_GE(viewer.segments.back().header.index, newest + 8);
   EXPECT_THAT(viewer.run_ends, testing::IsEmpty());
   EXPECT_EQ(finish().scores.examples(), "") << story();
+}
+
+TEST_P(Chunks, AreWrittenOnceAndTrimmed) {
+  const BattleId battle = create();
+  run_for(90s);
+
+  const size_t chunk_bytes = thin_battle().media.segment_budget(kRungs - 1);
+  SimDisk& leaders = disk(stage_leader(battle));
+  size_t bytes = 0;
+  for (const std::string& name : leaders.list()) bytes += leaders.read(name).size();
+  EXPECT_LT(leaders.read(raft::snapshot_name(battle.shard.log)).size(), chunk_bytes);
+  // Two hosts send four chunks a second.
+  EXPECT_LT(bytes, 30 * 4 * chunk_bytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Chunks, testing::Range<uint64_t>(1, 21));
