@@ -13,6 +13,10 @@ groups:
         for: 5s
         labels: {severity: page}
         annotations: {summary: "Votes or pictures have stopped. Run `duelcast status`."}
+      - alert: VoteBarFrozen
+        expr: rate(duelcast_stage_stale_cuts_total[1m]) > 0.05 * rate(duelcast_stage_cuts_total[1m])
+        for: 30s
+        annotations: {summary: "A stage hears nothing from a tally lane. Run `duelcast status`."}
       - alert: FinalLost
         expr: increase(duelcast_stage_finals_lost_total[1h]) > 0
         labels: {severity: page}

@@ -49,8 +49,9 @@ void TomlReader::read(const Visit& visit) {
 
 void TomlReader::refuse(std::string_view key, std::string_view cause) const {
   const toml::node* place = has(key) ? table_.get(key) : &table_;
-  throw Refusal(Code::malformed,
-                fmt::format("{}:{}: {}{} {}", file_, place->source().begin.line, prefix_, key, cause));
+  // No known key is this long, and a secret on the wrong line may be.
+  const std::string name = key.size() < 32 ? prefix_ + std::string(key) : "this name";
+  throw Refusal(Code::malformed, fmt::format("{}:{}: {} {}", file_, place->source().begin.line, name, cause));
 }
 
 const toml::node* TomlReader::take(std::string_view key, bool required) {

@@ -7,7 +7,7 @@
 
 namespace duelcast {
 
-// Posts final tallies to the platform, signed as docs/configuration.md describes. The stage does the
+// Posts final tallies to the platform, signed as docs/integration.md describes. The stage does the
 // retrying.
 class WebhookSender {
  public:

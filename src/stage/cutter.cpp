@@ -23,7 +23,8 @@ Cutter::Cutter(Term& term, Scorer& scorer)
       cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
       missed_(
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
-      held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")) {}
+      held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")),
+      stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")) {}
 
 void Cutter::on_change(const Staged& staged) {
   if (staged.battle.phase == Phase::ended) {
@@ -35,7 +36,9 @@ void Cutter::on_change(const Staged& staged) {
 
 void Cutter::on_cut(const Staged& staged) {
   ++cuts_;
-  held_ += std::ranges::count(staged.timeline.cuts.rbegin()->second.states, TileState::held);
+  const auto& cut = staged.timeline.cuts.rbegin()->second;
+  held_ += std::ranges::count(cut.states, TileState::held);
+  if (cut.header.has(CutHeader::kStale)) ++stale_;
   if (staged.battle.newest == 0) return;
   Clock& clock = clocks_.at(staged.serial());
   const int64_t missed = (term_.node.now() - clock.slot) / staged.period();

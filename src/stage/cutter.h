@@ -39,6 +39,7 @@ class Cutter : public Observer {
   uint64_t& cuts_;
   uint64_t& missed_;
   uint64_t& held_;
+  uint64_t& stale_;
 };
 
 }  // namespace duelcast::stage

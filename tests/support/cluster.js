@@ -3,13 +3,13 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { parse } from "smol-toml";
+import { parse, stringify } from "smol-toml";
 
 export const binary = process.env.DUELCAST ?? fileURLToPath(new URL("../../build/duelcast", import.meta.url));
 
@@ -43,8 +43,9 @@ export class Cluster {
   }
 
   /** Starts a program that is ended with the cluster. */
-  spawn(program, options) {
-    const child = spawn(program, options, { stdio: ["ignore", "pipe", "inherit"] });
+  spawn(program, options, variables = {}) {
+    const env = { ...process.env, ...variables };
+    const child = spawn(program, options, { stdio: ["ignore", "pipe", "inherit"], env });
     this.#children.push({ child, exited: once(child, "exit") });
     return child;
   }
@@ -85,8 +86,22 @@ export class Cluster {
     return child;
   }
 
-  token(claims) {
-    const [{ id, secret }] = this.fleet.secrets.token_keys;
+  /** Lets `change` alter the fleet file, and waits until every node has taken it up. */
+  async edit(change) {
+    const logOf = ({ name }) => readFileSync(join(dirname(this.fleetPath), `${name}.log`), "utf8");
+    const reloads = () => this.fleet.node.map((node) => logOf(node).split("took up the edited fleet file").length);
+    const before = reloads();
+    change(this.fleet);
+    writeFileSync(`${this.fleetPath}.new`, stringify(this.fleet));
+    renameSync(`${this.fleetPath}.new`, this.fleetPath);
+    await until("the edit", () => reloads().every((count, place) => count > before[place]));
+  }
+
+  async admin(node, path) {
+    return (await fetch(`http://${node.address}:${node.admin_port}/${path}`)).text();
+  }
+
+  token(claims, { id, secret } = this.fleet.secrets.token_keys[0]) {
     const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
     const exp = Math.floor(Date.now() / 1000) + 3600;
     const signed = `${part({ alg: "HS256", typ: "JWT", kid: id })}.${part({ exp, ...claims })}`;
@@ -96,8 +111,7 @@ export class Cluster {
   /** Kills the node of a role that does most for a battle. `duelcast up` starts it again. */
   async killBusiest(role, battle) {
     const nodes = this.fleet.node.filter((node) => node.role === role);
-    const ask = async (node) =>
-      (await fetch(`http://${node.address}:${node.admin_port}/status?battle=${battle}`)).json();
+    const ask = async (node) => JSON.parse(await this.admin(node, `status?battle=${battle}`));
     const [busiest] = (await Promise.all(nodes.map(ask))).sort((a, b) => b.load - a.load);
     assert.ok(busiest.load > 0, `no ${role} serves the battle`);
     process.kill(busiest.pid, "SIGKILL");

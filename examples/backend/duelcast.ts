@@ -1,0 +1,66 @@
+// What a platform needs of Duelcast: its calls, tokens for its users, and the webhook's signature.
+import { createHmac, timingSafeEqual } from "node:crypto";
+import type { IncomingHttpHeaders } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export interface Host {
+  id: string;
+  name: string;
+  room: string;
+}
+
+/** The keys that this example reads. docs/openapi.json has them all. */
+export interface Battle {
+  id: string;
+  reference: string;
+  outcome: "pending" | "exact" | "lost";
+  hosts: (Host & { free_points?: number; gift_points?: number })[];
+}
+
+export type Claims = { role: "viewer"; room: string } | { role: "host"; room: string; sub: string };
+
+const ATTEMPTS = 40;
+const MAX_WEBHOOK_AGE_S = 300;
+
+export class Duelcast {
+  constructor(
+    private readonly edges: string[],
+    private readonly platformKey: string,
+  ) {}
+
+  /** Every call is safe to repeat, so a passing failure is tried again on the next edge. */
+  async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
+    let trouble = "";
+    for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
+      const { status, text } = await fetch(`${this.edges[attempt % this.edges.length]}/v1/${path}`, {
+        method,
+        headers: { Authorization: `Bearer ${this.platformKey}` },
+        body: JSON.stringify(body),
+        signal: AbortSignal.timeout(5000),
+      })
+        .then(async (response) => ({ status: response.status, text: await response.text() }))
+        .catch((error) => ({ status: 503, text: String(error.cause ?? error) }));
+      if (status === 200) return JSON.parse(text);
+      trouble = text;
+      if (status < 500 && status !== 429) break;
+      await sleep(250);
+    }
+    throw new Error(`${method} ${path} failed: ${trouble}`);
+  }
+}
+
+export function signToken(key: { id: string; secret: string }, claims: Claims, lifeS = 3600): string {
+  const part = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
+  const exp = Math.floor(Date.now() / 1000) + lifeS;
+  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, exp })}`;
+  return `${signed}.${createHmac("sha256", key.secret).update(signed).digest("base64url")}`;
+}
+
+/** `body` must be the bytes as they arrived. */
+export function isSigned(secret: string, headers: IncomingHttpHeaders, body: Buffer, nowMs = Date.now()): boolean {
+  const timestamp = String(headers["duelcast-timestamp"]);
+  const digest = createHmac("sha256", secret).update(`${timestamp}.`).update(body).digest("hex");
+  const [shown, wanted] = [Buffer.from(String(headers["duelcast-signature"])), Buffer.from(`v1=${digest}`)];
+  const recent = Math.abs(nowMs / 1000 - Number(timestamp)) <= MAX_WEBHOOK_AGE_S;
+  return recent && shown.length === wanted.length && timingSafeEqual(shown, wanted);
+}

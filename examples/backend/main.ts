@@ -1,0 +1,87 @@
+// A platform's back end in small: two hosts play round after round, and each result starts the next.
+// docs/integration.md says how to run it.
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { createServer, type IncomingMessage } from "node:http";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
+import { type Battle, Duelcast, type Host, isSigned, signToken } from "./duelcast.ts";
+
+const HOSTS: Host[] = [
+  { id: "ana", name: "Ana", room: "room-1" },
+  { id: "bo", name: "Bo", room: "room-2" },
+];
+const MAX_BODY_BYTES = 1 << 20;
+
+function setting(name: string, fallback?: string): string {
+  const value = process.env[name] ?? fallback;
+  if (value === undefined) throw new Error(`set ${name}`);
+  return value;
+}
+
+const duelcast = new Duelcast(setting("EDGES").split(","), setting("PLATFORM_KEY"));
+const tokenKey = { id: setting("TOKEN_KEY_ID"), secret: setting("TOKEN_SECRET") };
+const webhookSecret = setting("WEBHOOK_SECRET");
+const votingS = Number(setting("VOTING_S", "30"));
+
+/** A real back end keeps these in its database. */
+interface Round {
+  number: number;
+  battle: string;
+  gift: string;
+  next?: Promise<Round>;
+}
+const rounds = new Map<string, Round>();
+
+/** The IDs are chosen before they are used, so that a repeat makes no second battle and no second gift. */
+async function plan(number: number): Promise<Round> {
+  const { id } = await duelcast.call<{ id: string }>("POST", "battle-ids");
+  const round = { number, battle: id, gift: randomUUID() };
+  rounds.set(id, round);
+  return round;
+}
+
+async function start({ number, battle, gift }: Round) {
+  await duelcast.call("PUT", `battles/${battle}`, { hosts: HOSTS, voting_s: votingS, reference: `round-${number}` });
+  const vote = { id: gift, host: "ana", points: 100 * number };
+  const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
+  console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
+}
+
+async function follow(round: Round, result: Battle): Promise<Round> {
+  const points = result.hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`);
+  console.log(`Round ${round.number}: ${result.outcome === "exact" ? points.join(", ") : "no result"}`);
+  return plan(round.number + 1);
+}
+
+/** Gives the answer's status. Duelcast posts a result again until it gets a 2xx, and may do so even after. */
+async function takeWebhook(request: IncomingMessage): Promise<number> {
+  if (!(Number(request.headers["content-length"]) <= MAX_BODY_BYTES)) return 413;
+  const body = await buffer(request);
+  if (!isSigned(webhookSecret, request.headers, body)) return 401;
+  const result: Battle = JSON.parse(body.toString());
+  const round = rounds.get(result.id);
+  if (!round) return 204;
+
+  round.next ??= follow(round, result).catch((error) => {
+    round.next = undefined;
+    throw error;
+  });
+  const next = await round.next;
+  await start(next);
+  await duelcast.call("POST", `battles/${round.battle}/end`, { next: next.battle });
+  return 204;
+}
+
+const server = createServer(async (request, response) => {
+  const status = await takeWebhook(request).catch((error) => {
+    console.error(error);
+    return 500;
+  });
+  response.writeHead(status).end();
+});
+await once(server.listen(Number(setting("PORT", "8080")), "127.0.0.1"), "listening");
+console.log(`Webhook: http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
+// It names a room, so it opens every round.
+console.log(`Viewer token: ${signToken(tokenKey, { role: "viewer", room: HOSTS[0].room })}`);
+await start(await plan(1));

@@ -1,0 +1,83 @@
+// The example back end against a real cluster.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { Cluster, until } from "../support/cluster.js";
+
+/** Takes the cluster's webhooks and leaves them unanswered, for the test to pass on. */
+async function holdPosts(t) {
+  const posts = [];
+  const server = createServer(async (request, response) => {
+    const headers = Object.entries(request.headers).filter(([name]) => name.startsWith("duelcast-"));
+    posts.push({ headers, body: await buffer(request), response });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return { posts, url: `http://127.0.0.1:${server.address().port}/` };
+}
+
+/** Gives a function that waits for a pattern in the back end's output. */
+function startBackend(cluster) {
+  const { platform_keys, token_keys } = cluster.fleet.secrets;
+  const main = fileURLToPath(new URL("../../examples/backend/main.ts", import.meta.url));
+  const backend = cluster.spawn(process.execPath, ["--import", "tsx", main], {
+    EDGES: cluster.edges.join(),
+    PLATFORM_KEY: platform_keys[0],
+    TOKEN_KEY_ID: token_keys[0].id,
+    TOKEN_SECRET: token_keys[0].secret,
+    WEBHOOK_SECRET: cluster.fleet.webhook.secret,
+    VOTING_S: "3600",
+    PORT: "0",
+  });
+  let output = "";
+  backend.stdout.on("data", (text) => {
+    output += text;
+  });
+  return (pattern) => until(pattern, () => output.match(pattern));
+}
+
+test("a result that comes twice, across a stage failover, starts one next round", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const { posts, url } = await holdPosts(t);
+  await cluster.edit((fleet) => {
+    fleet.webhook = { url, secret: "hook" };
+  });
+  const prints = startBackend(cluster);
+  const [, webhook] = await prints(/Webhook: (.*)\n/);
+  const [, token] = await prints(/Viewer token: (.*)\n/);
+  const [, first] = await prints(/Round 1 is battle (\w+)\. Ana's gift: (already_)?counted/);
+  const passOn = async ({ headers, body }) => (await fetch(webhook, { method: "POST", headers, body })).status;
+
+  await cluster.call("POST", `battles/${first}/close`);
+  await until("the result", () => posts[0]);
+  // The leader dies before it hears that the platform has the result.
+  await cluster.killBusiest("stage", first);
+  const beforeTheFailover = posts.length;
+  assert.equal(await passOn({ ...posts[0], body: posts[0].body.toString().replace("round-1", "round-9") }), 401);
+  assert.equal(await passOn(posts[0]), 204);
+  await prints(/Round 1: Ana 0 free \+ 100 gift, Bo 0 free \+ 0 gift/);
+  const [, second] = await prints(/Round 2 is battle (\w+)/);
+
+  const again = await until("the new leader's post", () => posts[beforeTheFailover]);
+  assert.deepEqual(JSON.parse(again.body).hosts, JSON.parse(posts[0].body).hosts);
+  assert.equal(await passOn(again), 204);
+  again.response.end();
+
+  const { battles } = await cluster.call("GET", "battles");
+  assert.deepEqual(
+    battles.map(({ id }) => id).filter((id) => id !== first),
+    [second],
+  );
+  assert.equal((await cluster.call("GET", `battles/${first}`)).next, second);
+  assert.equal((await fetch(`${cluster.edges[0]}/v1/battles/${second}?token=${token}`)).status, 200);
+  await cluster.call("POST", `battles/${second}/close`);
+  const result = await until("round 2", () =>
+    posts.map(({ body }) => JSON.parse(body)).find(({ id }) => id === second),
+  );
+  assert.equal(result.hosts[0].gift_points, 200);
+});
