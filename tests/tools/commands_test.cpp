@@ -1,8 +1,5 @@
-#include <fstream>
 #include <future>
 
-#include "base/wire.h"
-#include "model/segment.h"
 #include "server/cluster.h"
 
 namespace duelcast::test {
@@ -65,20 +62,13 @@ TEST_F(Commands, AHostsVideoFileFillsItsTile) {
           .status,
       0);
   auto host = in_background("host", "host " + id + " --as bo --video white.mkv");
-  const auto fetch = [&](const std::string& target) {
-    return shell(fmt::format("curl -sf --noproxy '*' -H 'Authorization: Bearer {}' {}/v1/battles/{}/{}",
-                             cluster->file().secrets.keys.platform[0], cluster->file().edge_urls()[0], id,
-                             target));
-  };
+  const std::string look = fmt::format(
+      "ffmpeg -v quiet -nostdin -i '{}/v1/battles/{}/hls/seat1.portrait0.m3u8?token={}' -frames:v 1 "
+      "-vf crop=2:2:40:200 -f rawvideo -pix_fmt gray -",
+      cluster->file().edge_urls()[0], id, cluster->file().secrets.keys.platform[0]);
   EXPECT_TRUE(eventually([&] {
-    const Ran fetched = fetch("segments/seat1.portrait0/newest");
-    if (fetched.status != 0) return false;
-    std::ofstream(folder / "seen.mp4")
-        << fetch("init/portrait0.mp4").output
-        << wire::decode<Segment>(std::string_view(fetched.output).substr(1)).tracks.at(0).data.view();
-    const Ran pixel = shell("ffmpeg -v error -i " + (folder / "seen.mp4").string() +
-                            " -vf crop=2:2:40:200 -f rawvideo -pix_fmt gray -");
-    return pixel.status == 0 && static_cast<uint8_t>(pixel.output.at(0)) > 240;
+    const Ran pixels = shell(look);
+    return pixels.status == 0 && !pixels.output.empty() && static_cast<uint8_t>(pixels.output[0]) > 240;
   }));
   end_battle();
   EXPECT_EQ(host.get().status, 0) << output_of("host");
