@@ -12,6 +12,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(DUELCAST_TESTS "Build the tests" ON)
 option(DUELCAST_SANITIZE "Build with ASan and UBSan" OFF)
+option(DUELCAST_UNITY "Compile each folder as one file: a full build is faster, and a small change slower" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 if(DUELCAST_SANITIZE)
@@ -21,6 +22,7 @@ if(DUELCAST_SANITIZE)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/unity.cmake)
 include(cmake/web_files.cmake)
 
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
@@ -29,10 +31,12 @@ add_library(duelcast_core STATIC ${core_sources})
 target_include_directories(duelcast_core PUBLIC src)
 target_compile_definitions(duelcast_core PUBLIC DUELCAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(duelcast_core PUBLIC duelcast_dependencies)
+compile_by_folder(duelcast_core)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(duelcast ${cli_sources})
 target_link_libraries(duelcast PRIVATE duelcast_core)
+compile_by_folder(duelcast)
 
 include(packaging/install.cmake)
 

@@ -37,9 +37,11 @@ install_node_modules() {
   [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund
 }
 
-# configure FOLDER [CMAKE OPTION...]
+# configure FOLDER [CMAKE OPTION...]. A new folder needs a full build, so it compiles by folders.
 configure() {
-  cmake -S . -B "$1" -G Ninja --log-level=WARNING "${@:2}"
+  local first_time=()
+  [[ -f $1/build.ninja ]] || first_time=(-DDUELCAST_UNITY=ON)
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING "${first_time[@]}" "${@:2}"
 }
 
 # project_files PATTERN...: the files with such names, leaving out what is built or fetched.

@@ -6,6 +6,7 @@ file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
 add_library(test_support STATIC ${support_sources})
 target_include_directories(test_support PUBLIC .)
 target_link_libraries(test_support PUBLIC duelcast_core GTest::gmock)
+compile_by_folder(test_support)
 target_compile_definitions(test_support PUBLIC
   DUELCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" DUELCAST_BINARY="${PROJECT_BINARY_DIR}/duelcast")
 
@@ -16,6 +17,7 @@ foreach(folder ${test_files})
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   add_executable(${folder}_test ${sources})
   target_link_libraries(${folder}_test PRIVATE test_support GTest::gtest_main)
+  compile_by_folder(${folder}_test)
   gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
 endforeach()
 

@@ -47,6 +47,7 @@ class Watching : public Talk {
 
 std::string spec_of(const Media& media) {
   std::vector<std::string> hosts;
+  hosts.reserve(kSeats);
   for (size_t host = 0; host < kSeats; ++host)
     hosts.push_back(fmt::format(R"({{"id": "{0}", "room": "{0}"}})", host));
   return fmt::format(

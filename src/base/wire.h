@@ -40,7 +40,7 @@ inline constexpr bool kIs<Template<Arguments...>, Template> = true;
 template <class T>
 concept Map = requires { typename T::mapped_type; };
 template <class T>
-concept Tuple = requires { std::tuple_size<T>::value; };
+concept Tuple = requires { sizeof(std::tuple_size<T>); };
 
 class Writer {
  public:

@@ -49,7 +49,8 @@ void require_writable(const fs::path& file) {
 void report(const LoadOptions& options, const load::Scenario& scenario, load::Evidence evidence) {
   const boost::json::object report = load::make_report(scenario, std::move(evidence));
   fmt::print("{}", load::summarize(report));
-  if (!options.report.empty() && !(std::ofstream(options.report) << json_text(report) << std::endl)) {
+  if (!options.report.empty() && !(std::ofstream(options.report) << json_text(report) << '\n'
+                                                                 << std::flush)) {
     throw std::runtime_error("cannot write " + options.report.string());
   }
   if (!report.at("passed").as_bool()) throw CLI::RuntimeError(1);

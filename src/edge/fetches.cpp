@@ -8,7 +8,7 @@
 namespace duelcast {
 namespace {
 
-constexpr Duration kWait = 2500ms;
+constexpr Duration kFetchWait = 2500ms;
 constexpr Duration kLease = 3s;
 constexpr size_t kMaxRequests = 20'000;
 
@@ -22,7 +22,7 @@ class Fetches::Request : public delivery::Reader {
       : reply(std::move(reply)),
         owner_(owner),
         number_(number),
-        deadline_(owner.node_.now() + kWait),
+        deadline_(owner.node_.now() + kFetchWait),
         wake_(owner.node_, [this] { look(); }) {
     wake_.set(deadline_);
   }

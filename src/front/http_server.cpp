@@ -116,7 +116,7 @@ struct HttpServer::Parts {
     if (full && connections >= options.max_connections + kMaxRefusing) return;
     poller.make<HttpConnection>(Channel(std::move(socket), tls ? tls->native_handle() : nullptr),
                                 full ? refusal_options : options, full ? refuse : handler, idle);
-  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the poller owns it.
+  }  // The poller owns it.
 
   HttpOptions options;
   HttpHandler handler;

@@ -20,7 +20,7 @@ const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-void require(bool holds, const char* problem) {
+void demand(bool holds, const char* problem) {
   if (!holds) throw Refusal(Code::unauthorized, problem);
 }
 
@@ -35,14 +35,14 @@ std::string text(const char* value) { return value != nullptr ? value : ""; }
 
 Jwt verify(const Keys& keys, const std::string& token) {
   const Jwt unchecked = decode(token, {});
-  require(unchecked && token.find('\0') == std::string::npos,
-          "the credential is neither a platform key nor a JWT");
-  require(text(jwt_get_header(unchecked.get(), "alg")) == "HS256", "the token must be signed with HS256");
+  demand(unchecked && token.find('\0') == std::string::npos,
+         "the credential is neither a platform key nor a JWT");
+  demand(text(jwt_get_header(unchecked.get(), "alg")) == "HS256", "the token must be signed with HS256");
   const auto key =
       std::ranges::find(keys.tokens, text(jwt_get_header(unchecked.get(), "kid")), &TokenKey::id);
-  require(key != keys.tokens.end(), "the token's kid header names no known key");
+  demand(key != keys.tokens.end(), "the token's kid header names no known key");
   Jwt checked = decode(token, key->secret);
-  require(checked && jwt_get_alg(checked.get()) == JWT_ALG_HS256, "the token's signature is wrong");
+  demand(checked && jwt_get_alg(checked.get()) == JWT_ALG_HS256, "the token's signature is wrong");
   return checked;
 }
 
@@ -63,7 +63,7 @@ Claims read_claims(const JsonReader& reader, double now_s) {
   }
   if (const auto battle = reader.find("battle")) claims.grant.battle = battle->parsed(parse_battle_id);
   if (const auto room = reader.find("room")) claims.grant.room = room->text();
-  require(claims.grant.battle || !claims.grant.room.empty(), "claims must name a battle or a room");
+  demand(claims.grant.battle || !claims.grant.room.empty(), "claims must name a battle or a room");
   return claims;
 }
 

@@ -151,6 +151,7 @@ void Faults::mend(const std::vector<Blow>& blows) {
 void Faults::apply_cuts() {
   std::vector<std::string> addresses;
   addresses.reserve(cut_.size());
+  addresses.reserve(cut_.size());
   for (const std::string& name : cut_) addresses.push_back(cluster_.address(name));
   if (addresses != dropped_addresses_) network_->cut_off(addresses);
   dropped_addresses_ = addresses;

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "base/temp_folder.h"
 #include "load/faults.h"
 #include "load/part.h"
 #include "server/children.h"
@@ -17,30 +18,11 @@ namespace fs = std::filesystem;
 constexpr Duration kLeadIn = 1200ms;
 constexpr Duration kLookEvery = 20ms;
 
-class RunFolder {
- public:
-  explicit RunFolder(const fs::path& kept) : path_(kept), temporary_(kept.empty()) {
-    if (temporary_) {
-      std::string name = fs::temp_directory_path() / "duelcast-load-XXXXXX";
-      if (mkdtemp(name.data()) == nullptr) throw std::system_error(errno, std::generic_category(), name);
-      path_ = name;
-    }
-    create_directories(path_);
-    if (!is_empty(path_)) throw Refusal(Code::malformed, path_.string() + " is not empty");
-  }
-  RunFolder(const RunFolder&) = delete;
-  RunFolder& operator=(const RunFolder&) = delete;
-  ~RunFolder() {
-    std::error_code ignored;
-    if (temporary_) remove_all(path_, ignored);
-  }
-
-  const fs::path& path() const { return path_; }
-
- private:
-  fs::path path_;
-  bool temporary_;
-};
+fs::path empty_folder(const fs::path& path) {
+  create_directories(path);
+  if (!is_empty(path)) throw Refusal(Code::malformed, path.string() + " is not empty");
+  return path;
+}
 
 // A part in a forked process, which dies with this one.
 class PartProcess {
@@ -95,9 +77,9 @@ class LocalRun {
   LocalRun(const Scenario& scenario, const LocalOptions& options)
       : scenario_(scenario),
         network_(network_for(scenario)),
-        folder_(options.folder),
-        notices_(folder_.path() / "notices.jsonl"),
-        cluster_({.folder = folder_.path(), .shape = options.sizing.shape, .own_tls = options.tls}),
+        folder_(options.folder.empty() ? scratch_.path() : empty_folder(options.folder)),
+        notices_(folder_ / "notices.jsonl"),
+        cluster_({.folder = folder_, .shape = options.sizing.shape, .own_tls = options.tls}),
         meter_(cluster_.file(), [this](const std::string& name) { return cluster_.pid(name); }),
         faults_(scenario, cluster_, meter_, network_ ? &*network_ : nullptr, notices_) {
     replace_file(notices_, "");
@@ -105,7 +87,7 @@ class LocalRun {
     const auto parts = static_cast<uint32_t>(options.sizing.parts);
     for (uint32_t part = 0; part < parts; ++part) {
       parts_.emplace_back(scenario, cluster_.file(),
-                          PartOptions{.share = {part, parts}, .ca = ca, .notices = notices_}, folder_.path());
+                          PartOptions{.share = {part, parts}, .ca = ca, .notices = notices_}, folder_);
     }
   }
 
@@ -152,7 +134,8 @@ class LocalRun {
   const Scenario& scenario_;
   std::optional<PrivateNetwork> network_;
   StopSignals stop_;
-  RunFolder folder_;
+  TempFolder scratch_;
+  fs::path folder_;
   fs::path notices_;
   LocalCluster cluster_;
   UsageMeter meter_;

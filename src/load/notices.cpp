@@ -11,7 +11,7 @@ namespace duelcast::load {
 namespace {
 
 namespace json = boost::json;
-using Kind = check::Outage::Kind;
+using check::Outage;
 
 json::object to_json(const Start& start) { return {{"start_ms", start.wall_ms}}; }
 
@@ -23,7 +23,8 @@ json::object to_json(const Fault& fault) {
 
 json::object to_json(const OutageChange& change) {
   return {{"at_s", to_seconds(change.at)},
-          {change.begins ? "outage_begins" : "outage_ends", change.kind == Kind::tally ? "tally" : "role"}};
+          {change.begins ? "outage_begins" : "outage_ends",
+           change.kind == Outage::Kind::tally ? "tally" : "role"}};
 }
 
 Notice from_json(const json::object& line) {
@@ -40,7 +41,7 @@ Notice from_json(const json::object& line) {
   if (kind == nullptr || (*kind != "tally" && *kind != "role")) {
     throw std::invalid_argument(R"(it needs failed, or outage_begins or outage_ends with "tally" or "role")");
   }
-  return OutageChange{at, *kind == "tally" ? Kind::tally : Kind::role, begins};
+  return OutageChange{at, *kind == "tally" ? Outage::Kind::tally : Outage::Kind::role, begins};
 }
 
 }  // namespace

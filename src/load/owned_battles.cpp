@@ -55,6 +55,7 @@ void OwnedBattles::read_final(BattleNumber battle) {
     if (read.outcome == Outcome::lost) return context_.recorder.miss_final(platform.id(battle));
     std::vector<uint64_t> points;
     points.reserve(read.points.size());
+    points.reserve(read.points.size());
     for (const Points& host : read.points) points.push_back(host.total());
     context_.recorder.read_final(platform.id(battle), std::move(points), read.closed_ms);
   });

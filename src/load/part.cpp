@@ -131,7 +131,8 @@ class Part {
 
   void seat_viewers() {
     const size_t total = own_share_of(context_.scenario.viewers.count);
-    const double gap_s = std::ceil(double(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
+    const double gap_s =
+        std::ceil(static_cast<double>(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
     Time next = steady_now();
     size_t arrived = 0;
     set_up("viewers are watching", total, [&](Time now) {

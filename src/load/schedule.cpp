@@ -8,7 +8,7 @@ namespace {
 // The sources of actions. At equal times they act in this order.
 enum Source : uint32_t { kChurn, kSwitches, kVotes, kFirstEvent, kCloses = 0xffffffff };
 
-constexpr uint64_t kStream = 2;
+constexpr uint64_t kScheduleStream = 2;
 constexpr uint64_t kStartingStream = 3;
 constexpr uint64_t kLookAhead = 8;
 constexpr double kHalfMicrosecond = 0.5e-6;
@@ -24,7 +24,7 @@ Schedule::Schedule(const Scenario& scenario)
       plan_(plan_battles(scenario)),
       by_close_(plan_.size()),
       battle_odds_(Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew)),
-      random_(scenario.seed, kStream),
+      random_(scenario.seed, kScheduleStream),
       key_(random_.next()),
       audiences_(scenario.battles.count + 1),
       live_(scenario.battles.count + 1),

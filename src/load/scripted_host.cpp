@@ -41,7 +41,8 @@ void ScriptedHost::plan_next_chunk() {
   const size_t frames = std::max<size_t>(media.frames_in(0), 1);
   for (size_t frame = 1; frame <= frames; ++frame) {
     const Duration delay = from_seconds(random_.unit() * to_seconds(context_.scenario.hosts.late));
-    send_at_ = std::max<Time>(send_at_, captured_ + media.segment() * int(frame) / int(frames) + delay);
+    send_at_ = std::max<Time>(
+        send_at_, captured_ + media.segment() * static_cast<int>(frame) / static_cast<int>(frames) + delay);
   }
 }
 

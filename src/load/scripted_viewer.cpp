@@ -93,7 +93,8 @@ void ScriptedViewer::tap(Time now, const Action& action) {
 void ScriptedViewer::log_tap(const check::TimedTap& timed) {
   const auto& [tapped, marks] = timed.tap.intent;
   const auto place = std::ranges::find(tapped_, tapped, &std::pair<Time, Outlet>::first);
-  const Outlet outlet = place != tapped_.end() ? place->second : Outlet{uint16_t(viewer_.edge()), battle_};
+  const Outlet outlet =
+      place != tapped_.end() ? place->second : Outlet{static_cast<uint16_t>(viewer_.edge()), battle_};
   if (place != tapped_.end()) tapped_.erase(place);
   const auto us = [](Duration span) { return static_cast<uint64_t>(span.count()); };
   context_.record.taps.taps.push_back({outlet, us(context_.elapsed(tapped)), us(timed.arrived - tapped),

@@ -36,7 +36,8 @@ Layout Tastes::for_switch(const Action& action, Layout current, size_t hosts) co
     const Focus leader = seat_focus(action.host);
     layout.focus = current.focus == leader ? pair_focus(action.host, action.rival) : leader;
   } else if (action.kind == Action::Kind::switch_to_any) {
-    while (layout == current) layout = {list[random.below(list.size())], Size(random.below(kSizes))};
+    while (layout == current)
+      layout = {list[random.below(list.size())], static_cast<Size>(random.below(kSizes))};
   } else if (random.chance(kFocusShare)) {
     layout.focus = list[odds.draw_other(random, place_of(list, current.focus))];
   } else {

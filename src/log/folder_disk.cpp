@@ -94,7 +94,7 @@ void FolderDisk::sync(const std::string& name) {
   OpenFile(path_ / name, O_WRONLY).sync_data();
   if (is_durable(name)) return;
   folder_->sync();
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   durable_names_.insert(name);
 }
 
@@ -115,12 +115,12 @@ void FolderDisk::remove(const std::string& name) {
 }
 
 bool FolderDisk::is_durable(const std::string& name) {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   return durable_names_.contains(name);
 }
 
 void FolderDisk::forget(const std::string& name) {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   durable_names_.erase(name);
 }
 

@@ -46,7 +46,8 @@ void Log::receive(Peer& from, Append append) {
   }
   LogIndex index = append.previous.index;
   for (Entry& entry : append.entries) {
-    if (++index <= entries_.base().index || entries_.holds({entry.term, index})) continue;
+    ++index;
+    if (index <= entries_.base().index || entries_.holds({entry.term, index})) continue;
     drop_after(index - 1);
     this->append(std::move(entry));
   }

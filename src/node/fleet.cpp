@@ -26,7 +26,7 @@ Fleet::Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells,
   for (const Member& member : members) {
     const auto [other, added] = members_.emplace(member.id(), member);
     if (!added) {
-      throw Refusal(Code::malformed, fmt::format("the node names \"{}\" and \"{}\" collide: rename one",
+      throw Refusal(Code::malformed, fmt::format(R"(the node names "{}" and "{}" collide: rename one)",
                                                  other->second.name, member.name));
     }
     by_role_[static_cast<size_t>(member.role)].push_back(member.id());

@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kCannotRun = 127;
 
-const std::filesystem::path& created(const std::filesystem::path& folder) {
+std::filesystem::path created(const std::filesystem::path& folder) {
   create_directories(folder);
   return folder;
 }

@@ -11,7 +11,7 @@ class Outbox {
  public:
   explicit Outbox(Node& node) : node_(node), timer_(node, [this] { flush(); }) {}
 
-  void send(NodeId to, const typename Batch::Item& item) {
+  void send(NodeId to, const Batch::Item& item) {
     Waiting& waiting = waiting_[to];
     ++waiting.count;
     wire::Writer(waiting.items).put(item);

@@ -10,7 +10,7 @@ namespace duelcast {
 namespace {
 
 // Covers the tables and the encoding of Battle.
-constexpr uint64_t kFormat = 1;
+constexpr uint64_t kStoreFormat = 1;
 
 constexpr const char* kSchema = R"(
   PRAGMA journal_mode = WAL;
@@ -89,10 +89,11 @@ ResultStore::ResultStore(const std::string& path) : database_(nullptr, sqlite3_c
   const int status = sqlite3_open(path.c_str(), &database);
   database_.reset(database);
   check(database, status);
-  if (const uint64_t format = format_of(database); format > kFormat) {
-    throw std::runtime_error(absl::StrCat(path, " has format ", format, ", and this build reads ", kFormat));
+  if (const uint64_t format = format_of(database); format > kStoreFormat) {
+    throw std::runtime_error(
+        absl::StrCat(path, " has format ", format, ", and this build reads ", kStoreFormat));
   }
-  execute(database, absl::StrCat(kSchema, "PRAGMA user_version = ", kFormat, "; COMMIT;"));
+  execute(database, absl::StrCat(kSchema, "PRAGMA user_version = ", kStoreFormat, "; COMMIT;"));
 }
 
 ResultStore ResultStore::copy() const {

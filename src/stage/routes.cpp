@@ -4,7 +4,7 @@ namespace duelcast::stage {
 namespace {
 
 // For a node that refuses or resets while it still passes for the leader.
-constexpr Duration kRetry = 50ms;
+constexpr Duration kRouteRetry = 50ms;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ void Routes::on_not_leader(NodeId from, const LogId& shard) {
   const auto found = routes_.find(any_epoch(shard));
   if (found == routes_.end() || found->second != from) return;
   found->second = NodeId::none;
-  retry_.set_by(node_.now() + kRetry);
+  retry_.set_by(node_.now() + kRouteRetry);
 }
 
 void Routes::on_peer_reset(NodeId peer) {

@@ -12,7 +12,7 @@ using namespace stage;
 namespace {
 
 constexpr Duration kDeadline = 3s;
-constexpr Duration kRetry = 100ms;
+constexpr Duration kWatchRetry = 100ms;
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
@@ -105,7 +105,7 @@ class StageClient::Calls {
     const auto found = calls_.find(answer.request);
     if (found == calls_.end()) return;
     found->second.trouble = std::move(answer.error.message);
-    found->second.timer.set_by(node_.now() + kRetry);
+    found->second.timer.set_by(node_.now() + kWatchRetry);
   }
 
   void receive(Listed listed) {

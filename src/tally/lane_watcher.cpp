@@ -8,7 +8,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kFreshFor = 5 * CountReporter::kHeartbeat / 2;
-constexpr Duration kTick = 100ms;
+constexpr Duration kWatchTick = 100ms;
 constexpr Duration kRepeatSeals = 300ms;
 
 // The lanes of a tally cell. None until it is known to be founded.
@@ -191,7 +191,7 @@ void LaneWatcher::tick() {
   flush();
   recount_silent_lanes();
   absl::erase_if(heard_, [this](const auto& entry) { return node_.now() - entry.second >= kFreshFor; });
-  tick_timer_.set_in(kTick);
+  tick_timer_.set_in(kWatchTick);
 }
 
 void LaneWatcher::on_peer_health(NodeId /*peer*/) { flush_timer_.set_soon(); }

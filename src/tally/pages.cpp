@@ -14,10 +14,10 @@ std::shared_ptr<void> zeroed_pages(size_t bytes) {
   size_t room = bytes + kHugePageBytes;
   void* start = mmap(nullptr, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   invariant(start != MAP_FAILED, "there is memory for vote IDs");
-  const std::shared_ptr<void> mapping(start, [room](void* mapped) { munmap(mapped, room); });
+  std::shared_ptr<void> mapping(start, [room](void* mapped) { munmap(mapped, room); });
   std::align(kHugePageBytes, bytes, start, room);
   madvise(start, bytes, MADV_HUGEPAGE);
-  return {mapping, start};
+  return {std::move(mapping), start};
 }
 
 void release_page(void* page) { madvise(page, kHugePageBytes, MADV_DONTNEED); }

@@ -17,7 +17,9 @@ size_t ids_in(const Lane& lane) { return lane.state().ids(); }
 
 Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<CountReporter>(node, lanes_)) {
   std::vector<Machine*> machines;
-  for (LogNumber number = 0; number < node.fleet().find_cell(node.self().cell)->logs; ++number) {
+  const LogNumber logs = node.fleet().find_cell(node.self().cell)->logs;
+  machines.reserve(logs);
+  for (LogNumber number = 0; number < logs; ++number) {
     machines.push_back(lanes_.emplace_back(std::make_unique<Lane>(node, *this, *reporter_, number)).get());
   }
   replica_ = std::make_unique<Replica>(node, disk, std::move(machines));

@@ -5,7 +5,7 @@
 namespace duelcast {
 namespace {
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kRouterPatience = 1s;
 // A relay is worth its hop only for a small batch, and only where it has many edges to merge.
 constexpr size_t kRelayFromEdges = 16;
 constexpr size_t kRelayBelowVotes = 200;
@@ -27,7 +27,7 @@ const LogId& lane_of(const Ballot& ballot, const VoteId& id) {
 
 VoteRouter::VoteRouter(Node& node, Leaders& leaders)
     : Part(node),
-      sender_(node, leaders, kPatience),
+      sender_(node, leaders, kRouterPatience),
       window_(
           node, [&node] { return longest_window(node); },
           [this](const LogId& lane, Batch& batch) { send(lane, batch); }),

@@ -61,7 +61,9 @@ TEST_P(PacerAtDuration, AnswersNeverHoldSegmentsBelowTheirRate) {
   EXPECT_GE(segments, 60s / media.segment());
 }
 
-TEST(Pacer, AViewerWhoIsBehindCatchesUpByFivePercent) { EXPECT_EQ(send_greedily(thin(500), false).size(), 126); }
+TEST(Pacer, AViewerWhoIsBehindCatchesUpByFivePercent) {
+  EXPECT_EQ(send_greedily(thin(500), false).size(), 126);
+}
 
 TEST(Pacer, AResumedConnectionWaitsOutItsLastSegment) {
   Pacer pacer;

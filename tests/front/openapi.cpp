@@ -75,6 +75,7 @@ std::string OpenApi::check(std::string_view method, std::string_view target, std
 
 const json::value& OpenApi::resolve(const json::value& value) const {
   const json::value* reference = value.as_object().if_contains("$ref");
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): every value is part of the document.
   return reference != nullptr ? document_.at_pointer(reference->as_string().subview(1)) : value;
 }
 

@@ -85,7 +85,6 @@ void Peer::send(std::string_view bytes) {
 
 void Peer::stop_sending() { ::shutdown(static_cast<int>(BIO_get_fd(stream_.get(), nullptr)), SHUT_WR); }
 
-// NOLINTBEGIN(clang-analyzer-core.*): it does not follow Beast's error codes.
 Response Peer::response(bool to_head) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(1U << 30U);
@@ -106,7 +105,6 @@ Response Peer::call(std::string_view request) {
   send(request);
   return response(request.starts_with("HEAD"));
 }
-// NOLINTEND(clang-analyzer-core.*)
 
 Received Peer::message() {
   for (;; read_more()) {

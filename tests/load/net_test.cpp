@@ -31,7 +31,7 @@ class ClientNet : public testing::Test, public ViewerListener {
     io_.stop();
   }
 
-  test::TempFolder folder_;
+  TempFolder folder_;
   LocalCluster cluster_{{.folder = folder_.path(),
                          .binary = DUELCAST_BINARY,
                          .shape = {.edges = 1, .relays = 1, .mixers = 1, .cell_size = 1},

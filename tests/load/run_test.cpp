@@ -48,7 +48,7 @@ class LoadRun : public testing::Test {
     return report;
   }
 
-  test::TempFolder folder_;
+  TempFolder folder_;
 };
 
 TEST_F(LoadRun, EveryEventOfHostsAndViewersKeepsThePromisesOverTls) {

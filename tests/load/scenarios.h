@@ -8,7 +8,7 @@
 namespace duelcast::load {
 
 inline Scenario scenario_of(const std::string& text, double scale = 1) {
-  const test::TempFolder folder;
+  const TempFolder folder;
   std::ofstream(folder / "test.toml") << text;
   return read_scenario(folder / "test.toml", scale);
 }

@@ -13,7 +13,7 @@ using testing::ThrowsMessage;
 
 class Folder : public testing::Test {
  protected:
-  test::TempFolder root_;
+  TempFolder root_;
   const std::filesystem::path path_ = root_ / "data" / "node";
 };
 

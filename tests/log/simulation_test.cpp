@@ -181,6 +181,7 @@ TEST_P(RandomFaults, LoseNothingCommittedAndEndInProgress) {
   uint64_t first = 1;
   uint64_t last = 150;
   if (const char* range = std::getenv("DUELCAST_SEEDS")) {
+    // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion)
     ASSERT_EQ(std::sscanf(range, "%lu-%lu", &first, &last), 2) << "DUELCAST_SEEDS must be first-last";
   }
   const auto earlier_handler = std::signal(SIGABRT, print_replay_hint);

@@ -15,6 +15,7 @@ Media thin(uint16_t segment_ms = 500) {
 
 Cut battle(const Media& media, size_t hosts, Index index = 7) {
   std::vector<Bytes> chunks;
+  chunks.reserve(hosts);
   for (size_t host = 0; host < hosts; ++host) {
     chunks.push_back(make_chunk(media, host, 1000 * host, media.frames_in(index), 1).chunk);
   }

@@ -24,6 +24,7 @@ Bytes test_chunk(const Media& media, HostNumber host, int width, int height) {
 
 Cut video_battle(const Media& media, size_t hosts) {
   std::vector<Bytes> chunks;
+  chunks.reserve(hosts);
   for (size_t host = 0; host < hosts; ++host) chunks.push_back(test_chunk(media, host));
   return cut_of(media, chunks);
 }
@@ -45,7 +46,7 @@ NoSimd::~NoSimd() {
 }
 
 std::string run_on_file(std::string_view bytes, const std::string& command) {
-  const test::TempFolder folder;
+  const TempFolder folder;
   std::ofstream(folder / "video.mp4") << bytes;
   const test::Ran ran = test::shell("FILE=" + (folder / "video.mp4").string() + "; " + command);
   EXPECT_EQ(ran.status, 0) << ran.output;

@@ -16,7 +16,7 @@ class VideoFileTest : public testing::Test {
     return folder_ / name;
   }
 
-  test::TempFolder folder_;
+  TempFolder folder_;
 };
 
 Picture first_picture(const std::string& path) { return tools::VideoFile(path).clip(kSlowVideo, 0)[0]; }

@@ -44,7 +44,8 @@ TEST(Ids, AVoteIdReadsTheSameAsHexAndAsAUuidInEitherCase) {
   const VoteId id = parse_vote_id("00112233445566778899aabbccddeeff");
   EXPECT_EQ(parse_vote_id("00112233-4455-6677-8899-AABBCCDDEEFF"), id);
   EXPECT_EQ(to_string(id), "00112233445566778899aabbccddeeff");
-  for (const char* bad : {"", "0011", "00112233445566778899aabbccddeeff00", "g0112233445566778899aabbccddeeff"}) {
+  for (const char* bad :
+       {"", "0011", "00112233445566778899aabbccddeeff00", "g0112233445566778899aabbccddeeff"}) {
     EXPECT_THROW(parse_vote_id(bad), Refusal) << bad;
   }
 }

@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "base/temp_folder.h"
 #include "stage/messages.h"
 #include "stage/rig.h"
 #include "stage/rules.h"
@@ -157,19 +158,17 @@ TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
 }
 
 TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
-  std::string folder = testing::TempDir() + "duelcast-XXXXXX";
-  ASSERT_NE(mkdtemp(folder.data()), nullptr);
+  const TempFolder folder;
   const BattleId id{{1, 2, 3}, 4};
   const StoredResult result{1, stage::new_battle(id, small_spec(), 5)};
-  ResultStore(folder + "/results").add(id.shard, {&result, 1}, 1);
-  ResultStore reopened(folder + "/results");
+  ResultStore(folder / "results").add(id.shard, {&result, 1}, 1);
+  ResultStore reopened(folder / "results");
   const ResultStore copy = reopened.copy();
   reopened.prune(1, 10);
   EXPECT_FALSE(reopened.find(id));
   EXPECT_EQ(reopened.marks()[id.shard], 1U);
   EXPECT_EQ(copy.find(id).value().spec, small_spec());
-  EXPECT_THROW(ResultStore(folder + "/missing/results"), std::runtime_error);
-  std::filesystem::remove_all(folder);
+  EXPECT_THROW(ResultStore(folder / "missing/results"), std::runtime_error);
 }
 
 TEST(Snapshot, SharesItsChunksAndHoldsOnlyThoseOfTheWindow) {

@@ -9,14 +9,6 @@
 
 namespace duelcast::test {
 
-TempFolder::TempFolder() {
-  std::string pattern = std::filesystem::temp_directory_path() / "duelcast-XXXXXX";
-  invariant(mkdtemp(pattern.data()) != nullptr, "a temporary folder can be made");
-  path_ = pattern;
-}
-
-TempFolder::~TempFolder() { remove_all(path_); }
-
 Ran shell(const std::string& command) {
   FILE* pipe = popen(fmt::format("({}) 2>&1", command).c_str(), "re");
   invariant(pipe != nullptr, "a shell can be started");

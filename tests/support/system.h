@@ -5,24 +5,10 @@
 #include <functional>
 #include <string>
 
+#include "base/temp_folder.h"
 #include "base/time.h"
 
 namespace duelcast::test {
-
-// A new folder that is removed at the end.
-class TempFolder {
- public:
-  TempFolder();
-  TempFolder(const TempFolder&) = delete;
-  TempFolder& operator=(const TempFolder&) = delete;
-  ~TempFolder();
-
-  const std::filesystem::path& path() const { return path_; }
-  std::filesystem::path operator/(std::string_view name) const { return path_ / name; }
-
- private:
-  std::filesystem::path path_;
-};
 
 struct Ran {
   int status = 0;

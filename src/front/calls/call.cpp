@@ -101,12 +101,10 @@ void Call::with_battle(std::function<void(const BattlePtr&)> next) const {
               }));
 }
 
-// NOLINTBEGIN(clang-analyzer-cplusplus.NewDeleteLeaks): it misreads a captured std::function.
 void Call::if_allowed(std::function<void()> next) const {
   if (from_platform() || claims->grant.battle == battle_id()) return next();
   with_battle([next = std::move(next)](const BattlePtr& /*battle*/) { next(); });
 }
-// NOLINTEND(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 uint64_t parse_whole(std::string_view what, std::string_view text, uint64_t least, uint64_t most) {
   uint64_t number = 0;

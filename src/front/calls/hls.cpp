@@ -79,7 +79,7 @@ void playlist(const Call& call) {
   });
 }
 
-void init(const Call& call) {
+void signed_init(const Call& call) {
   with_rendition(call, [respond = call.respond](const BattlePtr& battle, const Rendition& rendition) {
     respond({.content_type = "video/mp4",
              .body = init_segment(*battle, rendition.layout.size),
@@ -87,7 +87,6 @@ void init(const Call& call) {
   });
 }
 
-// NOLINTBEGIN(clang-analyzer-cplusplus.NewDeleteLeaks): it misreads a captured std::function.
 void fragment(const Call& call) {
   const Index index = parse_whole("the index", call.arguments[3], 0, kMaxIndex);
   const auto answer = [respond = call.respond](const Edge::Fetched& fetched) {
@@ -102,7 +101,6 @@ void fragment(const Call& call) {
     edge.fetch(rendition, index, reply);
   });
 }
-// NOLINTEND(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 }  // namespace
 
@@ -111,7 +109,7 @@ std::span<const Route> hls_routes() {
   static constexpr auto kRoutes = std::to_array<Route>({
       {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/{index}.m4s", kPublic, fragment},
       {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/live.m3u8", kPublic, playlist},
-      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/init.mp4", kPublic, init},
+      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/init.mp4", kPublic, signed_init},
       {verb::get, "/v1/battles/{battle}/hls/{layout}.m3u8", kAnyone, entry},
   });
   return kRoutes;

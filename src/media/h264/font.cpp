@@ -45,7 +45,7 @@ class Font {
 
   // The cache holds each glyph of the font once at most.
   const Glyph& glyph(char32_t character) {
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     const size_t face = character > 0xffff ? 1 : 0;
     const FT_UInt index = FT_Get_Char_Index(faces_[face], character);
     const auto [entry, added] = glyphs_.try_emplace({face, index});
@@ -67,7 +67,7 @@ class Font {
     invariant(FT_Load_Glyph(face, index, FT_LOAD_RENDER | FT_LOAD_NO_HINTING) == 0, "a glyph renders");
     const FT_GlyphSlotRec& slot = *face->glyph;
     Glyph glyph{Dots(slot.bitmap.width), slot.bitmap_left, static_cast<int>(slot.advance.x / 64)};
-    for (int row = 0; row < static_cast<int>(slot.bitmap.rows); ++row) {
+    for (int row = 0; std::cmp_less(row, slot.bitmap.rows); ++row) {
       const int dot = kAscent - slot.bitmap_top + row;
       if (dot < 0 || dot >= kDotsHigh) continue;
       for (size_t x = 0; x < glyph.dots.size(); ++x) {

@@ -38,7 +38,7 @@ uint32_t finish_frame(std::string& track, size_t start, size_t payload_size,
 
 // Reads and verifies the checksum of the frame that began at `start`.
 uint32_t read_checksum(wire::Reader& reader, const char* start) {
-  const uint32_t checksum = crc32({start, reader.rest().data()});
+  const uint32_t checksum = crc32({start, reader.rest().begin()});
   require(reader.get<uint32_t>() == checksum, "a frame has a wrong checksum");
   return checksum;
 }
