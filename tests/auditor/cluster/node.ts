@@ -39,7 +39,8 @@ export class Node {
       "--data",
       join(this.folder, "data"),
     ];
-    this.#child = spawn(binary, options, { stdio: ["ignore", log, log] });
+    // Detached, or the kernel would send a paused node SIGHUP when the shell that started the auditor exits.
+    this.#child = spawn(binary, options, { stdio: ["ignore", log, log], detached: true });
     closeSync(log);
     this.#killed = false;
     this.#exited = once(this.#child, "exit").then(([status, signal]) => {
