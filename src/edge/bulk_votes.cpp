@@ -53,8 +53,7 @@ class BulkVotes::Connection : public Session {
 };
 
 BulkVotes::BulkVotes(Node& node, Voting& voting) : Part(node), voting_(voting) {
-  node.metrics().gauge("bulk_batches", "Vote batches waiting for answers",
-                       [this] { return batches_.size(); });
+  node.metrics().gauge("bulk_batches", "Vote batches waiting for answers", [this] { return open_batches_; });
 }
 
 std::unique_ptr<Session> BulkVotes::open(Socket& socket) {
@@ -70,28 +69,17 @@ void BulkVotes::take(std::weak_ptr<Socket> socket, std::string_view message) {
     const auto battle = reader.get<BattleId>();
     const size_t before = votes_.size();
     read_group(reader, votes_);
-    if (votes_.size() > before) groups_.emplace_back(battle, votes_.size() - before);
+    if (votes_.size() > before) groups_.push_back({battle, votes_.size() - before});
   }
 
-  const uint32_t key = next_key_++;
-  batches_[key] = {std::move(socket), {number, std::vector<VoteAnswer>(votes_.size())}, votes_.size()};
-  if (votes_.empty()) answer(key, 0, {});
-  uint32_t offset = 0;
-  for (const auto& [battle, count] : groups_) {
-    voting_.cast(battle, nullptr, std::span(votes_).subspan(offset, count),
-                 [this, key, offset](std::span<const VoteAnswer> answers) { answer(key, offset, answers); });
-    offset += count;
-  }
-}
-
-void BulkVotes::answer(uint32_t key, uint32_t offset, std::span<const VoteAnswer> answers) {
-  const auto found = batches_.find(key);
-  Batch& batch = found->second;
-  std::ranges::copy(answers, batch.reply.answers.begin() + offset);
-  batch.unanswered -= answers.size();
-  if (batch.unanswered > 0) return;
-  if (const auto socket = batch.socket.lock()) socket->send(protocol::framed(batch.reply));
-  batches_.erase(found);
+  ++open_batches_;
+  voting_.cast(
+      groups_, votes_, [this, socket = std::move(socket), number](std::span<const VoteAnswer> answers) {
+        --open_batches_;
+        if (const auto open = socket.lock()) {
+          open->send(protocol::framed(protocol::BulkAnswers{number, {answers.begin(), answers.end()}}));
+        }
+      });
 }
 
 }  // namespace duelcast

@@ -5,9 +5,33 @@
 namespace duelcast {
 namespace {
 
+constexpr Duration kKeepRoutes = 3s;
+
 void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answered) {
   answered(std::vector<VoteAnswer>(count, {verdict}));
 }
+
+bool all_hosts_below(size_t hosts, std::span<const Vote> votes) {
+  return std::ranges::all_of(votes, [hosts](const Vote& vote) { return vote.host < hosts; });
+}
+
+// Puts together answers that come in pieces.
+class Gathering {
+ public:
+  Gathering(size_t votes, VoteRouter::Answered answered)
+      : answers_(votes), unanswered_(votes), answered_(std::move(answered)) {}
+
+  void put(size_t place, std::span<const VoteAnswer> answers) {
+    std::ranges::copy(answers, &answers_[place]);
+    unanswered_ -= answers.size();
+    if (unanswered_ == 0) answered_(answers_);
+  }
+
+ private:
+  std::vector<VoteAnswer> answers_;
+  size_t unanswered_;
+  VoteRouter::Answered answered_;
+};
 
 }  // namespace
 
@@ -23,18 +47,51 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
   });
 }
 
+// If all groups have a route they make one call to the router. Otherwise each goes by itself.
+void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered) {
+  // So that no route moves meanwhile.
+  routes_.reserve(routes_.size() + groups.size());
+  if (!forget_routes_.pending()) forget_routes_.set_in(kKeepRoutes);
+  std::vector<VoteRouter::Run> runs;
+  runs.reserve(groups.size());
+  size_t place = 0;
+  for (const Group& group : groups) {
+    const Route* route = route_for(group.battle, votes.subspan(place, group.votes));
+    if (route == nullptr) break;
+    runs.push_back({&route->ballot, group.votes});
+    place += group.votes;
+  }
+  if (runs.size() == groups.size()) return router_.cast(runs, votes, std::move(answered));
+
+  const auto gathering = std::make_shared<Gathering>(votes.size(), std::move(answered));
+  place = 0;
+  for (const Group& group : groups) {
+    cast(group.battle, nullptr, votes.subspan(place, group.votes),
+         [gathering, place](std::span<const VoteAnswer> answers) { gathering->put(place, answers); });
+    place += group.votes;
+  }
+}
+
+// Null unless the battle is here and has all these hosts.
+const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote> votes) {
+  const auto found = routes_.find(id);
+  if (found != routes_.end() && all_hosts_below(found->second.hosts, votes)) return &found->second;
+  const Battle* battle = battles_.find(id);
+  if (battle == nullptr || !all_hosts_below(battle->hosts.size(), votes)) return nullptr;
+  return &(routes_[id] = {battle->ballot, battle->hosts.size()});
+}
+
 void Voting::cast_in(const Battle& battle, const Grant* grant, std::span<const Vote> votes,
                      VoteRouter::Answered answered) {
   if (grant != nullptr && !grant->opens(battle))
     return answer_all(votes.size(), Verdict::forbidden, answered);
-  const auto known = [hosts = battle.hosts.size()](const Vote& vote) { return vote.host < hosts; };
-  if (!votes.empty() && std::ranges::all_of(votes, known))
+  if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes))
     return router_.cast(battle.ballot, votes, std::move(answered));
 
   std::vector<Vote> valid;
   std::vector<size_t> places;
   for (size_t place = 0; place < votes.size(); ++place) {
-    if (!known(votes[place])) continue;
+    if (votes[place].host >= battle.hosts.size()) continue;
     valid.push_back(votes[place]);
     places.push_back(place);
   }

@@ -9,6 +9,8 @@ constexpr size_t kApplyBytesPerTurn = 1U << 20U;
 constexpr Duration kMaxSnapshotAge = 5min;
 // Between snapshots that ripen side by side. They are few, because none is taken while nothing is applied.
 constexpr Duration kRipeningGap = 5s;
+// In units of Settings::log_snapshot_bytes. It bounds what a restart reads.
+constexpr size_t kLongestPutOff = 16;
 constexpr size_t kMaxTailBytes = 64U << 20U;
 // Beyond this much more, a follower that is too slow starts again from a snapshot.
 constexpr size_t kMaxBytesKeptForFollowers = 256U << 20U;
@@ -135,9 +137,9 @@ bool Log::apply() {
 
 // A tail stays, because a member that was briefly away catches up faster from it than from a snapshot.
 void Log::trim_memory() {
+  const size_t state = std::max(snapshot_file_.bytes() + left_out_bytes_, machine_.state_bytes() / 4);
   const size_t tail =
-      std::max<size_t>(node_.settings().log_snapshot_bytes / 4,
-                       std::min((snapshot_file_.bytes() + left_out_bytes_) / 2, kMaxTailBytes));
+      std::max<size_t>(node_.settings().log_snapshot_bytes / 4, std::min(state / 2, kMaxTailBytes));
   const size_t most = kMaxBytesKeptForFollowers + snapshot_interval_bytes() + left_out_bytes_;
   while (entries_.base().index < std::min(applied_, synced_)) {
     const LogIndex first = entries_.base().index + 1;
@@ -148,7 +150,9 @@ void Log::trim_memory() {
 
 // Members differ a little, so that their disks are not all busy at once.
 size_t Log::snapshot_interval_bytes() const {
-  const size_t bytes = std::max<size_t>(node_.settings().log_snapshot_bytes, 3 * snapshot_file_.bytes());
+  const size_t least = node_.settings().log_snapshot_bytes;
+  const size_t worthwhile = std::min(2 * machine_.state_bytes(), kLongestPutOff * least);
+  const size_t bytes = std::max({least, worthwhile, 3 * snapshot_file_.bytes()});
   return bytes + bytes * rank_of(node_.id()) / 8;
 }
 

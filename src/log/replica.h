@@ -34,6 +34,8 @@ class Machine {
   virtual void restore(std::vector<Bytes> pieces) = 0;
   // What this member's own disk gets in place of `snapshot`.
   virtual Outline outline() { return {snapshot()}; }
+  // About the size of a snapshot now, if the machine knows. One that is as large as the log is put off.
+  virtual size_t state_bytes() const { return 0; }
 
   // This node leads, and has applied every entry of earlier leaders.
   virtual void on_lead() = 0;

@@ -26,12 +26,13 @@ BatchSender::BatchSender(Node& node, Leaders& leaders, Duration patience)
   leaders.listen([this](CellNumber) { steer_timer_.set_soon(); });
 }
 
-void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, bool by_relay, Done done) {
+void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, Way way, Done done) {
   const uint64_t request = next_request_++;
   Flight& flight = flights_[request];
-  flight = {lane, pack(tally::Votes{request, lane, std::move(batch)}), votes, std::move(done), node_.now()};
+  flight = {lane, pack(tally::Votes{request, lane, std::move(batch), way == Way::bulk}), votes,
+            std::move(done), node_.now()};
   tick_timer_.set_by(flight.started + kTick);
-  if (by_relay) flight.to = relay_for(lane);
+  if (way == Way::relay) flight.to = relay_for(lane);
   if (flight.to == NodeId::none) return steer(flight);
   flight.relayed = true;
   ++sent_;

@@ -15,8 +15,10 @@ class BatchSender : public Part {
 
   BatchSender(Node& node, Leaders& leaders, Duration patience);
 
-  // With `by_relay` it tries a relay first. After any trouble there it goes to the leader itself.
-  void send(const LogId& lane, Bytes batch, size_t votes, bool by_relay, Done done);
+  // `relay` tries a relay first, and after any trouble there goes to the leader itself. `bulk` is as in
+  // Votes.
+  enum class Way : uint8_t { direct, relay, bulk };
+  void send(const LogId& lane, Bytes batch, size_t votes, Way way, Done done);
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;

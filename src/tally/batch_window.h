@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "node/node.h"
 
@@ -21,11 +22,11 @@ class BatchWindow {
         send_(std::move(send)),
         timer_(node, [this] { flush(); }) {}
 
-  // The reference lasts until the next call.
+  // The reference lasts until the next flush.
   Batch& batch_for(const LogId& lane) {
-    const auto [place, added] = places_.try_emplace(std::bit_cast<uint64_t>(lane), batches_.size());
-    if (added) batches_.emplace_back(lane, Batch());
-    return batches_[place->second].second;
+    Batch*& batch = places_[std::bit_cast<uint64_t>(lane)];
+    if (batch == nullptr) batch = &batches_.emplace_back(lane, Batch()).second;
+    return *batch;
   }
 
   // Call it after adding to the batches.
@@ -54,8 +55,8 @@ class BatchWindow {
   Node& node_;
   std::function<Duration()> longest_;
   Send send_;
-  std::vector<std::pair<LogId, Batch>> batches_;
-  boost::unordered_flat_map<uint64_t, size_t> places_;
+  std::deque<std::pair<LogId, Batch>> batches_;
+  boost::unordered_flat_map<uint64_t, Batch*> places_;
   size_t votes_ = 0;
   // Zero once the batches are full.
   Time next_flush_{};

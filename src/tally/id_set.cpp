@@ -1,141 +1,116 @@
 #include "tally/id_set.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <cstring>
+#include <cmath>
+#include <span>
 
 #include "base/error.h"
-#include "tally/pages.h"
 
 namespace duelcast {
 namespace {
 
-constexpr uint32_t kFirstTableBits = 4;
-constexpr size_t kFirstBlockRecords = 8;
-// Six slots move for each insert, so the old table takes in a sixth of its capacity before it is gone. A
-// faster sweep touches fresh memory faster than the system supplies it.
-constexpr size_t kSweepEvery = 16;
-constexpr size_t kSweepSlots = 6 * kSweepEvery;
+// Parts split while the load of the unsplit ones climbs from the first of these to the second. The wider the
+// span, the more evenly growth takes new memory.
+constexpr double kFirstSplitLoad = 0.55;
+constexpr double kLastSplitLoad = 0.78;
+constexpr double kDoublingLoad = 0.7;
 
-// From 1/2 to 2/3, so that lanes which fill at the same rate do not all grow at once.
-size_t growth_point(size_t capacity, uint64_t key) { return capacity * (64 + key % 22) / 128; }
-
-size_t records_in(size_t block) { return kFirstBlockRecords << block; }
-size_t records_before(size_t block) { return records_in(block) - kFirstBlockRecords; }
-uint32_t hash_in(uint64_t slot) { return slot >> 32U; }
-HostNumber host_in(const char* record) { return static_cast<HostNumber>(record[sizeof(VoteId)]); }
+size_t bytes_of_block(size_t number) {
+  return std::min(kLargestBlockBytes, 2 * kSmallestBlockBytes << std::min<size_t>(number, 16));
+}
 
 }  // namespace
 
-inline const IdSet::Table& IdSet::table_for(uint32_t hash) const {
-  return old_.slots && old_.wrap(old_.home(hash) - sweep_start_) >= swept_ ? old_ : table_;
-}
-
-inline const char* IdSet::record_of(uint64_t slot) const {
-  const size_t number = static_cast<uint32_t>(slot) - 1;
-  const size_t block = std::bit_width(number / kFirstBlockRecords + 1) - 1;
-  return blocks_[block].get() + (number - records_before(block)) * kRecordBytes;
-}
-
-inline uint64_t& IdSet::probe(const VoteId& id, uint32_t hash) const {
-  const Table& table = table_for(hash);
-  for (size_t place = table.home(hash);; place = table.wrap(place + 1)) {
-    uint64_t& slot = table.slots.get()[place];
-    if (slot == 0 || (hash_in(slot) == hash && std::memcmp(record_of(slot), &id, sizeof id) == 0))
-      return slot;
+// Builds a part from entries that are known to differ.
+class IdSet::Filler {
+ public:
+  explicit Filler(uint32_t bucket_mask) : mask_(bucket_mask) {
+    const size_t bytes = (mask_ + 1) * sizeof(Bucket);
+    part_ = {static_cast<Bucket*>(std::memset(take_block(bytes), 0, bytes)), {bytes}};
   }
-}
 
-uint32_t IdSet::prepare(const VoteId& id) const {
-  const uint32_t hash = hash64({reinterpret_cast<const char*>(&id), sizeof id}, key_) >> 32U;
-  if (size_ > 0) {
-    const Table& table = table_for(hash);
-    const size_t home = table.home(hash);
-    __builtin_prefetch(table.slots.get() + home, 1);
-    __builtin_prefetch(table.slots.get() + table.wrap(home + 4), 1);
-    __builtin_prefetch(next_record_, 1);
+  void add(uint32_t hash, uint32_t place) {
+    uint32_t number = hash & mask_;
+    while (used_[number] == kSlots) number = (number + 1) & mask_;
+    const uint32_t slot = used_[number]++;
+    part_[number].hashes[slot] = hash;
+    part_[number].places[slot] = place;
   }
-  return hash;
-}
 
-HostNumber IdSet::find(const VoteId& id, uint32_t hash) const {
-  const uint64_t slot = size_ == 0 ? 0 : probe(id, hash);
-  return slot == 0 ? kNoHost : host_in(record_of(slot));
-}
+  // Hands each entry of `from` to the filler that `choose` gives for its hash.
+  static void deal(const Block<Bucket>& from, auto choose) {
+    const std::span buckets(from.get(), from.get_deleter().bytes / sizeof(Bucket));
+    for (const Bucket& bucket : buckets) {
+      for (uint32_t slot = 0; slot < kSlots && bucket.hashes[slot] != 0; ++slot) {
+        choose(bucket.hashes[slot]).add(bucket.hashes[slot], bucket.places[slot]);
+      }
+    }
+  }
 
-HostNumber IdSet::insert(const VoteId& id, uint32_t hash, HostNumber host) {
-  if (size_ == grow_at_) start_growing();
-  uint64_t& slot = probe(id, hash);
-  if (slot != 0) return host_in(record_of(slot));
-  append(id, host);
-  slot = uint64_t{hash} << 32U | size_;
-  if (old_.slots && size_ % kSweepEvery == 0) sweep();
+  Block<Bucket> finish() { return std::move(part_); }
+
+ private:
+  static_assert(sizeof(Bucket) == kSmallestBlockBytes && sizeof(Bucket) << kBucketBits == kLargestBlockBytes);
+
+  uint32_t mask_;
+  Block<Bucket> part_;
+  std::array<uint16_t, 1U << kBucketBits> used_{};
+};
+
+HostNumber IdSet::match(const Bucket& bucket, const VoteId& id, uint32_t hash) const {
+  for (uint32_t slot = 0; slot < kSlots; ++slot) {
+    if (bucket.hashes[slot] != (hash | kUsed)) continue;
+    const uint32_t place = bucket.places[slot];
+    const char* record = blocks_[place >> kRecordBits].get() + place % (1U << kRecordBits) * kRecordBytes;
+    if (std::memcmp(record, &id, sizeof id) == 0) return static_cast<HostNumber>(record[sizeof id]);
+  }
   return kNoHost;
 }
 
-inline void IdSet::append(const VoteId& id, HostNumber host) {
-  if (block_room_ == 0) {
-    block_room_ = records_in(blocks_.size());
-    blocks_.push_back(std::static_pointer_cast<char[]>(zeroed_pages(block_room_ * kRecordBytes)));
-    next_record_ = blocks_.back().get();
-  }
-  std::memcpy(next_record_, &id, sizeof id);
-  next_record_[sizeof id] = static_cast<char>(host);
-  next_record_ += kRecordBytes;
-  --block_room_;
-  ++size_;
+void IdSet::add_block() {
+  static_assert(kLargestBlockBytes / kRecordBytes < 1U << kRecordBits);
+  invariant(blocks_.size() < 1U << (31 - kRecordBits), "an ID set can grow");
+  const size_t bytes = bytes_of_block(blocks_.size());
+  next_place_ = blocks_.size() << kRecordBits;
+  next_record_ = blocks_.emplace_back(static_cast<char*>(take_block(bytes)), ReleaseBlock{bytes}).get();
+  block_room_ = bytes / kRecordBytes;
 }
 
-void IdSet::start_growing() {
-  invariant(!old_.slots && table_.bits < 31, "an ID set can grow");
-  old_ = std::move(table_);
-  table_.bits = std::max(kFirstTableBits, old_.bits + 1);
-  table_.slots = std::static_pointer_cast<uint64_t[]>(zeroed_pages(table_.capacity() * sizeof(uint64_t)));
-  grow_at_ = growth_point(table_.capacity(), key_);
-  if (!old_.slots) return;
-  sweep_start_ = std::find(old_.slots.get(), old_.slots.get() + old_.capacity(), 0) - old_.slots.get();
-  swept_ = 0;
-  // Before any insert can fill that slot with an ID whose home is swept last.
-  sweep();
+void IdSet::grow() {
+  constexpr uint32_t kFullMask = (1U << kBucketBits) - 1;
+  bucket_mask_ < kFullMask ? double_only_part() : split_next_part();
+  const double unsplit = std::bit_floor(parts_.size());
+  const double progress = static_cast<double>(parts_.size()) / unsplit - 1;
+  const double load =
+      bucket_mask_ < kFullMask ? kDoublingLoad : std::lerp(kFirstSplitLoad, kLastSplitLoad, progress);
+  grow_at_ = std::max<uint32_t>(size_ + 1, load * unsplit * (bucket_mask_ + 1) * kSlots);
 }
 
-// Starts and stops only at an empty slot, so no run of probes is left half in each table. The last run may
-// reach past the start, which is why moved slots are cleared.
-void IdSet::sweep() {
-  uint64_t* const from = old_.slots.get();
-  uint64_t* const to = table_.slots.get();
-  const size_t enough = std::min(swept_ + kSweepSlots, old_.capacity());
-  size_t swept = swept_;
-  for (;; ++swept) {
-    const uint64_t slot = std::exchange(from[old_.wrap(sweep_start_ + swept)], 0);
-    if (slot == 0) {
-      if (swept >= enough) break;
-      continue;
-    }
-    size_t place = table_.home(hash_in(slot));
-    while (to[place] != 0) place = table_.wrap(place + 1);
-    to[place] = slot;
-  }
-  release_swept(sweep_start_ + std::exchange(swept_, swept));
+void IdSet::double_only_part() {
+  bucket_mask_ = parts_.empty() ? 0 : 2 * bucket_mask_ + 1;
+  parts_.resize(1);
+  Filler filler(bucket_mask_);
+  Filler::deal(parts_[0], [&](uint32_t /*hash*/) -> Filler& { return filler; });
+  parts_[0] = filler.finish();
 }
 
-// The page that the sweep has just left goes back at once, for the new table to take. The page where it
-// started stays, since the last run reaches into it.
-void IdSet::release_swept(size_t last_stop) {
-  constexpr size_t kPageSlots = kHugePageBytes / sizeof(uint64_t);
-  const size_t page = last_stop / kPageSlots;
-  if (swept_ >= old_.capacity()) {
-    old_ = {};
-  } else if ((sweep_start_ + swept_) / kPageSlots > page &&
-             page * kPageSlots >= sweep_start_ + kPageSlots / 2) {
-    release_page(old_.slots.get() + old_.wrap(page * kPageSlots));
-  }
+void IdSet::split_next_part() {
+  const uint32_t bit = std::bit_floor(parts_.size());
+  Block<Bucket>& part = parts_[parts_.size() - bit];
+  std::array halves = {Filler(bucket_mask_), Filler(bucket_mask_)};
+  Filler::deal(part, [&](uint32_t hash) -> Filler& {
+    return halves[static_cast<size_t>((hash >> kBucketBits & bit) != 0)];
+  });
+  part = halves[0].finish();
+  parts_.push_back(halves[1].finish());
+  part_mask_ = 2 * bit - 1;
 }
 
 void IdSet::share_records(std::vector<Bytes>& pieces) const {
   for (size_t block = 0; block < blocks_.size(); ++block) {
-    const size_t records = std::min(records_in(block), size_ - records_before(block));
+    const size_t records =
+        bytes_of_block(block) / kRecordBytes - (block + 1 == blocks_.size() ? block_room_ : 0);
     pieces.emplace_back(blocks_[block], std::string_view(blocks_[block].get(), records * kRecordBytes));
   }
 }
@@ -149,7 +124,9 @@ void IdSet::insert_records(std::string_view records) {
       std::memcpy(static_cast<void*>(&ids[i]), &records[i * kRecordBytes], sizeof(VoteId));
       hashes[i] = prepare(ids[i]);
     }
-    for (size_t i = 0; i < count; ++i) insert(ids[i], hashes[i], host_in(&records[i * kRecordBytes]));
+    for (size_t i = 0; i < count; ++i) {
+      insert(ids[i], hashes[i], static_cast<HostNumber>(records[i * kRecordBytes + sizeof(VoteId)]));
+    }
     records.remove_prefix(count * kRecordBytes);
   }
 }

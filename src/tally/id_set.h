@@ -1,16 +1,19 @@
-// An exact set of vote IDs, each with its host, that grows without a pause.
+// An exact set of vote IDs, each with its host, that grows without a pause and throws no memory away.
 //
-// The records lie in append-only blocks, each twice the size of the last, which snapshots share. A table
-// with linear probing finds them. A slot holds 32 bits of hash and a record's number, so growing reads no
-// record. The hash's top bits pick the slot, so the table doubles in one sweep from end to end, a little
-// with each insert, and an ID's place in that sweep tells which of the two tables has it.
+// The records lie in append-only blocks, which snapshots share. An index finds them. Its buckets are a cache
+// line each, and hold 32 bits of hash beside each record's place, so growing reads no record. A small index
+// doubles. From 64 KB on it grows by linear hashing: its parts, of that size each, split in two one by one.
 #pragma once
 
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <cstring>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "model/ids.h"
+#include "tally/blocks.h"
 
 namespace duelcast {
 
@@ -24,10 +27,31 @@ class IdSet {
 
   // Gives the hash for the next two calls, and starts to load the memory that they need. Prepare some dozens
   // of IDs before using the first, so that the loads overlap.
-  uint32_t prepare(const VoteId& id) const;
+  uint32_t prepare(const VoteId& id) const {
+    const uint32_t hash = mix64(mix64(key_, id.low), id.high) >> 32U;
+    if (size_ > 0) __builtin_prefetch(part_for(hash) + (hash & bucket_mask_), 1);
+    __builtin_prefetch(next_record_, 1);
+    return hash;
+  }
+
   // Both give the host that the ID already had, or kNoHost.
-  HostNumber find(const VoteId& id, uint32_t hash) const;
-  HostNumber insert(const VoteId& id, uint32_t hash, HostNumber host);
+  HostNumber find(const VoteId& id, uint32_t hash) const {
+    return size_ == 0 ? kNoHost : probe(id, hash).host;
+  }
+  HostNumber insert(const VoteId& id, uint32_t hash, HostNumber host) {
+    if (size_ == grow_at_) grow();
+    const Probe found = probe(id, hash);
+    if (found.host != kNoHost) return found.host;
+    if (block_room_ == 0) add_block();
+    std::memcpy(next_record_, &id, sizeof id);
+    next_record_[sizeof id] = static_cast<char>(host);
+    next_record_ += kRecordBytes;
+    --block_room_;
+    found.bucket->hashes[found.slot] = hash | kUsed;
+    found.bucket->places[found.slot] = next_place_++;
+    ++size_;
+    return kNoHost;
+  }
 
   size_t size() const { return size_; }
   // Appends the records so far, without copying. Later inserts leave those bytes alone.
@@ -36,34 +60,61 @@ class IdSet {
   void insert_records(std::string_view records);
 
  private:
-  struct Table {
-    std::shared_ptr<uint64_t[]> slots;
-    uint32_t bits = 0;
+  static constexpr uint32_t kSlots = 8;
+  static constexpr uint32_t kUsed = 1U << 31U;
+  // A hash's low bits pick the bucket, and the next ones the part.
+  static constexpr uint32_t kBucketBits = 10;
+  // A place is a block's number, and then these bits for the record's number in it.
+  static constexpr uint32_t kRecordBits = 12;
 
-    size_t capacity() const { return size_t{1} << bits; }
-    size_t home(uint32_t hash) const { return uint64_t{hash} >> (32 - bits); }
-    size_t wrap(size_t place) const { return place & (capacity() - 1); }
+  // It fills from the front, and overflows into the next bucket of its part.
+  struct Bucket {
+    std::array<uint32_t, kSlots> hashes;
+    std::array<uint32_t, kSlots> places;
   };
+  // The ID's host, or else the free slot where it belongs.
+  struct Probe {
+    HostNumber host = kNoHost;
+    uint32_t slot = 0;
+    Bucket* bucket = nullptr;
+  };
+  class Filler;
 
-  const Table& table_for(uint32_t hash) const;
-  // The slot that has the ID, or the empty one where it belongs.
-  uint64_t& probe(const VoteId& id, uint32_t hash) const;
-  const char* record_of(uint64_t slot) const;
-  void append(const VoteId& id, HostNumber host);
-  void start_growing();
-  void sweep();
-  void release_swept(size_t last_stop);
+  Bucket* part_for(uint32_t hash) const {
+    const uint32_t part = hash >> kBucketBits & part_mask_;
+    return parts_[part & (part_mask_ >> static_cast<uint32_t>(part >= parts_.size()))].get();
+  }
+
+  Probe probe(const VoteId& id, uint32_t hash) const {
+    Bucket* const part = part_for(hash);
+    for (uint32_t number = hash;; ++number) {
+      Bucket& bucket = part[number & bucket_mask_];
+      // One sum without branches: the used slots in its low byte, and above that those with this hash.
+      uint32_t sum = 0;
+      for (const uint32_t other : bucket.hashes) sum += (other >> 31U) + (other == (hash | kUsed) ? 256 : 0);
+      if (sum > kSlots) {
+        if (const HostNumber host = match(bucket, id, hash); host != kNoHost) return {host};
+        sum %= 256;
+      }
+      if (sum < kSlots) return {kNoHost, sum, &bucket};
+    }
+  }
+
+  HostNumber match(const Bucket& bucket, const VoteId& id, uint32_t hash) const;
+  void add_block();
+  void grow();
+  void double_only_part();
+  void split_next_part();
 
   uint64_t key_;
-  Table table_;
-  // While growing: the smaller table, of which `swept_` slots from `sweep_start_` on have moved.
-  Table old_;
-  uint32_t sweep_start_ = 0;
-  uint32_t swept_ = 0;
+  char* next_record_ = nullptr;
+  uint32_t next_place_ = 0;
+  uint32_t block_room_ = 0;
   uint32_t size_ = 0;
   uint32_t grow_at_ = 0;
-  uint32_t block_room_ = 0;
-  char* next_record_ = nullptr;
+  uint32_t bucket_mask_ = 0;
+  uint32_t part_mask_ = 0;
+  boost::container::small_vector<Block<Bucket>, 1> parts_;
   std::vector<std::shared_ptr<char[]>> blocks_;
 };
 

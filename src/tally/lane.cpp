@@ -50,7 +50,7 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
   };
   if (!leads_) return node_.send(from, tally::Answers{votes.request});
   if (votes.lane != id()) return answer_all(Verdict::expired);
-  if (backlog() >= kMaxBacklogBytes) {
+  if (backlog() >= (votes.bulk ? kMaxBulkBacklogBytes : kMaxBacklogBytes)) {
     shed_ += count;
     return answer_all(Verdict::retry);
   }
@@ -96,6 +96,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   answers_.clear();
   state_.count(reader.rest(), head.full, answers_);
   state_.obey(head.orders);
+  tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;
   answer(proposals_.front());
   proposals_.pop_front();

@@ -18,6 +18,8 @@ class Lane : public Machine {
  public:
   // About 250,000 votes. Beyond it a batch is answered `retry` at once.
   static constexpr size_t kMaxBacklogBytes = 4U << 20U;
+  // The rest is kept for viewers' own votes.
+  static constexpr size_t kMaxBulkBacklogBytes = 3U << 20U;
 
   Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number);
 
@@ -42,6 +44,7 @@ class Lane : public Machine {
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
   void restore(std::vector<Bytes> pieces) override { state_.restore(pieces); }
+  size_t state_bytes() const override { return state_.ids() * IdSet::kRecordBytes; }
   void on_lead() override;
   void on_follow() override;
 

@@ -13,6 +13,8 @@ struct Votes {
   LogId lane;
   // See vote_batch.h.
   Bytes batch;
+  // It has no vote that was cast alone, so it is refused first.
+  bool bulk = false;
 };
 struct Answers {
   static constexpr uint16_t kType = 301;

@@ -9,6 +9,7 @@ namespace {
 // A commit costs the cell as much as some thousands of votes, however few it holds.
 constexpr Duration kProposalGap = 20ms;
 constexpr size_t kFullProposalVotes = 10'000;
+constexpr size_t kVotesBetweenTouches = 50'000;
 
 size_t held_in(const Lane& lane) { return lane.held().size(); }
 size_t ids_in(const Lane& lane) { return lane.state().ids(); }
@@ -58,6 +59,14 @@ void Tally::propose() {
   gathered_ = 0;
   proposed_at_ = node_.now();
   for (const auto& lane : lanes_) lane->propose();
+}
+
+// On the workers for mixing, which a tally node has no other use for, so that no snapshot holds it up.
+void Tally::applied(size_t votes) {
+  applied_since_touch_ += votes;
+  if (applied_since_touch_ < kVotesBetweenTouches || std::exchange(touching_, true)) return;
+  applied_since_touch_ = 0;
+  node_.world().work(Workers::mixing, touch_blocks_ahead, [this] { touching_ = false; });
 }
 
 bool Tally::drained() const { return sum(held_in) == 0; }

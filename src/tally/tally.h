@@ -18,6 +18,8 @@ class Tally : public Part {
   bool full() const;
   // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
   void gathered(size_t votes);
+  // A lane has applied so many more votes.
+  void applied(size_t votes);
 
   bool drained() const override;
   // 3 for each of the battle's lanes that this node leads, and 1 for each that it follows.
@@ -32,6 +34,8 @@ class Tally : public Part {
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::unique_ptr<CountReporter> reporter_;
   std::unique_ptr<Replica> replica_;
+  size_t applied_since_touch_ = 0;
+  bool touching_ = false;
   size_t gathered_ = 0;
   Time proposed_at_;
   Timer propose_timer_{node_, [this] { propose(); }};

@@ -28,6 +28,10 @@ class BatchWriter {
     if (poll.serial != last_.serial) tag |= VoteTag::kSerial;
     if (vote.gift != 0) tag |= VoteTag::kGift;
     last_ = poll;
+    if (tag == vote.host) {
+      const Plain plain{tag, std::bit_cast<std::array<char, sizeof(VoteId)>>(vote.id)};
+      return wire::Writer(bytes_).put_raw(&plain, sizeof plain);
+    }
     bytes_.push_back(static_cast<char>(tag));
     wire::Writer writer(bytes_);
     if ((tag & VoteTag::kShard) != 0) writer.put(poll.shard);
@@ -40,6 +44,11 @@ class BatchWriter {
   Bytes take() { return Bytes(std::exchange(bytes_, {})); }
 
  private:
+  struct Plain {
+    uint8_t tag;
+    std::array<char, sizeof(VoteId)> id;
+  };
+
   std::string bytes_;
   Poll last_;
 };

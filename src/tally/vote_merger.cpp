@@ -33,7 +33,7 @@ void VoteMerger::take(NodeId from, const tally::Votes& votes) {
 }
 
 void VoteMerger::send(const LogId& lane, Batch& batch) {
-  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, false,
+  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, BatchSender::Way::direct,
                [this, shares = std::move(batch.shares)](auto answers) { settle(shares, answers); });
 }
 

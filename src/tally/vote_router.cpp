@@ -18,9 +18,13 @@ Duration longest_window(const Node& node) {
 }
 
 // Every release must pick the same lane, or a retry could count twice.
-const LogId& lane_of(const Ballot& ballot, const VoteId& id) {
+size_t lane_of(const Ballot& ballot, const VoteId& id) {
   const uint64_t hash = hash64({reinterpret_cast<const char*>(&id), sizeof id}, ballot.key);
-  return ballot.lanes[(hash >> 32U) * ballot.lanes.size() >> 32U];
+  return (hash >> 32U) * ballot.lanes.size() >> 32U;
+}
+
+VoteAnswer answer_at(std::span<const VoteAnswer> answers, size_t place) {
+  return answers.empty() ? VoteAnswer{Verdict::retry} : answers[place];
 }
 
 }  // namespace
@@ -28,9 +32,12 @@ const LogId& lane_of(const Ballot& ballot, const VoteId& id) {
 VoteRouter::VoteRouter(Node& node, Leaders& leaders)
     : Part(node),
       sender_(node, leaders, kRouterPatience),
-      window_(
+      bulk_window_(
           node, [&node] { return longest_window(node); },
-          [this](const LogId& lane, Batch& batch) { send(lane, batch); }),
+          [this](const LogId& lane, BulkBatch& batch) { send(lane, batch); }),
+      lone_window_(
+          node, [&node] { return longest_window(node); },
+          [this](const LogId& lane, LoneBatch& batch) { send(lane, batch); }),
       refuse_timer_(node,
                     [this] {
                       for (const uint32_t call : std::exchange(refused_, {})) finish_call(call);
@@ -40,25 +47,45 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered) {
-  if (votes.empty() || ballot.lanes.empty() || waiting_ >= kMaxWaitingVotes) {
-    shed_ += votes.size();
-    refused_.push_back(open_call(votes.size(), std::move(answered)));
-    return refuse_timer_.set_soon();
+  if (votes.size() != 1) return cast(std::array{Run{&ballot, votes.size()}}, votes, std::move(answered));
+  if (ballot.lanes.empty() || waiting_ >= kMaxWaitingVotes) return refuse(1, std::move(answered));
+  LoneBatch& batch = lone_window_.batch_for(ballot.lanes[lane_of(ballot, votes[0].id)]);
+  batch.writer.add(ballot.poll, votes[0]);
+  batch.answered.push_back(std::move(answered));
+  ++waiting_;
+  lone_window_.added(1);
+}
+
+void VoteRouter::cast(std::span<const Run> runs, std::span<const Vote> votes, Answered answered) {
+  if (votes.empty() || waiting_ >= kMaxWaitingBulkVotes ||
+      std::ranges::any_of(runs, [](const Run& run) { return run.ballot->lanes.empty(); })) {
+    return refuse(votes.size(), std::move(answered));
   }
-  const auto add = [&](const Vote& vote, Ticket ticket) -> Batch& {
-    Batch& batch = window_.batch_for(lane_of(ballot, vote.id));
-    batch.writer.add(ballot.poll, vote);
-    batch.tickets.push_back(ticket);
-    return batch;
-  };
-  if (votes.size() == 1) {
-    add(votes[0], {kAlone, 0}).alone.push_back(std::move(answered));
-  } else {
-    const uint32_t call = open_call(votes.size(), std::move(answered));
-    for (uint32_t place = 0; place < votes.size(); ++place) add(votes[place], {call, place});
+  Ticket next{open_call(votes.size(), std::move(answered)), 0};
+  for (const Run& run : runs) {
+    add_run(*run.ballot, votes.subspan(next.place, run.votes), next);
+    next.place += run.votes;
   }
   waiting_ += votes.size();
-  window_.added(votes.size());
+  bulk_window_.added(votes.size());
+}
+
+// Looks each lane's batch up only once.
+void VoteRouter::add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first) {
+  absl::InlinedVector<BulkBatch*, 8> batches(ballot.lanes.size());
+  for (const Vote& vote : votes) {
+    const size_t lane = lane_of(ballot, vote.id);
+    BulkBatch*& batch = batches[lane];
+    if (batch == nullptr) batch = &bulk_window_.batch_for(ballot.lanes[lane]);
+    batch->writer.add(ballot.poll, vote);
+    batch->tickets.push_back({first.call, first.place++});
+  }
+}
+
+void VoteRouter::refuse(size_t votes, Answered answered) {
+  shed_ += votes;
+  refused_.push_back(open_call(votes, std::move(answered)));
+  refuse_timer_.set_soon();
 }
 
 uint32_t VoteRouter::open_call(size_t votes, Answered answered) {
@@ -82,26 +109,36 @@ void VoteRouter::finish_call(uint32_t number) {
   call.answered(call.answers);
 }
 
-void VoteRouter::send(const LogId& lane, Batch& batch) {
-  const size_t votes = batch.tickets.size();
-  const bool by_relay = votes < kRelayBelowVotes && edges_in(node_) >= kRelayFromEdges;
-  Bytes bytes = batch.writer.take();
-  sender_.send(lane, std::move(bytes), votes, by_relay,
-               [this, sent = std::move(batch)](auto answers) { settle(sent, answers); });
+BatchSender::Way VoteRouter::way_for(size_t votes, BatchSender::Way otherwise) const {
+  return votes < kRelayBelowVotes && edges_in(node_) >= kRelayFromEdges ? BatchSender::Way::relay : otherwise;
 }
 
-void VoteRouter::settle(const Batch& batch, std::span<const VoteAnswer> answers) {
-  waiting_ -= batch.tickets.size();
-  auto alone = batch.alone.begin();
-  for (size_t i = 0; i < batch.tickets.size(); ++i) {
-    const auto [call, place] = batch.tickets[i];
-    const VoteAnswer answer = answers.empty() ? VoteAnswer{Verdict::retry} : answers[i];
-    if (call == kAlone) {
-      (*alone++)({&answer, 1});
-    } else {
-      calls_[call].answers[place] = answer;
-      if (--calls_[call].unanswered == 0) finish_call(call);
-    }
+void VoteRouter::send(const LogId& lane, BulkBatch& batch) {
+  const size_t votes = batch.tickets.size();
+  sender_.send(lane, batch.writer.take(), votes, way_for(votes, BatchSender::Way::bulk),
+               [this, tickets = std::move(batch.tickets)](auto answers) { settle(tickets, answers); });
+}
+
+void VoteRouter::send(const LogId& lane, LoneBatch& batch) {
+  const size_t votes = batch.answered.size();
+  sender_.send(lane, batch.writer.take(), votes, way_for(votes, BatchSender::Way::direct),
+               [this, answered = std::move(batch.answered)](auto answers) {
+                 waiting_ -= answered.size();
+                 for (size_t i = 0; i < answered.size(); ++i) answered[i](std::array{answer_at(answers, i)});
+               });
+}
+
+void VoteRouter::settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers) {
+  waiting_ -= tickets.size();
+  for (size_t i = 0; i < tickets.size();) {
+    const uint32_t number = tickets[i].call;
+    Call& call = calls_[number];
+    const size_t first = i;
+    VoteAnswer* const places = call.answers.data();
+    for (; i < tickets.size() && tickets[i].call == number; ++i)
+      places[tickets[i].place] = answer_at(answers, i);
+    call.unanswered -= i - first;
+    if (call.unanswered == 0) finish_call(number);
   }
 }
 

@@ -17,12 +17,21 @@ class VoteRouter : public Part {
   using Answered = std::function<void(std::span<const VoteAnswer>)>;
 
   static constexpr size_t kMaxWaitingVotes = 500'000;
+  // The rest is kept for votes that are cast alone, which also travel in batches of their own.
+  static constexpr size_t kMaxWaitingBulkVotes = 250'000;
+
+  // So many votes in a row are for one battle.
+  struct Run {
+    const Ballot* ballot;
+    size_t votes;
+  };
 
   VoteRouter(Node& node, Leaders& leaders);
 
   // The caller has checked the hosts. `answered` is called once, never before this returns. A vote that no
   // lane has answered in about a second, or that finds the queue full, gets Verdict::retry.
   void cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered);
+  void cast(std::span<const Run> runs, std::span<const Vote> votes, Answered answered);
 
   bool drained() const override { return waiting_ == 0; }
 
@@ -37,19 +46,23 @@ class VoteRouter : public Part {
     uint32_t call;
     uint32_t place;
   };
-  // As a ticket's call: the vote was cast alone, and the batch's next callback is its own. That spares it
-  // the cache misses of a Call.
-  static constexpr uint32_t kAlone = UINT32_MAX;
-  struct Batch {
+  struct BulkBatch {
     BatchWriter writer;
     std::vector<Ticket> tickets;
-    std::vector<Answered> alone;
+  };
+  struct LoneBatch {
+    BatchWriter writer;
+    std::vector<Answered> answered;
   };
 
   uint32_t open_call(size_t votes, Answered answered);
   void finish_call(uint32_t number);
-  void send(const LogId& lane, Batch& batch);
-  void settle(const Batch& batch, std::span<const VoteAnswer> answers);
+  void refuse(size_t votes, Answered answered);
+  void add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first);
+  BatchSender::Way way_for(size_t votes, BatchSender::Way otherwise) const;
+  void send(const LogId& lane, BulkBatch& batch);
+  void send(const LogId& lane, LoneBatch& batch);
+  void settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers);
 
   // Of several votes each. Their places are reused.
   std::deque<Call> calls_;
@@ -58,7 +71,8 @@ class VoteRouter : public Part {
   std::vector<uint32_t> refused_;
   size_t waiting_ = 0;
   BatchSender sender_;
-  BatchWindow<Batch> window_;
+  BatchWindow<BulkBatch> bulk_window_;
+  BatchWindow<LoneBatch> lone_window_;
   Timer refuse_timer_;
   uint64_t& shed_;
 };
