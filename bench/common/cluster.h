@@ -31,7 +31,7 @@ class Cluster {
 
  private:
   std::filesystem::path folder_;
-  tools::Gateway gateway_;
+  tools::Gateway gateway_{{}, 1000};
   std::unique_ptr<LocalCluster> nodes_;
 };
 

@@ -11,6 +11,7 @@ using client::steady_now;
 constexpr double kPeakVotesPerS = 3e6;
 constexpr Duration kOverload = 4s;
 constexpr double kViewerVotesPerS = 1000;
+constexpr int64_t kViewers = 1000;
 
 void measure_spread(Report& report, const std::string& name, size_t battles, double skew) {
   Finale finale({.votes_per_s = kPeakVotesPerS, .battles = battles, .skew = skew});
@@ -21,17 +22,24 @@ void measure_spread(Report& report, const std::string& name, size_t battles, dou
   }
 }
 
-// Votes one by one over HTTP, with a viewer's token, in a battle of its own. Gives the waits until "counted".
+// Votes one by one over HTTP, with viewers' tokens, in a battle of its own. Gives the waits until "counted".
 check::Histogram vote_as_viewers(Cluster& cluster, const BattleId& battle, Duration span) {
   tools::Gateway& gateway = cluster.gateway();
-  const std::string token = tools::own_token(cluster.file().secrets.keys, battle);
+  std::vector<std::string> tokens;
+  for (int64_t viewer = 0; viewer < kViewers; ++viewer) {
+    // An edge tells viewers apart by their tokens.
+    const auto expiry = static_cast<int64_t>(client::wall_now() / 1000) + 3600 + viewer;
+    tokens.push_back(
+        sign_token(cluster.file().secrets.keys.tokens.at(0),
+                   {.role = TokenRole::viewer, .grant = {.battle = battle}, .expires_s = expiry}));
+  }
   check::Histogram waits;
   const Time start = steady_now();
   const auto votes = static_cast<uint64_t>(to_seconds(span) * kViewerVotesPerS);
   for (uint64_t vote = 0; vote < votes; ++vote) {
     const Time due = start + from_seconds(static_cast<double>(vote) / kViewerVotesPerS);
     gateway.run_until([] { return false; }, due - steady_now());
-    gateway.send({"POST", tools::battle_path(battle) + "/votes", token,
+    gateway.send({"POST", tools::battle_path(battle) + "/votes", tokens[vote % tokens.size()],
                   fmt::format(R"({{"id": "{}", "host": "a"}})", to_string(tools::random_vote_id()))},
                  [&waits, due](const Result<boost::json::value>& answer) {
                    if (!answer || answer->at("host") != "a")

@@ -58,6 +58,7 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
   for (const Group& group : groups) {
     const Route* route = route_for(group.battle, votes.subspan(place, group.votes));
     if (route == nullptr) break;
+    __builtin_prefetch(route->ballot.lanes.data());
     runs.push_back({&route->ballot, group.votes});
     place += group.votes;
   }

@@ -8,7 +8,8 @@ namespace {
 // A screen trails the stage by less than this, so a vote tapped while its countdown shows time counts.
 constexpr Duration kCountdownMargin = 2s;
 
-// Raises each of `maxima` to its counterpart in `points`, and says whether any rose.
+}  // namespace
+
 bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
   if (maxima.size() < points.size()) maxima.resize(points.size());
   bool rose = false;
@@ -19,8 +20,6 @@ bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
   }
   return rose;
 }
-
-}  // namespace
 
 Duration BattleState::head_start() const {
   // Steps of the golden ratio spread any run of serials evenly.
@@ -55,9 +54,15 @@ void BattleState::cut(WallMs now, bool stale) {
   timeline.cut(battle, std::move(header));
 }
 
-void BattleState::count(const LogId& lane, const std::vector<Points>& points) {
+std::vector<Points>* BattleState::open_maxima(const LogId& lane) {
   const size_t position = battle.ballot.position_of(lane);
-  if (battle.outcome == Outcome::pending && position < maxima.size()) raise(maxima[position], points);
+  return battle.outcome == Outcome::pending && position < maxima.size() ? &maxima[position] : nullptr;
+}
+
+void BattleState::prefetch_maxima() const {
+  __builtin_prefetch(battle.ballot.lanes.data());
+  __builtin_prefetch(&battle.outcome);
+  for (size_t lane = 0; lane < maxima.size(); lane += 2) __builtin_prefetch(&maxima[lane]);
 }
 
 void BattleState::finalize(const step::Finalize& step) {

@@ -4,6 +4,9 @@
 
 namespace duelcast::stage {
 
+// Raises each of `maxima` to its counterpart in `points`, and says whether any rose.
+bool raise(std::vector<Points>& maxima, const std::vector<Points>& points);
+
 // All that a shard replicates of one battle.
 struct BattleState {
   Battle battle;
@@ -26,7 +29,9 @@ struct BattleState {
   Duration voting_left(Index index) const;
 
   void cut(WallMs now, bool stale);
-  void count(const LogId& lane, const std::vector<Points>& points);
+  // Null if it is not one of the battle's lanes, or there is a final.
+  std::vector<Points>* open_maxima(const LogId& lane);
+  void prefetch_maxima() const;
   void finalize(const step::Finalize& step);
 
  private:

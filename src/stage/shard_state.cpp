@@ -62,9 +62,22 @@ class ShardState::Applier {
     if (staged->battle.version != version) changed(*staged);
   }
 
+  // In passes, so that the cache misses of thousands of battles overlap.
   void operator()(const step::Count& step) {
-    for_each_report(step.reports, [&](const LaneReport& report) {
-      if (Staged* staged = find(report.serial)) staged->count(step.lane, report.points);
+    std::vector<Staged*> battles;
+    for_each_report(step.reports, [&](const LaneReport& report) { battles.push_back(find(report.serial)); });
+    for (const Staged* staged : battles) {
+      if (staged != nullptr) staged->prefetch_maxima();
+    }
+    std::vector<std::vector<Points>*> maxima;
+    maxima.reserve(battles.size());
+    for (Staged* staged : battles)
+      maxima.push_back(staged != nullptr ? staged->open_maxima(step.lane) : nullptr);
+    for (const std::vector<Points>* points : maxima) {
+      if (points != nullptr) __builtin_prefetch(points->data(), 1);
+    }
+    for_each_report(step.reports, [next = maxima.begin()](const LaneReport& report) mutable {
+      if (std::vector<Points>* points = *next++) raise(*points, report.points);
     });
   }
 
@@ -100,6 +113,7 @@ class ShardState::Applier {
     while (books_.retired < step.sequence) {
       const Staged* staged = shard_.by_sequence_.extract(++books_.retired).mapped();
       shard_.by_id_.erase(staged->battle.id);
+      shard_.by_serial_.erase(staged->serial());
       shard_.battles_.erase(staged->serial());
     }
   }
@@ -109,10 +123,7 @@ class ShardState::Applier {
     for (Observer* observer : observers_) (observer->*event)(arguments...);
   }
 
-  Staged* find(uint64_t serial) {
-    const auto found = shard_.battles_.find(serial);
-    return found == shard_.battles_.end() ? nullptr : &found->second;
-  }
+  Staged* find(uint64_t serial) { return look_up(shard_.by_serial_, serial); }
 
   Staged& create(const step::Run& step) {
     // The battle may be among the results that the leader did not search.
@@ -243,16 +254,14 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
 
 const Staged* ShardState::find(const BattleId& id) const { return look_up(by_id_, id); }
 
-const Staged* ShardState::find(uint64_t serial) const {
-  const auto found = battles_.find(serial);
-  return found == battles_.end() ? nullptr : &found->second;
-}
+const Staged* ShardState::find(uint64_t serial) const { return look_up(by_serial_, serial); }
 
 const Staged* ShardState::find_result(uint64_t sequence) const { return look_up(by_sequence_, sequence); }
 
 Staged& ShardState::add(BattleState state, Time now) {
   Staged& staged = battles_[state.serial()];
   staged = {std::move(state), now, now};
+  by_serial_.emplace(staged.serial(), &staged);
   by_id_.emplace(staged.battle.id, &staged);
   if (staged.sequence != 0) by_sequence_.emplace(staged.sequence, &staged);
   return staged;

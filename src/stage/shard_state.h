@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/error.h"
 #include "log/replica.h"
@@ -72,6 +73,7 @@ class ShardState {
   ShardBooks books_;
   // By serial.
   std::map<uint64_t, Staged> battles_;
+  absl::flat_hash_map<uint64_t, Staged*> by_serial_;
   absl::btree_map<BattleId, Staged*> by_id_;
   absl::btree_map<uint64_t, Staged*> by_sequence_;
 };

@@ -16,8 +16,9 @@ constexpr double kFirstSplitLoad = 0.55;
 constexpr double kLastSplitLoad = 0.78;
 constexpr double kDoublingLoad = 0.7;
 
+// Every second block doubles.
 size_t bytes_of_block(size_t number) {
-  return std::min(kLargestBlockBytes, 2 * kSmallestBlockBytes << std::min<size_t>(number, 16));
+  return std::min(kLargestBlockBytes, 2 * kSmallestBlockBytes << std::min<size_t>(number / 2, 16));
 }
 
 }  // namespace
@@ -93,6 +94,7 @@ void IdSet::double_only_part() {
   Filler filler(bucket_mask_);
   Filler::deal(parts_[0], [&](uint32_t /*hash*/) -> Filler& { return filler; });
   parts_[0] = filler.finish();
+  only_part_ = parts_[0].get();
 }
 
 void IdSet::split_next_part() {

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <array>
-#include <boost/container/small_vector.hpp>
 #include <cstring>
 #include <vector>
 
@@ -81,6 +80,7 @@ class IdSet {
   class Filler;
 
   Bucket* part_for(uint32_t hash) const {
+    if (part_mask_ == 0) return only_part_;
     const uint32_t part = hash >> kBucketBits & part_mask_;
     return parts_[part & (part_mask_ >> static_cast<uint32_t>(part >= parts_.size()))].get();
   }
@@ -106,7 +106,9 @@ class IdSet {
   void double_only_part();
   void split_next_part();
 
+  // An insert into a small set reads only the members before `parts_`, which fit in a cache line.
   uint64_t key_;
+  Bucket* only_part_ = nullptr;
   char* next_record_ = nullptr;
   uint32_t next_place_ = 0;
   uint32_t block_room_ = 0;
@@ -114,7 +116,7 @@ class IdSet {
   uint32_t grow_at_ = 0;
   uint32_t bucket_mask_ = 0;
   uint32_t part_mask_ = 0;
-  boost::container::small_vector<Block<Bucket>, 1> parts_;
+  std::vector<Block<Bucket>> parts_;
   std::vector<std::shared_ptr<char[]>> blocks_;
 };
 

@@ -5,17 +5,6 @@
 #include "tally/vote_batch.h"
 
 namespace duelcast {
-namespace {
-
-template <class T>
-T* prefetch(T* object) {
-  for (size_t line = 0; object != nullptr && line < sizeof(T); line += 64) {
-    __builtin_prefetch(reinterpret_cast<const char*>(object) + line);
-  }
-  return object;
-}
-
-}  // namespace
 
 const LaneReport& LaneState::Box::report(LaneReport& report) const {
   report.serial = poll.serial;
@@ -48,7 +37,10 @@ struct LaneState::Step {
     }
     const std::span steps(room.data(), count);
     for (Step& step : steps) {
-      if (step.new_poll) box = prefetch(box_for(step.poll));
+      if (step.new_poll && (box = box_for(step.poll)) != nullptr) {
+        __builtin_prefetch(box, 1);
+        __builtin_prefetch(&box->ids, 1);
+      }
       step.box = box;
     }
     for (Step& step : steps) step.hash = step.box == nullptr ? 0 : step.box->ids.prepare(step.vote.id);

@@ -7,7 +7,6 @@
 #include <bit>
 #include <boost/container/small_vector.hpp>
 #include <map>
-#include <memory_resource>
 
 #include "model/vote.h"
 #include "tally/id_set.h"
@@ -44,15 +43,16 @@ class LaneState {
   enum class Status : uint8_t { open = 0, sealed = 1, expired = 2 };
 
   // One battle's share of the lane. Once expired it is a tombstone, until its shard's mark passes it.
-  struct Box {
+  // A vote reads only its first two cache lines.
+  struct alignas(64) Box {
     Box(const Poll& poll, uint64_t key) : ids(key), poll(poll) {}
     // Fills in `report`, whose room is thus reused, and gives it back.
     const LaneReport& report(LaneReport& report) const;
 
-    IdSet ids;
     Status status = Status::open;
     bool changed = false;
     boost::container::small_vector<Points, 2> points;
+    IdSet ids;
     Poll poll;
   };
   struct PollHash {
@@ -71,9 +71,8 @@ class LaneState {
   void forget_below(const Poll& mark);
 
   uint64_t key_;
-  // Keeps the boxes together on few pages.
-  std::pmr::unsynchronized_pool_resource pool_;
-  std::pmr::map<Poll, Box> boxes_{&pool_};
+  // On huge pages, as the ID sets are.
+  std::map<Poll, Box, std::less<>, BlockAllocator<std::pair<const Poll, Box>>> boxes_;
   absl::flat_hash_map<Poll, Box*, PollHash> index_;
   absl::btree_map<LogId, uint64_t> marks_;
   size_t ids_ = 0;

@@ -24,8 +24,8 @@ std::string own_token(const Keys& keys, const BattleId& battle, const std::strin
                      .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
 }
 
-Gateway::Gateway(const std::filesystem::path& ca)
-    : signals_(io_, SIGINT, SIGTERM), network_(io_, {.ca = ca}), http_(network_) {
+Gateway::Gateway(const std::filesystem::path& ca, size_t connections_per_edge)
+    : signals_(io_, SIGINT, SIGTERM), network_(io_, {.ca = ca}), http_(network_, connections_per_edge) {
   signals_.async_wait([this](auto error, int) { interrupted_ = !error; });
 }
 

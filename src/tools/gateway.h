@@ -25,7 +25,7 @@ inline std::string battle_path(const BattleId& battle) { return "/v1/battles/" +
 
 class Gateway {
  public:
-  explicit Gateway(const std::filesystem::path& ca = {});
+  explicit Gateway(const std::filesystem::path& ca = {}, size_t connections_per_edge = 32);
 
   void set_edges(const std::vector<std::string>& urls) { edges_ = network_.edges_of(urls); }
   client::Network& network() { return network_; }
