@@ -22,7 +22,7 @@ install_missing() {
   echo "Installing ${missing[*]}"
   ((EUID == 0)) || as_root=(sudo)
   "${as_root[@]}" apt-get update -qq
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}"
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}" >/dev/null
 }
 
 # install_packages build|tests: installs whatever is missing from that part of packages.txt.
@@ -37,11 +37,9 @@ install_node_modules() {
   [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund
 }
 
-# configure FOLDER [CMAKE OPTION...]. A new folder needs a full build, so it compiles by folders.
+# configure FOLDER [CMAKE OPTION...]
 configure() {
-  local first_time=()
-  [[ -f $1/build.ninja ]] || first_time=(-DDUELCAST_UNITY=ON)
-  cmake -S . -B "$1" -G Ninja --log-level=WARNING "${first_time[@]}" "${@:2}"
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING "${@:2}"
 }
 
 # project_files PATTERN...: the files with such names, leaving out what is built or fetched.

@@ -7,7 +7,7 @@
 namespace duelcast::test {
 namespace {
 
-Shape with_frequent_snapshots() {
+Shape with_short_logs() {
   Shape shape = kSmallCluster;
   shape.settings.log_snapshot_bytes = 8000;
   return shape;
@@ -15,7 +15,7 @@ Shape with_frequent_snapshots() {
 
 class Chunks : public testing::TestWithParam<uint64_t>, protected Cluster {
  protected:
-  Chunks() : Cluster(with_frequent_snapshots(), GetParam()) {}
+  Chunks() : Cluster(with_short_logs(), GetParam()) {}
 
   // Freshly mixed. Empty if the mixer cannot make it.
   Bytes mix(const Rendition& rendition, Index index) {

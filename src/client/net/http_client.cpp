@@ -21,7 +21,7 @@ namespace http = beast::http;
 using Request = http::request<http::string_body>;
 using Response = http::response<http::string_body>;
 
-constexpr size_t kReadBytes = 32 << 10;
+constexpr size_t kResponseBufferBytes = 32 << 10;
 
 struct Call {
   Request request;
@@ -38,7 +38,7 @@ struct Connection {
 template <class Wire>
 asio::awaitable<Response> exchange(Wire& wire, beast::flat_buffer& buffer, const Request& request) {
   // Beast reads only as much as the buffer has room for, which is 512 bytes unless it is given more.
-  buffer.reserve(kReadBytes);
+  buffer.reserve(kResponseBufferBytes);
   co_await http::async_write(wire, request, asio::use_awaitable);
   http::response_parser<http::string_body> parser;
   parser.body_limit(WebSocket::kMaxMessageBytes);
