@@ -49,6 +49,7 @@ class BattleJudge {
     find_final();
     if (final_ != nullptr) judge_final();
     judge_closed_answers();
+    findings_.segments_watched += battle_.pruned_copies;
     const IndexRecord* previous = nullptr;
     for (const auto& [number, index] : battle_.indexes) {
       findings_.segments_watched += index.copies.size();

@@ -4,12 +4,8 @@
 
 #include <algorithm>
 
-#include "base/wire.h"
-
 namespace duelcast::check {
 namespace {
-
-constexpr uint8_t kRecordVersion = 1;
 
 void merge_index(const BattleId& id, IndexRecord& index, const IndexRecord& other, Scores& scores) {
   if (index.header != other.header) {
@@ -27,6 +23,7 @@ void merge_battle(const BattleId& id, BattleRecord& battle, const BattleRecord& 
   }
   battle.samples.insert(battle.samples.end(), other.samples.begin(), other.samples.end());
   battle.finals.insert(battle.finals.end(), other.finals.begin(), other.finals.end());
+  battle.pruned_copies += other.pruned_copies;
   battle.sent.merge(other.sent);
   battle.saved.merge(other.saved);
   battle.rejected.merge(other.rejected);
@@ -75,17 +72,6 @@ void Record::merge(const Record& other) {
   votes_counted += other.votes_counted;
   segments_received += other.segments_received;
   bytes_received += other.bytes_received;
-}
-
-std::string encode_record(const Record& record) { return wire::encode(kRecordVersion, record); }
-
-Record decode_record(std::string_view bytes) {
-  wire::Reader reader(bytes);
-  if (const auto version = reader.get<uint8_t>(); version != kRecordVersion) {
-    throw Refusal(Code::unsupported,
-                  fmt::format("the record has version {}, not {}", version, kRecordVersion));
-  }
-  return reader.get<Record>();
 }
 
 }  // namespace duelcast::check

@@ -24,7 +24,7 @@ struct Series {
 // The first copy of one layout's segment.
 struct Copy {
   Layout layout;
-  uint64_t hash = 0;
+  uint32_t hash = 0;
 };
 
 struct IndexRecord {
@@ -48,6 +48,8 @@ struct Sample {
 
 struct BattleRecord {
   absl::btree_map<Index, IndexRecord> indexes;
+  // Copies that were compared, and then dropped from `indexes`.
+  uint64_t pruned_copies = 0;
   std::vector<Sample> samples;
   // Points of distinct votes: when first sent, and when first answered as saved.
   Series sent;
@@ -102,9 +104,5 @@ bool add_copy(const BattleId& battle, IndexRecord& index, const Copy& copy, Scor
 void keep_earliest(WallMs& kept, WallMs other);
 // Such as "segment 12 of 5e1c...", for messages.
 std::string describe(const BattleId& battle, Index index);
-
-std::string encode_record(const Record& record);
-// Throws Refusal for another version or damaged bytes.
-Record decode_record(std::string_view bytes);
 
 }  // namespace duelcast::check

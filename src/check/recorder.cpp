@@ -18,6 +18,10 @@ constexpr WallMs kAfterTallyOutageMs = 3000;
 // A cut from further in the future has a stepped clock's time, which says nothing.
 constexpr WallMs kClockSkewMs = 1000;
 
+Copy copy_of(Layout layout, std::string_view segment) {
+  return {layout, static_cast<uint32_t>(hash64(segment))};
+}
+
 }  // namespace
 
 Recorder::Recorder(Time now, WallMs now_ms, uint64_t key) : origin_(now), origin_ms_(now_ms), key_(key) {}
@@ -46,7 +50,7 @@ void Recorder::miss_final(const BattleId& battle) {
 void Recorder::sample(const BattleId& battle, std::string_view segment, std::string mixer) {
   try {
     const auto [type, layout, index] = wire::decode<std::tuple<uint8_t, Layout, Index>>(segment);
-    record_.battles[battle].samples.push_back({index, {layout, hash64(segment)}, std::move(mixer)});
+    record_.battles[battle].samples.push_back({index, copy_of(layout, segment), std::move(mixer)});
   } catch (const Refusal& refusal) {
     record_.scores.violate(Promise::identical, fmt::format("{} made no segment: {}", mixer, refusal.what()));
   }
@@ -118,7 +122,7 @@ const IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord&
     }
     IndexRecord& index = place->second;
     index.fresh_at = std::max(index.fresh_at, judged_as_of(now, index.header, behind));
-    if (add_copy(id, index, {segment.layout, hash64(segment.bytes)}, record_.scores)) {
+    if (add_copy(id, index, copy_of(segment.layout, segment.bytes), record_.scores)) {
       verify(id, media, segment.bytes, index);
     }
     return &index;

@@ -4,9 +4,8 @@
 
 namespace duelcast::load {
 
-Audience::Audience(Context& context, Share share, uint64_t key, size_t slots)
+Audience::Audience(Context& context, Share share, uint64_t key)
     : context_(context),
-      share_(share),
       key_(key),
       random_(context.scenario.seed, share.part),
       tastes_(context.scenario.viewers),
@@ -16,33 +15,31 @@ Audience::Audience(Context& context, Share share, uint64_t key, size_t slots)
               context_.recorder.vote_answered(now, parcel.cast, answer, parcel.timed);
               answered(now, parcel, answer, {});
             }),
-      duplicate_alarm_(context.network, [this](Time now) { send_duplicates(now); }),
-      viewers_(slots / share.parts + 1) {}
+      duplicate_alarm_(context.network, [this](Time now) { send_duplicates(now); }) {}
 
 Audience::~Audience() = default;
 
 void Audience::perform(Time now, const Action& action) {
-  std::shared_ptr<ScriptedViewer>& viewer = viewers_[action.slot / share_.parts];
   switch (action.kind) {
-    case Action::Kind::arrive:
-      replace(now, viewer, std::make_shared<ScriptedViewer>(*this, action));
+    case Action::Kind::arrive: {
+      dismiss(now, action.slot);
+      const auto viewer = viewers_[action.slot] = std::make_shared<ScriptedViewer>(*this, action);
       return viewer->arrive(context_.zero == kNever ? now : context_.zero + action.at);
+    }
     case Action::Kind::leave:
-      return replace(now, viewer, nullptr);
+      return dismiss(now, action.slot);
     case Action::Kind::drop_viewer:
-      return viewer->drop(now, context_.zero + action.until);
+      return viewers_.at(action.slot)->drop(now, context_.zero + action.until);
     case Action::Kind::vote_background:
     case Action::Kind::vote_burst:
-      return vote(now, action, *viewer);
+      return vote(now, action, *viewers_.at(action.slot));
     default:
-      return viewer->tap(now, action);
+      return viewers_.at(action.slot)->tap(now, action);
   }
 }
 
-void Audience::replace(Time now, std::shared_ptr<ScriptedViewer>& place,
-                       std::shared_ptr<ScriptedViewer> fresh) {
-  if (place) place->leave(now);
-  place = std::move(fresh);
+void Audience::dismiss(Time now, Slot slot) {
+  if (const auto place = viewers_.extract(slot)) place.mapped()->leave(now);
 }
 
 void Audience::vote(Time now, const Action& action, ScriptedViewer& viewer) {
@@ -77,32 +74,36 @@ void Audience::send_duplicates(Time now) {
 }
 
 void Audience::wind_down(Time now, bool overdue) {
-  for (auto& viewer : viewers_) {
-    if (!viewer || !(overdue || viewer->impaired())) continue;
-    viewer->give_up_on_final(now);
-    replace(now, viewer, nullptr);
-  }
+  absl::erase_if(viewers_, [&](const auto& place) {
+    ScriptedViewer& viewer = *place.second;
+    if (!overdue && !viewer.impaired()) return false;
+    viewer.give_up_on_final(now);
+    viewer.leave(now);
+    return true;
+  });
 }
 
 void Audience::dismiss_all(Time now) {
-  for (auto& viewer : viewers_) replace(now, viewer, nullptr);
+  for (const auto& [slot, viewer] : viewers_) viewer->leave(now);
+  viewers_.clear();
 }
 
 bool Audience::idle() const {
-  return std::ranges::all_of(viewers_, [](const auto& viewer) { return !viewer || viewer->finished(); });
+  return std::ranges::all_of(viewers_, [](const auto& viewer) { return viewer.second->finished(); });
 }
 
 size_t Audience::open_votes() const {
   size_t open = bulk_.open_votes() + duplicates_.size();
-  for (const auto& viewer : viewers_) open += viewer ? viewer->open_votes() : 0;
+  for (const auto& [slot, viewer] : viewers_) open += viewer->open_votes();
   return open;
 }
 
 std::optional<Audience::Seen> Audience::sample(Random& random) const {
-  const size_t first = random.below(viewers_.size());
-  for (size_t i = first; i < first + viewers_.size(); ++i) {
-    const auto& viewer = viewers_[i % viewers_.size()];
-    if (const auto seen = viewer && !viewer->impaired() ? viewer->newest() : std::nullopt) return seen;
+  auto place = std::next(viewers_.begin(), random.below(viewers_.size()));
+  for (size_t left = viewers_.size(); left > 0; --left, ++place) {
+    if (place == viewers_.end()) place = viewers_.begin();
+    const ScriptedViewer& viewer = *place->second;
+    if (const auto seen = viewer.impaired() ? std::nullopt : viewer.newest()) return seen;
   }
   return std::nullopt;
 }

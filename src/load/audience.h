@@ -17,7 +17,7 @@ class Audience {
     Index index = 0;
   };
 
-  Audience(Context& context, Share share, uint64_t key, size_t slots);
+  Audience(Context& context, Share share, uint64_t key);
   ~Audience();
 
   // Any action but those of hosts and battles.
@@ -43,14 +43,13 @@ class Audience {
   };
 
   void vote(Time now, const Action& action, ScriptedViewer& viewer);
-  void replace(Time now, std::shared_ptr<ScriptedViewer>& place, std::shared_ptr<ScriptedViewer> fresh);
+  void dismiss(Time now, Slot slot);
   // Sends it once more later, if the scenario draws it so.
   void answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer, std::weak_ptr<ScriptedViewer> voter);
   void send_duplicates(Time now);
   bool goes_elsewhere() { return random_.chance(context_.scenario.votes.elsewhere_share); }
 
   Context& context_;
-  Share share_;
   uint64_t key_;
   Random random_;
   Tastes tastes_;
@@ -58,7 +57,7 @@ class Audience {
   BulkVoter bulk_;
   std::deque<Duplicate> duplicates_;
   client::Alarm duplicate_alarm_;
-  std::vector<std::shared_ptr<ScriptedViewer>> viewers_;
+  absl::flat_hash_map<Slot, std::shared_ptr<ScriptedViewer>> viewers_;
   size_t served_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "check/packing.h"
 #include "load/audience.h"
 #include "load/owned_battles.h"
 
@@ -51,14 +52,14 @@ class Part {
   Part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options)
       : options_(options),
         key_(run_key(scenario, options.start_ms)),
-        schedule_(scenario),
+        schedule_(scenario, options.share),
         network_(io_, {options.ca, kTick}),
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
         context_{scenario, schedule_.battles(), network_, platform_, recorder_, record_},
         battles_(context_),
-        audience_(context_, options.share, key_, schedule_.slots()),
+        audience_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
     recorder_.reads_late = [this](Time now) {
@@ -74,6 +75,7 @@ class Part {
     await_start();
     follow_schedule();
     wind_down();
+    prune_record();
     record_.record = std::move(recorder_.record());
     return std::move(record_);
   }
@@ -130,7 +132,8 @@ class Part {
   }
 
   void seat_viewers() {
-    const size_t total = own_share_of(context_.scenario.viewers.count);
+    const std::vector<Action> arrivals = schedule_.starting_viewers();
+    const size_t total = arrivals.size();
     const double gap_s =
         std::ceil(static_cast<double>(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
     Time next = steady_now();
@@ -139,7 +142,7 @@ class Part {
       next = std::max(next, now - kReviewEvery);
       for (; arrived < std::min(total, audience_.served() + kJoinsAtOnce) && next <= now;
            next += from_seconds(gap_s)) {
-        audience_.perform(now, schedule_.starting_viewer(own(arrived++)));
+        audience_.perform(now, arrivals[arrived++]);
       }
       return audience_.served();
     });
@@ -188,8 +191,6 @@ class Part {
         sample_mixers();
       }
       while (const std::optional<Action> action = schedule_.next(began - context_.zero)) {
-        const bool of_battle = action->kind == Action::Kind::close || action->kind == Action::Kind::drop_host;
-        if (of_battle ? !platform_.owns(action->battle) : !share.has(action->slot)) continue;
         const Time now = steady_now();
         perform(now, *action);
         if (now >= began + kLongestTurn) return false;
@@ -236,6 +237,15 @@ class Part {
     const Time deadline = steady_now() + kLastWatch;
     run_until(kReviewEvery, [&](Time now) { return now >= deadline || battles_.reading() == 0; });
     battles_.give_up();
+  }
+
+  void prune_record() {
+    auto& battles = recorder_.record().battles;
+    for (BattleNumber number = 0; number < context_.plan.size(); ++number) {
+      if (!schedule_.territory().has_all(context_.plan[number].rank)) continue;
+      const auto battle = battles.find(platform_.id(number));
+      if (battle != battles.end()) check::prune_unshared(battle->second);
+    }
   }
 
   const PartOptions& options_;

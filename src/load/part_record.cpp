@@ -1,23 +1,49 @@
 #include "load/part_record.h"
 
 #include <fmt/format.h>
+#include <libdeflate.h>
 
 #include <sstream>
 
 #include "base/wire.h"
+#include "check/packing.h"
 
 namespace duelcast::load {
 namespace {
 
-constexpr std::string_view kFormat = "duelcast load record 1\n";
+constexpr std::string_view kFormat = "duelcast load record 2\n";
+constexpr int kEffort = 9;
+// No deflate stream grows by more.
+constexpr uint64_t kMostGrowth = 1032;
+
+std::string compress(std::string_view plain) {
+  const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
+      libdeflate_alloc_compressor(kEffort), libdeflate_free_compressor);
+  std::string packed(libdeflate_gzip_compress_bound(compressor.get(), plain.size()), 0);
+  packed.resize(
+      libdeflate_gzip_compress(compressor.get(), plain.data(), plain.size(), packed.data(), packed.size()));
+  return wire::encode(uint64_t{plain.size()}, packed);
+}
+
+std::string expand(std::string_view bytes) {
+  const auto [size, packed] = wire::decode<std::pair<uint64_t, std::string_view>>(bytes);
+  const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)> decompressor(
+      libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+  std::string plain(std::min(size, kMostGrowth * packed.size()), 0);
+  if (libdeflate_gzip_decompress(decompressor.get(), packed.data(), packed.size(), plain.data(), plain.size(),
+                                 nullptr) != LIBDEFLATE_SUCCESS) {
+    throw Refusal(Code::malformed, "it is damaged");
+  }
+  return plain;
+}
 
 }  // namespace
 
 void PartRecord::save(const std::filesystem::path& file) const {
   std::ofstream stream(file, std::ios::binary);
   stream << kFormat
-         << wire::encode(run, part, check::encode_record(record), taps, lateness, incidents, cpu_s, starved_s,
-                         usage);
+         << compress(wire::encode(run, part, check::encode_record(record), taps, lateness, incidents, cpu_s,
+                                  starved_s, usage));
   if (!stream.flush()) throw std::runtime_error("cannot write " + file.string());
 }
 
@@ -31,7 +57,8 @@ PartRecord PartRecord::load(const std::filesystem::path& file) {
     std::string_view record;
     auto fields = std::tie(loaded.run, loaded.part, record, loaded.taps, loaded.lateness, loaded.incidents,
                            loaded.cpu_s, loaded.starved_s, loaded.usage);
-    wire::Reader(std::string_view(bytes).substr(kFormat.size())).get(fields);
+    const std::string plain = expand(std::string_view(bytes).substr(kFormat.size()));
+    wire::Reader(std::string_view(plain)).get(fields);
     loaded.record = check::decode_record(record);
     return loaded;
   } catch (const Refusal& refusal) {

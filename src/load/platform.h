@@ -4,16 +4,9 @@
 #include "front/tokens.h"
 #include "load/api.h"
 #include "load/battle_ids.h"
+#include "load/territory.h"
 
 namespace duelcast::load {
-
-// Which of a run's parts this is, from 0. A part has every `parts`-th slot and rank.
-struct Share {
-  uint32_t part = 0;
-  uint32_t parts = 1;
-
-  bool has(uint32_t place) const { return place % parts == part; }
-};
 
 class Platform {
  public:

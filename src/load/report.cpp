@@ -58,7 +58,8 @@ void require_one_run(const Scenario& scenario, std::vector<PartRecord>& parts) {
 
 PartRecord merge(std::vector<PartRecord> parts) {
   PartRecord all = std::move(parts.front());
-  for (const PartRecord& part : std::span(parts).subspan(1)) {
+  for (PartRecord& next : std::span(parts).subspan(1)) {
+    const PartRecord part = std::move(next);
     all.record.merge(part.record);
     std::ranges::copy(part.taps.taps, std::back_inserter(all.taps.taps));
     std::ranges::copy(part.taps.receptions, std::back_inserter(all.taps.receptions));

@@ -19,8 +19,10 @@ constexpr uint32_t kLargestGift = 1000;
 
 }  // namespace
 
-Schedule::Schedule(const Scenario& scenario)
+Schedule::Schedule(const Scenario& scenario, Share share)
     : scenario_(scenario),
+      share_(share),
+      territory_(scenario, share),
       plan_(plan_battles(scenario)),
       by_close_(plan_.size()),
       battle_odds_(Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew)),
@@ -37,6 +39,7 @@ Schedule::Schedule(const Scenario& scenario)
   size_t slots = scenario.viewers.count;
   for (const Event& event : scenario.events) slots += event.kind == Event::Kind::join ? event.count : 0;
   ranks_.resize(slots);
+  own_.resize(slots);
   while (slots_used_ < scenario.viewers.count) arrive(slots_used_++, {1, scenario.battles.count});
 
   for (uint32_t source = 0; source < kFirstEvent + scenario.events.size(); ++source) {
@@ -45,9 +48,13 @@ Schedule::Schedule(const Scenario& scenario)
   follow({.source = kCloses});
 }
 
-Action Schedule::starting_viewer(Slot slot) const {
-  return {
-      .slot = slot, .battle = battle_of(slot), .draw = mix64(mix64(scenario_.seed, kStartingStream), slot)};
+std::vector<Action> Schedule::starting_viewers() const {
+  std::vector<Action> arrivals;
+  const uint64_t key = mix64(scenario_.seed, kStartingStream);
+  for (Slot slot = 0; slot < scenario_.viewers.count; ++slot) {
+    if (own_[slot]) arrivals.push_back({.slot = slot, .battle = battle_of(slot), .draw = mix64(key, slot)});
+  }
+  return arrivals;
 }
 
 std::optional<Action> Schedule::next(Duration until) {
@@ -56,15 +63,43 @@ std::optional<Action> Schedule::next(Duration until) {
     const Duration at(static_cast<int64_t>((cursor.at_s + kHalfMicrosecond) * 1e6));
     if (at > until) break;
     cursors_.pop();
-    std::optional<Action> action = step(cursor);
+    const uint64_t draw = draw_of(cursor);
+    std::optional<Action> action = step(cursor, draw);
     ++cursor.done;
+    skip_votes_of_others(cursor, cursors_.empty() ? 0 : cursors_.top().at_s);
     follow(cursor);
-    if (!action) continue;
+    if (!action || !is_own(*action)) continue;
     action->at = at;
-    action->draw = random_.next();
+    action->draw = draw;
     return action;
   }
   return std::nullopt;
+}
+
+bool Schedule::is_own(const Action& action) const {
+  const bool of_battle = action.kind == Action::Kind::close || action.kind == Action::Kind::drop_host;
+  if (of_battle) return share_.has(plan_[action.battle].rank - 1);
+  return action.kind == Action::Kind::leave || own_[action.slot];
+}
+
+// Nearly all of a large run's actions are other parts' votes in a burst. This only counts them, up to the
+// next vote that needs more or the next action of another source.
+void Schedule::skip_votes_of_others(Cursor& cursor, double until_s) {
+  const size_t number = cursor.source - kFirstEvent;
+  if (number >= crowds_.size() || scenario_.events[number].kind != Event::Kind::burst) return;
+  const Event& event = scenario_.events[number];
+  const Crowd& crowd = crowds_[number];
+  if (crowd.deck.empty() || until_s <= to_seconds(event.at)) return;
+  const double due = std::min((until_s - to_seconds(event.at)) / to_seconds(event.over), 1.0) * event.count;
+  const Ranks ranks = scenario_.ranks_of(event);
+  // It stops one short, so that rounding cannot put a vote after a later action.
+  for (; cursor.done + 1 < due; ++cursor.done, ++picks_) {
+    const Slot slot = crowd.deck[card_of(crowd, picks_)];
+    if (own_[slot] || !ranks.holds(ranks_[slot])) return;
+    __builtin_prefetch(&crowd.deck[card_of(crowd, picks_ + 2 * kLookAhead)]);
+    __builtin_prefetch(&ranks_[crowd.deck[card_of(crowd, picks_ + kLookAhead)]]);
+    races_[crowd.battles[ranks_[slot]]].duel(draw_of(cursor));
+  }
 }
 
 // Queues the source's next action, if the run has one.
@@ -83,8 +118,8 @@ void Schedule::follow(Cursor cursor) {
     cursor.at_s = to_seconds(event.at) + spread_s * cursor.done / steps;
   } else {
     // An exponential stay has no memory, so leaving is a Poisson process too.
-    const std::array rates = {slots() / to_seconds(scenario_.viewers.stay), scenario_.viewers.switches_per_s,
-                              scenario_.votes.per_s};
+    const std::array rates = {ranks_.size() / to_seconds(scenario_.viewers.stay),
+                              scenario_.viewers.switches_per_s, scenario_.votes.per_s};
     if (rates[cursor.source] == 0) return;
     cursor.at_s += random_.exponential(1 / rates[cursor.source]);
   }
@@ -99,7 +134,7 @@ uint64_t Schedule::steps_of(const Event& event) const {
   return ranks.last - ranks.first + 1;
 }
 
-std::optional<Action> Schedule::step(const Cursor& cursor) {
+std::optional<Action> Schedule::step(const Cursor& cursor, uint64_t draw) {
   switch (cursor.source) {
     case kChurn:
       return churn();
@@ -107,7 +142,7 @@ std::optional<Action> Schedule::step(const Cursor& cursor) {
       return tap(Action::Kind::switch_background, anybody());
     case kVotes: {
       const Slot slot = anybody();
-      return vote(Action::Kind::vote_background, slot, battle_of(slot));
+      return vote(Action::Kind::vote_background, slot, battle_of(slot), draw);
     }
     case kCloses: {
       const BattleNumber battle = by_close_[cursor.done];
@@ -116,12 +151,12 @@ std::optional<Action> Schedule::step(const Cursor& cursor) {
     }
     default: {
       const size_t event = cursor.source - kFirstEvent;
-      return play(scenario_.events[event], cursor.done, crowds_[event]);
+      return play(scenario_.events[event], cursor.done, draw, crowds_[event]);
     }
   }
 }
 
-std::optional<Action> Schedule::play(const Event& event, uint64_t done, Crowd& crowd) {
+std::optional<Action> Schedule::play(const Event& event, uint64_t done, uint64_t draw, Crowd& crowd) {
   const Ranks ranks = scenario_.ranks_of(event);
   if (event.kind == Event::Kind::join) return arrive(slots_used_++, ranks);
   if (event.kind == Event::Kind::flip || event.kind == Event::Kind::drop_hosts) {
@@ -143,7 +178,7 @@ std::optional<Action> Schedule::play(const Event& event, uint64_t done, Crowd& c
   if (done == 0) crowd.battles = live_;
   if (!slot) return std::nullopt;
   if (event.kind == Event::Kind::burst) {
-    return vote(Action::Kind::vote_burst, *slot, crowd.battles[ranks_[*slot]]);
+    return vote(Action::Kind::vote_burst, *slot, crowd.battles[ranks_[*slot]], draw);
   }
   if (event.kind == Event::Kind::storm) {
     const bool any = event.to == Event::Target::any;
@@ -156,16 +191,22 @@ std::optional<Action> Schedule::play(const Event& event, uint64_t done, Crowd& c
 }
 
 std::optional<Action> Schedule::churn() {
-  const Slot slot = random_.below(slots());
+  const Slot slot = random_.below(ranks_.size());
   if (ranks_[slot] == 0) return std::nullopt;
   --audiences_[std::exchange(ranks_[slot], 0)];
-  if (slot < scenario_.viewers.count) return arrive(slot, {1, scenario_.battles.count});
+  const bool was_own = own_[slot];
+  if (slot < scenario_.viewers.count) {
+    const Action arrival = arrive(slot, {1, scenario_.battles.count});
+    if (own_[slot]) return arrival;
+  }
+  if (!was_own) return std::nullopt;
   return Action{.kind = Action::Kind::leave, .slot = slot};
 }
 
 Action Schedule::arrive(Slot slot, Ranks ranks) {
   ranks_[slot] = 1 + battle_odds_.draw(random_, ranks.first - 1, ranks.last);
   ++audiences_[ranks_[slot]];
+  own_[slot] = territory_.has(ranks_[slot], random_.next());
   return {.kind = Action::Kind::arrive, .slot = slot, .battle = battle_of(slot)};
 }
 
@@ -179,21 +220,26 @@ Action Schedule::tap(Action::Kind kind, Slot slot) const {
           .audience = audiences_[ranks_[slot]]};
 }
 
-Action Schedule::vote(Action::Kind kind, Slot slot, BattleNumber battle) {
+HostNumber Schedule::Race::duel(uint64_t draw) {
+  catching_up = catching_up && votes[leader] <= votes[rival];
+  const HostNumber host = catching_up || static_cast<uint32_t>(draw) < kLeaderShare * 0x1p32 ? leader : rival;
+  ++votes[host];
+  return host;
+}
+
+Action Schedule::vote(Action::Kind kind, Slot slot, BattleNumber battle, uint64_t draw) {
   Race& race = races_[battle];
-  Action action{.kind = kind, .host = race.leader, .slot = slot, .battle = battle};
-  race.catching_up = race.catching_up && race.votes[race.leader] <= race.votes[race.rival];
-  if (!race.catching_up) {
-    const uint32_t outsiders = plan_[battle].hosts - 2;
-    if (kind == Action::Kind::vote_background && outsiders > 0 && random_.chance(kOutsiderShare)) {
-      action.host = 2 + random_.below(outsiders);
-    } else if (!random_.chance(kLeaderShare)) {
-      action.host = race.rival;
-    }
+  Random random(draw);
+  Action action{.kind = kind, .slot = slot, .battle = battle};
+  const uint32_t outsiders = plan_[battle].hosts - 2;
+  const bool free = !race.catching_up || race.votes[race.leader] > race.votes[race.rival];
+  if (kind == Action::Kind::vote_background && free && outsiders > 0 && random.chance(kOutsiderShare)) {
+    action.host = 2 + random.below(outsiders);
+  } else {
+    action.host = race.duel(draw);
   }
-  ++race.votes[action.host];
-  if (random_.chance(scenario_.votes.gift_share)) {
-    action.gift = kSmallestGift + random_.below(kLargestGift - kSmallestGift + 1);
+  if (random.chance(scenario_.votes.gift_share)) {
+    action.gift = kSmallestGift + random.below(kLargestGift - kSmallestGift + 1);
   }
   return action;
 }
@@ -216,13 +262,7 @@ std::optional<Slot> Schedule::pick(Ranks ranks, Crowd& crowd, bool once) {
         if (ranks.holds(ranks_[slot])) deck.push_back(slot);
       }
     }
-    // A big crowd is not in the cache, and every part goes through all of its millions of votes.
-    const auto card_of = [&](uint64_t pick) -> Slot& {
-      return deck[Random::below(deck.size(), mix64(key_, pick))];
-    };
-    __builtin_prefetch(&card_of(picks_ + 2 * kLookAhead));
-    __builtin_prefetch(&ranks_[card_of(picks_ + kLookAhead)]);
-    Slot& card = card_of(picks_++);
+    Slot& card = deck[card_of(crowd, picks_++)];
     const Slot slot = card;
     const bool still_there = ranks.holds(ranks_[slot]);
     if (once || !still_there) {

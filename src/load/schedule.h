@@ -1,11 +1,11 @@
-// What hosts and viewers do, in time order. It depends on the scenario alone. Every part of a run computes
-// all of it and performs its own share, so the parts agree on audiences and leads without talking.
+// What hosts and viewers do, in time order. It depends on the scenario alone. Every part of a run follows
+// all of it and is given its own share, so the parts agree on audiences and leads without talking.
 #pragma once
 
 #include <queue>
 
 #include "load/plan.h"
-#include "load/random.h"
+#include "load/territory.h"
 
 namespace duelcast::load {
 
@@ -49,13 +49,13 @@ struct Action {
 
 class Schedule {
  public:
-  explicit Schedule(const Scenario& scenario);
+  explicit Schedule(const Scenario& scenario, Share share = {});
 
   const std::vector<PlannedBattle>& battles() const { return plan_; }
-  size_t slots() const { return ranks_.size(); }
-  // The arrival of a viewer who is there at time 0. Call it before `next`.
-  Action starting_viewer(Slot slot) const;
-  // The next action, if it is due by `until`.
+  const Territory& territory() const { return territory_; }
+  // The arrivals of the part's viewers who are there at time 0. Call it before `next`.
+  std::vector<Action> starting_viewers() const;
+  // The part's next action, if it is due by `until`.
   std::optional<Action> next(Duration until);
 
  private:
@@ -74,6 +74,9 @@ class Schedule {
     HostNumber rival = 1;
     bool catching_up = false;
     std::array<uint64_t, kSeats> votes{};
+
+    // Counts a vote for the leader or the rival, and gives its host.
+    HostNumber duel(uint64_t draw);
   };
   struct Crowd {
     // The viewers who have yet to be picked.
@@ -83,28 +86,40 @@ class Schedule {
   };
 
   void follow(Cursor cursor);
-  std::optional<Action> step(const Cursor& cursor);
-  std::optional<Action> play(const Event& event, uint64_t done, Crowd& crowd);
+  std::optional<Action> step(const Cursor& cursor, uint64_t draw);
+  std::optional<Action> play(const Event& event, uint64_t done, uint64_t draw, Crowd& crowd);
+  void skip_votes_of_others(Cursor& cursor, double until_s);
   std::optional<Action> churn();
   Action arrive(Slot slot, Ranks ranks);
   Action tap(Action::Kind kind, Slot slot) const;
-  Action vote(Action::Kind kind, Slot slot, BattleNumber battle);
+  Action vote(Action::Kind kind, Slot slot, BattleNumber battle, uint64_t draw);
+  bool is_own(const Action& action) const;
   Slot anybody();
   std::optional<Slot> pick(Ranks ranks, Crowd& crowd, bool once);
   uint64_t steps_of(const Event& event) const;
+  uint64_t draw_of(const Cursor& cursor) const {
+    return mix64(mix64(key_, cursor.source + 1ULL), cursor.done);
+  }
+  size_t card_of(const Crowd& crowd, uint64_t pick) const {
+    return Random::below(crowd.deck.size(), mix64(key_, pick));
+  }
   BattleNumber battle_of(Slot slot) const { return live_[ranks_[slot]]; }
 
   const Scenario& scenario_;
+  Share share_;
+  Territory territory_;
   std::vector<PlannedBattle> plan_;
   std::vector<BattleNumber> by_close_;
   Odds battle_odds_;
   Random random_;
-  // Picks from crowds have a stream of their own, which can be read ahead.
+  // Picks from crowds and the actions' own draws have streams that can be read ahead.
   uint64_t key_;
   uint64_t picks_ = 0;
   std::priority_queue<Cursor> cursors_;
   // By slot, and 0 for an empty one.
   std::vector<Rank> ranks_;
+  // By slot: whether this part plays its latest viewer.
+  std::vector<bool> own_;
   Slot slots_used_ = 0;
   // By rank.
   std::vector<uint32_t> audiences_;

@@ -5,6 +5,7 @@
 
 #include "base/wire.h"
 #include "check/judge.h"
+#include "check/packing.h"
 #include "check/witness.h"
 #include "media/codec.h"
 #include "protocol/frame.h"
@@ -72,9 +73,22 @@ class Show : public testing::Test {
   // By way of the wire, as from another machine.
   check::Findings findings() {
     witness_.on_run_ended(now_, Code::ok, {});
-    check::Record merged;
-    merged.merge(check::decode_record(check::encode_record(recorder_.record())));
-    return check::judge(merged);
+    const auto judged = [](const check::Record& record) {
+      check::Record merged;
+      merged.merge(check::decode_record(check::encode_record(record)));
+      return check::judge(merged);
+    };
+    // Whatever a test has doctored must show in a pruned record too.
+    check::Record pruned = recorder_.record();
+    for (auto& [id, battle] : pruned.battles) check::prune_unshared(battle);
+    const check::Findings whole = judged(recorder_.record());
+    const check::Findings brief = judged(pruned);
+    EXPECT_EQ(brief.segments_watched, whole.segments_watched);
+    for (const check::Promise promise : check::kPromises) {
+      EXPECT_EQ(brief.scores[promise].violations > 0, whole.scores[promise].violations > 0)
+          << name_of(promise);
+    }
+    return whole;
   }
 
   // The keys of the broken promises.

@@ -21,9 +21,9 @@ const std::string kQuiet = R"(
 )";
 const std::string kNoVotes = "votes = {per_s = 0}\n";
 
-std::vector<Action> actions_of(const Scenario& scenario, std::optional<Kind> kind = {},
-                               Duration step = 100s) {
-  Schedule schedule(scenario);
+std::vector<Action> actions_of(const Scenario& scenario, std::optional<Kind> kind = {}, Duration step = 100s,
+                               Share share = {}) {
+  Schedule schedule(scenario, share);
   std::vector<Action> actions;
   for (Duration until{}; until < scenario.duration + step; until += step) {
     while (const auto action = schedule.next(until)) {
@@ -42,6 +42,45 @@ TEST(Schedule, ItIsTheSameHoweverSlowlyItIsRead) {
   EXPECT_NEAR(std::ranges::count(actions, Kind::vote_background, &Action::kind), 3000, 200);
   EXPECT_NEAR(std::ranges::count(actions, Kind::switch_background, &Action::kind), 1000, 120);
   EXPECT_NEAR(std::ranges::count(actions, Kind::arrive, &Action::kind), 1333, 140);
+}
+
+TEST(Schedule, ThePartsShareItEvenlyAndLeaveNothingOut) {
+  constexpr uint32_t kParts = 7;
+  const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.004);
+  std::vector<Action> whole = actions_of(scenario);
+  std::vector<Action> shared;
+  for (uint32_t part = 0; part < kParts; ++part) {
+    const std::vector<Action> own = actions_of(scenario, {}, 3ms, {part, kParts});
+    EXPECT_NEAR(std::ranges::count(own, Kind::vote_burst, &Action::kind), 120'000.0 / kParts, 2500);
+    std::set<Slot> present;
+    for (const Action& arrival : Schedule(scenario, {part, kParts}).starting_viewers())
+      present.insert(arrival.slot);
+    EXPECT_NEAR(present.size(), 32'000.0 / kParts, 300);
+    for (const Action& action : own) {
+      if (action.kind == Kind::arrive) present.insert(action.slot);
+      ASSERT_TRUE(action.kind == Kind::close || present.contains(action.slot));
+      action.kind == Kind::leave ? void(present.erase(action.slot)) : shared.push_back(action);
+    }
+  }
+  std::ranges::sort(whole, {}, &Action::draw);
+  std::ranges::sort(shared, {}, &Action::draw);
+  EXPECT_TRUE(shared == whole);
+}
+
+TEST(Territory, MostBattlesBelongToOnePartAloneButNoneThatAnEventNames) {
+  constexpr uint32_t kParts = 20;
+  const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.02);
+  std::set<Rank> unshared;
+  for (uint32_t part = 0; part < kParts; ++part) {
+    const Territory territory(scenario, {part, kParts});
+    for (Rank rank = 1; rank <= scenario.battles.count; ++rank) {
+      if (!territory.has_all(rank)) continue;
+      unshared.insert(rank);
+      for (uint64_t draw = 0; draw < 100; ++draw) ASSERT_TRUE(territory.has(rank, draw));
+    }
+  }
+  EXPECT_FALSE(unshared.contains(1));
+  EXPECT_GE(unshared.size(), scenario.battles.count - kParts);
 }
 
 TEST(Schedule, InAStormNobodyTapsTwiceUntilEverybodyHas) {
