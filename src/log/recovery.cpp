@@ -5,12 +5,23 @@
 namespace duelcast::raft {
 namespace {
 
+template <class Head>
+const Head& head_of(const Record& record, const std::string& name) {
+  if (const auto* head = std::get_if<Head>(&record.head)) return *head;
+  throw Refusal(Code::malformed, name + " has a record that does not belong in such a file");
+}
+
+StoredLog& log_of(Stored& stored, LogNumber log, const std::string& name) {
+  if (log < stored.logs.size()) return stored.logs[log];
+  throw Refusal(Code::malformed, fmt::format("{} names log {}, which its cell does not have", name, log));
+}
+
 // The records after the file's head.
 std::vector<Record> read_records(Stored& stored, const std::string& name, const Bytes& file) {
   auto [records, unreadable_bytes] = parse(name, file);
   if (unreadable_bytes > 0) stored.unreadable[name] = unreadable_bytes;
   if (records.empty()) return {};
-  const auto& head = std::get<FileHead>(records.front().head);
+  const auto& head = head_of<FileHead>(records.front(), name);
   if (stored.head.epoch != 0 && stored.head != head) {
     throw Refusal(Code::conflict,
                   fmt::format("{} is of cell {} in epoch {}, but other files are of cell {} in epoch {}",
@@ -25,8 +36,8 @@ std::vector<Record> read_records(Stored& stored, const std::string& name, const 
 void load_snapshot(Stored& stored, const std::string& name, const Bytes& file) {
   const std::vector<Record> records = read_records(stored, name, file);
   if (records.empty()) return;
-  const auto& head = std::get<SnapshotHead>(records.front().head);
-  StoredLog& log = stored.logs.at(head.log);
+  const auto& head = head_of<SnapshotHead>(records.front(), name);
+  StoredLog& log = log_of(stored, head.log, name);
   log.ballot = {head.term, false};
   if (records.size() != head.pieces + 1) return;
   log.snapshot = Snapshot{head.last};
@@ -45,13 +56,15 @@ void replay(Entries& entries, const EntryHead& head, const Bytes& data) {
 void load_wal(Stored& stored, uint64_t number, const Bytes& file) {
   stored.last_file = file;
   WalFile& summary = stored.files.emplace_back(WalFile{number, file.size()});
-  for (const Record& record : read_records(stored, wal_name(number), file)) {
+  const std::string name = wal_name(number);
+  for (const Record& record : read_records(stored, name, file)) {
     if (const auto* entry = std::get_if<EntryHead>(&record.head)) {
       summary.note(*entry);
-      replay(stored.logs.at(entry->log).entries, *entry, record.body);
+      replay(log_of(stored, entry->log, name).entries, *entry, record.body);
     } else {
-      const auto& [log, ballot] = std::get<BallotHead>(record.head);
-      stored.logs.at(log).ballot = std::max(stored.logs.at(log).ballot, ballot);
+      const auto& [log, ballot] = head_of<BallotHead>(record, name);
+      Ballot& newest = log_of(stored, log, name).ballot;
+      newest = std::max(newest, ballot);
     }
   }
 }

@@ -2,29 +2,20 @@
 #include <gtest/gtest.h>
 
 #include <boost/json/serialize.hpp>
-#include <fstream>
 
 #include "base/wire.h"
 #include "front/battle_json.h"
 #include "front/tokens.h"
+#include "fuzz/mutant_file.h"
 #include "load/scenario.h"
 #include "server/files.h"
 #include "server/fleet_plan.h"
 #include "support/fuzzer.h"
-#include "support/system.h"
 
 namespace duelcast::test {
 namespace {
 
 const BattleSpec kSpec{.hosts = {{"ana", "Aña", "r1"}, {"bo", "Bo", "r2"}}, .focuses = 0x83, .sizes = 6};
-
-std::filesystem::path file_with(const std::string& text, const TempFolder& folder) {
-  std::filesystem::path path = folder / "mutant.toml";
-  // Truncating would wait for the disk.
-  remove(path);
-  std::ofstream(path, std::ios::binary) << text;
-  return path;
-}
 
 TEST(Fuzz, BattleSpecs) {
   fuzz({serialize(spec_to_json(kSpec))}, 20'000, [](const std::string& input) {
