@@ -22,11 +22,12 @@ struct LaneState::Step {
   Box* box = nullptr;
 };
 
-// Among many battles, a vote misses the cache in the index, at its box and at its slot. Each pass over a few
-// dozen votes starts the loads of the next pass, so that they overlap. Unless flattened, g++ 12 drops
-// Abseil's prefetch.
+// Among many battles, a vote misses the cache in the index, at its box and at its bucket. Each pass over a
+// stretch of votes starts the loads of the next pass, and the last one loads the buckets of later votes while it
+// decides earlier ones. Unless flattened, g++ 12 drops Abseil's prefetch.
 [[gnu::flatten]] void LaneState::count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers) {
-  std::array<Step, 48> room;
+  constexpr size_t kAhead = 16;
+  std::array<Step, 192> room;
   Box* box = nullptr;
   for (BatchReader reader(batch); !reader.done();) {
     size_t count = 0;
@@ -43,8 +44,12 @@ struct LaneState::Step {
       }
       step.box = box;
     }
-    for (Step& step : steps) step.hash = step.box == nullptr ? 0 : step.box->ids.prepare(step.vote.id);
-    for (const Step& step : steps) answers.push_back(decide(step.box, step.vote, step.hash, full));
+    for (size_t i = 0; i < count + kAhead; ++i) {
+      if (i < count && steps[i].box != nullptr) steps[i].hash = steps[i].box->ids.prepare(steps[i].vote.id);
+      if (i < kAhead) continue;
+      const Step& step = steps[i - kAhead];
+      answers.push_back(decide(step.box, step.vote, step.hash, full));
+    }
   }
 }
 
