@@ -12,8 +12,8 @@ This came from the starting design, and no rival was built. The decisions below 
 
 A log step says only "cut battle 7 now, stale or not, these seats skip a chunk". Every replica derives the cut from its
 own copy of the queues and counts. Chunks and cuts wait for a 25 ms tick and share its entry. A chunk matters only at a
-cut, and cuts fall on ticks, so the wait delays no picture. A lane's counts enter the log just before their battle's
-cut, so a hot battle writes no more than a cold one.
+cut, and cuts fall on ticks, so the wait delays no picture. The lanes' counts wait for a tick too, and voters' answers wait for
+them: see [vote striping](vote-striping.md).
 
 Applying a cut with four 1 KB chunks took 2.4, 2.8 and 3.2 us in three runs (4,000 battles in one shard, no disk or
 network, a busy shared machine). At 80,000 cuts a second that extrapolates to a quarter of a core for each copy of the fleet's
@@ -45,7 +45,8 @@ is no drift and less than a period of backlog. A new leader takes its slots from
 never too early, so voting lasts at least `voting_s` of real time without any wall clock.
 
 Cutting at once proved wrong after a long outage: the whole-cluster simulation (seed 26) showed a first cut with the counts
-from before it. So after a gap of more than a period plus 1.2 s, that cut waits 100 to 600 ms for the lanes to report.
+from before it. That cut then waited for the lanes to report. The wait went when votes came to be acknowledged only after
+the stage has committed their counts.
 
 Only one cut of a battle is in the log at a time. If a commit takes longer than a period, the picture slows down.
 
@@ -80,6 +81,5 @@ trimmed, so the replay had stored the battle again. The tests now trim the log f
 - **Cut 0 comes at the creation, and cut 1 up to a period early.** That spreads battles that are created together.
 - **Voting closes between two cuts**, when its time is up, and not at the next index. The cut that would have closed it
   can then show the result, a period sooner. If the leader dies just then, that cut closes it.
-- **The wall clock decides two things.** One is when a stored result is old enough to drop. A clock that is days fast drops
-  results that many days early on its node. The other is whether a gap between cuts was an outage, so a step delays one
-  cut by the wait for counts.
+- **The wall clock decides one thing:** when a stored result is old enough to drop. A clock that is days fast drops
+  results that many days early on its node.

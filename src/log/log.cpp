@@ -122,6 +122,7 @@ void Log::note_admission() {
 
 bool Log::apply() {
   if (to_restore_) machine_.restore(*std::exchange(to_restore_, {}));
+  if (machine_.keep_restoring()) return true;
   const uint64_t limit = entries_.offset(applied_) + kApplyBytesPerTurn;
   while (applied_ < commit_ && entries_.offset(applied_) < limit) {
     const Entry& entry = entries_.at(++applied_);

@@ -32,6 +32,9 @@ class Machine {
   // state.
   virtual std::vector<Bytes> snapshot() = 0;
   virtual void restore(std::vector<Bytes> pieces) = 0;
+  // Does a few milliseconds of what `restore` has left undone, and says whether more is left. No entry is
+  // applied until none is.
+  virtual bool keep_restoring() { return false; }
   // What this member's own disk gets in place of `snapshot`.
   virtual Outline outline() { return {snapshot()}; }
   // About the size of a snapshot now, if the machine knows. One that is as large as the log is put off.

@@ -44,6 +44,7 @@ class Lane : public Machine {
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
   void restore(std::vector<Bytes> pieces) override { state_.restore(pieces); }
+  bool keep_restoring() override { return state_.keep_restoring(); }
   size_t state_bytes() const override { return state_.ids() * IdSet::kRecordBytes; }
   void on_lead() override;
   void on_follow() override;

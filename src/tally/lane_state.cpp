@@ -23,9 +23,10 @@ struct LaneState::Step {
 };
 
 // Among many battles, a vote misses the cache in the index, at its box and at its bucket. Each pass over a
-// stretch of votes starts the loads of the next pass, and the last one loads the buckets of later votes while it
-// decides earlier ones. Unless flattened, g++ 12 drops Abseil's prefetch.
+// stretch of votes starts the loads of the next pass, and the last one loads the buckets of later votes while
+// it decides earlier ones. Unless flattened, g++ 12 drops Abseil's prefetch.
 [[gnu::flatten]] void LaneState::count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers) {
+  finish_restoring();
   constexpr size_t kAhead = 16;
   std::array<Step, 192> room;
   Box* box = nullptr;
@@ -75,6 +76,7 @@ LaneState::Box* LaneState::box_for(const Poll& poll) {
 }
 
 void LaneState::obey(const LaneOrders& orders) {
+  finish_restoring();
   for (const Poll& poll : orders.seal) {
     if (Box* box = box_for(poll)) {
       box->status = std::max(box->status, Status::sealed);
@@ -157,7 +159,8 @@ struct LaneState::Saved {
   std::vector<Battle> battles;
 };
 
-std::vector<Bytes> LaneState::snapshot() const {
+std::vector<Bytes> LaneState::snapshot() {
+  finish_restoring();
   std::vector<Bytes> pieces(1);
   Saved saved{marks_};
   for (const auto& [poll, box] : boxes_) {
@@ -175,6 +178,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   index_.clear();
   marks_.clear();
   changed_.clear();
+  unrestored_.clear();
   ids_ = 0;
   wire::Reader reader(pieces.at(0));
   invariant(reader.get<uint8_t>() == Saved::kVersion, "this release can read the lane's snapshot");
@@ -184,10 +188,28 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     Box& box = *box_for(battle.poll);
     box.status = battle.status;
     box.points.assign(battle.points.begin(), battle.points.end());
-    for (uint64_t left = battle.pieces; left > 0; --left) box.ids.insert_records(pieces.at(next++).view());
-    ids_ += box.ids.size();
+    for (uint64_t left = battle.pieces; left > 0; --left) {
+      ids_ += unrestored_.emplace_back(&box, pieces.at(next++)).second.size() / IdSet::kRecordBytes;
+    }
   }
   marks_ = std::move(saved.marks);
+}
+
+bool LaneState::keep_restoring() {
+  for (size_t room = 30'000 * IdSet::kRecordBytes; room > 0 && !unrestored_.empty();) {
+    auto& [box, records] = unrestored_.front();
+    const std::string_view share = records.view().substr(0, room);
+    box->ids.insert_records(share);
+    room -= share.size();
+    records = records.slice(share.size());
+    if (records.empty()) unrestored_.pop_front();
+  }
+  return !unrestored_.empty();
+}
+
+void LaneState::finish_restoring() {
+  while (keep_restoring()) {
+  }
 }
 
 }  // namespace duelcast

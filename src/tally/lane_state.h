@@ -6,6 +6,7 @@
 
 #include <bit>
 #include <boost/container/small_vector.hpp>
+#include <deque>
 #include <map>
 
 #include "model/vote.h"
@@ -35,8 +36,11 @@ class LaneState {
   size_t ids() const { return ids_; }
   size_t polls() const { return boxes_.size(); }
 
-  std::vector<Bytes> snapshot() const;
+  std::vector<Bytes> snapshot();
+  // The counts are there at once. The IDs follow in shares, or all at once when a call needs them.
   void restore(const std::vector<Bytes>& pieces);
+  // Takes in one share, and says whether more are left.
+  bool keep_restoring();
 
  private:
   // It only moves forward. The numbers are stored.
@@ -66,6 +70,7 @@ class LaneState {
   // Makes the box if need be. Null if the battle is forgotten.
   Box* box_for(const Poll& poll);
   VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, bool full);
+  void finish_restoring();
   void note_change(Box& box);
   void drop_ids(Box& box);
   void forget_below(const Poll& mark);
@@ -75,6 +80,8 @@ class LaneState {
   std::map<Poll, Box, std::less<>, BlockAllocator<std::pair<const Poll, Box>>> boxes_;
   absl::flat_hash_map<Poll, Box*, PollHash> index_;
   absl::btree_map<LogId, uint64_t> marks_;
+  // ID records that their boxes have yet to take in.
+  std::deque<std::pair<Box*, Bytes>> unrestored_;
   size_t ids_ = 0;
   bool tracking_ = false;
   std::vector<Box*> changed_;

@@ -28,6 +28,17 @@ void await_settled(VoteRig& rig) {
   ASSERT_TRUE(rig.sim.run_until([&] { return settled(rig.sim, VoteRig::kCell); }, 30s));
 }
 
+TEST(Snapshots, WaitWhileTheyWouldBeAsLargeAsTheLog) {
+  VoteRig rig(kSnapshotsOften);
+  rig.keep_voting(200);
+  rig.sim.run_for(3s);
+  EXPECT_GT(rig.acknowledged * sizeof(VoteId), 4 * kSnapshotsOften.settings.log_snapshot_bytes);
+  EXPECT_FALSE(has_snapshot(rig.disks[rig.lane_leader()]));
+  rig.expect_exact_final();
+  rig.watcher->expire(rig.ballot);
+  EXPECT_TRUE(rig.sim.run_until([&] { return has_snapshot(rig.disks[rig.lane_leader()]); }, 1s));
+}
+
 TEST(Faults, ALateRetryCountsOnceForTheFirstChoice) {
   VoteRig rig(kSnapshotsOften);
   const VoteAnswer first_choice{Verdict::already_counted, 1};

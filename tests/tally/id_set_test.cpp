@@ -42,7 +42,7 @@ TEST(IdSet, FindsTheIdThatMakesItGrowWhereverItLands) {
   }
 }
 
-TEST(IdSet, StaysExactOnHugePages) {
+TEST(IdSet, StaysExactWhileItsPartsSplit) {
   constexpr uint64_t kIds = 800'000;
   IdSet set(2);
   for (uint64_t number = 0; number < kIds; ++number) {

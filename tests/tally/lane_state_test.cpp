@@ -146,5 +146,23 @@ TEST(LaneState, ASnapshotCarriesIdsSealsTombstonesAndMarks) {
   EXPECT_EQ(vote(copy, {kShard, 4}, 1000, 0).verdict, Verdict::counted);
 }
 
+TEST(LaneState, RestoresManyIdsInSharesAndHasTheirCountsAtOnce) {
+  constexpr uint64_t kIds = 100'000;
+  LaneState state(1);
+  for (uint64_t id = 0; id < kIds; ++id) vote(state, kPoll, id, 1);
+
+  LaneState copy(2);
+  copy.restore(state.snapshot());
+  EXPECT_EQ(reports(copy).at(0).points.at(1).free, kIds);
+  EXPECT_TRUE(copy.keep_restoring());
+  copy.restore(state.snapshot());
+  EXPECT_TRUE(copy.keep_restoring());
+  for (uint64_t id = kIds; id-- > 0;) {
+    ASSERT_EQ(vote(copy, kPoll, id, 0), (VoteAnswer{Verdict::already_counted, 1}));
+  }
+  EXPECT_FALSE(copy.keep_restoring());
+  EXPECT_EQ(copy.ids(), kIds);
+}
+
 }  // namespace
 }  // namespace duelcast

@@ -122,6 +122,23 @@ TEST(Overload, AFullLaneRefusesNewBatchesAndFinishesTheOld) {
   EXPECT_EQ(rig.vote(1, 0, 1).verdict, Verdict::counted);
 }
 
+TEST(Overload, AnEdgeOrALaneThatRefusesBulkVotesStillTakesSingleOnes) {
+  VoteRig rig({.logs = 1});
+  rig.sim.work_time = [](NodeId, Workers) { return 50ms; };
+  rig.cast(many_votes(0, 200'000));
+  rig.sim.run_for(20ms);
+  const auto refused_by_the_lane = rig.cast(many_votes(300'000, 2), 1);
+  const auto past_the_lane = rig.cast(many_votes(400'000, 1), 1);
+  rig.cast(many_votes(500'000, VoteRouter::kMaxWaitingBulkVotes - 200'000));
+  const auto refused_by_the_edge = rig.cast(many_votes(600'000, 2));
+  const auto past_the_edge = rig.cast(many_votes(700'000, 1));
+  rig.sim.run_for(1us);
+  EXPECT_EQ(*refused_by_the_edge, std::vector(2, VoteAnswer{Verdict::retry}));
+  EXPECT_EQ(rig.await(refused_by_the_lane).verdict, Verdict::retry);
+  EXPECT_EQ(rig.await(past_the_lane).verdict, Verdict::counted);
+  EXPECT_EQ(rig.await(past_the_edge).verdict, Verdict::counted);
+}
+
 TEST(Overload, ANodeOutOfRoomForIdsTakesVotesAgainOnceABattleExpires) {
   VoteRig rig({.settings = {.tally_vote_ids = 100}});
   rig.await(rig.cast(many_votes(0, 150)));
