@@ -36,7 +36,9 @@ int fail(const std::exception& error, int status) {
 }
 
 int run(int argc, char** argv) {
+  // Both then come as errors of the write.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("duelcast"));
   spdlog::cfg::load_env_levels();
 

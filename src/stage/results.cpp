@@ -14,13 +14,12 @@ constexpr uint64_t kStoreFormat = 1;
 
 constexpr const char* kSchema = R"(
   PRAGMA journal_mode = WAL;
-  PRAGMA synchronous = FULL;
   BEGIN;
-  CREATE TABLE IF NOT EXISTS results (
+  CREATE TABLE results (
     id BLOB PRIMARY KEY, shard BLOB, sequence INT, kept_from INT, battle BLOB, checksum INT);
-  CREATE INDEX IF NOT EXISTS results_by_sequence ON results (shard, sequence);
-  CREATE INDEX IF NOT EXISTS results_by_age ON results (kept_from);
-  CREATE TABLE IF NOT EXISTS marks (shard BLOB PRIMARY KEY, sequence INT);
+  CREATE INDEX results_by_sequence ON results (shard, sequence);
+  CREATE INDEX results_by_age ON results (kept_from);
+  CREATE TABLE marks (shard BLOB PRIMARY KEY, sequence INT);
 )";
 
 void check(sqlite3* database, int status) {
@@ -89,11 +88,15 @@ ResultStore::ResultStore(const std::string& path) : database_(nullptr, sqlite3_c
   const int status = sqlite3_open(path.c_str(), &database);
   database_.reset(database);
   check(database, status);
-  if (const uint64_t format = format_of(database); format > kStoreFormat) {
+  execute(database, "PRAGMA synchronous = FULL");
+  const uint64_t format = format_of(database);
+  if (format > kStoreFormat) {
     throw std::runtime_error(
         absl::StrCat(path, " has format ", format, ", and this build reads ", kStoreFormat));
   }
-  execute(database, absl::StrCat(kSchema, "PRAGMA user_version = ", kStoreFormat, "; COMMIT;"));
+  // An existing store is opened without a write, so that a node can start on a full disk.
+  if (format == 0)
+    execute(database, absl::StrCat(kSchema, "PRAGMA user_version = ", kStoreFormat, "; COMMIT;"));
 }
 
 ResultStore ResultStore::copy() const {
