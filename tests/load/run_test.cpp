@@ -1,4 +1,5 @@
 // Short runs on real processes. They assert the promises, and nothing about speed.
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -70,6 +71,20 @@ TEST_F(LoadRun, EveryKindOfFaultKeepsThePromises) {
   EXPECT_EQ(report.at("faults").as_array().size(), 3);
   EXPECT_TRUE(report.at("incidents").as_object().contains("viewer lost its connection: the edge is silent"));
 }
+
+class ShippedFaults : public LoadRun, public testing::WithParamInterface<const char*> {};
+
+TEST_P(ShippedFaults, KeepThePromises) {
+  std::filesystem::copy(fmt::format("{}/scenarios/faults/{}.toml", DUELCAST_SOURCE_DIR, GetParam()),
+                        folder_ / "test.toml");
+  EXPECT_FALSE(expect_promises_kept("--local").at("faults").as_array().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenario, ShippedFaults,
+                         testing::Values("blackout", "no-tally-majority", "lost-disks"),
+                         [](const auto& info) {
+                           return absl::StrReplaceAll(info.param, {{"-", "_"}});
+                         });
 
 TEST_F(LoadRun, PartsThatNeverTalkMergeIntoOneReport) {
   write_scenario(R"({kind = "end", at_s = 3})");

@@ -92,6 +92,18 @@ TEST_P(Partitions, TheBarStaysFreshWhileALeaderCannotSendOrHearSomeOfTheOthers) 
   }
 }
 
+// With its jitter, the delay falls by up to the 200 ms that the pacer allows for.
+TEST_P(Partitions, AViewersLinkThatClearsAtOnceStaysUnderTheBitrateCap) {
+  start();
+  Line& line = viewers[0]->line();
+  for (int round = 0; round < 3; ++round) {
+    line.latency = 160ms;
+    cluster->run_for(cluster->sim().between(500ms, 3s));
+    line.latency = 5ms;
+    cluster->run_for(10s);
+  }
+}
+
 TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
   start();
   const std::array sleepers = {leader_of(Role::stage), lane_leader(), cluster->busiest(Role::mixer, battle)};
