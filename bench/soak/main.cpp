@@ -52,8 +52,8 @@ History play(size_t duration_s, std::ostream& table) {
   for (size_t second = 0; second < duration_s && running(load); ++second) {
     std::this_thread::sleep_until(start + std::chrono::seconds(second));
     for (const Sample& sample : sample_nodes(load.pid())) {
-      table << fmt::format("{},{},{},{:.2f}", second, sample.node, sample.pid, fmt::join(sample.held, ","))
-            << std::endl;
+      table << fmt::format("{},{},{},{:.2f}\n", second, sample.node, sample.pid, fmt::join(sample.held, ","))
+            << std::flush;
       if (second >= kWarmUpS) history[sample.node].push_back(sample);
     }
   }

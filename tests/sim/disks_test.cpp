@@ -123,8 +123,11 @@ TEST_P(Disks, EveryNodeLosesPowerInAFinaleAndTheSameSegmentsAndAnExactFinalFollo
   vote_gap = 15ms;
   for (const Duration since_close : {-300ms, 2ms, 5ms, 20ms, 400ms}) {
     if (cluster) TearDown();
-    start(GetParam() % 2 == 0 ? kSmallCluster : with_frequent_snapshots());
-    cluster->run_for(2s);
+    // A stage saves a snapshot only once its cuts have left the window.
+    const bool from_snapshots = GetParam() % 2 == 0;
+    start(from_snapshots ? with_frequent_snapshots() : kSmallCluster);
+    cluster->run_for(from_snapshots ? 35s : 2s);
+    EXPECT_EQ(metric(leader_of(Role::stage), "log_snapshots_saved_total") > 0, from_snapshots);
     cluster->sim().after(300ms, [this] { cluster->begin_command(battle, command::Close{}); });
     cluster->run_for(300ms + since_close);
     const Segment seen = viewers[0]->segments.back();
