@@ -14,7 +14,7 @@ constexpr Duration kLeastWait = 30ms;
 constexpr Duration kLongestWait = 200ms;
 constexpr Duration kSocketPoll = 20ms;
 // Slots lie on a grid, so that one wake-up serves many viewers.
-using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 200>>;
+using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 100>>;
 
 bool is_auto(Layout layout) { return (layout.size & protocol::kAutoSize) != 0; }
 
@@ -46,7 +46,7 @@ Focus own_room_focus(const Battle& battle, const Grant& grant, Size size) {
 }  // namespace
 
 void Run::Feed::on_change() {
-  // A run that has its next segment in hand needs no news, unless it is about a switch.
+  // A run that knows when it sends next needs no news, unless it is about a switch.
   if (run_.next_send_ == kNever || this == &run_.target_) run_.wake_.set_soon();
 }
 
@@ -198,9 +198,10 @@ Time Run::wait_for_target(const delivery::Stored& old) const {
 Time Run::try_send(Time now, Index index) {
   const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr;
   const delivery::Stored* segment = wanted != nullptr ? wanted : current_.stream()->get(index);
+  // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
+  if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
   // The answers of the run before must go first.
-  if (segment == nullptr || (!started_ && outlet_.has_messages()))
-    return segment == nullptr ? kNever : now + kSocketPoll;
+  if (!started_ && outlet_.has_messages()) return now + kSocketPoll;
 
   std::string prefix;
   if (!started_) prefix += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});

@@ -30,7 +30,7 @@ class Run {
   bool over() const { return over_; }
   bool started() const { return started_; }
   Time joined_at() const { return joined_at_; }
-  // When the next segment is to go, if it is in hand.
+  // When the next segment is to go, or kNever if it is overdue.
   Time next_send() const { return next_send_; }
   // The longest silence that the viewer expects.
   Duration hold_after() const;
@@ -73,13 +73,14 @@ class Run {
   protocol::Join join_;
   Time joined_at_;
   Battles::Held battle_;
-  Feed current_{*this};
   // The layout of an open tap, or of a step of the automatic size.
   Feed target_{*this};
   std::optional<Tap> tap_;
+  // These three are together, as each new segment has them read for all its viewers.
+  Feed current_{*this};
   std::optional<Index> next_;
-  Time slot_;
   Time next_send_ = kNever;
+  Time slot_;
   // When a player with the usual buffer runs out, if the next segment has not come.
   Time needed_at_;
   Time held_up_since_ = kNever;

@@ -1,6 +1,19 @@
 #include "node/node.h"
 
 namespace duelcast {
+namespace {
+
+// A timer lies at the start of its owner, such as a viewer, which has left the cache since its last turn.
+void prefetch_owner(const Timer& timer) {
+  constexpr uintptr_t kLine = 64;
+  constexpr uintptr_t kOwnerBytes = 10 * kLine;
+  const auto start = reinterpret_cast<uintptr_t>(&timer) - kLine / 2;
+  for (uintptr_t line = start; line <= start + kOwnerBytes; line += kLine) {
+    __builtin_prefetch(reinterpret_cast<const void*>(line), 1);  // NOLINT(performance-no-int-to-ptr)
+  }
+}
+
+}  // namespace
 
 void Timer::set(Time when) {
   unlink();
@@ -34,8 +47,10 @@ Time Node::next_timer() {
 Time Node::run_timers() {
   const Time start = now();
   while (next_timer() <= start) {
-    Timer& timer = timers_.begin()->second.front();
+    auto& due = timers_.begin()->second;
+    Timer& timer = due.front();
     timer.unlink();
+    if (!due.empty()) prefetch_owner(due.front());
     timer.fire_();
   }
   return next_timer();
