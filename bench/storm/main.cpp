@@ -10,7 +10,7 @@ constexpr std::array kStorms = {std::tuple("leader", 5500ms, 9000ms), std::tuple
 
 void measure(Report& report, const std::string& prefix, const std::string& scale) {
   Play play(read_scenario_file("bench/storm/storm.toml"),
-            {"--scale", scale, "--edges", "16", "--relays", "3", "--mixers", "2"});
+            {"--scale", scale, "--edges", "16", "--relays", "3", "--mixers", "2", "--parts", "16"});
   for (const auto& [name, from, to] : kStorms) {
     const double requests = play.usage_between(from, to).origin_requests;
     report[prefix + "origin_requests_" + name] = requests;

@@ -8,6 +8,7 @@ namespace duelcast::delivery {
 namespace {
 
 constexpr size_t kDirectEdges = 2;
+constexpr size_t kWideEdges = 8;
 constexpr size_t kRelayChoices = 2;
 constexpr size_t kHomeMixers = 2;
 constexpr size_t kSpillMixers = kMostChoices - kRelayChoices - kHomeMixers;
@@ -22,7 +23,8 @@ std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& batt
   return fleet.rank(role, key_of(battle), count);
 }
 
-std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition) {
+std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition,
+                                     size_t width) {
   const uint64_t key = mix64(key_of(rendition.battle), rendition.layout.number() + 1);
   std::vector<NodeId> choices;
   const auto add = [&](const std::vector<NodeId>& nodes) {
@@ -31,7 +33,8 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
     }
   };
   if (self.role == Role::edge &&
-      std::ranges::count(rank_for(fleet, Role::edge, rendition.battle, kDirectEdges), self.id()) == 0) {
+      (width >= kWideEdges ||
+       std::ranges::count(rank_for(fleet, Role::edge, rendition.battle, kDirectEdges), self.id()) == 0)) {
     const size_t groups = 1 + fleet.with_role(Role::edge).size() / kRelayFanOut;
     add(fleet.rank(Role::relay, mix64(key, static_cast<uint32_t>(self.id()) % groups), kRelayChoices));
   }

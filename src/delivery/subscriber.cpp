@@ -27,7 +27,9 @@ class Subscriber::RemoteStream : public Stream {
   }
 
   NodeId upstream() const { return upstream_; }
-  void find_choices() { choices_ = upstream_choices(node_.fleet(), node_.self(), rendition()); }
+  void find_choices() {
+    choices_ = upstream_choices(node_.fleet(), node_.self(), rendition(), owner_.width_(rendition().battle));
+  }
 
   // Starts again from the best healthy choice.
   void restart(bool subscribed) {
@@ -172,8 +174,9 @@ void Subscriber::route() {
   });
 }
 
-Subscriber::Subscriber(Node& node)
+Subscriber::Subscriber(Node& node, Width width)
     : Part(node),
+      width_(std::move(width)),
       moves_(node.metrics().counter("upstream_moves_total", "Subscriptions moved off a late or failed node")),
       streams_(node, [this](const Rendition& rendition) {
         return std::make_unique<RemoteStream>(*this, rendition);

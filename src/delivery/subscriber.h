@@ -8,7 +8,11 @@ namespace duelcast::delivery {
 // has the same bytes, so it moves to the next choice whenever the present one refuses, fails or is late.
 class Subscriber : public Part {
  public:
-  explicit Subscriber(Node& node);
+  // Over how many edges a battle is spread, as far as this node can tell.
+  using Width = std::function<size_t(const BattleId&)>;
+
+  explicit Subscriber(
+      Node& node, Width width = [](const BattleId& /*battle*/) { return 1; });
 
   Streams& streams() { return streams_; }
 
@@ -26,6 +30,7 @@ class Subscriber : public Part {
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
+  Width width_;
   Time full_since_;
   Time last_full_;
   absl::flat_hash_map<NodeId, Time> last_heard_;

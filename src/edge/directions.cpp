@@ -26,12 +26,20 @@ double Directions::recent(const Askers& askers) const {
   return askers.count * std::exp(-to_seconds(node_.now() - askers.counted) / to_seconds(kMemory));
 }
 
+size_t Directions::width_of(const BattleId& battle) const {
+  const auto found = askers_.find(battle);
+  const size_t edges = node_.fleet().with_role(Role::edge).size();
+  const double audience = found == askers_.end() ? 0 : recent(found->second) * static_cast<double>(edges);
+  return std::min(
+      edges, static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U))));
+}
+
 std::vector<std::string> Directions::edges_for(const BattleId& battle) {
   const Fleet& fleet = node_.fleet();
   const size_t edges = fleet.with_role(Role::edge).size();
   if (askers_.size() >= kMaxBattles) askers_.clear();
+  size_t width = width_of(battle);
   Askers& askers = askers_[battle];
-  const double audience = recent(askers) * static_cast<double>(edges);
   askers = {recent(askers) + 1, node_.now()};
   sweep_.set_by(node_.now() + kMemory / 4);
 
@@ -44,7 +52,6 @@ std::vector<std::string> Directions::edges_for(const BattleId& battle) {
   const size_t roomy = ranked.size() - others.size();
   // Each further choice comes from a set twice as wide, and the last from all the edges.
   std::vector<std::string> urls;
-  auto width = static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U)));
   for (size_t place = 0; place < std::min(kChoices, ranked.size()); ++place, width *= 2) {
     width = place + 1 == kChoices ? roomy : std::min(width, roomy);
     if (width > place) std::swap(ranked[place], ranked[place + node_.world().random() % (width - place)]);

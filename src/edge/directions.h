@@ -15,6 +15,8 @@ class Directions {
   Directions(Node& node, std::function<double()> own_load);
 
   std::vector<std::string> edges_for(const BattleId& battle);
+  // Over how many edges the battle's audience should be spread.
+  size_t width_of(const BattleId& battle) const;
 
  private:
   struct Askers {

@@ -22,7 +22,8 @@ struct Edge::Parts {
   Voting voting{node, leaders, battles};
   BulkVotes bulk{node, voting};
   FeedForwarder feeds{node, leaders};
-  delivery::Subscriber subscriber{node};
+  delivery::Subscriber subscriber{node,
+                                  [this](const BattleId& battle) { return directions.width_of(battle); }};
   Fetches fetches{node, battles, subscriber.streams()};
   Audience audience{node, battles, voting, subscriber.streams()};
   Directions directions{node, [this] { return audience.load(); }};
