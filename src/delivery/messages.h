@@ -44,6 +44,10 @@ struct Fetch {
   Rendition rendition;
   Index index = 0;
 };
+// Sent when a segment is late, and answered at once. It tells a busy upstream from a dead one.
+struct Ping {
+  static constexpr uint16_t kType = 403;
+};
 
 // Segments from `from` on will come unasked.
 struct Subscribed {
@@ -60,6 +64,9 @@ struct Deliver {
   NodeId mixer = NodeId::none;
   // With its WebSocket framing, so that no later tier copies it.
   Bytes frame;
+};
+struct Pong {
+  static constexpr uint16_t kType = 413;
 };
 // Without an index it ends the subscription. With one, that index and all before it are out of the window.
 struct Refuse {

@@ -55,6 +55,7 @@ Publisher::Publisher(Node& node, Streams& streams, std::function<void()> request
     : Part(node), streams_(streams), requested_(std::move(requested)) {
   node.on<Subscribe>([this](NodeId from, const Subscribe& message) { on_subscribe(from, message); });
   node.on<Fetch>([this](NodeId from, const Fetch& message) { on_fetch(from, message); });
+  node.on<Ping>([this](NodeId from, Ping /*ping*/) { node_.send(from, Pong{}); });
   node.on<Unsubscribe>([this](NodeId from, const Unsubscribe& message) {
     subscriptions_.erase(Key{from, message.rendition});
   });

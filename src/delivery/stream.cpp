@@ -116,11 +116,12 @@ void Stream::add(Reader& reader) {
   }
 }
 
-// An unread stream costs nothing until its next segment is mixed, so it lingers until shortly before that.
+// An unread stream costs nothing until its next segment is mixed, so it lingers for a part of the period. A
+// segment that waited in a burst came late, so the next cut may be well under a period away.
 void Stream::remove(Reader& reader) {
   readers_.erase(readers_.iterator_to(reader));
   if (!readers_.empty() || !started_) return;
-  timer_.set(head_ ? head_moved_ + head_->segment_ms * 1ms * 3 / 4 : node_.now());
+  timer_.set(head_ ? head_moved_ + head_->segment_ms * 1ms / 2 : node_.now());
 }
 
 void Stream::begin() {

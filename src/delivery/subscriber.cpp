@@ -10,7 +10,10 @@ namespace {
 
 // A player holds 300 ms, so leaving a silent upstream this soon hides its death.
 constexpr Duration kLate = 120ms;
-constexpr Duration kQuiet = 100ms;
+// The last part of that is the upstream's time to answer a ping.
+constexpr Duration kPingTime = 60ms;
+// Streams that are late together share a ping.
+constexpr Duration kPingShared = 20ms;
 // An upstream that still talks is more likely waiting for the stage, and gets longer.
 constexpr Duration kPatience = 700ms;
 constexpr Duration kRememberRefusal = 300ms;
@@ -119,19 +122,28 @@ class Subscriber::RemoteStream : public Stream {
     if (position_ >= choices_.size()) return deadline_.set_soon();
     upstream_ = choices_[position_];
     node_.send(upstream_, Subscribe{rendition(), demand_});
-    deadline_.set_in(hurried_ ? kPatience : kLate);
+    await(hurried_ ? kPatience : kLate);
   }
 
   void expect_next() {
     if (upstream_ == NodeId::none) return;
-    deadline_.set(head()->last ? kNever : node_.now() + head()->segment_ms * 1ms + kLate);
+    head()->last ? deadline_.cancel() : await(head()->segment_ms * 1ms + kLate);
     waited_ = false;
+  }
+
+  void await(Duration limit) {
+    pinged_at_ = kNever;
+    deadline_.set_in(limit - kPingTime);
   }
 
   void on_deadline() {
     if (upstream_ == NodeId::none)
       return met_full_ ? give_up(Code::overloaded, owner_.note_all_full()) : give_up(Code::unavailable);
-    const bool quiet = node_.now() - owner_.last_heard_[upstream_] >= kQuiet;
+    if (pinged_at_ == kNever) {
+      pinged_at_ = owner_.ping(upstream_);
+      return deadline_.set_in(kPingTime);
+    }
+    const bool quiet = owner_.contacts_[upstream_].heard <= pinged_at_;
     if (!quiet && !hurried_ && !std::exchange(waited_, true)) return deadline_.set_in(kPatience - kLate);
     size_t position = next_healthy(position_ + 1);
     if (position >= choices_.size()) position = next_healthy(0);
@@ -155,6 +167,7 @@ class Subscriber::RemoteStream : public Stream {
   // The best healthy choice when the walk began. When that changes, the stream goes back to it.
   NodeId home_ = NodeId::none;
   Time settled_at_;
+  Time pinged_at_ = kNever;
   Demand demand_;
   bool met_full_ = false;
   // The choices that have had no room at all in this walk.
@@ -168,7 +181,7 @@ class Subscriber::RemoteStream : public Stream {
 template <class Message>
 void Subscriber::route() {
   node_.on<Message>([this](NodeId from, const Message& message) {
-    last_heard_[from] = node_.now();
+    contacts_[from].heard = node_.now();
     if (Stream* stream = streams_.find(message.rendition))
       static_cast<RemoteStream*>(stream)->handle(from, message);
   });
@@ -184,6 +197,14 @@ Subscriber::Subscriber(Node& node, Width width)
   route<Subscribed>();
   route<Deliver>();
   route<Refuse>();
+  node.on<Pong>([this](NodeId from, Pong /*pong*/) { contacts_[from].heard = node_.now(); });
+}
+
+Time Subscriber::ping(NodeId peer) {
+  Time& pinged = contacts_[peer].pinged;
+  if (node_.now() - pinged < kPingShared) return pinged;
+  node_.send(peer, Ping{});
+  return pinged = node_.now();
 }
 
 // The longer the mixers have been full, the less likely a retry is to find room.

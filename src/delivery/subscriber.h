@@ -22,18 +22,24 @@ class Subscriber : public Part {
 
  private:
   class RemoteStream;
+  struct Contact {
+    Time heard;
+    Time pinged;
+  };
 
   template <class Message>
   void route();
   void leave(NodeId peer, bool subscribed);
 
+  // Returns the time of the ping, which may have gone a moment ago.
+  Time ping(NodeId peer);
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
   Width width_;
   Time full_since_;
   Time last_full_;
-  absl::flat_hash_map<NodeId, Time> last_heard_;
+  absl::flat_hash_map<NodeId, Contact> contacts_;
   uint64_t& moves_;
   Streams streams_;
 };

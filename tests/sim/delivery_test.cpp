@@ -229,6 +229,54 @@ TEST_F(Delivery, ABattleThatOutgrowsOneMixerSpillsToTheOthers) {
   }
 }
 
+TEST_F(Delivery, ARenditionStaysWithAMixerThatIsSlowButAlive) {
+  start();
+  crowd(3);
+  const double moves = growth(Role::edge, "upstream_moves_total", [&] {
+    cluster->sim().work_time = [](NodeId, Workers workers) {
+      return workers == Workers::mixing ? 200ms : 1ms;
+    };
+    cluster->run_for(3s);
+  });
+  EXPECT_EQ(moves, 0);
+  EXPECT_EQ(total(Role::mixer, "renditions"), 1);
+}
+
+TEST_F(Delivery, FullMixersAreAskedLessAndLess) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.rung_bits_per_s = {10'000, 10'000, 10'000, 10'000};
+  spec.media.mix_cpu_us = 500'000;
+  start({.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, spec);
+  cluster->sim().work_time = [](NodeId, Workers workers) { return workers == Workers::mixing ? 250ms : 1ms; };
+  cluster->join(battle, {seat_focus(0), 0});
+  SimViewer& viewer = cluster->join(battle, {seat_focus(1), 0});
+  const auto declines_in_five_seconds = [&] {
+    return growth(Role::mixer, "renditions_declined_total", [&] {
+      for (int tap = 0; tap < 25; ++tap, cluster->run_for(200ms)) viewer.switch_to({seat_focus(2), 0});
+    });
+  };
+  declines_in_five_seconds();
+  // Each walk asks each mixer once, and one starts every two seconds.
+  EXPECT_LE(declines_in_five_seconds(), 2 * 3);
+  EXPECT_THAT(viewer.switches, testing::Each(Code::overloaded));
+}
+
+TEST_F(Delivery, AnEdgeThatRunsLateTakesNoMoreViewersUntilItHasCaughtUp) {
+  start({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1});
+  crowd(260);
+  SimViewer* late_comer = nullptr;
+  for (int stall = 0; stall < 20; ++stall) {
+    cluster->sim().pause(node_id("edge0"), true);
+    if (stall == 10) (late_comer = &cluster->add_viewer())->join(battle, {});
+    cluster->run_for(90ms);
+    cluster->sim().pause(node_id("edge0"), false);
+    cluster->run_for(10ms);
+  }
+  EXPECT_EQ(total(Role::edge, "viewers"), 260);
+  EXPECT_GT(total(Role::edge, R"(joins_total{outcome="refused"})"), 0);
+  cluster->await("the refused viewer's join", [&] { return !late_comer->segments.empty(); });
+}
+
 TEST_F(Delivery, FieldCaseAStormMeetsAFrozenMixer) {
   start({.edges = 20, .relays = 2, .mixers = 3, .stage_cells = 1, .tally_cells = 1});
   const auto people = crowd(100);
