@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 512;
 constexpr size_t kMaxAnswers = 512;
+constexpr Duration kPromptDeparture = 150ms;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
@@ -33,7 +34,9 @@ bool Outlet::congested(Time now) {
   const Flight flight = socket_.flight();
   const bool was_held_up = std::exchange(held_up_, flight.unsent > since_segment_);
   if (held_up_) return true;
-  if (std::exchange(resends_, flight.resends) == flight.resends && !was_held_up) return false;
+  const bool resent = std::exchange(resends_, flight.resends) != flight.resends;
+  const bool left_late = now - flight.since_departure > last_write_ + kPromptDeparture;
+  if (!was_held_up && !resent && !left_late) return false;
   pacer_.delivered_late(now - flight.since_delivery);
   return pacer_.segment_time(0) > now;
 }
@@ -67,7 +70,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   frames += prefix;
   socket_.send(frames, &segment);
   since_segment_ = 0;
-  last_beat_ = now;
+  last_beat_ = last_write_ = now;
 }
 
 void Outlet::hold(Time now) {
@@ -81,6 +84,7 @@ Time Outlet::flush(Time now) {
   if (!frames.empty()) {
     socket_.send(frames);
     since_segment_ += frames.size();
+    last_write_ = now;
   }
   return more;
 }

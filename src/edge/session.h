@@ -22,6 +22,8 @@ struct Flight {
   uint32_t resends = 0;
   // How long ago the last delivered bytes would have been sent, had nothing held them up.
   Duration since_delivery{};
+  // How long ago bytes last left this machine, which congestion control can put off.
+  Duration since_departure = 1h;
 };
 
 // A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.
