@@ -1,14 +1,33 @@
 # With DUELCAST_UNITY, a folder's files compile as one, so the libraries' templates are read and instantiated
-# once for each folder. Names in the anonymous namespaces of one folder must therefore differ.
+# once for each folder. Files that define the same name, as their anonymous namespaces allow, are kept apart.
+
+# The names that unindented lines define.
+function(names_defined_in source result)
+  file(READ ${source} text)
+  string(REPLACE "\nnamespace " "\n " text "${text}")
+  string(REGEX MATCHALL "\n[A-Za-z][^]\n;=({[]*[ *&][A-Za-z0-9_]+( [=:{]|[({])" lines "${text}")
+  list(TRANSFORM lines REPLACE ".*[ *&]([A-Za-z0-9_]+)( [=:{]|[({])$" "\\1")
+  set(${result} ${lines} PARENT_SCOPE)
+endfunction()
+
 function(compile_by_folder target)
-  set_target_properties(${target} PROPERTIES UNITY_BUILD ${DUELCAST_UNITY} UNITY_BUILD_MODE GROUP)
+  if(NOT DUELCAST_UNITY)
+    return()
+  endif()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
   # g++ takes every included file for a header, where this warning would be right.
-  target_compile_options(${target} PRIVATE $<$<BOOL:${DUELCAST_UNITY}>:-Wno-subobject-linkage>)
+  target_compile_options(${target} PRIVATE -Wno-subobject-linkage)
   get_target_property(sources ${target} SOURCES)
   foreach(source ${sources})
     cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE path)
     cmake_path(GET path PARENT_PATH folder)
     string(MAKE_C_IDENTIFIER ${folder} group)
+    names_defined_in(${source} names)
+    list(JOIN names "|" any_name)
+    while(names AND ";${names_of_${group}};" MATCHES ";(${any_name});")
+      string(APPEND group _)
+    endwhile()
+    list(APPEND names_of_${group} ${names})
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
   endforeach()
 endfunction()
