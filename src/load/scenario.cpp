@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "media/codec.h"
-#include "server/files.h"
 #include "server/toml_reader.h"
 
 namespace duelcast::load {
@@ -176,9 +175,9 @@ Scenario read_scenario(const std::filesystem::path& file, double scale) {
   if (std::isnan(scale) || scale <= 0 || scale > 1) {
     throw Refusal(Code::malformed, fmt::format("the scale must be above 0 and at most 1, not {}", scale));
   }
-  Scenario scenario{.hash = hash64(read_whole_file(file), std::bit_cast<uint64_t>(scale)),
-                    .media = {.fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}}};
+  Scenario scenario{.media = {.fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}}};
   TomlReader::read_file(file, [&](TomlReader& root) {
+    scenario.hash = hash64(root.canonical_text(), std::bit_cast<uint64_t>(scale));
     using Limits = std::numeric_limits<int64_t>;
     scenario.seed = root.integer("seed", Limits::min(), Limits::max(), 1);
     read_time(root, "duration_s", scenario.duration, kShortestS);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "base/error.h"
 #include "server/files.h"
 
@@ -38,6 +40,12 @@ toml::table parse(const std::filesystem::path& path) {
 void TomlReader::read_file(const std::filesystem::path& path, const Visit& visit) {
   const toml::table table = parse(path);
   TomlReader(table, path, "").read(visit);
+}
+
+std::string TomlReader::canonical_text() const {
+  std::ostringstream text;
+  text << toml::json_formatter(table_);
+  return text.str();
 }
 
 void TomlReader::read(const Visit& visit) {

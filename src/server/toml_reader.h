@@ -16,6 +16,8 @@ class TomlReader {
   // A key that `visit` does not ask for is an error, here and in the tables below.
   static void read_file(const std::filesystem::path& path, const Visit& visit);
 
+  // The same for every way to lay out and save the same keys and values.
+  std::string canonical_text() const;
   bool has(std::string_view key) const { return table_.contains(key); }
   // Without a fallback, the key is required.
   std::string text(std::string_view key, std::optional<std::string> fallback = {});

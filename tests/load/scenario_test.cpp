@@ -48,6 +48,9 @@ TEST(Scenario, AFileSavedOnWindowsReadsTheSame) {
   const Scenario scenario = scenario_of("\xef\xbb\xbfseed = 7\r\n[votes]\r\ntimeout_ms = 250\r\n");
   EXPECT_EQ(scenario.seed, 7);
   EXPECT_EQ(scenario.votes.timeout, 250ms);
+  // Or else a merge would refuse the parts that read the other copy.
+  EXPECT_EQ(scenario.hash, scenario_of("seed = 7\nvotes = {timeout_ms = 250} # the same").hash);
+  EXPECT_NE(scenario.hash, scenario_of("seed = 7\nvotes = {timeout_ms = 251}").hash);
 }
 
 TEST(Scenario, ABadFileIsRefusedWithItsLineAndKey) {
