@@ -1,6 +1,7 @@
 // What the clients and the load generator read: an edge's HTTP answers, and the files of a run.
 #include <gtest/gtest.h>
 
+#include "check/packing.h"
 #include "client/net/upgrade.h"
 #include "fuzz/mutant_file.h"
 #include "load/part_record.h"
@@ -60,9 +61,13 @@ TEST(Fuzz, LoadRecords) {
   sample.usage.emplace();
   const TempFolder folder;
   sample.save(folder / "sample");
-  fuzz({read_whole_file(folder / "sample")}, 5000, [&](const std::string& input) {
+  fuzz({read_whole_file(folder / "sample")}, 2000, [&](const std::string& input) {
+    EXPECT_EQ(load::PartRecord::load(file_with(input, folder)).incidents, sample.incidents);
+  });
+  // The file's checksum keeps mutants from this part.
+  fuzz({check::encode_record(sample.record)}, 10'000, [&](const std::string& input) {
     check::Record merged = sample.record;
-    merged.merge(load::PartRecord::load(file_with(input, folder)).record);
+    merged.merge(check::decode_record(input));
     EXPECT_TRUE(merged.battles.contains({}));
   });
 }
