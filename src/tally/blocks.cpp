@@ -23,7 +23,7 @@ constexpr size_t kPagesAhead = 16;
 class Pool {
  public:
   void* take(size_t bytes) {
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     std::vector<void*>& released = released_of(bytes);
     if (!released.empty()) {
       void* block = released.back();
@@ -38,7 +38,7 @@ class Pool {
   }
 
   void release(void* block, size_t bytes) {
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     released_of(bytes).push_back(block);
   }
 

@@ -39,7 +39,8 @@ struct LaneState::Step {
     }
     const std::span steps(room.data(), count);
     for (Step& step : steps) {
-      if (step.new_poll && (box = box_for(step.poll)) != nullptr) {
+      if (step.new_poll) box = box_for(step.poll);
+      if (step.new_poll && box != nullptr) {
         __builtin_prefetch(box, 1);
         __builtin_prefetch(&box->ids, 1);
       }

@@ -19,37 +19,40 @@ struct VoteTag {
   static_assert(kHost + 1 == kMaxHosts);
 };
 
+// It writes as wire::Writer would, but makes room only once for each vote.
 class BatchWriter {
  public:
   void add(const Poll& poll, const Vote& vote) {
     invariant(vote.host < kMaxHosts, "a vote's host was checked");
     uint8_t tag = vote.host;
-    if (bytes_.empty() || poll.shard != last_.shard) tag |= VoteTag::kShard | VoteTag::kSerial;
+    if (size_ == 0 || poll.shard != last_.shard) tag |= VoteTag::kShard | VoteTag::kSerial;
     if (poll.serial != last_.serial) tag |= VoteTag::kSerial;
     if (vote.gift != 0) tag |= VoteTag::kGift;
     last_ = poll;
-    if (tag == vote.host) {
-      const Plain plain{tag, std::bit_cast<std::array<char, sizeof(VoteId)>>(vote.id)};
-      return wire::Writer(bytes_).put_raw(&plain, sizeof plain);
-    }
-    bytes_.push_back(static_cast<char>(tag));
-    wire::Writer writer(bytes_);
-    if ((tag & VoteTag::kShard) != 0) writer.put(poll.shard);
-    if ((tag & VoteTag::kSerial) != 0) writer.put(poll.serial);
-    writer.put(vote.id);
-    if (vote.gift != 0) writer.put(vote.gift);
+    if (bytes_.size() - size_ < kLongestVote) bytes_.resize(4 * (size_ + kLongestVote));
+    char* next = put(&bytes_[size_], tag);
+    if ((tag & VoteTag::kShard) != 0) next = put(next, poll.shard);
+    if ((tag & VoteTag::kSerial) != 0) next = std::ranges::copy(wire::encode(poll.serial), next).out;
+    next = put(next, vote.id);
+    if (vote.gift != 0) next = put(next, vote.gift);
+    size_ = next - bytes_.data();
   }
 
-  size_t bytes() const { return bytes_.size(); }
-  Bytes take() { return Bytes(std::exchange(bytes_, {})); }
+  Bytes take() {
+    bytes_.resize(std::exchange(size_, 0));
+    return Bytes(std::exchange(bytes_, {}));
+  }
 
  private:
-  struct Plain {
-    uint8_t tag;
-    std::array<char, sizeof(VoteId)> id;
-  };
+  static constexpr size_t kLongestVote = 1 + sizeof(LogId) + 10 + sizeof(VoteId) + sizeof(Vote::gift);
+
+  static char* put(char* at, const wire::Raw auto& value) {
+    std::memcpy(at, &value, sizeof value);
+    return at + sizeof value;
+  }
 
   std::string bytes_;
+  size_t size_ = 0;
   Poll last_;
 };
 

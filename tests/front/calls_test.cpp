@@ -98,6 +98,29 @@ TEST_F(Door, TheThreeSocketsFeedWatchAndVote) {
   EXPECT_THAT(next<Segment>(viewer).header.counts, testing::ElementsAre(0, 40));
 }
 
+TEST_F(Door, ABulkBatchOverSeveralBattlesIsAnsweredInOrderWhateverIsWrongInIt) {
+  const BattleId first = id_of(create());
+  const BattleId second = id_of(create());
+  Peer bulk = open_socket("/v1/votes", kKey);
+  const auto cast = [&](std::vector<protocol::BulkVotes::Group> groups) {
+    bulk.send(client_frame(protocol::encode(protocol::BulkVotes{1, std::move(groups)})));
+    return next<protocol::BulkAnswers>(bulk).answers;
+  };
+  using Answers = std::vector<VoteAnswer>;
+  EXPECT_EQ(cast({}), Answers());
+  // The edge has to look these battles up the first time, and knows them the second.
+  for (const uint64_t id : {1, 2}) {
+    EXPECT_EQ(cast({{first, {{id, 1}, {id, 2}}, {0, 1}}, {second, {{id, 1}}, {1}}}),
+              (Answers{{Verdict::counted, 0}, {Verdict::counted, 1}, {Verdict::counted, 1}}));
+  }
+  const BattleId unknown{first.shard, first.nonce + 1};
+  EXPECT_EQ(cast({{first, {{1, 1}}, {1}}, {unknown, {{3, 1}}, {0}}, {second, {{3, 1}, {3, 2}}, {9, 0}}}),
+            (Answers{{Verdict::already_counted, 0},
+                     {Verdict::unknown_battle},
+                     {Verdict::unknown_host},
+                     {Verdict::counted, 0}}));
+}
+
 TEST_F(Door, ASegmentIsImmutableAndTheSameFromEachMixer) {
   const std::string battle = create();
   const std::string viewer = token({id_of(battle)});
