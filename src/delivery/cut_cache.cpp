@@ -17,6 +17,7 @@ CutCache::CutCache(Node& node, Leaders& leaders, Moved moved)
 }
 
 CutCache::Followed& CutCache::follow(const BattleId& battle) {
+  if (battles_.empty()) swept_ = node_.now();
   const auto [place, added] = battles_.try_emplace(battle);
   if (added) source_.follow(battle);
   place->second.last_used = node_.now();
@@ -24,7 +25,15 @@ CutCache::Followed& CutCache::follow(const BattleId& battle) {
   return place->second;
 }
 
-void CutCache::hold(const BattleId& battle) { ++follow(battle).holders; }
+void CutCache::hold(const BattleId& battle) {
+  Followed& followed = follow(battle);
+  if (followed.holders++ > 0 || !followed.newest.cut || node_.now() < followed.moved + kKeep) return;
+  // This node may have been cut off, and a new viewer must not start from the cut that it had then.
+  followed.newest = {};
+  source_.unfollow(battle);
+  source_.follow(battle);
+  for (const auto& [index, waiting] : followed.waiting) source_.fetch(battle, index);
+}
 
 void CutCache::release(const BattleId& battle) {
   const auto found = battles_.find(battle);
@@ -68,7 +77,7 @@ void CutCache::on_cut(const BattleId& battle, CutPtr cut, bool live) {
   const Index index = cut->header.index;
   const MixInput input = input_of(followed.kept.try_emplace(index, Kept{cut, {}, node_.now()}).first->second);
   const bool newer = live && (!followed.newest.cut || index > followed.newest.cut->header.index);
-  if (newer) followed.newest = input;
+  if (newer) std::tie(followed.newest, followed.moved) = std::pair(input, node_.now());
   answer(followed, index, Code::ok, input);
   if (newer) moved_(battle, Code::ok);
 }
@@ -90,9 +99,12 @@ void CutCache::drop(BattleId battle, Code code) {
 
 void CutCache::sweep() {
   const Time old = node_.now() - kKeep;
+  // After a freeze, old cuts arrive as if they were new. Every subscriber has left by then.
+  const bool was_frozen = swept_ < old;
+  swept_ = node_.now();
   std::vector<BattleId> idle;
   for (auto& [battle, followed] : battles_) {
-    if (followed.holders == 0 && followed.last_used < old) idle.push_back(battle);
+    if (was_frozen || (followed.holders == 0 && followed.last_used < old)) idle.push_back(battle);
     absl::erase_if(followed.kept, [&, newest = followed.newest.cut.get()](const auto& entry) {
       return entry.second.arrived < old && entry.second.cut.get() != newest;
     });

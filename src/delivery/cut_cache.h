@@ -33,6 +33,8 @@ class CutCache : private CutSource::Listener {
   struct Followed {
     size_t holders = 0;
     Time last_used;
+    // When the newest cut came.
+    Time moved;
     // Decoded frames are large, so only the newest cut's outlive their jobs.
     MixInput newest;
     absl::btree_map<Index, Kept> kept;
@@ -51,6 +53,7 @@ class CutCache : private CutSource::Listener {
   CutSource source_;
   Moved moved_;
   std::map<BattleId, Followed> battles_;
+  Time swept_;
   Timer sweep_;
 };
 

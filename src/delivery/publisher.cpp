@@ -21,7 +21,7 @@ class Publisher::Subscription : public Reader {
       publisher_.subscriptions_.erase(Key{peer_, rendition});
       return;
     }
-    if (!source.head()) return;
+    if (!confirmed_ && !source.current()) return;
     const Index newest = source.head()->newest;
     if (!std::exchange(confirmed_, true)) {
       next_ = next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1;

@@ -62,6 +62,8 @@ class Stream {
   size_t readers() const { return readers_.size(); }
   // Empty until the source has accepted the stream.
   const std::optional<Head>& head() const { return head_; }
+  // Whether a source stands behind the head. While it is being changed, the head may be far out of date.
+  bool current() const { return unasked_from_.has_value(); }
   // These pointers last until the stream next changes.
   const Stored* find(Index index) const;
   // Like find, and sees to it that a missing segment is coming.

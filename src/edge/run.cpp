@@ -175,7 +175,7 @@ Time Run::step(Time now) {
     const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
     if (const Code code = obstacle(index); code != Code::ok) {
       end(code);
-    } else if (next_ || head) {
+    } else if (next_ || current_.stream()->current()) {
       wake = try_send(now, index);
     }
   }
@@ -249,6 +249,8 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, bool swit
     ++counters.late_segments;
     needed_at_ = now + kPlayerBuffer;
   }
+  // A run that began on an old segment catches up too.
+  if (behind > 1) slot_ = std::min(slot_, now - period * static_cast<int64_t>(behind - 1));
   slot_ += period;
   // A player runs 5% fast while it holds more than its buffer.
   needed_at_ += needed_at_ - now > kPlayerBuffer ? period * 100 / 105 : period;

@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kFormat = "duelcast load record 2\n";
 constexpr int kEffort = 9;
 // No deflate stream grows by more.
-constexpr uint64_t kMostGrowth = 1032;
+constexpr uint64_t kMostExpansion = 1032;
 
 std::string compress(std::string_view plain) {
   const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
@@ -29,7 +29,7 @@ std::string expand(std::string_view bytes) {
   const auto [size, packed] = wire::decode<std::pair<uint64_t, std::string_view>>(bytes);
   const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)> decompressor(
       libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
-  std::string plain(std::min(size, kMostGrowth * packed.size()), 0);
+  std::string plain(std::min(size, kMostExpansion * packed.size()), 0);
   if (libdeflate_gzip_decompress(decompressor.get(), packed.data(), packed.size(), plain.data(), plain.size(),
                                  nullptr) != LIBDEFLATE_SUCCESS) {
     throw Refusal(Code::malformed, "it is damaged");

@@ -115,6 +115,36 @@ TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
   expect_exact_final();
 }
 
+TEST_P(Partitions, ViewersWhoJoinAsANodeReturnsWithOldSegmentsGetNewOnes) {
+  for (const Role role : {Role::mixer, Role::relay, Role::edge}) {
+    for (const bool frozen : {true, false}) {
+      if (cluster) TearDown();
+      start({.edges = 5, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+      const NodeId victim = cluster->busiest(role, battle);
+      const auto set = [&](bool out) { frozen ? cluster->pause(victim, out) : cluster->cut(victim, out); };
+      std::vector<SimViewer*> joiners;
+      const auto join_for = [&](Duration span) {
+        for (const Time end = cluster->now() + span; cluster->now() < end; cluster->run_for(40ms)) {
+          joiners.push_back(&cluster->add_viewer(cluster->draw(5)));
+          joiners.back()->join(battle,
+                               {static_cast<Focus>(cluster->draw(3)), static_cast<Size>(cluster->draw(4))});
+        }
+      };
+      join_for(500ms);
+      set(true);
+      cluster->run_for(cluster->sim().between(3s, 5s));
+      join_for(1s);
+      set(false);
+      join_for(1s);
+      cluster->run_for(10s);
+      for (const SimViewer* viewer : joiners) {
+        ASSERT_FALSE(viewer->segments.empty());
+        EXPECT_GE(viewer->segments.back().header.index + 3, on_screen().index) << cluster->story();
+      }
+    }
+  }
+}
+
 TEST_P(Partitions, AStageLeaderAndALaneLeaderDieTogether) {
   start();
   for (const NodeId id : {leader_of(Role::stage), lane_leader()}) cluster->crash(id, Crash::power);
