@@ -35,7 +35,8 @@ bool Outlet::congested(Time now) {
   const bool was_held_up = std::exchange(held_up_, flight.unsent > since_segment_);
   if (held_up_) return true;
   const bool resent = std::exchange(resends_, flight.resends) != flight.resends;
-  const bool left_late = now - flight.since_departure > last_write_ + kPromptDeparture;
+  // Before the first write, what left last was the handshake.
+  const bool left_late = last_write_ && now - flight.since_departure > *last_write_ + kPromptDeparture;
   if (!was_held_up && !resent && !left_late) return false;
   pacer_.delivered_late(now - flight.since_delivery);
   return pacer_.segment_time(0) > now;
@@ -70,7 +71,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   frames += prefix;
   socket_.send(frames, &segment);
   since_segment_ = 0;
-  last_beat_ = last_write_ = now;
+  last_write_ = last_beat_ = now;
 }
 
 void Outlet::hold(Time now) {

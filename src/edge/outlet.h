@@ -49,7 +49,7 @@ class Outlet {
   uint32_t resends_ = 0;
   bool held_up_ = false;
   Time last_beat_;
-  Time last_write_;
+  std::optional<Time> last_write_;
 };
 
 }  // namespace duelcast

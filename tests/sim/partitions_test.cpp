@@ -104,6 +104,19 @@ TEST_P(Partitions, AViewersLinkThatClearsAtOnceStaysUnderTheBitrateCap) {
   }
 }
 
+TEST_P(Partitions, ANewConnectionGetsItsFirstSegmentAtOnce) {
+  start();
+  const Time asked = cluster->now();
+  const SimViewer& viewer = cluster->join(battle, {}, 0);
+  EXPECT_LT(cluster->now() - asked, 100ms);
+
+  cluster->cut(node_id("edge0"));
+  cluster->await("the viewer to leave", [&] { return viewer.lost_connections == 1; });
+  const size_t had = viewer.segments.size();
+  cluster->run_for(100ms);
+  EXPECT_GT(viewer.segments.size(), had);
+}
+
 TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
   start();
   const std::array sleepers = {leader_of(Role::stage), lane_leader(), cluster->busiest(Role::mixer, battle)};
