@@ -11,6 +11,8 @@ namespace {
 // The longest rest before another attempt starts here, and doubles with each failure in a row.
 constexpr Duration kFirstRest = 30ms;
 constexpr uint8_t kMostDoublings = 5;
+// A crowd that full edges have turned away would otherwise take half their CPU for being refused again.
+constexpr uint8_t kMostDoublingsIfFull = 8;
 
 }  // namespace
 
@@ -53,7 +55,9 @@ void Client::fail(Time now, const Error& error) {
   choose_another_edge();
   state_ = State::resting;
   deadline_ = now + Duration(random() % (kFirstRest.count() << failures_));
-  failures_ = std::min<uint8_t>(failures_ + 1, kMostDoublings);
+  // An edge that is full may be too busy even to say so.
+  const bool full = error.code == Code::overloaded || (error.code == Code::timeout && !served_);
+  if (failures_ < (full ? kMostDoublingsIfFull : kMostDoublings)) ++failures_;
   if (was_open) lost(now, error);
 }
 

@@ -72,7 +72,10 @@ class Client {
   // Gives up on this edge, and tries another or stops if the error is a lasting one.
   void fail(Time now, const Error& error);
   // The edge has served a request, so the next failure starts with no delay.
-  void succeed() { failures_ = 0; }
+  void succeed() {
+    failures_ = 0;
+    served_ = true;
+  }
   // Starts the silence rule afresh.
   void expect_answer(Time now) { heard_ = now; }
   // A deadline for the edge, put off while this client does not read and until it has read what waited.
@@ -116,6 +119,7 @@ class Client {
   State state_ = State::idle;
   uint8_t failures_ = 0;
   bool stalled_ = false;
+  bool served_ = false;
 };
 
 }  // namespace duelcast::client

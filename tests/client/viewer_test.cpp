@@ -58,6 +58,16 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
   bool takes_resends_ = false;
 };
 
+TEST_F(ViewerTest, AsksFullEdgesLessAndLessOften) {
+  viewer_.join(now, kBattle, kGrid, {now});
+  for (const Time end = now + 120s; now < end;) {
+    accept(viewer_);
+    edge_says(JoinRefused{take<Join>().request, Code::overloaded});
+  }
+  // After the first eight, it rests for 4 s on average.
+  EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(20), testing::Lt(60)));
+}
+
 TEST_F(ViewerTest, ResumesOnAnotherEdgeWhenNeitherASegmentNorAHoldComes) {
   watch();
   wait(400ms);
