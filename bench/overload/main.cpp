@@ -1,10 +1,12 @@
-// usage: overload_bench [viewers] [bytes] [layouts]
+// usage: overload_bench [viewers] [cpu] [bytes] [layouts]
 #include <future>
 
 #include "client/net/web_socket.h"
 #include "client/viewer.h"
 #include "common/finale.h"
 #include "common/play.h"
+#include "front/battle_json.h"
+#include "server/admin_client.h"
 
 namespace duelcast::bench {
 namespace {
@@ -14,32 +16,27 @@ constexpr Duration kFrom = 12s;
 constexpr Duration kTo = 20s;
 constexpr Duration kProbeEvery = 100ms;
 
-// A new viewer, who times its first answer: a segment or a refusal.
+// A new viewer, who times its first attempt. That ends in a segment, or in its turning to another edge.
 class Probe : client::ViewerListener {
  public:
   Probe(tools::Gateway& gateway, const FleetFile& fleet, const BattleId& battle)
       : socket_(gateway.network(), "/v1/watch", tools::own_token(fleet.secrets.keys, battle)),
-        viewer_(socket_, gateway.find_edges(battle, socket_.token()), tools::random_number(), *this) {
+        viewer_(socket_, gateway.network().edges_of(fleet.edge_urls()), tools::random_number(), *this) {
     socket_.drive(viewer_);
     const Time asked = client::steady_now();
-    viewer_.join(asked, battle, {pair_focus(1, 0), static_cast<Size>(tools::random_number() % kSizes)},
-                 {asked});
-    gateway.run_until([this] { return answered_; }, 5s);
+    viewer_.join(asked, battle, {}, {asked});
+    gateway.run_until(
+        [this, first = viewer_.edge()] { return viewer_.watching() || viewer_.edge() != first; }, 5s);
     wait_s = to_seconds(client::steady_now() - asked);
+    refused = !viewer_.watching();
   }
 
   double wait_s = 0;
   bool refused = false;
 
  private:
-  void on_segment(Time /*now*/, const client::Arrival& /*segment*/) override { answered_ = true; }
-  void on_connection_lost(Time /*now*/, const Error& error) override {
-    answered_ = refused = error.code == Code::overloaded;
-  }
-
   client::WebSocket socket_;
   client::Viewer viewer_;
-  bool answered_ = false;
 };
 
 void probe(Report& report, const std::string& prefix, const Play& play) {
@@ -58,12 +55,27 @@ void probe(Report& report, const std::string& prefix, const Play& play) {
   }
 }
 
+// The edges' limits are then far more than they can carry.
+void put_edges_on_one_core(const FleetFile& fleet) {
+  cpu_set_t core{};
+  CPU_SET(sched_getcpu(), &core);
+  for (const NodeEntry& node : fleet.nodes) {
+    if (node.member.role != Role::edge) continue;
+    const Result<HttpAnswer> status = ask_nodes(fleet, {node.member.name}, "/status").at(0);
+    if (!status ||
+        sched_setaffinity(parse_json(status->body).at("pid").to_number<pid_t>(), sizeof core, &core) != 0) {
+      throw std::runtime_error("cannot move " + node.member.name);
+    }
+  }
+}
+
 void measure(Report& report, const std::string& name, const std::vector<std::string>& options) {
   const std::string prefix = name + "_";
   Play play(read_scenario_file("bench/overload/" + name + ".toml"), options);
+  if (name == "cpu") put_edges_on_one_core(play.fleet());
   auto before = std::async([&] { return play.usage_between(0s, 4s); });
   auto during = std::async([&] { return play.usage_between(kFrom, kTo); });
-  probe(report, prefix, play);
+  if (name != "layouts") probe(report, prefix, play);
   report[prefix + "mbit_per_s_before"] = before.get().client_bytes * 8e-6 / 4;
   const load::FleetUsage usage = during.get();
   report[prefix + "mbit_per_s"] = usage.client_bytes * 8e-6 / to_seconds(kTo - kFrom);
@@ -90,6 +102,10 @@ int main(int argc, char** argv) {
   const Parts parts = {{"viewers",
                         [](Report& report) {
                           measure(report, "viewers", {"--edges", "2", "--parts", "6"});
+                        }},
+                       {"cpu",
+                        [](Report& report) {
+                          measure(report, "cpu", {"--edges", "6", "--parts", "6"});
                         }},
                        {"bytes",
                         [](Report& report) {

@@ -105,7 +105,8 @@ void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
   const bool burst = action.kind == Action::Kind::vote_burst;
   if (!burst && state_ != State::voting && state_ != State::arriving) return;
   const BattleNumber battle = burst ? action.battle : battle_;
-  if (dropped() || state_ == State::arriving || !context_.platform.created(battle)) {
+  // Until its first picture a viewer has nothing to vote on.
+  if (dropped() || !served_ || !context_.platform.created(battle)) {
     context_.platform.when_created(battle, [] {});
     return context_.note("votes skipped while joining or dropped");
   }
