@@ -9,6 +9,8 @@
 namespace duelcast::stage {
 namespace {
 
+// For a connection that names no battle.
+constexpr Duration kIdleLimit = 120s;
 constexpr Duration kStartDeadline = 3s;
 // Until the battle's segment duration is known, the shortest one.
 constexpr Duration kFirstHold = 250ms;
@@ -69,8 +71,11 @@ HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
       grant_(std::move(grant)),
       source_{.feed = {hub.node.id(), hub.node.world().random()}},
       quiet_(hub.node, [this] { on_quiet(); }),
-      deadline_(hub.node,
-                [this] { end(Code::unavailable, "no leader of the battle's stage answered in time"); }) {
+      deadline_(hub.node, [this] {
+        if (state_ == State::idle) return end(Code::timeout, "no StartFeed came in time");
+        end(Code::unavailable, "no leader of the battle's stage answered in time");
+      }) {
+  deadline_.set_in(kIdleLimit);
   hub_.sessions.emplace(source_.feed.id, this);
 }
 

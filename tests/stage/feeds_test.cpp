@@ -27,6 +27,17 @@ TEST_F(Feeds, AHostThatRestartsItsClockHoldsAndResumes) {
   EXPECT_EQ(live_chunks(id, 0), sent);
 }
 
+TEST_F(Feeds, AConnectionThatStartsNoFeedIsClosedAfterTwoMinutes) {
+  TestHost& idle = hosts.emplace_back();
+  idle.sim = &sim;
+  idle.session = edges[0]->feeds.open(idle, Grant{{}, "room0", "host0"});
+  sim.run_for(119s);
+  EXPECT_FALSE(idle.closed);
+  sim.run_for(2s);
+  EXPECT_EQ(idle.goodbye.value().code, Code::timeout);
+  EXPECT_TRUE(idle.closed);
+}
+
 TEST_F(Feeds, ANewConnectionTakesOverAndAWrongTokenDisplacesNobody) {
   const BattleId id = create();
   TestHost& old = connect(id, "host0");
