@@ -28,8 +28,8 @@ class Stream {
   // Both give 0 if they would block, and nothing once the connection is gone.
   std::optional<size_t> read(std::span<char> into);
   std::optional<size_t> write(std::string_view bytes);
-  // TLS holds input that epoll does not know of.
-  bool has_input() const { return session_ && SSL_has_pending(session_) == 1; }
+  // A read then gives one record at most, however much has arrived.
+  bool reads_in_records() const { return session_ != nullptr; }
   // The last write waits for the other side's part of the TLS handshake.
   bool write_needs_input() const { return session_ && SSL_in_init(session_) && SSL_want_read(session_); }
   // Why the other side's certificate was refused, if it was.

@@ -116,7 +116,7 @@ void WebSocket::read(size_t most) {
     if (!size) return lose();
     if (*size == 0) return;
     take({network_.buffer_.data(), *size});
-  } while (generation == generation_ && read_limit_ == 0 && stream_->has_input());
+  } while (generation == generation_ && read_limit_ == 0 && stream_->reads_in_records());
 }
 
 void WebSocket::take(std::span<char> input) {
