@@ -1,17 +1,11 @@
 #include "net/http_call.h"
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ssl/host_name_verification.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/read.hpp>
-#include <boost/beast/http/string_body.hpp>
-#include <boost/beast/http/write.hpp>
 #include <boost/url/url.hpp>
 
-#include "net/stream.h"
+#include "net/http_connection.h"
 
 namespace duelcast {
 namespace {
@@ -20,6 +14,7 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 
 constexpr size_t kCallsAtOnce = 256;
+constexpr size_t kMostAnswerBytes = 8 << 20;
 
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
@@ -27,9 +22,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       : call_(std::move(call)),
         url_(call_.url),
         reply_(std::move(reply)),
-        stream_(asio::ip::tcp::socket(io), url_.scheme() == "https" ? call_.tls : nullptr),
+        connection_(io),
         deadline_(io, call_.limit) {
-    invariant(stream_.tls || url_.scheme() != "https", "an https call has a TLS context");
+    invariant(call_.tls || !secure(), "an https call has a TLS context");
   }
 
   void start() {
@@ -43,36 +38,30 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   asio::awaitable<void> run([[maybe_unused]] std::shared_ptr<Exchange> keep_alive) {
     try {
       co_await connect();
-      const http::request<http::string_body> request = make_request();
-      co_await http::async_write(stream_, request, asio::use_awaitable);
-      boost::beast::flat_buffer buffer;
-      http::response<http::string_body> response;
-      co_await http::async_read(stream_, buffer, response, asio::use_awaitable);
+      const net::Request request = make_request();
+      net::Response response = co_await connection_.exchange(request, kMostAnswerBytes);
       finish(HttpAnswer{response.result_int(), std::move(response.body())});
     } catch (const boost::system::system_error& error) {
       finish(Error{Code::unavailable, error.code().message()});
     }
   }
 
+  bool secure() const { return url_.scheme() == "https"; }
+
   asio::awaitable<void> connect() {
     const std::string host = url_.host_address();
-    const std::string service = url_.has_port() ? url_.port() : stream_.tls ? "443" : "80";
-    asio::ip::tcp::resolver resolver(stream_.get_executor());
-    const auto endpoints = co_await resolver.async_resolve(
+    const std::string service = url_.has_port() ? url_.port() : secure() ? "443" : "80";
+    asio::ip::tcp::resolver resolver(deadline_.get_executor());
+    const auto found = co_await resolver.async_resolve(
         host, service, asio::ip::tcp::resolver::numeric_service, asio::use_awaitable);
     if (!reply_) throw boost::system::system_error(asio::error::timed_out);
-    co_await asio::async_connect(stream_.socket, endpoints, asio::use_awaitable);
-    if (!stream_.tls) co_return;
-    if (url_.host_type() == boost::urls::host_type::name) {
-      SSL_set_tlsext_host_name(stream_.tls->native_handle(), host.c_str());
-    }
-    stream_.tls->set_verify_callback(asio::ssl::host_name_verification(host));
-    co_await stream_.tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
+    const std::vector<net::Endpoint> endpoints(found.begin(), found.end());
+    co_await connection_.open(endpoints, secure() ? call_.tls.get() : nullptr, host);
   }
 
-  http::request<http::string_body> make_request() const {
+  net::Request make_request() const {
     const std::string target = (url_.encoded_path().empty() ? "/" : "") + std::string(url_.encoded_target());
-    http::request<http::string_body> request(call_.body ? http::verb::post : http::verb::get, target, 11);
+    net::Request request(call_.body ? http::verb::post : http::verb::get, target, 11);
     request.set(http::field::host, std::string(url_.encoded_host_and_port()));
     request.keep_alive(false);
     for (const auto& [name, value] : call_.headers) request.set(name, value);
@@ -83,7 +72,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void finish(Result<HttpAnswer> result) {
     if (!reply_) return;
-    stream_.close();
+    connection_.close();
     deadline_.cancel();
     std::exchange(reply_, nullptr)(std::move(result));
   }
@@ -91,7 +80,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   HttpCall call_;
   boost::urls::url url_;
   Reply<HttpAnswer> reply_;
-  net::Stream stream_;
+  net::HttpConnection connection_;
   asio::steady_timer deadline_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/ip/address.hpp>
+
 #include "base/error.h"
 
 namespace duelcast {
@@ -53,6 +55,13 @@ TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::
   context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   trust(*context, ca);
   return context;
+}
+
+void expect_host(SSL* session, const std::string& host) {
+  SSL_set1_host(session, host.c_str());
+  boost::system::error_code is_a_name;
+  boost::asio::ip::make_address(host, is_a_name);
+  if (is_a_name) SSL_set_tlsext_host_name(session, host.c_str());
 }
 
 }  // namespace duelcast

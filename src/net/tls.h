@@ -17,4 +17,7 @@ TlsContext client_tls(const std::filesystem::path& ca);
 TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::path& key,
                       const std::filesystem::path& ca);
 
+// Makes a client's session accept only a certificate for this name or address.
+void expect_host(SSL* session, const std::string& host);
+
 }  // namespace duelcast

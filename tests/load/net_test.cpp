@@ -56,10 +56,10 @@ TEST_F(ClientNet, AnUntrustedCertificateStopsTheViewer) {
 TEST_F(ClientNet, HttpNamesRefusalsAndOutlivesAKeptConnection) {
   Network network(io_, trusting_);
   HttpClient http(network);
-  const auto get = [&](const std::string& bearer) {
+  const auto get = [&](const std::string& bearer, Duration timeout = 60s) {
     Code code = Code::ok;
     http.send(network.number_of(cluster_.file().edge_urls().front()),
-              {.target = "/v1/battles", .bearer = bearer, .timeout = 60s}, [&](auto answer) {
+              {.target = "/v1/battles", .bearer = bearer, .timeout = timeout}, [&](auto answer) {
                 code = answer ? Code::ok : answer.error().code;
                 io_.stop();
               });
@@ -73,6 +73,8 @@ TEST_F(ClientNet, HttpNamesRefusalsAndOutlivesAKeptConnection) {
   cluster_.wait_until_ready();
   EXPECT_EQ(get("nonsense"), Code::unauthorized);
   EXPECT_TRUE(test::eventually([&] { return get(key_) == Code::ok; }));
+  cluster_.pause("edge0");
+  EXPECT_EQ(get(key_, 50ms), Code::timeout);
   cluster_.kill("edge0");
   EXPECT_EQ(get(key_), Code::unavailable);
 }

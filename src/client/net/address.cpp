@@ -30,11 +30,6 @@ Address Address::resolve(const std::string& url) {
   return address;
 }
 
-void Address::expect_on(SSL* session) const {
-  SSL_set1_host(session, host.c_str());
-  if (host != endpoint.address().to_string()) SSL_set_tlsext_host_name(session, host.c_str());
-}
-
 Error http_error(unsigned status, std::string_view body) {
   Error error{Code::unavailable, fmt::format("HTTP status {}", status)};
   boost::system::error_code unreadable;

@@ -19,8 +19,6 @@ struct Address {
 
   // Takes an http or https address. Blocks to resolve a name, and throws Refusal.
   static Address resolve(const std::string& url);
-  // Makes a TLS session accept only a certificate for this host.
-  void expect_on(SSL* session) const;
 };
 
 // The error that an HTTP refusal states, or else `unavailable`.

@@ -4,47 +4,26 @@
 #include <fmt/format.h>
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/use_awaitable.hpp>
-#include <boost/beast/core.hpp>
-#include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 #include "client/net/web_socket.h"
+#include "net/http_connection.h"
 
 namespace duelcast::client {
 namespace {
 
 namespace asio = boost::asio;
-namespace beast = boost::beast;
-namespace http = beast::http;
+namespace http = boost::beast::http;
 
-using Request = http::request<http::string_body>;
-using Response = http::response<http::string_body>;
-
-constexpr size_t kResponseBufferBytes = 32 << 10;
+using net::HttpConnection;
+using net::Request;
+using net::Response;
 
 struct Call {
   Request request;
   Time deadline;
   Reply<HttpAnswer> reply;
 };
-
-struct Connection {
-  beast::tcp_stream tcp;
-  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls;
-  beast::flat_buffer buffer;
-};
-
-template <class Wire>
-asio::awaitable<Response> exchange(Wire& wire, beast::flat_buffer& buffer, const Request& request) {
-  // Beast reads only as much as the buffer has room for, which is 512 bytes unless it is given more.
-  buffer.reserve(kResponseBufferBytes);
-  co_await http::async_write(wire, request, asio::use_awaitable);
-  http::response_parser<http::string_body> parser;
-  parser.body_limit(WebSocket::kMaxMessageBytes);
-  co_await http::async_read(wire, buffer, parser, asio::use_awaitable);
-  co_return parser.release();
-}
 
 Result<HttpAnswer> result_of(Response response) {
   if (response.result_int() / 100 != 2) return http_error(response.result_int(), response.body());
@@ -71,11 +50,7 @@ class HttpClient::Pool {
     waiting_.push_back(std::move(call));
     if (free_ == 0) return;
     --free_;
-    asio::post(network_.io(), [this] {
-      asio::co_spawn(network_.io(), work(), [](const std::exception_ptr& error) {
-        if (error) std::rethrow_exception(error);
-      });
-    });
+    asio::post(network_.io(), [this] { asio::co_spawn(network_.io(), work(), net::rethrow); });
   }
 
  private:
@@ -94,17 +69,20 @@ class HttpClient::Pool {
     // The edge may have closed an idle connection, so only a fresh one's failure counts.
     for (bool fresh = false; !fresh && steady_now() < call.deadline;) {
       fresh = idle_.empty();
-      std::unique_ptr<Connection> connection = take_connection();
-      connection->tcp.expires_at(call.deadline);
+      const std::shared_ptr<HttpConnection> connection = take_connection();
+      asio::steady_timer limit(network_.io(), call.deadline - steady_now());
+      limit.async_wait([connection](net::ErrorCode cancelled) {
+        if (!cancelled) connection->close();
+      });
       try {
-        if (fresh) co_await connect(*connection);
-        auto answer = connection->tls ? exchange(*connection->tls, connection->buffer, call.request)
-                                      : exchange(connection->tcp, connection->buffer, call.request);
-        Response response = co_await std::move(answer);
-        if (response.keep_alive()) idle_.push_back(std::move(connection));
+        if (fresh)
+          co_await connection->open(endpoints_, address_.tls ? &network_.tls() : nullptr, address_.host);
+        Response response = co_await connection->exchange(call.request, WebSocket::kMaxMessageBytes);
+        // If the limit has just passed, the connection is about to be closed.
+        if (response.keep_alive() && limit.cancel() == 1) idle_.push_back(connection);
         co_return result_of(std::move(response));
       } catch (const boost::system::system_error& failure) {
-        if (failure.code() == beast::error::timeout) break;
+        if (steady_now() >= call.deadline) break;
         error = {Code::unavailable, fmt::format("{}: {}", address_.url, failure.code().message())};
         idle_.clear();
       }
@@ -112,27 +90,19 @@ class HttpClient::Pool {
     co_return error;
   }
 
-  std::unique_ptr<Connection> take_connection() {
-    if (idle_.empty()) return std::make_unique<Connection>(Connection{beast::tcp_stream(network_.io())});
-    std::unique_ptr<Connection> connection = std::move(idle_.back());
+  std::shared_ptr<HttpConnection> take_connection() {
+    if (idle_.empty()) return std::make_shared<HttpConnection>(network_.io());
+    std::shared_ptr<HttpConnection> connection = std::move(idle_.back());
     idle_.pop_back();
     return connection;
   }
 
-  asio::awaitable<void> connect(Connection& connection) {
-    co_await connection.tcp.async_connect(address_.endpoint, asio::use_awaitable);
-    connection.tcp.socket().set_option(asio::ip::tcp::no_delay(true));
-    if (!address_.tls) co_return;
-    connection.tls.emplace(connection.tcp, network_.tls());
-    address_.expect_on(connection.tls->native_handle());
-    co_await connection.tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
-  }
-
   Network& network_;
   const Address& address_;
+  const std::vector<net::Endpoint> endpoints_{address_.endpoint};
   size_t free_;
   std::deque<Call> waiting_;
-  std::vector<std::unique_ptr<Connection>> idle_;
+  std::vector<std::shared_ptr<HttpConnection>> idle_;
 };
 
 HttpClient::HttpClient(Network& network, size_t connections_per_edge)

@@ -3,6 +3,8 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 
+#include "net/tls.h"
+
 namespace duelcast::client {
 namespace {
 
@@ -41,7 +43,7 @@ Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tu
   SSL_set_read_ahead(session_, tuning.receive_buffer == 0);
   SSL_set_fd(session_, descriptor_);
   SSL_set_connect_state(session_);
-  address.expect_on(session_);
+  expect_host(session_, address.host);
 }
 
 Stream::~Stream() {
