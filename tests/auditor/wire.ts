@@ -1,5 +1,7 @@
 // The encoding of docs/protocol.md.
-import { crc32 } from "node:zlib";
+import CRC32 from "crc-32";
+
+const crc32 = (bytes: Uint8Array) => CRC32.buf(bytes) >>> 0;
 
 export const Type = {
   segment: 1,

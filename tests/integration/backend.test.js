@@ -15,7 +15,10 @@ async function holdPosts(t) {
     posts.push({ headers, body: await buffer(request), response });
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
+  t.after(() => {
+    server.close();
+    server.closeAllConnections();
+  });
   return { posts, url: `http://127.0.0.1:${server.address().port}/` };
 }
 

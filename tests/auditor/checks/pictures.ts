@@ -17,7 +17,7 @@ function seatsInOrder({ layout, cut }: Content) {
   const points = (seat: number) => cut.counts[cut.seating[seat]];
   const big =
     layout.focus === Focus.leader
-      ? occupied.toSorted((a, b) => points(b) - points(a)).slice(0, 1)
+      ? [...occupied].sort((a, b) => points(b) - points(a)).slice(0, 1)
       : bigSeats(layout.focus);
   return [...big, ...occupied.filter((seat) => !big.includes(seat))];
 }
