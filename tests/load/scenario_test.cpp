@@ -79,7 +79,8 @@ TEST(Scenario, ABadFileIsRefusedWithItsLineAndKey) {
 }
 
 TEST(Sizing, EveryShippedScenarioGetsAClusterThatHoldsItsConnections) {
-  for (const auto& file : std::filesystem::directory_iterator(kScenarios)) {
+  for (const auto& file : std::filesystem::recursive_directory_iterator(kScenarios)) {
+    if (file.is_directory()) continue;
     for (const size_t cores : {2, 32}) {
       const Scenario scenario = read_scenario(file, 0.02);
       const Sizing sizing = size_for(scenario, cores);

@@ -59,12 +59,12 @@ TEST_F(ClusterTest, StatusSaysWhichCellWaitsAndForWhom) {
 
   cluster->kill("tally0");
   cluster->pause("tally2");
-  EXPECT_TRUE(eventually([&] {
-    return (status = command("status")).output.find("tally cell 2 WAITS for tally0, tally2") !=
-           std::string::npos;
-  })) << status.output;
+  // The first report can be from before tally1 has missed the paused member.
+  const auto waits = AllOf(HasSubstr("tally cell 2 WAITS for tally0, tally2: 6 of 6"),
+                           ContainsRegex("tally0 .* down"), ContainsRegex("tally1 .* waiting"));
+  EXPECT_TRUE(eventually([&] { return testing::Value((status = command("status")).output, waits); }))
+      << status.output;
   EXPECT_EQ(status.status, 1);
-  EXPECT_THAT(status.output, AllOf(ContainsRegex("tally0 .* down"), ContainsRegex("tally1 .* waiting")));
   EXPECT_THAT(cluster->admin_get("tally1", "/metrics"), HasSubstr("\nduelcast_ready 0\n"));
   EXPECT_EQ(cluster->admin_get("tally1", "/healthz"), "ok\n");
 
