@@ -59,8 +59,10 @@ Viewer* Audience::find(uint32_t number) const {
   return found == viewers_.end() ? nullptr : found->second;
 }
 
-bool Audience::has_room(size_t runs, uint32_t bits_per_s, bool watching) const {
-  if (runs > 0 && lateness_.recent() > kMostLateness * (watching ? 3 : 1)) return false;
+bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
+  const bool watching = who != Newcomer::fresh;
+  if (runs > 0 && who != Newcomer::staying && lateness_.recent() > kMostLateness * (watching ? 3 : 1))
+    return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&

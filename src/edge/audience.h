@@ -8,6 +8,9 @@ namespace duelcast {
 
 class Viewer;
 
+// Who asks for a run: a new viewer, one from another edge, or one whose connection has had a run here.
+enum class Newcomer : uint8_t { fresh, resuming, staying };
+
 // What the viewers of one edge share, and the edge's limits on them.
 class Audience : public Part {
  public:
@@ -39,8 +42,8 @@ class Audience : public Part {
 
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
   // go a little over the limits, which is the slack for taking over from a dead edge. An edge that runs late
-  // takes no more runs, whatever the limits say.
-  bool has_room(size_t runs, uint32_t bits_per_s, bool watching) const;
+  // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
+  bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
   // The share in use of the nearer limit.
   double load() const;
   void carry(int runs, int64_t bits_per_s);

@@ -58,7 +58,9 @@ Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& 
       joined_at_(audience.node().now()),
       next_(join.next_index),
       needed_at_(joined_at_ + kPlayerBuffer),
-      watching_(watching || join.next_index) {}
+      newcomer_(watching          ? Newcomer::staying
+                : join.next_index ? Newcomer::resuming
+                                  : Newcomer::fresh) {}
 
 Run::~Run() {
   if (carried_bits_per_s_ > 0) audience_.carry(-1, -int64_t{carried_bits_per_s_});
@@ -91,7 +93,7 @@ Code Run::admit(Layout layout, const Grant& grant) const {
     return Code::ended;
   if (!offers(battle(), layout)) return Code::unknown_layout;
   if (audience_.draining()) return Code::draining;
-  return audience_.has_room(1, bits_per_s(layout), watching_) ? Code::ok : Code::overloaded;
+  return audience_.has_room(1, bits_per_s(layout), newcomer_) ? Code::ok : Code::overloaded;
 }
 
 void Run::follow(Layout layout) {
@@ -115,7 +117,8 @@ void Run::tap(const protocol::Switch& request) {
 // Starts on a layout to change to, unless the edge has no bandwidth for it.
 bool Run::aim_at(Layout layout) {
   const uint32_t bits = bits_per_s(layout);
-  if (bits > carried_bits_per_s_ && !audience_.has_room(0, bits - carried_bits_per_s_, false)) return false;
+  if (bits > carried_bits_per_s_ && !audience_.has_room(0, bits - carried_bits_per_s_, Newcomer::fresh))
+    return false;
   target_.open(audience_.streams, {join_.battle, layout}, {Need::switching, false, next_.value_or(0)});
   return true;
 }

@@ -134,8 +134,10 @@ class Part {
   void seat_viewers() {
     const std::vector<Action> arrivals = schedule_.starting_viewers();
     const size_t total = arrivals.size();
-    const double gap_s =
-        std::ceil(static_cast<double>(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
+    // With a start time, half of what is left, since hundreds of parts may be connecting at once.
+    const double spare_s = options_.start_ms ? (1.0 * *options_.start_ms - client::wall_now()) / 2000 : 0;
+    const double gap_s = std::ceil(std::max(static_cast<double>(total) / kJoinsPerSecond, spare_s)) *
+                         to_seconds(kShortestRamp) / total;
     Time next = steady_now();
     size_t arrived = 0;
     set_up("viewers are watching", total, [&](Time now) {
