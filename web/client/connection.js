@@ -47,11 +47,15 @@ export class Connection {
     this.#failures = 0;
   }
 
-  /** Goes on at the next edge, after a random rest that grows while edges keep failing. */
-  fail() {
+  /**
+   * Goes on at the next edge, after a random rest that grows while edges keep failing.
+   * @param {string} [code] The edge's refusal. Full edges are left alone for longer.
+   */
+  fail(code) {
     this.close();
     this.edge = this.edges[(this.edges.indexOf(this.edge) + 1) % this.edges.length];
-    this.#timer = setTimeout(() => this.#connect(), Math.random() * 30 * 2 ** Math.min(this.#failures, 6));
+    const doublings = Math.min(this.#failures, code === "overloaded" ? 8 : 6);
+    this.#timer = setTimeout(() => this.#connect(), Math.random() * 30 * 2 ** doublings);
     if (++this.#failures % this.edges.length === 0) this.owner.unreachable();
   }
 

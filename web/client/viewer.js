@@ -228,7 +228,7 @@ export class Viewer {
       if (!run.media) this.#listener.joined?.(message.media);
       run.media = message.media;
     } else if (message.type === "joinRefused" && message.request === this.#request) {
-      isTransient(message.code) ? this.#connection.fail() : this.#endRun(message.code);
+      isTransient(message.code) ? this.#connection.fail(message.code) : this.#endRun(message.code);
     } else if (message.type === "switched") {
       this.#switched(run, message.tap, message.code);
     } else if (message.type === "runEnded" && run.served) {
