@@ -13,6 +13,9 @@ constexpr Duration kFirstRest = 30ms;
 constexpr uint8_t kMostDoublings = 5;
 // A crowd that full edges have turned away would otherwise take half their CPU for being refused again.
 constexpr uint8_t kMostDoublingsIfFull = 8;
+// Leniency shrinks by one part in this many with each sign of life.
+constexpr int kForgetting = 16;
+constexpr Duration kAfterOwnPause = 150ms;
 
 }  // namespace
 
@@ -33,6 +36,7 @@ void Client::stop() {
 
 void Client::connect(Time now) {
   state_ = State::connecting;
+  heard_ = now;
   deadline_ = now + kConnectDeadline * std::max<int>(failures_, 1);
   transport_.connect(edge_);
 }
@@ -82,7 +86,7 @@ uint64_t Client::random() { return mix64(++seed_, 1); }
 void Client::on_open(Time now) {
   if (state_ != State::connecting) return;
   state_ = State::open;
-  heard_ = now;
+  handshake_ = std::min(now - std::exchange(heard_, now), kSilenceMargin);
   opened(now);
 }
 
@@ -92,7 +96,7 @@ void Client::on_message(Time now, std::string_view message) {
   try {
     wire::Reader reader(message);
     const auto type = reader.get<uint8_t>();
-    if (ends_silence(type)) heard_ = now;
+    if (ends_silence(type)) hear(now);
     if (type == protocol::Goodbye::kType) {
       const auto goodbye = reader.get<protocol::Goodbye>();
       fail(now, {goodbye.code, goodbye.message});
@@ -102,6 +106,16 @@ void Client::on_message(Time now, std::string_view message) {
   } catch (const Refusal& refusal) {
     fail(now, {Code::unavailable, std::string("the edge sent a bad message: ") + refusal.what()});
   }
+}
+
+// An edge that is on time uses at most half of the margin. One that used more gets twice what it used.
+void Client::hear(Time now) {
+  leniency_ -= leniency_ / kForgetting;
+  if (const auto silence = patience(); silence && !stalled_ && stall_ended_ < heard_) {
+    const Duration used = now - heard_ - (*silence - kSilenceMargin);
+    leniency_ = std::max(leniency_, std::min(2 * used - kSilenceMargin, kSilenceMargin));
+  }
+  heard_ = now;
 }
 
 void Client::on_closed(Time now, Code code) {
@@ -121,9 +135,12 @@ Time Client::excused(Time deadline) const {
 Time Client::connection_deadline() const {
   if (state_ == State::idle) return kNever;
   if (state_ == State::resting) return deadline_;
-  if (state_ == State::connecting) return excused(deadline_);
+  const Time earliest = resumed_ + kAfterOwnPause;
+  if (state_ == State::connecting) return excused(std::max(deadline_, earliest));
   const auto silence = patience();
-  return silence ? excused(heard_ + *silence) : kNever;
+  if (!silence) return kNever;
+  const Duration lenient = std::min(*silence + std::max(leniency_, handshake_), kLongestLenientSilence);
+  return excused(std::max(heard_ + std::max(*silence, lenient), earliest));
 }
 
 Time Client::next_wake() const { return std::min(connection_deadline(), next_deadline()); }
@@ -133,6 +150,7 @@ void Client::on_wake(Time now) {
     if (state_ == State::resting) {
       connect(now);
     } else {
+      if (connected()) leniency_ = kSilenceMargin;
       fail(now, {Code::timeout, "the edge is silent"});
     }
   }

@@ -34,6 +34,10 @@ class Client {
   static constexpr Duration kConnectDeadline = 400ms;
   // Added to the segment duration, it gives the silence after which an edge counts as lost.
   static constexpr Duration kSilenceMargin = 300ms;
+  // A busy fleet is late everywhere, and clients that keep moving only add to its load. So a client that has
+  // lately seen an edge late or silent waits longer, but not beyond this. Each wait for a dead edge puts a
+  // viewer that much further behind, and the bar must stay fresh.
+  static constexpr Duration kLongestLenientSilence = 1100ms;
 
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -55,6 +59,8 @@ class Client {
   void set_edges(Edges edges) { edges_ = std::move(edges); }
   // While the client itself does not read, it blames no edge for silence.
   void set_stalled(Time now, bool stalled);
+  // The owner itself did not run until then, so what the edge sent meanwhile may still be on its way in.
+  void excuse_until(Time resumed) { resumed_ = resumed; }
   // Drops the connection, connects again at once and resumes, as after a change of network.
   void reconnect(Time now);
 
@@ -104,6 +110,7 @@ class Client {
 
   void connect(Time now);
   void choose_another_edge();
+  void hear(Time now);
   Time connection_deadline() const;
   uint64_t random();
 
@@ -113,6 +120,10 @@ class Client {
   Time heard_;
   Time deadline_ = kNever;
   Time stall_ended_;
+  Time resumed_;
+  Duration leniency_{};
+  // How long the connection took to open. Waiting that much longer costs less than a needless move.
+  Duration handshake_{};
   EdgeNumber edge_ = 0;
   // The edge that failed before the last one.
   EdgeNumber avoided_ = 0;

@@ -64,7 +64,7 @@ class ViewerListener {
 
 class Viewer final : public Client {
  public:
-  static constexpr Duration kTapDeadline = 1900ms;
+  static constexpr Duration kTapDeadline = 1800ms;
 
   // `witness` hears of each event before `listener`, and is there for check::Witness.
   Viewer(Transport& transport, Edges edges, uint64_t seed, ViewerListener& listener,

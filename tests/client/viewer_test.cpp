@@ -84,6 +84,60 @@ TEST_F(ViewerTest, ResumesOnAnotherEdgeWhenNeitherASegmentNorAHoldComes) {
   EXPECT_THAT(ends_, IsEmpty());
 }
 
+class Patience : public ViewerTest {
+ protected:
+  // How long the edge may be silent now. The viewer then resumes on another.
+  Duration wait_for_a_move() {
+    const Time since = now;
+    while (viewer_.connected()) wait(1ms);
+    const Duration waited = now - since;
+    accept(viewer_);
+    edge_says(Joined{take<Join>().request, kGrid, {}});
+    return waited;
+  }
+  void play(int segments, Duration apart) {
+    for (int i = 0; i < segments; ++i) {
+      wait(apart);
+      edge_sends(indexes_.back() + 1);
+    }
+  }
+};
+
+TEST_F(Patience, GrowsOnceAnEdgeWasSilentAndComesBackInCalm) {
+  watch();
+  EXPECT_EQ(wait_for_a_move(), 800ms);
+  EXPECT_NEAR(wait_for_a_move() / 1ms, 1080, 20);
+  EXPECT_LE(wait_for_a_move(), 1100ms);
+  play(120, 500ms);
+  EXPECT_LE(wait_for_a_move(), 801ms);
+}
+
+TEST_F(Patience, GrowsAfterANearMissButNotAfterAHoldOnTime) {
+  watch();
+  play(3, 650ms);
+  EXPECT_EQ(wait_for_a_move(), 800ms);
+  play(200, 500ms);
+  play(1, 790ms);
+  EXPECT_EQ(wait_for_a_move(), 1080ms);
+}
+
+TEST_F(Patience, IsLongerByWhatAMoveWouldCostOnASlowPath) {
+  viewer_.join(now, kBattle, kGrid, {now});
+  wait(160ms);
+  accept(viewer_);
+  edge_says(Joined{take<Join>().request, kGrid, {}});
+  edge_sends(10);
+  play(100, 500ms);
+  EXPECT_EQ(wait_for_a_move(), 960ms);
+}
+
+TEST_F(Patience, AClientThatWasItselfPausedLetsItsInputComeIn) {
+  watch();
+  now += 2s;
+  viewer_.excuse_until(now);
+  EXPECT_EQ(wait_for_a_move(), 150ms);
+}
+
 TEST_F(ViewerTest, StaysWhileTheEdgeHoldsOrItStallsItself) {
   watch();
   wait_with_holds(5s);
@@ -169,7 +223,7 @@ TEST_F(ViewerTest, RepeatsOnlyTheNewestTapOnTheNextEdge) {
 TEST_F(ViewerTest, RefusesAnUnansweredTapItselfAndResumesInTheOldLayout) {
   watch();
   viewer_.switch_to(now, kBig, {now});
-  wait_with_holds(1900ms);
+  wait_with_holds(1800ms);
   EXPECT_THAT(switches_, ElementsAre(Code::timeout));
 
   accept(viewer_);
@@ -181,7 +235,7 @@ TEST_F(ViewerTest, RefusesATapWhenNoEdgeCanBeReached) {
   watch();
   viewer_.on_closed(now);
   viewer_.switch_to(now, kBig, {now});
-  wait(1900ms);
+  wait(1800ms);
   EXPECT_THAT(switches_, ElementsAre(Code::timeout));
 }
 

@@ -2,6 +2,9 @@
 import { decode } from "./messages.js";
 
 const CONNECT_MS = 1000;
+// The protocol's advice on patience.
+const MARGIN_MS = 300;
+const LONGEST_LENIENT_MS = 1100;
 
 /**
  * @typedef {object} Owner
@@ -18,6 +21,8 @@ export class Connection {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #failures = 0;
+  #leniencyMs = 0;
+  #handshakeMs = 0;
 
   /**
    * @param {string[]} edges The best first.
@@ -40,7 +45,10 @@ export class Connection {
 
   /** Starts the silence rule afresh. */
   expect() {
-    if (this.#socket?.readyState === WebSocket.OPEN) this.#failAfter(this.owner.patienceMs());
+    if (this.#socket?.readyState !== WebSocket.OPEN) return;
+    const patience = this.owner.patienceMs();
+    const lenient = Math.min(patience + Math.max(this.#leniencyMs, this.#handshakeMs), LONGEST_LENIENT_MS);
+    this.#failAfter(Math.max(patience, lenient));
   }
 
   succeed() {
@@ -69,7 +77,11 @@ export class Connection {
   /** @param {number} ms */
   #failAfter(ms) {
     clearTimeout(this.#timer);
-    if (Number.isFinite(ms)) this.#timer = setTimeout(() => this.fail(), ms);
+    if (!Number.isFinite(ms)) return;
+    this.#timer = setTimeout(() => {
+      if (this.#socket?.readyState === WebSocket.OPEN) this.#leniencyMs = MARGIN_MS;
+      this.fail();
+    }, ms);
   }
 
   #connect() {
@@ -78,7 +90,9 @@ export class Connection {
     this.#failAfter(CONNECT_MS * (1 + Math.min(this.#failures, 4)));
     socket.binaryType = "arraybuffer";
     socket.onerror = socket.onclose = () => socket === this.#socket && this.fail();
+    const began = performance.now();
     socket.onopen = () => {
+      this.#handshakeMs = Math.min(performance.now() - began, MARGIN_MS);
       this.owner.opened();
       this.expect();
     };
@@ -87,7 +101,9 @@ export class Connection {
       const message = decode(data);
       this.owner.received(message);
       // An answer does not put off the next segment or Hold.
-      if (message.type !== "voteAnswers" || !this.owner.watching()) this.expect();
+      if (message.type === "voteAnswers" && this.owner.watching()) return;
+      this.#leniencyMs *= 15 / 16;
+      this.expect();
     };
   }
 }

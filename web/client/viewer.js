@@ -18,7 +18,7 @@ import { toHex } from "./wire.js";
  * @typedef {{number: number, layout: Layout, at: number, resolve: (code: string) => void}} Tap
  */
 
-const TAP_MS = 1900;
+const TAP_MS = 1800;
 const VOTE_RESEND_MS = 1000;
 
 /** An HTTP refusal, with a code from docs/protocol.md. */

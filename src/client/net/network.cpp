@@ -14,6 +14,7 @@ namespace asio = boost::asio;
 
 constexpr size_t kReadBytes = 256 * 1024;
 constexpr int kEventsAtOnce = 256;
+constexpr Duration kOwnPause = 100ms;
 
 }  // namespace
 
@@ -106,11 +107,12 @@ void Network::wait_for_sockets() {
 
 void Network::poll_by(Time when) {
   if (when >= timer_at_) return;
-  timer_at_ = when;
+  timer_at_ = std::max(when, steady_now());
   timer_.expires_at(when);
   timer_.async_wait([this](boost::system::error_code cancelled) {
     if (cancelled) return;
-    timer_at_ = kNever;
+    const Time now = steady_now();
+    if (now - std::exchange(timer_at_, kNever) > kOwnPause) resumed_ = now;
     poll();
   });
 }

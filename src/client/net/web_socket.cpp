@@ -93,6 +93,7 @@ void WebSocket::on_alarm(Time now) {
     next_trickle_ = std::max(next_trickle_, now - kTrickle) + kTrickle;
     read(std::clamp<size_t>(read_limit_ * kTrickle / 1s, 1, network_.buffer_.size()));
   }
+  client_->excuse_until(network_.resumed_);
   if (client_->next_wake() <= now) client_->on_wake(now);
   alarm_.set_by(std::min(client_->next_wake(), trickles() ? next_trickle_ : kNever));
 }
