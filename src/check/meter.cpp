@@ -35,9 +35,11 @@ void Meter::age(Time horizon, const Media& media) {
   drain_until(horizon);
 }
 
-std::optional<std::string> Meter::add(Time now, size_t bytes, size_t rung, const Media& media) {
+std::optional<std::string> Meter::add(Time now, size_t bytes, size_t rung, const Media& media,
+                                      Duration unread) {
   age(now - kLongWindow, media);
-  recent_.push_back({now, static_cast<uint32_t>(bytes), static_cast<uint8_t>(rung)});
+  const Time arrived = std::max(now - unread, recent_.empty() ? aged_ : recent_.back().at);
+  recent_.push_back({arrived, static_cast<uint32_t>(bytes), static_cast<uint8_t>(rung)});
 
   double sum = 0;
   size_t top = 0;

@@ -12,7 +12,9 @@ namespace duelcast::check {
 class Meter {
  public:
   // `rung` is the highest in force since the last arrival. Gives the window that is over its limit, if any.
-  std::optional<std::string> add(Time now, size_t bytes, size_t rung, const Media& media);
+  // Bytes that may have lain `unread` for a while begin their windows that much earlier.
+  std::optional<std::string> add(Time now, size_t bytes, size_t rung, const Media& media,
+                                 Duration unread = {});
 
  private:
   struct Entry {

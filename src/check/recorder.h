@@ -48,9 +48,9 @@ class Recorder {
   const IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
                              const client::Arrival& segment, bool behind);
 
-  // Whether the client's own process has just kept input waiting. Such bytes were not sent faster, so they
-  // are left out of `bitrate`.
-  std::function<bool(Time)> reads_late = [](Time) { return false; };
+  // How long the client's own process may have kept the input waiting that it reads now. Such bytes were not
+  // sent faster.
+  std::function<Duration(Time)> unread_for = [](Time) { return Duration::zero(); };
 
  private:
   void verify(const BattleId& id, const Media& media, std::string_view segment, IndexRecord& index);

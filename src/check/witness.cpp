@@ -208,7 +208,8 @@ void Witness::on_bytes(Time now, size_t bytes) {
   meter();
   recorder_.record().bytes_received += bytes;
   unmetered_at_ = now;
-  unmetered_bytes_ = recorder_.reads_late(now) ? 0 : bytes;
+  unmetered_bytes_ = bytes;
+  unread_ = recorder_.unread_for(now);
 }
 
 void Witness::meter() {
@@ -216,7 +217,7 @@ void Witness::meter() {
   if (bytes == 0 || !media_) return;
   const size_t rung = std::max(std::exchange(metered_rung_, rung_), rung_);
   if (stalled_since(unmetered_at_)) return;
-  const auto excess = meter_.add(unmetered_at_, bytes, rung, *media_);
+  const auto excess = meter_.add(unmetered_at_, bytes, rung, *media_, unread_);
   recorder_.record().scores.expect(Promise::bitrate, !excess,
                                    [&] { return fmt::format("in {}, {}", to_string(battle_), *excess); });
 }

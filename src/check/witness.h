@@ -71,6 +71,7 @@ class Witness final : public client::ViewerListener {
   Duration lag_{};
   Duration least_lag_{};
   Time unmetered_at_;
+  Duration unread_{};
   uint32_t unmetered_bytes_ = 0;
   uint16_t newest_tap_ = 0;
   Layout layout_;

@@ -62,10 +62,11 @@ class Part {
         audience_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
-    recorder_.reads_late = [this](Time now) {
-      const bool late = network_.input_age(now) > kOwnStall;
-      if (late) context_.note("messages left out of bitrate, as the generator read them late");
-      return late;
+    recorder_.unread_for = [this](Time now) {
+      const Duration age = network_.input_age(now);
+      if (age <= kOwnStall) return Duration::zero();
+      context_.note("messages that the generator may have read late");
+      return age;
     };
   }
 

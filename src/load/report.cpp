@@ -82,7 +82,8 @@ class Reporter {
     if (scenario.has_faults() && faults_.empty())
       failures_.emplace_back("no fault of the scenario was carried out");
     findings_ = check::judge(all_.record);
-    group_taps(std::move(all_.taps), faults_, all_.run.edge_names, plan_battles(scenario), findings_.timings);
+    group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan_battles(scenario),
+               findings_.timings);
   }
 
   json::object report() {

@@ -6,6 +6,8 @@
 namespace duelcast::load {
 namespace {
 
+constexpr Duration kLongestStrike = 500ms;
+
 class Receptions {
  public:
   explicit Receptions(std::vector<Reception> all) : all_(std::move(all)) {
@@ -31,6 +33,8 @@ struct Damage {
   std::set<uint16_t> edges;
   std::set<Rank> ranks;
   bool all_ranks = false;
+  // The parts hear of an outage only once its fault is in place.
+  bool begins_outage = false;
 
   bool served(const LoggedTap& tap, Rank rank, Duration at) const {
     const bool lost_since = tap.lost && Duration(tap.lost->second) >= at && edges.contains(tap.lost->first);
@@ -38,11 +42,17 @@ struct Damage {
   }
 };
 
-std::map<Duration, Damage> damage_of(const std::vector<Fault>& faults,
+std::map<Duration, Damage> damage_of(const std::vector<Notice>& notices,
                                      const std::vector<std::string>& edges) {
   std::map<Duration, Damage> by_time;
-  for (const Fault& fault : faults) {
+  for (const Notice& notice : notices) {
+    if (!std::holds_alternative<Fault>(notice)) continue;
+    const auto& fault = std::get<Fault>(notice);
     Damage& damage = by_time[fault.at];
+    damage.begins_outage = std::ranges::any_of(notices, [&](const Notice& other) {
+      const auto* change = std::get_if<OutageChange>(&other);
+      return change && change->begins && change->at >= fault.at && change->at < fault.at + kLongestStrike;
+    });
     for (const std::string& node : fault.nodes) {
       if (const auto edge = std::ranges::find(edges, node); edge != edges.end()) {
         damage.edges.insert(edge - edges.begin());
@@ -69,10 +79,10 @@ void ReceptionCounter::end(const Outlet& outlet, uint64_t at_us) {
   open_.erase(open);
 }
 
-void group_taps(TapLog log, const std::vector<Fault>& faults, const std::vector<std::string>& edge_names,
+void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vector<std::string>& edge_names,
                 const std::vector<PlannedBattle>& plan, check::Timings& timings) {
   const Receptions receptions(std::move(log.receptions));
-  const std::map<Duration, Damage> damages = damage_of(faults, edge_names);
+  const std::map<Duration, Damage> damages = damage_of(notices, edge_names);
   for (const LoggedTap& logged : log.taps) {
     const Time tapped{Duration(logged.tapped_us)};
     check::TimedTap tap{{.intent = {tapped, logged.marks}},
@@ -81,12 +91,14 @@ void group_taps(TapLog log, const std::vector<Fault>& faults, const std::vector<
                         tapped + Duration(logged.display_us)};
     if (!receptions.cover(logged.outlet, logged.tapped_us)) tap.tap.intent.marks |= check::kCold;
     std::vector<WallMs> hits;
+    bool in_outage = false;
     for (const auto& [at, damage] : damages) {
+      in_outage = in_outage || (damage.begins_outage && tap.overlaps(Time(at)));
       if (tap.overlaps(Time(at)) && damage.served(logged, plan.at(logged.outlet.battle).rank, at)) {
         hits.push_back(at / 1ms);
       }
     }
-    timings.add_tap(tap, hits);
+    in_outage ? timings.in_outage.add(tap) : timings.add_tap(tap, hits);
   }
 }
 

@@ -71,6 +71,17 @@ TEST_F(Show, StallsAndBrokenRunsCount) {
   EXPECT_EQ(recorder_.record().timings.broken_runs, 1);
 }
 
+TEST_F(Show, SegmentsThatTheClientReadLateStillCountForTheBitrate) {
+  play(1);
+  const Time last_read = now_;
+  recorder_.unread_for = [&](Time now) { return now - last_read; };
+  now_ += 2s;
+  play(4, kGrid, 0ms);
+  EXPECT_EQ(broken(), "");
+  play(3, kGrid, 0ms);
+  EXPECT_EQ(broken(), "bitrate");
+}
+
 TEST(Record, OfAnotherVersionIsRefused) {
   std::string bytes = check::encode_record({});
   ++bytes[0];

@@ -71,6 +71,16 @@ TEST_F(Report, AFaultHitsTheViewersOfItsEdgesAndBattlesForFiveSeconds) {
   EXPECT_EQ(at("/passed"), true);
 }
 
+TEST_F(Report, ATapThatAnOutageOvertookBeforeThePartsHeardOfItIsNotJudged) {
+  evidence_.notices = {Fault{10s, {"edge0", "edge1"}},
+                       OutageChange{10020ms, check::Outage::Kind::role, true}};
+  tap(0, 0, 9, 3 * kSecond);
+  tap(0, 0, 9);
+  EXPECT_EQ(at("/switches/in_outage/count"), 1);
+  EXPECT_EQ(at("/switches/fault_hit/count"), 0);
+  EXPECT_EQ(at("/switches/all/count"), 1);
+}
+
 TEST_F(Report, ARefusedTapIsAnInfiniteWaitWrittenAsNull) {
   tap(0, 0, 1);
   first().taps.taps.back().code = Code::overloaded;
