@@ -15,18 +15,6 @@ constexpr Duration kWatchEvery = 2s;
 constexpr const char* kCpu = "duelcast_cpu_seconds";
 constexpr const char* kMemory = "duelcast_resident_bytes";
 
-std::map<std::string, double, std::less<>> parse_metrics(const std::string& text) {
-  std::map<std::string, double, std::less<>> values;
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) {
-    const size_t space = line.rfind(' ');
-    double value = 0;
-    if (line.starts_with('#') || space == std::string::npos) continue;
-    if (absl::SimpleAtod(line.substr(space), &value)) values[line.substr(0, space)] = value;
-  }
-  return values;
-}
-
 double cpu_s_of(int pid) {
   clockid_t clock = 0;
   timespec used{};
@@ -44,6 +32,18 @@ double peak_rss_of(int pid) {
 }
 
 }  // namespace
+
+Reading parse_metrics(const std::string& text) {
+  Reading values;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    const size_t space = line.rfind(' ');
+    double value = 0;
+    if (line.starts_with('#') || space == std::string::npos) continue;
+    if (absl::SimpleAtod(line.substr(space), &value)) values[line.substr(0, space)] = value;
+  }
+  return values;
+}
 
 UsageMeter::UsageMeter(const FleetFile& fleet, std::function<int(const std::string&)> pid_of)
     : fleet_(fleet), pid_of_(std::move(pid_of)) {

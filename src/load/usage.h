@@ -8,6 +8,10 @@
 
 namespace duelcast::load {
 
+// One node's metrics, by name with labels.
+using Reading = std::map<std::string, double, std::less<>>;
+Reading parse_metrics(const std::string& text);
+
 struct FleetUsage {
   // From time 0 to the last close.
   std::map<Role, double> cpu_s;
@@ -37,8 +41,6 @@ class UsageMeter {
   const FleetUsage& usage() const { return usage_; }
 
  private:
-  using Reading = std::map<std::string, double, std::less<>>;
-
   void add(const std::string& name, Reading reading);
 
   const FleetFile& fleet_;

@@ -90,6 +90,7 @@ Time Link::check(Time now, Duration stalled) {
 void Link::signal(Channel::Signal signal, Time now) {
   if (channel_->queued() > 0) return;
   last_sent_ = now;
+  ++context_.pings;
   context_.sent_bytes += sizeof signal;
   channel_->push(signal);
   channel_->flush();

@@ -24,6 +24,7 @@ struct LinkContext {
   uint64_t& sent_bytes;
   uint64_t& received_bytes;
   uint64_t& resets;
+  uint64_t& pings;
   // Asks for `Link::check` to be called from now on.
   std::function<void()> watch;
 };

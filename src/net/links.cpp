@@ -34,6 +34,7 @@ Links::Links(asio::io_context& io, Node& node, LinkConfig config)
                node.metrics().counter("link_sent_bytes_total", "Bytes sent to other nodes"),
                node.metrics().counter("link_received_bytes_total", "Bytes received from other nodes"),
                node.metrics().counter("link_resets_total", "Sessions with other nodes that ended"),
+               node.metrics().counter("link_pings_total", "Pings and their answers sent to other nodes"),
                [this] {
                  if (!check_timer_.pending()) check_timer_.set(check_due_ = context_.node.now());
                }},
