@@ -129,8 +129,9 @@ TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
 }
 
 TEST_P(Partitions, ViewersWhoJoinAsANodeReturnsWithOldSegmentsGetNewOnes) {
-  for (const Role role : {Role::mixer, Role::relay, Role::edge}) {
-    for (const bool frozen : {true, false}) {
+  for (const Role role : {Role::mixer, Role::relay, Role::edge, Role::stage}) {
+    for (const int way : {0, 1, 2, 3}) {
+      const bool frozen = way % 2 == 0;
       if (cluster) TearDown();
       start({.edges = 5, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
       const NodeId victim = cluster->busiest(role, battle);
@@ -145,7 +146,7 @@ TEST_P(Partitions, ViewersWhoJoinAsANodeReturnsWithOldSegmentsGetNewOnes) {
       };
       join_for(500ms);
       set(true);
-      cluster->run_for(cluster->sim().between(3s, 5s));
+      cluster->run_for(way < 2 ? cluster->sim().between(3s, 5s) : cluster->sim().between(0s, 3s));
       join_for(1s);
       set(false);
       join_for(1s);
