@@ -8,7 +8,7 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Duration kTick = 500ms;
-constexpr size_t kPageResults = 500;
+constexpr size_t kPageResults = 2000;
 // Beyond this many jobs, a search is refused as overloaded.
 constexpr size_t kMaxJobs = 4096;
 constexpr Duration kPruneEvery = 10s;

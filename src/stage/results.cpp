@@ -43,6 +43,15 @@ class Query {
     (bind(values), ...);
   }
 
+  // Runs it with these values, which spares preparing it for each row.
+  template <class... Values>
+  void run_with(const Values&... values) {
+    sqlite3_reset(statement_.get());
+    bound_ = 0;
+    (bind(values), ...);
+    step();
+  }
+
   // Whether it gave a row.
   bool step() {
     const int status = sqlite3_step(statement_.get());
@@ -89,6 +98,8 @@ ResultStore::ResultStore(const std::string& path) : database_(nullptr, sqlite3_c
   database_.reset(database);
   check(database, status);
   execute(database, "PRAGMA synchronous = FULL");
+  // IDs are random, so a catch-up touches their whole index again and again. Both are 32 MiB.
+  execute(database, "PRAGMA cache_size = -32768; PRAGMA wal_autocheckpoint = 8192");
   const uint64_t format = format_of(database);
   if (format > kStoreFormat) {
     throw std::runtime_error(
@@ -119,10 +130,9 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
   sqlite3* database = database_.get();
   execute(database, "BEGIN");
   try {
+    Query insert(database, "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)");
     for (const auto& [sequence, battle, kept_from] : results) {
-      Query(database, "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", battle.id, shard, sequence, kept_from,
-            battle, hash64(wire::encode(battle)))
-          .step();
+      insert.run_with(battle.id, shard, sequence, kept_from, battle, hash64(wire::encode(battle)));
     }
     Query(database, "REPLACE INTO marks VALUES (?, ?)", shard, mark).step();
     execute(database, "COMMIT");
