@@ -117,12 +117,18 @@ void measure_votes(const Trial& trial) {
   Cluster cluster({});
   Caller caller(cluster, trial);
   const std::vector<BattleId> battles = cluster.create_battles(kVotedBattles * trial.size, kTwoHosts);
-  const std::vector<std::string> tokens = viewer_tokens(cluster, battles);
   std::vector<uint64_t> sent(battles.size());
-  caller.measure("vote", kVotesPerS * trial.size, [&](size_t /*number*/, const Caller::Done& done) {
+  // An edge limits the votes of one token, so each viewer has its own: they differ in their expiry.
+  std::vector<std::pair<BattleId, std::string>> voters;
+  for (size_t number = 0; number < Caller::count_at(kVotesPerS * trial.size); ++number) {
     const size_t rank = skewed(battles.size());
     ++sent[rank];
-    caller.send({"POST", battle_path(battles[rank]) + "/votes", tokens[rank],
+    const Claims claims{.grant = {.battle = battles[rank]},
+                        .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 3600 + number * 60)};
+    voters.emplace_back(battles[rank], sign_token(cluster.file().secrets.keys.tokens.at(0), claims));
+  }
+  caller.measure("vote", kVotesPerS * trial.size, [&](size_t number, const Caller::Done& done) {
+    caller.send({"POST", battle_path(voters[number].first) + "/votes", voters[number].second,
                  fmt::format(R"({{"id": "{}", "host": "a"}})", to_string(tools::random_vote_id()))},
                 [done](const std::string& body) {
                   require(parse_json(body).at("host") == "a", "a vote was not counted");
