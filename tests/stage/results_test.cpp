@@ -81,7 +81,7 @@ TEST_F(Results, AResultStampedByAClockFarBehindIsKeptForItsTime) {
 
 TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
   const LogId shard = mint().shard;
-  constexpr uint64_t kBattles = 600;
+  constexpr uint64_t kBattles = 2400;
   for (uint64_t nonce = 0; nonce < kBattles; ++nonce) {
     edges[0]->client.run({shard, nonce}, command::Create{small_spec()}, [=, this](auto /*created*/) {
       edges[0]->client.run({shard, nonce}, command::End{}, [](auto /*ended*/) {});
@@ -100,7 +100,7 @@ TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
     stores[member] = ResultStore();
     start_stage(member);
     wait_for([&] { return settled(sim, kStageCell) && stores[member].marks()[shard] == kBattles; });
-    EXPECT_EQ(stores[member].page(shard, 0, 1000).size(), kBattles);
+    EXPECT_EQ(stores[member].page(shard, 0, 2 * kBattles).size(), kBattles);
   }
   EXPECT_EQ(pages, 6U);
   sim.tap = {};
