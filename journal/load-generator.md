@@ -20,6 +20,32 @@ The price is that each part walks every vote. For the unscaled top battle (3 mil
 their own, which can be read ahead and prefetched, and cheaper rounding brought it to 0.22. The whole peak went from 0.57
 to 0.29, with 0.5 s of setup. These are single runs on a machine at a load average of 30 to 45.
 
+A part now counts other parts' burst votes in a loop that builds no action. The top battle's whole schedule takes 1.0 CPU
+second as part 4 of 500, under 0.1 cores during the burst, and the peak at 0.125 takes 0.26 s as part 4 of 200. That is
+still not proportional to the part's share: a flip needs the count of everybody's votes. Reading further ahead changed nothing.
+
+## Small records
+
+With every Nth viewer in a part, each part saw nearly every battle, and verified and recorded its segments again. The peak at
+0.018 in 30 parts wrote 371 MB.
+
+| Option | Verdict |
+|---|---|
+| Sums of hashes over aligned blocks | Not built. A viewer's first and last blocks are partial, and cannot be compared with another part's sum |
+| A byte of hash for each segment | Not built. It would miss one differing segment in 256 |
+| Keep a battle's viewers in few parts | Chosen |
+
+The schedule is the same as before, and only who plays a viewer differs. Most battles then belong to one part, which compares
+their copies itself and drops the indexes whose checks follow from their neighbours'. Shared battles keep a 32-bit hash for
+every segment. With numbers in delta-coded columns and gzip, parts of 5,000 viewers wrote 179 to 259 KB at scale 0.005, where
+they had written about 12 MB. That is small enough for the merge to load them all.
+
+## Bytes that the generator reads late
+
+A generator that falls behind reads several segments at once, which looks like a break of `bitrate`. Leaving such bytes out
+would let a long lag hide real excess. They now count, and only the windows that begin with them start earlier: at the last
+moment when the socket was known to be empty.
+
 ## Groups are decided at the merge
 
 The first plan was to mark a tap cold if no viewer *of the same part* was receiving that rendition on that edge. With

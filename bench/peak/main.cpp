@@ -50,7 +50,7 @@ void search(Report& report) {
   report["runs_with_errors"] = 0;
   const auto* scale = std::ranges::find(kScales, kFirstScale);
   if (passes(report, *scale)) {
-    while (++scale != kScales.end() && passes(report, *scale)) continue;
+    for (++scale; scale != kScales.end() && passes(report, *scale);) ++scale;
     return;
   }
   while (scale != kScales.begin()) {
