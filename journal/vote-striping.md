@@ -137,3 +137,29 @@ agree, and known IDs and sealed battles are still answered.
 
 At twice the capacity, viewers' votes were refused along with the bulk ones, and their p99 was 3.1 s. They now travel in batches
 of their own, and bulk votes are refused first, from 250,000 at an edge and 3 MB in a lane. Their p99 fell to 0.19 s.
+
+## On a quiet machine
+
+The system before the second ID set and the third way of confirming (1cabd5d) ran in turn with the one after (e0b8056), on
+an idle 32-core EPYC VM, three times each, under one client.
+
+| | Before | After |
+|---|---|---|
+| Votes a second, flat out | 3.9, 7.1, 8.0 million | 9.2, 8.6, 9.1 million |
+| CPU ns a vote, flat out | 817, 543, 450 | 410, 440, 404 |
+| CPU ns a vote at 3 million a second | 979, 1,107, 987 | 623, 702, 680 |
+| Ack p99 at 3 million a second, ms | 26, 28, 28 | 33, 33, 33 |
+
+The gain is smaller than on the busy VM, and we had guessed otherwise. The old set's first run, presumably on memory never
+touched, is the only one as slow as it was there. The waits of 100 ms and more that we had blamed on table growth did not appear.
+
+Two goals are missed.
+
+- **A twelfth of Redis's CPU.** We reach 1/7.9, and would need 290 ns a vote. The three replicas of the tally alone take 294
+  to 321, the edges about 100 and the stage 15. On the busy VM about half of the tally's share was cache misses in the index and
+  clearing pages. Followers without an index are the one large saving that we can see.
+- **5,000 battles at 1.5 times the cost of one.** They cost 1.8 to 1.9 times. Of the extra 555 to 690 ns, the edges take 155
+  to 196, the stage 210 to 245 and the tally 190 to 250. A battle's ID and a lookup come with nearly every vote, a vote
+  touches about twice as many cache lines, and all three stage replicas apply about 0.1 reports for it. The figure also holds what
+  it costs to cut, close and read 5,000 battles, which we did not measure apart. On the busy VM the ratio was 1.86 before and
+  1.56 after, in one run each. Longer rounds of reports would lower it, at the price of slower answers.
