@@ -8,8 +8,8 @@ namespace duelcast {
 namespace {
 
 constexpr double kTakeoverSlack = 1.08;
-// Far less than a player's buffer, and more than a busy machine's scheduler adds.
-constexpr Duration kMostLateness = 30ms;
+// A strained edge still takes viewers who were watching, up to this.
+constexpr Duration kMostLateness = 90ms;
 // An edge with fewer runs is not late because of them.
 constexpr int64_t kFewRuns = 250;
 // Viewers leave over this long, so that the other edges meet no herd.
@@ -42,7 +42,7 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Strea
       draining_(node.self().draining) {
   node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
   node.metrics().gauge("edge_lateness_seconds",
-                       "How late sends have been of late. From 0.03 on, joins are refused",
+                       "How late sends have been of late. From 0.025 on, joins are refused",
                        [this] { return to_seconds(lateness_.recent()); });
   node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
                        [this] { return bits_per_s_; });
@@ -61,7 +61,8 @@ Viewer* Audience::find(uint32_t number) const {
 
 bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
   const bool watching = who != Newcomer::fresh;
-  if (runs > 0 && who != Newcomer::staying && lateness_.recent() > kMostLateness * (watching ? 3 : 1))
+  if (runs > 0 && who != Newcomer::staying &&
+      (watching ? lateness_.recent() > kMostLateness : lateness_.strained()))
     return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();

@@ -10,15 +10,22 @@ class Lateness {
   explicit Lateness(Node& node) : node_(node), probe_(node, [this] { measure(); }) {}
 
   Duration recent() const { return recent_; }
+  // From when it is far behind until it has nearly caught up. Taking more work at each dip in between would
+  // add up to an overload.
+  bool strained() const { return strained_; }
   // It reads 0 while it is off.
   void set_on(bool on) {
     if (on == probe_.pending()) return;
     recent_ = 0us;
+    strained_ = false;
     probe_.set(due_ = on ? node_.now() + kProbeEvery : kNever);
   }
 
  private:
   static constexpr Duration kProbeEvery = 25ms;
+  // Far less than a player's buffer, and more than a busy machine's scheduler adds.
+  static constexpr Duration kBehind = 25ms;
+  static constexpr Duration kCaughtUp = 8ms;
   // One pause of the process says little about its load.
   static constexpr Duration kLongestCounted = 150ms;
   static constexpr int kProbesRemembered = 8;
@@ -26,11 +33,13 @@ class Lateness {
   void measure() {
     const Time now = node_.now();
     recent_ += (std::min(now - due_, kLongestCounted) - recent_) / kProbesRemembered;
+    strained_ = recent_ > (strained_ ? kCaughtUp : kBehind);
     probe_.set(due_ = now + kProbeEvery);
   }
 
   Node& node_;
   Duration recent_{};
+  bool strained_ = false;
   Time due_;
   Timer probe_;
 };
