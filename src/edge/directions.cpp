@@ -50,11 +50,15 @@ std::vector<std::string> Directions::edges_for(const BattleId& battle) {
       std::ranges::stable_partition(ranked, [&](NodeId edge) { return loads_.of(edge) <= crowded; });
   std::ranges::stable_partition(others, [&](NodeId edge) { return std::isfinite(loads_.of(edge)); });
   const size_t roomy = ranked.size() - others.size();
+  // A client asks an edge that is near it, so it stays here if this edge is among the battle's.
+  const size_t own_place = std::ranges::find(ranked, node_.id()) - ranked.begin();
+  const bool stays = own_place < std::min(width, roomy);
   // Each further choice comes from a set twice as wide, and the last from all the edges.
   std::vector<std::string> urls;
   for (size_t place = 0; place < std::min(kChoices, ranked.size()); ++place, width *= 2) {
     width = place + 1 == kChoices ? roomy : std::min(width, roomy);
-    if (width > place) std::swap(ranked[place], ranked[place + node_.world().random() % (width - place)]);
+    const size_t drawn = width > place ? place + node_.world().random() % (width - place) : place;
+    std::swap(ranked[place], ranked[place == 0 && stays ? own_place : drawn]);
     urls.push_back(fleet.find(ranked[place])->url);
   }
   return urls;

@@ -14,6 +14,8 @@ namespace {
 using client::steady_now;
 
 constexpr Duration kTick = 1ms;
+// A small machine pays dearly for each wake-up and each lone packet. The wait counts against the system.
+constexpr Duration kFleetTick = 6ms;
 constexpr Duration kOwnStall = 100ms;
 constexpr Duration kReviewEvery = 20ms;
 // Sockets are read between turns, so that a burst of actions does not make the edges look slow.
@@ -53,7 +55,7 @@ class Part {
       : options_(options),
         key_(run_key(scenario, options.start_ms)),
         schedule_(scenario, options.share),
-        network_(io_, {options.ca, kTick}),
+        network_(io_, {options.ca, options.start_ms ? kFleetTick : kTick}),
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},

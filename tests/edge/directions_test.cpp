@@ -37,6 +37,11 @@ TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
   for (const auto& [edge, viewers] : placed) EXPECT_NEAR(viewers, 5000, 1250) << edge;
 }
 
+TEST_F(ManyEdges, AViewerOfALargeBattleStaysAtTheEdgeThatItAsked) {
+  place(20'000);
+  EXPECT_EQ(edges[7]->edges_for(battle)[0], sim.fleet().find(sim.fleet().with_role(Role::edge)[7])->url);
+}
+
 TEST_F(ManyEdges, ACrowdedEdgeGetsNoNewViewersUntilTheOthersCatchUp) {
   const std::string home = edges[0]->edges_for(battle)[0];
   loads[home] = 0.5;
