@@ -38,6 +38,16 @@ void shrink_snapshots(const fs::path& path) {
   fleet.save(path);
 }
 
+// Clients move between edges, so only the edges' total of descriptors can be level.
+std::vector<Sample> pool_edge_descriptors(std::vector<Sample> samples) {
+  double total = 0;
+  for (const Sample& sample : samples) total += sample.node.starts_with("edge") ? sample.held.back() : 0;
+  for (Sample& sample : samples) {
+    if (sample.node.starts_with("edge")) sample.held.back() = total;
+  }
+  return samples;
+}
+
 History play(size_t duration_s, std::ostream& table) {
   const std::string nodes = std::to_string(kNodesOfRole);
   const Process load({fs::read_symlink("/proc/self/exe").replace_filename("duelcast"), "load", "soak.toml",
@@ -51,7 +61,7 @@ History play(size_t duration_s, std::ostream& table) {
   const auto start = std::chrono::steady_clock::now();
   for (size_t second = 0; second < duration_s && running(load); ++second) {
     std::this_thread::sleep_until(start + std::chrono::seconds(second));
-    for (const Sample& sample : sample_nodes(load.pid())) {
+    for (const Sample& sample : pool_edge_descriptors(sample_nodes(load.pid()))) {
       table << fmt::format("{},{},{},{:.2f}\n", second, sample.node, sample.pid, fmt::join(sample.held, ","))
             << std::flush;
       if (second >= kWarmUpS) history[sample.node].push_back(sample);
@@ -79,7 +89,8 @@ void judge_growth(const History& history, size_t judged_s, Report& report) {
       const double early = level(std::span(samples).first(samples.size() / 3), resource);
       const double late = level(std::span(samples).last(samples.size() / 3), resource);
       const std::string key = fmt::format("{}_{}", role, kResources.at(resource).name);
-      if (late > 1.1 * early + kResources.at(resource).slack) ++report["leaks"];
+      if (late - early > kResources.at(resource).share * early + kResources.at(resource).slack)
+        ++report["leaks"];
       if (report.contains(key) && report[key + "_growth"] >= late - early) continue;
       report[key] = late;
       report[key + "_growth"] = late - early;

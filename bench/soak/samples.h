@@ -11,12 +11,13 @@ namespace duelcast::bench {
 
 struct Resource {
   const char* name;
-  // Growth is allowed up to a tenth of the earlier level, plus this.
+  // Growth is allowed up to this share of the earlier level, plus the slack.
+  double share;
   double slack;
 };
 // Stored results are not part of the disk's figure.
-inline constexpr std::array kResources = {Resource{"memory_mib", 1}, Resource{"disk_mib", 2},
-                                          Resource{"descriptors", 10}};
+inline constexpr std::array kResources = {Resource{"memory_mib", 0.1, 1}, Resource{"disk_mib", 0.1, 2},
+                                          Resource{"descriptors", 0.02, 10}};
 
 struct Sample {
   std::string node;
