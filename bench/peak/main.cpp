@@ -9,8 +9,8 @@ namespace {
 
 constexpr std::array kScales = {0.0002, 0.001, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.06, 0.08, 0.1};
 constexpr double kFirstScale = 0.02;
-// Loopback carries 16,000 viewers at full bitrates with room to spare.
-constexpr auto kFullScale = "0.002";
+// 8,000 viewers at full bitrates take about 10 Gbit/s.
+constexpr auto kFullScale = "0.001";
 
 // Adds the run's figures to the report, and says whether it passed.
 bool measure(Report& report, const std::string& prefix, const std::string& profile,

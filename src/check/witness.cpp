@@ -216,7 +216,7 @@ void Witness::meter() {
   const uint32_t bytes = std::exchange(unmetered_bytes_, 0);
   if (bytes == 0 || !media_) return;
   const size_t rung = std::max(std::exchange(metered_rung_, rung_), rung_);
-  if (stalled_since(unmetered_at_)) return;
+  if (stalled_since(unmetered_at_ - unread_)) return;
   const auto excess = meter_.add(unmetered_at_, bytes, rung, *media_, unread_);
   recorder_.record().scores.expect(Promise::bitrate, !excess,
                                    [&] { return fmt::format("in {}, {}", to_string(battle_), *excess); });
