@@ -11,7 +11,8 @@ namespace {
 
 using client::steady_now;
 
-constexpr size_t kConnectionsPerEdge = 256;
+// A vote holds one for up to 50 ms.
+constexpr size_t kConnectionsPerEdge = 1024;
 constexpr Duration kIdleSpan = 1s;
 constexpr Duration kPatience = 30s;
 
