@@ -53,7 +53,7 @@ cannot repair it either: they would have to keep 15 s of chunks, and be there wh
 ## The decision
 
 Chunks stay in the log. Memory alone saves nearly all the disk and a fifth of the stage's CPU, but breaks `gapless` and
-leaves `identical` nothing to fetch. Syncing keeps the promises, and then writes what the log writes, with 270 more lines, a
+leaves `identical` nothing to fetch. Syncing keeps the promises, and then writes what the log writes, with 320 more lines, a
 second kind of file and a second repair protocol. No design saves link bytes or memory.
 
 So the 140 GB/s stay (an extrapolation), and they size the stage: about 37 MB/s of writes on each member for 28 battles.
