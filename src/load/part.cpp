@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <ctime>
+#include <deque>
 
 #include "check/packing.h"
 #include "load/audience.h"
@@ -23,6 +24,7 @@ constexpr Duration kLongestTurn = 2ms;
 // The setup takes this long at least, which spreads the viewers' send phases evenly.
 constexpr Duration kShortestRamp = 1s;
 constexpr size_t kJoinsPerSecond = 4000;
+constexpr size_t kActionsAhead = 1'000'000;
 constexpr size_t kJoinsAtOnce = 500;
 constexpr size_t kBattlesAtOnce = 100;
 constexpr Duration kSetupPatience = 30s;
@@ -53,9 +55,10 @@ class Part {
  public:
   Part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options)
       : options_(options),
+        poll_every_(options.start_ms ? kFleetTick : kTick),
         key_(run_key(scenario, options.start_ms)),
         schedule_(scenario, options.share),
-        network_(io_, {options.ca, options.start_ms ? kFleetTick : kTick}),
+        network_(io_, {options.ca, poll_every_}),
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
@@ -73,8 +76,10 @@ class Part {
   }
 
   PartRecord play() {
+    const std::vector<Action> arrivals = schedule_.starting_viewers();
+    read_ahead();
     open_battles();
-    seat_viewers();
+    seat_viewers(arrivals);
     await_start();
     follow_schedule();
     wind_down();
@@ -134,8 +139,24 @@ class Part {
     });
   }
 
-  void seat_viewers() {
-    const std::vector<Action> arrivals = schedule_.starting_viewers();
+  // Passing over the other parts' million taps would otherwise fall in the busiest second.
+  void read_ahead() {
+    while (ahead_.size() < kActionsAhead) {
+      const std::optional<Action> action = schedule_.next(Duration::max());
+      if (!action) return;
+      ahead_.push_back(*action);
+    }
+  }
+
+  std::optional<Action> next_action(Duration until) {
+    if (ahead_.empty()) return schedule_.next(until);
+    if (ahead_.front().at > until) return std::nullopt;
+    const Action action = ahead_.front();
+    ahead_.pop_front();
+    return action;
+  }
+
+  void seat_viewers(const std::vector<Action>& arrivals) {
     const size_t total = arrivals.size();
     // With a start time, half of what is left, since hundreds of parts may be connecting at once.
     const double spare_s = options_.start_ms ? (1.0 * *options_.start_ms - client::wall_now()) / 2000 : 0;
@@ -195,10 +216,10 @@ class Part {
         next_sample += kSampleEvery * share.parts;
         sample_mixers();
       }
-      while (const std::optional<Action> action = schedule_.next(began - context_.zero)) {
+      while (const std::optional<Action> action = next_action(began - context_.zero)) {
         const Time now = steady_now();
         perform(now, *action);
-        if (now >= began + kLongestTurn) return false;
+        if (now >= began + std::max(kLongestTurn, poll_every_)) return false;
       }
       return began >= context_.zero + context_.scenario.duration;
     });
@@ -254,8 +275,10 @@ class Part {
   }
 
   const PartOptions& options_;
+  Duration poll_every_;
   uint64_t key_;
   Schedule schedule_;
+  std::deque<Action> ahead_;
   boost::asio::io_context io_{1};
   client::Network network_;
   Platform platform_;
