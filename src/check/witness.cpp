@@ -218,8 +218,9 @@ void Witness::meter() {
   const size_t rung = std::max(std::exchange(metered_rung_, rung_), rung_);
   if (stalled_since(unmetered_at_ - unread_)) return;
   const auto excess = meter_.add(unmetered_at_, bytes, rung, *media_, unread_);
-  recorder_.record().scores.expect(Promise::bitrate, !excess,
-                                   [&] { return fmt::format("in {}, {}", to_string(battle_), *excess); });
+  recorder_.record().scores.expect(Promise::bitrate, !excess, [&] {
+    return fmt::format("in {}, {}{}", to_string(battle_), *excess, impaired_ ? ", on a bad link" : "");
+  });
 }
 
 }  // namespace duelcast::check
