@@ -1,4 +1,5 @@
 // Viewers that read slowly or not at all, on real sockets.
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -34,16 +35,18 @@ struct Reader final : client::ViewerListener {
   std::vector<Code> run_ends;
 };
 
-// The most that the kernel holds for any one connection to that port.
-size_t longest_send_queue(uint16_t port) {
+// The most that the kernel holds for any one connection to that edge. Other clusters use its port too.
+size_t longest_send_queue(const NodeEntry& edge) {
+  const in_addr_t address = inet_addr(edge.address.c_str());
   size_t longest = 0;
   std::ifstream table("/proc/net/tcp");
   for (std::string line; std::getline(table, line);) {
+    in_addr_t local_address = 0;
     unsigned local_port = 0;
     size_t queued = 0;
-    const int fields =
-        std::sscanf(line.c_str(), "%*u: %*x:%x %*x:%*x %*x %zx", &local_port, &queued);  // NOLINT
-    if (fields == 2 && local_port == port) longest = std::max(longest, queued);
+    // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): a line that fails matches nothing.
+    std::sscanf(line.c_str(), "%*u: %x:%x %*x:%*x %*x %zx", &local_address, &local_port, &queued);
+    if (local_address == address && local_port == edge.client_port) longest = std::max(longest, queued);
   }
   return longest;
 }
@@ -75,7 +78,7 @@ TEST_F(RealReaders, OneThatStopsAndOneAtHalfRateCostTheOtherNinetyEightNothing) 
   size_t in_kernel = 0;
   double in_edge = 0;
   ASSERT_TRUE(await([&] {
-    in_kernel = std::max(in_kernel, longest_send_queue(cluster->file().node("edge0").client_port));
+    in_kernel = std::max(in_kernel, longest_send_queue(cluster->file().node("edge0")));
     in_edge = std::max(in_edge, metric("edge0", "client_backlog_bytes"));
     return !slow.run_ends.empty();
   }));
