@@ -51,8 +51,61 @@ edge's own logic is not included.
 Reading a vote took 2.4 to 2.7 us. An idle socket held 191 bytes of heap, an empty session included. Accepting and upgrading took
 14 to 15 us without a token check. At about 8,000 connections a second, the longest turn of the loop was 1.6 ms of CPU.
 
+## The whole edge beside its rivals
+
+`bench/run delivery` put the first complete edge at 12.2 us for a 2 KB segment, with nginx at 29.6 and the bare loop at 10.0. For
+62.5 KB it took 20.8 against nginx's 40.2. Both ratios were just under their floors of 2.5 and 2. The profile at 2 KB:
+
+| Share | Where |
+|---|---|
+| 62% | `send`, which on loopback includes the receiver's TCP and its acknowledgement |
+| 12% | `getsockopt(TCP_INFO)`, much of it the first touch of a socket that `send` needs next |
+| 21% | Our own code and the clock. The top lines were the first read of each object: `Outlet::flooded`, `Timer::set`, `Node::run_timers` |
+| 2% | `epoll_wait` |
+
+The pacer's arithmetic in doubles, the first suspect, was not among the top 45 lines. The cost was cache misses, as a viewer is
+touched only twice a second. Three changes went in together:
+
+- A run woke when its next segment arrived, only to set a timer for its slot. It now sleeps until the slot, and asks for news only
+  if the segment is not there by then.
+- While one timer's callback is in the kernel, the loop prefetches the next timer's owner.
+- Slots lie on a grid of 10 ms and not 5, which halves the wake-ups.
+
+Old and new in turn, at load average 20 to 35, took 10.9 and 9.9 against 7.1 and 7.1 us.
+
+The `TCP_INFO` call stays, and is most of what is left above the bare loop. It is how the edge learns that a segment was delivered
+late, after which the next one must wait to keep the bitrate promise. `SIOCOUTQ` is cheaper, but does not show a loss that has been
+repaired. The bare loop also sends to all its sockets in one burst, where the edge spreads its sends over the period.
+
+## Overload
+
+With twice the viewers that two edges hold, the running viewers kept their picture from the first run, but a newcomer waited up to
+2.5 s to be refused. The 36,000 who had been turned away each tried about twice a second. Clients now rest for up to 8 s after
+repeated refusals by full edges.
+
+Limits on count and bits protect nothing on a slow core, so an edge also refuses joins while its timers fire late. The loop's busy
+share would leave more headroom, but a finale makes every edge busy for ten seconds while its viewers are still served well. The
+test puts six edges on one core, with 15,000 viewers, and sends 60,000 more. These runs were on a shared machine:
+
+| Version | Mbit/s held | Stall share | Tap to display, p99 |
+|---|---|---|---|
+| Refuse while 30 ms late, three runs | 510 to 536 | 0.0002 to 0.004 | 0.82 to 0.85 s |
+| Also close connections that were abandoned before they were accepted | 642 | 0.058 | 1.15 s |
+| That, and refuse from 25 ms late until back under 8 ms | 583 | 0.012 | 0.81 s |
+
+The first row looked like the rule at work, but the one run whose metrics were read had refused nobody halfway through. Newcomers
+gave up in the accept queue, and about a quarter of the edges' time went to the handshakes and tokens of clients that had left. Closing
+those unread let live ones in, and showed that a plain threshold admits more at every dip. The two thresholds stayed. The early close
+did not, as it only helped to fill the core. So on a core this slow, newcomers meet their own 0.4 s deadline and not a refusal, and
+running viewers can miss the bar. An edge would have to keep part of its core free, which lateness shows only once it is gone.
+
+A later run on an idle machine with cores half as fast was worse. Two edges at their default limits stalled 4% of the time, and the six
+on one core fell far enough behind to break `bar_fresh`. This is open. Untried: admitting by the share of the loop that sends take, and
+ending some runs when an edge stays late.
+
 ## Wrong guesses
 
+- The benchmark first pinned the server to the last core. That core took the disk's interrupts, which were half of the profile.
 - Files were first used from 16 KB. At 17 KB they saved under 0.5 us a send with 200 readers a frame, too little to risk on 12.
 - The kernel's count of unacknowledged bytes was passed to the pacer as it came. Under TLS it includes 22 bytes or more for each
   record, so one vote answer in flight would have made a viewer look congested. The channel now remembers its last 32 records and

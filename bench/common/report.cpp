@@ -18,7 +18,7 @@ double median(std::vector<double> values) {
 std::string to_json(const Report& report) {
   std::vector<std::string> fields;
   for (const auto& [key, value] : report) {
-    const int decimals = std::abs(value) >= 100 || value == std::floor(value) ? 0 : value >= 1 ? 2 : 4;
+    const int decimals = std::abs(value) >= 100 || value == std::floor(value) ? 0 : value >= 10 ? 2 : 4;
     const std::string number = std::isfinite(value) ? fmt::format("{:.{}f}", value, decimals) : "null";
     fields.push_back(fmt::format("\"{}\": {}", key, number));
   }
