@@ -75,7 +75,10 @@ async function watch(id) {
 /** @param {number} focus */
 async function show(focus) {
   const code = await viewer.switchTo({ focus, size: watching.size });
-  if (code !== "superseded") notify(code === "ok" ? "" : "That view is not available just now.");
+  const refusal = "That view is not available just now.";
+  if (code !== "ok" && code !== "superseded") notify(refusal);
+  // A vote's answer may have come meanwhile, and stays.
+  if (code === "ok" && element("notice").textContent === refusal) notify("");
 }
 
 /** @param {Host} host */

@@ -63,6 +63,8 @@ test("votes count, the lead is followed, the result shows, and the next battle f
   for (let count = 0; count < 3; count++) await page.tap('#votes button[data-seat="2"]');
   await page.getByText("Your votes: 3").waitFor();
   await bigSeatIs(page, 2);
+  await makeBig(page, 0);
+  assert.match(await page.textContent("#notice"), /Your votes: 3/, "a switch must not erase the votes' answer");
 
   const next = await startBattle();
   await cluster.call("POST", `battles/${battle}/close`);
