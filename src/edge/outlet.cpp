@@ -14,6 +14,10 @@ constexpr size_t kAnswerBytes = 4;
 // Keeps the frame's header at two bytes.
 constexpr size_t kAnswersInFrame = 30;
 
+bool is_lasting(VoteAnswer answer) {
+  return answer.verdict != Verdict::retry && answer.verdict != Verdict::rate_limited;
+}
+
 }  // namespace
 
 // A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer
@@ -22,8 +26,7 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
   const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);
   if (waiting == answers_.end() || answers_.size() < kMergeFrom) {
     answers_.push_back({tag, answer});
-  } else if (!waiting->answer.saved() && answer.verdict != Verdict::retry &&
-             answer.verdict != Verdict::rate_limited) {
+  } else if (!waiting->answer.saved() && is_lasting(answer)) {
     waiting->answer = answer;
   }
 }
@@ -57,6 +60,9 @@ Time Outlet::take(Time now, std::string& out) {
     const size_t size = kAnswersFrameBytes + count * kAnswerBytes;
     if (const Time when = pacer_.message_time(size); when > now) return when;
     pacer_.sent_message(now, size);
+    // Scarce bytes go first to the answers that settle a vote. The others are often overtaken meanwhile.
+    if (count < answers_.size())
+      std::ranges::stable_partition(answers_, is_lasting, &protocol::VoteAnswers::Item::answer);
     const auto end = answers_.begin() + count;
     protocol::append_frame(out, protocol::encode(protocol::VoteAnswers{{answers_.begin(), end}}));
     answers_.erase(answers_.begin(), end);
