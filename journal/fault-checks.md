@@ -36,6 +36,29 @@ notices, and `docs/guarantees.md` states the rest as an assumption.
 
 ## What the random faults excuse
 
-In half of the seeds, `bar_fresh` is not judged for the 8 s in which links fail freely. That is laxer than the promise, which
-holds whenever a majority of the tally is in reach, and those were the only seeds with one-way links and split cells. A story
-now makes each leader mute, deaf or both, toward its own cell and toward the other, with nothing excused.
+In half of the seeds, `bar_fresh` was at first not judged for the 8 s in which links fail freely. That was laxer than the promise,
+and those were the only seeds with one-way links and split cells. It is now judged there as of each cut, which nearly doubled its
+checks. A story also makes each leader mute, deaf or both, toward its own cell and toward the other, with nothing excused.
+
+## A viewer that loses edge after edge
+
+Each silent edge puts a viewer 0.3 to 1.3 s further behind, so enough of them in a row break `bar_fresh` on a healthy link.
+
+This is the greatest age of a segment on arrival, when a viewer loses edge after edge, each within 1 s of resuming at its first
+try. The figures are from 100 simulated seeds with 5 ms links.
+
+| Segments | No loss | 5 killed | 1 silent | 2 silent | 3 silent | 4 silent | 5 silent |
+|---|---|---|---|---|---|---|---|
+| 250 ms | 0.3 s | 0.3 s | 0.6 s | 1.2 s | 1.8 s | 2.4 s | 3.0 s |
+| 500 ms | 0.5 s | 0.6 s | 0.9 s | 1.5 s | 2.1 s | 2.7 s | 3.3 s |
+| 1000 ms | 1.0 s | 1.1 s | 1.4 s | 1.7 s | 2.0 s | 2.4 s | 2.7 s |
+
+None of the edge's options keeps every promise:
+
+| Option | Price |
+|---|---|
+| Skip ahead, or end the run | The run is no longer gapless. A resuming viewer's lost edge also looks just like its own lost link, after which it must go on |
+| Catch up faster | The cap allows 8% at 500 ms and 3% at 1 s, and the player uses only 5% |
+| Draw a newer bar into an old segment | Copies of a segment would differ |
+
+So the run goes on, and the docs state the limit.

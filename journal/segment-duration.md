@@ -28,7 +28,10 @@ At 1000 ms, noticing a silent edge and then waiting for a boundary can take long
 are refused.
 
 One early run at 250 ms, at a load average of 80 to 106, broke `bitrate` 74 times: three segments were read within
-0.16 s. Five later runs did not, four of them on a quiet machine. The cause was not established.
+0.16 s. Five later runs did not, four of them on a quiet machine. That build's generator took the time of reading for the time
+of arrival. Stopping it six times for 360 ms gave the same message 1,231 times ("1779 bytes came in 0.142 s"). Stopping the edges
+gave none, nor did slow or stalling viewers. The run showed no stall or lateness after time 0, so the generator was probably starved
+while it connected. It now allows for its own pauses, and the same stops give no break.
 
 ## The bitrate price
 

@@ -23,7 +23,7 @@ constexpr int kSeconds = 8;
 constexpr size_t kSegments = kSeconds * 1000 / kMedia.segment_ms;
 constexpr size_t kFrames = kSeconds * kMedia.fps;
 // Both sides encode with loss, so they agree only roughly. Another host's picture scores about 13.
-constexpr double kLeastPsnr = 20;
+constexpr double kLeastPsnr = 24;
 
 // By the product of the focus's and the size's popularity in the scenarios.
 constexpr std::array<Layout, 8> kBusiest = {{{0, 2}, {1, 2}, {0, 1}, {2, 2}, {0, 3}, {3, 2}, {1, 1}, {0, 0}}};

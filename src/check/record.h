@@ -72,7 +72,7 @@ struct Outage {
     tally,
     // All edges, relays or mixers are gone, or a stage cell's majority.
     role,
-    // Links fail so that it is unclear who is reachable. The bar need not be fresh, but may still move.
+    // Links fail so that it is unclear who is reachable. The bar is judged as of each cut.
     partition,
   };
   Kind kind = Kind::tally;

@@ -105,7 +105,7 @@ WallMs Recorder::judged_as_of(Time now, const CutHeader& header, bool behind) co
   if (behind && header.cut_ms > wall(now) + kClockSkewMs) return 0;
   const WallMs as_of = behind ? std::min(header.cut_ms, wall(now)) : wall(now);
   const bool frozen = std::ranges::any_of(record_.outages, [&](const Outage& outage) {
-    return outage.kind != Outage::Kind::role && outage.from <= as_of &&
+    return outage.kind == Outage::Kind::tally && outage.from <= as_of &&
            as_of <= outage.until + kAfterTallyOutageMs;
   });
   return frozen ? 0 : as_of;

@@ -123,6 +123,13 @@ TEST_F(Show, TheBarMayFreezeWithoutAMajorityButMustThaw) {
   EXPECT_EQ(broken(), "bar_fresh");
 }
 
+TEST_F(Show, FailingLinksExcuseNoStaleCut) {
+  vote(0);
+  recorder_.begin_outage(Kind::partition, now_);
+  play(10);
+  EXPECT_EQ(broken(), "bar_fresh");
+}
+
 TEST_F(Show, OnlyAViewerThatItsOwnLinkPutBehindIsJudgedAsOfTheCut) {
   play(1);
   const std::string late = mix(cut(next_));

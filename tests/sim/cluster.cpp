@@ -172,13 +172,18 @@ std::optional<std::vector<uint64_t>> Cluster::end(const BattleId& battle) {
   return (*read)->outcome == Outcome::exact ? std::optional(totals(**read)) : std::nullopt;
 }
 
+// At the lowest rung with 1 s segments, the cap leaves room for an answer every 140 ms.
+Duration Cluster::patience_for_answers(const SimViewer& viewer) {
+  return std::max<Duration>(kPatience, 200ms * static_cast<int64_t>(viewer.client().open_votes()));
+}
+
 check::Findings Cluster::finish() {
   await("the platform's open calls", [&] { return open_calls_ == 0; });
   for (const BattleId& battle : battles_) begin_command(battle, command::End{});
   for (const SimViewer& viewer : viewers_) {
     await(
         "a viewer's open votes", [&] { return viewer.client().open_votes() == 0; },
-        kPatience + viewer.time_for_answers());
+        patience_for_answers(viewer));
   }
   for (const BattleId& battle : battles_) {
     if (!end(battle)) recorder_.miss_final(battle);

@@ -51,6 +51,9 @@ class Cluster : public Machines {
   // Throws std::runtime_error, naming `what`, if the condition stays false.
   void await(const std::string& what, const std::function<bool()>& condition, Duration limit = kPatience);
 
+  // The usual patience, unless the bitrate cap alone needs longer for this viewer's open votes.
+  static Duration patience_for_answers(const SimViewer& viewer);
+
   // The node that leads a battle's shard, or NodeId::none.
   NodeId stage_leader(const BattleId& battle) {
     return leader_of(sim(), battle.shard.cell, battle.shard.log);

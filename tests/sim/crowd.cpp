@@ -129,7 +129,7 @@ void Crowd::demand_progress() {
     const Before& then = before.at(&viewer);
     cluster_.await(
         "a saved vote", [&] { return viewer.answers.contains(then.vote); },
-        Cluster::kPatience + viewer.time_for_answers());
+        Cluster::patience_for_answers(viewer));
     if (!viewer.answers.at(then.vote).saved())
       throw std::runtime_error("a vote in an open battle was refused");
     cluster_.await("a switch", [&] {

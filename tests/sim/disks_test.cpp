@@ -63,13 +63,12 @@ TEST_P(Disks, ACellWaitsForItsOnlyUpToDateMemberAndLosesNothing) {
       cluster->restart(cell[1], disk);
 
       cluster->run_for(2s);
-      const auto output = [&] {
-        return role == Role::tally ? saved_points() : std::vector{on_screen().index};
-      };
-      const std::vector<uint64_t> before = output();
+      const std::vector<uint64_t> saved = saved_points();
+      const Index shown = on_screen().index;
       cluster->run_for(4s);
       for (const NodeId id : {cell[1], cell[2]}) EXPECT_EQ(metric(id, "log_leading"), 0);
-      EXPECT_EQ(output(), before);
+      EXPECT_EQ(saved_points(), saved);
+      EXPECT_EQ(on_screen().index == shown, role == Role::stage);
 
       set_outage(role, false);
       cluster->restart(cell[0]);
@@ -94,6 +93,10 @@ TEST_P(Disks, ATallyCellThatReturnsEmptyWaitsAndThenGivesNoNumber) {
   EXPECT_EQ(cluster->end(battle), std::nullopt);
   cluster->await(
       "the loss on screen", [&] { return on_screen().has(CutHeader::kLost); }, 1s);
+  for (const SimViewer* viewer : viewers) {
+    for (const Segment& segment : viewer->segments)
+      EXPECT_EQ(segment.header.phase == Phase::result, segment.header.has(CutHeader::kLost));
+  }
   EXPECT_EQ(saved_points(), saved);
   const BattleId next = cluster->create();
   cluster->gift(next, 1, 9);

@@ -79,6 +79,8 @@ void Pipe::handle_at_edge(const Packet& packet) {
 
 void Pipe::send(std::string_view frames, const SharedFrame* shared) {
   if (edge_closed_) return;
+  if (line_.on_written && !client_gone_)
+    line_.on_written(frames.size() + (shared == nullptr ? 0 : shared->bytes.size()));
   for (const std::string_view part : {frames, shared == nullptr ? "" : shared->bytes.view()}) {
     for (wire::Reader reader(part); !reader.rest().empty();) push(down_, Signal::message, take_frame(reader));
   }

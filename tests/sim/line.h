@@ -73,6 +73,8 @@ class Line final : public client::Transport {
   bool stalled = false;
   // One way. Each packet takes up to a quarter longer.
   Duration latency = 5ms;
+  // Hears how many bytes an edge writes, as it writes them, to a connection that the client still has.
+  std::function<void(size_t)> on_written;
 
  private:
   friend class Pipe;

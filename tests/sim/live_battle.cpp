@@ -67,9 +67,7 @@ void LiveBattle::expect_exact_final() {
   quiet = true;
   const auto final = cluster->end(battle);
   for (const SimViewer* viewer : viewers) {
-    cluster->await(
-        "the answers", [&] { return viewer->client().open_votes() == 0; },
-        Cluster::kPatience + viewer->time_for_answers());
+    cluster->await("the answers", [&] { return viewer->client().open_votes() == 0; });
   }
   EXPECT_EQ(final, saved_points()) << cluster->story();
 }
@@ -87,9 +85,7 @@ void LiveBattle::expect_picture_for(Duration span) {
 void LiveBattle::expect_voting() {
   SimViewer& viewer = *viewers[0];
   const VoteId id = viewer.vote(0);
-  cluster->await(
-      "a vote's answer", [&] { return viewer.answers.contains(id); },
-      Cluster::kPatience + viewer.time_for_answers());
+  cluster->await("a vote's answer", [&] { return viewer.answers.contains(id); });
   EXPECT_TRUE(viewer.answers.at(id).saved());
 }
 

@@ -64,7 +64,7 @@ TEST_P(Partitions, WithAnyFourOfNineTallyNodesCutOffTheBarShowsEveryAcknowledged
   }
 }
 
-// The random faults excuse the bar while links fail like this. Here nothing does.
+// The random faults judge the bar as of the cut while links fail like this. Here it is judged on arrival.
 TEST_P(Partitions, TheBarStaysFreshWhileALeaderCannotSendOrHearSomeOfTheOthers) {
   for (const Role role : {Role::stage, Role::tally}) {
     for (const Role others : {Role::stage, Role::tally}) {
@@ -102,6 +102,25 @@ TEST_P(Partitions, AViewersLinkThatClearsAtOnceStaysUnderTheBitrateCap) {
     line.latency = 5ms;
     cluster->run_for(10s);
   }
+}
+
+// Bytes that waited on the path can arrive together, so around the fall they are metered as they leave.
+TEST_P(Partitions, ALongQueueThatClearsAtOnceBreaksNothingAndWasSentUnderTheBitrateCap) {
+  start();
+  SimViewer& viewer = cluster->join(battle);
+  const Media media = thin_battle().media;
+  check::Meter meter;
+  viewer.line().on_written = [&](size_t bytes) {
+    EXPECT_EQ(meter.add(cluster->now(), bytes, Layout{}.rung(), media), std::nullopt);
+  };
+  for (const Duration delay : {200ms, 400ms, 600ms}) {
+    viewer.line().latency = delay;
+    cluster->run_for(cluster->sim().between(500ms, 3s));
+    viewer.line().latency = 5ms;
+    for (const bool stalled : {true, false}) viewer.witness().set_stalled(cluster->now(), stalled);
+    cluster->run_for(10s);
+  }
+  viewer.line().on_written = {};
 }
 
 TEST_P(Partitions, ANewConnectionGetsItsFirstSegmentAtOnce) {

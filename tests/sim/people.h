@@ -25,11 +25,9 @@ class SimViewer final : private client::ViewerListener {
   // It drops off the network without closing. Back on it, it connects anew.
   void go_offline(bool offline);
 
-  // How long the bitrate cap can hold up the answers to its open votes, at the lowest rung with 1 s segments.
-  Duration time_for_answers() const { return 200ms * static_cast<int64_t>(viewer_.open_votes()); }
-
   const client::Viewer& client() const { return viewer_; }
   Line& line() { return line_; }
+  check::Witness& witness() { return witness_; }
 
   // In order of arrival.
   std::vector<Segment> segments;

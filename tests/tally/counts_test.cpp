@@ -44,7 +44,7 @@ TEST(Counts, NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong) {
   EXPECT_LT(rig.sim.now() - asked, 50ms);
   rig.sim.pause(nth(Role::stage, 0), false);
   EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 1s));
-  EXPECT_LE(rig.unanswered, 20);
+  EXPECT_FALSE(rig.sim.run_until([&] { return rig.unanswered > 15; }, 3s));
   EXPECT_EQ(rig.vote(1, 1), (VoteAnswer{Verdict::already_counted, 0}));
 }
 
