@@ -61,7 +61,9 @@ export class History {
       from: at,
       to: this.all("ready").find((ready) => ready.node === node && ready.at > at)?.at ?? Infinity,
     }));
-    this.#outages = this.all("outage").map((outage) => this.#spanOf(outage));
+    this.#outages = this.all("outage")
+      .filter(({ of }) => of !== "tally")
+      .map((outage) => this.#spanOf(outage));
   }
 
   all<K extends Kind>(kind: K) {
@@ -96,18 +98,17 @@ export class History {
     return this.#faults.some((fault) => fault.from <= to && fault.to >= from && matches(fault.node));
   }
 
-  /** Whether an outage that stops the tally, or one that stops the picture, overlaps the span. */
-  inOutage(stops: "tally" | "picture", from: number, to: number) {
-    return this.#outages.some((outage) => outage.stops.includes(stops) && outage.from <= to && outage.to >= from);
+  /** Whether an outage that stops the picture overlaps the span. */
+  inOutage(from: number, to: number) {
+    return this.#outages.some((outage) => outage.from <= to && outage.to >= from);
   }
 
-  /** It starts with its first fault. The tally is due at its repair, and anything else once the nodes are ready. */
-  #spanOf({ of, from, at, nodes }: Entry<"outage">) {
+  /** It lasts from its first fault until the nodes are ready. */
+  #spanOf({ from, at, nodes }: Entry<"outage">) {
     const faults = this.#faults.filter((fault) => nodes.includes(fault.node) && fault.from <= from && fault.to >= at);
     return {
-      stops: of === "all" ? ["tally", "picture"] : [of === "tally" ? "tally" : "picture"],
       from: Math.min(...faults.map((fault) => fault.from)),
-      to: of === "tally" ? at : Math.max(...faults.map((fault) => fault.to)),
+      to: Math.max(...faults.map((fault) => fault.to)),
     };
   }
 

@@ -14,6 +14,7 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --viewers N      In all (60)
   --battles N      At a time (3)
   --cell-size 3|5
+  --segment-ms 500|250|1000
   --codec synthetic|h264
   --faults all|minority|mixer|none
   --fleet FILE     Audit this running fleet, with no faults
@@ -35,6 +36,7 @@ function readOptions() {
         viewers: { type },
         battles: { type },
         "cell-size": { type },
+        "segment-ms": { type },
         codec: { type },
         faults: { type },
         fleet: { type },
@@ -57,7 +59,7 @@ function whole(name: "seed" | "seconds" | "viewers" | "battles", usual: number, 
     : refuse(`--${name} takes a whole number of at least ${least}`);
 }
 
-function oneOf<T extends string>(name: "cell-size" | "codec" | "faults", ...choices: T[]) {
+function oneOf<T extends string>(name: "cell-size" | "segment-ms" | "codec" | "faults", ...choices: T[]) {
   return (
     choices.find((choice) => choice === (options[name] ?? choices[0])) ??
     refuse(`--${name} takes ${choices.join(" or ")}`)
@@ -83,6 +85,7 @@ async function main() {
     viewers: whole("viewers", 60, 1),
     battles: whole("battles", 3, 1),
     cellSize: Number(oneOf("cell-size", "3", "5")),
+    segmentMs: Number(oneOf("segment-ms", "500", "250", "1000")),
     codec: oneOf("codec", "synthetic", "h264"),
     faults: options.fleet ? oneOf("faults", "none") : oneOf("faults", "all", "minority", "mixer", "none"),
     fleet: options.fleet,

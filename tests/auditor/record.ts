@@ -12,6 +12,7 @@ export type Plan = {
   /** Battles that run side by side. */
   battles: number;
   cellSize: number;
+  segmentMs: number;
   codec: "synthetic" | "h264";
   faults: "all" | "minority" | "mixer" | "none";
   /** The fleet file of a running fleet, which the auditor does not control. */
@@ -25,6 +26,7 @@ export type Spec = {
   result_s: number;
   reference: string;
   media: Media;
+  sizes: string[];
 };
 export type Battle = {
   id: string;
@@ -105,7 +107,7 @@ const LEAST_STALL_MS = 40;
 
 export class Recorder {
   /** The pulse before the last. The sockets were read after it, so whatever is read now came later. */
-  lastDrained = now();
+  #lastDrained = now();
   #file;
   #pulse;
 
@@ -114,9 +116,14 @@ export class Recorder {
     let last = now();
     this.#pulse = setInterval(() => {
       if (now() - last > LEAST_STALL_MS) this.add("stall", { from: last, loadAverage: loadavg()[0] });
-      this.lastDrained = last;
+      this.#lastDrained = last;
       last = now();
     }, PULSE_MS);
+  }
+
+  /** When whatever is read now arrived: now, unless the auditor has just stalled. */
+  get earliestArrival() {
+    return now() - this.#lastDrained > LEAST_STALL_MS ? this.#lastDrained : now();
   }
 
   add<K extends Kind>(kind: K, fields: Fields[K]) {

@@ -47,10 +47,12 @@ export function bigSeats(focus: number): number[] {
   return [first, rest >= first ? rest + 1 : rest];
 }
 
+export const sizeName = (size: number) => `${size < 4 ? "portrait" : "landscape"}${size % 4}`;
+
 export function layoutName({ focus, size }: Layout): string {
   const seats = bigSeats(focus);
   const name = focus === Focus.leader ? "leader" : ["grid", "seat", "pair"][seats.length] + seats.join("-");
-  return `${name}.${size < 4 ? "portrait" : "landscape"}${size % 4}`;
+  return `${name}.${sizeName(size)}`;
 }
 
 export class Writer {

@@ -61,11 +61,9 @@ export const barChecks: Record<string, Check> = {
         content: { battle, cut },
         runStart,
       } of deliveries(history)) {
-        if (history.inOutage("tally", at - FRESH_MS, at)) continue;
         // The auditor's stalls are the viewer's own link.
-        const excusedMs = history.inOutage("picture", runStart, at) ? Infinity : history.stalledMs(runStart, at);
+        const excusedMs = history.inOutage(runStart, at) ? Infinity : history.stalledMs(runStart, at);
         const from = Math.max(Math.min(cut.cutMs, at), at - excusedMs);
-        if (history.inOutage("tally", from - FRESH_MS, from)) continue;
         const due = cut.counts.map((_, host) => saved(battle, host, from - FRESH_MS));
         expect(
           due.every((points, host) => cut.counts[host] >= points),
@@ -81,11 +79,12 @@ export const barChecks: Record<string, Check> = {
     run(history, expect) {
       const sent = sentPoints(history);
       for (const { of, from, at: to } of history.all("outage")) {
-        if (of !== "tally") continue;
+        if (of !== "tally" && of !== "stage") continue;
         for (const { first, attempts } of votesOf(history)) {
           if (first.at < from || first.at > to) continue;
           expect(!attempts.some((attempt) => isSaved(attempt) && (attempt.answer?.at ?? 0) < to), first.at, attempts);
         }
+        if (of === "stage") continue;
         const during = [...history.contents.values()].filter(({ cut }) => cut.cutMs > from && cut.cutMs < to);
         for (const { battle, cut, at } of during) {
           const frozen = cut.counts.every((count, host) => count <= sent(battle, host, from));
@@ -99,7 +98,7 @@ export const barChecks: Record<string, Check> = {
           });
         }
         expect(
-          during.some(({ cut, at }) => cut.cutMs > from + FRESH_MS && at < to) || history.inOutage("picture", from, to),
+          during.some(({ cut, at }) => cut.cutMs > from + FRESH_MS && at < to) || history.inOutage(from, to),
           to,
           "no picture late in the outage",
         );

@@ -132,7 +132,7 @@ export const battleChecks: Record<string, Check> = {
       expect(history.all("finished").length === 1, history.plan.at, "the run did not finish");
       if (history.plan.faults === "none") return;
       expect(
-        history.all("fault").some(({ node, at }) => node.startsWith("mixer") && !history.inOutage("picture", at, at)),
+        history.all("fault").some(({ node, at }) => node.startsWith("mixer") && !history.inOutage(at, at)),
         history.plan.at,
         "no mixer failed alone",
       );

@@ -148,7 +148,7 @@ export const pictureChecks: Record<string, Check> = {
       for (const chunk of chunks.values()) {
         const { link, at } = chunk;
         const hadTime = history.elapsedMs(at, history.links.get(link)?.at(-1)?.at ?? at) > ANSWER_MS;
-        if (hadTime && !history.inOutage("picture", at, at + ANSWER_MS)) expect(false, at, { unanswered: chunk });
+        if (hadTime && !history.inOutage(at, at + ANSWER_MS)) expect(false, at, { unanswered: chunk });
       }
     },
   },

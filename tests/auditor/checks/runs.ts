@@ -116,7 +116,9 @@ export const runChecks: Record<string, Check> = {
         if (client === "probe" || client === "backend") continue;
         const entries = history.links.get(link) ?? [];
         const isOpen = entries.some(({ kind }) => kind === "join" || kind === "chunk");
-        const broken = (cause === "silent" && isOpen && history.elapsedMs(heardAt, at) > 790) || cause === "malformed";
+        const broken =
+          (cause === "silent" && isOpen && history.elapsedMs(heardAt, at) > history.plan.segmentMs + 290) ||
+          cause === "malformed";
         expect(!broken || history.harmed(link, heardAt, at), at, {
           client,
           link,

@@ -3,8 +3,8 @@ import type { Entry } from "../record.ts";
 import { continuity } from "./runs.ts";
 
 const SWITCH_MS = 2000;
-/** An edge refuses 1.6 s after the tap, and a client gives up at 1.9 s. */
-const ANSWER_MS = 290;
+/** An edge refuses 1.6 s after the tap, and a client gives up at 1.8 s. */
+const ANSWER_MS = 190;
 
 /** What settled a tap for its viewer, and the last Switch that was sent for it. */
 function outcome(history: History, tap: Entry<"tap">, later: Entry[]) {

@@ -2,17 +2,16 @@ import { spawn } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { binary } from "../binary.ts";
 import { type Ballot, now, type Spec } from "../record.ts";
-import { bigSeats, Focus, type Layout, layoutName, message, Type } from "../wire.ts";
+import { bigSeats, Focus, type Layout, layoutName, message, sizeName, Type } from "../wire.ts";
 import { hostId, postVote, sendBulk } from "./backend.ts";
 import { Host } from "./host.ts";
-import { SEGMENT_MS } from "./link.ts";
-import { probeDirectory, probeRefusals, probeSocket } from "./probes.ts";
+import { probeDirectory, probeHls, probeRefusals, probeSocket } from "./probes.ts";
 import { freshId, type Session, until } from "./session.ts";
 
 export type Ending = "end" | "timer" | "close" | "take-down";
 
-const THIN = { codec: "synthetic", segment_ms: SEGMENT_MS, fps: 8, rungs_kbit: [40, 80, 160, 320] };
-const H264 = { codec: "h264", segment_ms: SEGMENT_MS, fps: 10, rungs_kbit: [200, 400, 800, 1600] };
+const THIN = { codec: "synthetic", fps: 8, rungs_kbit: [40, 80, 160, 320] };
+const H264 = { codec: "h264", fps: 10, rungs_kbit: [200, 400, 800, 1600] };
 
 /** The platform's side of one battle, from its creation to its result. */
 export class Contest {
@@ -40,7 +39,8 @@ export class Contest {
     const focuses = Array.from({ length: Focus.leader + 1 }, (_, focus) => focus).filter(
       (focus) => focus === Focus.leader || bigSeats(focus).every((seat) => seat < this.hosts),
     );
-    const sizes = real ? [0, 1] : [0, 1, 2, 3, 4, 5, 6, 7];
+    // Size 7 is not allowed, also for the probes.
+    const sizes = real ? [0, 1] : [0, 1, 2, 3, 4, 5, 6];
     this.layouts = (real ? [1, 2] : focuses).flatMap((focus) => sizes.map((size) => ({ focus, size })));
     this.#spec = {
       hosts: Array.from({ length: this.hosts }, (_, number) => ({
@@ -51,7 +51,8 @@ export class Contest {
       voting_s: ending === "timer" ? seconds : 3600,
       result_s: 2,
       reference: name,
-      media: real ? H264 : THIN,
+      media: { ...(real ? H264 : THIN), segment_ms: session.plan.segmentMs },
+      sizes: sizes.map(sizeName),
     };
   }
 
@@ -155,6 +156,7 @@ export class Contest {
       const seen = this.#random.pick(session.recent.filter((item) => item.battle === battle));
       if (!seen) continue;
       const { layout, cut } = seen.segment;
+      if (session.plan.codec === "h264") await probeHls(session, battle, seen.segment);
       for (const rank of [0, 1]) {
         const path = `battles/${battle}/segments/${layoutName(layout)}/${cut.index}?mixer=${rank}`;
         const { status, headers, data } = await session.request("GET", path, undefined, undefined, 100);

@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import type { Entry } from "../record.ts";
 import { message, Type, writeChunk } from "../wire.ts";
-import { Link, SEGMENT_MS } from "./link.ts";
+import { Link } from "./link.ts";
 import type { Session } from "./session.ts";
 
 type Feed = { link: Link; tile?: number; chunks: number; frames: number; displaced: boolean };
@@ -24,7 +24,7 @@ export class Host {
     this.#random = session.random(client);
     this.#edge = session.nextEdge();
     this.#connect();
-    this.#pulse = setInterval(() => this.#tick(), SEGMENT_MS);
+    this.#pulse = setInterval(() => this.#tick(), this.session.plan.segmentMs);
   }
 
   stop() {
@@ -88,7 +88,7 @@ export class Host {
   #haunt(old: Feed) {
     old.displaced = true;
     this.#send(old, "displaced");
-    const again = setInterval(() => old.link.open && this.#send(old, "displaced"), SEGMENT_MS);
+    const again = setInterval(() => old.link.open && this.#send(old, "displaced"), this.session.plan.segmentMs);
     setTimeout(() => {
       clearInterval(again);
       old.link.drop("no Goodbye");

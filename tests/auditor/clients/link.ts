@@ -3,9 +3,6 @@ import { now } from "../record.ts";
 import { framed, Reader, Type, type Writer } from "../wire.ts";
 import type { Edge, Session } from "./session.ts";
 
-export const SEGMENT_MS = 500;
-export const SILENCE_MS = SEGMENT_MS + 300;
-
 export type Listener = { open(): void; message(type: number, reader: Reader): void; lost(cause: string): void };
 
 /** A timer that first lets the sockets be read, so that the auditor's own stall never looks like silence. */
@@ -18,7 +15,7 @@ export class Link {
   #socket;
   #closed = false;
   #heardAt = now();
-  #limitMs = SILENCE_MS;
+  #limitMs = 0;
   #timer?: NodeJS.Timeout;
 
   constructor(
@@ -37,14 +34,14 @@ export class Link {
     this.#socket.on("open", () => {
       this.open = true;
       session.record.add("connected", { ...this.names, edge: edge.name });
-      this.allowSilence(SILENCE_MS);
+      this.allowSilence(session.silenceMs);
       listener.open();
     });
     this.#socket.on("message", (data: Buffer) => this.#receive(data));
     this.#socket.on("unexpected-response", (_, response) => this.drop(`HTTP ${response.statusCode}`));
     this.#socket.on("error", () => this.drop("closed"));
     this.#socket.on("close", () => this.drop("closed"));
-    this.allowSilence(SILENCE_MS);
+    this.allowSilence(session.silenceMs);
   }
 
   send(message: Writer) {
@@ -72,14 +69,14 @@ export class Link {
     clearTimeout(this.#timer);
     if (this.#closed) return;
     const leftMs = this.#heardAt + this.#limitMs - now();
-    if (leftMs <= 0) this.drop(this.#limitMs === SILENCE_MS ? "silent" : "idle");
+    if (leftMs <= 0) this.drop(this.#limitMs === this.session.silenceMs ? "silent" : "idle");
     else this.#timer = afterReading(leftMs, () => this.#watch());
   }
 
   #receive(data: Buffer) {
     if (this.#closed) return;
     const { record } = this.session;
-    record.add("received", { ...this.names, bytes: framed(data.length), earliest: record.lastDrained });
+    record.add("received", { ...this.names, bytes: framed(data.length), earliest: record.earliestArrival });
     const reader = new Reader(data);
     const type = reader.u8();
     if (this.path !== "watch" || type === Type.segment || type === Type.hold) this.#heardAt = now();

@@ -1,10 +1,10 @@
 // Bad input, sent beside the load. Each has a documented refusal. Also the calls that only list things.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Battle, now, type Spec } from "../record.ts";
-import { isTransient, message, type Reader, Type, type Writer } from "../wire.ts";
+import { isTransient, layoutName, message, type Reader, type Segment, Type, type Writer } from "../wire.ts";
 import { hostId } from "./backend.ts";
 import { Link } from "./link.ts";
-import { freshId, PATIENCE_MS, type Session } from "./session.ts";
+import { freshId, PATIENCE_MS, type Reply, type Session } from "./session.ts";
 
 function describe(type: number, reader: Reader) {
   if (type === Type.joinRefused || type === Type.switched) {
@@ -69,6 +69,28 @@ export async function probeDirectory(session: Session, battle: string) {
   });
 }
 
+/** HLS gives the same fragment that a viewer got, and a playlist with no gap. */
+export async function probeHls(session: Session, battle: string, { layout, cut, fragment }: Segment) {
+  const get = (path: string) => session.request("GET", `battles/${battle}/hls/${path}`, undefined, undefined, 100);
+  const addresses = ({ data }: Reply) => data.toString().match(/^[^#\n].*/gm) ?? [];
+  const entry = await get(`${layoutName(layout)}.m3u8`);
+  if (entry.status !== 200) return;
+  const [live] = addresses(entry);
+  const [playlist, copy] = await Promise.all([
+    get(`${live}`),
+    get(`${live?.replace("live.m3u8", "")}${cut.index}.m4s`),
+  ]);
+  if (copy.status === 200) {
+    const got = copy.data.toString("base64") === fragment ? "the same" : "another";
+    session.record.add("probe", { what: `HLS fragment ${cut.index}`, expected: "the same", got });
+  }
+  if (playlist.status !== 200) return;
+  const first = Number(playlist.data.toString().match(/MEDIA-SEQUENCE:(\d+)/)?.[1]);
+  const names = addresses(playlist);
+  const expected = names.map((_, place) => `${first + place}.m4s`).join();
+  session.record.add("probe", { what: "an HLS playlist", expected, got: names.join() });
+}
+
 export async function probeRefusals(session: Session, battle: string, spec: Spec) {
   const viewer = session.token({ role: "viewer", battle });
   const stranger = session.token({ role: "viewer", battle: freshId() });
@@ -77,8 +99,8 @@ export async function probeRefusals(session: Session, battle: string, spec: Spec
   const path = `battles/${battle}`;
   const vote = { id: freshId(), host: hostId(0) };
   const seven = Array.from({ length: 7 }, (_, number) => ({ id: hostId(number) }));
-  const join = (id: string, focus: number) =>
-    message(Type.join).u16(1).id(id).layout({ focus, size: 0 }).u8(0).u16(65535);
+  const join = (id: string, focus: number, size = 0) =>
+    message(Type.join).u16(1).id(id).layout({ focus, size }).u8(0).u16(65535);
 
   const http = async (what: string, expected: string, ...request: Parameters<Session["request"]>) => {
     const { status, data } = await session.request(...request);
@@ -112,9 +134,35 @@ export async function probeRefusals(session: Session, battle: string, spec: Spec
     http("a vote for nobody", "404 unknown_host", "POST", `${path}/votes`, { ...vote, host: "nobody" }),
     http("a short vote ID", "400 malformed", "POST", `${path}/votes`, { ...vote, id: "abc" }),
     http("a layout that does not exist", "404 unknown_layout", "GET", `${path}/segments/seat9.portrait0/newest`),
+    http("a size that is not allowed", "404 unknown_layout", "GET", `${path}/segments/grid.landscape3/newest`),
+    http("an unknown key", "400 malformed", "POST", `${path}/votes`, { ...vote, weight: 2 }),
+    http("a gift of nothing", "400 malformed", "POST", `${path}/votes`, { ...vote, points: 0 }),
+    http("a gift over 32 bits", "400 malformed", "POST", `${path}/votes`, { ...vote, points: 2 ** 32 }),
+    http("a host ID of 129 bytes", "400 malformed", "PUT", `battles/${unused}`, {
+      hosts: [{ id: "a" }, { id: "b".repeat(129) }],
+    }),
+    http(
+      "a token with no expiry",
+      "401 unauthorized",
+      "GET",
+      path,
+      undefined,
+      session.token({ role: "viewer", battle, exp: undefined }),
+    ),
     http("an unknown address", "404 not_found", "GET", "nothing"),
     watch("a Join that is cut short", "malformed", message(Type.join).u8(0)),
     watch("a Join of a seat never used", "unknown_layout", join(battle, 6)),
+    watch("a Join of a size that is not allowed", "unknown_layout", join(battle, 0, 7)),
+    watch("a message of 257 bytes", "too_large", message(Type.join).raw(Buffer.alloc(256))),
+    probeSocket(session, "bulk votes with a viewer's token", "HTTP 403", "votes", viewer, message(Type.bulkVotes)),
+    probeSocket(
+      session,
+      "a feed with a viewer's token",
+      "HTTP 403",
+      "feed",
+      viewer,
+      message(Type.startFeed).id(battle),
+    ),
     watch("a Join with another battle's token", "forbidden", join(battle, 0), stranger),
     watch(
       "a Join of a battle never created",

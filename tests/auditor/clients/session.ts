@@ -44,6 +44,11 @@ export class Session {
       }));
   }
 
+  /** After this long with nothing from an edge, a client leaves it. */
+  get silenceMs() {
+    return this.plan.segmentMs + 300;
+  }
+
   random = (name: string) => new Random(this.plan.seed, name);
   nextNumber = () => ++this.#numbers;
   nextEdge = () => this.edges[this.#turn++ % this.edges.length];

@@ -1,13 +1,13 @@
 import { type Ballot, now } from "../record.ts";
 import { Focus, isTransient, type Layout, message, mustRetry, type Reader, Type } from "../wire.ts";
-import { afterReading, Link, SILENCE_MS } from "./link.ts";
+import { afterReading, Link } from "./link.ts";
 import { freshId, type Session } from "./session.ts";
 
 export type Show = { battle: string; hosts: number; layouts: Layout[] };
 type Tap = { tap: number; layout: Layout; at: number; taken: boolean };
 
 const IDLE_MS = 3000;
-const GIVE_UP_MS = 1900;
+const GIVE_UP_MS = 1800;
 
 /** Follows a room from battle to battle. It switches, votes, and resumes on the next edge after any trouble. */
 export class Viewer {
@@ -106,7 +106,7 @@ export class Viewer {
   #join() {
     if (!this.#link.open) return;
     const [show] = this.shows;
-    this.#link.allowSilence(show ? SILENCE_MS : IDLE_MS);
+    this.#link.allowSilence(show ? this.session.silenceMs : IDLE_MS);
     this.#joining = show !== undefined;
     if (!show) return;
     const layout = this.#layout ?? { focus: Focus.ownRoom, size: this.#random.pick(show.layouts).size };
