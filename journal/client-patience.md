@@ -30,3 +30,6 @@ in, since on one machine the edge may have been paused with it.
 
 The first long pause of an edge still moves the viewers whose segments were due in it. The starved run broke `bar_fresh`
 under every rule, and the paused edges did under the first two: viewers fall behind faster than the bitrate cap lets them catch up.
+
+The price shows in `peak-faults.toml` at 0.002: `fault_hit` was 1.37 s in one run, where the baseline's was 1.09 s. Seeds 1 to
+20,000 pass.
