@@ -40,6 +40,13 @@ In half of the seeds, `bar_fresh` was at first not judged for the 8 s in which l
 and those were the only seeds with one-way links and split cells. It is now judged there as of each cut, which nearly doubled its
 checks. A story also makes each leader mute, deaf or both, toward its own cell and toward the other, with nothing excused.
 
+## An edge that only its clients reach
+
+Every test cut an edge off from its clients and from the fleet together. With only the fleet gone, it sent Hold for as long as
+that lasted, and its viewers and hosts stayed, with healthy edges beside it. Leaving after some time of Holds would make the whole
+audience reconnect in every stage outage. So when any link fails, an edge probes three nodes of each other role, and sends its
+clients away only if none answers.
+
 ## A viewer that loses edge after edge
 
 Each silent edge puts a viewer 0.3 to 1.3 s further behind, so enough of them in a row break `bar_fresh` on a healthy link.

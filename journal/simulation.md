@@ -41,7 +41,7 @@ switch, a saved vote and exact finals.
 | A quarter | A whole role or a cell's majority is lost, or all power | What the promises exempt |
 | Half | Overlapping crashes, pauses, cuts, one-way links, split cells, slow links, failing and damaged disks | `bar_fresh` is judged as of the cut, and not on arrival |
 
-With one-way and partial links it is not defined whether a majority is "reachable", hence the last excuse. The simulation
+With one-way and partial links it is not defined whether a majority is "reachable", hence the weaker check. The simulation
 leaves out the front door, real sockets, H.264, fleet reloads and overload.
 
 ## What it found

@@ -91,9 +91,18 @@ void Audience::on_fleet_change() {
   if (draining_ && !was_draining) send_away(kDrainSpread);
 }
 
-void Audience::send_away(Duration over) {
+std::vector<std::pair<uint32_t, Viewer*>> Audience::in_order() const {
   std::vector<std::pair<uint32_t, Viewer*>> viewers(viewers_.begin(), viewers_.end());
   std::ranges::sort(viewers);
+  return viewers;
+}
+
+void Audience::dismiss(Code code) {
+  for (const auto& [number, viewer] : in_order()) viewer->close(code, "");
+}
+
+void Audience::send_away(Duration over) {
+  const auto viewers = in_order();
   for (size_t i = 0; i < viewers.size(); ++i)
     viewers[i].second->send_away(node_.now() + over * i / viewers.size());
 }

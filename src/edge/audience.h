@@ -48,6 +48,8 @@ class Audience : public Part {
   double load() const;
   void carry(int runs, int64_t bits_per_s);
 
+  // Sends every viewer to another edge at once.
+  void dismiss(Code code);
   bool draining() const { return draining_; }
   void on_drain() override;
   void on_fleet_change() override;
@@ -57,6 +59,7 @@ class Audience : public Part {
 
  private:
   void send_away(Duration over);
+  std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
   absl::flat_hash_map<uint32_t, Viewer*> viewers_;
   uint32_t next_number_ = 0;

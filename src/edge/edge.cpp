@@ -4,6 +4,7 @@
 #include "edge/bulk_votes.h"
 #include "edge/directions.h"
 #include "edge/fetches.h"
+#include "edge/isolation.h"
 #include "edge/viewer.h"
 #include "stage/feed_forwarder.h"
 
@@ -12,8 +13,9 @@ namespace duelcast {
 struct Edge::Parts {
   explicit Parts(Node& node) : node(node) {}
 
-  void refuse_if_draining() const {
+  void refuse_if_unfit() const {
     if (audience.draining()) throw Refusal(Code::draining, "this edge is draining: use another");
+    if (isolation.cut_off()) throw Refusal(Code::unavailable, Isolation::kCause);
   }
 
   Node& node;
@@ -27,6 +29,10 @@ struct Edge::Parts {
   Fetches fetches{node, battles, subscriber.streams()};
   Audience audience{node, battles, voting, subscriber.streams()};
   Directions directions{node, [this] { return audience.load(); }};
+  Isolation isolation{node, [this] {
+                        audience.dismiss(Code::unavailable);
+                        feeds.dismiss(Code::unavailable, Isolation::kCause);
+                      }};
 };
 
 Edge::Edge(Node& node) : parts_(std::make_unique<Parts>(node)) {}
@@ -34,17 +40,17 @@ Edge::Edge(Node& node) : parts_(std::make_unique<Parts>(node)) {}
 Edge::~Edge() = default;
 
 std::unique_ptr<Session> Edge::open_viewer(Socket& socket, Grant grant) {
-  parts_->refuse_if_draining();
+  parts_->refuse_if_unfit();
   return std::make_unique<Viewer>(parts_->audience, socket, std::move(grant));
 }
 
 std::unique_ptr<Session> Edge::open_host(Socket& socket, Grant grant) {
-  parts_->refuse_if_draining();
+  parts_->refuse_if_unfit();
   return parts_->feeds.open(socket, std::move(grant));
 }
 
 std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
-  parts_->refuse_if_draining();
+  parts_->refuse_if_unfit();
   return parts_->bulk.open(socket);
 }
 

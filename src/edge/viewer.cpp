@@ -134,7 +134,7 @@ Time Viewer::keep_alive(Time now) {
 }
 
 void Viewer::close(Code code, const std::string& message) {
-  closed_ = true;
+  if (std::exchange(closed_, true)) return;
   run_.reset();
   wake_.cancel();
   outlet_.say_goodbye(code, message);

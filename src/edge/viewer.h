@@ -16,6 +16,7 @@ class Viewer : public Session {
 
   // Asks it to go on at another edge, just after its first segment from that time on.
   void send_away(Time when);
+  void close(Code code, const std::string& message);
 
  private:
   void join(const protocol::Join& request);
@@ -25,7 +26,6 @@ class Viewer : public Session {
   bool within_rate(Allowance& allowance, uint32_t per_s);
   void step();
   Time keep_alive(Time now);
-  void close(Code code, const std::string& message);
 
   Audience& audience_;
   uint32_t number_;

@@ -19,7 +19,8 @@ class FeedForwarder : public Part {
   std::unique_ptr<Session> open(Socket& socket, Grant grant);
 
   // Sends the hosts to other edges.
-  void on_drain() override;
+  void dismiss(Code code, const std::string& message);
+  void on_drain() override { dismiss(Code::draining, "this edge is shutting down"); }
   // The battle's feeds.
   uint64_t load_of(const BattleId& battle) const override;
 

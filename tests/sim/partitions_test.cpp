@@ -136,6 +136,27 @@ TEST_P(Partitions, ANewConnectionGetsItsFirstSegmentAtOnce) {
   EXPECT_GT(viewer.segments.size(), had);
 }
 
+TEST_P(Partitions, AnEdgeThatOnlyItsClientsReachSendsThemElsewhereAndServesAgainLater) {
+  start();
+  for (const NodeId edge : cluster->with_role(Role::edge)) {
+    cluster->sim().isolate(edge, true);
+    cluster->run_for(1500ms);
+    const auto chunks = [&] {
+      return std::pair(cluster->host(battle, "host0").chunks_saved,
+                       cluster->host(battle, "host1").chunks_saved);
+    };
+    const auto had = chunks();
+    expect_picture_for(5s);
+    expect_voting();
+    EXPECT_GT(chunks().first, had.first + 5);
+    EXPECT_GT(chunks().second, had.second + 5);
+    cluster->sim().isolate(edge, false);
+    cluster->run_for(15s);
+  }
+  EXPECT_EQ(cluster->join(battle, {}, 0).client().edge(), 0);
+  expect_exact_final();
+}
+
 TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
   start();
   const std::array sleepers = {leader_of(Role::stage), lane_leader(), cluster->busiest(Role::mixer, battle)};
