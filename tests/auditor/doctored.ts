@@ -106,6 +106,9 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "an end before the last segment": each("content", ({ cut }) => Object.assign(cut, { flags: 0 })),
   },
   hold: {
+    "an edge that keeps its viewers with the fleet gone": each("fault", (fault) =>
+      Object.assign(fault, { node: "edge0", action: "isolate" }),
+    ),
     "a healthy edge that falls silent": each("lost", (lost) =>
       Object.assign(lost, { cause: "silent", at: lost.at + 900 }),
     ),

@@ -1,8 +1,9 @@
-import { type Check, type Content, type History, same } from "../history.ts";
+import { type Check, type Content, type Expect, type History, same } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { Flag, isTransient, type Layout } from "../wire.ts";
 
 const JOIN_MS = 2000;
+const ISOLATED_MS = 1500;
 
 /** Each segment that a viewer got, with the layout in force and the run's segment before it. */
 export function* deliveries(history: History) {
@@ -59,6 +60,18 @@ export const continuity = (chosen: (delivery: Delivery) => boolean): Check => ({
   },
 });
 
+/** An edge that has lost the fleet sends its viewers and hosts elsewhere. */
+function expectNobodyKept(history: History, expect: Expect, { node, at }: Entry<"fault">) {
+  const healedAt = history.all("healed").find((healed) => healed.node === node && healed.at > at)?.at ?? Infinity;
+  for (const { link, edge, client, at: from } of history.all("connected")) {
+    if (edge !== node || from > at || client === "backend") continue;
+    const leftAt = history.links.get(link)?.find(({ kind }) => kind === "lost")?.at ?? Infinity;
+    if (leftAt < at) continue;
+    const keptMs = history.elapsedMs(at, Math.min(leftAt, healedAt));
+    expect(keptMs <= ISOLATED_MS, at, { client, edge, keptMs });
+  }
+}
+
 export const runChecks: Record<string, Check> = {
   gapless: continuity(() => true),
   resume: continuity(({ resumed }) => resumed),
@@ -111,6 +124,8 @@ export const runChecks: Record<string, Check> = {
 
   hold: {
     run(history, expect) {
+      for (const fault of history.all("fault"))
+        if (fault.action === "isolate") expectNobodyKept(history, expect, fault);
       // Clients drop a connection after the documented silence, so each such drop needs a harmed edge.
       for (const { link, at, cause, client, heardAt } of history.all("lost")) {
         if (client === "probe" || client === "backend") continue;

@@ -30,7 +30,8 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
   const { faults } = session.plan;
   const random = session.random(`${role} faults`);
   const hasDisk = role === "stage" || role === "tally";
-  const kinds: Action[] = hasDisk ? [...KEEPS_DISK, "old disk", "empty disk"] : KEEPS_DISK;
+  const kinds: Action[] = hasDisk ? [...KEEPS_DISK, "old disk", "empty disk"] : [...KEEPS_DISK];
+  if (role === "edge") kinds.push("isolate");
   const actions = faults === "mixer" ? (["kill"] as const) : random.shuffled(kinds);
   const minority = Math.floor((nodes.length - 1) / 2);
   for (let turn = 0; ; turn++) {

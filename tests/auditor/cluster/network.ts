@@ -30,14 +30,16 @@ export class Network {
     await run("ip", ["link", "set", "lo", "up"]);
     // Dropping on input gives the sender no error.
     await run("nft", [
-      `table ip auditor { set cut { type ipv4_addr; }; chain input { type filter hook input priority 0;
-      ip saddr @cut drop; ip daddr @cut drop; }; }`,
+      `table ip auditor { set cut { type ipv4_addr; }; set isolate { type ipv4_addr; };
+      chain input { type filter hook input priority 0; ip saddr @cut drop; ip daddr @cut drop;
+      ip saddr @isolate ip daddr != 127.0.0.1 drop; ip daddr @isolate ip saddr != 127.0.0.1 drop; }; }`,
     ]);
     return new Network();
   }
 
   private constructor() {}
 
-  cut = (address: string) => run("nft", [`add element ip auditor cut { ${address} }`]);
-  heal = (address: string) => run("nft", [`delete element ip auditor cut { ${address} }`]);
+  /** Clients dial from 127.0.0.1, so they still reach a node that is only isolated. */
+  cut = (how: "cut" | "isolate", address: string) => run("nft", [`add element ip auditor ${how} { ${address} }`]);
+  heal = (how: "cut" | "isolate", address: string) => run("nft", [`delete element ip auditor ${how} { ${address} }`]);
 }

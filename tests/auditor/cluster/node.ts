@@ -8,7 +8,7 @@ import { until } from "../clients/session.ts";
 import type { Recorder } from "../record.ts";
 import type { Network } from "./network.ts";
 
-export type Action = "kill" | "pause" | "cut" | "old disk" | "empty disk";
+export type Action = "kill" | "pause" | "cut" | "isolate" | "old disk" | "empty disk";
 export const PORTS = { link_port: 7000, admin_port: 7001 };
 
 /** One `duelcast node` process, and the harm that can come to it. */
@@ -64,7 +64,7 @@ export class Node {
   async harm(action: Action) {
     this.record.add("fault", { node: this.name, action });
     if (action === "pause") this.#child.kill("SIGSTOP");
-    else if (action === "cut") await this.network.cut(this.address);
+    else if (action === "cut" || action === "isolate") await this.network.cut(action, this.address);
     else await this.kill();
     if (action === "empty disk") await rm(this.#disk, { recursive: true });
     if (action !== "old disk") return;
@@ -75,7 +75,7 @@ export class Node {
 
   async heal(action: Action) {
     if (action === "pause") this.#child.kill("SIGCONT");
-    else if (action === "cut") await this.network.heal(this.address);
+    else if (action === "cut" || action === "isolate") await this.network.heal(action, this.address);
     else this.start();
     this.record.add("healed", { node: this.name });
   }
