@@ -6,17 +6,22 @@ namespace duelcast {
 namespace {
 
 constexpr size_t kWitnessesOfRole = 3;
+// Sending everybody away costs them more than a short blip does.
+constexpr Duration kGrace = 300ms;
 
 }  // namespace
 
 Isolation::Isolation(Node& node, std::function<void()> began)
-    : Part(node), began_(std::move(began)), review_(node, [this] { review(); }) {
+    : Part(node), review_(node, [this] { review(); }), grace_(node, [this, began = std::move(began)] {
+        cut_off_ = true;
+        began();
+      }) {
   choose_witnesses();
 }
 
 void Isolation::on_fleet_change() {
   choose_witnesses();
-  if (cut_off_) review_.set_soon();
+  if (cut_off_ || grace_.pending()) review_.set_soon();
 }
 
 void Isolation::choose_witnesses() {
@@ -29,13 +34,18 @@ void Isolation::choose_witnesses() {
 
 // An idle link counts as healthy, so each one that does is put to use.
 void Isolation::review() {
-  const bool was_cut_off = std::exchange(cut_off_, !witnesses_.empty());
+  bool alone = !witnesses_.empty();
   for (const NodeId id : witnesses_) {
     if (!node_.healthy(id)) continue;
-    cut_off_ = false;
+    alone = false;
     node_.send(id, delivery::Ping{});
   }
-  if (cut_off_ && !was_cut_off) began_();
+  if (!alone) {
+    cut_off_ = false;
+    grace_.cancel();
+  } else if (!cut_off_ && !grace_.pending()) {
+    grace_.set_in(kGrace);
+  }
 }
 
 }  // namespace duelcast

@@ -22,10 +22,10 @@ class Isolation : public Part {
   void choose_witnesses();
   void review();
 
-  std::function<void()> began_;
   // A few nodes of every other role, so that losing a whole role sends nobody away.
   std::vector<NodeId> witnesses_;
   Timer review_;
+  Timer grace_;
   bool cut_off_ = false;
 };
 
