@@ -145,9 +145,12 @@ class Subscriber::RemoteStream : public Stream {
     }
     const bool quiet = owner_.contacts_[upstream_].heard <= pinged_at_;
     if (!quiet && !hurried_ && !std::exchange(waited_, true)) return deadline_.set_in(kPatience - kLate);
-    size_t position = next_healthy(position_ + 1);
-    if (position >= choices_.size()) position = next_healthy(0);
-    if (position >= choices_.size() || choices_[position] == upstream_) return;
+    // In an overload everything is late, and walking on would have every mixer fetch every battle's chunks.
+    // So a late stream only goes to and fro between its best two choices, and leaves a talking one only once.
+    if (hurried_ && !quiet) return await(kLongestBackOff);
+    size_t position = next_healthy(0);
+    if (position == position_) position = next_healthy(position + 1);
+    if (position >= choices_.size()) return;
     ++owner_.moves_;
     hurried_ = true;
     home_ = NodeId::none;

@@ -29,7 +29,9 @@ double Directions::recent(const Askers& askers) const {
 size_t Directions::width_of(const BattleId& battle) const {
   const auto found = askers_.find(battle);
   const size_t edges = node_.fleet().with_role(Role::edge).size();
-  const double audience = found == askers_.end() ? 0 : recent(found->second) * static_cast<double>(edges);
+  const double askers = found == askers_.end() ? 0 : recent(found->second);
+  // A few askers may all come from this edge's neighbourhood, so only many speak for the whole fleet.
+  const double audience = askers * std::min(static_cast<double>(edges), askers);
   return std::min(
       edges, static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U))));
 }
