@@ -87,6 +87,9 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   bar_fresh: { "a bar 3.1 s late": each("verdict", (answer) => Object.assign(answer, { at: answer.at - 3100 })) },
   no_majority: {
+    "a picture that stops with the tally": each("content", (content) =>
+      Object.assign(content, { at: content.at + 6000 }),
+    ),
     "an acknowledgement with no majority": each("outage", (outage) => Object.assign(outage, { at: outage.at + 5000 })),
     "a frozen bar that does not say so": each("content", ({ cut }) =>
       Object.assign(cut, { flags: cut.flags & ~Flag.stale }),

@@ -97,11 +97,14 @@ export const barChecks: Record<string, Check> = {
             outageMs: cut.cutMs - from,
           });
         }
-        expect(
-          during.some(({ cut, at }) => cut.cutMs > from + FRESH_MS && at < to) || history.inOutage(from, to),
-          to,
-          "no picture late in the outage",
+        // An earlier outage of the picture can leave a battle's viewers so far behind that its late cuts come afterwards.
+        const comesLate = (battle: string) =>
+          history.all("content").some((each) => each.battle === battle && each.at > from + FRESH_MS && each.at < to);
+        const isBehind = (battle: string) => history.inOutage(history.battles.get(battle)?.at ?? from, from);
+        const goesOn = during.some(
+          ({ battle, cut, at }) => cut.cutMs > from + FRESH_MS && (at < to || (isBehind(battle) && comesLate(battle))),
         );
+        expect(goesOn || history.inOutage(from, to), to, "no picture late in the outage");
       }
     },
   },
