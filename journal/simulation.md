@@ -87,3 +87,8 @@ It took 26 ms of CPU a seed on a shared 32-core Xeon. An earlier run of the same
 
 Each patch is written to be right when nothing fails. The last is caught seldom, because it acts only on a cut with no
 other step under way.
+
+## A late find
+
+Seed 2085470 at commit 2c7a102 broke `identical`, once in 200,000 fresh seeds. An edge numbered its fetches from 0, so after a
+restart a mixer's late answer to a `?mixer=N` fetch was taken for a new request, of another battle. The numbers now start at random.

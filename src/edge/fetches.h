@@ -28,7 +28,8 @@ class Fetches {
   Node& node_;
   Battles& battles_;
   delivery::Streams& streams_;
-  uint64_t next_number_ = 0;
+  // A mixer may still answer the process before this one, whose numbers must not come again.
+  uint64_t next_number_ = node_.world().random();
   absl::flat_hash_map<uint64_t, std::unique_ptr<Request>> requests_;
   absl::flat_hash_map<Rendition, std::unique_ptr<Lease>> leases_;
 };

@@ -74,6 +74,29 @@ TEST_F(Story, AVoteInAStageOutageIsAnsweredOnlyOnceNoCutCanMissIt) {
   EXPECT_THAT(viewer.segments.back().header.counts, ElementsAre(0, 1));
 }
 
+TEST_F(Story, AMixersAnswerToAnEdgeThatHasSinceRestartedAnswersNoOtherRequest) {
+  const BattleId battle = create();
+  const Index index = join(battle).segments.back().header.index;
+  const NodeId edge_id = node_id("edge1");
+  const auto ask = [&](Layout layout, Reply<Edge::Fetched> reply) {
+    edge(edge_id)->edge.audit({battle, layout}, index, 0, std::move(reply));
+  };
+  const auto work_time = std::exchange(sim().work_time, [](NodeId, Workers workers) -> Duration {
+    return workers == Workers::mixing ? 300ms : 1ms;
+  });
+  ask(kBig, [](const auto& /*copy*/) {});
+  run_for(50ms);
+  crash(edge_id);
+  restart(edge_id);
+  run_for(50ms);
+
+  std::optional<Layout> got;
+  ask({}, [&](const auto& copy) { got = wire::decode<Segment>(copy->segment.view().substr(1)).layout; });
+  await("the segment", [&] { return got.has_value(); });
+  EXPECT_EQ(got, Layout{});
+  sim().work_time = work_time;
+}
+
 // With short segments the silence rule allows for a delay of more than a segment.
 TEST_F(Story, ASegmentThatAShortCutHeldUpDoesNotArriveTogetherWithTheNext) {
   BattleSpec spec = thin_battle();
