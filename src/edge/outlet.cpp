@@ -45,7 +45,7 @@ bool Outlet::congested(Time now) {
   return pacer_.segment_time(0) > now;
 }
 
-Time Outlet::take(Time now, std::string& out) {
+Time Outlet::take(Time now, std::string& out, bool lasting_only) {
   while (!messages_.empty()) {
     const size_t size = 2 + static_cast<uint8_t>(messages_[1]);
     if (const Time when = pacer_.message_time(size); when > now) return when;
@@ -54,9 +54,12 @@ Time Outlet::take(Time now, std::string& out) {
     messages_.erase(0, size);
   }
   // Answers wait until all of them may go, so a viewer that is short of bytes gets them merged.
-  while (!answers_.empty()) {
+  size_t ready = lasting_only
+                     ? std::ranges::count_if(answers_, is_lasting, &protocol::VoteAnswers::Item::answer)
+                     : answers_.size();
+  while (ready > 0) {
     const size_t fitting = std::clamp<size_t>(pacer_.message_burst() / 2 / kAnswerBytes, 1, kAnswersInFrame);
-    const auto count = static_cast<uint8_t>(std::min(answers_.size(), fitting));
+    const auto count = static_cast<uint8_t>(std::min(ready, fitting));
     const size_t size = kAnswersFrameBytes + count * kAnswerBytes;
     if (const Time when = pacer_.message_time(size); when > now) return when;
     pacer_.sent_message(now, size);
@@ -66,6 +69,7 @@ Time Outlet::take(Time now, std::string& out) {
     const auto end = answers_.begin() + count;
     protocol::append_frame(out, protocol::encode(protocol::VoteAnswers{{answers_.begin(), end}}));
     answers_.erase(answers_.begin(), end);
+    ready -= count;
   }
   return kNever;
 }
@@ -85,9 +89,9 @@ void Outlet::hold(Time now) {
   last_beat_ = now;
 }
 
-Time Outlet::flush(Time now) {
+Time Outlet::flush(Time now, bool has_run) {
   std::string frames;
-  const Time more = take(now, frames);
+  const Time more = take(now, frames, has_run && !pacer_.has_rendition());
   if (!frames.empty()) {
     socket_.send(frames);
     since_segment_ += frames.size();

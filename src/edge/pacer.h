@@ -13,6 +13,7 @@ class Pacer {
  public:
   // Nothing is paced before the first call.
   void set_rendition(const Media& media, size_t rung);
+  bool has_rendition() const { return bits_per_s_ != 0; }
   // A segment arrived at this time on an earlier connection.
   void resume(Time last_segment);
   // The network held up the last segment, which arrived as if sent at this time.

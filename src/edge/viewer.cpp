@@ -108,7 +108,7 @@ void Viewer::step() {
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
   if (!outlet_.idle() && (!run_ || run_->next_send() > now + kRideAlong))
-    wake = std::min(wake, outlet_.flush(now));
+    wake = std::min(wake, outlet_.flush(now, run_.has_value()));
 
   if (!audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {
