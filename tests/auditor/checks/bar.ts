@@ -101,8 +101,18 @@ export const barChecks: Record<string, Check> = {
         const comesLate = (battle: string) =>
           history.all("content").some((each) => each.battle === battle && each.at > from + FRESH_MS && each.at < to);
         const isBehind = (battle: string) => history.inOutage(history.battles.get(battle)?.at ?? from, from);
+        // This outage may not add to how far behind they were when it began.
+        const before = [...history.contents.values()].filter(({ at }) => at < from);
+        const lagOf = (battle: string) =>
+          from -
+          before.reduce(
+            (newest, each) => (each.battle === battle ? Math.max(newest, each.cut.cutMs) : newest),
+            history.battles.get(battle)?.at ?? from,
+          );
         const goesOn = during.some(
-          ({ battle, cut, at }) => cut.cutMs > from + FRESH_MS && (at < to || (isBehind(battle) && comesLate(battle))),
+          ({ battle, cut, at }) =>
+            cut.cutMs > from + FRESH_MS &&
+            (at < to || (isBehind(battle) && comesLate(battle) && at - cut.cutMs <= lagOf(battle))),
         );
         expect(goesOn || history.inOutage(from, to), to, "no picture late in the outage");
       }
