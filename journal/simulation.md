@@ -94,5 +94,5 @@ Seed 2085470 at commit 2c7a102 broke `identical`, once in 200,000 fresh seeds. A
 restart a mixer's late answer to a `?mixer=N` fetch was taken for a new request, of another battle. The numbers now start at random.
 
 Seed 3021451 at commit ccf0072 broke `bitrate`, once in 300,000 seeds. A viewer came back from an outage with many open votes, and
-got 288 bytes of answers unpaced while its Join waited for the battle, and so for its bitrate. Answers that settle no vote now wait
-for the Join. `tests/edge/outlet_test.cpp` holds the case.
+got 288 bytes of answers unpaced while its Join waited for the battle, and so for its bitrate. Holding back the answers that settle
+no vote fixed only that seed. `opening-bytes.md` has the general fix.

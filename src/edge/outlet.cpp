@@ -23,6 +23,8 @@ bool is_lasting(VoteAnswer answer) {
 // A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer
 // still, and resend more.
 void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
+  // A new connection gets all of a viewer's open votes at once. Closing it for that would only repeat them.
+  if (!pacer_.started() && !is_lasting(answer) && answers_.size() >= kMaxAnswers / 2) return;
   const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);
   if (waiting == answers_.end() || answers_.size() < kMergeFrom) {
     answers_.push_back({tag, answer});
@@ -45,7 +47,7 @@ bool Outlet::congested(Time now) {
   return pacer_.segment_time(0) > now;
 }
 
-Time Outlet::take(Time now, std::string& out, bool lasting_only) {
+Time Outlet::take(Time now, std::string& out) {
   while (!messages_.empty()) {
     const size_t size = 2 + static_cast<uint8_t>(messages_[1]);
     if (const Time when = pacer_.message_time(size); when > now) return when;
@@ -54,12 +56,9 @@ Time Outlet::take(Time now, std::string& out, bool lasting_only) {
     messages_.erase(0, size);
   }
   // Answers wait until all of them may go, so a viewer that is short of bytes gets them merged.
-  size_t ready = lasting_only
-                     ? std::ranges::count_if(answers_, is_lasting, &protocol::VoteAnswers::Item::answer)
-                     : answers_.size();
-  while (ready > 0) {
+  while (!answers_.empty()) {
     const size_t fitting = std::clamp<size_t>(pacer_.message_burst() / 2 / kAnswerBytes, 1, kAnswersInFrame);
-    const auto count = static_cast<uint8_t>(std::min(ready, fitting));
+    const auto count = static_cast<uint8_t>(std::min(answers_.size(), fitting));
     const size_t size = kAnswersFrameBytes + count * kAnswerBytes;
     if (const Time when = pacer_.message_time(size); when > now) return when;
     pacer_.sent_message(now, size);
@@ -69,7 +68,6 @@ Time Outlet::take(Time now, std::string& out, bool lasting_only) {
     const auto end = answers_.begin() + count;
     protocol::append_frame(out, protocol::encode(protocol::VoteAnswers{{answers_.begin(), end}}));
     answers_.erase(answers_.begin(), end);
-    ready -= count;
   }
   return kNever;
 }
@@ -89,9 +87,9 @@ void Outlet::hold(Time now) {
   last_beat_ = now;
 }
 
-Time Outlet::flush(Time now, bool has_run) {
+Time Outlet::flush(Time now) {
   std::string frames;
-  const Time more = take(now, frames, has_run && !pacer_.has_rendition());
+  const Time more = take(now, frames);
   if (!frames.empty()) {
     socket_.send(frames);
     since_segment_ += frames.size();

@@ -9,7 +9,7 @@ namespace duelcast {
 // Everything that one viewer is sent, in order and paced.
 class Outlet {
  public:
-  explicit Outlet(Socket& socket) : socket_(socket) {}
+  Outlet(Socket& socket, Time now, uint32_t votes_per_s) : socket_(socket), pacer_(now, votes_per_s) {}
 
   Pacer& pacer() { return pacer_; }
 
@@ -31,15 +31,14 @@ class Outlet {
   bool congested(Time now);
   // Sends `prefix` and the segment, with the small messages that may go along.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment);
-  // Sends the small messages that may go. Returns when more may, or kNever if none are left. While a Join
-  // waits to learn the connection's first bitrate, so do the answers that settle no vote.
-  Time flush(Time now, bool has_run);
+  // Sends the small messages that may go. Returns when more may, or kNever if none are left.
+  Time flush(Time now);
   // Not paced, as it is the last.
   void say_goodbye(Code code, const std::string& message);
 
  private:
   // Moves what may go to `out`, and returns as flush does.
-  Time take(Time now, std::string& out, bool lasting_only = false);
+  Time take(Time now, std::string& out);
 
   Socket& socket_;
   Pacer pacer_;

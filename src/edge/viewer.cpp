@@ -17,7 +17,7 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
     : audience_(audience),
       number_(audience.add(*this)),
       wake_(audience.node(), [this] { step(); }),
-      outlet_(socket),
+      outlet_(socket, audience.node().now(), audience.node().settings().viewer_votes_per_s),
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
   wake_.set_in(kIdleLimit);
@@ -108,7 +108,7 @@ void Viewer::step() {
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
   if (!outlet_.idle() && (!run_ || run_->next_send() > now + kRideAlong))
-    wake = std::min(wake, outlet_.flush(now, run_.has_value()));
+    wake = std::min(wake, outlet_.flush(now));
 
   if (!audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {

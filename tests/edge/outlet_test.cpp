@@ -2,44 +2,212 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "check/meter.h"
+#include "node/fleet.h"
+
 namespace duelcast {
 namespace {
 
-struct CountingSocket : Socket {
-  void send(std::string_view frames, const SharedFrame* /*shared*/) override { bytes += frames.size(); }
+// The lowest bitrate that is promised, under a rung so high that a burst at it would break the cap.
+Media ladder(uint16_t segment_ms) {
+  return {.segment_ms = segment_ms, .rung_bits_per_s = {10'000, 15'000, 40'000, 300'000}};
+}
+
+// One viewer across its connections. It plays its runs' part, with every segment in hand, and meters all
+// bytes against the rung of its latest segment.
+class Watcher : private Socket {
+ public:
+  explicit Watcher(uint16_t segment_ms, uint32_t votes_per_s = Settings().viewer_votes_per_s)
+      : media_(ladder(segment_ms)), votes_per_s_(votes_per_s) {
+    connect();
+  }
+
+  void connect() {
+    outlet_ = std::make_unique<Outlet>(static_cast<Socket&>(*this), now_, votes_per_s_);
+    leave();
+  }
+  void join(size_t rung = 0) {
+    asked_ = rung;
+    prefix_ = protocol::framed(protocol::Joined{});
+    outlet_->pacer().set_rendition(media_, rung);
+    if (last_segment_) outlet_->pacer().resume(*last_segment_);
+  }
+  void leave() { asked_.reset(); }
+  void vote(size_t votes, Verdict verdict = Verdict::counted) {
+    for (; votes > 0; --votes) outlet_->queue_answer(next_tag_++, {verdict});
+  }
+
+  void run_for(Duration span) {
+    for (const Time end = now_ + span; now_ < end; now_ += 1ms) step();
+  }
+  Duration await_segment() {
+    return await([this, had = last_segment_] { return last_segment_ != had; });
+  }
+  Duration await_answers() {
+    return await([this] { return outlet_->idle(); });
+  }
+
+  bool flooded() const { return outlet_->flooded(); }
+  // The first window over the cap. The path brings its start 190 ms late, and its end on time.
+  std::optional<std::string> excess() const {
+    for (size_t late = 0; late < writes_.size(); late += 1 + writes_.size() / 100) {
+      check::Meter meter;
+      for (size_t i = 0; i < writes_.size(); ++i) {
+        const Time arrival = std::max(writes_[i].when, writes_[std::min(i, late)].when + 190ms);
+        if (auto over = meter.add(arrival, writes_[i].bytes, writes_[i].rung, media_)) return over;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // No segment is in hand.
+  bool starved = false;
+
+ private:
+  struct Write {
+    Time when;
+    size_t bytes;
+    size_t rung;
+  };
+
+  void send(std::string_view frames, const SharedFrame* shared) override {
+    const size_t before = std::exchange(in_force_, shared != nullptr ? asked_.value_or(0) : in_force_);
+    writes_.push_back(
+        {now_, frames.size() + (shared != nullptr ? shared->bytes.size() : 0), std::max(before, in_force_)});
+  }
   size_t unsent() override { return 0; }
   void close() override {}
 
-  size_t bytes = 0;
-};
-
-// A viewer comes back from an outage with more open votes than its allowance, and one of them is settled.
-class OutletWithNoBitrate : public testing::Test {
- protected:
-  void SetUp() override {
-    for (uint16_t tag = 0; tag < 69; ++tag) outlet.queue_answer(tag, {Verdict::rate_limited});
-    outlet.queue_answer(69, {Verdict::unknown_battle});
+  void step() {
+    if (asked_ && !starved) {
+      const size_t bytes = media_.segment_budget(*asked_);
+      if (outlet_->pacer().segment_time(prefix_.size() + bytes) <= now_) {
+        outlet_->send_segment(now_, std::exchange(prefix_, {}), {Bytes(std::string(bytes, 0))});
+        last_segment_ = now_;
+      }
+    }
+    outlet_->flush(now_);
+  }
+  Duration await(const std::function<bool()>& done) {
+    const Time start = now_;
+    for (step(); !done() && now_ < start + 10s; step()) now_ += 1ms;
+    return now_ - start;
   }
 
-  CountingSocket socket;
-  Outlet outlet{socket};
-  Time now{1h};
+  Media media_;
+  uint32_t votes_per_s_;
+  Time now_{1h};
+  std::unique_ptr<Outlet> outlet_;
+  std::optional<size_t> asked_;
+  size_t in_force_ = 0;
+  std::string prefix_;
+  std::optional<Time> last_segment_;
+  uint16_t next_tag_ = 0;
+  std::vector<Write> writes_;
 };
 
-TEST_F(OutletWithNoBitrate, SendsOnlyAnswersThatSettleAVoteUntilItsJoinOpens) {
-  EXPECT_EQ(outlet.flush(now, /*has_run=*/true), kNever);
-  EXPECT_EQ(std::exchange(socket.bytes, 0), 8);
+class OutletAtDuration : public testing::TestWithParam<uint16_t> {
+ protected:
+  const Duration period = GetParam() * 1ms;
+  Watcher viewer{GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Segments, OutletAtDuration, testing::Values(250, 500, 1000));
 
-  outlet.pacer().set_rendition(
-      {.segment_ms = 250, .fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}}, 0);
-  EXPECT_LT(outlet.flush(now, /*has_run=*/true), kNever);
-  EXPECT_GT(socket.bytes, 0);
-  EXPECT_LE(socket.bytes, outlet.pacer().message_burst());
+TEST_P(OutletAtDuration, ABurstOfAnswersJustBeforeTheFirstJoinKeepsTheCap) {
+  viewer.run_for(1s);
+  viewer.vote(60);
+  viewer.vote(40, Verdict::rate_limited);
+  viewer.run_for(1ms);
+  viewer.join();
+  EXPECT_LT(viewer.await_segment(), 50ms);
+  viewer.run_for(15s);
+  EXPECT_EQ(viewer.excess(), std::nullopt);
 }
 
-TEST_F(OutletWithNoBitrate, SendsEveryAnswerToAViewerThatOnlyVotes) {
-  EXPECT_EQ(outlet.flush(now, /*has_run=*/false), kNever);
-  EXPECT_TRUE(outlet.idle());
+TEST_P(OutletAtDuration, AnswersBeforeAResumingJoinKeepTheCap) {
+  viewer.join();
+  viewer.run_for(10s);
+  viewer.await_segment();
+  viewer.connect();
+  viewer.vote(100);
+  viewer.await_answers();
+  viewer.join();
+  EXPECT_LT(viewer.await_segment(), period);
+  viewer.run_for(10s);
+  EXPECT_EQ(viewer.excess(), std::nullopt);
+}
+
+TEST_P(OutletAtDuration, AnswersThatFollowedEachLostConnectionsLastSegmentKeepTheCap) {
+  for (int connection = 0; connection < 50; ++connection) {
+    viewer.join();
+    EXPECT_LT(viewer.await_segment(), period + 100ms + period / 2);
+    viewer.vote(30);
+    viewer.run_for(period * 3 / 4);
+    viewer.connect();
+  }
+  EXPECT_EQ(viewer.excess(), std::nullopt);
+}
+
+TEST_P(OutletAtDuration, AJoinForAHigherRungRaisesNothingUntilItsFirstSegment) {
+  viewer.join();
+  viewer.await_segment();
+  viewer.starved = true;
+  viewer.join(3);
+  viewer.vote(400);
+  viewer.run_for(1s);
+  EXPECT_EQ(viewer.excess(), std::nullopt);
+}
+
+TEST_P(OutletAtDuration, NoOrderOfVotesJoinsAndResumesBreaksTheCap) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    Watcher anyone(GetParam());
+    for (int turn = 0; turn < 200; ++turn) {
+      const auto action = random() % 10;
+      if (action < 3) anyone.vote(random() % 100, action == 0 ? Verdict::retry : Verdict::counted);
+      if (action == 3 || action == 4) anyone.join(seed % 2 == 0 ? 0 : random() % kRungs);
+      if (action == 5) anyone.leave();
+      if (action == 6) anyone.connect();
+      anyone.starved = action == 7;
+      anyone.run_for(random() % 2 * (random() % 400) * 1ms);
+    }
+    EXPECT_EQ(anyone.excess(), std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST_P(OutletAtDuration, AFreshJoinWaitsOnlyForTheBytesOfItsAnswer) {
+  viewer.join();
+  EXPECT_LT(viewer.await_segment(), 30ms);
+
+  Watcher usual(GetParam());
+  usual.join(3);
+  EXPECT_LE(usual.await_segment(), 1ms);
+}
+
+TEST(Outlet, ANewConnectionOutlastsThousandsOfOpenVotes) {
+  Watcher voter(500);
+  voter.vote(4000, Verdict::rate_limited);
+  voter.vote(60);
+  EXPECT_FALSE(voter.flooded());
+}
+
+TEST(Outlet, AViewerThatOnlyVotesIsAnsweredPromptlyAtItsAllowedRate) {
+  for (const uint32_t per_s : {30U, 100U, 250U}) {
+    Watcher voter(500, per_s);
+    voter.vote(1);
+    EXPECT_LT(voter.await_answers(), 30ms);
+    // Its whole allowance at once is answered before it would resend.
+    voter.vote(2 * per_s);
+    EXPECT_LT(voter.await_answers(), 900ms);
+    voter.run_for(50ms);
+    for (uint32_t vote = 0; vote < 20 * per_s; ++vote) {
+      voter.vote(1);
+      ASSERT_EQ(voter.await_answers(), 0ms) << "at " << per_s << " a second";
+      voter.run_for(1000 / per_s * 1ms);
+    }
+  }
 }
 
 }  // namespace

@@ -8,6 +8,8 @@
 namespace duelcast {
 namespace {
 
+constexpr uint32_t kVotesPerS = 30;
+
 struct Sent {
   Time when;
   size_t bytes;
@@ -19,7 +21,7 @@ Media thin(uint16_t segment_ms) {
 
 // A viewer far behind, with an endless supply of answers: everything goes as early as the pacer allows.
 std::vector<Sent> send_greedily(const Media& media, bool answers) {
-  Pacer pacer;
+  Pacer pacer(Time(1h), kVotesPerS);
   pacer.set_rendition(media, 0);
   std::mt19937 random(1);
   std::vector<Sent> sent;
@@ -65,13 +67,13 @@ TEST(Pacer, AViewerWhoIsBehindCatchesUpByFivePercent) {
   EXPECT_EQ(send_greedily(thin(500), false).size(), 126);
 }
 
-TEST(Pacer, AResumedConnectionWaitsOutItsLastSegment) {
-  Pacer pacer;
+TEST(Pacer, AResumedConnectionWaitsOutItsLastSegmentAndABurstOfMessages) {
+  Pacer pacer(Time(1h), kVotesPerS);
   pacer.set_rendition(thin(500), 0);
   const Time last{1h};
   pacer.resume(last);
-  EXPECT_GE(pacer.segment_time(593), last + 476ms);
-  EXPECT_LE(pacer.segment_time(593), last + 500ms);
+  EXPECT_GE(pacer.segment_time(593), last + 530ms);
+  EXPECT_LE(pacer.segment_time(593), last + 535ms);
 }
 
 }  // namespace
