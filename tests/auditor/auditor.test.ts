@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { DOCTORED } from "./doctored.ts";
+import { DOCTORED, putBehind } from "./doctored.ts";
 import { History } from "./history.ts";
 import { CHECKS, judge, report } from "./judge.ts";
 import { readRecord } from "./record.ts";
@@ -44,6 +44,12 @@ for (const promise of Object.keys(CHECKS)) {
     }
   });
 }
+
+test("the no_majority check allows a backlog from an earlier outage", async () => {
+  const copy = new History(await recordOf("three"));
+  putBehind(copy);
+  assert.deepEqual(judge(copy.entries, ["no_majority"])[0].examples, []);
+});
 
 test("a promise that nothing checked fails the run", async () => {
   const entries = (await recordOf("three")).filter(({ kind }) => kind !== "copy");

@@ -45,6 +45,29 @@ const firstTile = (record: History, state: number) =>
       .find((tile) => tile.state === state),
   );
 
+const tallyOutage = (record: History) => some(record.all("outage").find(({ of }) => of === "tally"));
+
+/** Delays all that was cut after the tally lost its majority. */
+const slowWithTheTally =
+  (ms: number): Doctor =>
+  (record) => {
+    const { from } = tallyOutage(record);
+    for (const content of record.all("content")) if (content.cut.cutMs > from) content.at += ms;
+  };
+
+/** An earlier outage has put every viewer 3.5 s behind, and none keeps its edge. This alone breaks no promise. */
+export const putBehind: Doctor = (record) => {
+  const at = tallyOutage(record).from - 1000;
+  const node = "another mixer";
+  record.entries.push(
+    { kind: "fault", at, node, action: "kill" },
+    { kind: "outage", at, from: at, of: "mixer", nodes: [node] },
+    { kind: "ready", at: at + 1, node, ready: true },
+  );
+  for (const content of record.all("content")) content.at += 3500;
+  for (const segment of record.all("segment")) drop(record, segment);
+};
+
 export const DOCTORED: Record<string, Record<string, Doctor>> = {
   votes: {
     "a final that is one point short": (record) =>
@@ -90,6 +113,8 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "a picture that stops with the tally": each("content", (content) =>
       Object.assign(content, { at: content.at + 6000 }),
     ),
+    "a picture that falls 1 s behind": slowWithTheTally(1000),
+    "a backlog that grows by 1 s": (record) => [putBehind(record), slowWithTheTally(1000)(record)],
     "an acknowledgement with no majority": each("outage", (outage) => Object.assign(outage, { at: outage.at + 5000 })),
     "a frozen bar that does not say so": each("content", ({ cut }) =>
       Object.assign(cut, { flags: cut.flags & ~Flag.stale }),

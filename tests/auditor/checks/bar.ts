@@ -4,6 +4,7 @@ import { deliveries } from "./runs.ts";
 import { isSaved, votesOf, worth } from "./votes.ts";
 
 const FRESH_MS = 3000;
+const PLAYER_BUFFER_MS = 300;
 
 type Step = { battle: string; host: number; at: number; points: number };
 
@@ -32,6 +33,18 @@ const savedPoints = (history: History) =>
       saved ? { ...saved, battle: first.battle, points: worth(first) } : [],
     ),
   );
+
+/** The least lag, as a span began, of the viewers who watched through it on one healthy edge. */
+function steadyLagMs(history: History, from: number, to: number) {
+  const { segmentMs } = history.plan;
+  const lags = [...groupBy(deliveries(history), ({ entry }) => entry.link)].flatMap(([link, got]) => {
+    const last = got.findLast(({ entry }) => entry.at < from);
+    if (!last || got[got.length - 1].content.cut.cutMs < to || history.harmed(link, from, to)) return [];
+    // Its next segment may have been overdue, and a new run starts up to a segment behind.
+    return Math.max(Math.max(last.entry.at, from - segmentMs) - last.content.cut.cutMs, segmentMs);
+  });
+  return Math.min(...lags);
+}
 
 export const barChecks: Record<string, Check> = {
   bar_monotonic: {
@@ -115,6 +128,11 @@ export const barChecks: Record<string, Check> = {
             (at < to || (isBehind(battle) && comesLate(battle) && at - cut.cutMs <= lagOf(battle))),
         );
         expect(goesOn || history.inOutage(from, to), to, "no picture late in the outage");
+
+        const lags = during.filter(({ cut }) => cut.cutMs > from + FRESH_MS).map(({ cut, at }) => at - cut.cutMs);
+        const lagMs = Math.min(...lags);
+        const limitMs = steadyLagMs(history, from, to) + PLAYER_BUFFER_MS + history.stalledMs(from, to);
+        expect(lagMs <= limitMs || history.inOutage(from, to), to, { lagMs, limitMs });
       }
     },
   },
