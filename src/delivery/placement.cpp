@@ -2,25 +2,26 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
-
 namespace duelcast::delivery {
 namespace {
 
+// A wider window spreads a dead node's work further, but gives every node more peers. A dead edge's viewers
+// come all at once, and cost a handshake each.
+constexpr size_t kEdgeWindow = 8;
+constexpr size_t kWindow = 4;
 constexpr size_t kDirectEdges = 2;
 constexpr size_t kWideEdges = 8;
 constexpr size_t kRelayChoices = 2;
 constexpr size_t kHomeMixers = 2;
 constexpr size_t kSpillMixers = kMostChoices - kRelayChoices - kHomeMixers;
-// About how many edges one relay sends one rendition to.
-constexpr size_t kRelayFanOut = 64;
 
 uint64_t key_of(const BattleId& battle) { return mix64(battle.nonce, std::bit_cast<uint64_t>(battle.shard)); }
 
 }  // namespace
 
 std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& battle, size_t count) {
-  return fleet.rank(role, key_of(battle), count);
+  return fleet.ring(role).near(place_of(battle), role == Role::edge ? kEdgeWindow : kWindow, key_of(battle),
+                               count);
 }
 
 std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition,
@@ -35,11 +36,11 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
   if (self.role == Role::edge &&
       (width >= kWideEdges ||
        std::ranges::count(rank_for(fleet, Role::edge, rendition.battle, kDirectEdges), self.id()) == 0)) {
-    const size_t groups = 1 + fleet.with_role(Role::edge).size() / kRelayFanOut;
-    add(fleet.rank(Role::relay, mix64(key, static_cast<uint32_t>(self.id()) % groups), kRelayChoices));
+    add(fleet.ring(Role::relay)
+            .near(fleet.ring(Role::edge).place_of(self.id()), kWindow, key, kRelayChoices));
   }
   add(rank_for(fleet, Role::mixer, rendition.battle, kHomeMixers));
-  add(fleet.rank(Role::mixer, key, kSpillMixers));
+  add(fleet.ring(Role::mixer).rank(key, kSpillMixers));
   return choices;
 }
 

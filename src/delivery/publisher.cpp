@@ -4,7 +4,15 @@
 
 namespace duelcast::delivery {
 
-class Publisher::Subscription : public Reader {
+namespace {
+
+// A node pushes at most this often, so that a peer's segments share packets. First segments and fetches do
+// not wait, since a viewer is waiting for them.
+constexpr Duration kPushEvery = 15ms;
+
+}  // namespace
+
+class Publisher::Subscription : public Reader, public Due {
  public:
   Subscription(Publisher& publisher, NodeId peer, Index from)
       : publisher_(publisher), peer_(peer), next_(from) {}
@@ -14,6 +22,14 @@ class Publisher::Subscription : public Reader {
   }
 
   void on_change() override {
+    if (!served_ || !wanted_.empty() || stream()->refusal() != Code::ok) return serve();
+    if (!Due::is_linked()) publisher_.due_.push_back(*this);
+    publisher_.push_.set_by(std::max(publisher_.node_.now(), publisher_.pushed_ + kPushEvery));
+  }
+
+  // It may destroy this subscription.
+  void serve() {
+    Due::unlink();
     Stream& source = *stream();
     const Rendition rendition = source.rendition();
     if (source.refusal() != Code::ok) {
@@ -22,6 +38,7 @@ class Publisher::Subscription : public Reader {
       return;
     }
     if (!confirmed_ && !source.current()) return;
+    if (!source.head()) return;
     const Index newest = source.head()->newest;
     if (!std::exchange(confirmed_, true)) {
       next_ = next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1;
@@ -37,6 +54,7 @@ class Publisher::Subscription : public Reader {
   bool answer(Stream& source, Index index) {
     if (const Stored* segment = source.get(index)) {
       publisher_.node_.world().send(peer_, publisher_.delivery(source.rendition(), index, *segment));
+      served_ = true;
       return true;
     }
     const Code code = source.refusal(index);
@@ -47,12 +65,13 @@ class Publisher::Subscription : public Reader {
   Publisher& publisher_;
   NodeId peer_;
   bool confirmed_ = false;
+  bool served_ = false;
   Index next_;
   std::vector<Index> wanted_;
 };
 
 Publisher::Publisher(Node& node, Streams& streams, std::function<void()> requested)
-    : Part(node), streams_(streams), requested_(std::move(requested)) {
+    : Part(node), streams_(streams), requested_(std::move(requested)), push_(node, [this] { push(); }) {
   node.on<Subscribe>([this](NodeId from, const Subscribe& message) { on_subscribe(from, message); });
   node.on<Fetch>([this](NodeId from, const Fetch& message) { on_fetch(from, message); });
   node.on<Ping>([this](NodeId from, Ping /*ping*/) { node_.send(from, Pong{}); });
@@ -64,6 +83,11 @@ Publisher::Publisher(Node& node, Streams& streams, std::function<void()> request
 }
 
 Publisher::~Publisher() = default;
+
+void Publisher::push() {
+  pushed_ = node_.now();
+  while (!due_.empty()) static_cast<Subscription&>(due_.front()).serve();
+}
 
 void Publisher::on_peer_reset(NodeId peer) {
   auto next = subscriptions_.lower_bound(Key{peer, {}});
@@ -80,7 +104,7 @@ void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
   // A relay's next subscriber is likely to want the newest segment, which then costs no second request.
   if (node_.self().role == Role::relay) demand.from = 0;
   subscription.open(streams_, message.rendition, demand);
-  subscription.on_change();
+  subscription.serve();
 }
 
 void Publisher::on_fetch(NodeId from, const Fetch& message) {
@@ -88,7 +112,7 @@ void Publisher::on_fetch(NodeId from, const Fetch& message) {
   const auto found = subscriptions_.find(Key{from, message.rendition});
   if (found == subscriptions_.end()) return;
   found->second->want(message.index);
-  found->second->on_change();
+  found->second->serve();
 }
 
 const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const Stored& segment) {

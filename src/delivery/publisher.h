@@ -16,14 +16,22 @@ class Publisher : public Part {
 
  private:
   class Subscription;
+  using Due = boost::intrusive::list_base_hook<boost::intrusive::tag<Publisher>,
+                                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   using Key = std::pair<NodeId, Rendition>;
 
+  void push();
   void on_subscribe(NodeId from, const Subscribe& message);
   void on_fetch(NodeId from, const Fetch& message);
   const Bytes& delivery(const Rendition& rendition, Index index, const Stored& segment);
 
   Streams& streams_;
   std::function<void()> requested_;
+  // The subscriptions that have news for the next push.
+  boost::intrusive::list<Due, boost::intrusive::base_hook<Due>, boost::intrusive::constant_time_size<false>>
+      due_;
+  Timer push_;
+  Time pushed_;
   absl::btree_map<Key, std::unique_ptr<Subscription>> subscriptions_;
   // A segment goes to all its subscribers in a row, so it is packed once.
   std::pair<Rendition, Index> packed_for_;

@@ -27,7 +27,7 @@ void Isolation::on_fleet_change() {
 void Isolation::choose_witnesses() {
   witnesses_.clear();
   for (const Role role : {Role::relay, Role::mixer, Role::stage, Role::tally}) {
-    for (const NodeId id : node_.fleet().rank(role, static_cast<uint32_t>(node_.id()), kWitnessesOfRole))
+    for (const NodeId id : node_.fleet().ring(role).rank(static_cast<uint32_t>(node_.id()), kWitnessesOfRole))
       witnesses_.push_back(id);
   }
 }

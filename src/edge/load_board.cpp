@@ -6,6 +6,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kPeriod = 1s;
+constexpr Duration kPassOnAfter = 200ms;
 constexpr Duration kQuietAfter = 2500ms;
 
 struct PostLoad {
@@ -16,27 +17,67 @@ struct Loads {
   static constexpr uint16_t kType = 501;
   absl::btree_map<NodeId, uint16_t> permille;
 };
+struct Posts {
+  static constexpr uint16_t kType = 502;
+  absl::btree_map<NodeId, uint16_t> permille;
+};
+
+NodeId first_healthy(const Node& node, const std::vector<NodeId>& choices) {
+  const auto found = std::ranges::find_if(choices, [&](NodeId id) { return node.healthy(id); });
+  return found == choices.end() ? NodeId::none : *found;
+}
 
 }  // namespace
 
-LoadBoard::LoadBoard(Node& node) : node_(node) {
+LoadBoard::LoadBoard(Node& node)
+    : node_(node), pass_on_(node, [this] { node_.send(head(), Posts{std::exchange(unsent_, {})}); }) {
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
-    if (!open_since_ || node_.now() - table_made_ > kQuietAfter) open_since_ = node_.now();
-    posts_[from] = {post.permille, node_.now()};
-    const Bytes& loads = table();
-    // Until every edge has had its turn, a missing one would be taken for dead.
-    if (node_.now() - *open_since_ > kPeriod) node_.world().send(from, loads);
+    const bool as_head = head() == node_.id();
+    if (as_head) {
+      pool(from, post.permille);
+    } else {
+      unsent_[from] = post.permille;
+      pass_on_.set_by(node_.now() + kPassOnAfter);
+    }
+    answer(from, as_head);
+  });
+  node.on<Posts>([this](NodeId from, const Posts& posts) {
+    for (const auto& [edge, permille] : posts.permille) pool(edge, permille);
+    if (from != node_.id()) answer(from, true);
+  });
+  node.on<Loads>([this](NodeId /*from*/, const Loads& loads) {
+    table_ = pack(loads);
+    table_made_ = node_.now();
   });
 }
 
-const Bytes& LoadBoard::table() {
-  if (node_.now() - table_made_ < kPeriod / 10) return table_;
+NodeId LoadBoard::head() const {
+  const NodeId head = first_healthy(node_, node_.fleet().ring(Role::relay).rank(0, 2));
+  return head == NodeId::none ? node_.id() : head;
+}
+
+void LoadBoard::pool(NodeId edge, uint16_t permille) {
+  const Time now = node_.now();
+  if (!open_since_ || now - last_post_ > kQuietAfter) open_since_ = now;
+  posts_[edge] = {permille, last_post_ = now};
+}
+
+void LoadBoard::answer(NodeId to, bool as_head) {
+  const Time now = node_.now();
+  // Until every edge has had its turn, a missing one would be taken for dead.
+  if (as_head && open_since_ && now - *open_since_ > kPeriod + kPassOnAfter &&
+      now - table_made_ >= kPeriod / 10)
+    make_table();
+  if (!table_.empty() && now - table_made_ <= kPeriod) node_.world().send(to, table_);
+}
+
+void LoadBoard::make_table() {
+  table_made_ = node_.now();
   absl::erase_if(posts_,
-                 [this](const auto& entry) { return node_.now() - entry.second.posted > kQuietAfter; });
+                 [this](const auto& entry) { return table_made_ - entry.second.posted > kQuietAfter; });
   Loads loads;
   for (const auto& [edge, post] : posts_) loads.permille.emplace(edge, post.permille);
-  table_made_ = node_.now();
-  return table_ = pack(loads);
+  table_ = pack(loads);
 }
 
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
@@ -60,10 +101,9 @@ double EdgeLoads::of(NodeId edge) const {
 
 void EdgeLoads::post() {
   post_.set_in(kPeriod);
-  const std::vector<NodeId> relays = node_.fleet().rank(Role::relay, 0, 2);
-  const auto board = std::ranges::find_if(relays, [this](NodeId relay) { return node_.healthy(relay); });
-  if (board != relays.end())
-    node_.send(*board, PostLoad{static_cast<uint16_t>(std::min(own_(), 60.0) * 1000)});
+  const NodeId relay = first_healthy(node_, node_.fleet().own_relays(node_.id()));
+  if (relay != NodeId::none)
+    node_.send(relay, PostLoad{static_cast<uint16_t>(std::min(own_(), 60.0) * 1000)});
 }
 
 }  // namespace duelcast

@@ -1,5 +1,6 @@
-// How full every edge is. Edges post their loads to one relay each second, and get everybody's in return. It
-// is only a hint: without a relay, nothing is known and nothing fails.
+// How full every edge is. Each second an edge posts its load to its own relay, and gets everybody's in
+// return. The relays pool the posts at one of them. It is only a hint: without a relay, nothing is known and
+// nothing fails.
 #pragma once
 
 #include "node/node.h"
@@ -16,13 +17,22 @@ class LoadBoard {
     uint16_t permille = 0;
     Time posted;
   };
-  const Bytes& table();
+  // The relay that pools the posts, which may be this one.
+  NodeId head() const;
+  void pool(NodeId edge, uint16_t permille);
+  void answer(NodeId to, bool as_head);
+  void make_table();
 
   Node& node_;
+  // For the head.
+  absl::btree_map<NodeId, uint16_t> unsent_;
+  Timer pass_on_;
   absl::btree_map<NodeId, Post> posts_;
+  Time last_post_;
+  std::optional<Time> open_since_;
+  // Made here, or by the head.
   Bytes table_;
   Time table_made_;
-  std::optional<Time> open_since_;
 };
 
 // An edge's side.

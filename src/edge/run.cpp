@@ -14,7 +14,7 @@ constexpr Duration kLeastWait = 30ms;
 constexpr Duration kLongestWait = 200ms;
 constexpr Duration kSocketPoll = 20ms;
 // Slots lie on a grid, so that one wake-up serves many viewers.
-using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 100>>;
+using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 50>>;
 
 bool is_auto(Layout layout) { return (layout.size & protocol::kAutoSize) != 0; }
 

@@ -19,8 +19,12 @@ struct Api::Call {
   int failures = 0;
 };
 
-Api::Api(client::Network& network, size_t edges, size_t first)
-    : network_(network), http_(network), first_(first * kEdgesInUse), avoided_until_(edges), random_(first) {}
+Api::Api(client::Network& network, client::Edges edges)
+    : network_(network),
+      http_(network),
+      edges_(std::move(edges)),
+      avoided_until_(edges_->size()),
+      random_(edges_->front()) {}
 
 void Api::call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with) {
   attempt(std::make_shared<Call>(Call{std::move(request), std::move(reply), patient_with}));
@@ -52,8 +56,8 @@ client::EdgeNumber Api::pick() {
   const size_t edges = avoided_until_.size();
   const Time now = client::steady_now();
   boost::container::static_vector<client::EdgeNumber, kEdgesInUse> usable;
-  for (size_t i = first_; i < first_ + edges && usable.size() < kEdgesInUse; ++i) {
-    if (avoided_until_[i % edges] <= now) usable.push_back(i % edges);
+  for (size_t i = 0; i < edges && usable.size() < kEdgesInUse; ++i) {
+    if (avoided_until_[(*edges_)[i]] <= now) usable.push_back((*edges_)[i]);
   }
   return usable.empty() ? random_.below(edges) : usable[random_.below(usable.size())];
 }

@@ -8,8 +8,9 @@ namespace duelcast::load {
 // HTTP calls to any edge, repeated on others until they have a lasting answer.
 class Api {
  public:
-  // A part keeps to a few edges, from `first` on, so that a large fleet does not cost it many connections.
-  Api(client::Network& network, size_t edges, size_t first);
+  // A part keeps to the first few of `edges` that work, so that a large fleet does not cost it many
+  // connections.
+  Api(client::Network& network, client::Edges edges);
 
   // It also goes on while the answer is `patient_with`.
   void call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with = Code::ok);
@@ -25,7 +26,7 @@ class Api {
 
   client::Network& network_;
   client::HttpClient http_;
-  size_t first_;
+  client::Edges edges_;
   std::vector<Time> avoided_until_;
   Random random_;
 };

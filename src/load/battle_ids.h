@@ -11,6 +11,8 @@ inline uint64_t run_key(const Scenario& scenario, std::optional<WallMs> start_ms
   return mix64(scenario.seed, start_ms.value_or(0));
 }
 
+inline uint64_t nonce_of(uint64_t key, BattleNumber battle) { return mix64(key, battle); }
+
 // Every process of a run derives the same battle IDs, spread over all shards as minted ones are.
 class BattleIds {
  public:
@@ -29,10 +31,7 @@ class BattleIds {
   }
   bool complete() const { return std::ranges::find(shards_, 0, &LogId::epoch) == shards_.end(); }
 
-  BattleId of(BattleNumber battle) const {
-    const uint64_t nonce = mix64(key_, battle);
-    return {shards_[mix64(nonce, 1) % shards_.size()], nonce};
-  }
+  BattleId of(BattleNumber battle) const { return battle_id_in(shards_, nonce_of(key_, battle)); }
 
  private:
   uint64_t key_;

@@ -57,7 +57,7 @@ class Part {
       : options_(options),
         poll_every_(options.start_ms ? kFleetTick : kTick),
         key_(run_key(scenario, options.start_ms)),
-        schedule_(scenario, options.share),
+        schedule_(scenario, options.share, key_),
         network_(io_, {options.ca, poll_every_}),
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),

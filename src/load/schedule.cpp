@@ -19,10 +19,10 @@ constexpr uint32_t kLargestGift = 1000;
 
 }  // namespace
 
-Schedule::Schedule(const Scenario& scenario, Share share)
+Schedule::Schedule(const Scenario& scenario, Share share, uint64_t run_key)
     : scenario_(scenario),
       share_(share),
-      territory_(scenario, share),
+      territory_(scenario, share, run_key),
       plan_(plan_battles(scenario)),
       by_close_(plan_.size()),
       battle_odds_(Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew)),

@@ -49,7 +49,8 @@ struct Action {
 
 class Schedule {
  public:
-  explicit Schedule(const Scenario& scenario, Share share = {});
+  // `run_key` decides only which part has which viewer.
+  explicit Schedule(const Scenario& scenario, Share share = {}, uint64_t run_key = 0);
 
   const std::vector<PlannedBattle>& battles() const { return plan_; }
   const Territory& territory() const { return territory_; }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -30,7 +31,7 @@ Fleet::Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells,
                                                  other->second.name, member.name));
     }
     by_role_[static_cast<size_t>(member.role)].push_back(member.id());
-    if (member.draining) draining_.push_back(member.id());
+    rings_[static_cast<size_t>(member.role)].add(member.id(), member.draining);
     if (member.role != Role::stage && member.role != Role::tally) continue;
     const auto cell = cells_.find(member.cell);
     if (cell == cells_.end() || cell->second.role != member.role) {
@@ -58,17 +59,12 @@ const Cell* Fleet::find_cell(CellNumber number) const {
   return found == cells_.end() ? nullptr : &found->second;
 }
 
-std::vector<NodeId> Fleet::rank(Role role, uint64_t key, size_t count) const {
-  std::vector<std::pair<uint64_t, NodeId>> scored;
-  scored.reserve(with_role(role).size());
-  for (const NodeId id : with_role(role)) {
-    const uint64_t last = std::ranges::count(draining_, id);
-    scored.emplace_back(last << 63U | mix64(key, static_cast<uint32_t>(id)) >> 1U, id);
-  }
-  std::vector<NodeId> ranked(std::min(count, scored.size()));
-  std::ranges::partial_sort(scored, scored.begin() + std::ssize(ranked));
-  for (size_t i = 0; i < ranked.size(); ++i) ranked[i] = scored[i].second;
-  return ranked;
+std::vector<NodeId> Fleet::own_relays(NodeId edge) const {
+  constexpr size_t kMostInUse = 16;
+  const Ring& relays = ring(Role::relay);
+  const auto stretches = static_cast<double>(std::clamp<size_t>(relays.size(), 1, kMostInUse));
+  const Place middle = (std::floor(ring(Role::edge).place_of(edge) * stretches) + 0.5) / stretches;
+  return relays.near(middle, 1, 0, std::min<size_t>(3, relays.size()));
 }
 
 }  // namespace duelcast

@@ -9,12 +9,10 @@
 #include <vector>
 
 #include "base/time.h"
-#include "model/ids.h"
+#include "node/ring.h"
 
 namespace duelcast {
 
-// A hash of the node's name, so it survives edits of the fleet file. Never 0.
-enum class NodeId : uint32_t { none = 0 };
 NodeId node_id(std::string_view name);
 
 enum class Role : uint8_t { edge, relay, mixer, stage, tally };
@@ -72,16 +70,18 @@ class Fleet {
   const absl::btree_map<NodeId, Member>& members() const { return members_; }
   const absl::btree_map<CellNumber, Cell>& cells() const { return cells_; }
   std::span<const NodeId> with_role(Role role) const { return by_role_[static_cast<size_t>(role)]; }
+  const Ring& ring(Role role) const { return rings_[static_cast<size_t>(role)]; }
   const Settings& settings() const { return settings_; }
 
-  // A role's first `count` choices for `key`, by rendezvous hashing. Draining nodes come last.
-  std::vector<NodeId> rank(Role role, uint64_t key, size_t count) const;
+  // The relays that take an edge's votes and its load, the best first. However large the fleet, few relays
+  // are first for any edge, so that the tally hears from few.
+  std::vector<NodeId> own_relays(NodeId edge) const;
 
  private:
   absl::btree_map<NodeId, Member> members_;
   absl::btree_map<CellNumber, Cell> cells_;
   std::array<std::vector<NodeId>, kRoles.size()> by_role_;
-  std::vector<NodeId> draining_;
+  std::array<Ring, kRoles.size()> rings_;
   Settings settings_;
 };
 

@@ -194,8 +194,7 @@ StageClient::~StageClient() = default;
 std::optional<BattleId> StageClient::mint() {
   const std::vector<LogId> shards = calls_->open_shards();
   if (shards.empty()) return std::nullopt;
-  const LogId& shard = shards[node_.world().random() % shards.size()];
-  return BattleId{shard, node_.world().random()};
+  return battle_id_in(shards, node_.world().random());
 }
 
 void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
-
 namespace duelcast {
 namespace {
 
 constexpr Duration kTick = 25ms;
 constexpr Duration kShunRelay = 5s;
-constexpr size_t kEdgesPerRelay = 64;
 
 }  // namespace
 
@@ -32,23 +29,16 @@ void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, Way way, Do
   flight = {lane, pack(tally::Votes{request, lane, std::move(batch), way == Way::bulk}), votes,
             std::move(done), node_.now()};
   tick_timer_.set_by(flight.started + kTick);
-  if (way == Way::relay) flight.to = relay_for(lane);
+  if (way == Way::relay) flight.to = relay();
   if (flight.to == NodeId::none) return steer(flight);
   flight.relayed = true;
   ++sent_;
   node_.world().send(flight.to, flight.message);
 }
 
-// All edges rank the same few relays for a lane, and share them out.
-NodeId BatchSender::relay_for(const LogId& lane) {
-  std::vector<NodeId>& relays = relays_[{lane.cell, lane.log}];
-  if (relays.empty()) {
-    const size_t shared = 1 + node_.fleet().with_role(Role::edge).size() / kEdgesPerRelay;
-    relays = node_.fleet().rank(Role::relay, mix64(lane.cell, lane.log), shared + 1);
-    std::erase_if(relays, [this](NodeId relay) { return node_.fleet().find(relay)->draining; });
-    if (relays.empty()) return NodeId::none;
-    std::swap(relays[0], relays[static_cast<uint32_t>(node_.id()) % std::min(shared, relays.size())]);
-  }
+// One relay takes the batches of all lanes, so that they share packets.
+NodeId BatchSender::relay() {
+  const std::vector<NodeId> relays = node_.fleet().own_relays(node_.id());
   const auto fit = std::ranges::find_if(
       relays, [this](NodeId relay) { return node_.healthy(relay) && node_.now() >= shunned_until_[relay]; });
   return fit == relays.end() ? NodeId::none : *fit;

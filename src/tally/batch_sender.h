@@ -22,7 +22,6 @@ class BatchSender : public Part {
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
-  void on_fleet_change() override { relays_.clear(); }
 
  private:
   struct Flight {
@@ -36,7 +35,7 @@ class BatchSender : public Part {
     bool relayed = false;
   };
 
-  NodeId relay_for(const LogId& lane);
+  NodeId relay();
   void steer(Flight& flight);
   void steer_all();
   void recall_from(NodeId peer);
@@ -48,8 +47,6 @@ class BatchSender : public Part {
   // By request, which is also by age. The callers bound it.
   std::map<uint64_t, Flight> flights_;
   uint64_t next_request_;
-  // This node's choices for each lane, the best first.
-  std::map<std::pair<CellNumber, LogNumber>, std::vector<NodeId>> relays_;
   // Relays that lately failed to reach a leader.
   std::map<NodeId, Time> shunned_until_;
   Timer steer_timer_;

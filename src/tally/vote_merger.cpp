@@ -5,7 +5,7 @@ namespace {
 
 // Long enough for an election. It leaves an edge time to try the leader itself.
 constexpr Duration kPatience = 700ms;
-constexpr Duration kLongestWindow = 5ms;
+constexpr Duration kLongestWindow = 10ms;
 
 }  // namespace
 

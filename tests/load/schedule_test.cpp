@@ -72,7 +72,7 @@ TEST(Territory, MostBattlesBelongToOnePartAloneButNoneThatAnEventNames) {
   const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.02);
   std::set<Rank> unshared;
   for (uint32_t part = 0; part < kParts; ++part) {
-    const Territory territory(scenario, {part, kParts});
+    const Territory territory(scenario, {part, kParts}, 1);
     for (Rank rank = 1; rank <= scenario.battles.count; ++rank) {
       if (!territory.has_all(rank)) continue;
       unshared.insert(rank);
@@ -80,7 +80,7 @@ TEST(Territory, MostBattlesBelongToOnePartAloneButNoneThatAnEventNames) {
     }
   }
   EXPECT_FALSE(unshared.contains(1));
-  EXPECT_GE(unshared.size(), scenario.battles.count - kParts);
+  EXPECT_GE(unshared.size(), scenario.battles.count / 2);
 }
 
 TEST(Schedule, InAStormNobodyTapsTwiceUntilEverybodyHas) {
