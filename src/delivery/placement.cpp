@@ -13,7 +13,7 @@ constexpr size_t kDirectEdges = 2;
 constexpr size_t kWideEdges = 8;
 constexpr size_t kRelayChoices = 2;
 constexpr size_t kHomeMixers = 2;
-constexpr size_t kSpillMixers = kMostChoices - kRelayChoices - kHomeMixers;
+constexpr size_t kSpillMixers = kMostChoices - kRelayChoices - kWindow;
 
 uint64_t key_of(const BattleId& battle) { return mix64(battle.nonce, std::bit_cast<uint64_t>(battle.shard)); }
 
@@ -40,6 +40,7 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
             .near(fleet.ring(Role::edge).place_of(self.id()), kWindow, key, kRelayChoices));
   }
   add(rank_for(fleet, Role::mixer, rendition.battle, kHomeMixers));
+  add(fleet.ring(Role::mixer).near(place_of(rendition.battle), kWindow, key, kWindow));
   add(fleet.ring(Role::mixer).rank(key, kSpillMixers));
   return choices;
 }

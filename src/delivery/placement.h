@@ -14,9 +14,10 @@ std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& batt
 // Where an edge or relay gets a rendition, the best first.
 //
 // The battle's first two mixers come first, so that its chunks are fetched and decoded once. Then the order
-// differs by layout, so that a large battle spills evenly. The battle's first two edges go straight to the
-// mixers, unless its `width` in edges is so large that relays have most of its renditions anyway. The others
-// try relays near them first, so a mixer's fan-out does not grow with the audience.
+// differs by layout, so that a large battle spills evenly, first to its neighbours. The battle's first two
+// edges go straight to the mixers, unless its `width` in edges is so large that relays have most of its
+// renditions anyway. The others try relays near them first, so a mixer's fan-out does not grow with the
+// audience.
 std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition,
                                      size_t width);
 

@@ -16,7 +16,7 @@ using client::steady_now;
 
 constexpr Duration kTick = 1ms;
 // A small machine pays dearly for each wake-up and each lone packet. The wait counts against the system.
-constexpr Duration kFleetTick = 6ms;
+constexpr Duration kFleetTick = 10ms;
 constexpr Duration kOwnStall = 100ms;
 constexpr Duration kReviewEvery = 20ms;
 // Sockets are read between turns, so that a burst of actions does not make the edges look slow.
@@ -107,7 +107,7 @@ class Part {
   void set_up(std::string_view what, size_t total, const std::function<size_t(Time)>& advance) {
     size_t best = 0;
     Time deadline = steady_now() + kSetupPatience;
-    run_until(2 * kTick, [&](Time now) {
+    run_until(std::max(2 * kTick, poll_every_), [&](Time now) {
       const size_t ready = advance(now);
       if (ready > std::exchange(best, std::max(best, ready))) deadline = now + kSetupPatience;
       const bool too_late = options_.start_ms && recorder_.wall(now) >= *options_.start_ms;
@@ -210,7 +210,7 @@ class Part {
     const auto before = own_times();
     const Share share = options_.share;
     Time next_sample = context_.zero + kSampleEvery * share.part;
-    run_until(kTick, [&](Time began) {
+    run_until(poll_every_, [&](Time began) {
       read_notices(began);
       if (began >= next_sample) {
         next_sample += kSampleEvery * share.parts;
