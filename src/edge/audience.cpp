@@ -10,6 +10,8 @@ namespace {
 constexpr double kTakeoverSlack = 1.08;
 // A strained edge still takes viewers who were watching, up to this.
 constexpr Duration kMostLateness = 90ms;
+// A loop that is this busy counts as full, so a slow machine is sent fewer viewers.
+constexpr double kFullBusyShare = 0.7;
 // An edge with fewer runs is not late because of them.
 constexpr int64_t kFewRuns = 250;
 // Viewers leave over this long, so that the other edges meet no herd.
@@ -44,6 +46,8 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Strea
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, joins are refused",
                        [this] { return to_seconds(lateness_.recent()); });
+  node.metrics().gauge("edge_load_share", "The share in use of the nearest limit: viewers, bitrate or CPU",
+                       [this] { return load(); });
   node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
                        [this] { return bits_per_s_; });
 }
@@ -71,8 +75,9 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
 }
 
 double Audience::load() const {
-  return std::max(static_cast<double>(runs_) / node_.settings().edge_viewers,
-                  static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6));
+  return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
+                   static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
+                   lateness_.busy_share() / kFullBusyShare});
 }
 
 void Audience::carry(int runs, int64_t bits_per_s) {

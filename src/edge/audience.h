@@ -44,7 +44,7 @@ class Audience : public Part {
   // go a little over the limits, which is the slack for taking over from a dead edge. An edge that runs late
   // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
-  // The share in use of the nearer limit.
+  // The share in use of the nearest limit: viewers, bitrate or CPU.
   double load() const;
   void carry(int runs, int64_t bits_per_s);
 

@@ -76,7 +76,9 @@ void RealWorld::turn() {
   const Time limit = woken + std::max(kBatchLimit, in_timers);
   while (io_.poll_one() > 0 && now() < limit) {
   }
-  longest_turn_ = std::max(longest_turn_, in_timers + (now() - woken));
+  const Duration taken = in_timers + (now() - woken);
+  node_.add_busy(taken);
+  longest_turn_ = std::max(longest_turn_, taken);
 }
 
 void RealWorld::stop_workers() {

@@ -84,6 +84,8 @@ class Node {
   World& world() const { return world_; }
   Time now() const { return world_.now(); }
   bool healthy(NodeId peer) const { return world_.healthy(peer); }
+  // How long the event loop has worked, or waited for a core in the middle of its work.
+  Duration busy() const { return busy_; }
   Metrics& metrics() { return metrics_; }
 
   template <class Message>
@@ -107,6 +109,7 @@ class Node {
   // Fires the timers that are due, and returns next_timer().
   Time run_timers();
   Time next_timer();
+  void add_busy(Duration turn) { busy_ += turn; }
   void peer_health_changed(NodeId peer);
   void peer_reset(NodeId peer);
   // The new fleet must still list this node.
@@ -121,6 +124,7 @@ class Node {
   FleetPtr fleet_;
   NodeId id_;
   Metrics metrics_;
+  Duration busy_{};
   std::vector<Part*> parts_;
   absl::flat_hash_map<uint16_t, std::function<void(NodeId, wire::Reader&)>> handlers_;
   // Viewers' timers share a few hundred times, so setting one touches little memory. A list that has become
