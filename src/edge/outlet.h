@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/beat.h"
 #include "edge/pacer.h"
 #include "edge/session.h"
 #include "protocol/frame.h"
@@ -9,9 +10,11 @@ namespace duelcast {
 // Everything that one viewer is sent, in order and paced.
 class Outlet {
  public:
-  Outlet(Socket& socket, Time now, uint32_t votes_per_s) : socket_(socket), pacer_(now, votes_per_s) {}
+  Outlet(Socket& socket, Time now, uint32_t votes_per_s)
+      : socket_(socket), pacer_(now, votes_per_s), beat_(socket.address_hash()) {}
 
   Pacer& pacer() { return pacer_; }
+  Beat beat() const { return beat_; }
 
   template <class Message>
   void queue(const Message& message) {
@@ -42,6 +45,7 @@ class Outlet {
 
   Socket& socket_;
   Pacer pacer_;
+  Beat beat_;
   // Whole frames, each shorter than 126 bytes.
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;

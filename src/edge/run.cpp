@@ -13,8 +13,6 @@ constexpr Duration kBufferKept = 100ms;
 constexpr Duration kLeastWait = 30ms;
 constexpr Duration kLongestWait = 200ms;
 constexpr Duration kSocketPoll = 20ms;
-// Slots lie on a grid, so that one wake-up serves many viewers.
-using SlotGrid = std::chrono::duration<int64_t, std::ratio<1, 50>>;
 
 bool is_auto(Layout layout) { return (layout.size & protocol::kAutoSize) != 0; }
 
@@ -246,7 +244,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, bool swit
   const Index behind = head && head->newest > index ? head->newest - index : 0;
   if (!std::exchange(started_, true)) {
     ++counters.joins;
-    slot_ = std::chrono::ceil<SlotGrid>(now) - period * static_cast<int64_t>(behind);
+    slot_ = outlet_.beat().slot_near(now) - period * static_cast<int64_t>(behind);
     needed_at_ = now + kPlayerBuffer;
   } else if (now > needed_at_) {
     ++counters.late_segments;

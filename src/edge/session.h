@@ -35,6 +35,8 @@ class Socket {
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
   virtual Flight flight() { return {unsent()}; }
+  // Equal for clients behind one address.
+  virtual uint8_t address_hash() const { return 0; }
   // Closes after what was sent. No more messages come, and the session is destroyed later.
   virtual void close() = 0;
 };

@@ -74,7 +74,7 @@ void Viewer::vote(const protocol::CastVote& request) {
     Viewer* viewer = audience.find(number);
     if (viewer == nullptr || viewer->closed_) return;
     viewer->outlet_.queue_answer(tag, answers[0]);
-    viewer->wake_.set_soon();
+    viewer->wake_.set_by(viewer->outlet_.beat().wake_at(audience.node().now(), Beat::kTick));
   };
   if (!within_rate(votes_, audience_.node().settings().viewer_votes_per_s)) {
     return answered(std::array{VoteAnswer{Verdict::rate_limited}});
@@ -120,7 +120,7 @@ void Viewer::step() {
     wake = std::min(wake, leave_at_);
   }
   if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");
-  wake_.set(std::chrono::ceil<std::chrono::milliseconds>(std::min(wake, alive_until)));
+  wake_.set(outlet_.beat().wake_at(std::min(wake, alive_until)));
 }
 
 // Says Hold when a run has been silent for too long. Returns when to look again.

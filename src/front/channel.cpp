@@ -13,6 +13,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace duelcast::front {
 namespace {
@@ -108,6 +109,15 @@ size_t Channel::unacknowledged() const {
   int bytes = 0;
   ::ioctl(socket_.get(), SIOCOUTQ, &bytes);
   return tls_ ? tls_->plain_bytes(bytes) : bytes;
+}
+
+uint8_t Channel::address_hash() const {
+  // An IPv4 address fits in it, and has its port in the same place.
+  sockaddr_in6 peer{};
+  socklen_t size = sizeof peer;
+  ::getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size);
+  peer.sin6_port = 0;
+  return hash64({reinterpret_cast<const char*>(&peer), sizeof peer});
 }
 
 // One system call, unless bytes are still on their way.

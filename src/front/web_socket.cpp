@@ -60,6 +60,7 @@ class WebSocket final : public Connection, public Socket {
 
   size_t unsent() override { return unacknowledged(); }
   Flight flight() override { return Connection::flight(); }
+  uint8_t address_hash() const override { return Connection::address_hash(); }
 
   void close() override {
     write(close_frame(close_code::normal));
