@@ -15,6 +15,8 @@ constexpr double kEdgeShare = 1.0 / 64;
 // An edge is crowded above this multiple of the mean load, plus a battle's share.
 constexpr double kCrowded = 1.05;
 constexpr size_t kChoices = 5;
+// A dead or crowded edge's viewers go to this many others, which keeps each within its slack for taking over.
+constexpr size_t kNeighbours = 16;
 constexpr size_t kMaxBattles = 200'000;
 
 }  // namespace
@@ -46,6 +48,12 @@ std::vector<std::string> Directions::edges_for(const BattleId& battle) {
   sweep_.set_by(node_.now() + kMemory / 4);
 
   std::vector<NodeId> ranked = delivery::rank_for(fleet, Role::edge, battle, edges);
+  // A wide battle that is on this edge is on its neighbours too, and they share its relays.
+  if (width > kNeighbours && std::ranges::count(std::span(ranked).first(width), node_.id()) != 0) {
+    const Ring& ring = fleet.ring(Role::edge);
+    ranked = ring.near(ring.place_of(node_.id()), 1, 0, edges);
+    width = kNeighbours + 1;
+  }
   while (ranked.size() > 1 && fleet.find(ranked.back())->draining) ranked.pop_back();
   const double crowded = kCrowded * loads_.mean() + kEdgeShare;
   const auto others =
@@ -55,10 +63,11 @@ std::vector<std::string> Directions::edges_for(const BattleId& battle) {
   // A client asks an edge that is near it, so it stays here if this edge is among the battle's.
   const size_t own_place = std::ranges::find(ranked, node_.id()) - ranked.begin();
   const bool stays = own_place < std::min(width, roomy);
-  // Each further choice comes from a set twice as wide, and the last from all the edges.
+  // Each further choice comes from a set twice as wide.
+  const size_t widest = std::min(std::max(width, kNeighbours), roomy);
   std::vector<std::string> urls;
   for (size_t place = 0; place < std::min(kChoices, ranked.size()); ++place, width *= 2) {
-    width = place + 1 == kChoices ? roomy : std::min(width, roomy);
+    width = std::min(width, widest);
     const size_t drawn = width > place ? place + node_.world().random() % (width - place) : place;
     std::swap(ranked[place], ranked[place == 0 && stays ? own_place : drawn]);
     urls.push_back(fleet.find(ranked[place])->url);

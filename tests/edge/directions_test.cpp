@@ -9,7 +9,7 @@ namespace {
 
 struct ManyEdges : testing::Test {
   ManyEdges() {
-    sim.start<LoadBoard>(node_id("relay0"));
+    for (const NodeId id : sim.fleet().with_role(Role::relay)) sim.start<LoadBoard>(id);
     for (const NodeId id : sim.fleet().with_role(Role::edge)) {
       std::function<double()> load = [this, name = sim.fleet().find(id)->name] { return loads[name]; };
       edges.push_back(&sim.start<Directions>(id, load));
@@ -24,7 +24,7 @@ struct ManyEdges : testing::Test {
   }
 
   std::map<std::string, double> loads;
-  Sim sim{make_fleet({.edges = 40, .relays = 1})};
+  Sim sim{make_fleet({.edges = 40, .relays = 4})};
   std::vector<Directions*> edges;
   BattleId battle{{1, 1, 0}, 77};
 };
@@ -40,6 +40,30 @@ TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
 TEST_F(ManyEdges, AViewerOfALargeBattleStaysAtTheEdgeThatItAsked) {
   place(20'000);
   EXPECT_EQ(edges[7]->edges_for(battle)[0], sim.fleet().find(sim.fleet().with_role(Role::edge)[7])->url);
+}
+
+TEST_F(ManyEdges, TheFallbacksOfOneEdgesViewersSpreadEvenlyOverItsSixteenNeighbours) {
+  place(20'000);
+  std::map<std::string, int> named;
+  for (int viewer = 0; viewer < 2000; ++viewer) {
+    const auto urls = edges[7]->edges_for(battle);
+    for (const std::string& url : std::span(urls).subspan(1)) ++named[url];
+  }
+  EXPECT_EQ(named.size(), 16);
+  for (const auto& [edge, times] : named) EXPECT_NEAR(times, 500, 100) << edge;
+}
+
+TEST_F(ManyEdges, EdgesOfDifferentRelaysKnowEachOthersLoadsAlsoAfterAnyRelayDies) {
+  for (const NodeId dead : sim.fleet().with_role(Role::relay)) {
+    sim.crash(dead);
+    loads.clear();
+    sim.run_for(4s);
+    const std::string home = edges[0]->edges_for(battle)[0];
+    loads[home] = 0.5;
+    sim.run_for(4s);
+    for (Directions* asked : edges) EXPECT_NE(asked->edges_for(battle)[0], home);
+    sim.start<LoadBoard>(dead);
+  }
 }
 
 TEST_F(ManyEdges, ACrowdedEdgeGetsNoNewViewersUntilTheOthersCatchUp) {
