@@ -10,6 +10,11 @@ namespace {
 
 // About how long a viewer stays.
 constexpr Duration kMemory = 180s;
+// A rush counts as the audience that it would bring in `kRushLasts`. Waiting to see that audience would pile it
+// on the battle's first edges, and its finale with it.
+constexpr Duration kRushMemory = 1s;
+constexpr Duration kRushLasts = 30s;
+constexpr double kAskersByChance = 1.5;
 // A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
 constexpr double kEdgeShare = 1.0 / 64;
 // An edge is crowded above this multiple of the mean load, plus a battle's share.
@@ -24,16 +29,20 @@ constexpr size_t kMaxBattles = 200'000;
 Directions::Directions(Node& node, std::function<double()> own_load)
     : node_(node), loads_(node, std::move(own_load)), sweep_(node, [this] { sweep(); }) {}
 
-double Directions::recent(const Askers& askers) const {
-  return askers.count * std::exp(-to_seconds(node_.now() - askers.counted) / to_seconds(kMemory));
+Directions::Askers Directions::recent(const Askers& askers) const {
+  const double passed_s = to_seconds(node_.now() - askers.counted);
+  return {askers.count * std::exp(-passed_s / to_seconds(kMemory)),
+          askers.rush * std::exp(-passed_s / to_seconds(kRushMemory)), node_.now()};
 }
 
 size_t Directions::width_of(const BattleId& battle) const {
   const auto found = askers_.find(battle);
   const size_t edges = node_.fleet().with_role(Role::edge).size();
-  const double askers = found == askers_.end() ? 0 : recent(found->second);
+  const Askers askers = found == askers_.end() ? Askers() : recent(found->second);
   // A few askers may all come from this edge's neighbourhood, so only many speak for the whole fleet.
-  const double audience = askers * std::min(static_cast<double>(edges), askers);
+  const double audience =
+      std::max(askers.count * std::min(static_cast<double>(edges), askers.count),
+               (askers.rush - kAskersByChance) * static_cast<double>(edges * (kRushLasts / kRushMemory)));
   return std::min(
       edges, static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U))));
 }
@@ -44,7 +53,9 @@ std::vector<std::string> Directions::edges_for(const BattleId& battle) {
   if (askers_.size() >= kMaxBattles) askers_.clear();
   size_t width = width_of(battle);
   Askers& askers = askers_[battle];
-  askers = {recent(askers) + 1, node_.now()};
+  askers = recent(askers);
+  ++askers.count;
+  ++askers.rush;
   sweep_.set_by(node_.now() + kMemory / 4);
 
   std::vector<NodeId> ranked = delivery::rank_for(fleet, Role::edge, battle, edges);

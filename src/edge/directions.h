@@ -20,10 +20,12 @@ class Directions {
 
  private:
   struct Askers {
+    // Both fade, the second within a second or two.
     double count = 0;
+    double rush = 0;
     Time counted;
   };
-  double recent(const Askers& askers) const;
+  Askers recent(const Askers& askers) const;
   void sweep();
 
   Node& node_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "support/sim.h"
 
 namespace duelcast::test {
@@ -29,7 +31,11 @@ struct ManyEdges : testing::Test {
   BattleId battle{{1, 1, 0}, 77};
 };
 
-TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdges) { EXPECT_LE(place(100).size(), 2); }
+TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdges) {
+  std::set<std::string> used;
+  for (int viewer = 0; viewer < 100; ++viewer, sim.run_for(300ms)) used.insert(place(1).begin()->first);
+  EXPECT_LE(used.size(), 2);
+}
 
 TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
   const auto placed = place(200'000);
@@ -88,6 +94,23 @@ TEST_F(ManyEdges, ADeadEdgeIsSoonLeftOut) {
 TEST_F(ManyEdges, TheFallbacksAreDifferentEdges) {
   const auto urls = edges[0]->edges_for(battle);
   EXPECT_EQ(std::set(urls.begin(), urls.end()).size(), 5);
+}
+
+// A finale lands on each edge in proportion to its part of that battle, whatever else it carries.
+TEST(HundredsOfEdges, ACrowdThatOutrunsTheLoadBoardLeavesNoEdgeWithMuchMoreThanItsPart) {
+  constexpr size_t kEdges = 128;
+  constexpr size_t kViewers = 137'500;
+  Sim sim{make_fleet({.edges = kEdges, .relays = 0})};
+  std::function<double()> no_load = [] { return 0.0; };
+  std::vector<Directions*> edges;
+  for (const NodeId id : sim.fleet().with_role(Role::edge))
+    edges.push_back(&sim.start<Directions>(id, no_load));
+  std::map<std::string, size_t> placed;
+  for (size_t viewer = 0; viewer < kViewers; ++viewer) {
+    if (viewer % 55 == 0) sim.run_for(10ms);
+    ++placed[edges[sim.rng()() % kEdges]->edges_for({{1, 1, 0}, 77})[0]];
+  }
+  EXPECT_LT(std::ranges::max(placed | std::views::values), 1.5 * kViewers / kEdges);
 }
 
 }  // namespace
