@@ -19,6 +19,9 @@ constexpr Duration kPatience = 700ms;
 constexpr Duration kRememberRefusal = 300ms;
 constexpr Duration kLongestBackOff = 2s;
 constexpr Duration kSettle = 2s;
+// So many upstreams seldom fail together. If they have, the streams move after the second span.
+constexpr size_t kWitnesses = 3;
+constexpr Duration kLongestDeafness = 1s;
 
 }  // namespace
 
@@ -143,6 +146,7 @@ class Subscriber::RemoteStream : public Stream {
       pinged_at_ = owner_.ping(upstream_);
       return deadline_.set_in(kPingTime);
     }
+    if (owner_.deaf()) return await(kLate);
     const bool quiet = owner_.contacts_[upstream_].heard <= pinged_at_;
     if (!quiet && !hurried_ && !std::exchange(waited_, true)) return deadline_.set_in(kPatience - kLate);
     // In an overload everything is late, and walking on would have every mixer fetch every battle's chunks.
@@ -184,7 +188,7 @@ class Subscriber::RemoteStream : public Stream {
 template <class Message>
 void Subscriber::route() {
   node_.on<Message>([this](NodeId from, const Message& message) {
-    contacts_[from].heard = node_.now();
+    hear(from);
     if (Stream* stream = streams_.find(message.rendition))
       static_cast<RemoteStream*>(stream)->handle(from, message);
   });
@@ -200,12 +204,24 @@ Subscriber::Subscriber(Node& node, Width width)
   route<Subscribed>();
   route<Deliver>();
   route<Refuse>();
-  node.on<Pong>([this](NodeId from, Pong /*pong*/) { contacts_[from].heard = node_.now(); });
+  node.on<Pong>([this](NodeId from, Pong /*pong*/) { hear(from); });
+}
+
+void Subscriber::hear(NodeId peer) {
+  if (std::exchange(unanswered_, 0) >= kWitnesses) excused_until_ = node_.now() + kPingTime;
+  contacts_[peer].heard = heard_ = node_.now();
+}
+
+// Moving then would help no stream, and would have far mixers take on all of this node's battles.
+bool Subscriber::deaf() const {
+  return node_.now() < excused_until_ ||
+         (unanswered_ >= kWitnesses && node_.now() - heard_ < kLongestDeafness);
 }
 
 Time Subscriber::ping(NodeId peer) {
   Time& pinged = contacts_[peer].pinged;
   if (node_.now() - pinged < kPingShared) return pinged;
+  if (pinged < heard_) ++unanswered_;
   node_.send(peer, Ping{});
   return pinged = node_.now();
 }
@@ -218,7 +234,7 @@ Duration Subscriber::note_all_full() {
 }
 
 void Subscriber::on_peer_health(NodeId peer) {
-  if (!node_.healthy(peer)) leave(peer, true);
+  if (!node_.healthy(peer) && !deaf()) leave(peer, true);
 }
 
 void Subscriber::on_peer_reset(NodeId peer) { leave(peer, false); }

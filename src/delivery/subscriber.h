@@ -31,12 +31,20 @@ class Subscriber : public Part {
   void route();
   void leave(NodeId peer, bool subscribed);
 
+  void hear(NodeId peer);
+  // Whether the trouble is this node's own, as several upstreams were pinged and none at all is heard.
+  bool deaf() const;
   // Returns the time of the ping, which may have gone a moment ago.
   Time ping(NodeId peer);
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
   Width width_;
+  Time heard_;
+  // The upstreams that were pinged since then.
+  size_t unanswered_ = 0;
+  // After a deaf spell, the other upstreams get a moment to be heard too.
+  Time excused_until_;
   Time full_since_;
   Time last_full_;
   absl::flat_hash_map<NodeId, Contact> contacts_;

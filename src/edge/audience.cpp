@@ -14,6 +14,10 @@ constexpr Duration kMostLateness = 90ms;
 constexpr double kFullBusyShare = 0.7;
 // An edge with fewer runs is not late because of them.
 constexpr int64_t kFewRuns = 250;
+// Beyond this, an edge that is far fuller than the others sends a share of its viewers away at each probe.
+constexpr Duration kShedFrom = 35ms;
+constexpr double kShedAboveMean = 1.3;
+constexpr double kShedShare = 0.015;
 // Viewers leave over this long, so that the other edges meet no herd.
 constexpr Duration kStopSpread = 2s;
 constexpr Duration kDrainSpread = 5s;
@@ -33,14 +37,17 @@ Audience::Counters::Counters(Metrics& metrics)
       refused_switches(
           metrics.counter(R"(switches_total{outcome="refused"})", "Taps that were not superseded")),
       broken_runs(metrics.counter("runs_broken_total", "Runs that ended before their battle did")),
-      limited(metrics.counter("viewer_rate_limited_total", "Taps and votes over a viewer's limits")) {}
+      limited(metrics.counter("viewer_rate_limited_total", "Taps and votes over a viewer's limits")),
+      shed(metrics.counter("viewers_shed_total", "Viewers sent to other edges for lack of CPU")) {}
 
-Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams)
+Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams,
+                   const EdgeLoads& loads)
     : Part(node),
       battles(battles),
       voting(voting),
       streams(streams),
       counters(node.metrics()),
+      loads_(loads),
       draining_(node.self().draining) {
   node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
   node.metrics().gauge("edge_lateness_seconds",
@@ -109,7 +116,21 @@ void Audience::dismiss(Code code) {
 void Audience::send_away(Duration over) {
   const auto viewers = in_order();
   for (size_t i = 0; i < viewers.size(); ++i)
-    viewers[i].second->send_away(node_.now() + over * i / viewers.size());
+    viewers[i].second->send_away(node_.now() + over * i / viewers.size(), Code::draining);
+}
+
+// Those who came first go first, as a newcomer may be behind already from its last move.
+void Audience::shed_if_behind() {
+  if (lateness_.recent() < kShedFrom || !loads_.known() ||
+      load() < std::max(1.0, kShedAboveMean * loads_.mean()))
+    return;
+  auto left = static_cast<int64_t>(kShedShare * static_cast<double>(runs_));
+  for (const auto& [number, viewer] : in_order()) {
+    if (viewer->leaving()) continue;
+    if (left-- == 0) return;
+    viewer->send_away(node_.now(), Code::overloaded);
+    ++counters.shed;
+  }
 }
 
 }  // namespace duelcast

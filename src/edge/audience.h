@@ -2,6 +2,7 @@
 
 #include "delivery/stream.h"
 #include "edge/lateness.h"
+#include "edge/load_board.h"
 #include "edge/voting.h"
 
 namespace duelcast {
@@ -25,9 +26,10 @@ class Audience : public Part {
     uint64_t& refused_switches;
     uint64_t& broken_runs;
     uint64_t& limited;
+    uint64_t& shed;
   };
 
-  Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams);
+  Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams, const EdgeLoads& loads);
 
   Node& node() const { return node_; }
   Battles& battles;
@@ -59,13 +61,15 @@ class Audience : public Part {
 
  private:
   void send_away(Duration over);
+  void shed_if_behind();
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
   absl::flat_hash_map<uint32_t, Viewer*> viewers_;
   uint32_t next_number_ = 0;
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;
-  Lateness lateness_{node_};
+  const EdgeLoads& loads_;
+  Lateness lateness_{node_, [this] { shed_if_behind(); }};
   bool stopping_ = false;
   bool draining_ = false;
 };

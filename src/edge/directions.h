@@ -14,6 +14,7 @@ class Directions {
  public:
   Directions(Node& node, std::function<double()> own_load);
 
+  const EdgeLoads& loads() const { return loads_; }
   std::vector<std::string> edges_for(const BattleId& battle);
   // Over how many edges the battle's audience should be spread.
   size_t width_of(const BattleId& battle) const;

@@ -27,8 +27,8 @@ struct Edge::Parts {
   delivery::Subscriber subscriber{node,
                                   [this](const BattleId& battle) { return directions.width_of(battle); }};
   Fetches fetches{node, battles, subscriber.streams()};
-  Audience audience{node, battles, voting, subscriber.streams()};
   Directions directions{node, [this] { return audience.load(); }};
+  Audience audience{node, battles, voting, subscriber.streams(), directions.loads()};
   Isolation isolation{node, [this] {
                         audience.dismiss(Code::unavailable);
                         feeds.dismiss(Code::unavailable, Isolation::kCause);

@@ -9,7 +9,12 @@ namespace duelcast {
 // How late this node's timers have fired of late, which tells whether it has more work than its core can do.
 class Lateness {
  public:
-  explicit Lateness(Node& node) : node_(node), probe_(node, [this] { measure(); }) {}
+  // `measured` is called after each probe.
+  Lateness(Node& node, std::function<void()> measured)
+      : node_(node), probe_(node, [this, measured = std::move(measured)] {
+          measure();
+          measured();
+        }) {}
 
   Duration recent() const { return recent_; }
   // From when it is far behind until it has nearly caught up. Taking more work at each dip in between would

@@ -41,12 +41,12 @@ class EdgeLoads {
   // `own` gives the share of this edge's limits that is in use.
   EdgeLoads(Node& node, std::function<double()> own);
 
+  bool known() const;
   // The share of its limits that an edge uses: 0 if nothing is known, and infinite if it has gone quiet.
   double of(NodeId edge) const;
   double mean() const { return known() ? mean_ : 0; }
 
  private:
-  bool known() const;
   void post();
 
   Node& node_;

@@ -95,7 +95,8 @@ bool Viewer::within_rate(Allowance& allowance, uint32_t per_s) {
   return taken;
 }
 
-void Viewer::send_away(Time when) {
+void Viewer::send_away(Time when, Code why) {
+  leave_for_ = why;
   leave_at_ = std::min(leave_at_, when);
   wake_.set_by(when);
 }
@@ -110,11 +111,10 @@ void Viewer::step() {
   if (!outlet_.idle() && (!run_ || run_->next_send() > now + kRideAlong))
     wake = std::min(wake, outlet_.flush(now));
 
-  if (!audience_.draining()) leave_at_ = kNever;
+  if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {
     // Just after a segment, the viewer has the most time to resume.
-    if (!run_ || outlet_.last_beat() == now || now >= leave_at_ + kLeaveWithin)
-      return close(Code::draining, "");
+    if (!run_ || outlet_.last_beat() == now || now >= leave_at_ + kLeaveWithin) return close(leave_for_, "");
     wake = std::min(wake, leave_at_ + kLeaveWithin);
   } else {
     wake = std::min(wake, leave_at_);

@@ -15,7 +15,8 @@ class Viewer : public Session {
   size_t max_message_bytes() const override { return 256; }
 
   // Asks it to go on at another edge, just after its first segment from that time on.
-  void send_away(Time when);
+  void send_away(Time when, Code why);
+  bool leaving() const { return leave_at_ != kNever; }
   void close(Code code, const std::string& message);
 
  private:
@@ -31,6 +32,7 @@ class Viewer : public Session {
   uint32_t number_;
   bool watched_ = false;
   bool closed_ = false;
+  Code leave_for_ = Code::draining;
   Timer wake_;
   Outlet outlet_;
   std::optional<Run> run_;

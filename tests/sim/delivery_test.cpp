@@ -177,6 +177,59 @@ TEST_F(Delivery, ViewersDoNotNoticeAMixerOrARelayThatDiesOrFreezes) {
   EXPECT_NEAR(growth(Role::mixer, kMixed, [&] { cluster->run_for(10s); }), 20, 1);
 }
 
+TEST_F(Delivery, AnEdgeWhoseOwnNetworkStallsKeepsItsUpstreams) {
+  start({.edges = 3, .relays = 0, .mixers = 12, .stage_cells = 1, .tally_cells = 1});
+  for (int i = 0; i < 20; ++i) cluster->join(cluster->create(thin_battle(2)), {}, 0);
+  cluster->run_for(3s);
+  const NodeId edge = node_id("edge0");
+  const Metrics& metrics = cluster->sim().node(edge).metrics();
+  cluster->sim().isolate(edge, true);
+  cluster->run_for(500ms);
+  cluster->sim().isolate(edge, false);
+  cluster->run_for(3s);
+  // Only the first few go, before enough pings are out.
+  EXPECT_LE(metrics.value("upstream_moves_total"), 4);
+  EXPECT_EQ(metrics.value("viewers"), 20);
+}
+
+TEST_F(Delivery, AfterSuchAStallTheEdgeStillLeavesADeadMixerInTime) {
+  start({.edges = 1, .relays = 0, .mixers = 6, .stage_cells = 1, .tally_cells = 1});
+  for (int i = 0; i < 30; ++i) cluster->join(cluster->create(thin_battle(2)), {}, 0);
+  cluster->sim().isolate(node_id("edge0"), true);
+  cluster->run_for(400ms);
+  cluster->sim().isolate(node_id("edge0"), false);
+  cluster->run_for(15s);
+  const auto before = stalls();
+  cluster->crash(node_id("mixer1"), Crash::power);
+  EXPECT_GT(growth(Role::edge, "upstream_moves_total", [&] { cluster->run_for(3s); }), 0);
+  EXPECT_EQ(stalls(), before);
+}
+
+TEST_F(Delivery, AnEdgeShortOfCpuShedsViewersUnlessTheOthersAreAsFull) {
+  start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(900);
+  const auto shed = [&](std::span<const NodeId> busy, std::span<const NodeId> late) {
+    return growth(Role::edge, "viewers_shed_total", [&] {
+      for (int turn = 0; turn < 50; ++turn) {
+        for (const NodeId id : busy) cluster->sim().node(id).add_busy(80ms);
+        for (const NodeId id : late) cluster->sim().pause(id, true);
+        cluster->run_for(79ms);
+        for (const NodeId id : late) cluster->sim().pause(id, false);
+        cluster->run_for(1ms);
+      }
+    });
+  };
+  const auto edges = cluster->with_role(Role::edge);
+  const auto first = std::span<const NodeId>(edges).first(1);
+  EXPECT_EQ(shed({}, first), 0);
+  EXPECT_EQ(shed(edges, {}), 0);
+  EXPECT_EQ(shed(edges, first), 0);
+  EXPECT_GT(shed(first, first), 20);
+  cluster->run_for(3s);
+  EXPECT_LT(cluster->sim().node(first[0]).metrics().value("viewers"), 280);
+  EXPECT_EQ(total(Role::edge, "viewers"), 900);
+}
+
 TEST_F(Delivery, ADrainingEdgeHandsItsViewersOverWithoutAGap) {
   start();
   const auto people = crowd(30);
