@@ -219,11 +219,18 @@ bool Subscriber::deaf() const {
 }
 
 Time Subscriber::ping(NodeId peer) {
-  Time& pinged = contacts_[peer].pinged;
-  if (node_.now() - pinged < kPingShared) return pinged;
-  if (pinged < heard_) ++unanswered_;
+  const Contact was = contacts_[peer];
+  if (node_.now() - was.pinged < kPingShared) return was.pinged;
+  contacts_[peer].pinged = node_.now();
   node_.send(peer, Ping{});
-  return pinged = node_.now();
+  // A silent upstream is a witness only once. The others may have nothing due, so they are asked too.
+  if (was.pinged <= was.heard && ++unanswered_ == kWitnesses) {
+    for (Stream* stream : streams_.all()) {
+      if (const NodeId other = static_cast<RemoteStream*>(stream)->upstream(); other != NodeId::none)
+        ping(other);
+    }
+  }
+  return contacts_[peer].pinged;
 }
 
 // The longer the mixers have been full, the less likely a retry is to find room.

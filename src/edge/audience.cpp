@@ -121,8 +121,10 @@ void Audience::send_away(Duration over) {
 
 // Those who came first go first, as a newcomer may be behind already from its last move.
 void Audience::shed_if_behind() {
-  if (lateness_.recent() < kShedFrom || !loads_.known() ||
-      load() < std::max(1.0, kShedAboveMean * loads_.mean()))
+  // The posted load is as old as the others', which may have risen alike since.
+  const double posted = loads_.of(node_.id());
+  if (lateness_.recent() < kShedFrom || load() < 1 || !std::isfinite(posted) ||
+      posted < std::max(1.0, kShedAboveMean * loads_.mean()))
     return;
   auto left = static_cast<int64_t>(kShedShare * static_cast<double>(runs_));
   for (const auto& [number, viewer] : in_order()) {

@@ -10,11 +10,11 @@ namespace {
 
 // About how long a viewer stays.
 constexpr Duration kMemory = 180s;
-// A rush counts as the audience that it would bring in `kRushLasts`. Waiting to see that audience would pile it
-// on the battle's first edges, and its finale with it.
+// A rush counts as the audience that it would bring in `kRushLasts`. Waiting to see that audience would pile
+// it on the battle's first edges, and its finale with it.
 constexpr Duration kRushMemory = 1s;
 constexpr Duration kRushLasts = 30s;
-constexpr double kAskersByChance = 1.5;
+constexpr double kAskersByChance = 2.5;
 // A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
 constexpr double kEdgeShare = 1.0 / 64;
 // An edge is crowded above this multiple of the mean load, plus a battle's share.

@@ -84,8 +84,15 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     : node_(node), own_(std::move(own)), post_(node, [this] { post(); }) {
   node.on<Loads>([this](NodeId /*from*/, const Loads& loads) {
     loads_ = {loads.permille.begin(), loads.permille.end()};
-    mean_ = 0;
-    for (const auto& [edge, permille] : loads.permille) mean_ += permille / (1000.0 * std::ssize(loads_));
+    double sum = 0;
+    int serving = 0;
+    for (const auto& [edge, permille] : loads.permille) {
+      const Member* member = node_.fleet().find(edge);
+      if (member == nullptr || member->draining) continue;
+      sum += permille / 1000.0;
+      ++serving;
+    }
+    mean_ = sum / std::max(serving, 1);
     heard_ = node_.now();
   });
   post_.set_in(Duration(node.world().random() % kPeriod.count()));

@@ -114,7 +114,8 @@ void Viewer::step() {
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {
     // Just after a segment, the viewer has the most time to resume.
-    if (!run_ || outlet_.last_beat() == now || now >= leave_at_ + kLeaveWithin) return close(leave_for_, "");
+    if (!run_ || outlet_.last_beat() == now || now >= leave_at_ + kLeaveWithin)
+      return close(leave_for_, "go on at another edge");
     wake = std::min(wake, leave_at_ + kLeaveWithin);
   } else {
     wake = std::min(wake, leave_at_);

@@ -31,10 +31,15 @@ struct ManyEdges : testing::Test {
   BattleId battle{{1, 1, 0}, 77};
 };
 
+// A hundred viewers within 3 s now and then look like the start of a rush.
 TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdges) {
-  std::set<std::string> used;
-  for (int viewer = 0; viewer < 100; ++viewer, sim.run_for(300ms)) used.insert(place(1).begin()->first);
-  EXPECT_LE(used.size(), 2);
+  int scattered = 0;
+  for (battle.nonce = 0; battle.nonce < 100; ++battle.nonce) {
+    std::set<std::string> used;
+    for (int viewer = 0; viewer < 100; ++viewer, sim.run_for(30ms)) used.insert(place(1).begin()->first);
+    scattered += used.size() > 2 ? 1 : 0;
+  }
+  EXPECT_LE(scattered, 10);
 }
 
 TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {

@@ -60,6 +60,20 @@ class Delivery : public testing::Test {
     return requests;
   }
 
+  // For 4 s, the loops of the `busy` edges never rest and the timers of the `late` ones are held up.
+  double shed(std::span<const NodeId> busy, std::span<const NodeId> late) {
+    return growth(Role::edge, "viewers_shed_total", [&] {
+      for (int turn = 0; turn < 50; ++turn) {
+        for (const NodeId id : busy) cluster->sim().node(id).add_busy(80ms);
+        for (const NodeId id : late) cluster->sim().pause(id, true);
+        cluster->run_for(79ms);
+        for (const NodeId id : late) cluster->sim().pause(id, false);
+        cluster->run_for(1ms);
+      }
+    });
+  }
+  double shed_by_overloaded(std::span<const NodeId> edges) { return shed(edges, edges); }
+
   double stalls() { return total(Role::edge, "segments_late_total"); }
 
   void TearDown() override { EXPECT_EQ(cluster->finish().scores.examples(), ""); }
@@ -208,17 +222,6 @@ TEST_F(Delivery, AfterSuchAStallTheEdgeStillLeavesADeadMixerInTime) {
 TEST_F(Delivery, AnEdgeShortOfCpuShedsViewersUnlessTheOthersAreAsFull) {
   start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
   crowd(900);
-  const auto shed = [&](std::span<const NodeId> busy, std::span<const NodeId> late) {
-    return growth(Role::edge, "viewers_shed_total", [&] {
-      for (int turn = 0; turn < 50; ++turn) {
-        for (const NodeId id : busy) cluster->sim().node(id).add_busy(80ms);
-        for (const NodeId id : late) cluster->sim().pause(id, true);
-        cluster->run_for(79ms);
-        for (const NodeId id : late) cluster->sim().pause(id, false);
-        cluster->run_for(1ms);
-      }
-    });
-  };
   const auto edges = cluster->with_role(Role::edge);
   const auto first = std::span<const NodeId>(edges).first(1);
   EXPECT_EQ(shed({}, first), 0);
@@ -228,6 +231,59 @@ TEST_F(Delivery, AnEdgeShortOfCpuShedsViewersUnlessTheOthersAreAsFull) {
   cluster->run_for(3s);
   EXPECT_LT(cluster->sim().node(first[0]).metrics().value("viewers"), 280);
   EXPECT_EQ(total(Role::edge, "viewers"), 900);
+}
+
+TEST_F(Delivery, ALoneEdgeShedsNobody) {
+  start({.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(300);
+  cluster->run_for(3s);
+  EXPECT_EQ(shed_by_overloaded(cluster->with_role(Role::edge)), 0);
+}
+
+TEST_F(Delivery, EdgesThatRunShortOfCpuTogetherShedNobody) {
+  start({.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(900);
+  cluster->run_for(3s);
+  EXPECT_EQ(shed_by_overloaded(cluster->with_role(Role::edge)), 0);
+}
+
+TEST_F(Delivery, AnEdgeShedsNobodyToADrainingOne) {
+  start({.edges = 2, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(300);
+  std::vector<Member> members;
+  for (const auto& [id, member] : cluster->sim().fleet().members()) members.push_back(member);
+  std::ranges::find(members, "edge1", &Member::name)->draining = true;
+  std::vector<Cell> cells;
+  for (const auto& [number, cell] : cluster->sim().fleet().cells()) cells.push_back(cell);
+  cluster->sim().change_fleet(std::make_shared<Fleet>(members, cells, Settings()));
+  cluster->run_for(8s);
+  const std::array serving{node_id("edge0")};
+  // By then the load board has caught up.
+  for (int turn = 0; turn < 100; ++turn, cluster->run_for(80ms))
+    cluster->sim().node(serving[0]).add_busy(80ms);
+  EXPECT_EQ(shed_by_overloaded(serving), 0);
+}
+
+// The living relay's segments all come at one moment of each period, and the pings to the dead ones after it.
+TEST_F(Delivery, AnEdgeThatStillHearsOneRelayLeavesThreeDeadOnes) {
+  start({.edges = 3, .relays = 4, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  std::vector<SimViewer*> people;
+  for (size_t i = 0; i < 3 * kFocuses * kRungs; ++i, cluster->run_for(7ms)) {
+    people.push_back(&cluster->add_viewer(i % 3));
+    people.back()->join(battle, {static_cast<Focus>(i / 3 % kFocuses), static_cast<Size>(i / 3 / kFocuses)});
+  }
+  cluster->run_for(3150ms);
+  for (const char* relay : {"relay0", "relay1", "relay2"}) cluster->crash(node_id(relay), Crash::power);
+  Duration longest{};
+  std::vector<std::pair<size_t, Time>> last(people.size(), {0, cluster->now()});
+  for (int step = 0; step < 500; ++step, cluster->run_for(10ms)) {
+    for (size_t i = 0; i < people.size(); ++i) {
+      if (people[i]->segments.size() != last[i].first) last[i] = {people[i]->segments.size(), cluster->now()};
+      longest = std::max(longest, cluster->now() - last[i].second);
+    }
+  }
+  // A period, and the time that links take to notice.
+  EXPECT_LE(longest / 1ms, 1200);
 }
 
 TEST_F(Delivery, ADrainingEdgeHandsItsViewersOverWithoutAGap) {
