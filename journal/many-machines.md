@@ -6,7 +6,7 @@ On one machine a message costs a loopback write. On separate VMs of 2 cores ever
 which took about half a core from a loaded machine. We knew from each machine's CPU samples: runs failed when some machines
 reached about 1.4 cores, while the nodes' own CPU was far lower. `docs/scaling.md` has the current figures.
 
-## Runs of the peak
+## Runs of the peak before the ring
 
 | Machines | Scale | Result |
 |---|---|---|
@@ -23,6 +23,20 @@ reached about 1.4 cores, while the nodes' own CPU was far lower. `docs/scaling.m
 
 One more run on 120 machines and one on about 500 gave no report, because a part's record could not be read.
 
+## Runs of the peak on the ring
+
+`ring-placement.md` has the design.
+
+| Machines | Scale | Result |
+|---|---|---|
+| 54 | 0.02, and 0.026 on 52 | Passed at 8,900 viewers an edge. At 13,000, vote answers 0.28 s |
+| 120 | 0.057 | No report. Seating the viewers in 12 s overloaded the edges, and refused joins kept them so |
+| 120 | 0.05 | Tap to display 1.20 s, vote answers 0.43 s. A later run lost a record through a fault in the script that gathered them |
+| 120 | 0.047 | Passed |
+| 15 | 0.0075, 0.01, 0.011 | All passed |
+| 40 | 0.022, 0.02 | Vote answers 0.28 s, and a pass |
+| 340, 344 | 0.125, without and with faults | Met the service bar, and broke `bar_fresh` and `bitrate`. The second left out the 20 machines that had lost most CPU to their hosts |
+
 ## The decision: a late stream stays on its best two upstreams
 
 A stream that was late moved to the next mixer in its ranking, without limit. With a few mixers that is harmless. At 0.125 with
@@ -38,11 +52,18 @@ parent. Broken runs fell from 1.8 million to 693, though the placement also chan
 | 1 | 206 | Tap to display 1.34 s. `bar_fresh` 102, `switch` 22, `bitrate` 1,263 |
 | 1 | 230 | Met the service bar, but broke `bar_fresh` 96 times |
 | 1 | 228, at `b24de3c` | Passed, without the seven slowest machines and with the tunnel's idle paths kept open |
-| 1, with faults | 228, at `481fa4a` | Failed. It was run once, and nothing was fixed after it |
+| 1, with faults | 228, at `481fa4a` | Failed |
+| 0.079, with faults | 18, twice on the ring | Passed |
+| 0.127 | 18, on the ring | Tap to display 1.61 s. `bar_fresh` 108, `switch` 110. One generator machine was full |
+| 1, with faults | 228, on the ring | Never started: the files did not reach 29 of 505 machines in time |
+| 0.0526, with faults | 12, at `eec6aa0` | Passed |
 
-The partition in the last run took 4.5 s to apply and 11 s to heal, so the cut lasted from about 25 s to between 33 and 44 s.
-With two mixers, one dead and one cut off, no mixer was left for part of that time. A run with more mixers and spare edges
-would tell whether that explains the failure.
+We first blamed the failure under faults on having no mixer left. The logs disprove that: the dead mixer was back at 20 s, and the cut
+took effect at 28 s, which also missed the close. Five other edges fell silent under the load. A dead edge's viewers then went all over
+the fleet, where each of their packets travelled alone, so fallbacks now stay among 16 neighbours. That is reasoned, not measured.
+
+The small runs cut off at 23 s, and the last at 24.5 s, across the close. A model-made review found that stricter about the close, but noted
+that no fault now starts just after viewers change battle, and that the unscaled failure stands.
 
 ## A lossy network
 
@@ -60,5 +81,4 @@ display fell from 1.12 s to 1.02 s. The second run had 30 edges, 2 relays and 8 
 
 ## Not tried
 
-Splitting the fleet into groups, each with its own edges, relays and mixers for a share of the battles, would bound each
-node's peers. It is the likeliest way to keep the density of 120 machines at larger sizes.
+Several separate fleets of 15 on one large allocation would tell whether density falls with a node's peers or with busier hosts.

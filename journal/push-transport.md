@@ -69,7 +69,7 @@ touched only twice a second. Three changes went in together:
 - A run woke when its next segment arrived, only to set a timer for its slot. It now sleeps until the slot, and asks for news only
   if the segment is not there by then.
 - While one timer's callback is in the kernel, the loop prefetches the next timer's owner.
-- Slots lie on a grid of 10 ms and not 5, which halves the wake-ups.
+- Slots lie on a grid of 10 ms and not 5, which halves the wake-ups. `ring-placement.md` says how viewers share them out.
 
 Old and new in turn, at load average 20 to 35, took 10.9 and 9.9 against 7.1 and 7.1 us.
 
