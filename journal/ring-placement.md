@@ -65,7 +65,8 @@ got 17 viewers for every edge in the fleet before the load board could react. A 
 
 That edge also lost its network for half a second, and moved its streams 5,467 times, to all 43 mixers. A node now stays put while no
 upstream at all answers. An edge that is short of CPU now sheds viewers, if the others have room. A model-made review broke the first
-form of both rules: pings to three dead relays kept an edge deaf, and a lone edge shed viewers to nowhere.
+form of both rules: pings to three dead relays kept an edge deaf, and a lone edge shed viewers to nowhere. A second review found that
+pings which were answered at once also counted as a deaf spell, and that an edge shed to others at their viewer limit.
 
 None of these three fixes has run at that size. Shedding is shown only in simulation: 5 or 10 busy loops beside an edge did not make
 the old code fail, so those four runs passed alike. In one of them an edge shed 738 viewers, and no promise broke.

@@ -208,7 +208,9 @@ Subscriber::Subscriber(Node& node, Width width)
 }
 
 void Subscriber::hear(NodeId peer) {
-  if (std::exchange(unanswered_, 0) >= kWitnesses) excused_until_ = node_.now() + kPingTime;
+  // Pings that went out together and are answered at once were no deaf spell.
+  if (std::exchange(unanswered_, 0) >= kWitnesses && node_.now() - witnessed_ >= kPingShared)
+    excused_until_ = node_.now() + kPingTime;
   contacts_[peer].heard = heard_ = node_.now();
 }
 
@@ -225,6 +227,7 @@ Time Subscriber::ping(NodeId peer) {
   node_.send(peer, Ping{});
   // A silent upstream is a witness only once. The others may have nothing due, so they are asked too.
   if (was.pinged <= was.heard && ++unanswered_ == kWitnesses) {
+    witnessed_ = node_.now();
     for (Stream* stream : streams_.all()) {
       if (const NodeId other = static_cast<RemoteStream*>(stream)->upstream(); other != NodeId::none)
         ping(other);

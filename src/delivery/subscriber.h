@@ -43,6 +43,8 @@ class Subscriber : public Part {
   Time heard_;
   // The upstreams that were pinged since then.
   size_t unanswered_ = 0;
+  // When they became enough to count as deaf.
+  Time witnessed_;
   // After a deaf spell, the other upstreams get a moment to be heard too.
   Time excused_until_;
   Time full_since_;

@@ -17,6 +17,7 @@ constexpr int64_t kFewRuns = 250;
 // Beyond this, an edge that is far fuller than the others sends a share of its viewers away at each probe.
 constexpr Duration kShedFrom = 35ms;
 constexpr double kShedAboveMean = 1.3;
+constexpr double kShedBelowMean = 0.9;
 constexpr double kShedShare = 0.015;
 // Viewers leave over this long, so that the other edges meet no herd.
 constexpr Duration kStopSpread = 2s;
@@ -124,7 +125,7 @@ void Audience::shed_if_behind() {
   // The posted load is as old as the others', which may have risen alike since.
   const double posted = loads_.of(node_.id());
   if (lateness_.recent() < kShedFrom || load() < 1 || !std::isfinite(posted) ||
-      posted < std::max(1.0, kShedAboveMean * loads_.mean()))
+      loads_.mean() > kShedBelowMean || posted < std::max(1.0, kShedAboveMean * loads_.mean()))
     return;
   auto left = static_cast<int64_t>(kShedShare * static_cast<double>(runs_));
   for (const auto& [number, viewer] : in_order()) {

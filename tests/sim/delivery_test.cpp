@@ -219,6 +219,36 @@ TEST_F(Delivery, AfterSuchAStallTheEdgeStillLeavesADeadMixerInTime) {
   EXPECT_EQ(stalls(), before);
 }
 
+// The other cell's streams are all late, and their mixers answer every ping.
+TEST(DeliveryBesideAStageOutage, AnEdgeStillLeavesADeadMixerInTime) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    Cluster cluster({.edges = 1, .relays = 0, .mixers = 8, .stage_cells = 2, .tally_cells = 1}, seed);
+    std::vector<SimViewer*> people;
+    std::optional<BattleId> first;
+    for (int i = 0; i < 80; ++i) {
+      const BattleId battle = cluster.create(thin_battle(2));
+      if (!first) first = battle;
+      SimViewer& viewer = cluster.join(battle, {}, 0);
+      if (battle.shard.cell != first->shard.cell) people.push_back(&viewer);
+    }
+    cluster.run_for(3s + seed * 25ms);
+    for (const NodeId id : cluster.sim().fleet().cells().at(first->shard.cell).members)
+      cluster.sim().pause(id, true);
+    cluster.sim().after(600ms, [&] { cluster.crash(node_id("mixer1"), Crash::power); });
+    Duration longest{};
+    std::vector<std::pair<size_t, Time>> last(people.size(), {0, cluster.now()});
+    for (int step = 0; step < 460; ++step, cluster.run_for(10ms)) {
+      for (size_t i = 0; i < people.size(); ++i) {
+        if (people[i]->segments.size() != last[i].first)
+          last[i] = {people[i]->segments.size(), cluster.now()};
+        longest = std::max(longest, cluster.now() - last[i].second);
+      }
+    }
+    // A period, and a player's buffer.
+    EXPECT_LE(longest / 1ms, 800) << "seed " << seed;
+  }
+}
+
 TEST_F(Delivery, AnEdgeShortOfCpuShedsViewersUnlessTheOthersAreAsFull) {
   start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
   crowd(900);
@@ -245,6 +275,19 @@ TEST_F(Delivery, EdgesThatRunShortOfCpuTogetherShedNobody) {
   crowd(900);
   cluster->run_for(3s);
   EXPECT_EQ(shed_by_overloaded(cluster->with_role(Role::edge)), 0);
+}
+
+TEST_F(Delivery, AnEdgeShedsNobodyToEdgesAtTheirViewerLimit) {
+  start({.edges = 8,
+         .relays = 1,
+         .mixers = 2,
+         .stage_cells = 1,
+         .tally_cells = 1,
+         .settings = {.edge_viewers = 260}});
+  crowd(size_t{8} * 260);
+  const std::array first{node_id("edge0")};
+  shed(first, {});
+  EXPECT_EQ(shed_by_overloaded(first), 0);
 }
 
 TEST_F(Delivery, AnEdgeShedsNobodyToADrainingOne) {
