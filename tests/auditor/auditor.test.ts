@@ -5,6 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { changeChecks } from "./checks/changes.ts";
 import { DOCTORED, putBehind } from "./doctored.ts";
 import { History } from "./history.ts";
 import { CHECKS, judge, report } from "./judge.ts";
@@ -33,9 +34,14 @@ test("cells of 5 keep every promise while minorities fail", () =>
 test("an H.264 battle keeps every promise through mixer crashes", () =>
   audit("video", "--seed 3 --seconds 10 --viewers 3 --battles 1 --codec h264 --faults mixer"));
 
+test("a fleet keeps every promise while it is changed and restarted", () =>
+  audit("changes", "--seed 4 --seconds 16 --viewers 12 --battles 2 --faults changes"));
+
+const runFor = (promise: string) => (promise in changeChecks ? "changes" : promise === "video" ? "video" : "three");
+
 for (const promise of Object.keys(CHECKS)) {
   test(`the ${promise} check fails on a doctored record`, async () => {
-    const entries = await recordOf(promise === "video" ? "video" : "three");
+    const entries = await recordOf(runFor(promise));
     const [honest] = judge(entries, [promise]);
     for (const [lie, doctor] of Object.entries(DOCTORED[promise])) {
       const copy = new History(structuredClone(entries));

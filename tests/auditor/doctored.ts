@@ -207,6 +207,21 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     ),
   },
   progress: { "a node that never returns": set("ready", { ready: false }) },
+  drain_edge: {
+    "a drained edge that keeps its viewers": each("edit", (edit) => Object.assign(edit, { at: edit.at - 8000 })),
+    "a drained edge that takes viewers": each("edit", (edit, record) =>
+      Object.assign(edit, { nodes: record.all("connected").map(({ edge }) => edge) }),
+    ),
+  },
+  drain_cell: {
+    "a new battle in a drained stage cell": set("placed", { nodes: ["stage0"] }),
+    "new votes in a drained tally cell": set("voting", { nodes: ["tally0"] }),
+  },
+  stop: {
+    "a node that takes over 10 s": set("stopped", { from: 0 }),
+    "a node that the signal kills": set("stopped", { cause: "SIGTERM" }),
+    "an edge that exits with no Goodbye": each("lost", (lost) => Object.assign(lost, { cause: "closed" })),
+  },
   video: {
     "a fragment that is cut short": (record) =>
       Object.assign(record.all("content")[0], { fragment: record.all("content")[0].fragment.slice(0, 400) }),

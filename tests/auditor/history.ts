@@ -22,6 +22,7 @@ export type Expect = (holds: boolean, at: number, evidence: unknown) => void;
 export type Check = { run(history: History, expect: Expect): void; applies?(plan: Plan): boolean };
 
 export const synthetic = (plan: Plan) => plan.codec === "synthetic";
+export const changesFleet = (plan: Plan) => plan.faults === "changes";
 export const ownFleet = (plan: Plan) => !plan.fleet;
 
 export class History {
@@ -62,7 +63,7 @@ export class History {
       to: this.all("ready").find((ready) => ready.node === node && ready.at > at)?.at ?? Infinity,
     }));
     this.#outages = this.all("outage")
-      .filter(({ of }) => of !== "tally")
+      .filter(({ of }) => !of.startsWith("tally"))
       .map((outage) => this.#spanOf(outage));
   }
 

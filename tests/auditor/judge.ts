@@ -1,6 +1,7 @@
 import { barChecks } from "./checks/bar.ts";
 import { battleChecks } from "./checks/battles.ts";
 import { bitrateChecks } from "./checks/bitrate.ts";
+import { changeChecks } from "./checks/changes.ts";
 import { pictureChecks } from "./checks/pictures.ts";
 import { runChecks } from "./checks/runs.ts";
 import { switchChecks } from "./checks/switches.ts";
@@ -18,6 +19,7 @@ export const CHECKS: Record<string, Check> = {
   ...videoChecks,
   ...bitrateChecks,
   ...battleChecks,
+  ...changeChecks,
 };
 
 const EXAMPLES = 3;
@@ -66,6 +68,8 @@ export function summarise(entries: Entry[]) {
     [...groupBy(names.sort(), (name) => name)].map(([name, all]) => `${name} ${all.length}`).join(", ");
   return [
     `Faults: ${counts(history.all("fault").map(({ action }) => action)) || "none"}`,
+    `Outages: ${counts(history.all("outage").map(({ of }) => of)) || "none"}`,
+    `Changes: ${counts([...history.all("edit").map(({ action }) => action), ...history.all("stopped").map(() => "SIGTERM")]) || "none"}`,
     `Switches: ${counts([...history.all("switched").map(({ code }) => code), ...history.all("gaveUp").map(() => "given up")])}`,
     `The auditor itself stalled for ${(history.stalledMs(from, to) / 1000).toFixed(1)} s of ${((to - from) / 1000).toFixed(1)} s`,
   ].join("\n");

@@ -13,10 +13,12 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --seconds N      Until the last battles close (60)
   --viewers N      In all (60)
   --battles N      At a time (3)
+  --edges N        (4), and likewise --relays (2) and --mixers (3)
+  --cells N        Stage cells, and as many tally cells (1)
   --cell-size 3|5
   --segment-ms 500|250|1000
   --codec synthetic|h264
-  --faults all|minority|mixer|none
+  --faults all|minority|mixer|changes|none
   --fleet FILE     Audit this running fleet, with no faults
   --out FOLDER     A new folder for the record and the nodes' logs. Without it, only a failed run's are kept
   --check RECORD   Only judge this record`;
@@ -35,6 +37,10 @@ function readOptions() {
         seconds: { type },
         viewers: { type },
         battles: { type },
+        edges: { type },
+        relays: { type },
+        mixers: { type },
+        cells: { type },
         "cell-size": { type },
         "segment-ms": { type },
         codec: { type },
@@ -52,7 +58,7 @@ function readOptions() {
 
 const options = readOptions();
 
-function whole(name: "seed" | "seconds" | "viewers" | "battles", usual: number, least: number) {
+function whole(name: keyof typeof options, usual: number, least: number) {
   const value = Number(options[name] ?? usual);
   return Number.isInteger(value) && value >= least
     ? value
@@ -84,10 +90,15 @@ async function main() {
     seconds: whole("seconds", 60, 10),
     viewers: whole("viewers", 60, 1),
     battles: whole("battles", 3, 1),
+    // Only a battle's third edge uses a relay.
+    edges: whole("edges", 4, 2),
+    relays: whole("relays", 2, 1),
+    mixers: whole("mixers", 3, 2),
+    cells: whole("cells", 1, 1),
     cellSize: Number(oneOf("cell-size", "3", "5")),
     segmentMs: Number(oneOf("segment-ms", "500", "250", "1000")),
     codec: oneOf("codec", "synthetic", "h264"),
-    faults: options.fleet ? oneOf("faults", "none") : oneOf("faults", "all", "minority", "mixer", "none"),
+    faults: options.fleet ? oneOf("faults", "none") : oneOf("faults", "all", "minority", "mixer", "changes", "none"),
     fleet: options.fleet,
   };
   if (!plan.fleet && !isPrivate()) return rerunInPrivate();

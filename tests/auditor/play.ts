@@ -1,28 +1,42 @@
 import { join } from "node:path";
-import type { Contest } from "./clients/contest.ts";
-import { playSeason } from "./clients/season.ts";
+import { playSeason, type Schedule } from "./clients/season.ts";
 import { Session, until } from "./clients/session.ts";
 import { listenForResults } from "./clients/webhook.ts";
+import { Operator } from "./cluster/changes.ts";
 import { killEverything, playFaults } from "./cluster/faults.ts";
-import { startFleet } from "./cluster/fleet.ts";
+import { Fleet } from "./cluster/fleet.ts";
+import { changesFleet } from "./history.ts";
 import { now, type Plan, Recorder } from "./record.ts";
 
-function playBattles(session: Session, closeAt: number, contests: Contest[]) {
+function playBattles(session: Session, schedule: Schedule) {
   return Promise.all(
-    Array.from({ length: session.plan.battles }, (_, season) => playSeason(session, season, closeAt, contests)),
+    Array.from({ length: session.plan.battles }, (_, season) => playSeason(session, season, schedule)),
   );
 }
 
+const scheduleOf = (plan: Plan): Schedule => ({
+  closeAt: now() + plan.seconds * 1000,
+  goesOn: () => false,
+  contests: [],
+});
+
 async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
   const webhook = await listenForResults(record);
-  const { path, nodes } = await startFleet(folder, plan.cellSize, webhook.settings, record);
-  const session = new Session(plan, record, path);
-  const contests: Contest[] = [];
-  const closeAt = now() + plan.seconds * 1000;
-  await Promise.all([
-    playBattles(session, closeAt, contests),
-    playFaults(session, nodes, closeAt, () => contests.at(-1)?.battle ?? ""),
-  ]);
+  const fleet = await Fleet.start(folder, plan, webhook.settings, record);
+  const session = new Session(plan, record, fleet.path);
+  const schedule = scheduleOf(plan);
+  const { contests, closeAt } = schedule;
+  const battles = () => contests.map(({ battle }) => battle);
+  if (changesFleet(plan)) {
+    const operator = new Operator(session, fleet, battles);
+    await Promise.all([playBattles(session, { ...schedule, goesOn: () => operator.busy }), operator.play()]);
+  } else {
+    await Promise.all([
+      playBattles(session, schedule),
+      playFaults(session, fleet.nodes, closeAt, () => battles().at(-1) ?? ""),
+    ]);
+  }
+  const { nodes } = fleet;
   await killEverything(session, nodes, 0);
   await Promise.all(contests.map((contest) => contest.revisit("read after restart")));
   await until(() => contests.every(({ battle }) => webhook.delivered.has(battle)));
@@ -35,7 +49,7 @@ export async function play(plan: Plan, folder: string) {
   const record = new Recorder(path);
   record.add("plan", plan);
   try {
-    if (plan.fleet) await playBattles(new Session(plan, record, plan.fleet), now() + plan.seconds * 1000, []);
+    if (plan.fleet) await playBattles(new Session(plan, record, plan.fleet), scheduleOf(plan));
     else await playOnOwnFleet(plan, folder, record);
     record.add("finished", {});
   } catch (error) {

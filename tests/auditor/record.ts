@@ -5,7 +5,10 @@ import { loadavg } from "node:os";
 import { createInterface } from "node:readline";
 import type { Layout, Segment } from "./wire.ts";
 
-export type Plan = {
+/** `cells` is the number of stage cells, and of tally cells. */
+export type Size = { edges: number; relays: number; mixers: number; cells: number };
+
+export type Plan = Size & {
   seed: number;
   seconds: number;
   viewers: number;
@@ -14,7 +17,7 @@ export type Plan = {
   cellSize: number;
   segmentMs: number;
   codec: "synthetic" | "h264";
-  faults: "all" | "minority" | "mixer" | "none";
+  faults: "all" | "minority" | "mixer" | "changes" | "none";
   /** The fleet file of a running fleet, which the auditor does not control. */
   fleet?: string;
 };
@@ -59,8 +62,19 @@ type Fields = {
   healed: { node: string };
   ready: { node: string; ready: boolean };
   crashed: { node: string; cause: string };
-  /** Of a whole role, a cell's majority or "all" nodes, from when it was complete until its repair began. */
+  /**
+   * Of a role (all its nodes, or a majority of each of its cells), one "stage cell" or "tally cell" of several, or "all"
+   * nodes. It lasts from when it was complete until its repair began.
+   */
   outage: { of: string; from: number; nodes: string[] };
+  /** A fleet file that was copied to the machines from `from` on, and is now on all. */
+  edit: { action: "add" | "drain" | "remove" | "replace"; from: number; nodes: string[] };
+  /** A node that got SIGTERM at `from` has exited, with this status or signal. */
+  stopped: { node: string; from: number; cause: string };
+  /** The stage nodes that hold a battle which was created after the drain. */
+  placed: { battle: string; nodes: string[] };
+  /** The tally nodes that gained vote IDs while only such battles were open. */
+  voting: { nodes: string[] };
   creating: { battle: string; spec: Spec };
   ending: { battle: string; how: string; next: string | null };
   answer: { call: string; battle: string; host?: string; sentAt: number; body: Battle };

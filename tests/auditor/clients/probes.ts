@@ -61,7 +61,7 @@ export async function probeDirectory(session: Session, battle: string) {
     got: String(listed.filter((id) => id === battle).length),
   });
   const urls: string[] = (await session.demand("GET", `battles/${battle}/edges`))?.edges ?? [];
-  const known = urls.length > 0 && urls.every((url) => session.edges.some((edge) => edge.url === url));
+  const known = urls.length > 0 && urls.every((url) => session.knownUrls.has(url));
   session.record.add("probe", {
     what: "where to connect",
     expected: "known edges",

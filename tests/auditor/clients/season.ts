@@ -6,8 +6,11 @@ import { Viewer } from "./viewer.ts";
 
 const ROUND_S = 25;
 
-/** One audience's battles, one after another. The last closes at `closeAt`. Each is added to `contests`. */
-export async function playSeason(session: Session, season: number, closeAt: number, contests: Contest[]) {
+/** The last battles close at `closeAt`, unless `goesOn` then asks for another round. Each is added to `contests`. */
+export type Schedule = { closeAt: number; goesOn(): boolean; contests: Contest[] };
+
+/** One audience's battles, one after another. */
+export async function playSeason(session: Session, season: number, { closeAt, goesOn, contests }: Schedule) {
   const { plan } = session;
   const room = freshId();
   const random = session.random(`season${season}`);
@@ -20,7 +23,7 @@ export async function playSeason(session: Session, season: number, closeAt: numb
   const endings: Ending[] = ["end", "timer", "take-down", "close"];
   const finishing = [];
   let last: Contest | undefined;
-  for (let round = 0; round < rounds; round++) {
+  for (let round = 0; round < rounds || goesOn(); round++) {
     const contest = new Contest(
       session,
       `battle${season}.${round}`,

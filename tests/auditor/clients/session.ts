@@ -1,16 +1,11 @@
 // What all clients share: the fleet's public side, the record, and HTTP.
 import { createHash, createHmac, randomBytes } from "node:crypto";
-import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { parse } from "smol-toml";
+import { readFleet } from "../fleet-file.ts";
 import { Random } from "../random.ts";
 import { type Ballot, type Battle, now, type Plan, type Recorder } from "../record.ts";
 import { framed, readSegment, type Segment } from "../wire.ts";
 
-type FleetFile = {
-  secrets: { platform_keys: string[]; token_keys: { id: string; secret: string }[] };
-  node: { name: string; role: string; address?: string; client_address?: string; client_port?: number; url?: string }[];
-};
 export type Edge = { name: string; url: string };
 export type Reply = { status: number; headers: Headers; data: Buffer };
 
@@ -19,7 +14,9 @@ export const PATIENCE_MS = 40_000;
 export const freshId = () => randomBytes(16).toString("hex");
 
 export class Session {
-  edges: Edge[];
+  edges: Edge[] = [];
+  /** Of every edge that the fleet has had. */
+  knownUrls = new Set<string>();
   platformKey;
   /** The newest segments that viewers got, for the samples. */
   recent: { battle: string; segment: Segment }[] = [];
@@ -33,15 +30,20 @@ export class Session {
     readonly record: Recorder,
     readonly fleetPath: string,
   ) {
-    const fleet = parse(readFileSync(fleetPath, "utf8")) as FleetFile;
+    const fleet = readFleet(fleetPath);
     this.platformKey = fleet.secrets.platform_keys[0];
     this.#tokenKey = fleet.secrets.token_keys[0];
-    this.edges = fleet.node
-      .filter((node) => node.role === "edge")
+    this.readEdges();
+  }
+
+  readEdges() {
+    this.edges = readFleet(this.fleetPath)
+      .node.filter((node) => node.role === "edge")
       .map((node) => ({
         name: node.name,
         url: node.url ?? `http://${node.client_address ?? node.address ?? "127.0.0.1"}:${node.client_port}`,
       }));
+    for (const { url } of this.edges) this.knownUrls.add(url);
   }
 
   /** After this long with nothing from an edge, a client leaves it. */
@@ -52,7 +54,8 @@ export class Session {
   random = (name: string) => new Random(this.plan.seed, name);
   nextNumber = () => ++this.#numbers;
   nextEdge = () => this.edges[this.#turn++ % this.edges.length];
-  edgeAfter = (edge: Edge) => this.edges[(this.edges.indexOf(edge) + 1) % this.edges.length];
+  edgeAfter = (edge: Edge) =>
+    this.edges[(this.edges.findIndex(({ name }) => name === edge.name) + 1) % this.edges.length];
 
   token(claims: object, secret = this.#tokenKey.secret) {
     const parts = [

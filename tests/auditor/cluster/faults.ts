@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Session } from "../clients/session.ts";
 import { now } from "../record.ts";
+import { cellsOf } from "./fleet.ts";
 import type { Action, Node } from "./node.ts";
 
 const TALLY_OUTAGE_MS = 6000;
@@ -33,30 +34,33 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
   const kinds: Action[] = hasDisk ? [...KEEPS_DISK, "old disk", "empty disk"] : [...KEEPS_DISK];
   if (role === "edge") kinds.push("isolate");
   const actions = faults === "mixer" ? (["kill"] as const) : random.shuffled(kinds);
-  const minority = Math.floor((nodes.length - 1) / 2);
+  const minority = Math.floor((session.plan.cellSize - 1) / 2);
   for (let turn = 0; ; turn++) {
     await sleep(hasDisk ? random.between(1000, 3000) : random.between(2000, 5000));
     const ms = random.between(300, 3000);
-    const order = random.shuffled(nodes);
+    const cells = cellsOf(nodes).map((members) => random.shuffled(members));
     if (now() + ms > stopAt) return;
-    if (faults === "all" && turn % 8 === (role === "tally" ? 1 : 4)) {
-      const lost = hasDisk ? order.slice(minority) : order;
-      await strike(session, lost, random.pick(KEEPS_DISK), role === "tally" ? TALLY_OUTAGE_MS : ms, role);
+    const ofAll = turn % 8 === (role === "tally" ? 1 : 4);
+    const ofOne = cells.length > 1 && turn % 8 === (role === "tally" ? 4 : 1);
+    if (faults === "all" && (ofAll || ofOne)) {
+      const lost = (ofAll ? cells : [random.pick(cells)]).flatMap((order) => order.slice(hasDisk ? minority : 0));
+      const outage = ofAll ? role : `${role} cell`;
+      await strike(session, lost, random.pick(KEEPS_DISK), role === "tally" ? TALLY_OUTAGE_MS : ms, outage);
       continue;
     }
     const victims =
       role === "mixer"
         ? [await busiest(nodes, newestBattle())]
-        : order.slice(0, hasDisk ? 1 + random.below(minority) : 1);
+        : cells.flatMap((order) => order.slice(0, hasDisk ? 1 + random.below(minority) : 1));
     await strike(session, victims, actions[turn % actions.length], ms);
   }
 }
 
 export async function playFaults(session: Session, nodes: Node[], closeAt: number, newestBattle: () => string) {
   const { faults } = session.plan;
-  const roles = { all: nodes, minority: nodes, mixer: nodes.filter((node) => node.role === "mixer"), none: [] }[
-    faults
-  ].map((node) => node.role);
+  const roles = nodes
+    .map((node) => node.role)
+    .filter((role) => faults === "all" || faults === "minority" || faults === role);
   const random = session.random("finale");
   const blackoutAt = closeAt + random.between(-1500, 300);
   const stopAt = faults === "all" ? blackoutAt - 500 : closeAt + 3000;

@@ -1,46 +1,102 @@
-import { writeFileSync } from "node:fs";
+// The auditor's own fleet. `duelcast fleet` writes its file, and each node has a machine, an address and a copy to itself.
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { stringify } from "smol-toml";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parse, stringify } from "smol-toml";
 import { binary } from "../binary.ts";
-import { freshId } from "../clients/session.ts";
-import type { Recorder } from "../record.ts";
+import { readFleet } from "../fleet-file.ts";
+import { groupBy } from "../history.ts";
+import type { Plan, Recorder, Size } from "../record.ts";
 import { Network, run } from "./network.ts";
-import { Node, PORTS } from "./node.ts";
+import { Node } from "./node.ts";
 
-const CELLS: Record<string, number> = { stage: 1, tally: 2 };
+/** Members by cell. Nodes with no cell make one group. */
+export const cellsOf = (nodes: Node[]) => [...groupBy(nodes, ({ entry }) => entry.cell).values()];
 
-/** Writes a fleet file into `folder`, starts its nodes and founds its cells. */
-export async function startFleet(folder: string, cellSize: number, webhook: object, record: Recorder) {
-  const network = await Network.open();
-  // Only a battle's third edge uses a relay.
-  const counts = { edge: 4, relay: 2, mixer: 3, stage: cellSize, tally: cellSize };
-  const nodes = Object.entries(counts).flatMap(([role, count], subnet) =>
-    Array.from(
-      { length: count },
-      (_, n) => new Node(`${role}${n}`, role, `127.0.${subnet + 1}.${n + 1}`, folder, network, record),
-    ),
-  );
-  const path = join(folder, "fleet.toml");
-  const fleet = {
-    version: 1,
-    secrets: { node: freshId(), platform_keys: [freshId()], token_keys: [{ id: "audit", secret: freshId() }] },
+export class Fleet {
+  nodes: Node[] = [];
+  path;
+  #machines = 0;
+
+  /** Writes a fleet file into `folder`, starts its nodes and founds its cells. */
+  static async start(folder: string, plan: Plan, webhook: object, record: Recorder) {
+    const fleet = new Fleet(folder, plan.cellSize, await Network.open(), record);
+    mkdirSync(join(folder, "copies"));
+    const nodes = await fleet.add(plan);
     // Small, so that a short run has snapshots and a returning member needs one.
-    settings: { log_snapshot_bytes: 65536 },
-    webhook,
-    cell: Object.entries(CELLS).map(([role, number]) => ({ number, role, logs: cellSize })),
-    node: nodes.map(({ name, role, address }) => ({
-      name,
-      role,
-      address,
-      ...PORTS,
-      cell: CELLS[role],
-      client_port: role === "edge" ? 7002 : undefined,
-    })),
-  };
-  writeFileSync(path, stringify(fleet), { mode: 0o600 });
-  for (const node of nodes) node.start();
-  await run(binary, ["found", "--fleet", path]);
-  await Promise.all(nodes.map((node) => node.awaitReady()));
-  for (const node of nodes) if (node.role in CELLS) await node.backUp();
-  return { path, nodes };
+    const settings = { log_snapshot_bytes: 65536 };
+    writeFileSync(fleet.path, stringify({ ...parse(readFileSync(fleet.path, "utf8")), settings, webhook }));
+    await fleet.copyTo(nodes);
+    await fleet.found(nodes);
+    for (const node of nodes) if (node.entry.cell) await node.backUp();
+    return fleet;
+  }
+
+  private constructor(
+    readonly folder: string,
+    readonly cellSize: number,
+    readonly network: Network,
+    readonly record: Recorder,
+  ) {
+    this.path = join(folder, "fleet.toml");
+  }
+
+  ofRole = (role: string) => this.nodes.filter((node) => node.role === role);
+
+  newMachine() {
+    const number = this.#machines++;
+    return `m${number}=127.0.${1 + Math.floor(number / 250)}.${1 + (number % 250)}`;
+  }
+
+  /** Runs `duelcast fleet`, and gives the nodes that it added. No node sees the edit before `copyTo`. */
+  async edit(...options: unknown[]) {
+    await run(binary, ["fleet", this.path, ...options.map(String)]);
+    const before = this.nodes;
+    this.nodes = readFleet(this.path).node.map((entry) => {
+      const known = before.find(({ name }) => name === entry.name);
+      return Object.assign(known ?? new Node(entry, this.folder, this.network, this.record), { entry });
+    });
+    return this.nodes.filter((node) => !before.includes(node));
+  }
+
+  /** Brings the file up to these totals. */
+  add({ edges, relays, mixers, cells }: Size) {
+    const { cellSize } = this;
+    const missing = edges + relays + mixers + 2 * cells * cellSize - this.nodes.length;
+    const options = {
+      machines: Array.from({ length: missing }, () => this.newMachine()),
+      edges,
+      relays,
+      mixers,
+      "stage-cells": cells,
+      "tally-cells": cells,
+      "cell-size": cellSize,
+      shards: cellSize,
+      lanes: cellSize,
+    };
+    return this.edit(...Object.entries(options).flatMap(([name, value]) => [`--${name}`, value]));
+  }
+
+  /** Gives the nodes the file one by one over `ms`, and starts those that are not running. */
+  async copyTo(nodes: Node[], ms = 0) {
+    for (const node of nodes) {
+      await sleep(ms / nodes.length);
+      node.takeFile(this.path);
+      if (!node.running) node.start();
+    }
+  }
+
+  /** Founds the cells of new nodes, and waits for all those nodes. */
+  async found(nodes: Node[]) {
+    const cells = cellsOf(nodes).flatMap(([{ entry }]) => entry.cell ?? []);
+    await run(binary, ["found", "--fleet", this.path, ...cells.map(String)]);
+    await Promise.all(nodes.map((node) => node.awaitReady()));
+  }
+
+  /** Whether `duelcast status` exits 0. */
+  isWell = () =>
+    run(binary, ["status", "--fleet", this.path]).then(
+      () => true,
+      () => false,
+    );
 }

@@ -1,57 +1,76 @@
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync } from "node:fs";
+import { closeSync, copyFileSync, openSync, renameSync } from "node:fs";
 import { cp, rename, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { binary } from "../binary.ts";
-import { until } from "../clients/session.ts";
-import type { Recorder } from "../record.ts";
+import { PATIENCE_MS, until } from "../clients/session.ts";
+import type { NodeEntry } from "../fleet-file.ts";
+import { now, type Recorder } from "../record.ts";
 import type { Network } from "./network.ts";
 
 export type Action = "kill" | "pause" | "cut" | "isolate" | "old disk" | "empty disk";
-export const PORTS = { link_port: 7000, admin_port: 7001 };
 
 /** One `duelcast node` process, and the harm that can come to it. */
 export class Node {
+  name;
+  role;
+  running = false;
   #child!: ChildProcess;
-  #exited!: Promise<unknown>;
-  #killed = false;
+  /** Gives the signal or the exit status. */
+  #exited!: Promise<string>;
   #disk;
+  #file;
 
   constructor(
-    readonly name: string,
-    readonly role: string,
-    readonly address: string,
+    public entry: NodeEntry,
     readonly folder: string,
     readonly network: Network,
     readonly record: Recorder,
   ) {
-    this.#disk = join(folder, "data", name);
+    this.name = entry.name;
+    this.role = entry.role;
+    this.#disk = join(folder, "data", this.name);
+    this.#file = join(folder, "copies", `${this.name}.toml`);
+  }
+
+  get address() {
+    return String(this.entry.address);
+  }
+
+  /** Replaces its copy of the fleet file in one step. */
+  takeFile(path: string) {
+    copyFileSync(path, `${this.#file}.new`);
+    renameSync(`${this.#file}.new`, this.#file);
   }
 
   start() {
     const log = openSync(join(this.folder, `${this.name}.log`), "a");
-    const options = [
-      "node",
-      this.name,
-      "--fleet",
-      join(this.folder, "fleet.toml"),
-      "--data",
-      join(this.folder, "data"),
-    ];
+    const options = ["node", this.name, "--fleet", this.#file, "--data", join(this.folder, "data")];
     // Detached, or the kernel would send a paused node SIGHUP when the shell that started the auditor exits.
     this.#child = spawn(binary, options, { stdio: ["ignore", log, log], detached: true });
     closeSync(log);
-    this.#killed = false;
+    this.running = true;
     this.#exited = once(this.#child, "exit").then(([status, signal]) => {
-      if (!this.#killed) this.record.add("crashed", { node: this.name, cause: String(signal ?? status) });
+      const cause = String(signal ?? status);
+      if (this.running) this.record.add("crashed", { node: this.name, cause });
+      return cause;
     });
   }
 
-  async kill() {
-    this.#killed = true;
-    this.#child.kill("SIGKILL");
-    await this.#exited;
+  kill(signal: NodeJS.Signals = "SIGKILL") {
+    this.running = false;
+    this.#child.kill(signal);
+    return this.#exited;
+  }
+
+  /** Drains the node. One that never exits is killed, so that the run can end. */
+  async stop() {
+    const from = now();
+    const timer = setTimeout(() => this.kill(), PATIENCE_MS);
+    const cause = await this.kill("SIGTERM");
+    clearTimeout(timer);
+    this.record.add("stopped", { node: this.name, from, cause });
   }
 
   /** Keeps a copy of the disk, for a later return on an old one. */
@@ -81,17 +100,23 @@ export class Node {
   }
 
   async awaitReady() {
-    const ready = await until(async () => (await this.#ask("readyz"))?.ok, undefined, 100);
+    const ready = await until(async () => (await this.ask("readyz"))?.ok, undefined, 100);
     this.record.add("ready", { node: this.name, ready });
   }
 
   async loadOf(battle: string) {
-    const status = (await (await this.#ask(`status?battle=${battle}`))?.json()) as { load: number } | undefined;
+    const status = (await (await this.ask(`status?battle=${battle}`))?.json()) as { load: number } | undefined;
     return status?.load ?? 0;
   }
 
-  #ask = (path: string) =>
-    fetch(`http://${this.address}:${PORTS.admin_port}/${path}`, { signal: AbortSignal.timeout(2000) }).catch(
+  /** The sum of some metrics, or NaN if one is missing. */
+  async sumOf(metrics: string[]) {
+    const text = await (await this.ask("metrics"))?.text();
+    return metrics.reduce((sum, name) => sum + Number(text?.match(`\nduelcast_${name}(?:\\{.*\\})? (.*)`)?.[1]), 0);
+  }
+
+  ask = (path: string) =>
+    fetch(`http://${this.address}:${this.entry.admin_port}/${path}`, { signal: AbortSignal.timeout(2000) }).catch(
       () => undefined,
     );
 }
