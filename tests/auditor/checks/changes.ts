@@ -11,10 +11,11 @@ export const changeChecks: Record<string, Check> = {
   drain_edge: {
     applies: changesFleet,
     run(history, expect) {
-      for (const { nodes, at } of drains(history)) {
+      for (const { nodes, from, at } of drains(history)) {
         for (const { link, client, edge, at: openedAt } of history.all("connected")) {
           if (!nodes.includes(edge) || !client.startsWith("viewer")) continue;
           const entries = history.links.get(link) ?? [];
+          if ((entries.at(-1)?.at ?? 0) < from) continue;
           const servedAt = entries.findLast(({ kind }) => kind === "segment")?.at ?? at;
           const taken = history.elapsedMs(at, openedAt) > RELOAD_MS && servedAt > at;
           const keptMs = history.elapsedMs(at, servedAt);

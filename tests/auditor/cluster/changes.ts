@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { PATIENCE_MS, type Session, until } from "../clients/session.ts";
 import { type Entry, now } from "../record.ts";
 import { cellsOf, type Fleet } from "./fleet.ts";
-import type { Node } from "./node.ts";
+import { busiest, type Node } from "./node.ts";
 
 /** The file takes this long to reach every machine, and meanwhile the nodes disagree on placement. */
 const COPY_MS = 1500;
@@ -20,6 +20,7 @@ const WORK: Record<string, string[]> = {
   tally: ["tally_vote_ids"],
 };
 
+const workOf = (node: Node) => node.sumOf(WORK[node.role]);
 const namesOf = (nodes: Node[]) => nodes.map(({ name }) => name);
 
 export class Operator {
@@ -69,10 +70,10 @@ export class Operator {
     await this.fleet.found(added);
   }
 
-  /** Retires an edge, a relay and a mixer, and drains the oldest cell of each role. */
+  /** Retires the busiest edge, relay and mixer, and drains the oldest cell of each role. */
   async #shrink() {
     const { fleet, session } = this;
-    const leaving = ["edge", "relay", "mixer"].map((role) => this.#random.pick(fleet.ofRole(role)));
+    const leaving = await Promise.all(["edge", "relay", "mixer"].map((role) => busiest(fleet.ofRole(role), workOf)));
     const [stage, tally] = ["stage", "tally"].map((role) => cellsOf(fleet.ofRole(role))[0]);
     this.#drainedTally = tally;
     await fleet.edit("--drain", ...namesOf(leaving), stage[0].entry.cell, tally[0].entry.cell);
@@ -87,7 +88,7 @@ export class Operator {
 
   async #remove(nodes: Node[], targets: unknown[], limitMs: number) {
     for (const node of nodes) {
-      const idle = await until(async () => (await node.sumOf(WORK[node.role])) === 0, limitMs, 200);
+      const idle = await until(async () => (await workOf(node)) === 0, limitMs, 200);
       if (!idle) this.session.record.add("failure", { what: `${node.name} is drained, but not idle` });
     }
     await this.fleet.edit("--remove", ...targets);
@@ -120,7 +121,7 @@ export class Operator {
     for (const battle of this.battles().slice(0, old))
       await until(async () => (await session.call("read", "GET", battle))?.outcome !== "pending", undefined, 200);
     const [stages, tallies] = ["stage", "tally"].map(fleet.ofRole);
-    const voteIds = () => Promise.all(tallies.map((node) => node.sumOf(WORK.tally)));
+    const voteIds = () => Promise.all(tallies.map(workOf));
     await sleep(500);
     const before = await voteIds();
     await sleep(2000);

@@ -120,3 +120,8 @@ export class Node {
       () => undefined,
     );
 }
+
+export async function busiest(nodes: Node[], loadOf: (node: Node) => Promise<number>) {
+  const loads = await Promise.all(nodes.map(loadOf));
+  return nodes[loads.indexOf(Math.max(...loads))];
+}
