@@ -3,9 +3,13 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Session } from "../clients/session.ts";
 import { now } from "../record.ts";
 import { cellsOf } from "./fleet.ts";
-import type { Action, Node } from "./node.ts";
+import { type Action, busiest, type Node } from "./node.ts";
 
 const TALLY_OUTAGE_MS = 6000;
+/** Twice the age that a bar may have, so that a picture which stops for this long is noticed. */
+const LAST_NODE_MS = 6000;
+/** A battle uses this many mixers, and an edge this many relays. */
+const NEAREST = 4;
 const KEEPS_DISK: Action[] = ["kill", "pause", "cut"];
 
 async function strike(session: Session, victims: Node[], action: Action, ms: number, outage?: string) {
@@ -21,11 +25,6 @@ async function strike(session: Session, victims: Node[], action: Action, ms: num
 export const killEverything = (session: Session, nodes: Node[], ms: number) =>
   strike(session, nodes, "kill", ms, "all");
 
-async function busiest(nodes: Node[], battle: string) {
-  const loads = await Promise.all(nodes.map((node) => node.loadOf(battle)));
-  return nodes[loads.indexOf(Math.max(...loads))];
-}
-
 async function troubleRole(session: Session, nodes: Node[], stopAt: number, newestBattle: () => string) {
   const { role } = nodes[0];
   const { faults } = session.plan;
@@ -35,6 +34,7 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
   if (role === "edge") kinds.push("isolate");
   const actions = faults === "mixer" ? (["kill"] as const) : random.shuffled(kinds);
   const minority = Math.floor((session.plan.cellSize - 1) / 2);
+  const losesNearest = faults !== "mixer" && (role === "relay" || role === "mixer") && nodes.length > NEAREST;
   for (let turn = 0; ; turn++) {
     await sleep(hasDisk ? random.between(1000, 3000) : random.between(2000, 5000));
     const ms = random.between(300, 3000);
@@ -48,9 +48,13 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
       await strike(session, lost, random.pick(KEEPS_DISK), role === "tally" ? TALLY_OUTAGE_MS : ms, outage);
       continue;
     }
+    if (losesNearest && turn % 4 === 2) {
+      await strike(session, cells[0].slice(1), random.pick(KEEPS_DISK), LAST_NODE_MS);
+      continue;
+    }
     const victims =
       role === "mixer"
-        ? [await busiest(nodes, newestBattle())]
+        ? [await busiest(nodes, (node) => node.loadOf(newestBattle()))]
         : cells.flatMap((order) => order.slice(0, hasDisk ? 1 + random.below(minority) : 1));
     await strike(session, victims, actions[turn % actions.length], ms);
   }
