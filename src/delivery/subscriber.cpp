@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <ranges>
 
 #include "delivery/placement.h"
 
@@ -22,10 +23,16 @@ constexpr Duration kSettle = 2s;
 // So many upstreams seldom fail together. If they have, the streams move after the second span.
 constexpr size_t kWitnesses = 3;
 constexpr Duration kLongestDeafness = 1s;
+// Each ping keeps a link in use for a while, which a node in trouble can ill afford.
+constexpr size_t kSoundedOut = 48;
 
 }  // namespace
 
 class Subscriber::RemoteStream : public Stream {
+  auto is_healthy() const {
+    return [this](NodeId id) { return node_.healthy(id); };
+  }
+
  public:
   RemoteStream(Subscriber& owner, const Rendition& rendition)
       : Stream(owner.streams_, rendition), owner_(owner), deadline_(node_, [this] { on_deadline(); }) {
@@ -35,16 +42,28 @@ class Subscriber::RemoteStream : public Stream {
   NodeId upstream() const { return upstream_; }
   void find_choices() {
     choices_ = upstream_choices(node_.fleet(), node_.self(), rendition(), owner_.width_(rendition().battle));
+    relays_ =
+        std::ranges::count(choices_, Role::relay, [this](NodeId id) { return node_.fleet().find(id)->role; });
   }
 
   // Starts again from the best healthy choice.
   void restart(bool subscribed) {
     if (!subscribed) upstream_ = NodeId::none;
+    if (std::ranges::none_of(mixers(), is_healthy())) {
+      for (const NodeId far : healthy_mixers(1)) choices_.back() = far;
+    }
     home_ = first_healthy();
     settled_at_ = node_.now() + kSettle;
     demand_.insist = false;
     full_.reset();
     try_from(0);
+  }
+
+  // If both of the battle's own mixers are down, so may most others be. Trying them in turn would take
+  // seconds.
+  void sound_out_mixers() {
+    if (std::ranges::any_of(mixers() | std::views::take(2), is_healthy())) return;
+    for (const NodeId mixer : healthy_mixers(kSoundedOut)) owner_.ping(mixer);
   }
 
   void handle(NodeId from, const Subscribed& message) {
@@ -105,6 +124,16 @@ class Subscriber::RemoteStream : public Stream {
   NodeId first_healthy() const {
     const size_t position = next_healthy(0);
     return position < choices_.size() ? choices_[position] : NodeId::none;
+  }
+
+  std::span<const NodeId> mixers() const { return std::span(choices_).subspan(relays_); }
+
+  // Of the whole fleet, the nearest first.
+  std::vector<NodeId> healthy_mixers(size_t most) const {
+    std::vector<NodeId> found = rank_for(node_.fleet(), Role::mixer, rendition().battle, SIZE_MAX);
+    std::erase_if(found, std::not_fn(is_healthy()));
+    found.resize(std::min(found.size(), most));
+    return found;
   }
 
   size_t next_with_room(size_t position) const {
@@ -169,6 +198,8 @@ class Subscriber::RemoteStream : public Stream {
 
   Subscriber& owner_;
   std::vector<NodeId> choices_;
+  // So many of the first choices.
+  size_t relays_ = 0;
   size_t position_ = 0;
   NodeId upstream_ = NodeId::none;
   // The best healthy choice when the walk began. When that changes, the stream goes back to it.
@@ -244,7 +275,16 @@ Duration Subscriber::note_all_full() {
 }
 
 void Subscriber::on_peer_health(NodeId peer) {
-  if (!node_.healthy(peer) && !deaf()) leave(peer, true);
+  if (!node_.healthy(peer)) silent_.insert(peer);
+  leave_silent();
+}
+
+void Subscriber::leave_silent() {
+  if (silent_.empty()) return;
+  if (deaf()) return leave_silent_.set_by(node_.now() + kPingTime);
+  for (const NodeId peer : std::exchange(silent_, {})) {
+    if (!node_.healthy(peer)) leave(peer, true);
+  }
 }
 
 void Subscriber::on_peer_reset(NodeId peer) { leave(peer, false); }
@@ -260,6 +300,7 @@ void Subscriber::leave(NodeId peer, bool subscribed) {
     auto& remote = *static_cast<RemoteStream*>(stream);
     if (remote.upstream() != peer) continue;
     ++moves_;
+    remote.sound_out_mixers();
     remote.restart(subscribed);
   }
 }

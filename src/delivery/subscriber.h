@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "delivery/stream.h"
 
 namespace duelcast::delivery {
@@ -30,6 +32,7 @@ class Subscriber : public Part {
   template <class Message>
   void route();
   void leave(NodeId peer, bool subscribed);
+  void leave_silent();
 
   void hear(NodeId peer);
   // Whether the trouble is this node's own, as several upstreams were pinged and none at all is heard.
@@ -50,6 +53,9 @@ class Subscriber : public Part {
   Time full_since_;
   Time last_full_;
   absl::flat_hash_map<NodeId, Contact> contacts_;
+  // Links that failed in a deaf spell. Their streams move after it, unless they are back.
+  std::set<NodeId> silent_;
+  Timer leave_silent_{node_, [this] { leave_silent(); }};
   uint64_t& moves_;
   Streams streams_;
 };

@@ -10,6 +10,19 @@ using testing::ElementsAre;
 
 constexpr const char* kMixed = R"(segments_mixed_total{for="viewers"})";
 
+// The longest that any of them goes without a segment, while the cluster runs for that span.
+Duration longest_wait(Cluster& cluster, const std::vector<SimViewer*>& people, Duration span) {
+  Duration longest{};
+  std::vector<std::pair<size_t, Time>> last(people.size(), {0, cluster.now()});
+  for (const Time end = cluster.now() + span; cluster.now() < end; cluster.run_for(10ms)) {
+    for (size_t i = 0; i < people.size(); ++i) {
+      if (people[i]->segments.size() != last[i].first) last[i] = {people[i]->segments.size(), cluster.now()};
+      longest = std::max(longest, cluster.now() - last[i].second);
+    }
+  }
+  return longest;
+}
+
 class Delivery : public testing::Test {
  protected:
   void start(const Shape& shape = kSmallCluster, const BattleSpec& spec = thin_battle(6)) {
@@ -219,6 +232,23 @@ TEST_F(Delivery, AfterSuchAStallTheEdgeStillLeavesADeadMixerInTime) {
   EXPECT_EQ(stalls(), before);
 }
 
+TEST(DeliveryOnTheLastMixer, PicturesGoOnWhenAllOthersFallSilent) {
+  for (const size_t mixers : {8, 16, 40}) {
+    for (int seed = 1; seed <= 5; ++seed) {
+      Cluster cluster({.edges = 4, .relays = 2, .mixers = mixers, .stage_cells = 1, .tally_cells = 1}, seed);
+      std::vector<SimViewer*> people;
+      for (int i = 0; i < 3; ++i) {
+        const BattleId battle = cluster.create(thin_battle(2));
+        for (int edge = 0; edge < 4; ++edge) people.push_back(&cluster.join(battle, {}, edge));
+      }
+      cluster.run_for(3s + seed * 100ms);
+      for (size_t i = 1; i < mixers; ++i) cluster.cut(node_id("mixer" + std::to_string(i)));
+      EXPECT_LE(longest_wait(cluster, people, 6s) / 1ms, 2000) << mixers << " mixers, seed " << seed;
+      EXPECT_EQ(cluster.finish().scores.examples(), "");
+    }
+  }
+}
+
 // The other cell's streams are all late, and their mixers answer every ping.
 TEST(DeliveryBesideAStageOutage, AnEdgeStillLeavesADeadMixerInTime) {
   for (int seed = 1; seed <= 10; ++seed) {
@@ -235,17 +265,8 @@ TEST(DeliveryBesideAStageOutage, AnEdgeStillLeavesADeadMixerInTime) {
     for (const NodeId id : cluster.sim().fleet().cells().at(first->shard.cell).members)
       cluster.sim().pause(id, true);
     cluster.sim().after(600ms, [&] { cluster.crash(node_id("mixer1"), Crash::power); });
-    Duration longest{};
-    std::vector<std::pair<size_t, Time>> last(people.size(), {0, cluster.now()});
-    for (int step = 0; step < 460; ++step, cluster.run_for(10ms)) {
-      for (size_t i = 0; i < people.size(); ++i) {
-        if (people[i]->segments.size() != last[i].first)
-          last[i] = {people[i]->segments.size(), cluster.now()};
-        longest = std::max(longest, cluster.now() - last[i].second);
-      }
-    }
     // A period, and a player's buffer.
-    EXPECT_LE(longest / 1ms, 800) << "seed " << seed;
+    EXPECT_LE(longest_wait(cluster, people, 4600ms) / 1ms, 800) << "seed " << seed;
   }
 }
 
@@ -317,16 +338,8 @@ TEST_F(Delivery, AnEdgeThatStillHearsOneRelayLeavesThreeDeadOnes) {
   }
   cluster->run_for(3150ms);
   for (const char* relay : {"relay0", "relay1", "relay2"}) cluster->crash(node_id(relay), Crash::power);
-  Duration longest{};
-  std::vector<std::pair<size_t, Time>> last(people.size(), {0, cluster->now()});
-  for (int step = 0; step < 500; ++step, cluster->run_for(10ms)) {
-    for (size_t i = 0; i < people.size(); ++i) {
-      if (people[i]->segments.size() != last[i].first) last[i] = {people[i]->segments.size(), cluster->now()};
-      longest = std::max(longest, cluster->now() - last[i].second);
-    }
-  }
   // A period, and the time that links take to notice.
-  EXPECT_LE(longest / 1ms, 1200);
+  EXPECT_LE(longest_wait(*cluster, people, 5s) / 1ms, 1200);
 }
 
 TEST_F(Delivery, ADrainingEdgeHandsItsViewersOverWithoutAGap) {
