@@ -73,12 +73,22 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
   }
 }
 
-// Null unless the battle is here and has all these hosts.
+// A cell that the fleet file lacks may also be new, so the battle must be too old to have its IDs.
+bool Voting::outlived_its_tally(const Battle& battle) const {
+  return battle.outcome != Outcome::pending &&
+         std::ranges::any_of(
+             battle.ballot.lanes,
+             [this](const LogId& lane) { return node_.fleet().find_cell(lane.cell) == nullptr; }) &&
+         node_.world().wall_ms() > battle.closed_ms + node_.settings().keep_vote_ids / 1ms;
+}
+
+// Null unless the battle is here, with its tally, and has all these hosts.
 const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote> votes) {
   const auto found = routes_.find(id);
   if (found != routes_.end() && all_hosts_below(found->second.hosts, votes)) return &found->second;
   const Battle* battle = battles_.find(id);
-  if (battle == nullptr || !all_hosts_below(battle->hosts.size(), votes)) return nullptr;
+  if (battle == nullptr || outlived_its_tally(*battle) || !all_hosts_below(battle->hosts.size(), votes))
+    return nullptr;
   return &(routes_[id] = {battle->ballot, battle->hosts.size()});
 }
 
@@ -86,6 +96,7 @@ void Voting::cast_in(const Battle& battle, const Grant* grant, std::span<const V
                      VoteRouter::Answered answered) {
   if (grant != nullptr && !grant->opens(battle))
     return answer_all(votes.size(), Verdict::forbidden, answered);
+  if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
   if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes))
     return router_.cast(battle.ballot, votes, std::move(answered));
 

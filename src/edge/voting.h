@@ -35,6 +35,7 @@ class Voting {
     size_t operator()(const BattleId& id) const { return mix64(std::bit_cast<uint64_t>(id.shard), id.nonce); }
   };
 
+  bool outlived_its_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
   void cast_in(const Battle& battle, const Grant* grant, std::span<const Vote> votes,
                VoteRouter::Answered answered);

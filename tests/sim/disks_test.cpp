@@ -218,6 +218,29 @@ TEST_P(Disks, ALateRetryCountsOnceForItsFirstChoice) {
   expect_first_choice("edge2");
 }
 
+TEST_P(Disks, ARetryExpiresOnceItsTallyCellIsRemovedButNotWhileAnEdgeHasYetToLearnOfIt) {
+  Shape shape = kSmallCluster;
+  shape.settings.keep_vote_ids = 10s;
+  start(shape);
+  const VoteId id = viewers[0]->vote(0);
+  const NodeId edge = node_id("edge1");
+  const FleetPtr whole = make_fleet(shape);
+  shape.tally_cells = 0;
+  const auto retry_without_the_cell = [&] {
+    std::optional<VoteAnswer> answer;
+    cluster->sim().node(edge).change_fleet(make_fleet(shape));
+    cluster->edge(edge)->edge.vote(battle, {id, 0}, [&](VoteAnswer given) { answer = given; });
+    cluster->await("an answer", [&] { return answer.has_value(); });
+    cluster->sim().node(edge).change_fleet(whole);
+    return answer->verdict;
+  };
+  EXPECT_EQ(retry_without_the_cell(), Verdict::retry);
+  expect_exact_final();
+  EXPECT_EQ(retry_without_the_cell(), Verdict::retry);
+  cluster->run_for(10s);
+  EXPECT_EQ(retry_without_the_cell(), Verdict::expired);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Disks, story_seeds(), testing::PrintToStringParamName());
 
 }  // namespace
