@@ -19,6 +19,8 @@ constexpr Duration kShedFrom = 35ms;
 constexpr double kShedAboveMean = 1.3;
 constexpr double kShedBelowMean = 0.9;
 constexpr double kShedShare = 0.015;
+// A vote waits for the loop three times, so by then its answer is slow anyway.
+constexpr Duration kJammedFrom = 60ms;
 // Viewers leave over this long, so that the other edges meet no herd.
 constexpr Duration kStopSpread = 2s;
 constexpr Duration kDrainSpread = 5s;
@@ -56,6 +58,9 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Strea
                        [this] { return to_seconds(lateness_.recent()); });
   node.metrics().gauge("edge_load_share", "The share in use of the nearest limit: viewers, bitrate or CPU",
                        [this] { return load(); });
+  node.metrics().gauge("edge_jam",
+                       "The share of the viewers whose votes are slowed, as too many packets are late",
+                       [this] { return jam.level(node_.now()); });
   node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
                        [this] { return bits_per_s_; });
 }
@@ -118,6 +123,11 @@ void Audience::send_away(Duration over) {
   const auto viewers = in_order();
   for (size_t i = 0; i < viewers.size(); ++i)
     viewers[i].second->send_away(node_.now() + over * i / viewers.size(), Code::draining);
+}
+
+void Audience::on_probe() {
+  if (lateness_.recent() > kJammedFrom) jam.note_overload(node_.now());
+  shed_if_behind();
 }
 
 // Those who came first go first, as a newcomer may be behind already from its last move.

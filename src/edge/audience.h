@@ -1,6 +1,7 @@
 #pragma once
 
 #include "delivery/stream.h"
+#include "edge/jam.h"
 #include "edge/lateness.h"
 #include "edge/load_board.h"
 #include "edge/voting.h"
@@ -36,6 +37,7 @@ class Audience : public Part {
   Voting& voting;
   delivery::Streams& streams;
   Counters counters;
+  Jam jam;
 
   // Callbacks name a viewer by a number, as it may be gone when they run.
   uint32_t add(Viewer& viewer);
@@ -61,6 +63,7 @@ class Audience : public Part {
 
  private:
   void send_away(Duration over);
+  void on_probe();
   void shed_if_behind();
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
@@ -69,7 +72,7 @@ class Audience : public Part {
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;
   const EdgeLoads& loads_;
-  Lateness lateness_{node_, [this] { shed_if_behind(); }};
+  Lateness lateness_{node_, [this] { on_probe(); }};
   bool stopping_ = false;
   bool draining_ = false;
 };

@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 512;
 constexpr size_t kMaxAnswers = 512;
-constexpr Duration kPromptDeparture = 150ms;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
@@ -35,17 +34,14 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
 
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
 
-bool Outlet::congested(Time now) {
-  const Flight flight = socket_.flight();
-  const bool was_held_up = std::exchange(held_up_, flight.unsent > since_segment_);
-  if (held_up_) return true;
-  const bool resent = std::exchange(resends_, flight.resends) != flight.resends;
-  // Before the first write, what left last was the handshake.
-  const bool left_late = last_write_ && now - flight.since_departure > *last_write_ + kPromptDeparture;
-  if (!was_held_up && !resent && !left_late) return false;
-  pacer_.delivered_late(now - flight.since_delivery);
-  return pacer_.segment_time(0) > now;
+bool Outlet::follow_segment(Time now) {
+  const Transit::Look look = transit_.look(now, socket_.flight());
+  if (look.late) jam_.note_segment(now, *look.late);
+  if (look.as_if_sent) pacer_.delivered_late(*look.as_if_sent);
+  return look.arrived;
 }
+
+bool Outlet::congested(Time now) { return !follow_segment(now) || pacer_.segment_time(0) > now; }
 
 Time Outlet::take(Time now, std::string& out) {
   while (!messages_.empty()) {
@@ -78,8 +74,12 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   take(now, frames);
   frames += prefix;
   socket_.send(frames, &segment);
-  since_segment_ = 0;
-  last_write_ = last_beat_ = now;
+  transit_.sent_segment(last_beat_ = now);
+}
+
+void Outlet::left_late(Time when) {
+  pacer_.resume(when);
+  transit_.sent_segment(when);
 }
 
 void Outlet::hold(Time now) {
@@ -91,9 +91,9 @@ Time Outlet::flush(Time now) {
   std::string frames;
   const Time more = take(now, frames);
   if (!frames.empty()) {
+    if (transit_.following()) follow_segment(now);
     socket_.send(frames);
-    since_segment_ += frames.size();
-    last_write_ = now;
+    transit_.sent_messages(frames.size());
   }
   return more;
 }

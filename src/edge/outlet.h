@@ -1,8 +1,9 @@
 #pragma once
 
 #include "edge/beat.h"
+#include "edge/jam.h"
 #include "edge/pacer.h"
-#include "edge/session.h"
+#include "edge/transit.h"
 #include "protocol/frame.h"
 
 namespace duelcast {
@@ -10,11 +11,17 @@ namespace duelcast {
 // Everything that one viewer is sent, in order and paced.
 class Outlet {
  public:
-  Outlet(Socket& socket, Time now, uint32_t votes_per_s)
-      : socket_(socket), pacer_(now, votes_per_s), beat_(socket.address_hash()) {}
+  Outlet(Socket& socket, Jam& jam, Time now, uint32_t votes_per_s)
+      : socket_(socket),
+        jam_(jam),
+        pacer_(now, votes_per_s),
+        beat_(socket.address_hash()),
+        turn_(jam.next_turn()) {}
 
   Pacer& pacer() { return pacer_; }
   Beat beat() const { return beat_; }
+  // In a jam, its segments come with Busy.
+  bool slowed(Time now) const { return jam_.slows(now, turn_); }
 
   template <class Message>
   void queue(const Message& message) {
@@ -34,6 +41,8 @@ class Outlet {
   bool congested(Time now);
   // Sends `prefix` and the segment, with the small messages that may go along.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment);
+  // The last segment may have left as late as this.
+  void left_late(Time when);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
   Time flush(Time now);
   // Not paced, as it is the last.
@@ -42,18 +51,19 @@ class Outlet {
  private:
   // Moves what may go to `out`, and returns as flush does.
   Time take(Time now, std::string& out);
+  // Whether the last segment has arrived. The pacer and the jam learn how it fared.
+  bool follow_segment(Time now);
 
   Socket& socket_;
+  Jam& jam_;
   Pacer pacer_;
   Beat beat_;
+  uint8_t turn_;
   // Whole frames, each shorter than 126 bytes.
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;
-  uint32_t since_segment_ = 0;
-  uint32_t resends_ = 0;
-  bool held_up_ = false;
+  Transit transit_;
   Time last_beat_;
-  std::optional<Time> last_write_;
 };
 
 }  // namespace duelcast

@@ -216,7 +216,10 @@ Time Run::try_send(Time now, Index index) {
   if (outlet_.congested(now)) {
     held_up_since_ = std::min(held_up_since_, now);
     if (auto_size_ && auto_size_->wants_lower(now - held_up_since_)) step_size(now, false);
-    return now + kSocketPoll;
+    // After a late segment the pacer waits for longer than this anyway. Looking more often at thousands of
+    // stuck sockets would take the core that a jammed machine needs for its packets.
+    const Time allowed = outlet_.pacer().segment_time(0);
+    return next_send_ = allowed > now ? allowed : now + media().segment() / 3;
   }
   send(now, index, *segment, wanted != nullptr, prefix);
   return over_ ? kNever : try_send(now, index + 1);
@@ -237,7 +240,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, bool swit
   }
   outlet_.send_segment(now, prefix, segment.frame);
   // The process may have been stopped before the bytes left.
-  if (const Time after = audience_.node().now(); after > now + kSocketPoll) outlet_.pacer().resume(after);
+  if (const Time after = audience_.node().now(); after > now + kSocketPoll) outlet_.left_late(after);
   ++counters.segments;
 
   const auto& head = current_.stream()->head();

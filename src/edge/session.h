@@ -20,10 +20,9 @@ struct Flight {
   size_t unsent = 0;
   // Rises whenever the network has lost something.
   uint32_t resends = 0;
-  // How long ago the last delivered bytes would have been sent, had nothing held them up.
-  Duration since_delivery{};
-  // How long ago bytes last left this machine, which congestion control can put off.
-  Duration since_departure = 1h;
+  // For how long, in all, some bytes have been unacknowledged.
+  Duration waited{};
+  Duration least_round_trip{};
 };
 
 // A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kIdleLimit = 120s;
 // Small messages wait this long for a segment, which saves a system call and a packet.
 constexpr Duration kRideAlong = 30ms;
+constexpr Duration kRideAlongInJam = 600ms;
 constexpr Duration kLeaveWithin = 600ms;
 
 }  // namespace
@@ -17,7 +18,7 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
     : audience_(audience),
       number_(audience.add(*this)),
       wake_(audience.node(), [this] { step(); }),
-      outlet_(socket, audience.node().now(), audience.node().settings().viewer_votes_per_s),
+      outlet_(socket, audience.jam, audience.node().now(), audience.node().settings().viewer_votes_per_s),
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
   wake_.set_in(kIdleLimit);
@@ -79,6 +80,7 @@ void Viewer::vote(const protocol::CastVote& request) {
   if (!within_rate(votes_, audience_.node().settings().viewer_votes_per_s)) {
     return answered(std::array{VoteAnswer{Verdict::rate_limited}});
   }
+  audience_.jam.note_vote();
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
 }
 
@@ -108,8 +110,8 @@ void Viewer::step() {
   Time wake = run_ ? run_->step(now) : kNever;
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
-  if (!outlet_.idle() && (!run_ || run_->next_send() > now + kRideAlong))
-    wake = std::min(wake, outlet_.flush(now));
+  const Duration ride = outlet_.slowed(now) && !outlet_.has_messages() ? kRideAlongInJam : kRideAlong;
+  if (!outlet_.idle() && (!run_ || run_->next_send() > now + ride)) wake = std::min(wake, outlet_.flush(now));
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {

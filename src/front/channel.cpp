@@ -126,9 +126,7 @@ Flight Channel::flight() const {
   socklen_t size = sizeof info;
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return {info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 ? 0 : unacknowledged(),
-          info.tcpi_total_retrans,
-          std::chrono::milliseconds(info.tcpi_last_ack_recv) + Duration(info.tcpi_min_rtt),
-          std::chrono::milliseconds(info.tcpi_last_data_sent)};
+          info.tcpi_total_retrans, Duration(info.tcpi_busy_time), Duration(info.tcpi_min_rtt)};
 }
 
 ssize_t Channel::tls_outcome(int result) const {

@@ -25,7 +25,7 @@ class Watcher : private Socket {
   }
 
   void connect() {
-    outlet_ = std::make_unique<Outlet>(static_cast<Socket&>(*this), now_, votes_per_s_);
+    outlet_ = std::make_unique<Outlet>(static_cast<Socket&>(*this), jam_, now_, votes_per_s_);
     leave();
   }
   void join(size_t rung = 0) {
@@ -99,6 +99,7 @@ class Watcher : private Socket {
   Media media_;
   uint32_t votes_per_s_;
   Time now_{1h};
+  Jam jam_;
   std::unique_ptr<Outlet> outlet_;
   std::optional<size_t> asked_;
   size_t in_force_ = 0;

@@ -174,6 +174,20 @@ TEST_P(Sockets, UnsentCountsNoMoreThanTheSessionSent) {
   }
 }
 
+TEST_P(Sockets, TheirWaitGrowsOnlyWhileBytesAreUnacknowledged) {
+  Peer peer = connect();
+  const auto growth = [&] {
+    const Duration before = sockets[0]->flight().waited;
+    std::this_thread::sleep_for(100ms);
+    return sockets[0]->flight().waited - before;
+  };
+  sockets[0]->send(frame_of(pattern(3'000'000, 2)));
+  EXPECT_GE(growth(), 80ms);
+  peer.message();
+  loop.until([&] { return sockets[0]->unsent() == 0; });
+  EXPECT_EQ(growth(), 0ms);
+}
+
 TEST_P(Sockets, AClientThatReadsNoAnswersIsHeldBackAndLaterGetsThemAll) {
   Peer peer = connect();
   const std::string request = client_frame(pattern(1000, 3));

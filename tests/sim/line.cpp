@@ -28,6 +28,8 @@ void Pipe::push(Queue& queue, Signal signal, std::string_view message) {
   const Duration delay = machines_.sim().between(line_.latency, line_.latency * 5 / 4);
   queue.push_back({machines_.now() + delay, signal, std::string(message)});
   if (queue.size() == 1) pump_in(queue, delay);
+  least_latency_ = std::min(least_latency_, line_.latency);
+  count_wait();
 }
 
 void Pipe::pump_in(Queue& queue, Duration delay) {
@@ -36,16 +38,22 @@ void Pipe::pump_in(Queue& queue, Duration delay) {
 
 bool Pipe::path_down() const { return line_.offline || machines_.silent(edge_); }
 
+void Pipe::count_wait() {
+  const Time now = machines_.now();
+  waited_ += now - std::min(now, std::exchange(waiting_since_, unsent() > 0 ? now : kNever));
+}
+
 void Pipe::pump(Queue& queue) {
+  count_wait();
   if (&queue == &down_ && path_down()) ++resends_;
   if (path_down() || (&queue == &down_ && line_.stalled && !client_gone_)) return pump_in(queue, kRetransmit);
   Packet packet = std::move(queue.front());
   queue.pop_front();
+  count_wait();
   if (!queue.empty()) pump_in(queue, queue.front().due - machines_.now());
   if (&queue == &up_) {
     reach_edge(std::move(packet));
   } else if (!client_gone_) {
-    delivered_ = machines_.now();
     line_.deliver(packet.signal, packet.message);
   }
 }
@@ -93,7 +101,10 @@ size_t Pipe::unsent() {
   return buffering ? bytes - std::min(bytes, kReceiveBuffer) : bytes;
 }
 
-Flight Pipe::flight() { return {unsent(), resends_, machines_.now() - delivered_ + line_.latency}; }
+Flight Pipe::flight() {
+  count_wait();
+  return {unsent(), resends_, waited_, least_latency_};
+}
 
 void Pipe::close() {
   if (std::exchange(edge_closed_, true)) return;

@@ -36,6 +36,8 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void pump_in(Queue& queue, Duration delay);
   void pump(Queue& queue);
   bool path_down() const;
+  // Call it whenever `unsent` may have changed.
+  void count_wait();
   void reach_edge(Packet packet);
   void handle_at_edge(const Packet& packet);
   void end_session();
@@ -46,7 +48,9 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   std::unique_ptr<Session> session_;
   Queue up_;
   Queue down_;
-  Time delivered_;
+  Time waiting_since_ = kNever;
+  Duration waited_{};
+  Duration least_latency_ = 1h;
   uint32_t resends_ = 0;
   bool client_gone_ = false;
   bool edge_closed_ = false;
