@@ -5,10 +5,10 @@
 
 namespace duelcast::client {
 
-const OpenVotes::Entry* OpenVotes::add(const Cast& cast, Time resend_at) {
+OpenVotes::Entry* OpenVotes::add(const Cast& cast, Time send_at) {
   if (entries_.size() >= kLimit) return nullptr;
   while (find(next_tag_) != nullptr) ++next_tag_;
-  return &entries_.emplace_back(Entry{cast, resend_at, next_tag_++});
+  return &entries_.emplace_back(Entry{cast, send_at, next_tag_++});
 }
 
 OpenVotes::Entry* OpenVotes::find(uint16_t tag) {
@@ -32,9 +32,9 @@ std::vector<Cast> OpenVotes::take_all() {
   return casts;
 }
 
-Time OpenVotes::next_resend() const {
+Time OpenVotes::next_send() const {
   Time next = kNever;
-  for (const Entry& entry : entries_) next = std::min(next, entry.resend_at);
+  for (const Entry& entry : entries_) next = std::min(next, entry.send_at);
   return next;
 }
 

@@ -24,19 +24,20 @@ class OpenVotes {
 
   struct Entry {
     Cast cast;
-    Time resend_at;
+    Time send_at;
     uint16_t tag = 0;
+    bool sent = false;
   };
 
   // Null at the limit.
-  const Entry* add(const Cast& cast, Time resend_at);
+  Entry* add(const Cast& cast, Time send_at);
   Entry* find(uint16_t tag);
   std::optional<Cast> take(uint16_t tag);
   std::vector<Cast> take_all();
 
   std::vector<Entry>& entries() { return entries_; }
   size_t size() const { return entries_.size(); }
-  Time next_resend() const;
+  Time next_send() const;
 
  private:
   std::vector<Entry> entries_;

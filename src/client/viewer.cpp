@@ -11,6 +11,8 @@ constexpr Duration kJoinDeadline = 3s;
 constexpr Duration kTapExpiry = 1600ms;
 // Without a run the edge sends no Hold, so only unanswered votes show that it is gone.
 constexpr Duration kVotePatience = 2500ms;
+// Outlasts a packet that is lost three times, and leaves time to resume before a tap expires.
+constexpr Duration kBusyPatience = 1400ms;
 
 uint16_t age_ms(Duration age) { return std::clamp<int64_t>(age / 1ms, 0, protocol::kNoLastSegment - 1); }
 
@@ -68,6 +70,7 @@ void Viewer::end_run(Time now, Code code, std::optional<BattleId> next) {
   if (std::exchange(run_, Run::none) == Run::none) return;
   next_index_.reset();
   accepted_.reset();
+  busy_for_ = 0;
   for (const Tap& tap : std::exchange(taps_, {})) tell(&ViewerListener::on_switched, now, tap, Code::ended);
   tell(&ViewerListener::on_run_ended, now, code, next);
 }
@@ -81,23 +84,30 @@ bool Viewer::vote(Time now, const BattleId& battle, const VoteId& id, HostNumber
 
 bool Viewer::resend(Time now, const Cast& cast) {
   if (!patience()) expect_answer(now);
-  const OpenVotes::Entry* entry = votes_.add(cast, now + vote_timeout_);
+  OpenVotes::Entry* entry = votes_.add(cast, now);
   if (entry == nullptr) return false;
-  send_vote(*entry);
+  if (busy_for_ == 0) send_votes(now, {entry, 1});
   start(now);
   return true;
 }
 
-void Viewer::send_vote(const OpenVotes::Entry& entry) {
-  send(protocol::CastVote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host});
+// Several share a message, and so a packet.
+void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
+  protocol::CastVotes message;
+  for (OpenVotes::Entry& entry : entries) {
+    entry.send_at = now + vote_timeout_;
+    entry.sent = true;
+    const protocol::CastVote vote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host};
+    if (entries.size() == 1) return send(vote);
+    message.votes.push_back(vote);
+    if (message.votes.size() == protocol::CastVotes::kMost) send(std::exchange(message, {}));
+  }
+  if (!message.votes.empty()) send(message);
 }
 
 void Viewer::opened(Time now) {
   if (run_ != Run::none) ask_to_join(now);
-  for (OpenVotes::Entry& entry : votes_.entries()) {
-    entry.resend_at = now + vote_timeout_;
-    send_vote(entry);
-  }
+  send_votes(now, votes_.entries());
   if (taps_.empty()) return;
   const Tap newest = taps_.back();
   const bool in_time = now - newest.at < kTapExpiry;
@@ -110,6 +120,7 @@ void Viewer::opened(Time now) {
 
 void Viewer::lost(Time now, const Error& error) {
   accepted_.reset();
+  busy_for_ = 0;
   tell(&ViewerListener::on_connection_lost, now, error);
 }
 
@@ -122,9 +133,14 @@ void Viewer::counted(Time now, size_t bytes) { tell(&ViewerListener::on_bytes, n
 
 void Viewer::received(Time now, uint8_t type, std::string_view message) {
   const std::string_view fields = message.substr(1);
+  if (busy_for_ > 0 && (type == Segment::kType || type == protocol::Hold::kType)) send_due_votes(now);
   switch (type) {
     case Segment::kType:
+      if (busy_for_ > 0) --busy_for_;
       return handle_segment(now, message);
+    case protocol::Busy::kType:
+      if (run_ != Run::none) busy_for_ = 2;
+      return;
     case protocol::Joined::kType:
       return handle(now, wire::decode<protocol::Joined>(fields));
     case protocol::JoinRefused::kType:
@@ -203,7 +219,7 @@ void Viewer::handle(Time now, const protocol::VoteAnswers& answers) {
 }
 
 std::optional<Duration> Viewer::patience() const {
-  if (run_ != Run::none) return segment_ + kSilenceMargin;
+  if (run_ != Run::none) return std::max(segment_ + kSilenceMargin, busy_for_ > 0 ? kBusyPatience : 0us);
   return votes_.size() > 0 ? std::optional(kVotePatience) : std::nullopt;
 }
 
@@ -215,7 +231,7 @@ bool Viewer::ends_silence(uint8_t type) const {
 }
 
 Time Viewer::next_deadline() const {
-  Time next = votes_.next_resend();
+  Time next = busy_for_ == 0 ? votes_.next_send() : kNever;
   if (!taps_.empty()) next = std::min(next, excused(taps_.front().at + kTapDeadline));
   if (run_ == Run::asking && connected()) next = std::min(next, excused(asked_ + kJoinDeadline));
   return next;
@@ -232,23 +248,19 @@ void Viewer::run_deadlines(Time now) {
     if (connected()) fail(now, {Code::timeout, "the edge did not answer a switch"});
     answer_tap(now, number, code);
   }
-  resend_due_votes(now);
+  if (busy_for_ == 0) send_due_votes(now);
 }
 
-void Viewer::resend_due_votes(Time now) {
-  std::vector<OpenVotes::Entry> due;
-  for (OpenVotes::Entry& entry : votes_.entries()) {
-    if (entry.resend_at > now) continue;
-    entry.resend_at = now + vote_timeout_;
-    due.push_back(entry);
+void Viewer::send_due_votes(Time now) {
+  std::vector<OpenVotes::Entry> resends;
+  std::ranges::copy_if(votes_.entries(), std::back_inserter(resends),
+                       [now](const OpenVotes::Entry& entry) { return entry.sent && entry.send_at <= now; });
+  for (const OpenVotes::Entry& entry : resends) {
+    if (listener_.take_resend(now, entry.cast)) votes_.take(entry.tag);
   }
-  for (const OpenVotes::Entry& entry : due) {
-    if (listener_.take_resend(now, entry.cast)) {
-      votes_.take(entry.tag);
-    } else {
-      send_vote(entry);
-    }
-  }
+  send_votes(now, std::ranges::partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {
+               return entry.send_at > now;
+             }));
 }
 
 }  // namespace duelcast::client

@@ -118,8 +118,8 @@ class Viewer final : public Client {
   void handle_segment(Time now, std::string_view message);
   void answer_tap(Time now, uint16_t number, Code code);
   void end_run(Time now, Code code, std::optional<BattleId> next = {});
-  void send_vote(const OpenVotes::Entry& entry);
-  void resend_due_votes(Time now);
+  void send_votes(Time now, std::span<OpenVotes::Entry> entries);
+  void send_due_votes(Time now);
   template <class... Parameters, class... Arguments>
   void tell(void (ViewerListener::*event)(Parameters...), const Arguments&... arguments);
 
@@ -140,6 +140,8 @@ class Viewer final : public Client {
   Layout layout_;
   Phase phase_ = Phase::voting;
   Run run_ = Run::none;
+  // Counts down with each segment, so that Busy lasts until one comes without it.
+  uint8_t busy_for_ = 0;
   bool announced_ = false;
 };
 

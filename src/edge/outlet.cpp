@@ -70,6 +70,7 @@ Time Outlet::take(Time now, std::string& out) {
 
 void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment) {
   pacer_.sent_segment(now, prefix.size() + segment.bytes.size());
+  if (slowed(now)) queue(protocol::Busy{});
   std::string frames;
   take(now, frames);
   frames += prefix;

@@ -60,6 +60,12 @@ struct CastVote {
 struct Leave {
   static constexpr uint8_t kType = 19;
 };
+struct CastVotes {
+  static constexpr uint8_t kType = 25;
+  // So many fit the largest message that a viewer may send.
+  static constexpr size_t kMost = 7;
+  std::vector<CastVote> votes;
+};
 
 // To a viewer.
 
@@ -74,6 +80,10 @@ struct JoinRefused {
   static constexpr uint8_t kType = 21;
   uint16_t request = 0;
   Code code = Code::ok;
+};
+// Comes with each segment while the edge wants the viewer's votes only just after a segment or a Hold.
+struct Busy {
+  static constexpr uint8_t kType = 26;
 };
 // With Code::ok, the next segment is the first in the new layout.
 struct Switched {

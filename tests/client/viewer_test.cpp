@@ -68,6 +68,58 @@ TEST_F(ViewerTest, AsksFullEdgesLessAndLessOften) {
   EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(20), testing::Lt(60)));
 }
 
+TEST_F(ViewerTest, PoolsItsVotesWhileSegmentsComeWithBusy) {
+  watch();
+  auto vote = [this, id = uint64_t{0}](size_t votes) mutable {
+    for (; votes > 0; --votes) viewer_.vote(now, kBattle, {++id, 0}, 0);
+  };
+  edge_says(Busy{});
+  edge_sends(11);
+  vote(9);
+  wait(450ms);
+  EXPECT_THAT(sent, IsEmpty());
+  edge_says(Busy{});
+  edge_sends(12);
+  EXPECT_EQ(take<CastVotes>().votes.size(), 7);
+  EXPECT_EQ(take<CastVotes>().votes.size(), 2);
+
+  vote(1);
+  edge_says(Hold{});
+  EXPECT_EQ(take<CastVote>().id, (VoteId{10, 0}));
+  vote(1);
+  edge_sends(13);
+  EXPECT_EQ(take<CastVote>().id, (VoteId{11, 0}));
+  vote(1);
+  EXPECT_EQ(take<CastVote>().id, (VoteId{12, 0}));
+  EXPECT_THAT(sent, IsEmpty());
+}
+
+TEST_F(ViewerTest, WaitsLongerForABusyEdgeAndTakesItsPooledVotesToTheNext) {
+  watch();
+  edge_says(Busy{});
+  edge_sends(11);
+  viewer_.vote(now, kBattle, {1, 0}, 0);
+  viewer_.vote(now, kBattle, {2, 0}, 0);
+  wait(1399ms);
+  EXPECT_TRUE(viewer_.connected());
+  wait(1ms);
+  EXPECT_FALSE(viewer_.connected());
+  accept(viewer_);
+  take<Join>();
+  EXPECT_EQ(take<CastVotes>().votes.size(), 2);
+}
+
+TEST_F(ViewerTest, SendsItsPooledVotesWhenTheRunEnds) {
+  watch();
+  edge_says(Busy{});
+  edge_sends(11);
+  takes_resends_ = true;
+  viewer_.vote(now, kBattle, {1, 0}, 0);
+  edge_says(RunEnded{Code::ended, {}});
+  wait(0ms);
+  EXPECT_EQ(take<CastVote>().id, (VoteId{1, 0}));
+}
+
 TEST_F(ViewerTest, ResumesOnAnotherEdgeWhenNeitherASegmentNorAHoldComes) {
   watch();
   wait(400ms);

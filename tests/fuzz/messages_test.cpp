@@ -37,8 +37,8 @@ void fuzz_each() {
 
 TEST(Fuzz, ClientMessages) {
   using namespace protocol;
-  fuzz_each<Segment, Goodbye, Join, Switch, CastVote, Joined, JoinRefused, Switched, VoteAnswers, RunEnded,
-            StartFeed, Chunk, FeedStarted, ChunkAnswer, BulkVotes, BulkAnswers>();
+  fuzz_each<Segment, Goodbye, Join, Switch, CastVote, CastVotes, Joined, JoinRefused, Switched, VoteAnswers,
+            RunEnded, StartFeed, Chunk, FeedStarted, ChunkAnswer, BulkVotes, BulkAnswers>();
 }
 
 TEST(Fuzz, LogMessages) {

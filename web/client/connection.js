@@ -101,7 +101,7 @@ export class Connection {
       const message = decode(data);
       this.owner.received(message);
       // An answer does not put off the next segment or Hold.
-      if (["voteAnswers", "switched"].includes(message.type) && this.owner.watching()) return;
+      if (["voteAnswers", "switched", "busy"].includes(message.type) && this.owner.watching()) return;
       this.#leniencyMs *= 15 / 16;
       this.expect();
     };

@@ -26,6 +26,7 @@ const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
+const VOTES_IN_MESSAGE = 7;
 
 /** @param {string} code A code or a verdict. */
 export const isTransient = (code) =>
@@ -57,7 +58,19 @@ export const encodeSwitch = (tap, { focus, size }, ageMs) => Uint8Array.of(17, .
  * @param {number} tag
  * @param {{battle: string, id: string, host: number}} vote
  */
-export const encodeVote = (tag, vote) => Uint8Array.of(18, ...u16(tag), ...id(vote.battle), ...id(vote.id), vote.host);
+const voteFields = (tag, vote) => [...u16(tag), ...id(vote.battle), ...id(vote.id), vote.host];
+
+/**
+ * As few messages as hold them, since each takes a packet.
+ * @param {[number, {battle: string, id: string, host: number}][]} votes With their tags.
+ */
+export function* encodeVotes(votes) {
+  for (let first = 0; first < votes.length; first += VOTES_IN_MESSAGE) {
+    const some = votes.slice(first, first + VOTES_IN_MESSAGE);
+    const head = some.length === 1 ? [18] : [25, some.length];
+    yield Uint8Array.of(...head, ...some.flatMap(([tag, vote]) => voteFields(tag, vote)));
+  }
+}
 
 /**
  * @param {Reader} reader
@@ -108,6 +121,8 @@ export function decode(message) {
   switch (reader.uint(1)) {
     case 1:
       return /** @type {const} */ ({ type: "segment", segment: readSegment(reader) });
+    case 2:
+      return /** @type {const} */ ({ type: "hold" });
     case 3:
       return /** @type {const} */ ({ type: "goodbye", code: code() });
     case 20:
@@ -125,6 +140,8 @@ export function decode(message) {
       return /** @type {const} */ ({ type: "voteAnswers", answers: reader.list(answer) });
     case 24:
       return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
+    case 26:
+      return /** @type {const} */ ({ type: "busy" });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

@@ -2,7 +2,7 @@
 // without a gap, and sends a vote again under the same ID until it is answered.
 import { Connection } from "./connection.js";
 import { AUTO } from "./layouts.js";
-import { encodeJoin, encodeSwitch, encodeVote, isTransient } from "./messages.js";
+import { encodeJoin, encodeSwitch, encodeVotes, isTransient } from "./messages.js";
 import { toHex } from "./wire.js";
 
 /**
@@ -20,6 +20,7 @@ import { toHex } from "./wire.js";
 
 const TAP_MS = 1800;
 const VOTE_RESEND_MS = 1000;
+const BUSY_PATIENCE_MS = 1400;
 
 /** An HTTP refusal, with a code from docs/protocol.md. */
 export class Refusal extends Error {
@@ -53,6 +54,13 @@ export class Viewer {
   #overtaken = new Map();
   /** @type {Map<number, {battle: string, id: string, host: number, resolve: (answer: VoteAnswer) => void}>} */
   #votes = new Map();
+  /**
+   * The tags of the votes that wait for a busy edge's next segment.
+   * @type {Set<number>}
+   */
+  #due = new Set();
+  /** Counts down with each segment, so that Busy lasts until one comes without it. */
+  #busyFor = 0;
   #number = 0;
   #request = 0;
   #lastSegmentAt = -Infinity;
@@ -82,7 +90,7 @@ export class Viewer {
       opened: () => this.#resume(),
       received: (message) => this.#receive(message),
       watching: () => this.#run !== undefined,
-      patienceMs: () => (this.#run ? (this.#run.media?.segmentMs ?? 1000) + 300 : this.#votes.size ? 2500 : Infinity),
+      patienceMs: () => this.#patienceMs(),
       unreachable: () => this.#checkToken(),
     });
   }
@@ -139,7 +147,8 @@ export class Viewer {
       const [tag, vote] = [this.#nextNumber(), { battle, id, host, resolve }];
       const send = () => {
         if (this.#votes.get(tag) !== vote) return;
-        this.#connection.send(encodeVote(tag, vote));
+        this.#due.add(tag);
+        if (this.#busyFor === 0) this.#sendVotes();
         setTimeout(send, VOTE_RESEND_MS);
       };
       this.#votes.set(tag, vote);
@@ -155,6 +164,16 @@ export class Viewer {
     this.#run = undefined;
     for (const { id, host, resolve } of this.#votes.values()) resolve({ id, verdict: "retry", host });
     this.#votes.clear();
+  }
+
+  #patienceMs() {
+    if (!this.#run) return this.#votes.size ? 2500 : Infinity;
+    return Math.max((this.#run.media?.segmentMs ?? 1000) + 300, this.#busyFor ? BUSY_PATIENCE_MS : 0);
+  }
+
+  #sendVotes(votes = [...this.#votes].filter(([tag]) => this.#due.has(tag))) {
+    this.#due.clear();
+    for (const message of encodeVotes(votes)) this.#connection.send(message);
   }
 
   #nextNumber() {
@@ -182,7 +201,8 @@ export class Viewer {
     this.#askToJoin();
     const tap = this.#tap;
     if (tap) this.#connection.send(encodeSwitch(tap.number, tap.layout, performance.now() - tap.at));
-    for (const [tag, vote] of this.#votes) this.#connection.send(encodeVote(tag, vote));
+    this.#busyFor = 0;
+    this.#sendVotes([...this.#votes]);
   }
 
   /** A WebSocket does not tell why it was refused, but the same token over HTTP does. */
@@ -222,6 +242,9 @@ export class Viewer {
     if (message.type === "segment") this.#lastSegmentAt = performance.now();
     const run = this.#run;
     if (!run) return;
+    if (message.type === "segment" || message.type === "hold") this.#sendVotes();
+    if (message.type === "segment" && this.#busyFor > 0) this.#busyFor--;
+    if (message.type === "busy") this.#busyFor = 2;
     if (message.type === "joined" && message.request === this.#request) {
       run.served = true;
       run.layout = { ...run.layout, focus: message.layout.focus };
@@ -261,6 +284,8 @@ export class Viewer {
   #endRun(code, next) {
     this.#answerTap("ended");
     this.#run = undefined;
+    this.#busyFor = 0;
+    this.#sendVotes();
     this.#listener.ended?.(code, next);
   }
 }
