@@ -13,6 +13,9 @@ constexpr Duration kFirstRest = 30ms;
 constexpr uint8_t kMostDoublings = 5;
 // A crowd that full edges have turned away would otherwise take half their CPU for being refused again.
 constexpr uint8_t kMostDoublingsIfFull = 8;
+// Where connecting has been quick, a silent attempt has lost a packet, which TCP sends again only after 1 s.
+// Waiting longer would put the viewer further behind for nothing.
+constexpr int kQuickAttempts = 4;
 // Leniency shrinks by one part in this many with each sign of life.
 constexpr int kForgetting = 16;
 constexpr Duration kAfterOwnPause = 150ms;
@@ -25,7 +28,7 @@ Client::Client(Transport& transport, Edges edges, uint64_t seed)
 void Client::start(Time now) {
   if (state_ != State::idle) return;
   failures_ = 0;
-  edge_ = avoided_ = edges_->front();
+  edge_ = avoided_ = left_ = edges_->front();
   connect(now);
 }
 
@@ -37,7 +40,8 @@ void Client::stop() {
 void Client::connect(Time now) {
   state_ = State::connecting;
   heard_ = now;
-  deadline_ = now + kConnectDeadline * std::max<int>(failures_, 1);
+  const int quick = served_ && handshake_ < kConnectDeadline / 2 ? kQuickAttempts : 1;
+  deadline_ = now + kConnectDeadline * std::max(failures_ - quick + 1, 1);
   transport_.connect(edge_);
 }
 
@@ -56,6 +60,7 @@ void Client::fail(Time now, const Error& error) {
     stopped(now, error);
     return;
   }
+  if (failures_ == 0) left_ = edge_;
   choose_another_edge();
   state_ = State::resting;
   deadline_ = now + Duration(random() % (kFirstRest.count() << failures_));
@@ -65,12 +70,14 @@ void Client::fail(Time now, const Error& error) {
   if (was_open) lost(now, error);
 }
 
-// At random, but not one of the last two that failed, as far as the list allows.
+// At random, but not one of the last two that failed, nor at first the one it left, as far as the list
+// allows.
 void Client::choose_another_edge() {
   const EdgeNumber failed = edge_;
   const std::vector<EdgeNumber>& edges = *edges_;
   const auto usable = [&](EdgeNumber edge) {
-    return edge != failed && (edge != avoided_ || edges.size() < 3);
+    return edge != failed && (edge != avoided_ || edges.size() < 3) &&
+           (edge != left_ || edges.size() < 5 || failures_ >= kQuickAttempts);
   };
   const auto choices = static_cast<uint64_t>(std::ranges::count_if(edges, usable));
   edge_ = edges.front();

@@ -127,6 +127,8 @@ class Client {
   EdgeNumber edge_ = 0;
   // The edge that failed before the last one.
   EdgeNumber avoided_ = 0;
+  // The first that failed since one served.
+  EdgeNumber left_ = 0;
   State state_ = State::idle;
   uint8_t failures_ = 0;
   bool stalled_ = false;

@@ -68,6 +68,21 @@ TEST_F(ViewerTest, AsksFullEdgesLessAndLessOften) {
   EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(20), testing::Lt(60)));
 }
 
+TEST_F(ViewerTest, TriesFourOtherEdgesQuicklyBeforeItWaitsLonger) {
+  viewer_.set_edges(std::make_shared<const std::vector<client::EdgeNumber>>(
+      std::vector<client::EdgeNumber>{7, 8, 9, 10, 11}));
+  watch();
+  viewer_.on_closed(now);
+  for (const Duration patience : {400ms, 400ms, 400ms, 400ms, 800ms, 800ms}) {
+    while (!in_use) wait(1ms);
+    EXPECT_TRUE(attempts.back() != 7 || patience > 400ms);
+    EXPECT_NEAR((viewer_.next_wake() - now) / 1ms, patience / 1ms, 1);
+    wait(viewer_.next_wake() - now);
+  }
+  wait(120s);
+  EXPECT_GT(std::ranges::count(attempts, 7), 1) << "it may be the only one that returns";
+}
+
 TEST_F(ViewerTest, PoolsItsVotesWhileSegmentsComeWithBusy) {
   watch();
   auto vote = [this, id = uint64_t{0}](size_t votes) mutable {
