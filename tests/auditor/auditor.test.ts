@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { changeChecks } from "./checks/changes.ts";
+import { jamChecks } from "./checks/jams.ts";
 import { DOCTORED, putBehind } from "./doctored.ts";
 import { History } from "./history.ts";
 import { CHECKS, judge, report } from "./judge.ts";
@@ -37,7 +38,14 @@ test("an H.264 battle keeps every promise through mixer crashes", () =>
 test("a fleet keeps every promise while it is changed and restarted", () =>
   audit("changes", "--seed 4 --seconds 16 --viewers 12 --battles 2 --faults changes"));
 
-const runFor = (promise: string) => (promise in changeChecks ? "changes" : promise === "video" ? "video" : "three");
+test("an edge that lost packets jam keeps every promise, and recovers", () =>
+  audit("jam", "--seed 5 --seconds 22 --viewers 36 --battles 1 --edges 2 --segment-ms 250 --faults jam"));
+
+function runFor(promise: string) {
+  if (promise in changeChecks) return "changes";
+  if (promise in jamChecks) return "jam";
+  return promise === "video" ? "video" : "three";
+}
 
 for (const promise of Object.keys(CHECKS)) {
   test(`the ${promise} check fails on a doctored record`, async () => {

@@ -222,6 +222,19 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "a node that the signal kills": set("stopped", { cause: "SIGTERM" }),
     "an edge that exits with no Goodbye": each("lost", (lost) => Object.assign(lost, { cause: "closed" })),
   },
+  busy: {
+    "an edge that never says so": each("busy", (busy, record) => drop(record, busy)),
+    "two for one segment": (record) => repeat(record, record.all("busy")[0]),
+  },
+  busy_ends: {
+    "a jam that never ends": (record) =>
+      record
+        .all("segment")
+        .map((segment) => record.entries.splice(record.entries.indexOf(segment), 0, { ...segment, kind: "busy" })),
+  },
+  busy_answers: {
+    "answers that are held 1 s longer": each("verdict", (answer) => Object.assign(answer, { at: answer.at + 1000 })),
+  },
   video: {
     "a fragment that is cut short": (record) =>
       Object.assign(record.all("content")[0], { fragment: record.all("content")[0].fragment.slice(0, 400) }),

@@ -23,6 +23,7 @@ export type Check = { run(history: History, expect: Expect): void; applies?(plan
 
 export const synthetic = (plan: Plan) => plan.codec === "synthetic";
 export const changesFleet = (plan: Plan) => plan.faults === "changes";
+export const jamsEdge = (plan: Plan) => plan.faults === "jam";
 export const ownFleet = (plan: Plan) => !plan.fleet;
 
 export class History {

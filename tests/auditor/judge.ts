@@ -2,6 +2,7 @@ import { barChecks } from "./checks/bar.ts";
 import { battleChecks } from "./checks/battles.ts";
 import { bitrateChecks } from "./checks/bitrate.ts";
 import { changeChecks } from "./checks/changes.ts";
+import { jamChecks } from "./checks/jams.ts";
 import { pictureChecks } from "./checks/pictures.ts";
 import { runChecks } from "./checks/runs.ts";
 import { switchChecks } from "./checks/switches.ts";
@@ -20,6 +21,7 @@ export const CHECKS: Record<string, Check> = {
   ...bitrateChecks,
   ...battleChecks,
   ...changeChecks,
+  ...jamChecks,
 };
 
 const EXAMPLES = 3;
@@ -71,6 +73,7 @@ export function summarise(entries: Entry[]) {
     `Outages: ${counts(history.all("outage").map(({ of }) => of)) || "none"}`,
     `Changes: ${counts([...history.all("edit").map(({ action }) => action), ...history.all("stopped").map(() => "SIGTERM")]) || "none"}`,
     `Switches: ${counts([...history.all("switched").map(({ code }) => code), ...history.all("gaveUp").map(() => "given up")])}`,
+    `Busy: before ${history.all("busy").length} of ${history.all("segment").length} segments`,
     `The auditor itself stalled for ${(history.stalledMs(from, to) / 1000).toFixed(1)} s of ${((to - from) / 1000).toFixed(1)} s`,
   ].join("\n");
 }

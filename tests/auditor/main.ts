@@ -18,7 +18,7 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --cell-size 3|5
   --segment-ms 500|250|1000
   --codec synthetic|h264
-  --faults all|minority|mixer|changes|none
+  --faults all|minority|mixer|jam|changes|none
   --fleet FILE     Audit this running fleet, with no faults
   --out FOLDER     A new folder for the record and the nodes' logs. Without it, only a failed run's are kept
   --check RECORD   Only judge this record`;
@@ -98,7 +98,9 @@ async function main() {
     cellSize: Number(oneOf("cell-size", "3", "5")),
     segmentMs: Number(oneOf("segment-ms", "500", "250", "1000")),
     codec: oneOf("codec", "synthetic", "h264"),
-    faults: options.fleet ? oneOf("faults", "none") : oneOf("faults", "all", "minority", "mixer", "changes", "none"),
+    faults: options.fleet
+      ? oneOf("faults", "none")
+      : oneOf("faults", "all", "minority", "mixer", "jam", "changes", "none"),
     fleet: options.fleet,
   };
   if (!plan.fleet && !isPrivate()) return rerunInPrivate();

@@ -17,7 +17,7 @@ export type Plan = Size & {
   cellSize: number;
   segmentMs: number;
   codec: "synthetic" | "h264";
-  faults: "all" | "minority" | "mixer" | "changes" | "none";
+  faults: "all" | "minority" | "mixer" | "jam" | "changes" | "none";
   /** The fleet file of a running fleet, which the auditor does not control. */
   fleet?: string;
 };
@@ -83,6 +83,8 @@ type Fields = {
   probe: { what: string; expected: string; got: string };
   webhook: { body: string; timestamp: string; signature: string; expectedSignature: string; accepted: boolean };
   vote: Ballot & { via: string };
+  /** A viewer put these ballots in one message. `pooled` is for a Votes message. */
+  sent: OnLink & { ballots: number[]; pooled: boolean };
   verdict: { ballot: number; verdict: string; host: number };
   content: Segment & { battle: string; hash: string; bytes: number };
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
@@ -94,6 +96,7 @@ type Fields = {
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
   joinAnswer: OnLink & { request: number; code: string; layout?: Layout };
   segment: OnLink & { hash: string };
+  busy: OnLink;
   runEnded: OnLink & { battle: string; code: string; next: string | null };
   tap: { client: string; tap: number; layout: Layout };
   switch: OnLink & { tap: number; layout: Layout };

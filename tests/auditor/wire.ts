@@ -15,6 +15,8 @@ export const Type = {
   switched: 22,
   voteAnswers: 23,
   runEnded: 24,
+  votes: 25,
+  busy: 26,
   startFeed: 32,
   chunk: 33,
   feedStarted: 34,

@@ -1,5 +1,6 @@
 import { type Check, type Content, groupBy, type History } from "../history.ts";
 import { Flag, Phase } from "../wire.ts";
+import { lossySegments } from "./jams.ts";
 import { deliveries } from "./runs.ts";
 import { isSaved, votesOf, worth } from "./votes.ts";
 
@@ -69,13 +70,15 @@ export const barChecks: Record<string, Check> = {
   bar_fresh: {
     run(history, expect) {
       const saved = savedPoints(history);
+      const lossy = lossySegments(history);
       for (const {
         entry: { at, client },
         content: { battle, cut },
         runStart,
       } of deliveries(history)) {
         // The auditor's stalls are the viewer's own link.
-        const excusedMs = history.inOutage(runStart, at) ? Infinity : history.stalledMs(runStart, at);
+        const lostPackets = lossy.get(client)?.some((segment) => segment.at > runStart && segment.at <= at);
+        const excusedMs = lostPackets || history.inOutage(runStart, at) ? Infinity : history.stalledMs(runStart, at);
         const from = Math.max(Math.min(cut.cutMs, at), at - excusedMs);
         const due = cut.counts.map((_, host) => saved(battle, host, from - FRESH_MS));
         expect(

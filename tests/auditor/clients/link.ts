@@ -8,10 +8,14 @@ export type Listener = { open(): void; message(type: number, reader: Reader): vo
 /** A timer that first lets the sockets be read, so that the auditor's own stall never looks like silence. */
 export const afterReading = (ms: number, act: () => void) => setTimeout(() => setImmediate(act), ms);
 
+const BUSY_SILENCE_MS = 1400;
+
 /** One WebSocket connection. It records its start, its end and the size of each message. */
 export class Link {
   names;
   open = false;
+  /** Its viewer is heeding a Busy. */
+  busy = false;
   #socket;
   #closed = false;
   #heardAt = now();
@@ -68,7 +72,7 @@ export class Link {
   #watch() {
     clearTimeout(this.#timer);
     if (this.#closed) return;
-    const leftMs = this.#heardAt + this.#limitMs - now();
+    const leftMs = this.#heardAt + Math.max(this.#limitMs, this.busy ? BUSY_SILENCE_MS : 0) - now();
     if (leftMs <= 0) this.drop(this.#limitMs === this.session.silenceMs ? "silent" : "idle");
     else this.#timer = afterReading(leftMs, () => this.#watch());
   }

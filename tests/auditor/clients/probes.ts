@@ -172,6 +172,7 @@ export async function probeRefusals(session: Session, battle: string, spec: Spec
     ),
     watch("a Switch with no run", "not_watching", message(Type.switch).u16(1).layout({ focus: 0, size: 0 }).u16(0)),
     watch("a Vote for nobody", "unknown_host", message(Type.vote).u16(1).id(battle).id(vote.id).u8(31)),
+    watch("Votes with more than they hold", "malformed", message(Type.votes).varint(2 ** 40)),
     probeSocket(session, "a feed with a forged token", "HTTP 401", "feed", forged, message(Type.startFeed).id(battle)),
   ]);
 }

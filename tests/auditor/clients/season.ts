@@ -16,7 +16,7 @@ export async function playSeason(session: Session, season: number, { closeAt, go
   const random = session.random(`season${season}`);
   const viewers = Array.from({ length: Math.ceil(plan.viewers / plan.battles) }, (_, number) => {
     const token = session.token({ role: "viewer", room: `${room}-${number % 2}` });
-    return new Viewer(session, `viewer${season}.${number}`, token, number % 2);
+    return new Viewer(session, `viewer${season}.${number}`, token, number % 2, number % 3 > 0);
   });
   const rounds = plan.codec === "h264" ? 1 : Math.max(2, Math.round(plan.seconds / ROUND_S));
   const seconds = plan.seconds / rounds;

@@ -1,13 +1,17 @@
-import { type Ballot, now } from "../record.ts";
-import { Focus, isTransient, type Layout, message, mustRetry, type Reader, Type } from "../wire.ts";
+import { jamsEdge } from "../history.ts";
+import { now } from "../record.ts";
+import { Focus, isTransient, type Layout, message, type Reader, Type } from "../wire.ts";
 import { afterReading, Link } from "./link.ts";
 import { freshId, type Session } from "./session.ts";
+import { Voter } from "./voter.ts";
 
 export type Show = { battle: string; hosts: number; layouts: Layout[] };
 type Tap = { tap: number; layout: Layout; at: number; taken: boolean };
 
 const IDLE_MS = 3000;
 const GIVE_UP_MS = 1800;
+/** Votes at one time. The most need two Votes messages. */
+const FAST_VOTES = [0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 8];
 
 /** Follows a room from battle to battle. It switches, votes, and resumes on the next edge after any trouble. */
 export class Viewer {
@@ -26,22 +30,26 @@ export class Viewer {
   /** The battle whose segments this connection brings. */
   #running?: string;
   #tap?: Tap;
-  #ballots = new Map<number, Ballot>();
+  #voter;
+  /** A Busy has come since the last segment. */
+  #warned = false;
 
   constructor(
     readonly session: Session,
     readonly client: string,
     readonly token: string,
     readonly ownSeat: number,
+    readonly heedsBusy: boolean,
   ) {
     this.#random = session.random(client);
+    this.#voter = new Voter(session, this.#random, () => this.#link);
     this.#edge = session.nextEdge();
     this.#connect();
     this.#pulse = setInterval(() => this.#act(), this.#random.between(150, 250));
   }
 
   get done() {
-    return this.shows.length === 0 && this.#ballots.size === 0;
+    return this.shows.length === 0 && this.#voter.done;
   }
 
   watch(show: Show) {
@@ -75,11 +83,10 @@ export class Viewer {
     const [show] = this.shows;
     if (!show) return;
     if (this.#random.chance(0.1)) this.switchTo(show.battle, this.#random.pick(show.layouts));
-    if (this.#random.chance(0.3)) {
+    const votes = jamsEdge(this.session.plan) ? this.#random.pick(FAST_VOTES) : Number(this.#random.chance(0.3));
+    for (let left = votes; left > 0; left--) {
       const choice = { battle: show.battle, id: freshId(), host: this.#random.below(show.hosts), gift: 0 };
-      const tag = this.#nextSerial();
-      this.#ballots.set(tag, this.session.cast(choice, "viewer"));
-      this.#sendVote(tag);
+      this.#voter.cast(this.#nextSerial(), choice);
     }
     if (this.#random.chance(0.004) && !this.#tap) this.#link.drop("changed network");
   }
@@ -91,6 +98,7 @@ export class Viewer {
       message: (type, reader) => this.#receive(type, reader),
       lost: () => {
         this.#running = undefined;
+        this.#warned = false;
         this.#edge = this.session.edgeAfter(this.#edge);
         setTimeout(() => this.#connect(), 30);
       },
@@ -100,7 +108,7 @@ export class Viewer {
   #resume() {
     this.#join();
     if (this.#tap) this.#sendSwitch(this.#tap);
-    for (const tag of this.#ballots.keys()) this.#sendVote(tag);
+    this.#voter.sendAll();
   }
 
   #join() {
@@ -130,17 +138,14 @@ export class Viewer {
     );
   }
 
-  #sendVote(tag: number) {
-    const ballot = this.#ballots.get(tag);
-    if (ballot) this.#link.send(message(Type.vote).u16(tag).id(ballot.battle).id(ballot.id).u8(ballot.host));
-  }
-
   #receive(type: number, reader: Reader) {
     if (type === Type.segment) this.#onSegment(reader);
+    if (type === Type.hold) this.#voter.flush();
+    if (type === Type.busy) this.#onBusy();
     if (type === Type.joined) this.#onJoinAnswer(reader.u16(), "ok", reader.layout());
     if (type === Type.joinRefused) this.#onJoinAnswer(reader.u16(), reader.code());
     if (type === Type.switched) this.#onSwitched(reader.u16(), reader.code());
-    if (type === Type.voteAnswers) reader.list(() => this.#onVerdict(reader.u16(), reader.verdict(), reader.u8()));
+    if (type === Type.voteAnswers) this.#voter.onAnswers(reader);
     if (type === Type.runEnded) this.#onRunEnded(reader.code(), reader.u8() ? reader.id() : null);
   }
 
@@ -151,6 +156,19 @@ export class Viewer {
     this.#nextIndex = reader.varint() + 1;
     this.#segmentAt = now();
     if (this.#tap?.taken) this.#tap = undefined;
+    this.#release(this.#warned);
+  }
+
+  #onBusy() {
+    this.session.record.add("busy", this.#link.names);
+    this.#link.busy = this.#warned = this.heedsBusy;
+  }
+
+  /** Sends the pooled votes. */
+  #release(stillBusy: boolean) {
+    this.#voter.flush();
+    this.#link.busy = stillBusy;
+    this.#warned = false;
   }
 
   #onJoinAnswer(request: number, code: string, layout?: Layout) {
@@ -169,27 +187,13 @@ export class Viewer {
     else this.#tap = undefined;
   }
 
-  #onVerdict(tag: number, verdict: string, host: number) {
-    const ballot = this.#ballots.get(tag);
-    if (!ballot)
-      return this.session.record.add("failure", {
-        what: `${this.client}: a verdict for tag ${tag}, which is not open`,
-      });
-    if (mustRetry(verdict)) {
-      const link = this.#link;
-      setTimeout(() => link.open && this.#sendVote(tag), this.#random.between(200, 1000));
-      return;
-    }
-    this.#ballots.delete(tag);
-    this.session.record.add("verdict", { ballot: ballot.ballot, verdict, host });
-  }
-
   #onRunEnded(code: string, next: string | null) {
     this.session.record.add("runEnded", { ...this.#link.names, battle: this.shows[0]?.battle, code, next });
     this.#moveOn();
   }
 
   #moveOn() {
+    this.#release(false);
     this.shows.shift();
     this.#running = this.#layout = this.#tap = undefined;
     this.#nextIndex = null;

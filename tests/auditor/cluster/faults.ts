@@ -1,6 +1,7 @@
 // The seeded schedule. Each role fails by itself, so the faults of different roles overlap.
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Session } from "../clients/session.ts";
+import { jamsEdge } from "../history.ts";
 import { now } from "../record.ts";
 import { cellsOf } from "./fleet.ts";
 import { type Action, busiest, type Node } from "./node.ts";
@@ -10,6 +11,9 @@ const TALLY_OUTAGE_MS = 6000;
 const LAST_NODE_MS = 6000;
 /** A battle uses this many mixers, and an edge this many relays. */
 const NEAREST = 4;
+const LOSS_MS = 4000;
+/** Time for a jam to end. */
+const CALM_MS = 12_000;
 const KEEPS_DISK: Action[] = ["kill", "pause", "cut"];
 
 async function strike(session: Session, victims: Node[], action: Action, ms: number, outage?: string) {
@@ -60,7 +64,20 @@ async function troubleRole(session: Session, nodes: Node[], stopAt: number, newe
   }
 }
 
+/** The busiest edge loses some of its clients' packets, again and again, and the last time around the close. */
+async function jamEdges(session: Session, nodes: Node[], closeAt: number) {
+  const edges = nodes.filter(({ role }) => role === "edge");
+  const jamAt = async (at: number) => {
+    await sleep(Math.max(0, at - now()));
+    await strike(session, [await busiest(edges, (edge) => edge.sumOf(["viewers"]))], "loss", LOSS_MS);
+  };
+  const lastAt = closeAt - LOSS_MS + 1000;
+  for (let at = now() + 2000; at + LOSS_MS + CALM_MS < lastAt; at += LOSS_MS + CALM_MS) await jamAt(at);
+  await jamAt(lastAt);
+}
+
 export async function playFaults(session: Session, nodes: Node[], closeAt: number, newestBattle: () => string) {
+  if (jamsEdge(session.plan)) return jamEdges(session, nodes, closeAt);
   const { faults } = session.plan;
   const roles = nodes
     .map((node) => node.role)

@@ -7,9 +7,9 @@ import { binary } from "../binary.ts";
 import { PATIENCE_MS, until } from "../clients/session.ts";
 import type { NodeEntry } from "../fleet-file.ts";
 import { now, type Recorder } from "../record.ts";
-import type { Network } from "./network.ts";
+import { isLinkFault, type Network } from "./network.ts";
 
-export type Action = "kill" | "pause" | "cut" | "isolate" | "old disk" | "empty disk";
+export type Action = "kill" | "pause" | "cut" | "isolate" | "loss" | "old disk" | "empty disk";
 
 /** One `duelcast node` process, and the harm that can come to it. */
 export class Node {
@@ -83,7 +83,7 @@ export class Node {
   async harm(action: Action) {
     this.record.add("fault", { node: this.name, action });
     if (action === "pause") this.#child.kill("SIGSTOP");
-    else if (action === "cut" || action === "isolate") await this.network.cut(action, this.address);
+    else if (isLinkFault(action)) await this.network.cut(action, this.address);
     else await this.kill();
     if (action === "empty disk") await rm(this.#disk, { recursive: true });
     if (action !== "old disk") return;
@@ -94,7 +94,7 @@ export class Node {
 
   async heal(action: Action) {
     if (action === "pause") this.#child.kill("SIGCONT");
-    else if (action === "cut" || action === "isolate") await this.network.heal(action, this.address);
+    else if (isLinkFault(action)) await this.network.heal(action, this.address);
     else this.start();
     this.record.add("healed", { node: this.name });
   }
