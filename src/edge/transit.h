@@ -14,7 +14,7 @@ class Transit {
     bool arrived = true;
     // Given once for each segment, as soon as it is known.
     std::optional<bool> late;
-    // Given when a late or resent segment has arrived: when it would have been sent, had nothing held it up.
+    // Given when a late segment has arrived: when it would have been sent, had nothing held it up.
     std::optional<Time> as_if_sent;
   };
 

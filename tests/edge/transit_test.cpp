@@ -20,8 +20,9 @@ class TransitTest : public testing::Test {
     if (flight.unsent > 0) flight.waited += span;
   }
   // Gives what is seen when the next segment is due.
-  Transit::Look deliver(Duration delay) {
+  Transit::Look deliver(Duration delay, uint32_t resends = 0) {
     send_segment();
+    flight.resends += resends;
     wait(kRoundTrip + delay);
     flight.unsent = 0;
     wait(kPeriod - kRoundTrip - delay);
@@ -53,16 +54,12 @@ TEST_F(TransitTest, ADelayIsNoticedThoughNothingWasLostAndAnAnswerFollowed) {
   EXPECT_TRUE(transit.look(now, flight).arrived);
 }
 
-TEST_F(TransitTest, AResendCostsOnlyTheTimeThatItTook) {
-  send_segment();
-  ++flight.resends;
-  wait(kRoundTrip + 50ms);
-  flight.unsent = 0;
-  wait(400ms);
-  const Transit::Look look = transit.look(now, flight);
-  EXPECT_EQ(look.as_if_sent, sent + 50ms);
-  // Large segments lose a packet often, on any path.
-  EXPECT_EQ(look.late, false);
+TEST_F(TransitTest, LossesCountByTheirDelayAndNeverBecomeUsual) {
+  EXPECT_EQ(deliver(100ms, /*resends=*/1).as_if_sent, std::nullopt);
+  for (int segment = 0; segment < 10; ++segment) {
+    const Transit::Look look = deliver(250ms, /*resends=*/1);
+    EXPECT_EQ(look.as_if_sent, sent + 250ms);
+  }
 }
 
 TEST_F(TransitTest, ASegmentThatIsStuckCountsAsLateOnceAndAtOnce) {
