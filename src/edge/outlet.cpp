@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 512;
 constexpr size_t kMaxAnswers = 512;
+// Small messages wait this long for a segment, which saves a system call and a packet.
+constexpr Duration kRideAlong = 30ms;
+constexpr Duration kRideAlongInJam = 600ms;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
@@ -43,6 +46,15 @@ bool Outlet::follow_segment(Time now) {
 
 bool Outlet::congested(Time now) { return !follow_segment(now) || pacer_.segment_time(0) > now; }
 
+Time Outlet::watch_segment(Time now) {
+  if (transit_.next_look() <= now) follow_segment(now);
+  return transit_.next_look() > now ? transit_.next_look() : kNever;
+}
+
+Duration Outlet::ride_along(Time now) const {
+  return slowed(now) && messages_.empty() && !missed_segment_ ? kRideAlongInJam : kRideAlong;
+}
+
 Time Outlet::take(Time now, std::string& out) {
   while (!messages_.empty()) {
     const size_t size = 2 + static_cast<uint8_t>(messages_[1]);
@@ -70,17 +82,17 @@ Time Outlet::take(Time now, std::string& out) {
 
 void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment) {
   pacer_.sent_segment(now, prefix.size() + segment.bytes.size());
-  if (slowed(now)) queue(protocol::Busy{});
   std::string frames;
   take(now, frames);
   frames += prefix;
   socket_.send(frames, &segment);
-  transit_.sent_segment(last_beat_ = now);
+  missed_segment_ = !answers_.empty();
+  transit_.sent_segment(last_beat_ = now, segment.bytes.size());
 }
 
 void Outlet::left_late(Time when) {
   pacer_.resume(when);
-  transit_.sent_segment(when);
+  transit_.left_late(when);
 }
 
 void Outlet::hold(Time now) {

@@ -39,6 +39,12 @@ class Outlet {
   // Whether the last segment has yet to reach the viewer's machine, or did so too late for the next to go
   // now.
   bool congested(Time now);
+  // Whether it is on its way still, and late already.
+  bool stuck() const { return transit_.stuck(); }
+  // Returns when to call it again.
+  Time watch_segment(Time now);
+  // How long what is queued may wait for the next segment.
+  Duration ride_along(Time now) const;
   // Sends `prefix` and the segment, with the small messages that may go along.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment);
   // The last segment may have left as late as this.
@@ -59,6 +65,8 @@ class Outlet {
   Pacer pacer_;
   Beat beat_;
   uint8_t turn_;
+  // The pacer had no room for some answers beside the last segment, and may have none beside the next.
+  bool missed_segment_ = false;
   // Whole frames, each shorter than 126 bytes.
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;

@@ -205,6 +205,7 @@ Time Run::try_send(Time now, Index index) {
   if (!started_ && outlet_.has_messages()) return now + kSocketPoll;
 
   std::string prefix;
+  if (outlet_.slowed(now)) prefix += protocol::framed(protocol::Busy{});
   if (!started_) prefix += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
   if (wanted != nullptr && tap_) prefix += protocol::framed(protocol::Switched{tap_->number, Code::ok});
   Pacer pacer = outlet_.pacer();
@@ -219,7 +220,8 @@ Time Run::try_send(Time now, Index index) {
     // After a late segment the pacer waits for longer than this anyway. Looking more often at thousands of
     // stuck sockets would take the core that a jammed machine needs for its packets.
     const Time allowed = outlet_.pacer().segment_time(0);
-    return next_send_ = allowed > now ? allowed : now + media().segment() / 3;
+    return next_send_ =
+               allowed > now ? allowed : now + (outlet_.stuck() ? media().segment() / 3 : kSocketPoll);
   }
   send(now, index, *segment, wanted != nullptr, prefix);
   return over_ ? kNever : try_send(now, index + 1);

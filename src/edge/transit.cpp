@@ -8,31 +8,44 @@ namespace {
 
 // Within the jitter that the pacer allows for.
 constexpr Duration kPrompt = 190ms;
+constexpr Duration kTimerSlack = 20ms;
 
 }  // namespace
 
-void Transit::sent_segment(Time now) {
+void Transit::sent_segment(Time now, size_t bytes) {
+  if (bytes > bytes_ + bytes_ / 4) comparable_ = false;
   sent_ = now;
+  bytes_ = bytes;
   behind_ = 0;
   late_ = false;
+}
+
+Duration Transit::longest_delay() const { return std::ranges::min(delays_ms_) * 1ms + kPrompt; }
+
+Time Transit::next_look() const {
+  return following() && behind_ > 0 ? sent_ + least_round_trip_ + longest_delay() - kTimerSlack : kNever;
+}
+
+void Transit::remember(Duration delay) {
+  std::shift_right(delays_ms_.begin(), delays_ms_.end(), 1);
+  delays_ms_.front() = std::clamp<int64_t>(delay / 1ms, 0, UINT16_MAX);
+  if (!std::exchange(comparable_, true)) delays_ms_.fill(delays_ms_.front());
 }
 
 Transit::Look Transit::look(Time now, const Flight& flight) {
   Look look{.arrived = flight.unsent <= behind_};
   if (following()) {
     const Duration delay = std::min(flight.waited - waited_, now - sent_) - flight.least_round_trip;
-    const bool late = late_ || delay > std::ranges::min(delays_ms_) * 1ms + kPrompt;
-    if (!std::exchange(late_, late) && (late || look.arrived)) look.late = late;
+    const bool late = late_ || delay > longest_delay();
+    if (!std::exchange(late_, late) && (late || look.arrived) && comparable_) look.late = late;
     if (!look.arrived) return look;
     if (late) look.as_if_sent = sent_ + delay;
     // However many are lost in a row, the next may not be.
-    if (flight.resends == resends_) {
-      std::shift_right(delays_ms_.begin(), delays_ms_.end(), 1);
-      delays_ms_.front() = std::clamp<int64_t>(delay / 1ms, 0, UINT16_MAX);
-    }
+    if (flight.resends == resends_) remember(delay);
     sent_ = kNever;
   }
   waited_ = flight.waited;
+  least_round_trip_ = flight.least_round_trip;
   resends_ = flight.resends;
   return look;
 }

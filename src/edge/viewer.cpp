@@ -7,9 +7,6 @@ namespace {
 
 // For a connection with no run.
 constexpr Duration kIdleLimit = 120s;
-// Small messages wait this long for a segment, which saves a system call and a packet.
-constexpr Duration kRideAlong = 30ms;
-constexpr Duration kRideAlongInJam = 600ms;
 constexpr Duration kLeaveWithin = 600ms;
 
 }  // namespace
@@ -113,8 +110,9 @@ void Viewer::step() {
   Time wake = run_ ? run_->step(now) : kNever;
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
-  const Duration ride = outlet_.slowed(now) && !outlet_.has_messages() ? kRideAlongInJam : kRideAlong;
-  if (!outlet_.idle() && (!run_ || run_->next_send() > now + ride)) wake = std::min(wake, outlet_.flush(now));
+  if (!outlet_.idle() && (!run_ || run_->next_send() > now + outlet_.ride_along(now)))
+    wake = std::min(wake, outlet_.flush(now));
+  wake = std::min(wake, outlet_.watch_segment(now));
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
   if (now >= leave_at_) {

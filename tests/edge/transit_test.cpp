@@ -10,10 +10,11 @@ constexpr Duration kPeriod = 500ms;
 
 class TransitTest : public testing::Test {
  protected:
+  void SetUp() override { deliver(0ms); }
+
   void send_segment() {
     transit.look(now, flight);
-    transit.sent_segment(sent = now);
-    flight.unsent = 1000;
+    transit.sent_segment(sent = now, flight.unsent = bytes);
   }
   void wait(Duration span) {
     now += span;
@@ -33,6 +34,7 @@ class TransitTest : public testing::Test {
   Flight flight{.least_round_trip = kRoundTrip};
   Time now{1h};
   Time sent;
+  size_t bytes = 1000;
 };
 
 TEST_F(TransitTest, JitterThatThePacerAllowsForIsNotLate) {
@@ -74,6 +76,28 @@ TEST_F(TransitTest, ASegmentThatIsStuckCountsAsLateOnceAndAtOnce) {
   const Transit::Look look = transit.look(now, flight);
   EXPECT_EQ(look.late, std::nullopt);
   EXPECT_EQ(look.as_if_sent, now - kRoundTrip);
+}
+
+TEST_F(TransitTest, OnANarrowLinkOnlyTheFirstSegmentOfASizeIsMadeUpForAndNoneIsLate) {
+  transit = {};
+  for (const Duration delay : {210ms, 430ms}) {
+    bytes *= 2;
+    const Transit::Look first = deliver(delay);
+    EXPECT_EQ(first.as_if_sent, sent + delay);
+    EXPECT_EQ(first.late, std::nullopt);
+    EXPECT_EQ(deliver(delay).late, false);
+  }
+}
+
+TEST_F(TransitTest, AnswersThatKeepTheSocketWaitingDoNotMakeASegmentLate) {
+  send_segment();
+  EXPECT_EQ(transit.next_look(), kNever);
+  wait(kRoundTrip / 2);
+  transit.look(now, flight);
+  transit.sent_messages(flight.unsent = 8);
+  wait(transit.next_look() - now);
+  EXPECT_EQ(transit.look(now, flight).late, false);
+  EXPECT_EQ(transit.next_look(), kNever);
 }
 
 TEST_F(TransitTest, AStandingQueueIsMadeUpForOnlyUntilItIsUsual) {

@@ -113,6 +113,7 @@ export class Viewer {
     this.#answerTap("ended");
     this.#run = { battle, layout, served: false };
     this.#askToJoin();
+    this.#stopPooling();
     this.#connection.expect();
   }
 
@@ -174,6 +175,11 @@ export class Viewer {
   #sendVotes(votes = [...this.#votes].filter(([tag]) => this.#due.has(tag))) {
     this.#due.clear();
     for (const message of encodeVotes(votes)) this.#connection.send(message);
+  }
+
+  #stopPooling() {
+    this.#busyFor = 0;
+    this.#sendVotes();
   }
 
   #nextNumber() {
@@ -284,8 +290,7 @@ export class Viewer {
   #endRun(code, next) {
     this.#answerTap("ended");
     this.#run = undefined;
-    this.#busyFor = 0;
-    this.#sendVotes();
+    this.#stopPooling();
     this.#listener.ended?.(code, next);
   }
 }
