@@ -33,7 +33,7 @@ class Transit {
   Look look(Time now, const Flight& flight);
 
  private:
-  Duration longest_delay() const;
+  Duration longest_delay(uint32_t resends) const;
   void remember(Duration delay);
 
   Time sent_ = kNever;
@@ -46,8 +46,8 @@ class Transit {
   uint32_t behind_ = 0;
   // Of the last few segments. The least is what a standing queue or a narrow link adds to every one.
   std::array<uint16_t, 3> delays_ms_{};
-  // Whether those were of about this size.
-  bool comparable_ = false;
+  // So many of those, from the newest on, were not much smaller than this one.
+  uint8_t comparable_ = 0;
   bool late_ = false;
 };
 

@@ -89,6 +89,15 @@ TEST_F(TransitTest, OnANarrowLinkOnlyTheFirstSegmentOfASizeIsMadeUpForAndNoneIsL
   }
 }
 
+TEST_F(TransitTest, ASlowFirstSegmentExcusesNothingOnceAPacketIsLost) {
+  transit = {};
+  deliver(340ms);
+  for (const uint32_t resends : {1, 0}) {
+    const Transit::Look look = deliver(400ms, resends);
+    EXPECT_EQ(look.as_if_sent, sent + 400ms);
+  }
+}
+
 TEST_F(TransitTest, AnswersThatKeepTheSocketWaitingDoNotMakeASegmentLate) {
   send_segment();
   EXPECT_EQ(transit.next_look(), kNever);
