@@ -41,7 +41,7 @@ void Client::connect(Time now) {
   state_ = State::connecting;
   heard_ = now;
   const int quick = served_ && handshake_ < kConnectDeadline / 2 ? kQuickAttempts : 1;
-  deadline_ = now + kConnectDeadline * std::max(failures_ - quick + 1, 1);
+  deadline_ = now + kConnectDeadline * (failures_ <= quick ? 1 : failures_);
   transport_.connect(edge_);
 }
 

@@ -73,7 +73,7 @@ TEST_F(ViewerTest, TriesFourOtherEdgesQuicklyBeforeItWaitsLonger) {
       std::vector<client::EdgeNumber>{7, 8, 9, 10, 11}));
   watch();
   viewer_.on_closed(now);
-  for (const Duration patience : {400ms, 400ms, 400ms, 400ms, 800ms, 800ms}) {
+  for (const Duration patience : {400ms, 400ms, 400ms, 400ms, 2000ms, 2000ms}) {
     while (!in_use) wait(1ms);
     EXPECT_TRUE(attempts.back() != 7 || patience > 400ms);
     EXPECT_NEAR((viewer_.next_wake() - now) / 1ms, patience / 1ms, 1);

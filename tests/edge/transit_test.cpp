@@ -57,10 +57,13 @@ TEST_F(TransitTest, ADelayIsNoticedThoughNothingWasLostAndAnAnswerFollowed) {
 }
 
 TEST_F(TransitTest, LossesCountByTheirDelayAndNeverBecomeUsual) {
-  EXPECT_EQ(deliver(100ms, /*resends=*/1).as_if_sent, std::nullopt);
+  const Transit::Look prompt = deliver(100ms, /*resends=*/1);
+  EXPECT_EQ(prompt.as_if_sent, std::nullopt);
+  EXPECT_EQ(prompt.late, false);
   for (int segment = 0; segment < 10; ++segment) {
     const Transit::Look look = deliver(250ms, /*resends=*/1);
     EXPECT_EQ(look.as_if_sent, sent + 250ms);
+    EXPECT_EQ(look.late, true);
   }
 }
 
