@@ -75,10 +75,14 @@ export const jamChecks: Record<string, Check> = {
     run(history, expect) {
       const lastSent = new Map(history.all("sent").flatMap((sent) => sent.ballots.map((ballot) => [ballot, sent])));
       const jammed = new Set(history.all("busy").map(({ link }) => link));
+      // TCP's waits double, so a vote from during a loss can hold up those behind it for longer than RESEND_MS.
+      const clearedAt = new Map<unknown, number>();
       for (const { ballot, at } of history.all("verdict")) {
         const sent = lastSent.get(ballot);
-        if (!sent || !jammed.has(sent.link) || history.harmed(sent.link, sent.at - RESEND_MS, at)) continue;
-        const waitedMs = history.elapsedMs(sent.at, at);
+        if (!sent || !jammed.has(sent.link)) continue;
+        if (history.harmed(sent.link, sent.at, sent.at)) clearedAt.set(sent.link, at);
+        if (history.harmed(sent.link, sent.at - RESEND_MS, at)) continue;
+        const waitedMs = history.elapsedMs(Math.max(sent.at, clearedAt.get(sent.link) ?? 0), at);
         expect(waitedMs <= ANSWER_MS, at, { sent, waitedMs });
       }
     },
