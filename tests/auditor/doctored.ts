@@ -234,6 +234,15 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   busy_answers: {
     "answers that are held 1 s longer": each("verdict", (answer) => Object.assign(answer, { at: answer.at + 1000 })),
+    "answers that are withheld behind a vote from the end of a loss": (record) => {
+      const { at: healed, node } = some(record.all("healed")[0]);
+      const since = record.all("sent").filter(({ at, link }) => at > healed - 1000 && record.edgeOf(link) === node);
+      const links = new Set(since.filter(({ at }) => at < healed).map(({ link }) => link));
+      const held = new Set(since.filter(({ link }) => links.has(link)).flatMap(({ ballots }) => ballots));
+      for (const answer of record.all("verdict")) {
+        if (held.has(answer.ballot)) answer.at = Math.max(answer.at, healed + 8000);
+      }
+    },
   },
   video: {
     "a fragment that is cut short": (record) =>

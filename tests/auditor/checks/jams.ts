@@ -75,12 +75,18 @@ export const jamChecks: Record<string, Check> = {
     run(history, expect) {
       const lastSent = new Map(history.all("sent").flatMap((sent) => sent.ballots.map((ballot) => [ballot, sent])));
       const jammed = new Set(history.all("busy").map(({ link }) => link));
-      // TCP's waits double, so a vote from during a loss can hold up those behind it for longer than RESEND_MS.
+      const losses = spells(history);
+      // TCP's waits double, so a vote from a loss can hold up those behind it for as long again as it has waited.
       const clearedAt = new Map<unknown, number>();
       for (const { ballot, at } of history.all("verdict")) {
         const sent = lastSent.get(ballot);
         if (!sent || !jammed.has(sent.link)) continue;
-        if (history.harmed(sent.link, sent.at, sent.at)) clearedAt.set(sent.link, at);
+        const edge = history.edgeOf(sent.link);
+        const loss = losses.find(({ node, from, to }) => node === edge && from <= sent.at && sent.at <= to);
+        if (loss) {
+          const cleared = Math.min(at, 2 * loss.to - sent.at);
+          clearedAt.set(sent.link, Math.max(cleared, clearedAt.get(sent.link) ?? 0));
+        }
         if (history.harmed(sent.link, sent.at - RESEND_MS, at)) continue;
         const waitedMs = history.elapsedMs(Math.max(sent.at, clearedAt.get(sent.link) ?? 0), at);
         expect(waitedMs <= ANSWER_MS, at, { sent, waitedMs });
