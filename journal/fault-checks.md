@@ -47,6 +47,21 @@ that lasted, and its viewers and hosts stayed, with healthy edges beside it. Lea
 audience reconnect in every stage outage. So when any link fails, an edge probes three nodes of each other role, and sends its
 clients away only if none answers.
 
+## Wide fleets, and fleets that change
+
+The auditor's cluster was too small for the ring to matter, and was never edited. A model that had written none of the code widened it.
+
+| Fault | Fix |
+|---|---|
+| With 15 of 16 mixers cut off, pictures stopped for the whole 6 s. A stream tried silent mixers in turn, and knew only 14 | Once both of a battle's mixers are down, it pings the nearest 48 together |
+| After a tally cell was removed, a late retry was told to retry for ever | It is answered `expired` |
+
+A first fix pinged a stream's own choices, and all mixers after eight had failed. With 40 mixers that left waits of 2.0 to 2.7 s, where the test
+allows 2.
+
+The check of answers in a jam once blamed the edge for a vote that, by its timing, TCP had held for 6.8 s. Its first replacement let an edge
+withhold answers, which a review showed with a doctored record. The second finds as much as the original in that record and in one with a real fault.
+
 ## A viewer that loses edge after edge
 
 Each silent edge puts a viewer 0.3 to 1.3 s further behind, so enough of them in a row break `bar_fresh` on a healthy link.

@@ -65,6 +65,8 @@ the fleet, where each of their packets travelled alone, so fallbacks now stay am
 The small runs cut off at 23 s, and the last at 24.5 s, across the close. A model-made review found that stricter about the close, but noted
 that no fault now starts just after viewers change battle, and that the unscaled failure stands.
 
+`jams.md` reproduces this failure on one machine, and has what was done about it.
+
 ## A lossy network
 
 The first run with 80 ms and 1% loss broke `bitrate` 7 times in 9.8 million, and viewers reconnected 35,221 times. After the

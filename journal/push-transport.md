@@ -77,6 +77,8 @@ The `TCP_INFO` call stays, and is most of what is left above the bare loop. It i
 late, after which the next one must wait to keep the bitrate promise. `SIOCOUTQ` is cheaper, but does not show a loss that has been
 repaired. The bare loop also sends to all its sockets in one burst, where the edge spreads its sends over the period.
 
+`jams.md` changes what the edge reads from that call.
+
 ## Overload
 
 With twice the viewers that two edges hold, the running viewers kept their picture from the first run, but a newcomer waited up to

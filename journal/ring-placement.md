@@ -68,7 +68,10 @@ upstream at all answers. An edge that is short of CPU now sheds viewers, if the 
 form of both rules: pings to three dead relays kept an edge deaf, and a lone edge shed viewers to nowhere. A second review found that
 pings which were answered at once also counted as a deaf spell, and that an edge shed to others at their viewer limit.
 
-None of these three fixes has run at that size. Shedding is shown only in simulation: 5 or 10 busy loops beside an edge did not make
+On real processes, with 126 edges on one machine, the peak at 0.0125 and `edge_viewers` at a tenth, the finale added 4.5 times the mean
+of packets to the busiest edge at `d6a65b8`, and 1.9 times at `afecfe2`. Both runs passed.
+
+None of these three fixes has run on that many machines. Shedding is shown only in simulation: 5 or 10 busy loops beside an edge did not make
 the old code fail, so those four runs passed alike. In one of them an edge shed 738 viewers, and no promise broke.
 
 ## Wrong guesses
