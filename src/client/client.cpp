@@ -15,7 +15,7 @@ constexpr uint8_t kMostDoublings = 5;
 constexpr uint8_t kMostDoublingsIfFull = 8;
 // Where connecting has been quick, a silent attempt has lost a packet, which TCP sends again only after 1 s.
 // Waiting longer would put the viewer further behind for nothing.
-constexpr int kQuickAttempts = 4;
+constexpr uint8_t kQuickAttempts = 4;
 // Leniency shrinks by one part in this many with each sign of life.
 constexpr int kForgetting = 16;
 constexpr Duration kAfterOwnPause = 150ms;
@@ -40,7 +40,7 @@ void Client::stop() {
 void Client::connect(Time now) {
   state_ = State::connecting;
   heard_ = now;
-  const int quick = served_ && handshake_ < kConnectDeadline / 2 ? kQuickAttempts : 1;
+  const uint8_t quick = served_ && handshake_ < kConnectDeadline / 2 ? kQuickAttempts : 1;
   deadline_ = now + kConnectDeadline * (failures_ <= quick ? 1 : failures_);
   transport_.connect(edge_);
 }
