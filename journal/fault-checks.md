@@ -60,7 +60,8 @@ A first fix pinged a stream's own choices, and all mixers after eight had failed
 allows 2.
 
 The check of answers in a jam once blamed the edge for a vote that, by its timing, TCP had held for 6.8 s. Its first replacement let an edge
-withhold answers, which a review showed with a doctored record. The second finds as much as the original in that record and in one with a real fault.
+withhold answers, which a review showed with a doctored record. A second review beat the next
+with answers that overtook a withheld one, so the excuse now ends with the first such answer.
 
 ## A viewer that loses edge after edge
 

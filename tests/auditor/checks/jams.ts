@@ -78,13 +78,16 @@ export const jamChecks: Record<string, Check> = {
       const losses = spells(history);
       // TCP's waits double, so a vote from a loss can hold up those behind it for as long again as it has waited.
       const clearedAt = new Map<unknown, number>();
-      for (const { ballot, at } of history.all("verdict")) {
-        const sent = lastSent.get(ballot);
+      const answers = history.all("verdict").map(({ ballot, at }) => ({ at, sent: lastSent.get(ballot) }));
+      const answersOn = groupBy(answers, ({ sent }) => sent?.link);
+      for (const { sent, at } of answers) {
         if (!sent || !jammed.has(sent.link)) continue;
         const edge = history.edgeOf(sent.link);
         const loss = losses.find(({ node, from, to }) => node === edge && from <= sent.at && sent.at <= to);
         if (loss) {
-          const cleared = Math.min(at, 2 * loss.to - sent.at);
+          // It had reached the edge by the time that it, or any vote behind it, was answered.
+          const first = answersOn.get(sent.link)?.find((other) => other.sent && other.sent.at >= sent.at);
+          const cleared = Math.min(first?.at ?? at, 2 * loss.to - sent.at);
           clearedAt.set(sent.link, Math.max(cleared, clearedAt.get(sent.link) ?? 0));
         }
         if (history.harmed(sent.link, sent.at - RESEND_MS, at)) continue;
