@@ -3,7 +3,7 @@
 ## The problem
 
 Every failed run on hundreds of machines had full edge machines in the finale, and the same signs: late bars, two segments 0.17 s apart,
-and edges that fell silent while their viewers reconnected in tens of thousands. Each try at that size cost 50 core-hours or more, so we
+and edges that fell silent while their viewers reconnected in tens of thousands. Each try at that size takes hundreds of machines, so we
 needed the failure on one machine.
 
 | Stand-in for a small machine | Outcome |
@@ -56,7 +56,7 @@ it. The edge now reads how long the socket has had bytes outstanding.
 | What counts as a viewer's usual delay | Breaks of `bitrate` in jams | Healthy narrow links |
 |---|---|---|
 | Nothing: the old rule | 1 to 201 a run | Stalled 6 to 14 s in 40 s |
-| The mean of the last and the usual | 6 in one run, whose generator was late, and none in nine | Not measured |
+| The mean of the last and the usual | 6 in one run, whose generator was late, and none in the others | Not measured |
 | The least of the last three, starting from none | None | Stalled 0.35 s at each join, and started a jam |
 | The same, starting from the first segment's | 10 to 56 a run | No stall |
 | The first segment's counts only until a packet is lost (chosen) | None | No stall |
