@@ -24,6 +24,8 @@ struct Stored {
   NodeId mixer = NodeId::none;
   bool last = false;
   Time arrived;
+  // When its cut was committed, on this node's clock.
+  Time cut_at;
 };
 
 // While a reader is open, its rendition is mixed.

@@ -26,6 +26,8 @@ struct CutHeader {
   // The battle's last index.
   static constexpr uint8_t kLast = 2;
   static constexpr uint8_t kLost = 4;
+  // The battle cannot take votes, so its countdown stands still.
+  static constexpr uint8_t kClockStopped = 8;
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   bool operator==(const CutHeader&) const = default;
 };

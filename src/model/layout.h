@@ -15,7 +15,10 @@ using Size = uint8_t;
 
 inline constexpr Focus kGridFocus = 0;
 inline constexpr Focus kLeaderFocus = 37;
+// The focuses that viewers pick from.
 inline constexpr size_t kFocuses = 38;
+// The vote bar and the names with no host's video, in few bytes. An edge sends it in place of a late picture.
+inline constexpr Focus kBridgeFocus = 38;
 inline constexpr size_t kRungs = 4;
 inline constexpr size_t kSizes = 8;
 
@@ -31,6 +34,7 @@ struct Layout {
   size_t rung() const { return size % kRungs; }
   bool landscape() const { return size >= kRungs; }
   bool valid() const { return focus < kFocuses && size < kSizes; }
+  bool is_bridge() const { return focus == kBridgeFocus; }
   uint16_t number() const { return focus * kSizes + size; }
 
   auto operator<=>(const Layout&) const = default;

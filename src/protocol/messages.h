@@ -23,6 +23,18 @@ struct Goodbye {
   static constexpr uint8_t kType = 3;
   Code code = Code::ok;
   std::string message;
+  // Where to go on after a transient code, the best first.
+  std::vector<std::string> edges;
+};
+// Holds for the connection until the next one.
+struct Terms {
+  static constexpr uint8_t kType = 4;
+  // How long the client bears a silence before it leaves.
+  uint16_t silence_ms = 0;
+  // A vote waits this long at most for a segment or a Hold, and then goes with all others that wait.
+  uint16_t vote_gap_ms = 0;
+
+  bool operator==(const Terms&) const = default;
 };
 
 // From a viewer.

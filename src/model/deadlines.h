@@ -1,0 +1,43 @@
+// Every deadline that the timed promises rest on, with the sums that show that the parts fit.
+#pragma once
+
+#include "base/time.h"
+
+namespace duelcast::deadline {
+
+// The promises.
+inline constexpr Duration kSwitch = 2s;
+inline constexpr Duration kFreshBar = 3s;
+// A run survives an interruption of this length.
+inline constexpr Duration kInterruption = 60s;
+
+// What the sums allow for.
+inline constexpr Duration kPlayerBuffer = 300ms;
+inline constexpr Duration kLongestSegment = 1s;
+// A message's way over a phone's link, with one packet sent again.
+inline constexpr Duration kTransit = 300ms;
+
+// A client refuses a tap itself after this. An edge does so earlier, by a further round trip.
+inline constexpr Duration kTapAtClient = 1900ms;
+inline constexpr Duration kTapAtEdge = kTapAtClient - kTransit;
+static_assert(kTapAtClient < kSwitch && kTapAtEdge > kLongestSegment + kPlayerBuffer);
+
+// The most that an edge asks a client to bear, apart from a round trip, and what a client bears until told.
+inline constexpr Duration kLongestSilence = 1300ms;
+static_assert(kLongestSilence >= kLongestSegment + kTransit && kLongestSilence + kTransit < kTapAtClient);
+
+// An index whose cut is older is sent as a bridge. A cut has every vote that was acknowledged before it.
+inline constexpr Duration kOldestPicture = 1500ms;
+static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
+
+// Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
+inline constexpr Duration kCutsKept = 2 * kInterruption;
+
+// Voting closes this long after the countdown shows zero: a viewer's lag and buffer, a silent edge and a retry.
+inline constexpr Duration kGrace = 5s;
+inline constexpr Duration kVoteRetry = 1s;
+static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
+// The clock of a battle that cannot take votes stops for at most this long in all.
+inline constexpr Duration kLongestStop = 60s;
+
+}  // namespace duelcast::deadline
