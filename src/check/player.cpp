@@ -1,13 +1,14 @@
 #include "check/player.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace duelcast::check {
 
 Player::Showing Player::play(Time arrival, Duration length) {
   Showing showing{ends_, Duration::zero()};
-  if (ends_ == kNever || arrival > ends_) {
-    showing.at = arrival + kBuffer;
+  if (std::exchange(bridged_, false) || ends_ == kNever || arrival > ends_) {
+    showing.at = std::max(arrival + kBuffer, ends_ == kNever ? arrival : ends_);
     showing.stall = stall_at(showing.at);
   }
   // It runs 5% fast, but only until segments wait no longer than they should.

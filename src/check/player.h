@@ -16,11 +16,14 @@ class Player {
   };
 
   Showing play(Time arrival, Duration length);
+  // A bridge is not shown, so the next real segment ends a stall.
+  void pass_over() { bridged_ = true; }
   // How long the picture has stood still, if nothing more has come by `now`.
   Duration stall_at(Time now) const { return now > ends_ ? now - ends_ : Duration::zero(); }
 
  private:
   Time ends_ = kNever;
+  bool bridged_ = false;
 };
 
 }  // namespace duelcast::check

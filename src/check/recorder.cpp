@@ -136,11 +136,13 @@ void Recorder::verify(const BattleId& id, const Media& media, std::string_view s
   wire::Reader reader(segment.substr(1));
   const auto layout = reader.get<Layout>();
   const auto header = reader.get<CutHeader>();
-  if (!layout.valid()) throw Refusal(Code::malformed, "its layout does not exist");
+  if (layout.focus > kBridgeFocus || layout.size >= kSizes)
+    throw Refusal(Code::malformed, "its layout does not exist");
   if (header != index.header) {
     record_.scores.violate(Promise::identical, describe(id, header.index) + " has two different headers");
   }
   if (media.codec != CodecKind::synthetic) return;
+  if (layout.is_bridge()) return verify_bridge(layout, header, reader.rest());
   const Pictures pictures(media, layout, header, reader.rest());
   if (pictures.digest() == index.pictures) return;
   pictures.verify(media, mix64(key_, id.nonce));

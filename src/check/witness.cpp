@@ -76,6 +76,12 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
   const bool held_back = stalled_since(since) || recorder_.in_outage(since, now, /*of_picture=*/true);
   behind_ = behind_ || held_back;
   const IndexRecord* index = recorder_.receive(now, battle_, *battle_record_, *media_, segment, behind_);
+  if (segment.layout.is_bridge()) {
+    player_.pass_over();
+    check_order(segment);
+    last_segment_ = now;
+    return meter();
+  }
   const Player::Showing showing = player_.play(now, media_->segment());
   if (index != nullptr) {
     lag_ = std::chrono::milliseconds(static_cast<int64_t>(recorder_.wall(now) - index->header.cut_ms));
@@ -94,7 +100,9 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
 
 void Witness::check_order(const client::Arrival& segment) {
   const bool next = !last_index_ || (segment.index == *last_index_ + 1 && !saw_last_);
-  recorder_.record().scores.expect(Promise::gapless, next && satisfies(segment.layout, layout_), [&] {
+  const bool bridge = segment.layout.is_bridge() && last_index_;
+  const Layout shown{bridge ? layout_.focus : segment.layout.focus, segment.layout.size};
+  recorder_.record().scores.expect(Promise::gapless, next && satisfies(shown, layout_), [&] {
     const std::string name = describe(battle_, segment.index);
     if (!next) return fmt::format("{} came after segment {}", name, *last_index_);
     return fmt::format("{} has focus {} and size {}, not {} and {}", name, segment.layout.focus,

@@ -56,6 +56,15 @@ TEST_F(Show, HeldAndMissingPicturesPassButAreNotTimed) {
   EXPECT_EQ(findings().timings.camera_to_screen.count(), 0);
 }
 
+TEST_F(Show, ThePlayerPassesOverBridges) {
+  play(1);
+  now_ += 2s;
+  for (int i = 0; i < 3; ++i) deliver(witness_, bridge(cut(next_++)));
+  play(1, kGrid, 0ms);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(findings().timings.stalled_us, 1'500'000);
+}
+
 TEST_F(Show, AnAnswerAfterTwoSecondsFails) {
   play(1);
   const client::Tap late = tap(kBig);

@@ -8,6 +8,8 @@
 #include "check/packing.h"
 #include "check/witness.h"
 #include "media/codec.h"
+#include "media/synthetic/frames.h"
+#include "media/tracks.h"
 #include "protocol/frame.h"
 
 namespace duelcast::test {
@@ -37,6 +39,14 @@ class Show : public testing::Test {
   static std::string mix(const Cut& cut, Layout layout = kGrid) {
     const auto scene = find_codec(kThin)->open(std::make_shared<Cut>(cut));
     return std::string(make_segment(*scene, cut, layout).view());
+  }
+
+  static std::string bridge(const Cut& cut, Size size = kGrid.size) {
+    synthetic::MixedFrame frame = synthetic::empty_frame({kGridFocus, size}, cut.header);
+    frame.layout.focus = kBridgeFocus;
+    std::string track = wire::encode(uint64_t{1});
+    synthetic::append_mixed_frame(track, frame, 0, [](std::span<char>) {});
+    return wire::encode(Segment::kType, frame.layout, cut.header) + std::string(video_chunk(track).view());
   }
 
   void deliver(check::Witness& witness, std::string_view bytes) const {
