@@ -6,6 +6,7 @@
 #include <boost/json/parser.hpp>
 
 #include "front/json_reader.h"
+#include "model/deadlines.h"
 
 namespace duelcast {
 namespace {
@@ -189,6 +190,7 @@ json::object battle_to_json(const Battle& battle, bool running_points) {
       battle, battle.outcome == Outcome::exact || (battle.outcome == Outcome::pending && running_points));
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
+  out["grace_s"] = from_thousandths(deadline::kGrace / 1ms);
   return out;
 }
 

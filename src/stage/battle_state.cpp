@@ -1,14 +1,9 @@
 #include "stage/battle_state.h"
 
+#include "model/deadlines.h"
 #include "stage/rules.h"
 
 namespace duelcast::stage {
-namespace {
-
-// A screen trails the stage by less than this, so a vote tapped while its countdown shows time counts.
-constexpr Duration kCountdownMargin = 2s;
-
-}  // namespace
 
 bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
   if (maxima.size() < points.size()) maxima.resize(points.size());
@@ -26,20 +21,51 @@ Duration BattleState::head_start() const {
   return period() * static_cast<int64_t>((serial() - 1) * 618 % 1000) / 1000;
 }
 
-Duration BattleState::voting_left(Index index) const {
-  const Duration passed = index == 0 ? 0s : period() * static_cast<int64_t>(index) - head_start();
-  return std::chrono::milliseconds(battle.spec.voting_ms) - passed;
+uint64_t BattleState::voting_cuts() const {
+  return (battle.spec.voting_ms + battle.spec.media.segment_ms - 1) / battle.spec.media.segment_ms;
 }
 
-void BattleState::cut(WallMs now, bool stale) {
-  CutHeader header{.index = battle.newest ? *battle.newest + 1 : 0, .cut_ms = now};
-  battle.newest = header.index;
-  if (voting_left(header.index) <= 0s) amend(battle, command::Close{}, now);
-  header.phase = battle.phase;
+Duration BattleState::voting_left() const {
+  const auto periods_until = [this](Index index) {
+    return period() * (static_cast<int64_t>(index) - static_cast<int64_t>(*battle.newest));
+  };
+  const Duration to_zero =
+      periods_until(voting_cuts() + stopped_cuts) + (battle.newest == 0 ? 0s : head_start());
+  return std::max(to_zero, periods_until(resumed)) + deadline::kGrace;
+}
+
+bool BattleState::may_stop() const { return (stopped_cuts + 1) * period() <= deadline::kLongestStop; }
+
+void BattleState::cut(WallMs now, bool stale, bool stopped) {
+  CutHeader header = begin_cut(now);
   if (battle.phase == Phase::voting) {
-    const int64_t shown = (std::chrono::milliseconds(battle.spec.voting_ms) - kCountdownMargin) / period();
-    header.countdown = std::max<int64_t>(0, shown - static_cast<int64_t>(header.index));
+    header.countdown = voting_cuts() - std::min(voting_cuts(), header.index - stopped_cuts);
+    if (stopped && may_stop()) {
+      header.flags |= CutHeader::kClockStopped;
+      ++stopped_cuts;
+      resumed = header.index + 1;
+    }
   }
+  finish_cut(std::move(header), stale);
+}
+
+void BattleState::cut_in_format1(WallMs now, bool stale) {
+  CutHeader header = begin_cut(now);
+  const auto index = static_cast<int64_t>(header.index);
+  const Duration voting = std::chrono::milliseconds(battle.spec.voting_ms);
+  if (index > 0 && index * period() - head_start() >= voting) amend(battle, command::Close{}, now);
+  if (battle.phase == Phase::voting)
+    header.countdown = std::max<int64_t>(0, (voting - 2s) / period() - index);
+  finish_cut(std::move(header), stale);
+}
+
+CutHeader BattleState::begin_cut(WallMs now) {
+  battle.newest = battle.newest ? *battle.newest + 1 : 0;
+  return {.index = *battle.newest, .cut_ms = now};
+}
+
+void BattleState::finish_cut(CutHeader header, bool stale) {
+  header.phase = battle.phase;
   if (battle.phase == Phase::result &&
       (++result_cuts * period() >= std::chrono::milliseconds(battle.spec.result_ms) || ending)) {
     header.flags |= CutHeader::kLast;

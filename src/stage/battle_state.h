@@ -19,22 +19,33 @@ struct BattleState {
   bool ending = false;
   // Its place among the shard's results, once it is settled.
   uint64_t sequence = 0;
+  // How many cuts have stopped the clock, and the index after the last of them.
+  uint32_t stopped_cuts = 0;
+  Index resumed = 0;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
   // Cut 0 comes at the creation, and cut n no sooner than n periods less this. It spreads battles that are
   // created together over the period.
   Duration head_start() const;
-  // How long voting must still go on after that cut, at most.
-  Duration voting_left(Index index) const;
+  // How long after the newest cut voting closes, unless the clock stops first.
+  Duration voting_left() const;
+  // The countdown has run out.
+  bool in_grace() const { return *battle.newest - stopped_cuts >= voting_cuts(); }
+  bool may_stop() const;
 
-  void cut(WallMs now, bool stale);
+  void cut(WallMs now, bool stale, bool stopped);
+  void cut_in_format1(WallMs now, bool stale);
   // Null if it is not one of the battle's lanes, or there is a final.
   std::vector<Points>* open_maxima(const LogId& lane);
   void prefetch_maxima() const;
   void finalize(const step::Finalize& step);
 
  private:
+  // The voting time in whole periods.
+  uint64_t voting_cuts() const;
+  CutHeader begin_cut(WallMs now);
+  void finish_cut(CutHeader header, bool stale);
   std::vector<Points> sum() const;
 };
 

@@ -15,7 +15,8 @@ constexpr uint8_t kSpareCuts = 4;
 Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
     : slot(staged.cut_at + staged.period() - (staged.battle.newest == 0 ? staged.head_start() : 0s)),
       cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }),
-      close(cutter.term_.node, [&] { cutter.term_.propose(step::CloseVoting{staged.serial()}); }) {}
+      close(cutter.term_.node, [&, this] { cutter.try_close(staged, *this); }),
+      interrupted(staged.in_grace()) {}
 
 Cutter::Cutter(Term& term, Scorer& scorer)
     : term_(term),
@@ -24,7 +25,8 @@ Cutter::Cutter(Term& term, Scorer& scorer)
       missed_(
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
       held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")),
-      stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")) {}
+      stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")),
+      stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")) {}
 
 void Cutter::on_change(const Staged& staged) {
   if (staged.battle.phase == Phase::ended) {
@@ -39,10 +41,13 @@ void Cutter::on_cut(const Staged& staged) {
   const auto& cut = staged.timeline.cuts.rbegin()->second;
   held_ += std::ranges::count(cut.states, TileState::held);
   if (cut.header.has(CutHeader::kStale)) ++stale_;
+  const bool stopped = cut.header.has(CutHeader::kClockStopped);
+  if (stopped) ++stopped_;
   if (staged.battle.newest == 0) return;
   Clock& clock = clocks_.at(staged.serial());
   const int64_t missed = (term_.node.now() - clock.slot) / staged.period();
   missed_ += missed;
+  clock.interrupted = !stopped && (clock.interrupted || (missed > 0 && staged.in_grace()));
   clock.slot += (missed + 1) * staged.period();
   schedule(staged, clock);
 }
@@ -54,12 +59,20 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 void Cutter::schedule(const Staged& staged, Clock& clock) {
   clock.cut.set(Term::tick_from(clock.slot));
   // Closing between two cuts lets the very next one show the result.
-  const Duration left = staged.voting_left(*staged.battle.newest);
-  if (staged.battle.phase == Phase::voting && left < staged.period()) clock.close.set(staged.cut_at + left);
+  const Duration left = staged.voting_left();
+  clock.close.set(left <= staged.period() ? staged.cut_at + left : kNever);
+}
+
+void Cutter::try_close(const Staged& staged, Clock& clock) {
+  if (staged.battle.phase != Phase::voting) return;
+  clock.interrupted |= scorer_.stale(staged.battle);
+  if (!clock.interrupted || !staged.may_stop()) term_.propose(step::CloseVoting{staged.serial()});
 }
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
-  term_.propose(step::MakeCut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)});
+  const bool stale = scorer_.stale(staged.battle);
+  clock.interrupted |= stale;
+  term_.propose(step::MakeCut{staged.serial(), stale, pick_skips(staged, clock), clock.interrupted});
 }
 
 uint8_t Cutter::pick_skips(const Staged& staged, Clock& clock) const {

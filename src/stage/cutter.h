@@ -23,6 +23,8 @@ class Cutter : public Observer {
     Time slot;
     Timer cut;
     Timer close;
+    // The grace was broken, so the next cut must stop the clock.
+    bool interrupted;
     // By seat: when the newest chunk came, and for how many cuts in a row one was to spare.
     std::array<Time, kSeats> arrived{};
     std::array<uint8_t, kSeats> spare{};
@@ -30,6 +32,7 @@ class Cutter : public Observer {
 
   void schedule(const Staged& staged, Clock& clock);
   void propose_cut(const Staged& staged, Clock& clock);
+  void try_close(const Staged& staged, Clock& clock);
   uint8_t pick_skips(const Staged& staged, Clock& clock) const;
 
   Term& term_;
@@ -40,6 +43,7 @@ class Cutter : public Observer {
   uint64_t& missed_;
   uint64_t& held_;
   uint64_t& stale_;
+  uint64_t& stopped_;
 };
 
 }  // namespace duelcast::stage

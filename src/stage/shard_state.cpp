@@ -1,6 +1,7 @@
 #include "stage/shard_state.h"
 
 #include "base/wire.h"
+#include "stage/format1.h"
 #include "stage/rules.h"
 #include "tally/lane_report.h"
 
@@ -12,8 +13,21 @@ Staged* look_up(const auto& index, const auto& key) {
   return found == index.end() ? nullptr : found->second;
 }
 
-void check_format(wire::Reader& reader) {
-  invariant(reader.get<uint8_t>() == kFormat, "the stage's log is in a format that this build reads");
+uint8_t read_format(wire::Reader& reader) {
+  const auto format = reader.get<uint8_t>();
+  invariant(format >= 1 && format <= kFormat, "the stage's log is in a format that this build reads");
+  return format;
+}
+
+BattleState read_battle(wire::Reader& reader, uint8_t format) {
+  if (format == kFormat) return reader.get<BattleState>();
+  auto old = reader.get<format1::BattleState>();
+  return {.battle = std::move(old.battle),
+          .timeline = std::move(old.timeline),
+          .maxima = std::move(old.maxima),
+          .result_cuts = old.result_cuts,
+          .ending = old.ending,
+          .sequence = old.sequence};
 }
 
 }  // namespace
@@ -21,8 +35,13 @@ void check_format(wire::Reader& reader) {
 // Applies the steps of one entry. A step that comes too late, or twice, does nothing.
 class ShardState::Applier {
  public:
-  Applier(ShardState& shard, WallMs wall_ms, Time now, std::span<Observer* const> observers)
-      : shard_(shard), books_(shard.books_), wall_ms_(wall_ms), now_(now), observers_(observers) {}
+  Applier(ShardState& shard, uint8_t format, WallMs wall_ms, Time now, std::span<Observer* const> observers)
+      : shard_(shard),
+        books_(shard.books_),
+        format_(format),
+        wall_ms_(wall_ms),
+        now_(now),
+        observers_(observers) {}
 
   void operator()(const step::Run& step) {
     Result<const Battle*> result;
@@ -56,10 +75,14 @@ class ShardState::Applier {
       if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
     }
     const uint64_t version = staged->battle.version;
-    staged->cut(wall_ms_, step.stale);
+    cut(*staged, step.stale, step.stopped);
     staged->cut_at = now_;
     tell(&Observer::on_cut, *staged);
     if (staged->battle.version != version) changed(*staged);
+  }
+
+  void operator()(const format1::MakeCut& step) {
+    (*this)(step::MakeCut{step.serial, step.stale, step.skips});
   }
 
   // In passes, so that the cache misses of thousands of battles overlap.
@@ -125,6 +148,10 @@ class ShardState::Applier {
 
   Staged* find(uint64_t serial) { return look_up(shard_.by_serial_, serial); }
 
+  void cut(BattleState& state, bool stale, bool stopped) const {
+    format_ == 1 ? state.cut_in_format1(wall_ms_, stale) : state.cut(wall_ms_, stale, stopped);
+  }
+
   Staged& create(const step::Run& step) {
     // The battle may be among the results that the leader did not search.
     if (step.searched < books_.retired)
@@ -134,7 +161,7 @@ class ShardState::Applier {
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, ++books_.last_serial}, step.lanes, step.key};
     state.maxima.resize(step.lanes.size());
-    state.cut(wall_ms_, false);
+    cut(state, false, false);
     Staged& staged = shard_.add(std::move(state), now_);
     changed(staged);
     tell(&Observer::on_cut, staged);
@@ -187,6 +214,7 @@ class ShardState::Applier {
 
   ShardState& shard_;
   ShardBooks& books_;
+  uint8_t format_;
   WallMs wall_ms_;
   Time now_;
   std::span<Observer* const> observers_;
@@ -194,9 +222,11 @@ class ShardState::Applier {
 
 void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> observers) {
   wire::Reader reader(entry);
-  check_format(reader);
-  Applier applier(*this, reader.get<WallMs>(), now, observers);
-  while (!reader.rest().empty()) std::visit(applier, reader.get<Step>());
+  const uint8_t format = read_format(reader);
+  Applier applier(*this, format, reader.get<WallMs>(), now, observers);
+  while (!reader.rest().empty()) {
+    format == 1 ? std::visit(applier, reader.get<format1::Step>()) : std::visit(applier, reader.get<Step>());
+  }
 }
 
 // The first piece has everything but the chunks' bytes. Each chunk follows as a piece that shares its buffer.
@@ -244,10 +274,10 @@ Outline ShardState::outline() {
 void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   *this = {};
   wire::Reader reader(pieces.at(0).view());
-  check_format(reader);
+  const uint8_t format = read_format(reader);
   reader.get(books_);
   for (size_t next = 1; !reader.rest().empty();) {
-    Staged& staged = add(reader.get<BattleState>(), now);
+    Staged& staged = add(read_battle(reader, format), now);
     for (auto& [number, chunk] : staged.timeline.chunks) chunk = std::move(pieces.at(next++));
   }
 }

@@ -6,8 +6,8 @@
 
 namespace duelcast::stage {
 
-// Of entries and snapshots.
-inline constexpr uint8_t kFormat = 1;
+// Of entries and snapshots. See format1.h for the earlier one, which is still read.
+inline constexpr uint8_t kFormat = 2;
 
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;
@@ -41,6 +41,8 @@ struct MakeCut {
   bool stale = false;
   // One bit for each seat that drops its older chunk first.
   uint8_t skips = 0;
+  // The battle cannot take votes, or could not at some time since the last cut.
+  bool stopped = false;
 };
 // Raises one lane's maxima.
 struct Count {

@@ -6,6 +6,7 @@
 
 #include "front/battle_json.h"
 #include "media/scoreboard.h"
+#include "model/deadlines.h"
 
 namespace duelcast::tools {
 namespace {
@@ -71,7 +72,8 @@ void DemoBattle::play_for(Duration picture) {
 }
 
 void DemoBattle::finish(bool others_vote) {
-  wait_for([&] { return watcher_.end() && crowd_.finished(); }, 1ms * (spec_.voting_ms + spec_.result_ms));
+  wait_for([&] { return watcher_.end() && crowd_.finished(); },
+           1ms * (spec_.voting_ms + spec_.result_ms) + deadline::kGrace);
   const Watcher::Totals& totals = watcher_.totals();
   screen_.say(fmt::format(
       "The viewer got {} segments with {} gaps, and made {} switches ({} refused). The slowest took {} ms to "

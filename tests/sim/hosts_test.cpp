@@ -77,7 +77,7 @@ TEST_P(Hosts, EachRolesClockStepsAnHourOnAndBackAndTheBattleClosesOnTime) {
     if (cluster) TearDown();
     start();
     const Time created = cluster->now();
-    const SimViewer& viewer = cluster->join(cluster->create(thin_battle(2, 8s, 5s)));
+    const SimViewer& viewer = cluster->join(cluster->create(thin_battle(2, 3s, 5s)));
     const NodeId id = cluster->busiest(role, battle);
     for (const auto step : {1h, -1h, -1h}) {
       cluster->sim().step_wall_clock(id, step);

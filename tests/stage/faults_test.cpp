@@ -56,7 +56,7 @@ TEST_P(RandomFaults, EveryBattleRunsToItsEndAndIsAnnouncedAndKept) {
   for (size_t i = 0; i < ids.size(); ++i) {
     const Battle battle = must(ids[i], command::Read{});
     EXPECT_THAT(battle.points, ElementsAre(Points{}, Points{i + 1, 0}));
-    EXPECT_GE(battle.closed_ms, battle.created_ms + battle.spec.voting_ms);
+    EXPECT_GE(battle.closed_ms, battle.created_ms + battle.spec.voting_ms + 5000);
     EXPECT_EQ(newest(ids[i]).header.index, battle.newest);
     EXPECT_EQ(hosts[i].goodbye.value().code, Code::ended);
     EXPECT_TRUE(shown_in_order(ids[i], hosts[i]));

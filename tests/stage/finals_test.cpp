@@ -66,8 +66,8 @@ TEST_P(LeaderDies, DuringARetriedCreateAndOneBattleStarts) {
   const Battle again = *run(id, command::Create{spec}, 1).value();
   EXPECT_EQ(again.ballot.poll.serial, 1U);
   EXPECT_EQ(again.ballot.key, first.ballot.key);
-  sim.run_for(5s);
-  EXPECT_GE(must(id, command::Read{}).closed_ms, asked + 3000);
+  sim.run_for(10s);
+  EXPECT_GE(must(id, command::Read{}).closed_ms, asked + 8000);
 }
 
 TEST_F(Finals, TheWebhookIsRetriedWithBackoffAcrossAFailoverAndThenNeverAgain) {

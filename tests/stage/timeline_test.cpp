@@ -22,22 +22,23 @@ TEST_F(Timeline, CutsComeAtOnceAndThenEveryPeriodWithoutDrift) {
 
 TEST_F(Timeline, BattlesCreatedTogetherAreSpreadAndNoneClosesEarly) {
   BattleSpec spec = small_spec();
-  spec.voting_ms = 5200;
+  spec.voting_ms = 2500;
   const LogId shard = mint().shard;
   const WallMs asked = sim.wall_ms();
   for (uint64_t nonce = 0; nonce < 40; ++nonce)
     edges[0]->client.run({shard, nonce}, command::Create{spec}, [](auto) {});
   sim.run_for(100ms);
   for (uint64_t nonce = 0; nonce < 40; ++nonce) mixers[0]->source.follow({shard, nonce});
-  sim.run_for(7s);
+  sim.run_for(9s);
   std::map<WallMs, int> by_tenth;
   for (const auto& [id, seen] : mixers[0]->live) {
     ++by_tenth[seen[4].cut->header.cut_ms % 500 / 100];
     const WallMs closed = must(id, command::Read{}).closed_ms;
-    EXPECT_GE(closed, asked + 5200);
-    EXPECT_LE(closed, asked + 5300);
+    EXPECT_GE(closed, asked + 7500);
+    EXPECT_LE(closed, asked + 7600);
+    EXPECT_EQ(seen[1].cut->header.countdown + seen[1].cut->header.index, 5U);
     const auto zero = std::ranges::find_if(seen, [](auto& cut) { return cut.cut->header.countdown == 0; });
-    EXPECT_GE(closed - zero->cut->header.cut_ms, 1950U);
+    EXPECT_GE(closed - zero->cut->header.cut_ms, 4950U);
     const auto result =
         std::ranges::find_if(seen, [](auto& cut) { return cut.cut->header.phase == Phase::result; });
     EXPECT_LE(result->cut->header.cut_ms - closed, 600U);
@@ -61,7 +62,7 @@ TEST_F(Timeline, AfterAnOutageTheNextIndexComesAtOnceWithNoBacklog) {
 
 TEST_F(Timeline, AClockStepSkipsNoIndexAndDoesNotMoveTheClose) {
   BattleSpec spec = small_spec();
-  spec.voting_ms = 8000;
+  spec.voting_ms = 3000;
   const Time asked = sim.now();
   const BattleId id = create(spec);
   for (const auto step : {1h, -1h, -1h}) {
