@@ -78,6 +78,9 @@ void play_one_part(const LoadOptions& options, const load::Scenario& scenario) {
     throw Refusal(Code::malformed, "--part must be K/N, with K from 1 to N");
   }
   --share.part;
+  if (scenario.viewers.has_path()) {
+    throw Refusal(Code::malformed, "round_trip_ms, loss_share and link_ratio need --local");
+  }
   const WallMs now = client::wall_now();
   if (options.start_ms <= now || options.start_ms > now + load::Platform::kLongestSetup / 1ms) {
     throw Refusal(Code::malformed, fmt::format("--start must be within the next {} s, and it is now {}",

@@ -2,6 +2,7 @@
 
 #include "load/bulk_voter.h"
 #include "load/part_record.h"
+#include "load/phone_network.h"
 #include "load/tastes.h"
 
 namespace duelcast::load {
@@ -19,6 +20,8 @@ struct Context {
   Platform& platform;
   check::Recorder& recorder;
   PartRecord& record;
+  // Null unless the scenario gives the viewers a path.
+  PhoneNetwork* phones;
   // Unknown during the setup.
   Time zero = kNever;
 

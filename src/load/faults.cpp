@@ -149,12 +149,10 @@ void Faults::mend(const std::vector<Blow>& blows) {
 }
 
 void Faults::apply_cuts() {
-  std::vector<std::string> addresses;
-  addresses.reserve(cut_.size());
-  addresses.reserve(cut_.size());
-  for (const std::string& name : cut_) addresses.push_back(cluster_.address(name));
-  if (addresses != dropped_addresses_) network_->cut_off(addresses);
-  dropped_addresses_ = addresses;
+  std::set<PrivateNetwork::Cut> cuts;
+  for (const std::string& name : cut_) cuts.emplace(cluster_.address(name), "");
+  if (cuts != applied_cuts_) network_->cut(cuts);
+  applied_cuts_ = cuts;
 }
 
 void Faults::announce_outages(Duration at) {

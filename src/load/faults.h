@@ -56,7 +56,7 @@ class Faults {
   std::function<Duration()> clock_;
   std::set<std::string> failed_;
   std::set<std::string> cut_;
-  std::vector<std::string> dropped_addresses_;
+  std::set<PrivateNetwork::Cut> applied_cuts_;
   std::set<check::Outage::Kind> outages_;
   std::vector<std::string> failures_;
 };

@@ -68,7 +68,8 @@ class PartProcess {
 };
 
 std::optional<PrivateNetwork> network_for(const Scenario& scenario) {
-  if (std::ranges::count(scenario.events, Event::Kind::cut, &Event::kind) == 0) return std::nullopt;
+  const bool cuts = std::ranges::count(scenario.events, Event::Kind::cut, &Event::kind) > 0;
+  if (!cuts && !scenario.viewers.has_path()) return std::nullopt;
   return PrivateNetwork();
 }
 

@@ -62,7 +62,10 @@ class Part {
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
-        context_{scenario, schedule_.battles(), network_, platform_, recorder_, record_},
+        phones_(scenario.viewers.has_path()
+                    ? std::make_unique<PhoneNetwork>(scenario.viewers, options.share.part)
+                    : nullptr),
+        context_{scenario, schedule_.battles(), network_, platform_, recorder_, record_, phones_.get()},
         battles_(context_),
         audience_(context_, options.share, key_),
         notices_(options.notices),
@@ -84,6 +87,9 @@ class Part {
     follow_schedule();
     wind_down();
     prune_record();
+    if (const uint64_t late = phones_ ? phones_->late_packets() : 0) {
+      record_.incidents["packets that the generator passed on over 50 ms late"] = late;
+    }
     record_.record = std::move(recorder_.record());
     return std::move(record_);
   }
@@ -284,6 +290,7 @@ class Part {
   Platform platform_;
   check::Recorder recorder_;
   PartRecord record_;
+  std::unique_ptr<PhoneNetwork> phones_;
   Context context_;
   OwnedBattles battles_;
   Audience audience_;

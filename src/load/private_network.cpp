@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/if_tun.h>
 #include <net/if.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/ioctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
 #include <fstream>
 #include <system_error>
 
@@ -17,7 +15,7 @@ namespace duelcast::load {
 namespace {
 
 void require(bool done, const std::string& task) {
-  if (!done) throw std::system_error(errno, std::generic_category(), "a cut cannot be carried out: " + task);
+  if (!done) throw std::system_error(errno, std::generic_category(), "no private network: " + task);
 }
 
 void write_setting(const std::string& path, const std::string& text) {
@@ -34,41 +32,68 @@ void enter_namespace() {
   write_setting("/proc/self/gid_map", fmt::format("0 {} 1", group));
 }
 
-void raise_loopback() {
-  ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
-  const int handle = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  require(ioctl(handle, SIOCSIFFLAGS, &request) == 0, "cannot bring loopback up");
-  close(handle);
+// Both nft and ip take a script on their standard input.
+void run_script(const std::string& command, const std::string& package, const std::string& script) {
+  const std::string program = command.substr(0, command.find(' '));
+  require(access(program.c_str(), X_OK) == 0, fmt::format("cannot run {} (install {})", program, package));
+  FILE* const input = popen(command.c_str(), "we");  // NOLINT(cert-env33-c)
+  require(input != nullptr, "cannot run " + program);
+  std::ignore = fputs(script.c_str(), input);
+  if (pclose(input) != 0) throw std::runtime_error(program + " refused to change the private network");
 }
 
-void run_nft(std::string rules) {
-  std::string program = "/usr/sbin/nft";
-  const std::array<char*, 3> arguments = {program.data(), rules.data(), nullptr};
-  pid_t pid = 0;
-  errno = posix_spawn(&pid, program.c_str(), nullptr, nullptr, arguments.data(), environ);
-  require(errno == 0, "cannot run " + program + " (install nftables)");
-  int status = 0;
-  if (waitpid(pid, &status, 0) != pid || status != 0) {
-    throw std::runtime_error("a cut cannot be carried out: nft refused its rules");
-  }
-}
+void run_ip(const std::string& script) { run_script("/sbin/ip -batch -", "iproute2", script); }
+
+// Set in the process that made the namespace, and so in those that it forks.
+bool in_private_network = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 }  // namespace
 
-// Dropping on input, and not on output, tells the sender nothing.
 PrivateNetwork::PrivateNetwork() {
   enter_namespace();
-  raise_loopback();
-  run_nft("add table ip duelcast; add chain ip duelcast cut { type filter hook input priority 0; }");
+  in_private_network = true;
+  // The table of local addresses comes first by default, which leaves no room for the rules of `divert`.
+  run_ip("link set lo up\nrule add pref 100 lookup local\nrule del pref 0\n");
+  // No connection starts with what an earlier one learnt about the path.
+  write_setting("/proc/sys/net/ipv4/tcp_no_metrics_save", "1");
+  write_setting("/proc/sys/net/ipv4/conf/all/rp_filter", "0");
 }
 
-void PrivateNetwork::cut_off(const std::vector<std::string>& addresses) const {
-  std::string rules = "flush chain ip duelcast cut";
-  for (const std::string& address : addresses) {
+// Dropping on input, and not on output, tells the sender nothing.
+void PrivateNetwork::cut(const std::set<Cut>& cuts) const {
+  std::string rules =
+      "add table ip duelcast\nadd chain ip duelcast cut { type filter hook input priority 0; }\n"
+      "flush chain ip duelcast cut\n";
+  for (const auto& [one, other] : cuts) {
+    const std::string others = other.empty() ? "0.0.0.0/0" : other;
     rules += fmt::format(
-        "; add rule ip duelcast cut ip saddr {0} drop; add rule ip duelcast cut ip daddr {0} drop", address);
+        "add rule ip duelcast cut ip saddr {0} ip daddr {1} drop\n"
+        "add rule ip duelcast cut ip saddr {1} ip daddr {0} drop\n",
+        one, others);
   }
-  run_nft(rules);
+  run_script("/usr/sbin/nft -f -", "nftables", rules);
+}
+
+// A tun device has no offloads unless it asks, so the kernel cuts each packet to size before it is read.
+front::Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int packet_bytes) {
+  if (!in_private_network) throw std::logic_error("packets are diverted only in a private network");
+  const std::string name = fmt::format("phones{}", number);
+  front::Descriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  require(static_cast<bool>(device), "cannot open /dev/net/tun");
+  ifreq request{.ifr_ifru = {.ifru_flags = IFF_TUN | IFF_NO_PI}};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  require(ioctl(device.get(), TUNSETIFF, &request) == 0, "cannot make a tun device");
+  const std::string settings = "/proc/sys/net/ipv4/conf/" + name;
+  write_setting(settings + "/route_localnet", "1");
+  write_setting(settings + "/accept_local", "1");
+  write_setting(settings + "/rp_filter", "0");
+  // `iif lo` matches what sockets send, and not what is written back. The long queue drops nothing unseen.
+  run_ip(
+      fmt::format("link set {0} mtu {1} txqueuelen 30000 up\nroute add local {2} dev lo\n"
+                  "route add default dev {0} table {3}\nrule add pref 10 iif lo from {2} lookup {3}\n"
+                  "rule add pref 10 iif lo to {2} lookup {3}\n",
+                  name, packet_bytes, block, 1000 + number));
+  return device;
 }
 
 }  // namespace duelcast::load

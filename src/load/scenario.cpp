@@ -75,6 +75,7 @@ void read_battles(TomlReader& table, Scenario::Battles& battles) {
   battles.top_hosts = table.integer("top_hosts", 0, kSeats, battles.top_hosts);
   if (battles.top_hosts == 1) table.refuse("top_hosts", "must be 0, or from 2 to 6");
   read_time(table, "length_s", battles.length, 1);
+  read_share(table, "timed_share", battles.timed_share);
 }
 
 void read_hosts(TomlReader& table, Scenario::Hosts& hosts) {
@@ -91,6 +92,10 @@ void read_viewers(TomlReader& table, Scenario::Viewers& viewers) {
   viewers.size_skew = table.number("size_skew", 0, kHighestSkew, viewers.size_skew);
   viewers.stay = from_seconds(table.number("stay_s", kShortestS, 1e12, to_seconds(viewers.stay)));
   viewers.switches_per_s = table.number("switches_per_s", 0, kHighestRate, viewers.switches_per_s);
+  read_share(table, "auto_share", viewers.auto_share);
+  read_time(table, "round_trip_ms", viewers.round_trip);
+  read_share(table, "loss_share", viewers.loss_share);
+  viewers.link_ratio = table.number("link_ratio", 0, 1e6, viewers.link_ratio);
   read_share(table, "slow_share", viewers.slow_share);
   viewers.slow_ratio = table.number("slow_ratio", 0, 100, viewers.slow_ratio);
   read_share(table, "stall_share", viewers.stall_share);

@@ -62,6 +62,7 @@ struct Scenario {
     std::array<double, 5> host_mix = {30, 10, 35, 5, 20};
     uint32_t top_hosts = 0;
     Duration length = 300s;
+    double timed_share = 0.5;
   };
   struct Hosts {
     double late_share = 0;
@@ -76,10 +77,17 @@ struct Scenario {
     double size_skew = 1.5;
     Duration stay = 180s;
     double switches_per_s = 33'333;
+    double auto_share = 0;
+    Duration round_trip{};
+    double loss_share = 0;
+    double link_ratio = 0;
     double slow_share = 0;
     double slow_ratio = 0.7;
     double stall_share = 0;
     Duration stall = 4s;
+
+    // Whether their packets are delayed, dropped or queued.
+    bool has_path() const { return round_trip > 0s || loss_share > 0 || link_ratio > 0; }
   };
   struct Votes {
     double per_s = 100'000;

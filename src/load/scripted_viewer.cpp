@@ -29,6 +29,9 @@ ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
   socket_.drive(viewer_);
   viewer_.set_vote_timeout(scenario.votes.timeout);
   witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });
+  if (context_.phones != nullptr)
+    phone_ = std::make_unique<Phone>(*context_.phones, socket_, arrival.draw + 1);
+  automatic_ = Random(arrival.draw, 1).chance(scenario.viewers.auto_share);
   const uint32_t bitrate = scenario.media.rung_bits_per_s[layout_.rung()];
   if (random_.chance(scenario.viewers.slow_share)) link().make_slow(bitrate);
   if (random_.chance(scenario.viewers.stall_share)) {
@@ -41,6 +44,12 @@ BadLink& ScriptedViewer::link() {
   return *link_;
 }
 
+Layout ScriptedViewer::ask_for(Layout layout) {
+  if (phone_) phone_->ask_for(context_.scenario.media.rung_bits_per_s[layout.rung()]);
+  if (automatic_) layout.size |= protocol::kAutoSize;
+  return layout;
+}
+
 void ScriptedViewer::arrive(Time scheduled) {
   wish_ = {scheduled};
   const auto found = [this, alive = weak_from_this()](client::Edges edges) {
@@ -48,15 +57,20 @@ void ScriptedViewer::arrive(Time scheduled) {
     viewer_.set_edges(std::move(edges));
     join();
   };
-  context_.platform.when_created(battle_, [this, found, alive = weak_from_this()] {
+  const auto find = [this, found, alive = weak_from_this()] {
     if (!alive.expired()) context_.platform.find_edges(battle_, socket_.token(), found);
+  };
+  // The question costs a phone one round trip, on a connection that its app already has.
+  context_.platform.when_created(battle_, [&context = context_, find] {
+    context.phones != nullptr ? context.platform.api().after(context.scenario.viewers.round_trip, find)
+                              : find();
   });
 }
 
 void ScriptedViewer::join() {
   const Time now = client::steady_now();
   if (link_) link_->forget_steps();
-  viewer_.join(now, context_.platform.id(battle_), layout_, *wish_);
+  viewer_.join(now, context_.platform.id(battle_), ask_for(layout_), *wish_);
   state_ = State::voting;
   if (!viewer_.connected()) alarm_.set_by(widen_at_ = now + kWidenAfter);
 }
@@ -80,13 +94,18 @@ void ScriptedViewer::tap(Time now, const Action& action) {
   if (dropped() || !viewer_.watching() || state_ == State::moving) {
     return context_.note(kSkippedTaps);
   }
-  const Layout layout = audience_.tastes_.for_switch(action, viewer_.wanted_layout(), planned.hosts);
+  Layout wanted = viewer_.wanted_layout();
+  wanted.size &= ~protocol::kAutoSize;
+  const Layout layout = audience_.tastes_.for_switch(action, wanted, planned.hosts);
+  // With an automatic size, a new focus comes in the size that it now receives.
+  const bool keeps_size = automatic_ && outlet_ && layout.size == wanted.size;
+  const Layout expected{layout.focus, keeps_size ? outlet_->layout.size : layout.size};
   client::Intent intent{context_.zero + action.at};
   if (action.kind != Action::Kind::switch_background) intent.marks |= check::kStorm;
   if (action.audience < kSmallBattle) intent.marks |= check::kSmall;
   if (tapped_.size() == kTapsKept) tapped_.erase(tapped_.begin());
-  tapped_.emplace_back(intent.scheduled, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, layout});
-  viewer_.switch_to(now, layout, intent);
+  tapped_.emplace_back(intent.scheduled, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, expected});
+  viewer_.switch_to(now, ask_for(layout), intent);
   socket_.review_deadline();
 }
 
@@ -194,6 +213,10 @@ void ScriptedViewer::on_run_ended(Time now, Code code, std::optional<BattleId> /
   state_ = State::awaiting_final;
   const bool closed = context_.elapsed(now) >= context_.plan[battle_].close;
   alarm_.set_by(move_on_at_ = closed ? now : now + kRejoinAfter);
+}
+
+void ScriptedViewer::on_bytes(Time /*now*/, size_t /*bytes*/) {
+  if (phone_) phone_->forget_message();
 }
 
 void ScriptedViewer::on_connection_lost(Time now, const Error& error) {

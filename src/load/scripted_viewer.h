@@ -34,10 +34,13 @@ class ScriptedViewer final : public client::ViewerListener,
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   bool take_resend(Time now, const client::Cast& cast) override;
+  void on_bytes(Time now, size_t bytes) override;
   void on_connection_lost(Time now, const Error& error) override;
 
   BadLink& link();
   bool dropped() const { return link_ && link_->dropped(); }
+  // Tells the phone's link of the bitrate, and gives the layout as the protocol names it.
+  Layout ask_for(Layout layout);
   void join();
   void learn_of_close(Time now);
   void move_on(Time now, uint8_t marks);
@@ -50,6 +53,7 @@ class ScriptedViewer final : public client::ViewerListener,
   Context& context_;
   Random random_;
   client::WebSocket socket_;
+  std::unique_ptr<Phone> phone_;
   check::Witness witness_;
   client::Viewer viewer_;
   std::unique_ptr<BadLink> link_;
@@ -61,6 +65,7 @@ class ScriptedViewer final : public client::ViewerListener,
   BattleNumber battle_;
   Layout layout_;
   State state_ = State::arriving;
+  bool automatic_ = false;
   bool served_ = false;
   Index index_ = 0;
   std::optional<Outlet> outlet_;

@@ -13,6 +13,7 @@ constexpr double kEasyConnections = 4'000;
 constexpr double kEasyActionsPerS = 10'000;
 constexpr double kEasyCores = 0.6;
 constexpr double kEasyFeedBitsPerS = 300e6;
+constexpr double kEasyPhoneBitsPerS = 100e6;
 constexpr double kEasyBattles = 1'500;
 constexpr double kEasyVotesPerS = 1e6;
 // A rendition's cost apart from the scenario's mixing, in cores: for itself, and for each bit a second.
@@ -107,8 +108,9 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
       std::max(feed_bits_per_s / kEasyFeedBitsPerS, scenario.battles.count / kEasyBattles), cores / 8.0);
   shape.tally_cells = count(1, demand.actions_per_s / kEasyVotesPerS, cores / 8.0);
   shape.cell_size = cell_size(scenario);
-  sizing.parts =
-      count(connections / kMostConnections, easy + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
+  const double carrying = scenario.viewers.has_path() ? bits_per_s / kEasyPhoneBitsPerS : 0;
+  sizing.parts = count(connections / kMostConnections,
+                       std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
   return sizing;
 }
 

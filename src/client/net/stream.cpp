@@ -16,9 +16,8 @@ void set_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof value);
 }
 
-void bind_source(int descriptor, uint64_t spread) {
-  const boost::asio::ip::tcp::endpoint source(boost::asio::ip::address_v4(kFirstSource + spread % kSources),
-                                              0);
+void bind_source(int descriptor, uint32_t address) {
+  const boost::asio::ip::tcp::endpoint source(boost::asio::ip::address_v4(address), 0);
   set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   std::ignore = bind(descriptor, source.data(), source.size());
 }
@@ -32,7 +31,11 @@ Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tu
   set_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (tuning.receive_buffer != 0) set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, tuning.receive_buffer);
   const auto ip = address.endpoint.address();
-  if (ip.is_v4() && ip.is_loopback()) bind_source(descriptor_, tuning.spread);
+  if (tuning.source != 0) {
+    bind_source(descriptor_, tuning.source);
+  } else if (ip.is_v4() && ip.is_loopback()) {
+    bind_source(descriptor_, kFirstSource + tuning.spread % kSources);
+  }
   // A failure shows in the first write.
   std::ignore = connect(descriptor_, address.endpoint.data(), address.endpoint.size());
   if (!address.tls) return;
@@ -40,7 +43,7 @@ Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tu
   session_ = SSL_new(tls.native_handle());
   SSL_set_mode(session_, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
                              SSL_MODE_RELEASE_BUFFERS);
-  SSL_set_read_ahead(session_, tuning.receive_buffer == 0);
+  SSL_set_read_ahead(session_, tuning.receive_buffer == 0 && tuning.source == 0);
   SSL_set_fd(session_, descriptor_);
   SSL_set_connect_state(session_);
   expect_host(session_, address.host);
@@ -52,8 +55,21 @@ Stream::~Stream() {
 }
 
 std::optional<size_t> Stream::read(std::span<char> into) {
-  return outcome(session_ ? SSL_read(session_, into.data(), into.size())
-                          : recv(descriptor_, into.data(), into.size(), 0));
+  const std::optional<size_t> size = outcome(session_ ? SSL_read(session_, into.data(), into.size())
+                                                      : recv(descriptor_, into.data(), into.size(), 0));
+  plain_bytes_ += size.value_or(0);
+  return size;
+}
+
+uint16_t Stream::local_port() const {
+  boost::asio::ip::tcp::endpoint local;
+  socklen_t size = local.capacity();
+  getsockname(descriptor_, local.data(), &size);
+  return local.port();
+}
+
+uint64_t Stream::bytes_read() const {
+  return session_ ? BIO_number_read(SSL_get_rbio(session_)) - SSL_pending(session_) : plain_bytes_;
 }
 
 std::optional<size_t> Stream::write(std::string_view bytes) {

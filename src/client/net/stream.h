@@ -16,6 +16,8 @@ class Stream {
     uint32_t receive_buffer = 0;
     // Picks the source address on loopback, where one address would run out of ports.
     uint64_t spread = 0;
+    // An IPv4 address to connect from, or 0.
+    uint32_t source = 0;
   };
 
   // Starts to connect. Throws std::system_error if the process has no descriptor left.
@@ -28,6 +30,9 @@ class Stream {
   // Both give 0 if they would block, and nothing once the connection is gone.
   std::optional<size_t> read(std::span<char> into);
   std::optional<size_t> write(std::string_view bytes);
+  uint16_t local_port() const;
+  // How many of the connection's bytes the reads so far stand for. With TLS, it needs a `source`.
+  uint64_t bytes_read() const;
   // A read then gives one record at most, however much has arrived.
   bool reads_in_records() const { return session_ != nullptr; }
   // The last write waits for the other side's part of the TLS handshake.
@@ -40,6 +45,7 @@ class Stream {
 
   int descriptor_;
   SSL* session_ = nullptr;
+  uint64_t plain_bytes_ = 0;
 };
 
 }  // namespace duelcast::client

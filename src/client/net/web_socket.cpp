@@ -19,7 +19,7 @@ WebSocket::WebSocket(Network& network, std::string_view path, std::string token)
 void WebSocket::connect(EdgeNumber edge) {
   disconnect();
   const Address& address = network_.address(edge);
-  stream_.emplace(address, network_.tls(), Stream::Tuning{receive_buffer_, network_.random()});
+  stream_.emplace(address, network_.tls(), Stream::Tuning{receive_buffer_, network_.random(), source_});
   upgrade_ = std::make_unique<Upgrade>(network_.random());
   unsent_ = upgrade_->request(address, path_, token_);
   if (!silent_) flush();
@@ -136,9 +136,10 @@ void WebSocket::take(std::span<char> input) {
     }
     if (!message) {
       reader_ = std::move(reader);
-      if (first) client_->on_progress(now);
+      if (first && source_ == 0) client_->on_progress(now);
       return;
     }
+    after_message_ = input.size();
     if (message->opcode == Opcode::binary) client_->on_message(now, message->payload);
     if (message->opcode == Opcode::ping) send_frame(Opcode::pong, message->payload);
     if (message->opcode == Opcode::close) return lose();

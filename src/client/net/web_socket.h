@@ -38,6 +38,11 @@ class WebSocket final : public Transport {
 
   // For later connections. With the default, the kernel would hide minutes of a thin stream from the edge.
   void set_receive_buffer(uint32_t bytes) { receive_buffer_ = bytes; }
+  // For later connections: the IPv4 address that they come from.
+  void set_source(uint32_t address) { source_ = address; }
+  // While the client is given a message: its connection, and where it ends among the bytes of that.
+  uint16_t local_port() const { return stream_->local_port(); }
+  uint64_t message_end() const { return stream_->bytes_read() - after_message_; }
   // 0 is no limit.
   void limit_reading(uint32_t bytes_per_s);
   void set_reading(bool reading);
@@ -73,6 +78,9 @@ class WebSocket final : public Transport {
   uint32_t generation_ = 0;
   uint32_t watched_ = 0;
   uint32_t receive_buffer_ = 0;
+  uint32_t source_ = 0;
+  // Bytes of the last read that follow the message being given.
+  uint32_t after_message_ = 0;
   uint32_t read_limit_ = 0;
   bool reading_ = true;
   bool silent_ = false;

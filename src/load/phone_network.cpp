@@ -1,0 +1,116 @@
+#include "load/phone_network.h"
+
+#include <netinet/ip.h>
+#include <netinet/tcp.h>
+
+#include "load/private_network.h"
+
+namespace duelcast::load {
+namespace {
+
+// Each part has a /16 of the reserved range 240.0.0.0/4.
+constexpr uint32_t kFirstBlock = 0xf0000000;
+constexpr uint32_t kBlockAddresses = 1U << 16U;
+constexpr size_t kSlots = kBlockAddresses - 2;
+constexpr Duration kCarryEvery = 500us;
+constexpr Duration kLatePacket = 50ms;
+constexpr int kPacketsAtOnce = 256;
+
+template <class Header>
+Header header_at(std::string_view bytes, size_t offset) {
+  Header header{};
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof header, std::min(offset, bytes.size()));
+  return header;
+}
+
+}  // namespace
+
+PhoneNetwork::PhoneNetwork(const Scenario::Viewers& path, uint32_t part)
+    : path_(path),
+      first_address_(kFirstBlock + part * kBlockAddresses + 1),
+      device_(PrivateNetwork::divert(boost::asio::ip::address_v4(first_address_ - 1).to_string() + "/16",
+                                     part, kPacketBytes)),
+      slots_(kSlots),
+      thread_([this](const std::stop_token& stop) { carry(stop); }) {}
+
+size_t PhoneNetwork::take_slot(uint64_t seed) {
+  const std::scoped_lock lock(mutex_);
+  for (size_t tried = 0; tried < kSlots; ++tried) {
+    const size_t slot = next_slot_++ % kSlots;
+    if (slots_[slot].taken) continue;
+    slots_[slot] = {std::make_unique<PhoneLink>(path_, seed), true};
+    return slot;
+  }
+  throw std::runtime_error("a part has more viewers than addresses: raise --parts");
+}
+
+void PhoneNetwork::take_packet(std::string_view bytes) {
+  const auto ip = header_at<iphdr>(bytes, 0);
+  if (ip.version != 4 || ip.protocol != IPPROTO_TCP) return;
+  const auto tcp = header_at<tcphdr>(bytes, ip.ihl * 4UL);
+  const bool up = ntohl(ip.saddr) - first_address_ < kBlockAddresses;
+  const uint32_t address = ntohl(up ? ip.saddr : ip.daddr) - first_address_;
+  const PhoneLink::Packet packet{.up = up,
+                                 .bytes = bytes.size(),
+                                 .port = ntohs(up ? tcp.source : tcp.dest),
+                                 .syn = tcp.syn != 0,
+                                 .sequence = ntohl(tcp.seq),
+                                 .payload = bytes.size() - (ip.ihl + tcp.doff) * 4UL};
+  const std::scoped_lock lock(mutex_);
+  if (address >= kSlots || !slots_[address].link) return;
+  const Time arrives = slots_[address].link->carry(client::steady_now(), packet);
+  if (arrives != kNever) on_the_way_.emplace(arrives, bytes);
+}
+
+void PhoneNetwork::carry(const std::stop_token& stop) {
+  std::array<char, kPacketBytes> buffer{};
+  while (!stop.stop_requested()) {
+    int moved = 0;
+    for (; moved < kPacketsAtOnce; ++moved) {
+      const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
+      if (size <= 0) break;
+      take_packet({buffer.data(), static_cast<size_t>(size)});
+    }
+    const Time now = client::steady_now();
+    while (!on_the_way_.empty() && on_the_way_.begin()->first <= now) {
+      const auto packet = on_the_way_.extract(on_the_way_.begin());
+      if (now - packet.key() > kLatePacket) ++late_packets_;
+      std::ignore = write(device_.get(), packet.mapped().data(), packet.mapped().size());
+    }
+    if (moved < kPacketsAtOnce) std::this_thread::sleep_for(kCarryEvery);
+  }
+}
+
+Phone::Phone(PhoneNetwork& network, client::WebSocket& socket, uint64_t seed)
+    : network_(network), socket_(socket), slot_(network.take_slot(seed)) {
+  socket.set_source(address());
+}
+
+Phone::~Phone() {
+  const std::scoped_lock lock(network_.mutex_);
+  network_.slots_[slot_].taken = false;
+}
+
+void Phone::share_with(client::WebSocket& socket) const { socket.set_source(address()); }
+
+void Phone::ask_for(uint32_t bits_per_s) {
+  const std::scoped_lock lock(network_.mutex_);
+  link().ask_for(bits_per_s);
+}
+
+void Phone::forget_message() {
+  const std::scoped_lock lock(network_.mutex_);
+  received().forget(message_end());
+}
+
+std::vector<check::Piece> Phone::pieces(size_t bytes) const {
+  const std::scoped_lock lock(network_.mutex_);
+  return received().pieces(message_end() - bytes, message_end());
+}
+
+Duration Phone::held_twice(Time from, Time until) const {
+  const std::scoped_lock lock(network_.mutex_);
+  return link().held_twice(from, until);
+}
+
+}  // namespace duelcast::load
