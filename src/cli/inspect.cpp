@@ -59,7 +59,7 @@ void print_segment(const Bytes& bytes, bool all) {
   wire::Reader reader(bytes);
   if (reader.get<uint8_t>() != Segment::kType) throw Refusal(Code::malformed, "its first byte is not 1");
   const auto segment = reader.get<Segment>();
-  if (!segment.layout.valid() || segment.header.phase > Phase::ended) {
+  if (!segment.layout.exists() || segment.header.phase > Phase::ended) {
     throw Refusal(Code::malformed, "its layout or phase is unknown");
   }
   print_header(segment);

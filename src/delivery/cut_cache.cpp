@@ -42,9 +42,9 @@ void CutCache::release(const BattleId& battle) {
   found->second.last_used = node_.now();
 }
 
-const Cut* CutCache::newest(const BattleId& battle) const {
+const MixInput* CutCache::newest(const BattleId& battle) const {
   const auto found = battles_.find(battle);
-  return found == battles_.end() ? nullptr : found->second.newest.cut.get();
+  return found == battles_.end() || !found->second.newest.cut ? nullptr : &found->second.newest;
 }
 
 void CutCache::get(const BattleId& battle, Index index, Got got) {
@@ -60,7 +60,7 @@ void CutCache::get(const BattleId& battle, Index index, Got got) {
 MixInput CutCache::input_of(Kept& kept) {
   auto scene = kept.scene.lock();
   if (!scene) kept.scene = scene = find_codec(kept.cut->media)->open(kept.cut);
-  return {kept.cut, scene};
+  return {kept.cut, scene, kept.arrived};
 }
 
 void CutCache::answer(Followed& followed, Index index, Code code, const MixInput& input) {

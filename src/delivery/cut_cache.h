@@ -20,7 +20,7 @@ class CutCache : private CutSource::Listener {
   void hold(const BattleId& battle);
   void release(const BattleId& battle);
   // Null until the first has come.
-  const Cut* newest(const BattleId& battle) const;
+  const MixInput* newest(const BattleId& battle) const;
   // Calls back once, at once if the cut is here.
   void get(const BattleId& battle, Index index, Got got);
 

@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "model/segment.h"
-#include "node/fleet.h"
+#include "node/peer_clocks.h"
 
 namespace duelcast::delivery {
 
@@ -21,13 +21,6 @@ struct Demand {
 // A mixer's refusal of a rendition that it would take if that insisted. With no room at all, it says
 // Code::overloaded. Neither a relay nor an edge passes this one on.
 inline constexpr Code kBusy = Code::rate_limited;
-
-// Where a rendition's timeline stands.
-struct Head {
-  Index newest = 0;
-  bool last = false;
-  uint16_t segment_ms = 0;
-};
 
 struct Subscribe {
   static constexpr uint16_t kType = 400;
@@ -49,11 +42,15 @@ struct Ping {
   static constexpr uint16_t kType = 403;
 };
 
-// Segments from `from` on will come unasked.
+// Segments from `from` on will come unasked. Bridges never do, so for them this is repeated with each cut.
 struct Subscribed {
   static constexpr uint16_t kType = 410;
   Rendition rendition;
-  Head head;
+  Index newest = 0;
+  bool last = false;
+  uint16_t segment_ms = 0;
+  // The newest index's.
+  Aged cut;
   Index from = 0;
 };
 struct Deliver {
@@ -62,6 +59,7 @@ struct Deliver {
   Index index = 0;
   bool last = false;
   NodeId mixer = NodeId::none;
+  Aged cut;
   // With its WebSocket framing, so that no later tier copies it.
   Bytes frame;
 };

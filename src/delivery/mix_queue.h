@@ -11,6 +11,7 @@ namespace duelcast::delivery {
 struct MixInput {
   CutPtr cut;
   std::shared_ptr<Scene> scene;
+  Time cut_at;
 };
 
 // Runs a mixer's jobs on its worker threads, the most urgent first. Admission bounds its length.

@@ -19,11 +19,13 @@ class Mixer::MixedStream : public Stream {
 
   // Catches up with the battle's newest cut and with the fetches. The first cut tells what the stream costs.
   void advance() {
-    const Cut* cut = mixer_.cuts_.newest(rendition().battle);
-    if (cut == nullptr || (!admitted_ && !admit(cut->media))) return;
+    const MixInput* latest = mixer_.cuts_.newest(rendition().battle);
+    if (latest == nullptr || !admit(latest->cut->media)) return;
+    const CutPtr cut = latest->cut;
     const Index newest = cut->header.index;
     if (!head() || head()->newest < newest) {
-      accepted({newest, cut->header.has(CutHeader::kLast), cut->media.segment_ms}, newest + 1);
+      accepted({newest, cut->header.has(CutHeader::kLast), cut->media.segment_ms, latest->cut_at},
+               newest + 1);
     }
     for (const Index index : std::exchange(asked_, {})) {
       mixer_.cuts_.get(rendition().battle, index,
@@ -45,7 +47,7 @@ class Mixer::MixedStream : public Stream {
 
   void start(Demand /*demand*/) override {
     life_ = std::make_shared<char>();
-    cold_ = true;
+    cold_ = !rendition().layout.is_bridge();
     mixer_.started_[rendition().battle].push_back(this);
     mixer_.cuts_.hold(rendition().battle);
     soon_.set_soon();
@@ -67,7 +69,9 @@ class Mixer::MixedStream : public Stream {
     soon_.set_soon();
   }
 
+  // Bridges are few and cheap, and viewers who need them are running already.
   bool admit(const Media& media) {
+    if (admitted_ || rendition().layout.is_bridge()) return true;
     const double threads = node_.settings().mixer_threads / mixer_.queue_.slowdown();
     if (!mixer_.budget_.admits(rendition(), media, demand(), threads)) {
       ++mixer_.declined_;
@@ -89,13 +93,15 @@ class Mixer::MixedStream : public Stream {
       if (readers() == 0) abandoned(index);
       return readers() > 0;
     };
-    const auto done = [this, &mixed = mixer_.mixed_, life = Life(life_), index,
-                       last = input.cut->header.has(CutHeader::kLast)](Bytes frame) {
-      ++mixed;
-      if (!life.expired()) store(index, {{std::move(frame)}, node_.id(), last, node_.now()});
-    };
     const Layout layout = rendition().layout;
-    mixer_.queue_.push(urgency, {input, layout, MixBudget::cost_of(*admitted_, layout), still_wanted, done});
+    const auto done = [this, &mixer = mixer_, layout, life = Life(life_), index,
+                       last = input.cut->header.has(CutHeader::kLast), cut_at = input.cut_at](Bytes frame) {
+      ++mixer.mixed_;
+      if (layout.is_bridge()) ++mixer.bridged_;
+      if (!life.expired()) store(index, {{std::move(frame)}, node_.id(), last, node_.now(), cut_at});
+    };
+    mixer_.queue_.push(urgency,
+                       {input, layout, MixBudget::cost_of(input.cut->media, layout), still_wanted, done});
   }
 
   Mixer& mixer_;
@@ -114,6 +120,8 @@ Mixer::Mixer(Node& node)
       requests_(node.metrics().counter("origin_requests_total",
                                        "Subscriptions and fetches that reached this mixer")),
       mixed_(node.metrics().counter(R"(segments_mixed_total{for="viewers"})", "Segments mixed")),
+      bridged_(
+          node.metrics().counter("bridges_mixed_total", "The bridges among the segments mixed for viewers")),
       audited_(node.metrics().counter(R"(segments_mixed_total{for="audit"})", "Segments mixed")),
       declined_(node.metrics().counter("renditions_declined_total", "Renditions sent on for lack of CPU")),
       streams_(
@@ -138,7 +146,7 @@ void Mixer::on_battle_moved(const BattleId& battle, Code code) {
 }
 
 void Mixer::on_audit(NodeId from, const Audit& audit) {
-  if (!audit.rendition.layout.valid()) throw Refusal(Code::malformed, "an audit names no layout");
+  if (!audit.rendition.layout.exists()) throw Refusal(Code::malformed, "an audit names no layout");
   if (audits_ >= kMaxAudits) return node_.send(from, Audited{audit.request, Code::overloaded});
   ++audits_;
   const auto reply = [this, from, request = audit.request](Code code, Bytes segment) {

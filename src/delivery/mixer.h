@@ -31,6 +31,7 @@ class Mixer {
   size_t peak_requests_ = 0;
   uint64_t& requests_;
   uint64_t& mixed_;
+  uint64_t& bridged_;
   uint64_t& audited_;
   uint64_t& declined_;
   delivery::Streams streams_;

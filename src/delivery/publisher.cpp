@@ -40,9 +40,10 @@ class Publisher::Subscription : public Reader, public Due {
     if (!confirmed_ && !source.current()) return;
     if (!source.head()) return;
     const Index newest = source.head()->newest;
-    if (!std::exchange(confirmed_, true)) {
-      next_ = next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1;
-      publisher_.node_.send(peer_, Subscribed{rendition, *source.head(), next_});
+    if (rendition.layout.is_bridge()) {
+      if (!confirmed_ || next_ <= newest) confirm(source, newest + 1);
+    } else if (!confirmed_) {
+      confirm(source, next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1);
     }
     // After an outage only the newest segment is pushed. Those who want the ones before it fetch them.
     if (next_ + 1 < newest) next_ = newest;
@@ -51,6 +52,15 @@ class Publisher::Subscription : public Reader, public Due {
   }
 
  private:
+  void confirm(const Stream& source, Index from) {
+    const Head& head = *source.head();
+    const Aged cut = Aged::of(head.cut_at, publisher_.node_.now());
+    publisher_.node_.send(peer_,
+                          Subscribed{source.rendition(), head.newest, head.last, head.segment_ms, cut, from});
+    confirmed_ = true;
+    next_ = from;
+  }
+
   bool answer(Stream& source, Index index) {
     if (const Stored* segment = source.get(index)) {
       publisher_.node_.world().send(peer_, publisher_.delivery(source.rendition(), index, *segment));
@@ -95,7 +105,7 @@ void Publisher::on_peer_reset(NodeId peer) {
 }
 
 void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
-  if (!message.rendition.layout.valid()) throw Refusal(Code::malformed, "a subscription names no layout");
+  if (!message.rendition.layout.exists()) throw Refusal(Code::malformed, "a subscription names no layout");
   requested_();
   auto& slot = subscriptions_[Key{from, message.rendition}];
   slot = std::make_unique<Subscription>(*this, from, message.demand.from);
@@ -118,7 +128,8 @@ void Publisher::on_fetch(NodeId from, const Fetch& message) {
 const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const Stored& segment) {
   if (packed_.empty() || packed_for_ != std::pair(rendition, index)) {
     packed_for_ = {rendition, index};
-    packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer, segment.frame.bytes});
+    packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer,
+                           Aged::of(segment.cut_at, node_.now()), segment.frame.bytes});
   }
   return packed_;
 }

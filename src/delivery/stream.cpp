@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/deadlines.h"
+
 namespace duelcast::delivery {
 namespace {
 
@@ -10,6 +12,11 @@ constexpr Index kKeptNewest = 4;
 // How long a fetched segment, or an unread stream, waits for another reader.
 constexpr Duration kKeptIdle = 1s;
 constexpr Duration kLeastRetry = 100ms;
+
+// Bridges are small, and those who share a gap may cross it at different times.
+Duration kept_idle(const Rendition& rendition) {
+  return rendition.layout.is_bridge() ? deadline::kInterruption : kKeptIdle;
+}
 
 }  // namespace
 
@@ -36,6 +43,17 @@ Stream::~Stream() {
 const Stored* Stream::find(Index index) const {
   const auto found = segments_.find(index);
   return found == segments_.end() ? nullptr : &found->second;
+}
+
+bool Stream::current() const {
+  return unasked_from_ && (head_->last || node_.now() - head_->cut_at < deadline::kOldestPicture);
+}
+
+Time Stream::cut_at(Index index) const {
+  if (const Stored* segment = find(index)) return segment->cut_at;
+  if (!head_ || index > head_->newest) return kNever;
+  // Cuts are a period apart, or more after an outage.
+  return head_->cut_at - head_->period() * static_cast<int64_t>(head_->newest - index);
 }
 
 const Stored* Stream::get(Index index) {
@@ -77,11 +95,11 @@ void Stream::refused(Code code, Duration remember) {
 void Stream::store(Index index, Stored segment) {
   fetching_.erase(index);
   const size_t size = segment.frame.bytes.size();
-  const bool last = segment.last;
+  const Head head{index, segment.last, head_ ? head_->segment_ms : uint16_t{0}, segment.cut_at};
   if (!segments_.emplace(index, std::move(segment)).second) return;
   streams_.cached_bytes_ += size;
   if (head_ && index > head_->newest) {
-    head_ = {index, last, head_->segment_ms};
+    head_ = head;
     head_moved_ = node_.now();
   }
   // Whatever is missing below this index was skipped or dropped, and has to be fetched.
@@ -121,7 +139,7 @@ void Stream::add(Reader& reader) {
 void Stream::remove(Reader& reader) {
   readers_.erase(readers_.iterator_to(reader));
   if (!readers_.empty() || !started_) return;
-  timer_.set(head_ ? head_moved_ + head_->segment_ms * 1ms / 2 : node_.now());
+  timer_.set(head_ ? head_moved_ + head_->period() / 2 : node_.now());
 }
 
 void Stream::begin() {
@@ -144,7 +162,7 @@ void Stream::on_timer() {
   } else if (started_) {
     stop();
     halt();
-    timer_.set_in(kKeptIdle);
+    timer_.set_in(segments_.empty() ? kKeptIdle : kept_idle(rendition_));
   } else {
     streams_.streams_.erase(Rendition(rendition_));
   }
@@ -163,7 +181,7 @@ Index Stream::notify() {
 void Stream::trim(Index wanted) {
   const Index newest = segments_.rbegin()->first;
   for (auto next = segments_.begin(); next->first < wanted && next->first + kKeptNewest <= newest;) {
-    if (node_.now() - next->second.arrived < kKeptIdle) {
+    if (node_.now() - next->second.arrived < kept_idle(rendition_)) {
       ++next;
     } else {
       streams_.cached_bytes_ -= next->second.frame.bytes.size();

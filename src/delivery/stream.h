@@ -1,6 +1,8 @@
 // One rendition on one node: its recent segments, and those who read them. Edges, relays and mixers share
 // this cache, and differ only in where a missing segment comes from. However many readers a stream has, it
 // starts once and fetches each missing index once.
+//
+// A bridge rendition's head moves like any other's, but its segments come only when they are asked for.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -18,6 +20,17 @@ class Stream;
 class Streams;
 
 inline constexpr Index kNoIndex = std::numeric_limits<Index>::max();
+
+// Where a rendition's timeline stands.
+struct Head {
+  Index newest = 0;
+  bool last = false;
+  uint16_t segment_ms = 0;
+  // When the newest index was cut, on this node's clock.
+  Time cut_at;
+
+  Duration period() const { return segment_ms * 1ms; }
+};
 
 struct Stored {
   SharedFrame frame;
@@ -64,8 +77,10 @@ class Stream {
   size_t readers() const { return readers_.size(); }
   // Empty until the source has accepted the stream.
   const std::optional<Head>& head() const { return head_; }
-  // Whether a source stands behind the head. While it is being changed, the head may be far out of date.
-  bool current() const { return unasked_from_.has_value(); }
+  // Whether a source stands behind the head, and that is the last or young enough to show.
+  bool current() const;
+  // The latest that an index can have been cut, without fetching it. kNever if it is past the head.
+  Time cut_at(Index index) const;
   // These pointers last until the stream next changes.
   const Stored* find(Index index) const;
   // Like find, and sees to it that a missing segment is coming.

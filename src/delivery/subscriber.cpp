@@ -71,14 +71,17 @@ class Subscriber::RemoteStream : public Stream {
     demand_.need = Need::running;
     full_.reset();
     demand_.from = std::max(demand_.from, message.from);
-    accepted(message.head, message.from);
+    accepted({message.newest, message.last, message.segment_ms, owner_.clocks_.place(from, message.cut)},
+             message.from);
     expect_next();
   }
 
-  void handle(NodeId /*from*/, const Deliver& message) {
+  void handle(NodeId from, const Deliver& message) {
     const bool fresh = head() && message.index > head()->newest;
     demand_.from = std::max(demand_.from, message.index + 1);
-    store(message.index, {{message.frame}, message.mixer, message.last, node_.now()});
+    store(
+        message.index,
+        {{message.frame}, message.mixer, message.last, node_.now(), owner_.clocks_.place(from, message.cut)});
     if (!fresh) return;
     hurried_ = false;
     expect_next();

@@ -43,6 +43,7 @@ class Subscriber : public Part {
   Duration note_all_full();
 
   Width width_;
+  PeerClocks clocks_{node_};
   Time heard_;
   // The upstreams that were pinged since then.
   size_t unanswered_ = 0;

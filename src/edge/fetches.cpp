@@ -116,7 +116,7 @@ void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
     if (!copy) return finish(number, copy.error());
     const Battle& battle = *(*copy)->battle;
     if (battle.taken_down) return finish(number, Error{Code::taken_down, "the battle was taken down"});
-    if (!offers(battle, layout)) {
+    if (layout.is_bridge() ? (battle.spec.sizes >> layout.size & 1U) == 0 : !offers(battle, layout)) {
       return finish(number, Error{Code::unknown_layout, "the battle does not offer " + to_string(layout)});
     }
     if (const auto found = requests_.find(number); found != requests_.end()) go(number, *found->second);

@@ -65,7 +65,8 @@ Bytes make_segment(Scene& scene, const Cut& cut, Layout layout) {
   const std::vector<Track> tracks = scene.mix(layout, tracks_budget(cut.media, layout, cut.header));
   // A synthetic segment stands for its full bitrate. Where a length grows by a byte, its tracks fall one
   // short.
-  const size_t least = cut.media.codec == CodecKind::synthetic ? segment_room(cut.media, layout) : 0;
+  const bool padded = cut.media.codec == CodecKind::synthetic && !layout.is_bridge();
+  const size_t least = padded ? segment_room(cut.media, layout) : 0;
   std::string segment;
   segment.reserve(least);
   wire::Writer(segment).put(std::tie(Segment::kType, layout, cut.header, tracks));

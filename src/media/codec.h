@@ -10,7 +10,7 @@ class Scene {
  public:
   virtual ~Scene() = default;
   // The tracks of the layout's segment, whose encoding takes at most `budget` bytes. They depend on the cut,
-  // the layout and the budget alone.
+  // the layout and the budget alone. A bridge reads no chunk, and may exceed a budget that is too small.
   virtual std::vector<Track> mix(Layout layout, size_t budget) = 0;
 };
 

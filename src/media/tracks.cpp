@@ -3,9 +3,15 @@
 #include "protocol/frame.h"
 
 namespace duelcast {
+namespace {
+
+// Of bitrate x duration, where another segment has 95. A minute of bridges then passes in under 5 s.
+constexpr size_t kBridgePercent = 8;
+
+}  // namespace
 
 size_t segment_room(const Media& media, Layout layout) {
-  const size_t budget = media.segment_budget(layout.rung());
+  const size_t budget = media.segment_budget(layout.rung()) * (layout.is_bridge() ? kBridgePercent : 95) / 95;
   size_t room = budget;
   while (room > 0 && room + protocol::frame_header_size(room) > budget) --room;
   return room;

@@ -48,6 +48,7 @@ SeatList tile_seats(Focus focus, const Seating& seating, std::span<const uint64_
 }
 
 std::string focus_name(Focus focus) {
+  if (focus == kBridgeFocus) return "bridge";
   const SeatList seats = named_seats(focus);
   if (seats.empty()) return focus == kGridFocus ? "grid" : "leader";
   return seats.size() == 1 ? fmt::format("seat{}", seats[0]) : fmt::format("pair{}-{}", seats[0], seats[1]);
@@ -74,7 +75,9 @@ Layout parse_layout(std::string_view name) {
   if (dot == std::string_view::npos) {
     throw Refusal(Code::unknown_layout, "a layout is FOCUS.SIZE, such as seat0.portrait2");
   }
-  return {parse_focus(name.substr(0, dot)), parse_size(name.substr(dot + 1))};
+  const std::string_view focus = name.substr(0, dot);
+  return {focus == focus_name(kBridgeFocus) ? kBridgeFocus : parse_focus(focus),
+          parse_size(name.substr(dot + 1))};
 }
 
 }  // namespace duelcast

@@ -33,8 +33,11 @@ struct Layout {
 
   size_t rung() const { return size % kRungs; }
   bool landscape() const { return size >= kRungs; }
+  // Whether a viewer can pick it.
   bool valid() const { return focus < kFocuses && size < kSizes; }
   bool is_bridge() const { return focus == kBridgeFocus; }
+  // Whether a segment can have it.
+  bool exists() const { return focus <= kBridgeFocus && size < kSizes; }
   uint16_t number() const { return focus * kSizes + size; }
 
   auto operator<=>(const Layout&) const = default;
@@ -72,7 +75,7 @@ std::string focus_name(Focus focus);
 std::string size_name(Size size);
 Focus parse_focus(std::string_view name);
 Size parse_size(std::string_view name);
-// "seat2.portrait1"
+// "seat2.portrait1", or "bridge.portrait1", although `parse_focus` does not take "bridge".
 std::string to_string(Layout layout);
 Layout parse_layout(std::string_view name);
 

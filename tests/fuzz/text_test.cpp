@@ -36,7 +36,7 @@ TEST(Fuzz, Battles) {
 TEST(Fuzz, Layouts) {
   fuzz({"grid.portrait0", "pair5-4.landscape3", "seat2.portrait1"}, 10'000, [](const std::string& input) {
     const Layout layout = parse_layout(input);
-    EXPECT_TRUE(layout.valid());
+    EXPECT_TRUE(layout.exists());
     EXPECT_EQ(to_string(layout), input);
   });
 }

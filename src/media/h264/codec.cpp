@@ -54,6 +54,7 @@ class VideoScene final : public Scene {
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
     const size_t room = track_room(budget);
+    if (layout.is_bridge()) return {{TrackKind::video, Bytes(make_bridge(layout.size, room))}};
     for (const Step step : kLadder) {
       std::string fragment = make_fragment(layout, step, room);
       if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}};
@@ -62,6 +63,13 @@ class VideoScene final : public Scene {
   }
 
  private:
+  std::string make_bridge(Size size, size_t bytes) const {
+    const Encoding encoding = encoding_of(cut_->media, size);
+    const auto still = [&](size_t /*k*/) { return draw_backdrop(*cut_, size, {}); };
+    return cmaf_fragment(cut_->media, cut_->header.index, encoding,
+                         encode(encoding, 1, bytes - std::min(bytes, fragment_overhead(1)), still));
+  }
+
   std::string make_fragment(Layout layout, Step step, size_t bytes) {
     const Detail detail = step.detail;
     const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
@@ -110,7 +118,8 @@ class VideoCodec final : public Codec {
   Duration decode_cost(const Media& media) const override { return kDecodeFrameCost * media.frames_in(0); }
   Duration mix_cost(const Media& media, Layout layout) const override {
     const Rect bounds = picture_bounds(layout.size);
-    return Duration(media.frames_in(0) * bounds.width * bounds.height / kMixedPixelsPerMicrosecond);
+    const size_t frames = layout.is_bridge() ? 1 : media.frames_in(0);
+    return Duration(frames * bounds.width * bounds.height / kMixedPixelsPerMicrosecond);
   }
 
  private:

@@ -37,6 +37,7 @@ class SyntheticScene final : public Scene {
   explicit SyntheticScene(CutPtr cut) : cut_(std::move(cut)) {}
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
+    if (layout.is_bridge()) return {{TrackKind::video, bridge(layout)}};
     std::call_once(verified_, [this] { verify_chunks(); });
     spend_cpu(configured_cost(cut_->media, layout));
 
@@ -57,6 +58,16 @@ class SyntheticScene final : public Scene {
 
  private:
   using Payloads = boost::container::static_vector<std::string_view, kSeats>;
+
+  Bytes bridge(Layout layout) const {
+    MixedFrame frame = empty_frame(layout, cut_->header);
+    for (MixedTile& tile : frame.tiles) {
+      if (cut_->tiles[tile.seat].state == TileState::blanked) tile.state = TileState::blanked;
+    }
+    std::string track = wire::encode(uint64_t{1});
+    append_mixed_frame(track, frame, 0, [](std::span<char> /*payload*/) {});
+    return Bytes(std::move(track));
+  }
 
   void verify_chunks() {
     for (Seat seat = 0; seat < kSeats; ++seat) {
@@ -116,6 +127,7 @@ class SyntheticCodec final : public Codec {
     return kFixedCost + Duration(media.segment_budget(kRungs - 1) / kBytesPerMicrosecond);
   }
   Duration mix_cost(const Media& media, Layout layout) const override {
+    if (layout.is_bridge()) return kFixedCost;
     return configured_cost(media, layout) + kFixedCost +
            Duration(media.segment_budget(layout.rung()) / kBytesPerMicrosecond);
   }

@@ -127,8 +127,12 @@ void verify_mixed_track(const Media& media, Layout layout, const CutHeader& head
     require(frame.layout == layout, "a frame has another layout than its segment");
     require(frame.tiles.size() == expected.tiles.size(), "a frame has the wrong number of tiles");
     for (size_t i = 0; i < frame.tiles.size(); ++i) verify_tile(frame.tiles[i], expected.tiles[i]);
+    require(!layout.is_bridge() ||
+                (frame.payload.empty() && std::ranges::none_of(frame.tiles, &MixedTile::has_picture)),
+            "a bridge shows a host's video");
     visit(frame);
   });
+  if (layout.is_bridge()) return require(frames == 1, "a bridge has the wrong number of frames");
   require(frames == media.frames_in(header.index) ||
               frames ==
                   frames_that_fit(media, header, expected, track_room(tracks_budget(media, layout, header))),

@@ -1,0 +1,156 @@
+// Bridge renditions and the ages of cuts, on their way from the stage to an edge's streams.
+#include <gmock/gmock.h>
+
+#include "delivery/subscriber.h"
+#include "media/synthetic/frames.h"
+#include "model/deadlines.h"
+#include "protocol/frame.h"
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+using delivery::Stored;
+
+constexpr Layout kBridge{kBridgeFocus, 1};
+
+// Takes segments as an edge's run does, each as soon as it is there.
+class Taker : public delivery::Reader {
+ public:
+  void take(Index from, Index to) {
+    std::tie(next_, to_) = std::pair(from, to);
+    on_change();
+  }
+  bool done() const { return next_ >= to_; }
+
+  std::vector<Stored> taken;
+
+ private:
+  void on_change() override {
+    for (; !done() && stream()->get(next_) != nullptr; ++next_) taken.push_back(*stream()->find(next_));
+    for (Index ahead = next_; ahead < std::min(to_, next_ + 4); ++ahead) stream()->get(ahead);
+  }
+
+  Index next_ = 0;
+  Index to_ = 0;
+};
+
+Segment segment_in(const Stored& stored) {
+  const Bytes body = protocol::frame_payload(stored.frame.bytes).slice(1);
+  return wire::decode<Segment>(body);
+}
+
+// Every edge but the first is a bare subscriber.
+class BridgeRenditions : public testing::Test {
+ protected:
+  void start(const BattleSpec& spec = thin_battle(6), size_t mixers = 2, Duration played = 10s) {
+    cluster.emplace(Shape{.edges = 6, .relays = 2, .mixers = mixers, .stage_cells = 1, .tally_cells = 1});
+    battle = cluster->create(spec);
+    viewer = &cluster->join(battle, {}, 0);
+    for (const NodeId id : cluster->with_role(Role::edge)) {
+      if (id == node_id("edge0")) continue;
+      cluster->sim().crash(id);
+      edges.push_back(&cluster->sim().start<delivery::Subscriber>(id));
+    }
+    cluster->run_for(played);
+  }
+
+  Taker& open(size_t edge, Layout layout = kBridge) {
+    takers.emplace_back().open(edges[edge]->streams(), {battle, layout}, {delivery::Need::running});
+    return takers.back();
+  }
+  const std::vector<Stored>& take(size_t edge, Index from, Index to) {
+    Taker& taker = open(edge);
+    taker.take(from, to);
+    cluster->await(
+        "the bridges", [&] { return taker.done(); }, 1s);
+    taker.close();
+    return taker.taken;
+  }
+  double bridges_mixed() {
+    double sum = 0;
+    for (const NodeId id : cluster->with_role(Role::mixer))
+      sum += cluster->sim().node(id).metrics().value("bridges_mixed_total");
+    return sum;
+  }
+  // How much younger a segment looks than its cut is.
+  Duration flattery(const Stored& stored) {
+    const auto age = (cluster->sim().wall_ms() - segment_in(stored).header.cut_ms) * 1ms;
+    return age - (cluster->now() - stored.cut_at);
+  }
+
+  std::optional<Cluster> cluster;
+  BattleId battle;
+  SimViewer* viewer = nullptr;
+  std::vector<delivery::Subscriber*> edges;
+  std::deque<Taker> takers;
+};
+
+TEST_F(BridgeRenditions, ABridgeHasTheHeaderOfItsIndexAndNoVideo) {
+  start();
+  const CutHeader& real = viewer->segments[5].header;
+  for (size_t edge = 0; edge < edges.size(); ++edge) {
+    const Segment bridge = segment_in(take(edge, real.index, real.index + 1).at(0));
+    EXPECT_EQ(bridge.layout, kBridge);
+    EXPECT_EQ(bridge.header, real);
+    synthetic::verify_mixed_track(thin_battle().media, kBridge, real, bridge.tracks.at(0).data.view(),
+                                  [](const auto& frame) { EXPECT_EQ(frame.tiles.size(), 6); });
+  }
+}
+
+TEST_F(BridgeRenditions, OnlyThoseAskedForAreMadeAndEachIsFetchedOnce) {
+  start();
+  const Taker& idle = open(0);
+  cluster->run_for(3s);
+  EXPECT_EQ(idle.stream()->head()->newest / 2, cluster->join(battle, {}, 0).segments[0].header.index / 2);
+  EXPECT_EQ(bridges_mixed(), 0);
+
+  size_t fetches = 0;
+  cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
+    fetches += from == node_id("edge2") && wire::Reader(message).get<uint16_t>() == delivery::Fetch::kType;
+  };
+  for (int wave = 0; wave < 3; ++wave, cluster->run_for(3s)) {
+    for (size_t i = 0; i < 1000; ++i) open(i % edges.size()).take(10, 20);
+    cluster->run_for(500ms);
+    EXPECT_TRUE(std::ranges::all_of(takers, &Taker::done));
+    takers.clear();
+  }
+  cluster->sim().tap = {};
+  EXPECT_EQ(fetches, 10);
+  EXPECT_EQ(bridges_mixed(), 10);
+}
+
+TEST_F(BridgeRenditions, AFullMixerStillMakesThem) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.rung_bits_per_s = {10'000, 10'000, 10'000, 10'000};
+  spec.media.mix_cpu_us = 500'000;
+  start(spec, 1, 0s);
+  cluster->sim().work_time = [](NodeId, Workers workers) { return workers == Workers::mixing ? 250ms : 1ms; };
+  cluster->run_for(3s);
+  const Taker& refused = open(0, {seat_focus(1), 0});
+  cluster->run_for(200ms);
+  EXPECT_EQ(refused.stream()->refusal(), Code::overloaded);
+  EXPECT_EQ(take(0, 1, 4).size(), 3);
+}
+
+TEST_F(BridgeRenditions, ASegmentThatWaitedOnTheWayLooksNoYounger) {
+  start();
+  for (size_t edge = 0; edge < edges.size(); ++edge) open(edge, {}).take(20, delivery::kNoIndex);
+  cluster->run_for(2s);
+  for (const Role role : {Role::edge, Role::relay}) {
+    for (const bool frozen : {true, false}) {
+      for (const bool out : {true, false}) {
+        for (const NodeId id : cluster->with_role(role))
+          frozen ? cluster->sim().pause(id, out) : cluster->sim().isolate(id, out);
+        cluster->run_for(out ? 1200ms : 4s);
+      }
+    }
+  }
+  for (const Taker& taker : takers) {
+    EXPECT_GT(taker.taken.size(), 40);
+    for (const Stored& stored : taker.taken) EXPECT_LT(std::chrono::abs(flattery(stored)), 50ms);
+  }
+}
+
+}  // namespace
+}  // namespace duelcast::test
