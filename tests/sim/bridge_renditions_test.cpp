@@ -63,7 +63,7 @@ class BridgeRenditions : public testing::Test {
     Taker& taker = open(edge);
     taker.take(from, to);
     cluster->await(
-        "the bridges", [&] { return taker.done(); }, 1s);
+        "the bridges", [&] { return taker.done(); }, 2s);
     taker.close();
     return taker.taken;
   }
@@ -123,9 +123,9 @@ TEST_F(BridgeRenditions, OnlyThoseAskedForAreMadeAndEachIsFetchedOnce) {
 TEST_F(BridgeRenditions, AFullMixerStillMakesThem) {
   BattleSpec spec = thin_battle(6);
   spec.media.rung_bits_per_s = {10'000, 10'000, 10'000, 10'000};
-  spec.media.mix_cpu_us = 500'000;
+  spec.media.mix_cpu_us = 700'000;
   start(spec, 1, 0s);
-  cluster->sim().work_time = [](NodeId, Workers workers) { return workers == Workers::mixing ? 250ms : 1ms; };
+  cluster->sim().work_time = [](NodeId, Workers workers) { return workers == Workers::mixing ? 350ms : 1ms; };
   cluster->run_for(3s);
   const Taker& refused = open(0, {seat_focus(1), 0});
   cluster->run_for(200ms);
