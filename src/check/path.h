@@ -25,6 +25,8 @@ class Path {
   // For how much of this span a byte that the path dropped twice, either way, was missing. That counts from
   // its first drop.
   virtual Duration held_twice(Time from, Time until) const = 0;
+  // When it last dropped any packet, or Time::min().
+  virtual Time last_drop() const = 0;
 };
 
 }  // namespace duelcast::check

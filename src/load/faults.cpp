@@ -30,6 +30,25 @@ std::vector<Rank> ranks_served(const FleetFile& fleet, const std::vector<std::st
   return {ranks.begin(), ranks.end()};
 }
 
+std::set<PrivateNetwork::Cut> cuts_of(const Event& event, const FleetFile& fleet, const std::string& victim) {
+  const std::string& address = fleet.node(victim).address;
+  if (event.kind == Kind::cut) return {{address, ""}};
+  std::set<PrivateNetwork::Cut> cuts;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (node.address != address && std::ranges::count(event.from, node.member.role) > 0) {
+      cuts.emplace(address, node.address);
+    }
+  }
+  if (cuts.empty()) throw std::runtime_error(fmt::format("{} has no node to be apart from", victim));
+  return cuts;
+}
+
+// Nodes that are apart from other roles still make up their cell, and their peers can do their work.
+bool keeps_its_role(const Event& event) {
+  return event.kind == Kind::apart && event.pick != Event::Pick::all &&
+         std::ranges::none_of(event.from, [&](Role role) { return event.hits(role); });
+}
+
 }  // namespace
 
 Faults::Faults(const Scenario& scenario, LocalCluster& cluster, UsageMeter& meter,
@@ -82,15 +101,14 @@ std::future<Loads> Faults::start_survey(const std::vector<const Event*>& events)
       battles[rank] = ids_.of(battle_at(battles_, rank, clock_()));
     }
   };
-  std::set<Role> roles;
   for (const Event* event : events) {
     add(scenario_.ranks_of(*event));
     if (event->role != Event::Role::edge) add({1, scenario_.battles.count});
-    for (const Role role : roles_of(*event)) roles.insert(role);
   }
   std::vector<std::string> names = healthy();
   std::erase_if(names, [&](const std::string& name) {
-    return !roles.contains(cluster_.file().node(name).member.role);
+    const Role role = cluster_.file().node(name).member.role;
+    return std::ranges::none_of(events, [role](const Event* event) { return event->hits(role); });
   });
   return std::async(std::launch::async, survey, cluster_.file(), names, battles);
 }
@@ -100,13 +118,19 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
   std::vector<Blow> blows;
   std::vector<std::string> victims;
   std::set<std::string> failed = failed_;
+  std::map<std::string, std::set<PrivateNetwork::Cut>> cuts = cuts_;
   for (const Event* event : events) {
     const Blow& blow = blows.emplace_back(
         Blow{event, pick_victims(*event, scenario_.ranks_of(*event), fleet, failed, loads)});
     failed.insert(blow.victims.begin(), blow.victims.end());
     victims.insert(victims.end(), blow.victims.begin(), blow.victims.end());
-    if (event->kind == Kind::cut) cut_.insert(blow.victims.begin(), blow.victims.end());
+    if (!event->cuts_links()) continue;
+    for (const std::string& name : blow.victims) cuts[name] = cuts_of(*event, fleet, name);
   }
+  for (const auto& [event, names] : blows) {
+    if (!keeps_its_role(*event)) lost_.insert(names.begin(), names.end());
+  }
+  cuts_ = std::move(cuts);
   meter_.sample(victims);
   failed_ = failed;
 
@@ -115,7 +139,7 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
   std::map<Duration, std::vector<Blow>> mends;
   // Killing waits for each process in turn, so all are stopped first.
   for (const std::string& name : victims) {
-    if (!cut_.contains(name)) cluster_.pause(name);
+    if (!cuts_.contains(name)) cluster_.pause(name);
   }
   for (const Blow& blow : blows) {
     if (blow.event->kind != Kind::kill) mends[blow.event->at + blow.event->outage].push_back(blow);
@@ -135,7 +159,8 @@ void Faults::mend(const std::vector<Blow>& blows) {
     for (const std::string& name : victims) {
       if (event->kind == Kind::restart) replace_disk(name, event->disk);
       failed_.erase(name);
-      cut_.erase(name);
+      lost_.erase(name);
+      cuts_.erase(name);
     }
   }
   announce_outages(clock_());
@@ -150,13 +175,13 @@ void Faults::mend(const std::vector<Blow>& blows) {
 
 void Faults::apply_cuts() {
   std::set<PrivateNetwork::Cut> cuts;
-  for (const std::string& name : cut_) cuts.emplace(cluster_.address(name), "");
+  for (const auto& [name, own] : cuts_) cuts.insert(own.begin(), own.end());
   if (cuts != applied_cuts_) network_->cut(cuts);
   applied_cuts_ = cuts;
 }
 
 void Faults::announce_outages(Duration at) {
-  const std::set<check::Outage::Kind> now = outages_from(cluster_.file(), failed_);
+  const std::set<check::Outage::Kind> now = outages_from(cluster_.file(), lost_);
   for (const auto kind : {check::Outage::Kind::tally, check::Outage::Kind::role}) {
     if (now.contains(kind) != outages_.contains(kind))
       append_notice(notices_, OutageChange{at, kind, now.contains(kind)});

@@ -13,7 +13,7 @@ namespace duelcast::load {
 // Carries out a scenario's faults on a local cluster, and announces them as notices.
 class Faults {
  public:
-  // `network` is needed if the scenario has a cut.
+  // `network` is needed if the scenario cuts links.
   Faults(const Scenario& scenario, LocalCluster& cluster, UsageMeter& meter, const PrivateNetwork* network,
          std::filesystem::path notices);
 
@@ -55,7 +55,10 @@ class Faults {
   std::multimap<std::pair<Duration, Order>, std::function<void()>> steps_;
   std::function<Duration()> clock_;
   std::set<std::string> failed_;
-  std::set<std::string> cut_;
+  // Those of `failed_` that count towards an outage.
+  std::set<std::string> lost_;
+  // By victim.
+  std::map<std::string, std::set<PrivateNetwork::Cut>> cuts_;
   std::set<PrivateNetwork::Cut> applied_cuts_;
   std::set<check::Outage::Kind> outages_;
   std::vector<std::string> failures_;

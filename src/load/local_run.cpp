@@ -68,7 +68,7 @@ class PartProcess {
 };
 
 std::optional<PrivateNetwork> network_for(const Scenario& scenario) {
-  const bool cuts = std::ranges::count(scenario.events, Event::Kind::cut, &Event::kind) > 0;
+  const bool cuts = std::ranges::any_of(scenario.events, &Event::cuts_links);
   if (!cuts && !scenario.viewers.has_path()) return std::nullopt;
   return PrivateNetwork();
 }

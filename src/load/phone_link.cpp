@@ -11,6 +11,7 @@ constexpr Duration kSpansLast = 120s;
 
 Time PhoneLink::carry(Time now, const Packet& packet) {
   const Time arrives = pass(now, packet.up ? up_busy_until_ : down_busy_until_, packet.bytes);
+  if (arrives == kNever) last_drop_ = now;
   log(now, packet, arrives);
   return arrives;
 }

@@ -35,6 +35,7 @@ class PhoneLink {
   PacketLog& use(Time now, uint16_t port);
   // Of the connections that it watches or watched on.
   Duration held_twice(Time from, Time until) const;
+  Time last_drop() const { return last_drop_; }
 
  private:
   struct Direction {
@@ -56,6 +57,7 @@ class PhoneLink {
   // When each queue will be empty.
   Time up_busy_until_;
   Time down_busy_until_;
+  Time last_drop_ = Time::min();
   std::map<uint16_t, Connection> connections_;
   // Those of the connections that were in use before.
   std::vector<PacketLog::Span> earlier_spans_;

@@ -108,6 +108,11 @@ std::vector<check::Piece> Phone::pieces(size_t bytes) const {
   return received().pieces(message_end() - bytes, message_end());
 }
 
+Time Phone::last_drop() const {
+  const std::scoped_lock lock(network_.mutex_);
+  return link().last_drop();
+}
+
 Duration Phone::held_twice(Time from, Time until) const {
   const std::scoped_lock lock(network_.mutex_);
   return link().held_twice(from, until);

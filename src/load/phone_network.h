@@ -63,6 +63,7 @@ class Phone final : public check::Path {
 
   std::vector<check::Piece> pieces(size_t bytes) const override;
   Duration held_twice(Time from, Time until) const override;
+  Time last_drop() const override;
 
  private:
   uint32_t address() const { return network_.first_address_ + slot_; }

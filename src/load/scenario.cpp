@@ -16,7 +16,8 @@ namespace {
 using Kind = Event::Kind;
 
 constexpr std::array kKinds = {"storm",      "flip", "burst",   "end",   "join", "drop_viewers",
-                               "drop_hosts", "kill", "restart", "pause", "cut"};
+                               "drop_hosts", "kill", "restart", "pause", "cut",  "apart"};
+constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine"};
 constexpr double kLongestS = 86'000;
 constexpr double kShortestS = 0.001;
 constexpr int64_t kMostViewers = 1'000'000'000;
@@ -110,7 +111,40 @@ void read_votes(TomlReader& table, Scenario::Votes& votes) {
   read_share(table, "elsewhere_share", votes.elsewhere_share);
 }
 
-Event read_event(TomlReader& table, uint32_t battles) {
+std::vector<Role> roles_named(Event::Role role) {
+  switch (role) {
+    case Event::Role::edge:
+      return {Role::edge};
+    case Event::Role::relay:
+      return {Role::relay};
+    case Event::Role::mixer:
+      return {Role::mixer};
+    case Event::Role::stage:
+      return {Role::stage};
+    case Event::Role::tally:
+      return {Role::tally};
+    case Event::Role::other:
+      return {Role::relay, Role::stage};
+    default:
+      return {Role::edge, Role::relay, Role::mixer, Role::stage, Role::tally};
+  }
+}
+
+std::vector<Role> read_from(TomlReader& table) {
+  const auto names = std::span(kEventRoles).first<kEventRoles.size() - 1>();
+  const std::string rule = fmt::format("must list one or more of {}", fmt::join(names, ", "));
+  std::vector<Role> roles;
+  for (const std::string& name : table.texts("from")) {
+    const auto found = std::ranges::find(names, name);
+    if (found == names.end()) table.refuse("from", fmt::format("{}, not \"{}\"", rule, name));
+    std::ranges::copy(roles_named(static_cast<Event::Role>(found - names.begin())),
+                      std::back_inserter(roles));
+  }
+  if (roles.empty()) table.refuse("from", rule);
+  return roles;
+}
+
+Event read_event(TomlReader& table, const Scenario& scenario) {
   Event event{.kind = choice<Kind>(table, "kind", kKinds, true)};
   const auto takes = [&](std::string_view key, std::initializer_list<Kind> kinds) {
     const bool taken = std::ranges::count(kinds, event.kind) > 0;
@@ -120,8 +154,11 @@ Event read_event(TomlReader& table, uint32_t battles) {
   };
   using enum Event::Kind;
   event.at = from_seconds(table.number("at_s", 0, kLongestS));
+  if (event.is_fault() && event.at > scenario.duration) {
+    table.refuse("at_s", "is after duration_s, so the fault could not be carried out");
+  }
   if (table.has("battles")) {
-    const std::vector<double> ranks = table.numbers("battles", 2, 1, battles);
+    const std::vector<double> ranks = table.numbers("battles", 2, 1, scenario.battles.count);
     event.battles = {static_cast<Rank>(ranks[0]), static_cast<Rank>(ranks[1])};
     if (ranks[0] > ranks[1] || event.battles->first != ranks[0] || event.battles->last != ranks[1]) {
       table.refuse("battles", "must be two whole ranks, the lower one first");
@@ -132,12 +169,12 @@ Event read_event(TomlReader& table, uint32_t battles) {
   }
   if (takes("over_s", {storm, burst, end, join, drop_viewers})) read_time(table, "over_s", event.over);
   if (takes("to", {storm})) event.to = choice<Event::Target>(table, "to", std::array{"leader", "any"});
-  if (takes("for_s", {drop_viewers, drop_hosts, restart, pause, cut}))
+  if (takes("for_s", {drop_viewers, drop_hosts, restart, pause, cut, apart}))
     read_time(table, "for_s", event.outage);
-  if (takes("role", {kill, restart, pause, cut})) {
-    event.role = choice<Event::Role>(table, "role", std::array{"edge", "mixer", "tally", "other"});
-  }
-  if (takes("pick", {kill, restart, pause, cut})) {
+  if (takes("role", {kill, restart, pause, cut, apart}))
+    event.role = choice<Event::Role>(table, "role", kEventRoles);
+  if (takes("from", {apart})) event.from = read_from(table);
+  if (takes("pick", {kill, restart, pause, cut, apart})) {
     event.pick = choice<Event::Pick>(table, "pick", std::array{"one", "minority", "majority", "all"});
   }
   if (takes("disk", {restart}))
@@ -168,6 +205,10 @@ void apply_scale(Scenario& scenario, double scale) {
 
 std::string_view name_of(Event::Kind kind) { return kKinds[static_cast<size_t>(kind)]; }
 
+bool Event::hits(duelcast::Role victim) const {
+  return is_fault() && std::ranges::count(roles_named(role), victim) > 0;
+}
+
 Duration Scenario::calm_from() const {
   Duration calm = duration;
   for (const Event& event : events) {
@@ -191,9 +232,7 @@ Scenario read_scenario(const std::filesystem::path& file, double scale) {
     root.table("hosts", [&](TomlReader& table) { read_hosts(table, scenario.hosts); });
     root.table("viewers", [&](TomlReader& table) { read_viewers(table, scenario.viewers); });
     root.table("votes", [&](TomlReader& table) { read_votes(table, scenario.votes); });
-    root.tables("event", [&](TomlReader& table) {
-      scenario.events.push_back(read_event(table, scenario.battles.count));
-    });
+    root.tables("event", [&](TomlReader& table) { scenario.events.push_back(read_event(table, scenario)); });
   });
   std::ranges::stable_sort(scenario.events, {}, &Event::at);
   const size_t late =

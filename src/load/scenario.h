@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "model/media.h"
+#include "node/fleet.h"
 
 namespace duelcast::load {
 
@@ -32,10 +33,11 @@ struct Event {
     kill,
     restart,
     pause,
-    cut
+    cut,
+    apart
   };
   enum class Target : uint8_t { leader, any };
-  enum class Role : uint8_t { edge, mixer, tally, other };
+  enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine };
   enum class Pick : uint8_t { one, minority, majority, all };
   enum class Disk : uint8_t { intact, old, empty };
 
@@ -48,10 +50,15 @@ struct Event {
   Target to = Target::leader;
   Duration outage = 5s;
   Role role = Role::edge;
+  // The roles that the victims of `apart` cannot reach.
+  std::vector<duelcast::Role> from;
   Pick pick = Pick::one;
   Disk disk = Disk::intact;
 
   bool is_fault() const { return kind >= Kind::kill; }
+  bool cuts_links() const { return kind >= Kind::cut; }
+  // Whether it is a fault that can hit nodes of this role.
+  bool hits(duelcast::Role victim) const;
 };
 
 std::string_view name_of(Event::Kind kind);

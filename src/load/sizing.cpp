@@ -62,15 +62,15 @@ Demand demand_of(const Scenario& scenario) {
   return demand;
 }
 
-size_t faults_on(const Scenario& scenario, Event::Role role, std::optional<Event::Kind> kind = {}) {
+size_t faults_on(const Scenario& scenario, Role role, std::optional<Event::Kind> kind = {}) {
   return std::ranges::count_if(scenario.events, [&](const Event& event) {
-    return event.is_fault() && event.role == role && event.kind == kind.value_or(event.kind);
+    return event.hits(role) && event.kind == kind.value_or(event.kind);
   });
 }
 
 // Three members cannot readmit a restarted one while another is dead.
 size_t cell_size(const Scenario& scenario) {
-  for (const Event::Role role : {Event::Role::tally, Event::Role::other}) {
+  for (const Role role : {Role::tally, Role::stage}) {
     if (faults_on(scenario, role, Event::Kind::kill) > 0 && faults_on(scenario, role) > 1) return 5;
   }
   return 3;
@@ -86,7 +86,7 @@ size_t count(double needed, double easy, double cores) {
 Sizing size_for(const Scenario& scenario, size_t cores) {
   const Demand demand = demand_of(scenario);
   // Two must be left after the faults.
-  const auto fewest = [&](Event::Role role) {
+  const auto fewest = [&](Role role) {
     return 2.0 +
            std::max<size_t>(faults_on(scenario, role, Event::Kind::kill), faults_on(scenario, role) > 0);
   };
@@ -96,13 +96,13 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   const double full = std::max(connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS);
   const double easy =
       std::max({full, connections / kEasyConnections, demand.actions_per_s / kEasyActionsPerS});
-  const double spare_edges = fewest(Event::Role::edge) - 2;
+  const double spare_edges = fewest(Role::edge) - 2;
 
   Sizing sizing;
   FleetShape& shape = sizing.shape;
   shape.edges = count(std::max(full, 2.0) + spare_edges, easy, cores / 2.5);
-  shape.relays = count(fewest(Event::Role::other), shape.edges / 6.0, cores / 8.0);
-  shape.mixers = count(fewest(Event::Role::mixer), demand.mixing_cores / kEasyCores, cores);
+  shape.relays = count(fewest(Role::relay), shape.edges / 6.0, cores / 8.0);
+  shape.mixers = count(fewest(Role::mixer), demand.mixing_cores / kEasyCores, cores);
   shape.stage_cells = count(
       std::max(1.0, scenario.battles.count / 8000.0),
       std::max(feed_bits_per_s / kEasyFeedBitsPerS, scenario.battles.count / kEasyBattles), cores / 8.0);

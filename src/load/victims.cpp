@@ -8,6 +8,8 @@
 namespace duelcast::load {
 namespace {
 
+constexpr size_t kFewestMachines = 3;
+
 struct Candidate {
   uint64_t load = 0;
   std::string name;
@@ -44,14 +46,52 @@ size_t share_of(size_t nodes, Event::Pick pick) {
   return pick == Event::Pick::one ? 1 : std::max<size_t>(1, (nodes - 1) / 2);
 }
 
-}  // namespace
-
-std::vector<Role> roles_of(const Event& fault) {
-  if (fault.role == Event::Role::other) return {Role::relay, Role::stage};
-  return {fault.role == Event::Role::edge    ? Role::edge
-          : fault.role == Event::Role::mixer ? Role::mixer
-                                             : Role::tally};
+// The machines of a local run: as many as a cell has members, with each role's nodes dealt out in turn.
+std::vector<std::vector<const Member*>> machines_of(const FleetFile& fleet) {
+  std::map<CellNumber, size_t> cell_sizes;
+  size_t count = kFewestMachines;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (replicated(node.member.role)) count = std::max(count, ++cell_sizes[node.member.cell]);
+  }
+  std::vector<std::vector<const Member*>> machines(count);
+  std::map<Role, size_t> dealt;
+  for (const NodeEntry& node : fleet.nodes)
+    machines[dealt[node.member.role]++ % count].push_back(&node.member);
+  return machines;
 }
+
+// The home of a battle is the machine whose stage node does the most for it.
+std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const FleetFile& fleet,
+                                       const std::set<std::string>& failed, const Loads& loads) {
+  struct Machine {
+    // On its stage nodes, and on all.
+    std::pair<uint64_t, uint64_t> load;
+    std::vector<std::string> healthy;
+  };
+  std::vector<Machine> machines;
+  for (const auto& members : machines_of(fleet)) {
+    Machine machine;
+    for (const Member* member : members) {
+      if (failed.contains(member->name)) continue;
+      const uint64_t load = load_on(loads, member->name, ranks);
+      machine.load.first += member->role == Role::stage ? load : 0;
+      machine.load.second += load;
+      machine.healthy.push_back(member->name);
+    }
+    if (!machine.healthy.empty()) machines.push_back(std::move(machine));
+  }
+  if (machines.empty()) throw std::runtime_error("no machine is healthy");
+  std::ranges::stable_sort(machines, std::greater(), &Machine::load);
+  if (machines.front().load.second > 0) {
+    std::erase_if(machines, [](const Machine& machine) { return machine.load.second == 0; });
+  }
+  machines.resize(share_of(machines.size(), pick));
+  std::vector<std::string> victims;
+  for (const Machine& machine : machines) std::ranges::copy(machine.healthy, std::back_inserter(victims));
+  return victims;
+}
+
+}  // namespace
 
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
              const std::map<Rank, BattleId>& battles) {
@@ -77,9 +117,11 @@ Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
 
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                       const std::set<std::string>& failed, const Loads& loads) {
+  if (fault.role == Event::Role::machine) return pick_machines(fault.pick, ranks, fleet, failed, loads);
   std::vector<std::string> victims;
-  for (const Role role : roles_of(fault)) {
-    if (role == Role::relay && fleet.fleet()->with_role(role).empty()) continue;
+  for (const Role role : {Role::edge, Role::relay, Role::mixer, Role::stage, Role::tally}) {
+    if (!fault.hits(role)) continue;
+    if (fault.role == Event::Role::other && fleet.fleet()->with_role(role).empty()) continue;
     std::map<CellNumber, Group> by_cell;
     for (const NodeEntry& node : fleet.nodes) {
       const Member& member = node.member;

@@ -11,14 +11,12 @@ namespace duelcast::load {
 // How much of each rank's battle each node serves, by name.
 using Loads = std::map<std::string, std::map<Rank, uint64_t>>;
 
-std::vector<Role> roles_of(const Event& fault);
-
 // Asks these nodes about the battles of these ranks. One that does not answer serves none.
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
              const std::map<Rank, BattleId>& battles);
 
 // Among the healthy nodes that serve the ranks, or all the healthy ones of a role if none of them does.
-// Throws if a role that the fleet has is left with no healthy node.
+// Throws if the role has no healthy node.
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                       const std::set<std::string>& failed, const Loads& loads);
 

@@ -68,6 +68,11 @@ TEST(Scenario, ABadFileIsRefusedWithItsLineAndKey) {
       {"[[event]]\nkind = 'flip'", "event.at_s is missing"},
       {"[[event]]\nkind = 'flip'\nat_s = 1\ncount = 2", ":4: event.count is not a key of \"flip\""},
       {"[[event]]\nkind = 'kill'\nat_s = 1\nfor_s = 2", "event.for_s is not a key of \"kill\""},
+      {"[[event]]\nkind = 'kill'\nat_s = 61", "the fault could not be carried out"},
+      {"[[event]]\nkind = 'apart'\nat_s = 1", "event.from"},
+      {"[[event]]\nkind = 'apart'\nat_s = 1\nfrom = ['machine']", "event.from must list one or more of edge"},
+      {"[[event]]\nkind = 'cut'\nat_s = 1\nfrom = ['stage']", "event.from is not a key of \"cut\""},
+      {"[viewers]\nloss_share = 5", "viewers.loss_share must be a number from 0 to 1"},
       {"[[event]]\nkind = 'end'\nat_s = 1\nbattles = [3, 2]", "the lower one first"},
       {"[[event]]\nkind = 'end'\nat_s = 1\nbattles = [1, 40001]", "from 1 to 40000"},
   };

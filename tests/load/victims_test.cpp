@@ -17,7 +17,8 @@ class Victims : public testing::Test {
 
   std::vector<std::string> pick(Event::Role role, Event::Pick pick,
                                 const std::set<std::string>& failed = {}) {
-    return pick_victims({.role = role, .pick = pick}, {1, 1}, fleet_, failed, loads_);
+    return pick_victims({.kind = Event::Kind::kill, .role = role, .pick = pick}, {1, 1}, fleet_, failed,
+                        loads_);
   }
 
   FleetFile fleet_;
@@ -31,6 +32,8 @@ TEST_F(Victims, TheBusiestHealthyNodesForThoseBattlesComeFirst) {
   EXPECT_THAT(pick(Event::Role::edge, Event::Pick::majority), ElementsAre("edge2", "edge1"));
   EXPECT_THAT(pick(Event::Role::edge, Event::Pick::all), ElementsAre("edge2", "edge1", "edge3"));
   EXPECT_THAT(pick(Event::Role::other, Event::Pick::one), ElementsAre("relay1", "stage2"));
+  EXPECT_THAT(pick(Event::Role::relay, Event::Pick::one), ElementsAre("relay1"));
+  EXPECT_THAT(pick(Event::Role::stage, Event::Pick::one), ElementsAre("stage2"));
 }
 
 TEST_F(Victims, AReplicatedRoleIsPickedWithinEachCell) {
@@ -40,8 +43,23 @@ TEST_F(Victims, AReplicatedRoleIsPickedWithinEachCell) {
               ElementsAre("tally5", "tally3", "tally1", "tally0"));
 }
 
+TEST_F(Victims, AMachineHasOneMemberOfEachCellAndTheHomeComesFirst) {
+  EXPECT_THAT(pick(Event::Role::machine, Event::Pick::one),
+              ElementsAre("edge2", "stage2", "tally2", "tally5"));
+  loads_["edge1"][1] = 1000;
+  EXPECT_THAT(pick(Event::Role::machine, Event::Pick::minority, {"edge2"}),
+              ElementsAre("stage2", "tally2", "tally5"));
+  EXPECT_THAT(pick(Event::Role::machine, Event::Pick::majority),
+              ElementsAre("edge2", "stage2", "tally2", "tally5", "edge1", "relay1", "mixer1", "stage1",
+                          "tally1", "tally4"));
+  EXPECT_EQ(pick(Event::Role::machine, Event::Pick::all).size(), fleet_.nodes.size());
+}
+
 TEST_F(Victims, ARoleWithNoHealthyNodeCannotBeHit) {
   EXPECT_THROW(pick(Event::Role::mixer, Event::Pick::one, {"mixer0", "mixer1"}), std::runtime_error);
+  std::erase_if(fleet_.nodes, [](const NodeEntry& node) { return node.member.role == Role::relay; });
+  EXPECT_THROW(pick(Event::Role::relay, Event::Pick::one), std::runtime_error);
+  EXPECT_THAT(pick(Event::Role::other, Event::Pick::one), ElementsAre("stage2"));
 }
 
 TEST_F(Victims, OnlyAMajorityOrAWholeRoleIsAnOutage) {
