@@ -30,6 +30,11 @@ static_assert(kLongestSilence >= kLongestSegment + kTransit && kLongestSilence +
 inline constexpr Duration kOldestPicture = 1500ms;
 static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
+// A second upstream is asked for a segment that is this late. A relay gets half as long again, and the second
+// then has that long to deliver before the player runs dry.
+inline constexpr Duration kLateUpstream = 120ms;
+static_assert(kLateUpstream * 3 / 2 + kLateUpstream <= kPlayerBuffer);
+
 // Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
 inline constexpr Duration kCutsKept = 2 * kInterruption;
 
