@@ -8,17 +8,16 @@
 namespace duelcast::client {
 namespace {
 
-// The longest rest before another attempt starts here, and doubles with each failure in a row.
+// The longest wait after a failure starts here, and doubles with each one in a row.
 constexpr Duration kFirstRest = 30ms;
-constexpr uint8_t kMostDoublings = 5;
+// Attempts are no further apart than this, so that the end of an interruption is soon noticed.
+constexpr Duration kLongestRest = 1s;
 // A crowd that full edges have turned away would otherwise take half their CPU for being refused again.
-constexpr uint8_t kMostDoublingsIfFull = 8;
-// Where connecting has been quick, a silent attempt has lost a packet, which TCP sends again only after 1 s.
-// Waiting longer would put the viewer further behind for nothing.
-constexpr uint8_t kQuickAttempts = 4;
-// Leniency shrinks by one part in this many with each sign of life.
-constexpr int kForgetting = 16;
-constexpr Duration kAfterOwnPause = 150ms;
+constexpr Duration kLongestRestIfFull = 8s;
+// A dead edge and a long path look alike, so an attempt is not dropped after this. Another edge races it.
+constexpr Duration kHeadStart = 400ms;
+// Enough for a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
+constexpr Duration kAttemptLife = 4s;
 
 }  // namespace
 
@@ -26,108 +25,145 @@ Client::Client(Transport& transport, Edges edges, uint64_t seed)
     : transport_(transport), edges_(std::move(edges)), seed_(seed) {}
 
 void Client::start(Time now) {
-  if (state_ != State::idle) return;
-  failures_ = 0;
-  edge_ = avoided_ = left_ = edges_->front();
-  connect(now);
+  if (!idle()) return;
+  succeed();
+  connect(now, edges_->front());
 }
 
 void Client::stop() {
-  if (state_ == State::connecting || state_ == State::open) transport_.disconnect();
-  state_ = State::idle;
+  if (std::exchange(open_, false)) transport_.disconnect(edge_);
+  drop_attempts(kNever);
+  next_attempt_ = kNever;
 }
 
-void Client::connect(Time now) {
-  state_ = State::connecting;
-  heard_ = now;
-  const uint8_t quick = served_ && handshake_ < kConnectDeadline / 2 ? kQuickAttempts : 1;
-  deadline_ = now + kConnectDeadline * (failures_ <= quick ? 1 : failures_);
-  transport_.connect(edge_);
+void Client::succeed() {
+  rest_ = {};
+  if (round_.capacity() > 0) round_ = std::vector<EdgeNumber>();
 }
 
 void Client::reconnect(Time now) {
-  if (state_ == State::idle) return;
-  const bool was_open = connected();
+  if (idle()) return;
+  const bool was_open = open_;
   stop();
-  connect(now);
+  succeed();
+  connect(now, edge_);
   if (was_open) lost(now, {Code::unavailable, "the client changed its connection"});
 }
 
-void Client::fail(Time now, const Error& error) {
-  const bool was_open = connected();
-  stop();
-  if (!goes_on_after(error.code)) {
-    stopped(now, error);
-    return;
-  }
-  if (failures_ == 0) left_ = edge_;
-  choose_another_edge();
-  state_ = State::resting;
-  deadline_ = now + Duration(random() % (kFirstRest.count() << failures_));
-  // An edge that is full may be too busy even to say so.
-  const bool full = error.code == Code::overloaded || (error.code == Code::timeout && !served_);
-  if (failures_ < (full ? kMostDoublingsIfFull : kMostDoublings)) ++failures_;
-  if (was_open) lost(now, error);
+void Client::add_attempt(Time now) {
+  drop_attempts(now - kAttemptLife);
+  if (const auto edge = next_edge()) return connect(now, *edge);
+  next_attempt_ = attempts_.front().began + kAttemptLife;
 }
 
-// At random, but not one of the last two that failed, nor at first the one it left, as far as the list
-// allows.
-void Client::choose_another_edge() {
-  const EdgeNumber failed = edge_;
-  const std::vector<EdgeNumber>& edges = *edges_;
-  const auto usable = [&](EdgeNumber edge) {
-    return edge != failed && (edge != avoided_ || edges.size() < 3) &&
-           (edge != left_ || edges.size() < 5 || failures_ >= kQuickAttempts);
-  };
-  const auto choices = static_cast<uint64_t>(std::ranges::count_if(edges, usable));
-  edge_ = edges.front();
-  uint64_t skip = choices == 0 ? 0 : random() % choices;
-  for (const EdgeNumber edge : edges) {
-    if (usable(edge) && skip-- == 0) edge_ = edge;
+void Client::connect(Time now, EdgeNumber edge) {
+  edge_ = edge;
+  attempts_.push_back({edge, now});
+  next_attempt_ = now + std::max(std::min(kHeadStart * std::ssize(attempts_), kLongestRest), rest_);
+  transport_.connect(edge);
+}
+
+// Each round takes the edges in a random order, which spreads a herd, and ends with the one tried last before
+// it.
+std::optional<EdgeNumber> Client::next_edge() {
+  const auto taken = [this](EdgeNumber edge) { return trying(edge); };
+  std::erase_if(round_, taken);
+  if (round_.empty()) {
+    std::ranges::remove_copy_if(*edges_, std::back_inserter(round_), taken);
+    const uint64_t salt = random();
+    std::ranges::sort(round_, {}, [&](EdgeNumber edge) { return edge == edge_ ? 0 : mix64(salt, edge); });
   }
-  avoided_ = failed;
+  if (round_.empty()) return std::nullopt;
+  const EdgeNumber edge = round_.back();
+  round_.pop_back();
+  return edge;
+}
+
+bool Client::trying(EdgeNumber edge) const { return std::ranges::count(attempts_, edge, &Attempt::edge) > 0; }
+
+void Client::drop_attempts(Time begun_by) {
+  for (; !attempts_.empty() && attempts_.front().began <= begun_by; attempts_.erase(attempts_.begin())) {
+    transport_.disconnect(attempts_.front().edge);
+  }
+}
+
+void Client::fail(Time now, const Error& error) {
+  stop();
+  if (rest_or_stop(now, error)) lost(now, error);
+}
+
+// Whether it goes on.
+bool Client::rest_or_stop(Time now, const Error& error) {
+  if (!goes_on_after(error.code)) {
+    stop();
+    stopped(now, error);
+    return false;
+  }
+  const Duration longest = error.code == Code::overloaded ? kLongestRestIfFull : kLongestRest;
+  rest_ = std::max(rest_, std::clamp(2 * rest_, kFirstRest, longest));
+  next_attempt_ = now + rest_ - Duration(random() % (rest_.count() / 2));
+  return true;
+}
+
+// The other edges stay known, in case these are gone too.
+void Client::prefer(const std::vector<std::string>& urls) {
+  std::vector<EdgeNumber> named;
+  for (const std::string& url : urls) {
+    if (const auto edge = transport_.edge_at(url)) named.push_back(*edge);
+  }
+  if (named.empty()) return;
+  round_.assign(named.rbegin(), named.rend());
+  std::erase_if(named, [this](EdgeNumber edge) { return std::ranges::count(*edges_, edge) > 0; });
+  if (named.empty()) return;
+  named.insert(named.end(), edges_->begin(), edges_->end());
+  edges_ = std::make_shared<const std::vector<EdgeNumber>>(std::move(named));
 }
 
 uint64_t Client::random() { return mix64(++seed_, 1); }
 
-void Client::on_open(Time now) {
-  if (state_ != State::connecting) return;
-  state_ = State::open;
-  handshake_ = std::min(now - std::exchange(heard_, now), kSilenceMargin);
+void Client::on_open(Time now, EdgeNumber edge) {
+  if (!take_attempt(edge)) return;
+  stop();
+  open_ = true;
+  edge_ = edge;
+  heard_ = now;
+  terms_ = {.silence_ms = deadline::kLongestSilence / 1ms};
   opened(now);
 }
 
+void Client::on_closed(Time now, EdgeNumber edge, Code code) {
+  if (open_ && edge == edge_) return fail(now, {code, "the connection was closed"});
+  if (!take_attempt(edge)) return;
+  transport_.disconnect(edge);
+  rest_or_stop(now, {code, "the edge took no connection"});
+}
+
+bool Client::take_attempt(EdgeNumber edge) {
+  const auto attempt = std::ranges::find(attempts_, edge, &Attempt::edge);
+  if (attempt == attempts_.end()) return false;
+  attempts_.erase(attempt);
+  return true;
+}
+
 void Client::on_message(Time now, std::string_view message) {
-  if (!connected()) return;
+  if (!open_) return;
   counted(now, message.size() + protocol::frame_header_size(message.size()));
+  heard_ = now;
   try {
     wire::Reader reader(message);
     const auto type = reader.get<uint8_t>();
-    if (ends_silence(type)) hear(now);
     if (type == protocol::Goodbye::kType) {
       const auto goodbye = reader.get<protocol::Goodbye>();
+      prefer(goodbye.edges);
       fail(now, {goodbye.code, goodbye.message});
+    } else if (type == protocol::Terms::kType) {
+      terms_ = reader.get<protocol::Terms>();
     } else {
       received(now, type, message);
     }
   } catch (const Refusal& refusal) {
-    fail(now, {Code::unavailable, std::string("the edge sent a bad message: ") + refusal.what()});
+    if (open_) fail(now, {Code::unavailable, std::string("the edge sent a bad message: ") + refusal.what()});
   }
-}
-
-// An edge that is on time uses at most half of the margin. One that used more gets twice what it used.
-void Client::hear(Time now) {
-  leniency_ -= leniency_ / kForgetting;
-  if (const auto silence = patience(); silence && !stalled_ && stall_ended_ < heard_) {
-    const Duration used = now - heard_ - (*silence - kSilenceMargin);
-    leniency_ = std::max(leniency_, std::min(2 * used - kSilenceMargin, kSilenceMargin));
-  }
-  heard_ = now;
-}
-
-void Client::on_closed(Time now, Code code) {
-  if (state_ != State::connecting && state_ != State::open) return;
-  fail(now, {code, connected() ? "the connection was closed" : "the edge took no connection"});
 }
 
 void Client::set_stalled(Time now, bool stalled) {
@@ -136,29 +172,23 @@ void Client::set_stalled(Time now, bool stalled) {
 }
 
 Time Client::excused(Time deadline) const {
-  return stalled_ ? kNever : std::max(deadline, stall_ended_ + kSilenceMargin);
+  return stalled_ ? kNever : std::max(deadline, stall_ended_ + deadline::kTransit);
 }
 
 Time Client::connection_deadline() const {
-  if (state_ == State::idle) return kNever;
-  if (state_ == State::resting) return deadline_;
-  const Time earliest = resumed_ + kAfterOwnPause;
-  if (state_ == State::connecting) return excused(std::max(deadline_, earliest));
+  if (!open_) return next_attempt_;
   const auto silence = patience();
-  if (!silence) return kNever;
-  const Duration lenient = std::min(*silence + std::max(leniency_, handshake_), kLongestLenientSilence);
-  return excused(std::max(heard_ + std::max(*silence, lenient), earliest));
+  return silence ? excused(heard_ + *silence) : kNever;
 }
 
 Time Client::next_wake() const { return std::min(connection_deadline(), next_deadline()); }
 
 void Client::on_wake(Time now) {
   if (connection_deadline() <= now) {
-    if (state_ == State::resting) {
-      connect(now);
-    } else {
-      if (connected()) leniency_ = kSilenceMargin;
+    if (open_) {
       fail(now, {Code::timeout, "the edge is silent"});
+    } else {
+      add_attempt(now);
     }
   }
   run_deadlines(now);

@@ -2,11 +2,12 @@
 // clock. The owner passes events in with the time, and after any call asks next_wake() when to call on_wake.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
+#include "model/deadlines.h"
 #include "protocol/messages.h"
 
 namespace duelcast::client {
@@ -16,40 +17,32 @@ using EdgeNumber = uint32_t;
 // The best first, and never empty. Many clients may share one list.
 using Edges = std::shared_ptr<const std::vector<EdgeNumber>>;
 
-// One WebSocket at a time. No call below calls back into the client before it returns.
+// WebSockets, at most one to each edge. Several may be opening, but only one is ever open. No call below
+// calls back into the client before it returns.
 class Transport {
  public:
   virtual ~Transport() = default;
   // Starts to connect, with the owner's path and token. Client::on_open or Client::on_closed follows.
   virtual void connect(EdgeNumber edge) = 0;
-  // One binary message, only after on_open.
+  // One binary message, on the open connection.
   virtual void send(std::string_view message) = 0;
   // Abandons the connection or the attempt at once. No more of its events may come.
-  virtual void disconnect() = 0;
+  virtual void disconnect(EdgeNumber edge) = 0;
+  // Nothing if the address is of no use.
+  virtual std::optional<EdgeNumber> edge_at(const std::string& url) = 0;
 };
 
 class Client {
  public:
-  // A cut edge never answers, so the first attempt gets little time. Later ones get more.
-  static constexpr Duration kConnectDeadline = 400ms;
-  // Added to the segment duration, it gives the silence after which an edge counts as lost.
-  static constexpr Duration kSilenceMargin = 300ms;
-  // A busy fleet is late everywhere, and clients that keep moving only add to its load. So a client that has
-  // lately seen an edge late or silent waits longer, but not beyond this. Each wait for a dead edge puts a
-  // viewer that much further behind, and the bar must stay fresh.
-  static constexpr Duration kLongestLenientSilence = 1100ms;
-
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   virtual ~Client() = default;
 
   // From the transport.
-  void on_open(Time now);
+  void on_open(Time now, EdgeNumber edge);
   void on_message(Time now, std::string_view message);
-  // Part of a message came, so the edge is not silent. Only a slow link needs this.
-  void on_progress(Time now) { heard_ = now; }
   // The connection or the attempt is gone. Pass the code of an HTTP refusal: a lasting one stops the client.
-  void on_closed(Time now, Code code = Code::unavailable);
+  void on_closed(Time now, EdgeNumber edge, Code code = Code::unavailable);
 
   // kNever if nothing is due. Waking early or twice is harmless, so an owner may keep an earlier wake-up.
   Time next_wake() const;
@@ -59,13 +52,11 @@ class Client {
   void set_edges(Edges edges) { edges_ = std::move(edges); }
   // While the client itself does not read, it blames no edge for silence.
   void set_stalled(Time now, bool stalled);
-  // The owner itself did not run until then, so what the edge sent meanwhile may still be on its way in.
-  void excuse_until(Time resumed) { resumed_ = resumed; }
   // Drops the connection, connects again at once and resumes, as after a change of network.
   void reconnect(Time now);
 
-  bool connected() const { return state_ == State::open; }
-  // The edge in use, or being tried.
+  bool connected() const { return open_; }
+  // The edge in use, or the last one tried.
   EdgeNumber edge() const { return edge_; }
 
  protected:
@@ -75,13 +66,11 @@ class Client {
   // Connects, unless it is connected or trying.
   void start(Time now);
   void stop();
-  // Gives up on this edge, and tries another or stops if the error is a lasting one.
+  // Leaves the open connection, and tries another edge or stops if the error is a lasting one.
   void fail(Time now, const Error& error);
-  // The edge has served a request, so the next failure starts with no delay.
-  void succeed() {
-    failures_ = 0;
-    served_ = true;
-  }
+  // The edge has served a request, so earlier failures are forgotten.
+  void succeed();
+  const protocol::Terms& terms() const { return terms_; }
   // Starts the silence rule afresh.
   void expect_answer(Time now) { heard_ = now; }
   // A deadline for the edge, put off while this client does not read and until it has read what waited.
@@ -92,7 +81,7 @@ class Client {
   }
 
   virtual void opened(Time now) = 0;
-  // Any message but Goodbye. It may throw Refusal(malformed).
+  // Any message but Goodbye and Terms. It may throw Refusal(malformed).
   virtual void received(Time now, uint8_t type, std::string_view message) = 0;
   // An open connection is gone, and another will be tried.
   virtual void lost(Time now, const Error& error) = 0;
@@ -100,39 +89,44 @@ class Client {
   virtual void stopped(Time now, const Error& error) = 0;
   virtual void counted(Time /*now*/, size_t /*bytes*/) {}
   // How long the edge may be silent now, if it owes anything.
-  virtual std::optional<Duration> patience() const = 0;
-  virtual bool ends_silence(uint8_t /*type*/) const { return true; }
+  virtual std::optional<Duration> patience() const { return terms_.silence_ms * 1ms; }
   virtual Time next_deadline() const = 0;
   virtual void run_deadlines(Time now) = 0;
 
  private:
-  enum class State : uint8_t { idle, resting, connecting, open };
+  struct Attempt {
+    EdgeNumber edge;
+    Time began;
+  };
 
-  void connect(Time now);
-  void choose_another_edge();
-  void hear(Time now);
+  bool idle() const { return !open_ && next_attempt_ == kNever; }
+  void add_attempt(Time now);
+  void connect(Time now, EdgeNumber edge);
+  std::optional<EdgeNumber> next_edge();
+  bool trying(EdgeNumber edge) const;
+  void drop_attempts(Time begun_by);
+  bool take_attempt(EdgeNumber edge);
+  bool rest_or_stop(Time now, const Error& error);
+  void prefer(const std::vector<std::string>& urls);
   Time connection_deadline() const;
   uint64_t random();
 
   Transport& transport_;
   Edges edges_;
+  // The edges that are left to try in this round, the next one last.
+  std::vector<EdgeNumber> round_;
+  // The oldest first.
+  boost::container::small_vector<Attempt, 1> attempts_;
   uint64_t seed_;
   Time heard_;
-  Time deadline_ = kNever;
+  Time next_attempt_ = kNever;
   Time stall_ended_;
-  Time resumed_;
-  Duration leniency_{};
-  // How long the connection took to open. Waiting that much longer costs less than a needless move.
-  Duration handshake_{};
+  // The longest wait after the last failure, or zero if an edge has served since.
+  Duration rest_{};
+  protocol::Terms terms_;
   EdgeNumber edge_ = 0;
-  // The edge that failed before the last one.
-  EdgeNumber avoided_ = 0;
-  // The first that failed since one served.
-  EdgeNumber left_ = 0;
-  State state_ = State::idle;
-  uint8_t failures_ = 0;
+  bool open_ = false;
   bool stalled_ = false;
-  bool served_ = false;
 };
 
 }  // namespace duelcast::client

@@ -42,7 +42,6 @@ void Host::received(Time now, uint8_t type, std::string_view message) {
     const auto feed = wire::decode<protocol::FeedStarted>(message.substr(1));
     succeed();
     started_ = true;
-    segment_ = feed.media.segment();
     if (const auto chunk = std::exchange(waiting_, {})) send(*chunk);
     listener_.on_feed_started(now, feed);
   } else if (type == protocol::ChunkAnswer::kType) {

@@ -37,13 +37,11 @@ class Host final : public Client {
   void lost(Time now, const Error& error) override;
   bool goes_on_after(Code code) override;
   void stopped(Time now, const Error& error) override;
-  std::optional<Duration> patience() const override { return segment_ + kSilenceMargin; }
   Time next_deadline() const override { return kNever; }
   void run_deadlines(Time /*now*/) override {}
 
   HostListener& listener_;
   BattleId battle_;
-  Duration segment_ = 1s;
   std::optional<protocol::Chunk> waiting_;
   uint32_t next_number_ = 0;
   // Connections given up before FeedStarted. Each may yet start, and so displace a later one.

@@ -20,8 +20,7 @@ std::optional<Cast> OpenVotes::take(uint16_t tag) {
   Entry* entry = find(tag);
   if (entry == nullptr) return std::nullopt;
   const Cast cast = entry->cast;
-  *entry = entries_.back();
-  entries_.pop_back();
+  entries_.erase(entries_.begin() + (entry - entries_.data()));
   return cast;
 }
 

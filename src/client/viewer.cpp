@@ -5,14 +5,8 @@
 namespace duelcast::client {
 namespace {
 
-// An edge refuses a join within 2 s. This only guards against one that holds for ever.
-constexpr Duration kJoinDeadline = 3s;
-// A tap of this age would be refused by any edge.
-constexpr Duration kTapExpiry = 1600ms;
 // Without a run the edge sends no Hold, so only unanswered votes show that it is gone.
 constexpr Duration kVotePatience = 2500ms;
-// Outlasts a packet that is lost three times, and leaves time to resume before a tap expires.
-constexpr Duration kBusyPatience = 1400ms;
 
 uint16_t age_ms(Duration age) { return std::clamp<int64_t>(age / 1ms, 0, protocol::kNoLastSegment - 1); }
 
@@ -42,7 +36,6 @@ void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent
 
 void Viewer::ask_to_join(Time now) {
   run_ = Run::asking;
-  asked_ = now;
   send(protocol::Join{++request_, battle_, layout_, next_index_,
                       last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
 }
@@ -70,7 +63,7 @@ void Viewer::end_run(Time now, Code code, std::optional<BattleId> next) {
   if (std::exchange(run_, Run::none) == Run::none) return;
   next_index_.reset();
   accepted_.reset();
-  busy_for_ = 0;
+  countdown_ = {};
   for (const Tap& tap : std::exchange(taps_, {})) tell(&ViewerListener::on_switched, now, tap, Code::ended);
   tell(&ViewerListener::on_run_ended, now, code, next);
 }
@@ -86,7 +79,7 @@ bool Viewer::resend(Time now, const Cast& cast) {
   if (!patience()) expect_answer(now);
   OpenVotes::Entry* entry = votes_.add(cast, now);
   if (entry == nullptr) return false;
-  if (busy_for_ == 0) send_votes(now, {entry, 1});
+  if (terms().vote_gap_ms == 0) send_votes(now, {entry, 1});
   start(now);
   return true;
 }
@@ -110,7 +103,7 @@ void Viewer::opened(Time now) {
   send_votes(now, votes_.entries());
   if (taps_.empty()) return;
   const Tap newest = taps_.back();
-  const bool in_time = now - newest.at < kTapExpiry;
+  const bool in_time = now - newest.at < deadline::kTapAtEdge;
   if (in_time) send(protocol::Switch{newest.number, newest.layout, age_ms(now - newest.at)});
   for (size_t older = taps_.size() - 1; older > 0 && !taps_.empty(); --older) {
     answer_tap(now, taps_.front().number, Code::superseded);
@@ -120,7 +113,6 @@ void Viewer::opened(Time now) {
 
 void Viewer::lost(Time now, const Error& error) {
   accepted_.reset();
-  busy_for_ = 0;
   tell(&ViewerListener::on_connection_lost, now, error);
 }
 
@@ -133,14 +125,10 @@ void Viewer::counted(Time now, size_t bytes) { tell(&ViewerListener::on_bytes, n
 
 void Viewer::received(Time now, uint8_t type, std::string_view message) {
   const std::string_view fields = message.substr(1);
-  if (busy_for_ > 0 && (type == Segment::kType || type == protocol::Hold::kType)) send_due_votes(now);
+  if (type == Segment::kType || type == protocol::Hold::kType) send_due_votes(now);
   switch (type) {
     case Segment::kType:
-      if (busy_for_ > 0) --busy_for_;
       return handle_segment(now, message);
-    case protocol::Busy::kType:
-      if (run_ != Run::none) busy_for_ = 2;
-      return;
     case protocol::Joined::kType:
       return handle(now, wire::decode<protocol::Joined>(fields));
     case protocol::JoinRefused::kType:
@@ -201,12 +189,19 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   last_segment_ = now;
   if (run_ != Run::served) return;
   Arrival segment{.bytes = message};
-  auto start = std::tie(segment.layout, segment.index, segment.phase, segment.flags);
+  WallMs cut_ms = 0;
+  uint64_t countdown = 0;
+  auto start = std::tie(segment.layout, segment.index, segment.phase, segment.flags, cut_ms, countdown);
   wire::Reader(message.substr(1)).get(start);
   succeed();
   next_index_ = segment.index + 1;
   phase_ = segment.phase;
-  if (const auto tap = std::exchange(accepted_, {})) answer_tap(now, *tap, Code::ok);
+  const bool bridge = segment.layout.is_bridge();
+  // The bound keeps a damaged message from overflowing the product.
+  const Duration shown = segment_ * static_cast<int64_t>(std::min<uint64_t>(countdown, UINT32_MAX));
+  countdown_.set(now, phase_ == Phase::voting ? shown : 0us, (segment.flags & CutHeader::kClockStopped) != 0,
+                 bridge);
+  if (accepted_ && !bridge) answer_tap(now, *std::exchange(accepted_, {}), Code::ok);
   if (watching()) tell(&ViewerListener::on_segment, now, segment);
 }
 
@@ -219,36 +214,28 @@ void Viewer::handle(Time now, const protocol::VoteAnswers& answers) {
 }
 
 std::optional<Duration> Viewer::patience() const {
-  if (run_ != Run::none) return std::max(segment_ + kSilenceMargin, busy_for_ > 0 ? kBusyPatience : 0us);
+  if (run_ != Run::none) return Client::patience();
   return votes_.size() > 0 ? std::optional(kVotePatience) : std::nullopt;
 }
 
-// Counting from a vote's answer would notice a lost edge up to a segment later, and the run would stay that
-// much behind.
-bool Viewer::ends_silence(uint8_t type) const {
-  return run_ == Run::none || type == Segment::kType || type == protocol::Hold::kType ||
-         type == protocol::Joined::kType;
+// Unless a segment or a Hold comes first.
+Time Viewer::votes_due() const {
+  return votes_.size() == 0 ? kNever : votes_.next_send() + terms().vote_gap_ms * 1ms;
 }
 
 Time Viewer::next_deadline() const {
-  Time next = busy_for_ == 0 ? votes_.next_send() : kNever;
-  if (!taps_.empty()) next = std::min(next, excused(taps_.front().at + kTapDeadline));
-  if (run_ == Run::asking && connected()) next = std::min(next, excused(asked_ + kJoinDeadline));
-  return next;
+  return std::min(votes_due(), taps_.empty() ? kNever : excused(taps_.front().at + deadline::kTapAtClient));
 }
 
 void Viewer::run_deadlines(Time now) {
-  if (run_ == Run::asking && connected() && excused(asked_ + kJoinDeadline) <= now) {
-    fail(now, {Code::timeout, "the edge did not answer a join"});
-  }
-  while (!taps_.empty() && excused(taps_.front().at + kTapDeadline) <= now) {
+  while (!taps_.empty() && excused(taps_.front().at + deadline::kTapAtClient) <= now) {
     const uint16_t number = taps_.front().number;
     const Code code = taps_.size() > 1 ? Code::superseded : Code::timeout;
     // The edge might still carry out the switch, so the refusal holds only once the connection is gone.
     if (connected()) fail(now, {Code::timeout, "the edge did not answer a switch"});
     answer_tap(now, number, code);
   }
-  if (busy_for_ == 0) send_due_votes(now);
+  if (votes_due() <= now) send_due_votes(now);
 }
 
 void Viewer::send_due_votes(Time now) {
@@ -258,7 +245,7 @@ void Viewer::send_due_votes(Time now) {
   for (const OpenVotes::Entry& entry : resends) {
     if (listener_.take_resend(now, entry.cast)) votes_.take(entry.tag);
   }
-  send_votes(now, std::ranges::partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {
+  send_votes(now, std::ranges::stable_partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {
                return entry.send_at > now;
              }));
 }

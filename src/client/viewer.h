@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "client/client.h"
+#include "client/countdown.h"
 #include "client/open_votes.h"
 
 namespace duelcast::client {
@@ -21,7 +22,7 @@ struct Tap {
   Intent intent;
 };
 
-// The start of a segment. `bytes` is the whole message, and lasts for the call.
+// The start of a segment. `bytes` is the whole message, and lasts for the call. A bridge has its own layout.
 struct Arrival {
   Layout layout;
   Index index = 0;
@@ -44,7 +45,7 @@ class ViewerListener {
   virtual void on_run_ended(Time /*now*/, Code /*code*/, std::optional<BattleId> /*next*/) {}
 
   virtual void on_tap(Time /*now*/, const Tap& /*tap*/) {}
-  // With Code::ok, the segment that should be the first in the new layout follows at once.
+  // With Code::ok, the real segment that should be the first in the new layout follows at once.
   virtual void on_switched(Time /*now*/, const Tap& /*tap*/, Code /*code*/) {}
 
   // Only for a vote that was never sent before.
@@ -64,8 +65,6 @@ class ViewerListener {
 
 class Viewer final : public Client {
  public:
-  static constexpr Duration kTapDeadline = 1800ms;
-
   // `witness` hears of each event before `listener`, and is there for check::Witness.
   Viewer(Transport& transport, Edges edges, uint64_t seed, ViewerListener& listener,
          ViewerListener* witness = nullptr);
@@ -96,6 +95,9 @@ class Viewer final : public Client {
   Layout wanted_layout() const { return taps_.empty() ? layout_ : taps_.back().layout; }
   // As of the last segment.
   Phase phase() const { return phase_; }
+  // The voting time that the viewer sees. It is zero before the first segment, and once voting has closed.
+  Duration countdown(Time now) const { return countdown_.left(now); }
+  bool clock_stopped() const { return countdown_.stopped(); }
 
  private:
   enum class Run : uint8_t { none, asking, served };
@@ -106,7 +108,6 @@ class Viewer final : public Client {
   void stopped(Time now, const Error& error) override;
   void counted(Time now, size_t bytes) override;
   std::optional<Duration> patience() const override;
-  bool ends_silence(uint8_t type) const override;
   Time next_deadline() const override;
   void run_deadlines(Time now) override;
 
@@ -119,6 +120,7 @@ class Viewer final : public Client {
   void answer_tap(Time now, uint16_t number, Code code);
   void end_run(Time now, Code code, std::optional<BattleId> next = {});
   void send_votes(Time now, std::span<OpenVotes::Entry> entries);
+  Time votes_due() const;
   void send_due_votes(Time now);
   template <class... Parameters, class... Arguments>
   void tell(void (ViewerListener::*event)(Parameters...), const Arguments&... arguments);
@@ -128,9 +130,9 @@ class Viewer final : public Client {
   BattleId battle_;
   std::optional<Index> next_index_;
   std::optional<Time> last_segment_;
-  Time asked_;
-  Duration segment_ = 1s;
-  Duration vote_timeout_ = 1s;
+  Countdown countdown_;
+  Duration segment_{};
+  Duration vote_timeout_ = deadline::kVoteRetry;
   boost::container::small_vector<Tap, 1> taps_;
   OpenVotes votes_;
   // The edge said yes to this tap, which stays open until its segment comes.
@@ -140,8 +142,6 @@ class Viewer final : public Client {
   Layout layout_;
   Phase phase_ = Phase::voting;
   Run run_ = Run::none;
-  // Counts down with each segment, so that Busy lasts until one comes without it.
-  uint8_t busy_for_ = 0;
   bool announced_ = false;
 };
 

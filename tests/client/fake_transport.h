@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "client/client.h"
 
@@ -13,11 +14,12 @@ class FakeTransport : public client::Transport {
  public:
   void connect(client::EdgeNumber edge) override {
     attempts.push_back(edge);
-    in_use = true;
+    EXPECT_TRUE(in_use.insert(edge).second) << "one attempt at each edge";
     sent.clear();
   }
   void send(std::string_view message) override { sent.emplace_back(message); }
-  void disconnect() override { in_use = false; }
+  void disconnect(client::EdgeNumber edge) override { EXPECT_EQ(in_use.erase(edge), 1); }
+  std::optional<client::EdgeNumber> edge_at(const std::string& url) override { return std::stoi(url); }
 
   // The oldest message that the client has sent, which must be of this type.
   template <class Message>
@@ -37,14 +39,14 @@ class FakeTransport : public client::Transport {
 
   // Lets time pass until the client tries an edge, and opens that connection.
   void accept(client::Client& client) {
-    while (!in_use) pass(client, 1ms);
-    client.on_open(now);
+    while (in_use.empty()) pass(client, 1ms);
+    client.on_open(now, attempts.back());
   }
 
   Time now{1h};
   std::vector<client::EdgeNumber> attempts;
   std::deque<std::string> sent;
-  bool in_use = false;
+  std::set<client::EdgeNumber> in_use;
 };
 
 inline client::Edges four_edges() {

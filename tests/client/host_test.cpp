@@ -24,6 +24,7 @@ class HostTest : public testing::Test, protected FakeTransport, protected client
 TEST_F(HostTest, GoesOnWithItsNewestChunkAfterASilence) {
   host_.feed(now, kBattle);
   start_feed();
+  host_.on_message(now, encode(Terms{800}));
   host_.send_chunk(Bytes("first"));
   EXPECT_EQ(take<Chunk>().chunk.view(), "first");
 

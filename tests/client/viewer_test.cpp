@@ -31,6 +31,7 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
   void watch() {
     viewer_.join(now, kBattle, kGrid, {now});
     accept(viewer_);
+    edge_says(Terms{800});
     edge_says(Joined{take<Join>().request, kGrid, {}});
     edge_sends(10);
   }
@@ -64,145 +65,29 @@ TEST_F(ViewerTest, AsksFullEdgesLessAndLessOften) {
     accept(viewer_);
     edge_says(JoinRefused{take<Join>().request, Code::overloaded});
   }
-  // After the first eight, it rests for 4 s on average.
+  // After the first eight, it rests for 6 s on average.
   EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(20), testing::Lt(60)));
 }
 
-TEST_F(ViewerTest, TriesFourOtherEdgesQuicklyBeforeItWaitsLonger) {
-  viewer_.set_edges(std::make_shared<const std::vector<client::EdgeNumber>>(
-      std::vector<client::EdgeNumber>{7, 8, 9, 10, 11}));
-  watch();
-  viewer_.on_closed(now);
-  for (const Duration patience : {400ms, 400ms, 400ms, 400ms, 2000ms, 2000ms}) {
-    while (!in_use) wait(1ms);
-    EXPECT_TRUE(attempts.back() != 7 || patience > 400ms);
-    EXPECT_NEAR((viewer_.next_wake() - now) / 1ms, patience / 1ms, 1);
-    wait(viewer_.next_wake() - now);
+TEST_F(ViewerTest, ConnectsAsSoonAsThePathAllowsAtAnyRoundTrip) {
+  for (Duration handshake = 0ms; handshake < 4s; handshake += 50ms) {
+    viewer_.close(now);
+    viewer_.join(now, kBattle, kGrid, {now});
+    wait(handshake);
+    viewer_.on_open(now, 7);
+    EXPECT_TRUE(viewer_.connected()) << handshake / 1ms;
+    EXPECT_THAT(in_use, ElementsAre(7));
   }
-  wait(120s);
-  EXPECT_GT(std::ranges::count(attempts, 7), 1) << "it may be the only one that returns";
-}
-
-TEST_F(ViewerTest, PoolsItsVotesWhileSegmentsComeWithBusy) {
-  watch();
-  auto vote = [this, id = uint64_t{0}](size_t votes) mutable {
-    for (; votes > 0; --votes) viewer_.vote(now, kBattle, {++id, 0}, 0);
-  };
-  edge_says(Busy{});
-  edge_sends(11);
-  vote(9);
-  wait(450ms);
-  EXPECT_THAT(sent, IsEmpty());
-  edge_says(Busy{});
-  edge_sends(12);
-  EXPECT_EQ(take<CastVotes>().votes.size(), 7);
-  EXPECT_EQ(take<CastVotes>().votes.size(), 2);
-
-  vote(1);
-  edge_says(Hold{});
-  EXPECT_EQ(take<CastVote>().id, (VoteId{10, 0}));
-  vote(1);
-  edge_sends(13);
-  EXPECT_EQ(take<CastVote>().id, (VoteId{11, 0}));
-  vote(1);
-  EXPECT_EQ(take<CastVote>().id, (VoteId{12, 0}));
-  EXPECT_THAT(sent, IsEmpty());
-}
-
-TEST_F(ViewerTest, WaitsLongerForABusyEdgeAndTakesItsPooledVotesToTheNext) {
-  watch();
-  edge_says(Busy{});
-  edge_sends(11);
-  viewer_.vote(now, kBattle, {1, 0}, 0);
-  viewer_.vote(now, kBattle, {2, 0}, 0);
-  wait(1399ms);
-  EXPECT_TRUE(viewer_.connected());
-  wait(1ms);
-  EXPECT_FALSE(viewer_.connected());
-  accept(viewer_);
-  take<Join>();
-  EXPECT_EQ(take<CastVotes>().votes.size(), 2);
 }
 
 TEST_F(ViewerTest, SendsItsPooledVotesWhenTheRunEnds) {
   watch();
-  edge_says(Busy{});
-  edge_sends(11);
+  edge_says(Terms{800, 600});
   takes_resends_ = true;
   viewer_.vote(now, kBattle, {1, 0}, 0);
   edge_says(RunEnded{Code::ended, {}});
-  wait(0ms);
+  wait(600ms);
   EXPECT_EQ(take<CastVote>().id, (VoteId{1, 0}));
-}
-
-TEST_F(ViewerTest, ResumesOnAnotherEdgeWhenNeitherASegmentNorAHoldComes) {
-  watch();
-  wait(400ms);
-  edge_says(VoteAnswers{});
-  wait(399ms);
-  EXPECT_TRUE(viewer_.connected());
-  wait(1ms);
-  accept(viewer_);
-
-  EXPECT_NE(attempts[1], attempts[0]);
-  const auto join = take<Join>();
-  EXPECT_EQ(join.next_index, 11);
-  EXPECT_NEAR(join.last_segment_age_ms, 815, 16);
-  EXPECT_THAT(ends_, IsEmpty());
-}
-
-class Patience : public ViewerTest {
- protected:
-  // How long the edge may be silent now. The viewer then resumes on another.
-  Duration wait_for_a_move() {
-    const Time since = now;
-    while (viewer_.connected()) wait(1ms);
-    const Duration waited = now - since;
-    accept(viewer_);
-    edge_says(Joined{take<Join>().request, kGrid, {}});
-    return waited;
-  }
-  void play(int segments, Duration apart) {
-    for (int i = 0; i < segments; ++i) {
-      wait(apart);
-      edge_sends(indexes_.back() + 1);
-    }
-  }
-};
-
-TEST_F(Patience, GrowsOnceAnEdgeWasSilentAndComesBackInCalm) {
-  watch();
-  EXPECT_EQ(wait_for_a_move(), 800ms);
-  EXPECT_NEAR(wait_for_a_move() / 1ms, 1080, 20);
-  EXPECT_LE(wait_for_a_move(), 1100ms);
-  play(120, 500ms);
-  EXPECT_LE(wait_for_a_move(), 801ms);
-}
-
-TEST_F(Patience, GrowsAfterANearMissButNotAfterAHoldOnTime) {
-  watch();
-  play(3, 650ms);
-  EXPECT_EQ(wait_for_a_move(), 800ms);
-  play(200, 500ms);
-  play(1, 790ms);
-  EXPECT_EQ(wait_for_a_move(), 1080ms);
-}
-
-TEST_F(Patience, IsLongerByWhatAMoveWouldCostOnASlowPath) {
-  viewer_.join(now, kBattle, kGrid, {now});
-  wait(160ms);
-  accept(viewer_);
-  edge_says(Joined{take<Join>().request, kGrid, {}});
-  edge_sends(10);
-  play(100, 500ms);
-  EXPECT_EQ(wait_for_a_move(), 960ms);
-}
-
-TEST_F(Patience, AClientThatWasItselfPausedLetsItsInputComeIn) {
-  watch();
-  now += 2s;
-  viewer_.excuse_until(now);
-  EXPECT_EQ(wait_for_a_move(), 150ms);
 }
 
 TEST_F(ViewerTest, StaysWhileTheEdgeHoldsOrItStallsItself) {
@@ -215,25 +100,13 @@ TEST_F(ViewerTest, StaysWhileTheEdgeHoldsOrItStallsItself) {
   EXPECT_THAT(attempts, ElementsAre(7));
 }
 
-TEST_F(ViewerTest, LeavesEdgesThatNeverAnswerAndAvoidsTheLastTwo) {
-  viewer_.join(now, kBattle, kGrid, {now});
-  wait(430ms);
-  EXPECT_EQ(attempts.size(), 2);
-  wait(60s);
-  for (size_t i = 2; i < attempts.size(); ++i) {
-    EXPECT_NE(attempts[i], attempts[i - 1]);
-    EXPECT_NE(attempts[i], attempts[i - 2]);
-  }
-  EXPECT_LT(attempts.size(), 35);
-}
-
 TEST_F(ViewerTest, AHerdSpreadsOverTheOtherEdges) {
   std::map<client::EdgeNumber, int> herd;
   for (uint64_t seed = 0; seed < 900; ++seed) {
     FakeTransport wire;
     client::Viewer viewer(wire, four_edges(), seed, *this);
     viewer.join(wire.now, kBattle, kGrid, {});
-    viewer.on_closed(wire.now);
+    viewer.on_closed(wire.now, 7);
     wire.accept(viewer);
     ++herd[viewer.edge()];
   }
@@ -258,7 +131,7 @@ TEST_F(ViewerTest, TriesAgainAfterATransientRefusalOnly) {
 
 TEST_F(ViewerTest, StopsForABadToken) {
   viewer_.join(now, kBattle, kGrid, {now});
-  viewer_.on_closed(now, Code::unauthorized);
+  viewer_.on_closed(now, 7, Code::unauthorized);
   EXPECT_THAT(ends_, ElementsAre(Code::unauthorized));
   EXPECT_EQ(viewer_.next_wake(), kNever);
 }
@@ -290,7 +163,7 @@ TEST_F(ViewerTest, RepeatsOnlyTheNewestTapOnTheNextEdge) {
 TEST_F(ViewerTest, RefusesAnUnansweredTapItselfAndResumesInTheOldLayout) {
   watch();
   viewer_.switch_to(now, kBig, {now});
-  wait_with_holds(1800ms);
+  wait_with_holds(1900ms);
   EXPECT_THAT(switches_, ElementsAre(Code::timeout));
 
   accept(viewer_);
@@ -300,9 +173,9 @@ TEST_F(ViewerTest, RefusesAnUnansweredTapItselfAndResumesInTheOldLayout) {
 
 TEST_F(ViewerTest, RefusesATapWhenNoEdgeCanBeReached) {
   watch();
-  viewer_.on_closed(now);
+  viewer_.on_closed(now, 7);
   viewer_.switch_to(now, kBig, {now});
-  wait(1800ms);
+  wait(1900ms);
   EXPECT_THAT(switches_, ElementsAre(Code::timeout));
 }
 
@@ -314,7 +187,7 @@ TEST_F(ViewerTest, RetriesAVoteUnderItsIdUntilItHasAVerdict) {
   wait_with_holds(1s);
   EXPECT_EQ(take<CastVote>().id, first.id);
 
-  viewer_.on_closed(now);
+  viewer_.on_closed(now, 7);
   accept(viewer_);
   take<Join>();
   EXPECT_EQ(take<CastVote>().id, first.id);

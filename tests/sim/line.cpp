@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kRetransmit = 40ms;
 constexpr size_t kReceiveBuffer = 8192;
 
+NodeId edge_node(client::EdgeNumber edge) { return node_id("edge" + std::to_string(edge)); }
+
 // Takes the first frame's payload off a run of whole WebSocket frames.
 std::string_view take_frame(wire::Reader& frames) {
   invariant(frames.get<uint8_t>() == 0x82, "an edge sends whole binary frames");
@@ -22,7 +24,8 @@ std::string_view take_frame(wire::Reader& frames) {
 
 }  // namespace
 
-Pipe::Pipe(Line& line, NodeId edge) : line_(line), machines_(line.machines_), edge_(edge) {}
+Pipe::Pipe(Line& line, client::EdgeNumber edge)
+    : line_(line), machines_(line.machines_), number_(edge), edge_(edge_node(edge)) {}
 
 void Pipe::push(Queue& queue, Signal signal, std::string_view message) {
   const Duration delay = machines_.sim().between(line_.latency, line_.latency * 5 / 4);
@@ -54,7 +57,7 @@ void Pipe::pump(Queue& queue) {
   if (&queue == &up_) {
     reach_edge(std::move(packet));
   } else if (!client_gone_) {
-    line_.deliver(packet.signal, packet.message);
+    line_.deliver(number_, packet.signal, packet.message);
   }
 }
 
@@ -132,22 +135,30 @@ Line::Line(Machines& machines, client::Client& client, Open open)
     : machines_(machines), client_(client), open_(std::move(open)) {}
 
 void Line::connect(client::EdgeNumber edge) {
-  pipe_ = std::make_shared<Pipe>(*this, node_id("edge" + std::to_string(edge)));
-  pipe_->to_edge(Pipe::Signal::open);
+  const auto [place, added] = pipes_.emplace(edge, std::make_shared<Pipe>(*this, edge));
+  invariant(added, "a client has one connection to an edge at most");
+  place->second->to_edge(Pipe::Signal::open);
 }
 
-void Line::disconnect() {
-  pipe_->lose_client();
-  pipe_->to_edge(Pipe::Signal::close);
-  pipe_.reset();
+void Line::disconnect(client::EdgeNumber edge) {
+  const std::shared_ptr<Pipe> pipe = pipes_.extract(edge).mapped();
+  pipe->lose_client();
+  pipe->to_edge(Pipe::Signal::close);
 }
 
-void Line::deliver(Pipe::Signal signal, std::string_view message) {
+std::optional<client::EdgeNumber> Line::edge_at(const std::string& url) {
+  for (client::EdgeNumber edge = 0; edge < machines_.with_role(Role::edge).size(); ++edge) {
+    if (machines_.member(edge_node(edge)).url == url) return edge;
+  }
+  return std::nullopt;
+}
+
+void Line::deliver(client::EdgeNumber edge, Pipe::Signal signal, std::string_view message) {
   machines_.add_to_digest(message);
   if (signal == Pipe::Signal::open) {
-    client_.on_open(machines_.now());
+    client_.on_open(machines_.now(), edge);
   } else if (signal == Pipe::Signal::close) {
-    client_.on_closed(machines_.now());
+    client_.on_closed(machines_.now(), edge);
   } else {
     client_.on_message(machines_.now(), message);
   }

@@ -13,7 +13,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
  public:
   enum class Signal : uint8_t { open, message, close };
 
-  Pipe(Line& line, NodeId edge);
+  Pipe(Line& line, client::EdgeNumber edge);
 
   void to_edge(Signal signal, std::string_view message = {}) { push(up_, signal, message); }
   void lose_client() { client_gone_ = true; }
@@ -44,6 +44,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
 
   Line& line_;
   Machines& machines_;
+  client::EdgeNumber number_;
   NodeId edge_;
   std::unique_ptr<Session> session_;
   Queue up_;
@@ -65,8 +66,11 @@ class Line final : public client::Transport {
   Line(Machines& machines, client::Client& client, Open open);
 
   void connect(client::EdgeNumber edge) override;
-  void send(std::string_view message) override { pipe_->to_edge(Pipe::Signal::message, message); }
-  void disconnect() override;
+  void send(std::string_view message) override {
+    pipes_.at(client_.edge())->to_edge(Pipe::Signal::message, message);
+  }
+  void disconnect(client::EdgeNumber edge) override;
+  std::optional<client::EdgeNumber> edge_at(const std::string& url) override;
 
   // Schedules the client's next wake-up. Call it after each direct call to the client.
   void arm();
@@ -83,12 +87,12 @@ class Line final : public client::Transport {
  private:
   friend class Pipe;
 
-  void deliver(Pipe::Signal signal, std::string_view message);
+  void deliver(client::EdgeNumber edge, Pipe::Signal signal, std::string_view message);
 
   Machines& machines_;
   client::Client& client_;
   Open open_;
-  std::shared_ptr<Pipe> pipe_;
+  std::map<client::EdgeNumber, std::shared_ptr<Pipe>> pipes_;
   Time armed_ = kNever;
 };
 

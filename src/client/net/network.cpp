@@ -14,7 +14,6 @@ namespace asio = boost::asio;
 
 constexpr size_t kReadBytes = 256 * 1024;
 constexpr int kEventsAtOnce = 256;
-constexpr Duration kOwnPause = 100ms;
 
 }  // namespace
 
@@ -78,7 +77,7 @@ void Network::poll() {
   std::array<epoll_event, kEventsAtOnce> events;
   const int count = epoll_wait(epoll_, events.data(), kEventsAtOnce, 0);
   for (int i = 0; i < count; ++i) {
-    if (WebSocket* socket = by_descriptor_[events[i].data.fd]) socket->on_ready();
+    if (WebSocket* socket = by_descriptor_[events[i].data.fd]) socket->on_ready(events[i].data.fd);
   }
   // Epoll takes turns, so every socket that was ready has been read once this many events have passed.
   events_since_ += std::max(count, 0);
@@ -111,8 +110,7 @@ void Network::poll_by(Time when) {
   timer_.expires_at(when);
   timer_.async_wait([this](boost::system::error_code cancelled) {
     if (cancelled) return;
-    const Time now = steady_now();
-    if (now - std::exchange(timer_at_, kNever) > kOwnPause) resumed_ = now;
+    timer_at_ = kNever;
     poll();
   });
 }

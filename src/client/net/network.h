@@ -98,8 +98,6 @@ class Network {
   // All input from before this time has been read. Alarms ring no further, so a busy client blames no edge.
   Time read_until_;
   Time pass_began_;
-  // When a poll last came far later than it was due.
-  Time resumed_;
   size_t events_since_ = 0;
   boost::intrusive::multiset<Alarm, boost::intrusive::constant_time_size<false>> alarms_;
   std::vector<char> buffer_;

@@ -16,36 +16,49 @@ WebSocket::WebSocket(Network& network, std::string_view path, std::string token)
       token_(std::move(token)),
       alarm_(network, [this](Time now) { on_alarm(now); }) {}
 
+WebSocket::~WebSocket() {
+  while (!links_.empty()) disconnect(links_.back()->edge);
+}
+
 void WebSocket::connect(EdgeNumber edge) {
-  disconnect();
   const Address& address = network_.address(edge);
-  stream_.emplace(address, network_.tls(), Stream::Tuning{receive_buffer_, network_.random(), source_});
-  upgrade_ = std::make_unique<Upgrade>(network_.random());
-  unsent_ = upgrade_->request(address, path_, token_);
-  if (!silent_) flush();
+  Link& link = *links_.emplace_back(
+      std::make_unique<Link>(network_, edge, Stream::Tuning{receive_buffer_, network_.random(), source_}));
+  link.upgrade = std::make_unique<Upgrade>(network_.random());
+  link.unsent = link.upgrade->request(address, path_, token_);
+  if (!silent_) link.flush();
   settle();
+}
+
+std::optional<EdgeNumber> WebSocket::edge_at(const std::string& url) {
+  try {
+    return network_.number_of(url);
+  } catch (const Refusal& refusal) {
+    spdlog::warn("an edge named another that cannot be used: {}", refusal.what());
+    return std::nullopt;
+  }
 }
 
 void WebSocket::send(std::string_view message) { send_frame(Opcode::binary, message); }
 
 void WebSocket::send_frame(Opcode opcode, std::string_view payload) {
-  if (!open() || silent_ || broken_) return;
-  const bool blocked = !unsent_.empty();
-  append_masked_frame(unsent_, opcode, payload, network_.random());
-  broken_ = unsent_.size() > kMaxUnsentBytes;
-  if (!blocked) flush();
+  if (!open() || silent_ || links_.front()->broken) return;
+  Link& link = *links_.front();
+  const bool blocked = !link.unsent.empty();
+  append_masked_frame(link.unsent, opcode, payload, network_.random());
+  link.broken = link.unsent.size() > kMaxUnsentBytes;
+  if (!blocked) link.flush();
   settle();
 }
 
-void WebSocket::disconnect() {
-  if (!stream_) return;
-  network_.watch(stream_->descriptor(), *this, std::exchange(watched_, 0), 0);
-  stream_.reset();
-  upgrade_.reset();
-  reader_ = FrameReader(FrameReader::From::server);
-  unsent_.clear();
-  broken_ = false;
-  ++generation_;
+void WebSocket::disconnect(EdgeNumber edge) {
+  const auto link = std::ranges::find(links_, edge, &Link::edge);
+  network_.watch((*link)->stream.descriptor(), *this, (*link)->watched, 0);
+  if (!(*link)->upgrade) {
+    reader_ = FrameReader(FrameReader::From::server);
+    ++generation_;
+  }
+  links_.erase(link);
   review_deadline();
 }
 
@@ -67,107 +80,103 @@ void WebSocket::set_silent(bool silent) {
 // Brings epoll up to date now. The client may be in mid-call, so its deadline is read later.
 void WebSocket::settle() {
   review_deadline();
-  if (!stream_) return;
-  uint32_t wanted = 0;
-  if (!silent_ && !broken_) {
-    if (upgrade_ || (reading_ && read_limit_ == 0)) wanted |= EPOLLIN;
-    if (!unsent_.empty() && !stream_->write_needs_input()) wanted |= EPOLLOUT;
+  for (const auto& link : links_) {
+    uint32_t wanted = 0;
+    if (!silent_ && !link->broken) {
+      if (link->upgrade || (reading_ && read_limit_ == 0)) wanted |= EPOLLIN;
+      if (!link->unsent.empty() && !link->stream.write_needs_input()) wanted |= EPOLLOUT;
+    }
+    network_.watch(link->stream.descriptor(), *this, std::exchange(link->watched, wanted), wanted);
   }
-  network_.watch(stream_->descriptor(), *this, std::exchange(watched_, wanted), wanted);
 }
 
-void WebSocket::on_ready() {
-  if (!unsent_.empty()) {
-    flush();
+void WebSocket::on_ready(int descriptor) {
+  Link& link =
+      **std::ranges::find(links_, descriptor, [](const auto& each) { return each->stream.descriptor(); });
+  if (!link.unsent.empty()) {
+    link.flush();
     settle();
   }
   // TLS wants the write that began its handshake to finish it.
-  if ((watched_ & EPOLLIN) != 0 && (!upgrade_ || unsent_.empty())) read(network_.buffer_.size());
+  if ((link.watched & EPOLLIN) != 0 && (!link.upgrade || link.unsent.empty()))
+    read(link, network_.buffer_.size());
   alarm_.set_by(client_->next_wake());
 }
 
 void WebSocket::on_alarm(Time now) {
   if (silent_) return;
-  if (broken_) lose();
+  if (const auto broken = std::ranges::find(links_, true, &Link::broken); broken != links_.end())
+    lose(**broken);
   if (trickles() && now >= next_trickle_) {
     next_trickle_ = std::max(next_trickle_, now - kTrickle) + kTrickle;
-    read(std::clamp<size_t>(read_limit_ * kTrickle / 1s, 1, network_.buffer_.size()));
+    read(*links_.front(), std::clamp<size_t>(read_limit_ * kTrickle / 1s, 1, network_.buffer_.size()));
   }
-  client_->excuse_until(network_.resumed_);
   if (client_->next_wake() <= now) client_->on_wake(now);
   alarm_.set_by(std::min(client_->next_wake(), trickles() ? next_trickle_ : kNever));
 }
 
-void WebSocket::flush() {
+void WebSocket::Link::flush() {
   size_t sent = 0;
-  while (sent < unsent_.size() && !broken_) {
-    const std::optional<size_t> written = stream_->write(std::string_view(unsent_).substr(sent));
-    broken_ = !written;
+  while (sent < unsent.size() && !broken) {
+    const std::optional<size_t> written = stream.write(std::string_view(unsent).substr(sent));
+    broken = !written;
     if (written.value_or(0) == 0) break;
     sent += *written;
   }
-  unsent_.erase(0, sent);
-  if (unsent_.empty()) unsent_.shrink_to_fit();
+  unsent.erase(0, sent);
+  if (unsent.empty()) unsent.shrink_to_fit();
 }
 
-void WebSocket::read(size_t most) {
-  const uint32_t generation = generation_;
-  do {
-    const std::optional<size_t> size = stream_->read({network_.buffer_.data(), most});
-    if (!size) return lose();
+void WebSocket::read(Link& link, size_t most) {
+  for (bool more = true; more;) {
+    const std::optional<size_t> size = link.stream.read({network_.buffer_.data(), most});
+    if (!size) return lose(link);
     if (*size == 0) return;
-    take({network_.buffer_.data(), *size});
-  } while (generation == generation_ && read_limit_ == 0 && stream_->reads_in_records());
+    const uint32_t generation = generation_;
+    std::span input(network_.buffer_.data(), *size);
+    if (link.upgrade) {
+      const std::optional<Error> outcome = link.upgrade->read(input);
+      if (!outcome) continue;
+      if (outcome->code != Code::ok) return lose(link, outcome->code);
+      link.upgrade.reset();
+      settle();
+      client_->on_open(steady_now(), link.edge);
+    }
+    take(input, generation);
+    more = generation == generation_ && read_limit_ == 0 && link.stream.reads_in_records();
+  }
 }
 
-void WebSocket::take(std::span<char> input) {
-  if (upgrade_ && !finish_upgrade(input)) return;
-  const uint32_t generation = generation_;
+void WebSocket::take(std::span<char> input, uint32_t generation) {
   const Time now = steady_now();
   // A message may lie in the reader, which a disconnect from inside the client would free.
   FrameReader reader = std::move(reader_);
-  for (bool first = true; generation == generation_; first = false) {
+  while (generation == generation_) {
     std::optional<FrameReader::Message> message;
     try {
       message = reader.next(input, kMaxMessageBytes);
     } catch (const Refusal& refusal) {
       spdlog::warn("an edge broke the WebSocket protocol: {}", refusal.what());
-      return lose();
+      return lose(*links_.front());
     }
     if (!message) {
       reader_ = std::move(reader);
-      if (first && source_ == 0) client_->on_progress(now);
       return;
     }
     after_message_ = input.size();
     if (message->opcode == Opcode::binary) client_->on_message(now, message->payload);
     if (message->opcode == Opcode::ping) send_frame(Opcode::pong, message->payload);
-    if (message->opcode == Opcode::close) return lose();
+    if (message->opcode == Opcode::close) return lose(*links_.front());
   }
 }
 
-// Whether the connection is open, and still the same one.
-bool WebSocket::finish_upgrade(std::span<char>& input) {
-  const std::optional<Error> outcome = upgrade_->read(input);
-  if (!outcome) return false;
-  if (outcome->code != Code::ok) {
-    lose(outcome->code);
-    return false;
-  }
-  const uint32_t generation = generation_;
-  upgrade_.reset();
-  settle();
-  client_->on_open(steady_now());
-  return generation == generation_;
-}
-
-void WebSocket::lose(Code code) {
-  if (const auto problem = stream_->certificate_problem()) {
+// The client then disconnects it.
+void WebSocket::lose(Link& link, Code code) {
+  if (const auto problem = link.stream.certificate_problem()) {
     spdlog::error("an edge's certificate is not trusted: {}", *problem);
     code = Code::unauthorized;
   }
-  disconnect();
-  client_->on_closed(steady_now(), code);
+  client_->on_closed(steady_now(), link.edge, code);
 }
 
 }  // namespace duelcast::client

@@ -21,7 +21,7 @@ class WebSocket final : public Transport {
 
   // `path` must last.
   WebSocket(Network& network, std::string_view path, std::string token);
-  ~WebSocket() override { disconnect(); }
+  ~WebSocket() override;
 
   void drive(Client& client) { client_ = &client; }
   // Call it after a call on the client that may have moved a deadline without sending anything.
@@ -29,10 +29,13 @@ class WebSocket final : public Transport {
 
   void connect(EdgeNumber edge) override;
   void send(std::string_view message) override;
-  void disconnect() override;
+  void disconnect(EdgeNumber edge) override;
+  std::optional<EdgeNumber> edge_at(const std::string& url) override;
   const std::string& token() const { return token_; }
+  // For later connections.
+  void set_token(std::string token) { token_ = std::move(token); }
   // Bytes that the kernel has not taken yet.
-  size_t unsent() const { return unsent_.size(); }
+  size_t unsent() const { return open() ? links_.front()->unsent.size() : 0; }
 
   // The rest imitates bad links.
 
@@ -41,8 +44,8 @@ class WebSocket final : public Transport {
   // For later connections: the IPv4 address that they come from.
   void set_source(uint32_t address) { source_ = address; }
   // While the client is given a message: its connection, and where it ends among the bytes of that.
-  uint16_t local_port() const { return stream_->local_port(); }
-  uint64_t message_end() const { return stream_->bytes_read() - after_message_; }
+  uint16_t local_port() const { return links_.front()->stream.local_port(); }
+  uint64_t message_end() const { return links_.front()->stream.bytes_read() - after_message_; }
   // 0 is no limit.
   void limit_reading(uint32_t bytes_per_s);
   void set_reading(bool reading);
@@ -52,31 +55,40 @@ class WebSocket final : public Transport {
  private:
   friend class Network;
 
-  void on_ready();
+  // An attempt, or the connection once it has no upgrade.
+  struct Link {
+    Link(Network& network, EdgeNumber to, Stream::Tuning tuning)
+        : stream(network.address(to), network.tls(), tuning), edge(to) {}
+    void flush();
+
+    Stream stream;
+    EdgeNumber edge;
+    std::unique_ptr<Upgrade> upgrade;
+    std::string unsent;
+    uint32_t watched = 0;
+    bool broken = false;
+  };
+
+  void on_ready(int descriptor);
   void on_alarm(Time now);
-  void flush();
-  void read(size_t most);
-  void take(std::span<char> input);
-  bool finish_upgrade(std::span<char>& input);
+  void read(Link& link, size_t most);
+  void take(std::span<char> input, uint32_t generation);
   void send_frame(Opcode opcode, std::string_view payload);
-  void lose(Code code = Code::unavailable);
+  void lose(Link& link, Code code = Code::unavailable);
   void settle();
-  bool open() const { return stream_ && !upgrade_; }
+  bool open() const { return links_.size() == 1 && !links_.front()->upgrade; }
   bool trickles() const { return read_limit_ != 0 && open() && reading_; }
 
   Network& network_;
   Client* client_ = nullptr;
   std::string_view path_;
   std::string token_;
-  std::optional<Stream> stream_;
-  std::unique_ptr<Upgrade> upgrade_;
+  boost::container::small_vector<std::unique_ptr<Link>, 1> links_;
   FrameReader reader_{FrameReader::From::server};
-  std::string unsent_;
   Alarm alarm_;
   Time next_trickle_;
-  // Counts connections, to tell whether a callback has replaced this one.
+  // Counts the connections that are gone, to tell whether a callback has ended this one.
   uint32_t generation_ = 0;
-  uint32_t watched_ = 0;
   uint32_t receive_buffer_ = 0;
   uint32_t source_ = 0;
   // Bytes of the last read that follow the message being given.
@@ -84,7 +96,6 @@ class WebSocket final : public Transport {
   uint32_t read_limit_ = 0;
   bool reading_ = true;
   bool silent_ = false;
-  bool broken_ = false;
 };
 
 }  // namespace duelcast::client
