@@ -8,78 +8,141 @@ namespace {
 constexpr Duration kSweepPeriod = 500ms;
 constexpr Duration kWait = 1500ms;
 constexpr Duration kKeep = 20s;
+constexpr Duration kAskEvery = 100ms;
 constexpr size_t kMaxWaiting = 200'000;
+// A room is in one battle at a time.
+constexpr int kMaxGuesses = 16;
+
+Error not_opened() { return {Code::forbidden, "the token does not open this battle"}; }
+
+bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test) {
+  return (grant == nullptr || grant->opens(battle)) && (!test || test(battle));
+}
 
 }  // namespace
 
+Battles::Entry::Entry(Battles& battles, const BattleId& id)
+    : ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
+
 Battles::Battles(Node& node, Leaders& leaders)
     : node_(node),
-      stage_(node, leaders,
-             [this](const BattleId& id, const Result<BattlePtr>& battle) { on_battle(id, battle); }),
+      stage_(node, leaders, std::bind_front(&Battles::on_watched, this)),
+      confirmations_(node.metrics().counter("edge_confirmations_total",
+                                            "Reads of a battle at its stage, made before a refusal")),
       sweep_(node, [this] { sweep(); }) {
-  node.metrics().gauge("edge_battles", "Battles that this edge watches", [this] { return copies_.size(); });
+  node.metrics().gauge("edge_battles", "Battles that this edge watches", [this] { return entries_.size(); });
   node.metrics().gauge("edge_battle_waiters", "Requests waiting for a battle", [this] { return waiting_; });
 }
 
 const Battle* Battles::find(const BattleId& id) {
-  const auto found = copies_.find(id);
-  if (found == copies_.end()) return nullptr;
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return nullptr;
   found->second->last_used = node_.now();
   return found->second->battle.get();
 }
 
-void Battles::get(const BattleId& id, Reply<Held> reply) {
-  if (find(id) != nullptr) return reply(Held(copies_[id]));
+void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply) {
+  if (grant != nullptr && grant->battle && grant->battle != id) return reply(not_opened());
+  const Battle* battle = find(id);
+  if (battle != nullptr && serves(*battle, grant, test)) return reply(Held(entries_[id]));
   if (waiting_ >= kMaxWaiting)
     return reply(Error{Code::overloaded, "too many requests are waiting for the stage"});
-  auto& copy = copies_[id];
-  if (!copy) {
-    copy = std::make_shared<Copy>(Copy{.last_used = node_.now()});
-    stage_.watch(id);
-    sweep_.set_by(node_.now() + kSweepPeriod);
-  }
-  copy->waiting.emplace_back(node_.now() + kWait, std::move(reply));
+  if (!entries_.contains(id) && !may_look_up(grant))
+    return reply(Error{Code::rate_limited, "this room's tokens have named too many unknown battles"});
+
+  const Time now = node_.now();
+  EntryPtr& entry = entries_[id];
+  if (!entry) entry = std::make_shared<Entry>(*this, id);
+  entry->last_used = now;
+  entry->waiting.push_back({grant != nullptr ? std::optional(*grant) : std::nullopt, std::move(test),
+                            std::move(reply), now + kWait, entry->questions + 1});
   ++waiting_;
+  if (!entry->asking) entry->ask.set(std::max(now, entry->ask_from));
+  sweep_.set_by(now + kSweepPeriod);
 }
 
-void Battles::on_battle(const BattleId& id, const Result<BattlePtr>& battle) {
-  const auto found = copies_.find(id);
-  if (found == copies_.end()) return;
-  const std::shared_ptr<Copy> copy = found->second;
-  if (battle) {
-    copy->battle = *battle;
-  } else {
-    copies_.erase(found);
+// Only a room's token can name IDs that the platform never did.
+bool Battles::may_look_up(const Grant* grant) {
+  return grant == nullptr || grant->battle || ++guesses_[grant->room] <= kMaxGuesses;
+}
+
+void Battles::ask(const BattleId& id) {
+  const EntryPtr& entry = entries_.at(id);
+  if (entry->waiting.empty()) return;
+  entry->asking = true;
+  entry->ask_from = node_.now() + kAskEvery;
+  const uint64_t question = ++entry->questions;
+  if (!entry->battle) return stage_.watch(id);
+  ++confirmations_;
+  stage_.run(id, command::Read{}, [this, asked = std::weak_ptr(entry), question](const auto& battle) {
+    if (const EntryPtr alive = asked.lock()) learn(alive, battle, question);
+  });
+}
+
+// The stage says "unknown" through its log. A battle that it sends may be a deposed leader's old one.
+void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  const EntryPtr entry = found->second;
+  if (!entry->battle) {
+    entry->asking = false;
+    if (battle && !entry->waiting.empty() && entry->waiting[0].grant)
+      --guesses_[entry->waiting[0].grant->room];
+    return learn(entry, battle, battle ? 0 : entry->questions);
   }
-  waiting_ -= copy->waiting.size();
-  for (const auto& [deadline, reply] : std::exchange(copy->waiting, {})) {
-    reply(battle ? Result<Held>(copy) : Result<Held>(battle.error()));
+  if (battle) return learn(entry, battle, 0);
+  // The stage has lost the battle. Those who hold it keep what they have.
+  entries_.erase(found);
+  learn(entry, battle, entry->questions + 1);
+}
+
+void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question) {
+  if (battle && (!entry->battle || (*battle)->version > entry->battle->version)) entry->battle = *battle;
+  if (answered_question != 0) entry->asking = false;
+  std::vector<Waiter> due;
+  for (Waiter& waiter : std::exchange(entry->waiting, {})) {
+    const Grant* grant = waiter.grant ? &*waiter.grant : nullptr;
+    const bool decided =
+        waiter.question <= answered_question || (battle && serves(*entry->battle, grant, waiter.test));
+    (decided ? due : entry->waiting).push_back(std::move(waiter));
+  }
+  waiting_ -= due.size();
+  entry->ask.set(entry->asking || entry->waiting.empty() ? kNever : std::max(node_.now(), entry->ask_from));
+  for (const Waiter& waiter : due) {
+    if (!battle) {
+      waiter.reply(battle.error());
+    } else if (waiter.grant && !waiter.grant->opens(*entry->battle)) {
+      waiter.reply(not_opened());
+    } else {
+      waiter.reply(Held(entry));
+    }
   }
 }
 
 void Battles::sweep() {
   const Time now = node_.now();
+  guesses_.clear();
   std::vector<BattleId> due;
-  for (const auto& [id, copy] : copies_) {
-    const bool idle = copy.use_count() == 1 && now - copy->last_used > kKeep;
-    if (idle || !copy->waiting.empty()) due.push_back(id);
+  for (const auto& [id, entry] : entries_) {
+    const bool idle = entry.use_count() == 1 && now - entry->last_used > (entry->battle ? kKeep : kWait);
+    if (idle || !entry->waiting.empty()) due.push_back(id);
   }
   std::ranges::sort(due);
   std::vector<Reply<Held>> expired;
   for (const BattleId& id : due) {
-    auto& waiting = copies_[id]->waiting;
+    auto& waiting = entries_[id]->waiting;
     if (waiting.empty()) {
       stage_.unwatch(id);
-      copies_.erase(id);
+      entries_.erase(id);
       continue;
     }
     const auto patient =
-        std::ranges::find_if(waiting, [&](const auto& waiter) { return waiter.first > now; });
+        std::ranges::find_if(waiting, [&](const Waiter& waiter) { return waiter.deadline > now; });
     for (auto waiter = waiting.begin(); waiter != patient; ++waiter)
-      expired.push_back(std::move(waiter->second));
+      expired.push_back(std::move(waiter->reply));
     waiting.erase(waiting.begin(), patient);
   }
-  if (!copies_.empty()) sweep_.set_in(kSweepPeriod);
+  if (!entries_.empty()) sweep_.set_in(kSweepPeriod);
   waiting_ -= expired.size();
   for (const auto& reply : expired) reply(Error{Code::unavailable, "the battle's stage does not answer"});
 }

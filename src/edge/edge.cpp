@@ -56,10 +56,11 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
 
 StageClient& Edge::stage() { return parts_->battles.stage(); }
 
-void Edge::battle(const BattleId& id, Reply<BattlePtr> reply) {
-  parts_->battles.get(id, [reply = std::move(reply)](const Result<Battles::Held>& copy) {
-    reply(copy ? Result<BattlePtr>((*copy)->battle) : Result<BattlePtr>(copy.error()));
-  });
+void Edge::battle(const BattleId& id, const Grant* grant, Battles::Test test, Reply<BattlePtr> reply) {
+  parts_->battles.get(id, grant, std::move(test),
+                      [reply = std::move(reply)](const Result<Battles::Held>& copy) {
+                        reply(copy ? Result<BattlePtr>((*copy)->battle) : Result<BattlePtr>(copy.error()));
+                      });
 }
 
 std::vector<std::string> Edge::find_edges(const BattleId& id) { return parts_->directions.edges_for(id); }

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "edge/session.h"
+#include "edge/battles.h"
 #include "model/vote.h"
-#include "stage/stage_client.h"
 
 namespace duelcast {
 
@@ -26,8 +25,8 @@ class Edge {
 
   StageClient& stage();
   // This edge's copy of a battle, which may trail the stage by a moment. Its `newest` and running `points`
-  // are as of the last change of version.
-  void battle(const BattleId& id, Reply<BattlePtr> reply);
+  // are as of the last change of version. See Battles::get for `grant` and `test`.
+  void battle(const BattleId& id, const Grant* grant, Battles::Test test, Reply<BattlePtr> reply);
   // The URLs of a few edges, the best first.
   std::vector<std::string> find_edges(const BattleId& id);
   void vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered);

@@ -11,6 +11,11 @@ void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answe
   answered(std::vector<VoteAnswer>(count, {verdict}));
 }
 
+Verdict verdict_for(Code code) {
+  if (code == Code::forbidden) return Verdict::forbidden;
+  return code == Code::unknown_battle ? Verdict::unknown_battle : Verdict::retry;
+}
+
 bool all_hosts_below(size_t hosts, std::span<const Vote> votes) {
   return std::ranges::all_of(votes, [hosts](const Vote& vote) { return vote.host < hosts; });
 }
@@ -37,14 +42,17 @@ class Gathering {
 
 void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
                   VoteRouter::Answered answered) {
-  if (const Battle* battle = battles_.find(id)) return cast_in(*battle, grant, votes, std::move(answered));
-  battles_.get(id, [this, grant = grant != nullptr ? std::optional(*grant) : std::nullopt,
-                    kept = std::vector(votes.begin(), votes.end()),
-                    answered = std::move(answered)](const Result<Battles::Held>& copy) {
-    if (copy) return cast_in(*(*copy)->battle, grant ? &*grant : nullptr, kept, answered);
-    answer_all(kept.size(), is_transient(copy.error().code) ? Verdict::retry : Verdict::unknown_battle,
-               answered);
-  });
+  const Battle* battle = battles_.find(id);
+  if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) &&
+      all_hosts_below(battle->hosts.size(), votes))
+    return cast_in(*battle, votes, std::move(answered));
+  const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
+  battles_.get(
+      id, grant, [kept](const Battle& copy) { return all_hosts_below(copy.hosts.size(), *kept); },
+      [this, kept, answered = std::move(answered)](const Result<Battles::Held>& copy) {
+        if (copy) return cast_in(*(*copy)->battle, *kept, answered);
+        answer_all(kept->size(), verdict_for(copy.error().code), answered);
+      });
 }
 
 // If all groups have a route they make one call to the router. Otherwise each goes by itself.
@@ -92,10 +100,8 @@ const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote>
   return &(routes_[id] = {battle->ballot, battle->hosts.size()});
 }
 
-void Voting::cast_in(const Battle& battle, const Grant* grant, std::span<const Vote> votes,
-                     VoteRouter::Answered answered) {
-  if (grant != nullptr && !grant->opens(battle))
-    return answer_all(votes.size(), Verdict::forbidden, answered);
+// If a vote names a host that `battle` lacks, the stage has confirmed that.
+void Voting::cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered) {
   if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
   if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes))
     return router_.cast(battle.ballot, votes, std::move(answered));

@@ -37,8 +37,7 @@ class Voting {
 
   bool outlived_its_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
-  void cast_in(const Battle& battle, const Grant* grant, std::span<const Vote> votes,
-               VoteRouter::Answered answered);
+  void cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered);
 
   Node& node_;
   Battles& battles_;

@@ -38,6 +38,7 @@ std::string status_text(const Media& media, const CutHeader& header,
   const uint64_t seconds = (header.countdown * media.segment_ms + 999) / 1000;
   const std::string status =
       header.phase == Phase::voting ? fmt::format("{}:{:02}", seconds / 60, seconds % 60) : "Counting";
+  if (header.has(CutHeader::kClockStopped)) return status + " (clock stopped)";
   return header.has(CutHeader::kStale) ? status + " (votes delayed)" : status;
 }
 

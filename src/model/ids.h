@@ -19,6 +19,8 @@ using LogNumber = uint16_t;
 // Drawn when a cell is founded, and never 0. It tells a cell from one refounded under its number.
 using Epoch = uint32_t;
 
+// In one cell.
+inline constexpr LogNumber kMaxLogs = 256;
 inline constexpr size_t kSeats = 6;
 inline constexpr size_t kMaxHosts = 32;
 inline constexpr HostNumber kNoHost = 255;

@@ -84,7 +84,7 @@ class FleetReader {
       table.refuse("number", "is used twice");
     cell.role = read_role(table);
     if (cell.role != Role::stage && cell.role != Role::tally) table.refuse("role", "must be stage or tally");
-    cell.logs = table.integer("logs", 1, 256);
+    cell.logs = table.integer("logs", 1, kMaxLogs);
     cell.draining = table.flag("draining");
     file.cells.push_back(cell);
   }

@@ -4,7 +4,7 @@
 
 #include "media/codec.h"
 #include "protocol/frame.h"
-#include "stage/rules.h"
+#include "stage/unlisted.h"
 
 namespace duelcast::stage {
 namespace {
@@ -150,7 +150,10 @@ void HostSession::end(Code code, const std::string& message) {
 void HostSession::start(const BattleId& battle) {
   if (grant_.battle && grant_.battle != battle)
     return end(Code::forbidden, "the token is for another battle");
-  if (!hub_.channel.exists(battle.shard)) return end(Code::unknown_battle, no_such_battle().message);
+  if (!hub_.channel.exists(battle.shard)) {
+    const Error why = unlisted(hub_.node.fleet(), battle.shard);
+    return end(why.code, why.message);
+  }
   source_.battle = battle;
   state_ = State::reading;
   quiet_.set_in(kFirstHold);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "stage/routes.h"
-#include "stage/rules.h"
+#include "stage/unlisted.h"
 
 namespace duelcast {
 
@@ -80,7 +80,8 @@ class StageClient::Calls {
   void watch(const BattleId& battle) {
     if (!versions_.emplace(battle, 0).second) return;
     channel_.send(Watch{battle});
-    if (!channel_.exists(battle.shard)) later([=, this] { receive(Watched{battle}); });
+    if (!channel_.exists(battle.shard))
+      later([=, this] { end_watch(battle, unlisted(node_.fleet(), battle.shard)); });
   }
 
   void unwatch(const BattleId& battle) {
@@ -115,15 +116,11 @@ class StageClient::Calls {
   }
 
   void receive(Watched watched) {
+    if (!watched.battle) return end_watch(watched.id, no_such_battle());
     const auto found = versions_.find(watched.id);
-    if (found == versions_.end()) return;
-    if (watched.battle && watched.battle->version > found->second) {
-      found->second = watched.battle->version;
-      watcher_(watched.id, share(*watched.battle));
-    } else if (!watched.battle) {
-      versions_.erase(found);
-      watcher_(watched.id, no_such_battle());
-    }
+    if (found == versions_.end() || watched.battle->version <= found->second) return;
+    found->second = watched.battle->version;
+    watcher_(watched.id, share(*watched.battle));
   }
 
   void receive(const Full& full) { full_until_[full.shard] = node_.now() + kAvoidFull; }
@@ -144,8 +141,13 @@ class StageClient::Calls {
 
   static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
 
+  void end_watch(const BattleId& battle, const Error& why) {
+    if (versions_.erase(battle) != 0) watcher_(battle, why);
+  }
+
   void start(auto request, Reply<Battles> reply) {
-    if (!channel_.exists(shard_of(request))) return later([reply] { reply(no_such_battle()); });
+    if (!channel_.exists(shard_of(request)))
+      return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
       return later([reply] { reply(Error{Code::overloaded, "too many commands wait at this edge"}); });
     }

@@ -14,7 +14,7 @@ class StageClient : public Part {
     // Empty on the last page.
     std::string cursor;
   };
-  // Gets the battle, and again after each change of its version. An error is final and ends the watch.
+  // Gets the battle, and again after each change of its version. An error ends the watch.
   using Watcher = std::function<void(const BattleId&, const Result<BattlePtr>&)>;
 
   StageClient(Node& node, Leaders& leaders, Watcher watcher);

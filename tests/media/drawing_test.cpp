@@ -133,6 +133,8 @@ TEST(Scoreboard, TheStatusFollowsTheBattle) {
   };
   EXPECT_EQ(status({.countdown = 121}), "1:01");
   EXPECT_EQ(status({.flags = CutHeader::kStale}), "0:00 (votes delayed)");
+  EXPECT_EQ(status({.flags = CutHeader::kStale | CutHeader::kClockStopped, .countdown = 8}),
+            "0:04 (clock stopped)");
   EXPECT_EQ(status({.phase = Phase::counting}), "Counting");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {5, 9, 8}}), "Winner: host 1");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {9, 9, 8}}), "Result: a tie");

@@ -14,8 +14,6 @@ namespace {
 
 using boost::beast::http::verb;
 
-[[noreturn]] void refuse_battle() { throw Refusal(Code::forbidden, "the token does not open this battle"); }
-
 // A pattern's segment is plain, or {NAME} with an optional suffix.
 bool match(std::string_view pattern, std::span<const std::string> segments,
            std::vector<std::string>& arguments) {
@@ -91,14 +89,9 @@ boost::json::value Call::body() const {
   return text.empty() ? boost::json::value(boost::json::object_kind) : parse_json(text);
 }
 
-void Call::with_battle(std::function<void(const BattlePtr&)> next) const {
-  const BattleId id = battle_id();
-  if (claims && claims->grant.battle && *claims->grant.battle != id) refuse_battle();
-  edge.battle(id,
-              then<BattlePtr>(respond, [claims = claims, next = std::move(next)](const BattlePtr& battle) {
-                if (claims && !claims->grant.opens(*battle)) refuse_battle();
-                next(battle);
-              }));
+void Call::with_battle(std::function<void(const BattlePtr&)> next, Battles::Test test) const {
+  edge.battle(battle_id(), claims ? &claims->grant : nullptr, std::move(test),
+              then<BattlePtr>(respond, std::move(next)));
 }
 
 void Call::if_allowed(std::function<void()> next) const {

@@ -19,8 +19,9 @@ struct Call {
   bool from_platform() const { return !claims; }
   std::string credential() const;
 
-  // Goes on with the edge's copy of the battle, if the caller may see it.
-  void with_battle(std::function<void(const BattlePtr&)> next) const;
+  // Goes on with the edge's copy of the battle, if the caller may see it. If the copy fails `test`, the
+  // stage has confirmed that.
+  void with_battle(std::function<void(const BattlePtr&)> next, Battles::Test test = {}) const;
   // The same check, which reads the battle only for a room's token.
   void if_allowed(std::function<void()> next) const;
 

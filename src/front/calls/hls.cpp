@@ -30,10 +30,12 @@ void require_playable(const Battle& battle, Layout layout) {
 template <class Next>
 void with_rendition(const Call& call, Next next) {
   const Rendition rendition = signed_rendition(call);
-  call.with_battle([rendition, next = std::move(next)](const BattlePtr& battle) {
-    require_playable(*battle, rendition.layout);
-    next(battle, rendition);
-  });
+  call.with_battle(
+      [rendition, next = std::move(next)](const BattlePtr& battle) {
+        require_playable(*battle, rendition.layout);
+        next(battle, rendition);
+      },
+      Battles::offering(rendition.layout));
 }
 
 // HLS keeps a segment available for a playlist's length after it leaves the list, so that is half the window.
@@ -55,14 +57,16 @@ HttpResponse media_playlist(const Media& media, Duration window, Index newest, b
 void entry(const Call& call) {
   const Layout layout = parse_layout(call.arguments[1]);
   const std::string signature = sign_battle(call.keys, call.battle_id());
-  call.with_battle([respond = call.respond, layout, signature](const BattlePtr& battle) {
-    require_playable(*battle, layout);
-    // The address is relative, so that it holds behind a proxy that adds a prefix.
-    std::string text =
-        fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={}\n{}/{}/live.m3u8\n",
-                    battle->spec.media.rung_bits_per_s[layout.rung()], signature, to_string(layout));
-    respond({.content_type = kPlaylistType, .body = Bytes(std::move(text))});
-  });
+  call.with_battle(
+      [respond = call.respond, layout, signature](const BattlePtr& battle) {
+        require_playable(*battle, layout);
+        // The address is relative, so that it holds behind a proxy that adds a prefix.
+        std::string text =
+            fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={}\n{}/{}/live.m3u8\n",
+                        battle->spec.media.rung_bits_per_s[layout.rung()], signature, to_string(layout));
+        respond({.content_type = kPlaylistType, .body = Bytes(std::move(text))});
+      },
+      Battles::offering(layout));
 }
 
 void playlist(const Call& call) {

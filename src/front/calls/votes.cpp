@@ -1,9 +1,8 @@
 // One vote or gift over HTTP.
-#include <algorithm>
-
 #include "front/battle_json.h"
 #include "front/calls/call.h"
 #include "front/json_reader.h"
+#include "stage/rules.h"
 
 namespace duelcast::front {
 namespace {
@@ -34,28 +33,6 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle) {
   return HttpResponse::json(std::move(body));
 }
 
-struct Cast {
-  void operator()(const BattlePtr& battle) const {
-    const auto found =
-        std::ranges::find(battle->hosts, host, [](const Host& entry) { return entry.spec.id; });
-    if (found == battle->hosts.end()) {
-      if (!may_ask_stage) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
-      const Cast again{edge, respond, vote, host, false};
-      return edge.stage().run(battle->id, command::Read{}, then<BattlePtr>(respond, again));
-    }
-    const Vote numbered{vote.id, static_cast<HostNumber>(found - battle->hosts.begin()), vote.gift};
-    edge.vote(battle->id, numbered,
-              [respond = respond, battle](VoteAnswer answer) { respond(response_to(answer, *battle)); });
-  }
-
-  Edge& edge;
-  Respond respond;
-  Vote vote;
-  std::string host;
-  // The platform may have seated the host a moment ago. Viewers must not be able to put load on the stage.
-  bool may_ask_stage;
-};
-
 void cast(const Call& call) {
   const boost::json::value body = call.body();
   const JsonReader reader(body);
@@ -67,7 +44,14 @@ void cast(const Call& call) {
   }
   if (!call.from_platform() && !call.limits.take_vote(call.credential()))
     return call.respond(response_to({Verdict::rate_limited}, {}));
-  call.with_battle(Cast{call.edge, call.respond, vote, reader.at("host").text(), call.from_platform()});
+  const std::string id = reader.at("host").text();
+  const auto send = [&edge = call.edge, respond = call.respond, vote, id](const BattlePtr& battle) {
+    const Host* host = stage::find_host(*battle, id);
+    if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
+    edge.vote(battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
+              [respond, battle](VoteAnswer answer) { respond(response_to(answer, *battle)); });
+  };
+  call.with_battle(send, [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; });
 }
 
 }  // namespace
