@@ -14,6 +14,8 @@ using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using WallMs = uint64_t;
 
 inline constexpr Time kNever = Time::max();
+// Stands for a past time that is not known, such as one from before a restart.
+inline constexpr Time kLongAgo{-24h};
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration from_seconds(double seconds) {

@@ -60,7 +60,7 @@ void CutCache::get(const BattleId& battle, Index index, Got got) {
 MixInput CutCache::input_of(Kept& kept) {
   auto scene = kept.scene.lock();
   if (!scene) kept.scene = scene = find_codec(kept.cut->media)->open(kept.cut);
-  return {kept.cut, scene, kept.arrived};
+  return {kept.cut, scene, kept.cut_at};
 }
 
 void CutCache::answer(Followed& followed, Index index, Code code, const MixInput& input) {
@@ -69,13 +69,18 @@ void CutCache::answer(Followed& followed, Index index, Code code, const MixInput
   }
 }
 
-void CutCache::on_cut(const BattleId& battle, CutPtr cut, bool live) {
+void CutCache::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) {
+  if (cut->chunks != Chunks::included) {
+    return live ? on_cut_refused(battle, {}, Code::ended)
+                : on_cut_refused(battle, cut->header.index, Code::out_of_window);
+  }
   const auto found = battles_.find(battle);
   if (found == battles_.end()) return;
   if (find_codec(cut->media) == nullptr) return drop(battle, Code::unsupported);
   Followed& followed = found->second;
   const Index index = cut->header.index;
-  const MixInput input = input_of(followed.kept.try_emplace(index, Kept{cut, {}, node_.now()}).first->second);
+  const MixInput input =
+      input_of(followed.kept.try_emplace(index, Kept{cut, {}, node_.now(), cut_at}).first->second);
   const bool newer = live && (!followed.newest.cut || index > followed.newest.cut->header.index);
   if (newer) std::tie(followed.newest, followed.moved) = std::pair(input, node_.now());
   answer(followed, index, Code::ok, input);

@@ -29,6 +29,7 @@ class CutCache : private CutSource::Listener {
     CutPtr cut;
     std::weak_ptr<Scene> scene;
     Time arrived;
+    Time cut_at;
   };
   struct Followed {
     size_t holders = 0;
@@ -41,7 +42,7 @@ class CutCache : private CutSource::Listener {
     absl::btree_map<Index, std::vector<Got>> waiting;
   };
 
-  void on_cut(const BattleId& battle, CutPtr cut, bool live) override;
+  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) override;
   void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) override;
   Followed& follow(const BattleId& battle);
   void drop(BattleId battle, Code code);

@@ -32,6 +32,7 @@ struct Context {
   Timer& work;
   Nonce nonce = 0;
   std::vector<Peer> peers;
+  PeerClocks clocks{node};
   bool stopping = false;
   // Restoring a large snapshot will silence the node for longer than its followers would wait.
   bool will_stall = false;

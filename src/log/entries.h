@@ -17,6 +17,7 @@ class Entries {
   }
   const Entry& at(LogIndex index) const { return slot(index).entry; }
   Ticket ticket(LogIndex index) const { return slot(index).ticket; }
+  Time proposed(LogIndex index) const { return slot(index).proposed; }
   bool holds(Position place) const {
     return place.index >= base_.index && place.index <= last().index && position(place.index) == place;
   }
@@ -31,9 +32,9 @@ class Entries {
     return index;
   }
 
-  void append(Entry entry, Ticket ticket) {
+  void append(Entry entry, Ticket ticket, Time proposed = kLongAgo) {
     const uint64_t end = offset(last().index) + entry.data.size() + sizeof(Slot);
-    slots_.push_back({std::move(entry), ticket, end});
+    slots_.push_back({std::move(entry), ticket, end, proposed});
   }
   void drop_after(LogIndex index) { slots_.resize(index - base_.index); }
   void drop_first() {
@@ -52,6 +53,8 @@ class Entries {
     Entry entry;
     Ticket ticket = 0;
     uint64_t end = 0;
+    // On this node's clock.
+    Time proposed;
   };
 
   const Slot& slot(LogIndex index) const {

@@ -37,6 +37,8 @@ void Log::receive(Peer& from, const Beat& beat) {
 }
 
 void Log::receive(Peer& from, Append append) {
+  if (append.proposed.size() != append.entries.size())
+    throw Refusal(Code::malformed, "an entry comes without its age");
   if (!hear_leader(from, append.term)) return;
   const bool continues = append.previous.index < entries_.base().index || entries_.holds(append.previous);
   if (!continues || (!context_.wal.works() && !append.entries.empty())) {
@@ -49,7 +51,8 @@ void Log::receive(Peer& from, Append append) {
     ++index;
     if (index <= entries_.base().index || entries_.holds({entry.term, index})) continue;
     drop_after(index - 1);
-    this->append(std::move(entry));
+    const Aged& proposed = append.proposed[index - append.previous.index - 1];
+    this->append(std::move(entry), context_.clocks.place(from.id, proposed));
   }
   // New entries are answered when they are synced.
   ack_due_ = ack_due_ || append.entries.empty() || index <= synced_;

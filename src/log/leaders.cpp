@@ -6,7 +6,9 @@ namespace duelcast {
 
 Leaders::Leaders(Node& node) : Part(node) {
   node.on<raft::CellNews>([this](NodeId from, raft::CellNews news) {
-    update(from, [&](Source& source) { source = {true, news.epoch, std::move(news.terms)}; });
+    update(from, [&](Source& source) {
+      source = {true, news.epoch, std::move(news.terms), std::move(news.current)};
+    });
   });
 }
 
@@ -22,6 +24,17 @@ NodeId Leaders::leader(const LogId& log) {
     leader = id;
   }
   return leader != NodeId::none && node_.healthy(leader) ? leader : NodeId::none;
+}
+
+NodeId Leaders::reader(const LogId& log) {
+  if (const NodeId first = leader(log); first != NodeId::none) return first;
+  const Watch* cell = watch(log.cell);
+  if (cell == nullptr) return NodeId::none;
+  for (const auto& [id, source] : cell->members) {
+    const bool current = log.log < source.current.size() && source.current[log.log] != 0;
+    if (current && source.epoch == cell->epoch && node_.healthy(id)) return id;
+  }
+  return NodeId::none;
 }
 
 Epoch Leaders::epoch(CellNumber cell) {

@@ -14,6 +14,8 @@ class Leaders : public Part {
 
   // NodeId::none if no leader is known or its link is unhealthy. The log's epoch is not compared.
   NodeId leader(const LogId& log);
+  // Whom to ask for committed state: the leader, or else a healthy member that is current.
+  NodeId reader(const LogId& log);
   // 0 until a member has told.
   Epoch epoch(CellNumber cell);
   // `changed` is called whenever one of the answers above may have changed for that cell.
@@ -29,6 +31,7 @@ class Leaders : public Part {
     Epoch epoch = 0;
     // For each log, the term in which this member says it leads, or 0.
     std::vector<uint64_t> terms;
+    std::vector<uint8_t> current;
   };
   struct Watch {
     Epoch epoch = 0;

@@ -33,12 +33,12 @@ void Log::become_leader(bool by_all) {
       if (admitted.back().nonce == peer.nonce) progress_[peer.number].admission = opening_;
     }
   }
-  append({term(), Kind::opening, admitting(admitted)});
+  append({term(), Kind::opening, admitting(admitted)}, node_.now());
 }
 
 LogIndex Log::propose(Bytes command) {
   invariant(serving_, "only a leader proposes");
-  append({term(), Kind::command, std::move(command)});
+  append({term(), Kind::command, std::move(command)}, node_.now());
   return entries_.last().index;
 }
 
@@ -69,7 +69,7 @@ void Log::receive(Peer& from, const Ack& ack) {
   // It would never see an admission that its snapshot has skipped, so it gets one only when it follows the
   // log.
   if (!ack.voter && progress.admission == 0 && ack.agreed >= entries_.base().index) {
-    append({term(), Kind::rejoin, admitting({{from.id, from.nonce}})});
+    append({term(), Kind::rejoin, admitting({{from.id, from.nonce}})}, node_.now());
     progress.admission = entries_.last().index;
   }
 }
@@ -162,6 +162,7 @@ void Log::send_entries(const Peer& peer) {
       LogIndex last = progress.next - 1;
       while (last < entries_.last().index && entries_.offset(last) - start < kMessageBytes) {
         message.entries.push_back(entries_.at(++last));
+        message.proposed.push_back(Aged::of(entries_.proposed(last), node_.now()));
       }
       std::string bytes;
       bytes.reserve(sizeof message + entries_.offset(last) - start);

@@ -67,7 +67,7 @@ void Log::become_follower() {
   if (std::exchange(serving_, false)) machine_.on_follow();
 }
 
-void Log::append(Entry entry) {
+void Log::append(Entry entry, Time proposed) {
   const Position previous = entries_.last();
   if (!voter_ && entry.kind != Kind::command && (!admission_ || entry.kind == Kind::opening)) {
     const auto named = wire::decode<std::vector<Admission>>(entry.data);
@@ -76,7 +76,7 @@ void Log::append(Entry entry) {
     }
   }
   const Ticket ticket = context_.wal.write(number_, previous, entry);
-  entries_.append(std::move(entry), ticket);
+  entries_.append(std::move(entry), ticket, proposed);
   context_.work.set_soon();
 }
 

@@ -44,6 +44,8 @@ class Log {
   LogIndex propose(Bytes command);
   bool leads() const { return serving_; }
   bool caught_up() const { return voter_ && applied() >= admission_->place; }
+  bool current() const { return serving_ || (leader_ != nullptr && caught_up()); }
+  Time proposed(LogIndex index) const { return entries_.proposed(index); }
   LogIndex in_machine() const { return to_restore_ ? 0 : applied_; }
   bool handing_over() const;
   bool awaits_large_snapshot() const;
@@ -96,7 +98,7 @@ class Log {
   // Follows a newer term, and returns whether `term` is the current one.
   bool meet_term(Term term);
   void become_follower();
-  void append(Entry entry);
+  void append(Entry entry, Time proposed);
   void note_synced();
   void note_admission();
   void trim_memory();

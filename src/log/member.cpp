@@ -147,7 +147,11 @@ void CellMember::consider_snapshots() {
 void CellMember::announce() {
   CellNews news{started_ ? context_.epoch() : 0};
   news.terms.reserve(logs_.size());
-  for (const Log& log : logs_) news.terms.push_back(log.leads() ? log.term() : 0);
+  news.current.reserve(logs_.size());
+  for (const Log& log : logs_) {
+    news.terms.push_back(log.leads() ? log.term() : 0);
+    news.current.push_back(log.current() ? 1 : 0);
+  }
   if (news == news_) return;
   news_ = std::move(news);
   const Bytes message = pack(news_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/types.h"
+#include "node/peer_clocks.h"
 
 namespace duelcast::raft {
 
@@ -86,6 +87,8 @@ struct Append {
   Position previous;
   LogIndex commit = 0;
   std::vector<Entry> entries;
+  // One for each entry.
+  std::vector<Aged> proposed;
 };
 
 // The next bytes of a snapshot's pieces, laid end to end.
@@ -121,6 +124,8 @@ struct CellNews {
   Epoch epoch = 0;
   // For each log, the term in which the sender leads it, or 0.
   std::vector<Term> terms;
+  // For each log, whether the sender is current: see Replica::current.
+  std::vector<uint8_t> current;
   bool operator==(const CellNews&) const = default;
 };
 

@@ -71,6 +71,10 @@ bool Replica::leads(LogNumber log) const { return member_->logs()[log].leads(); 
 
 bool Replica::caught_up(LogNumber log) const { return member_->logs()[log].caught_up(); }
 
+bool Replica::current(LogNumber log) const { return member_->logs()[log].current(); }
+
+Time Replica::proposed(LogNumber log, LogIndex index) const { return member_->logs()[log].proposed(index); }
+
 LogIndex Replica::applied(LogNumber log) const { return member_->logs()[log].in_machine(); }
 
 LogIndex Replica::propose(LogNumber log, Bytes entry) {

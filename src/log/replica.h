@@ -71,6 +71,11 @@ class Replica : public Part {
   bool leads(LogNumber log) const;
   // Whether this node has caught up since it started, and so may hand out committed state.
   bool caught_up(LogNumber log) const;
+  // Whether it leads, or has caught up and hears a leader, so that its state trails by a moment at most.
+  bool current(LogNumber log) const;
+  // When the entry that is being applied was proposed, on this node's clock. kLongAgo if no running member
+  // that passed it on remembers.
+  Time proposed(LogNumber log, LogIndex index) const;
   // The last entry that the machine has, or 0 while it waits for a snapshot.
   LogIndex applied(LogNumber log) const;
 

@@ -39,11 +39,15 @@ struct Tile {
   Bytes chunk;
 };
 
+// Without its chunks, a cut is enough for a bridge.
+enum class Chunks : uint8_t { included = 0, left_out = 1, gone = 2 };
+
 struct Cut {
   Media media;
   CutHeader header;
   // By seat.
   std::array<Tile, kSeats> tiles;
+  Chunks chunks = Chunks::included;
 };
 
 using CutPtr = std::shared_ptr<const Cut>;

@@ -5,17 +5,14 @@ namespace {
 
 constexpr Duration kRetry = 200ms;
 
-Code why_no_cuts(const Battle* battle) {
-  if (battle == nullptr) return Code::unknown_battle;
-  return battle->taken_down ? Code::taken_down : Code::ended;
-}
-
 }  // namespace
 
-Audience::Audience(Term& term, Desk& desk)
-    : term_(term), desk_(desk), retry_(term.node, [this] {
+Audience::Audience(Term& term, Desk& desk, CutServer& cuts)
+    : term_(term), desk_(desk), cuts_(cuts), retry_(term.node, [this] {
         for (const BattleId& id : std::exchange(unresolved_, {})) resolve(id);
-      }) {}
+      }) {
+  for (const BattleId& id : cuts.lacking()) inquire(id);
+}
 
 void Audience::take(NodeId from, const Watch& watch) {
   const Staged* staged = term_.state.find(watch.battle);
@@ -28,40 +25,14 @@ void Audience::take(NodeId from, const Unwatch& unwatch) {
   update(unwatch.battle, [&](Subscribers& subscribers) { subscribers.watchers.erase(from); });
 }
 
-void Audience::take(NodeId from, const Follow& follow) {
-  const Staged* staged = term_.state.find(follow.battle);
-  if (staged != nullptr && staged->timeline.cuts.empty()) {
-    return term_.services.mixers.send(from, CutRefused{follow.battle, {}, why_no_cuts(&staged->battle)});
-  }
-  Follower& follower = subscribers_[follow.battle].followers[from] = {follow.subscription, follow.next};
-  if (staged == nullptr) return resolve(follow.battle);
-  send_cuts(*staged, from, follower);
-}
-
-void Audience::take(NodeId from, const Unfollow& unfollow) {
-  update(unfollow.battle, [&](Subscribers& subscribers) { subscribers.followers.erase(from); });
-}
-
-void Audience::take(NodeId from, const Fetch& fetch) {
-  const Staged* staged = term_.state.find(fetch.battle);
-  // Without cuts, the end of the following answers the fetch too.
-  if (staged == nullptr || staged->timeline.cuts.empty()) return;
-  Outbox<CutReplies>& mixers = term_.services.mixers;
-  const Timeline& timeline = staged->timeline;
-  if (const auto kept = timeline.cuts.find(fetch.index); kept != timeline.cuts.end()) {
-    mixers.send(from, CutSent{fetch.battle, 0, timeline.expand(staged->battle, kept->second)});
-  } else if (fetch.index < staged->battle.newest) {
-    mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
-  } else if (staged->battle.phase == Phase::ended) {
-    mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
-  }
+void Audience::inquire(const BattleId& id) {
+  if (!cuts_.lacks(id) || term_.state.find(id) != nullptr) return;
+  subscribers_[id].followed = true;
+  resolve(id);
 }
 
 void Audience::forget(NodeId peer) {
-  for (auto& [id, subscribers] : subscribers_) {
-    subscribers.watchers.erase(peer);
-    subscribers.followers.erase(peer);
-  }
+  for (auto& [id, subscribers] : subscribers_) subscribers.watchers.erase(peer);
   std::erase_if(subscribers_, [](const auto& entry) { return entry.second.empty(); });
 }
 
@@ -71,31 +42,8 @@ void Audience::on_change(const Staged& staged) {
   update(battle.id, [&](Subscribers& subscribers) {
     const ClientReplies::Item news = Watched{battle.id, battle};
     for (const NodeId edge : subscribers.watchers) term_.services.clients.send(edge, news);
-    if (!battle.taken_down) return;
-    for (const auto& [mixer, follower] : std::exchange(subscribers.followers, {})) {
-      term_.services.mixers.send(mixer, CutRefused{battle.id, {}, Code::taken_down});
-    }
+    subscribers.followed = false;
   });
-}
-
-void Audience::on_cut(const Staged& staged) {
-  const auto found = subscribers_.find(staged.battle.id);
-  if (found == subscribers_.end()) return;
-  for (auto& [mixer, follower] : found->second.followers) send_cuts(staged, mixer, follower);
-}
-
-void Audience::send_cuts(const Staged& staged, NodeId to, Follower& follower) {
-  const Timeline& timeline = staged.timeline;
-  for (auto kept = timeline.cuts.lower_bound(follower.next.value_or(*staged.battle.newest));
-       kept != timeline.cuts.end(); ++kept) {
-    CutSent sent{staged.battle.id, follower.subscription, timeline.expand(staged.battle, kept->second)};
-    for (Tile& tile : sent.cut.tiles) {
-      if (follower.primed && tile.state == TileState::held) tile.chunk = {};
-    }
-    term_.services.mixers.send(to, std::move(sent));
-    follower.next = kept->first + 1;
-    follower.primed = true;
-  }
 }
 
 void Audience::resolve(const BattleId& id) {
@@ -116,9 +64,7 @@ void Audience::dismiss(const BattleId& id, const Battle* battle) {
   if (!entry) return;
   const ClientReplies::Item news = Watched{id, battle != nullptr ? std::optional(*battle) : std::nullopt};
   for (const NodeId edge : entry.mapped().watchers) term_.services.clients.send(edge, news);
-  for (const auto& [mixer, follower] : entry.mapped().followers) {
-    term_.services.mixers.send(mixer, CutRefused{id, {}, why_no_cuts(battle)});
-  }
+  cuts_.refuse(id, battle);
 }
 
 // Changes a battle's subscribers, if it has any, and drops the entry if none is left.

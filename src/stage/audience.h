@@ -2,42 +2,35 @@
 
 #include <set>
 
+#include "stage/cut_server.h"
 #include "stage/desk.h"
 
 namespace duelcast::stage {
 
-// A leader's subscribers: edges that watch battles, and mixers that follow their cuts.
+// A leader's subscribers: edges that watch battles, and whoever asks for one that is not in memory.
 class Audience : public Observer {
  public:
-  Audience(Term& term, Desk& desk);
+  Audience(Term& term, Desk& desk, CutServer& cuts);
 
   void take(NodeId from, const Watch& watch);
   void take(NodeId from, const Unwatch& unwatch);
-  void take(NodeId from, const Follow& follow);
-  void take(NodeId from, const Unfollow& unfollow);
-  void take(NodeId from, const Fetch& fetch);
+  // Finds out for the mixers what became of a battle that they follow, if the cut server lacks it.
+  void inquire(const BattleId& id);
   void forget(NodeId peer);
 
   void on_change(const Staged& staged) override;
-  void on_cut(const Staged& staged) override;
 
  private:
-  struct Follower {
-    uint64_t subscription = 0;
-    std::optional<Index> next;
-    // Whether it has the cut before `next` from this subscription.
-    bool primed = false;
-  };
   struct Subscribers {
     std::set<NodeId> watchers;
-    std::map<NodeId, Follower> followers;
+    // Mixers wait to hear what became of the battle.
+    bool followed = false;
     // The read that began after the newest subscription. An earlier one cannot prove an absence to it.
     uint64_t read = 0;
 
-    bool empty() const { return watchers.empty() && followers.empty(); }
+    bool empty() const { return watchers.empty() && !followed; }
   };
 
-  void send_cuts(const Staged& staged, NodeId to, Follower& follower);
   // Finds out what became of a battle that is not in memory.
   void resolve(const BattleId& id);
   // Gives the subscribers their last word, about a battle that is finished or, if null, unknown.
@@ -46,6 +39,7 @@ class Audience : public Observer {
 
   Term& term_;
   Desk& desk_;
+  CutServer& cuts_;
   std::map<BattleId, Subscribers> subscribers_;
   std::set<BattleId> unresolved_;
   uint64_t last_read_ = 0;

@@ -10,7 +10,8 @@ namespace duelcast::stage {
 // The duties of a shard's leader. They live for one term, and keep nothing that the next leader needs.
 class Leader {
  public:
-  Leader(Services& services, LogNumber log, const ShardState& state) : term_(services, log, state) {
+  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts)
+      : term_(services, log, state), cuts_(cuts) {
     for (const auto& [serial, staged] : state.battles()) {
       for (Observer* observer : observers_) observer->on_change(staged);
     }
@@ -43,6 +44,7 @@ class Leader {
     }
   }
 
+  void inquire(const BattleId& id) { audience_.inquire(id); }
   void forget(NodeId peer) { audience_.forget(peer); }
   // Has every client of this term ask again, which it would not do if this node were elected again.
   void resign() {
@@ -51,12 +53,13 @@ class Leader {
 
  private:
   Term term_;
+  CutServer& cuts_;
   Scorer scorer_{term_};
   Cutter cutter_{term_, scorer_};
   Janitor janitor_{term_};
   Announcer announcer_{term_};
   Desk desk_{term_};
-  Audience audience_{term_, desk_};
+  Audience audience_{term_, desk_, cuts_};
   std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &audience_};
   std::set<std::pair<NodeId, uint16_t>> callers_;
   std::vector<std::function<void()>> farewells_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "node/peer_clocks.h"
 #include "stage/results.h"
 #include "stage/steps.h"
 
@@ -15,7 +16,7 @@ struct Batch {
   std::vector<Item> items;
 };
 
-// The sender does not lead that shard, and has dropped the client's requests and subscriptions.
+// The sender cannot serve that shard now, and the client must repeat its requests and subscriptions.
 struct NotLeader {
   LogId shard;
 };
@@ -77,6 +78,7 @@ struct Unfollow {
 struct Fetch {
   BattleId battle;
   Index index = 0;
+  bool chunks = true;
 };
 struct CutSent {
   BattleId battle;
@@ -84,6 +86,7 @@ struct CutSent {
   uint64_t subscription = 0;
   // A held tile has no chunk if the subscription's previous cut brought it.
   Cut cut;
+  Aged cut_at;
 };
 struct CutRefused {
   BattleId battle;

@@ -8,8 +8,8 @@ constexpr Duration kRouteRetry = 50ms;
 
 }  // namespace
 
-Routes::Routes(Node& node, Leaders& leaders, Resend resend)
-    : Part(node), leaders_(leaders), resend_(std::move(resend)), retry_(node, [this] {
+Routes::Routes(Node& node, Leaders& leaders, Pick pick, Resend resend)
+    : Part(node), leaders_(leaders), pick_(pick), resend_(std::move(resend)), retry_(node, [this] {
         for (const auto& [number, cell] : node_.fleet().cells()) review(number);
       }) {
   leaders.listen([this](CellNumber cell) { review(cell); });
@@ -24,7 +24,7 @@ NodeId Routes::leader(const LogId& shard) {
   if (!exists(shard)) return NodeId::none;
   const auto found = routes_.find(any_epoch(shard));
   if (found != routes_.end()) return found->second;
-  return routes_[any_epoch(shard)] = leaders_.leader(shard);
+  return routes_[any_epoch(shard)] = (leaders_.*pick_)(shard);
 }
 
 void Routes::on_not_leader(NodeId from, const LogId& shard) {
@@ -41,7 +41,7 @@ void Routes::on_peer_reset(NodeId peer) {
 void Routes::review(CellNumber cell) {
   std::vector<LogId> moved;
   for (auto it = routes_.lower_bound({0, cell, 0}); it != routes_.end() && it->first.cell == cell; ++it) {
-    const NodeId leader = leaders_.leader(it->first);
+    const NodeId leader = (leaders_.*pick_)(it->first);
     if (std::exchange(it->second, leader) != leader && leader != NodeId::none) moved.push_back(it->first);
   }
   for (const LogId& shard : moved) resend_(shard);

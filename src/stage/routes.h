@@ -12,7 +12,10 @@ class Routes : public Part {
   // Gets a shard with epoch 0, which stands for all its epochs. It is never called from within `leader`.
   using Resend = std::function<void(const LogId& shard)>;
 
-  Routes(Node& node, Leaders& leaders, Resend resend);
+  // Leaders::leader, or Leaders::reader for requests that any member can answer.
+  using Pick = NodeId (Leaders::*)(const LogId&);
+
+  Routes(Node& node, Leaders& leaders, Pick pick, Resend resend);
 
   static LogId any_epoch(const LogId& shard) { return {0, shard.cell, shard.log}; }
   // Whether the fleet has such a shard.
@@ -26,23 +29,26 @@ class Routes : public Part {
   void review(CellNumber cell);
 
   Leaders& leaders_;
+  Pick pick_;
   Resend resend_;
   absl::btree_map<LogId, NodeId> routes_;
   Timer retry_;
 };
 
-// A client's link to all shards. `client.receive(reply)` gets each reply, and `client.resend(shard)` must
-// repeat the requests that are still open there.
+// A client's link to all shards. `client.receive([from,] reply)` gets each reply, and `client.resend(shard)`
+// must repeat the requests that are still open there.
 template <class Requests, class Replies>
 class Channel {
  public:
   template <class Client>
-  Channel(Node& node, Leaders& leaders, Client& client)
-      : routes_(node, leaders, [&client](const LogId& shard) { client.resend(shard); }), outbox_(node) {
+  Channel(Node& node, Leaders& leaders, Client& client, Routes::Pick pick = &Leaders::leader)
+      : routes_(node, leaders, pick, [&client](const LogId& shard) { client.resend(shard); }), outbox_(node) {
     node.on<Replies>([this, &client](NodeId from, Replies replies) {
       const auto receive = [&]<class Item>(Item& item) {
         if constexpr (std::is_same_v<Item, NotLeader>) {
           routes_.on_not_leader(from, item.shard);
+        } else if constexpr (requires { client.receive(from, std::move(item)); }) {
+          client.receive(from, std::move(item));
         } else {
           client.receive(std::move(item));
         }
@@ -52,9 +58,10 @@ class Channel {
   }
 
   bool exists(const LogId& shard) const { return routes_.exists(shard); }
-  void send(const auto& request) {
-    const NodeId leader = routes_.leader(shard_of(request));
-    if (leader != NodeId::none) outbox_.send(leader, request);
+  NodeId route(const LogId& shard) { return routes_.leader(shard); }
+  void send(const auto& request) { send(route(shard_of(request)), request); }
+  void send(NodeId to, const auto& request) {
+    if (to != NodeId::none) outbox_.send(to, request);
   }
 
  private:

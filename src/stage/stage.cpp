@@ -11,25 +11,44 @@ namespace {
 // One shard on one node.
 class Shard : public Machine {
  public:
-  Shard(Services& services, LogNumber log) : services_(services), log_(log) {}
+  Shard(Services& services, Node& node, LogNumber log)
+      : services_(services), log_(log), cuts_(services, node, state_) {}
 
   const ShardState& state() const { return state_; }
   // Null unless this node leads.
   Leader* leader() const { return leader_.get(); }
-  void stop() { leader_.reset(); }
+  CutServer& cuts() { return cuts_; }
+  void stop() {
+    observers_.resize(1);
+    leader_.reset();
+  }
 
   void apply(LogIndex index, const Bytes& entry) override {
     const uint64_t settled = state_.books().settled;
-    state_.apply(entry, services_.node.now(), leader_ ? leader_->observers() : std::span<Observer* const>());
+    cuts_.set_time(services_.replica.proposed(log_, index));
+    state_.apply(entry, services_.node.now(), observers_);
     if (leader_) leader_->on_applied(index);
     if (state_.books().settled != settled) services_.archive.catch_up(log_);
   }
-  std::vector<Bytes> snapshot() override { return state_.snapshot(); }
-  Outline outline() override { return state_.outline(); }
-  void restore(std::vector<Bytes> pieces) override {
-    state_.restore(std::move(pieces), services_.node.now());
+  std::vector<Bytes> snapshot() override {
+    std::vector<Bytes> pieces = state_.snapshot();
+    cuts_.add_to(pieces);
+    return pieces;
   }
-  void on_lead() override { leader_ = std::make_unique<Leader>(services_, log_, state_); }
+  Outline outline() override {
+    Outline outline = state_.outline();
+    cuts_.add_to(outline.pieces);
+    return outline;
+  }
+  void restore(std::vector<Bytes> pieces) override {
+    cuts_.take_from(pieces);
+    state_.restore(std::move(pieces), services_.node.now());
+    cuts_.on_restored();
+  }
+  void on_lead() override {
+    leader_ = std::make_unique<Leader>(services_, log_, state_, cuts_);
+    std::ranges::copy(leader_->observers(), std::back_inserter(observers_));
+  }
   void on_follow() override {
     if (leader_) leader_->resign();
     stop();
@@ -39,7 +58,10 @@ class Shard : public Machine {
   Services& services_;
   LogNumber log_;
   ShardState state_;
+  CutServer cuts_;
   std::unique_ptr<Leader> leader_;
+  // The cut server, and then the leader's duties.
+  std::vector<Observer*> observers_{&cuts_};
 };
 
 }  // namespace
@@ -74,7 +96,8 @@ class Stage::Parts : public Part {
   Replica& replica() { return replica_; }
 
   void on_peer_reset(NodeId peer) override {
-    for (const Shard& shard : shards_) {
+    for (Shard& shard : shards_) {
+      shard.cuts().forget(peer);
       if (shard.leader() != nullptr) shard.leader()->forget(peer);
     }
   }
@@ -88,7 +111,7 @@ class Stage::Parts : public Part {
   std::deque<Shard> make_shards() {
     std::deque<Shard> shards;
     const LogNumber logs = node_.fleet().find_cell(node_.self().cell)->logs;
-    for (LogNumber log = 0; log < logs; ++log) shards.emplace_back(services_, log);
+    for (LogNumber log = 0; log < logs; ++log) shards.emplace_back(services_, node_, log);
     return shards;
   }
 
@@ -104,13 +127,28 @@ class Stage::Parts : public Part {
     return shard.log < shards_.size() ? shards_[shard.log].leader() : nullptr;
   }
 
+  // These say whether this member could take the request.
+  bool offer(LogNumber log, NodeId from, auto request, auto& replies) {
+    Leader* leader = shards_[log].leader();
+    if (leader != nullptr) leader->take(from, std::move(request), replies);
+    return leader != nullptr;
+  }
+  template <class Request>
+  bool offer(LogNumber log, NodeId from, Request request, Outbox<CutReplies>& /*replies*/) {
+    if (!std::is_same_v<Request, Unfollow> && !replica_.current(log)) return false;
+    Shard& shard = shards_[log];
+    shard.cuts().take(from, request);
+    if (std::is_same_v<Request, Follow> && shard.leader() != nullptr) shard.leader()->inquire(request.battle);
+    return true;
+  }
+
   template <class Requests, class Replies>
   void serve(Outbox<Replies>& replies) {
     node_.on<Requests>([this, &replies](NodeId from, Requests requests) {
       std::set<LogId> refused;
       const auto take = [&](auto& request) {
         const LogId shard = shard_of(request);
-        if (Leader* leader = leader_of(shard)) return leader->take(from, std::move(request), replies);
+        if (shard.log < shards_.size() && offer(shard.log, from, std::move(request), replies)) return;
         if (refused.insert(shard).second) replies.send(from, NotLeader{shard});
       };
       for (auto& item : requests.items) std::visit(take, item);

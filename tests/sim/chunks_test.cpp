@@ -63,7 +63,8 @@ TEST_P(Chunks, AreWrittenOnceAndTrimmed) {
   SimDisk& leaders = disk(stage_leader(battle));
   size_t bytes = 0;
   for (const std::string& name : leaders.list()) bytes += leaders.read(name).size();
-  EXPECT_LT(leaders.read(raft::snapshot_name(battle.shard.log)).size(), chunk_bytes);
+  // The snapshot has the 180 cuts, without their chunks.
+  EXPECT_LT(leaders.read(raft::snapshot_name(battle.shard.log)).size(), chunk_bytes + 180 * 24);
   // Two hosts send four chunks a second.
   EXPECT_LT(bytes, 30 * 4 * chunk_bytes);
 }

@@ -103,7 +103,7 @@ TEST_F(Feeds, AHostThatLeavesIsHeldThenAPlaceholderForEveryMixerAndKeepsItsVotes
   const auto& replacement = mixers[1]->live[id];
   EXPECT_EQ(replacement[0].cut->tiles[0].state, TileState::held);
   EXPECT_THAT(host.sent, Contains(replacement[0].cut->tiles[0].chunk));
-  for (const auto& [when, cut] : replacement) {
+  for (const auto& [when, cut, cut_at] : replacement) {
     EXPECT_EQ(wire::encode(*cut), wire::encode(*cuts(id).at(cut->header.index).cut));
   }
 }
@@ -193,7 +193,7 @@ TEST_F(Feeds, JitterHoldsFewTilesAndTheQueueStaysShort) {
   std::vector<Duration> waits;
   for (size_t i = 0; i < ids.size(); ++i) {
     held += std::ranges::count(states(ids[i], 0), 'H');
-    for (const auto& [when, cut] : cuts(ids[i])) {
+    for (const auto& [when, cut, cut_at] : cuts(ids[i])) {
       if (cut->tiles[0].state != TileState::live) continue;
       waits.push_back(
           when -

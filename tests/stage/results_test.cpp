@@ -47,8 +47,8 @@ TEST_F(Results, AnEndedBattleIsReadFromDiskAndNeverStartsAgain) {
   mixers[1]->source.follow(id);
   sim.run_for(1s);
   EXPECT_EQ(edges[1]->watched.at(0).value()->points, again.points);
-  EXPECT_EQ(mixers[1]->refusals.at(0).second, Code::ended);
   EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_battles"), 0);
+  EXPECT_TRUE(mixers[1]->live[id].at(0).cut->header.has(CutHeader::kLast));
 }
 
 TEST_F(Results, AResultIsDroppedAfterItsTime) {

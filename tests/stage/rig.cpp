@@ -21,7 +21,7 @@ StageEdge::StageEdge(Node& node)
       feeds(node, leaders),
       votes(node, leaders) {}
 
-void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, bool is_live) {
+void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool is_live) {
   if (!is_live) return fetched.push_back(cut);
   std::vector<Seen>& seen = live[battle];
   if (!seen.empty()) {
@@ -32,7 +32,7 @@ void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, bool is_live) {
       EXPECT_GE(cut->header.counts.at(host), before.counts[host]);
     }
   }
-  seen.push_back({node.now(), cut});
+  seen.push_back({node.now(), cut, cut_at});
 }
 
 void TestHost::send(std::string_view frames, const SharedFrame* /*shared*/) {

@@ -1,3 +1,4 @@
+#include "model/deadlines.h"
 #include "stage/rig.h"
 
 namespace duelcast::test {
@@ -75,12 +76,11 @@ TEST_F(Timeline, AClockStepSkipsNoIndexAndDoesNotMoveTheClose) {
   EXPECT_EQ(must(id, command::Read{}).phase, Phase::result);
 }
 
-TEST_F(Timeline, TheWindowBoundsFetchesAndTheEndBoundsFollowing) {
+TEST_F(Timeline, AFetchBringsTheSameCutAndTheEndBoundsFollowing) {
   const BattleId id = create();
   stream(connect(id, "host0"));
   sim.run_for(20s);
   CutRecorder& mixer = *mixers[0];
-  mixer.source.fetch(id, 2);
   mixer.source.fetch(id, 11);
   mixer.source.fetch(id, 1000);
   sim.run_for(100ms);
@@ -96,9 +96,14 @@ TEST_F(Timeline, TheWindowBoundsFetchesAndTheEndBoundsFollowing) {
   EXPECT_EQ(ended.next, next);
   EXPECT_EQ(hosts[0].goodbye->code, Code::ended);
   mixer.source.fetch(id, *ended.newest + 1);
-  sim.run_for(16s);
-  EXPECT_THAT(mixer.refusals, ElementsAre(Pair(2, Code::out_of_window), Pair(*ended.newest + 1, Code::ended),
-                                          Pair(std::nullopt, Code::ended)));
+  sim.run_for(deadline::kCutsKept + 1s);
+  EXPECT_THAT(mixer.refusals,
+              ElementsAre(Pair(*ended.newest + 1, Code::ended), Pair(std::nullopt, Code::ended)));
+  // By then the battle is only on disk.
+  sim.run_for(5s);
+  mixers[1]->source.follow(id);
+  sim.run_for(1s);
+  EXPECT_THAT(mixers[1]->refusals, ElementsAre(Pair(std::nullopt, Code::ended)));
 }
 
 TEST_F(Timeline, TakingDownStopsThePictureAndStillCountsTheVotes) {

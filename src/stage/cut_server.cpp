@@ -1,0 +1,179 @@
+#include "stage/cut_server.h"
+
+#include "model/deadlines.h"
+
+namespace duelcast::stage {
+namespace {
+
+// Opens the reels' piece. A snapshot without one begins with `kFormat`, which is below 128.
+constexpr uint8_t kReelsFormat = 128 + 1;
+
+}  // namespace
+
+CutServer::CutServer(Services& services, Node& node, const ShardState& state)
+    : services_(services), node_(node), state_(state) {}
+
+void CutServer::on_change(const Staged& staged) {
+  if (!staged.battle.taken_down) return;
+  reels_.erase(staged.battle.id);
+  refuse(staged.battle.id, &staged.battle);
+}
+
+void CutServer::on_cut(const Staged& staged) {
+  add(staged.battle, staged.timeline.cuts.rbegin()->second, proposed_);
+  catch_up(staged.battle.id);
+}
+
+void CutServer::add(const Battle& battle, const KeptCut& kept, Time time) {
+  auto& [reel, cut_at] = reels_[battle.id];
+  reel.add(battle, kept);
+  cut_at[reel.newest % cut_at.size()] = time;
+  if (reel.over) keep_a_while(battle.id);
+}
+
+void CutServer::catch_up(const BattleId& id) {
+  const auto found = followers_.find(id);
+  if (found == followers_.end()) return;
+  for (auto& [mixer, follower] : found->second) {
+    send_cuts(id, mixer, follower);
+    for (const Fetch& fetch : std::exchange(follower.early, {})) take(mixer, fetch);
+  }
+}
+
+void CutServer::take(NodeId from, const Follow& follow) {
+  Follower& follower = followers_[follow.battle][from] = {follow.subscription, follow.next};
+  if (reels_.contains(follow.battle)) return send_cuts(follow.battle, from, follower);
+  const Staged* staged = state_.find(follow.battle);
+  if (staged != nullptr && staged->battle.phase == Phase::ended) refuse(follow.battle, &staged->battle);
+}
+
+void CutServer::take(NodeId from, const Unfollow& unfollow) {
+  const auto found = followers_.find(unfollow.battle);
+  if (found == followers_.end()) return;
+  found->second.erase(from);
+  if (found->second.empty()) followers_.erase(found);
+}
+
+void CutServer::take(NodeId from, const Fetch& fetch) {
+  const auto followed = followers_.find(fetch.battle);
+  // The end of the following has answered the fetch too.
+  if (followed == followers_.end() || !followed->second.contains(from)) return;
+  const auto timed = reels_.find(fetch.battle);
+  const Reel* reel = timed != reels_.end() ? &timed->second.reel : nullptr;
+  if (reel == nullptr || fetch.index > reel->newest) {
+    if (reel != nullptr && reel->over) {
+      return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
+    }
+    Follower& follower = followed->second.at(from);
+    if (fetch.index < follower.next || reel == nullptr) follower.early.push_back(fetch);
+    return;
+  }
+  std::optional<Cut> cut = find(fetch.battle, *reel, fetch.index);
+  if (!cut) return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
+  if (!fetch.chunks && cut->chunks == Chunks::included) {
+    cut->chunks = Chunks::left_out;
+    for (Tile& tile : cut->tiles) tile.chunk = {};
+  }
+  send(from, fetch.battle, 0, std::move(*cut));
+}
+
+void CutServer::forget(NodeId peer) {
+  for (auto& [id, followers] : followers_) followers.erase(peer);
+  std::erase_if(followers_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+std::vector<BattleId> CutServer::lacking() const {
+  std::vector<BattleId> ids;
+  for (const auto& [id, followers] : followers_) {
+    if (lacks(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+void CutServer::refuse(const BattleId& id, const Battle* battle) {
+  if (!lacks(id)) return;
+  const Code code = battle == nullptr    ? Code::unknown_battle
+                    : battle->taken_down ? Code::taken_down
+                                         : Code::ended;
+  const auto entry = followers_.extract(id);
+  for (const auto& [mixer, follower] : entry.mapped()) services_.mixers.send(mixer, CutRefused{id, {}, code});
+}
+
+void CutServer::add_to(std::vector<Bytes>& pieces) const {
+  std::string piece = wire::encode(kReelsFormat);
+  for (const auto& [id, timed] : reels_) wire::Writer(piece).put(std::tie(id, timed.reel));
+  pieces.emplace(pieces.begin(), std::move(piece));
+}
+
+void CutServer::take_from(std::vector<Bytes>& pieces) {
+  reels_.clear();
+  ended_.clear();
+  wire::Reader reader(pieces.at(0).view());
+  if (reader.get<uint8_t>() != kReelsFormat) return;
+  while (!reader.rest().empty()) {
+    const auto id = reader.get<BattleId>();
+    reader.get(reels_[id].reel);
+    if (reels_[id].reel.over) keep_a_while(id);
+  }
+  pieces.erase(pieces.begin());
+}
+
+void CutServer::on_restored() {
+  for (const auto& [serial, staged] : state_.battles()) {
+    // A snapshot of 0.1.0 has no reels.
+    if (!reels_.contains(staged.battle.id)) {
+      for (const auto& [index, kept] : staged.timeline.cuts) add(staged.battle, kept, kLongAgo);
+    }
+    on_change(staged);
+  }
+  for (const auto& [id, timed] : reels_) catch_up(id);
+}
+
+std::optional<Cut> CutServer::find(const BattleId& id, const Reel& reel, Index index) const {
+  if (const Staged* staged = state_.find(id)) {
+    const Timeline& timeline = staged->timeline;
+    if (const auto kept = timeline.cuts.find(index); kept != timeline.cuts.end())
+      return timeline.expand(staged->battle, kept->second);
+  }
+  return reel.find(index);
+}
+
+void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
+  const auto& [reel, cut_at] = reels_.at(id);
+  const Index index = cut.header.index;
+  const Time time = index + cut_at.size() > reel.newest ? cut_at[index % cut_at.size()] : kLongAgo;
+  services_.mixers.send(to, CutSent{id, subscription, std::move(cut), Aged::of(time, node_.now())});
+}
+
+// Cuts whose chunks are gone are passed over, apart from the newest.
+void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
+  const Reel& reel = reels_.at(id).reel;
+  const Staged* staged = state_.find(id);
+  const bool whole = staged != nullptr && !staged->timeline.cuts.empty();
+  const Index oldest = whole ? staged->timeline.cuts.begin()->first : reel.newest;
+  for (Index index = std::max(oldest, follower.next.value_or(reel.newest)); index <= reel.newest; ++index) {
+    Cut cut = find(id, reel, index).value();
+    for (Tile& tile : cut.tiles) {
+      if (follower.primed && follower.next == index && tile.state == TileState::held) tile.chunk = {};
+    }
+    send(to, id, follower.subscription, std::move(cut));
+    follower.next = index + 1;
+    follower.primed = true;
+  }
+}
+
+void CutServer::keep_a_while(const BattleId& id) {
+  ended_.emplace_back(node_.now() + deadline::kCutsKept, id);
+  drop_.set_by(ended_.back().first);
+}
+
+void CutServer::drop_ended() {
+  const Battle ended;
+  for (; !ended_.empty() && ended_.front().first <= node_.now(); ended_.pop_front()) {
+    reels_.erase(ended_.front().second);
+    refuse(ended_.front().second, &ended);
+  }
+  if (!ended_.empty()) drop_.set(ended_.front().first);
+}
+
+}  // namespace duelcast::stage

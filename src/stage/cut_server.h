@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "stage/reel.h"
+#include "stage/term.h"
+
+namespace duelcast::stage {
+
+// Gives mixers one shard's committed cuts. Every member has one, so a mixer needs no link to the leader.
+class CutServer : public Observer {
+ public:
+  CutServer(Services& services, Node& node, const ShardState& state);
+
+  // When the entry that is applied next was proposed.
+  void set_time(Time proposed) { proposed_ = proposed; }
+  void on_change(const Staged& staged) override;
+  void on_cut(const Staged& staged) override;
+
+  void take(NodeId from, const Follow& follow);
+  void take(NodeId from, const Unfollow& unfollow);
+  void take(NodeId from, const Fetch& fetch);
+  void forget(NodeId peer);
+
+  // Whether mixers wait for a battle that is not here. This member may only be behind, so they are refused on
+  // the leader's word alone.
+  bool lacks(const BattleId& id) const { return followers_.contains(id) && !reels_.contains(id); }
+  std::vector<BattleId> lacking() const;
+  // Null for an unknown battle.
+  void refuse(const BattleId& id, const Battle* battle);
+
+  // The reels travel as the first piece of a shard's snapshot.
+  void add_to(std::vector<Bytes>& pieces) const;
+  void take_from(std::vector<Bytes>& pieces);
+  // Call it once the state has the other pieces.
+  void on_restored();
+
+ private:
+  struct Timed {
+    Timed() { cut_at.fill(kLongAgo); }
+
+    Reel reel;
+    // Of the newest few cuts, by index modulo the size.
+    std::array<Time, 16> cut_at;
+  };
+  struct Follower {
+    uint64_t subscription = 0;
+    std::optional<Index> next;
+    // Whether it has the cut before `next` from this subscription.
+    bool primed = false;
+    // For cuts that it had from a member that was ahead of this one.
+    std::vector<Fetch> early;
+  };
+
+  std::optional<Cut> find(const BattleId& id, const Reel& reel, Index index) const;
+  void send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut);
+  void send_cuts(const BattleId& id, NodeId to, Follower& follower);
+  void add(const Battle& battle, const KeptCut& kept, Time time);
+  void catch_up(const BattleId& id);
+  void keep_a_while(const BattleId& id);
+  void drop_ended();
+
+  Services& services_;
+  Node& node_;
+  const ShardState& state_;
+  Time proposed_;
+  std::map<BattleId, Timed> reels_;
+  std::map<BattleId, std::map<NodeId, Follower>> followers_;
+  // Ended battles, with the times at which their reels go.
+  std::deque<std::pair<Time, BattleId>> ended_;
+  Timer drop_{node_, [this] { drop_ended(); }};
+};
+
+}  // namespace duelcast::stage

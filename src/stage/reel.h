@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "stage/timeline.h"
+
+namespace duelcast::stage {
+
+// One battle's cuts of the last `deadline::kCutsKept`, without their chunks. They are kept encoded, in some
+// 35 bytes each, and outlive the rest of the battle's state.
+struct Reel {
+  Media media;
+  // By host number.
+  std::vector<std::string> names;
+  Index newest = 0;
+  // The newest cut is the battle's last.
+  bool over = false;
+  // Runs of consecutive cuts, by the lowest index that each can hold.
+  absl::btree_map<Index, std::string> pages;
+
+  void add(const Battle& battle, const KeptCut& kept);
+  // Its chunks are `gone`.
+  std::optional<Cut> find(Index index) const;
+};
+
+}  // namespace duelcast::stage
