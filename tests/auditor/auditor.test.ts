@@ -1,55 +1,72 @@
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
 import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { after, describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { changeChecks } from "./checks/changes.ts";
-import { jamChecks } from "./checks/jams.ts";
-import { DOCTORED, putBehind } from "./doctored.ts";
+import { run } from "./cluster/network.ts";
+import { DOCTORED } from "./doctored.ts";
 import { History } from "./history.ts";
 import { CHECKS, judge, report } from "./judge.ts";
 import { readRecord } from "./record.ts";
+
+const CORES_FOR_A_RUN = 4;
+const DRILL = "--outage-s 5 --viewers 12 --battles 2 --drills";
+
+/** Each run's options, and the checks whose doctored records come from it rather than from the first. */
+const RUNS: Record<string, [string, ...string[]]> = {
+  "faults and a finale in which every node dies": ["--seed 1 --seconds 26 --viewers 12 --battles 2"],
+  "minority faults in cells of 5": ["--seed 2 --seconds 20 --viewers 12 --battles 2 --cell-size 5 --faults minority"],
+  "mixer crashes in H.264": ["--seed 3 --seconds 10 --viewers 3 --battles 1 --codec h264 --faults mixer"],
+  "a mixer outage in H.264": [
+    "--seed 3 --outage-s 5 --viewers 3 --battles 1 --codec h264 --drills live-mixer",
+    "video",
+  ],
+  "fleet changes": [
+    "--seed 4 --seconds 16 --viewers 12 --battles 2 --faults changes",
+    "drain_edge",
+    "drain_cell",
+    "stop",
+  ],
+  "timed closes": [`--seed 5 ${DRILL} close-calm,close-tally`, "timely_votes", "close_time", "no_majority"],
+  "dark links and starved nodes": [
+    `--seed 6 ${DRILL} live-dark,starved-stage-tally,authority`,
+    "bridge_cause",
+    "back_to_live",
+    "starved",
+    "authority",
+  ],
+  "a slow stage cell": [`--seed 7 --cells 3 ${DRILL} apart-slow-stage`, "apart"],
+};
 
 const folder = mkdtempSync(join(tmpdir(), "duelcast-audit-"));
 let allPassed = true;
 after(() => allPassed && rmSync(folder, { recursive: true }));
 
-function audit(name: string, options: string) {
+const concurrency = Math.ceil(availableParallelism() / CORES_FOR_A_RUN);
+describe("every promise holds through", { concurrency }, () => {
   const main = fileURLToPath(new URL("main.ts", import.meta.url));
-  const command = ["--import", "tsx", main, "--out", join(folder, name), ...options.split(" ")];
-  const { status, stdout, stderr } = spawnSync(process.execPath, command, { encoding: "utf8" });
-  allPassed &&= status === 0;
-  assert.equal(status, 0, stdout + stderr);
-}
+  for (const [name, [options]] of Object.entries(RUNS)) {
+    test(name, () =>
+      run(process.execPath, ["--import", "tsx", main, "--out", join(folder, name), ...options.split(" ")]).then(
+        () => {},
+        ({ stdout, stderr }) => {
+          allPassed = false;
+          assert.fail(stdout + stderr);
+        },
+      ),
+    );
+  }
+});
 
-const recordOf = (name: string) => readRecord(join(folder, name, "record.jsonl"));
-
-test("cells of 3 keep every promise through faults, a tally outage and a finale in which every node dies", () =>
-  audit("three", "--seed 1 --seconds 26 --viewers 12 --battles 2"));
-
-test("cells of 5 keep every promise while minorities fail", () =>
-  audit("five", "--seed 2 --seconds 20 --viewers 12 --battles 2 --cell-size 5 --faults minority"));
-
-test("an H.264 battle keeps every promise through mixer crashes", () =>
-  audit("video", "--seed 3 --seconds 10 --viewers 3 --battles 1 --codec h264 --faults mixer"));
-
-test("a fleet keeps every promise while it is changed and restarted", () =>
-  audit("changes", "--seed 4 --seconds 16 --viewers 12 --battles 2 --faults changes"));
-
-test("an edge that lost packets jam keeps every promise, and recovers", () =>
-  audit("jam", "--seed 5 --seconds 22 --viewers 36 --battles 1 --edges 2 --segment-ms 250 --faults jam"));
-
-function runFor(promise: string) {
-  if (promise in changeChecks) return "changes";
-  if (promise in jamChecks) return "jam";
-  return promise === "video" ? "video" : "three";
+function recordFor(promise: string) {
+  const names = Object.keys(RUNS);
+  return readRecord(join(folder, names.find((name) => RUNS[name].includes(promise)) ?? names[0], "record.jsonl"));
 }
 
 for (const promise of Object.keys(CHECKS)) {
   test(`the ${promise} check fails on a doctored record`, async () => {
-    const entries = await recordOf(runFor(promise));
+    const entries = await recordFor(promise);
     const [honest] = judge(entries, [promise]);
     for (const [lie, doctor] of Object.entries(DOCTORED[promise])) {
       const copy = new History(structuredClone(entries));
@@ -59,15 +76,17 @@ for (const promise of Object.keys(CHECKS)) {
   });
 }
 
-test("the no_majority check allows a backlog from an earlier outage", async () => {
-  const copy = new History(await recordOf("three"));
-  putBehind(copy);
-  assert.deepEqual(judge(copy.entries, ["no_majority"])[0].examples, []);
-});
-
 test("a promise that nothing checked fails the run", async () => {
-  const entries = (await recordOf("three")).filter(({ kind }) => kind !== "copy");
+  const entries = (await recordFor("identical")).filter(({ kind }) => kind !== "copy");
   const findings = judge(entries, ["identical"]);
   assert.equal(findings[0].violations, 0);
   assert.equal(report(findings).passed, false);
+});
+
+test("an excuse covers only the viewer that it touched, and is counted", async () => {
+  const entries = await recordFor("back_to_live");
+  const [honest] = judge(entries, ["switch"]);
+  assert.ok(honest.excuses.includes("the viewer's own link"));
+  for (const entry of entries) if (entry.kind === "trouble") entry.client = "viewer of another battle";
+  assert.ok(judge(entries, ["switch"])[0].violations > honest.violations);
 });

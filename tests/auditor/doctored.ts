@@ -1,9 +1,10 @@
 // Ways to falsify a real record. Each must make the check that it is listed under fail.
 import assert from "node:assert/strict";
 import { deliveries } from "./checks/runs.ts";
+import { type Attempt, votesOf } from "./checks/votes.ts";
 import type { History } from "./history.ts";
 import type { Entry, Kind } from "./record.ts";
-import { Flag, Phase, Tile } from "./wire.ts";
+import { Flag, Focus, isBridge, Phase, Tile } from "./wire.ts";
 
 function some<T>(item: T | undefined): T {
   assert.ok(item, "the record has nothing of this kind to doctor");
@@ -55,18 +56,39 @@ const slowWithTheTally =
     for (const content of record.all("content")) if (content.cut.cutMs > from) content.at += ms;
   };
 
-/** An earlier outage has put every viewer 3.5 s behind, and none keeps its edge. This alone breaks no promise. */
-export const putBehind: Doctor = (record) => {
-  const at = tallyOutage(record).from - 1000;
-  const node = "another mixer";
-  record.entries.push(
-    { kind: "fault", at, node, action: "kill" },
-    { kind: "outage", at, from: at, of: "mixer", nodes: [node] },
-    { kind: "ready", at: at + 1, node, ready: true },
-  );
-  for (const content of record.all("content")) content.at += 3500;
-  for (const segment of record.all("segment")) drop(record, segment);
-};
+/** Moves every entry of a kind that is chosen in time. */
+const shift = <K extends Kind>(kind: K, ms: number, chosen?: (entry: Entry<K>) => boolean) =>
+  each(kind, (entry) => Object.assign(entry, { at: entry.at + ms }), chosen);
+
+/** Makes one real segment, from before any fault, a bridge that was cut this long before it arrived. */
+const bridgeOfAge =
+  (ms: number): Doctor =>
+  (record) => {
+    const { entry, content } = some(delivered(record).find(({ before }) => before));
+    const cut = { ...content.cut, cutMs: entry.at - ms };
+    entry.hash = "bridge";
+    record.entries.push({ ...content, hash: "bridge", layout: { ...content.layout, focus: Focus.bridge }, cut });
+  };
+
+/** Gives a vote that is chosen another verdict. */
+const answerWith =
+  (verdict: string, chosen: (attempt: Attempt) => unknown): Doctor =>
+  (record) => {
+    const votes = votesOf(record).filter(({ attempts }) => attempts.length === 1);
+    Object.assign(some(votes.findLast(({ first }) => chosen(first))?.first.answer), { verdict });
+  };
+
+const halfCut = (record: History) => some(record.faults.find(({ action }) => action === "half cut"));
+
+/** Holds back entries of a kind for the first 4 s of a half cut. */
+const starveOf =
+  (kind: "segment" | "verdict" | "chunkAnswer"): Doctor =>
+  (record) => {
+    const { from } = halfCut(record);
+    for (const entry of record.all(kind)) if (entry.at > from) entry.at = Math.max(entry.at, from + 4000);
+  };
+
+const isViewer = ({ client }: { client: string }) => client.startsWith("viewer");
 
 export const DOCTORED: Record<string, Record<string, Doctor>> = {
   votes: {
@@ -80,6 +102,8 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   verdicts: {
     "closed before the close": set("verdict", { verdict: "closed" }),
+    "unknown_battle for a valid vote": set("verdict", { verdict: "unknown_battle" }),
+    "unknown_host for a valid vote": answerWith("unknown_host", ({ host }) => host >= 2),
     "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
   },
   first_choice: {
@@ -93,6 +117,33 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       (answer) => Object.assign(answer, { verdict: "counted" }),
       ({ verdict }) => verdict === "already_counted",
     ),
+  },
+  gift_points: {
+    "a repeat that is told its own points": (record) => {
+      for (const { answer, gift } of votesOf(record).flatMap(({ attempts }) => attempts))
+        Object.assign(some(answer), { points: gift || 1 });
+    },
+  },
+  timely_votes: {
+    "a vote in the last second that is closed": answerWith("closed", ({ countdownMs = 0 }) => countdownMs % 1000 > 0),
+  },
+  late_votes: {
+    "a vote after the close that counts": answerWith("counted", ({ answer }) => answer?.verdict === "closed"),
+  },
+  countdown: {
+    "a countdown that starts short": each("content", ({ cut }) => cut.countdown--),
+    "a clock that runs while it says that it stands": each("content", ({ cut }) =>
+      Object.assign(cut, { flags: Flag.clockStopped }),
+    ),
+  },
+  close_time: {
+    "a close with no grace": each("answer", ({ body }) => Object.assign(body, { closed_ms: body.created_ms + 5000 })),
+    "a grace of 6 s": each("answer", ({ body }) => Object.assign(body, { grace_s: 6 })),
+    "a close call that waits": set("answer", { call: "close" }),
+  },
+  cut_time: {
+    "a cut that claims to be older": each("content", ({ cut }) => Object.assign(cut, { cutMs: cut.cutMs - 1500 })),
+    "a cut that claims to be newer": each("content", ({ cut }) => Object.assign(cut, { cutMs: cut.cutMs + 1500 })),
   },
   final_fixed: {
     "a final that changes": (record) =>
@@ -108,14 +159,22 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       some(record.all("content").findLast(({ cut }) => cut.counts[0] > 0)).cut.counts.fill(0),
     "a bar ahead of the votes": each("vote", (vote) => Object.assign(vote, { at: vote.at + 3000 })),
   },
-  bar_fresh: { "a bar 3.1 s late": each("verdict", (answer) => Object.assign(answer, { at: answer.at - 3100 })) },
+  bar_fresh: {
+    "a bar 3.1 s late": shift("verdict", -3100),
+    "a run that stays 4 s behind after an outage": (record) => {
+      const { to } = some(record.interruptions[0]);
+      shift("segment", 4000, ({ at }) => at > to)(record);
+    },
+  },
   no_majority: {
     "a picture that stops with the tally": each("content", (content) =>
       Object.assign(content, { at: content.at + 6000 }),
     ),
     "a picture that falls 1 s behind": slowWithTheTally(1000),
-    "a backlog that grows by 1 s": (record) => [putBehind(record), slowWithTheTally(1000)(record)],
     "an acknowledgement with no majority": each("outage", (outage) => Object.assign(outage, { at: outage.at + 5000 })),
+    "a clock that runs on with the bar frozen": each("content", ({ cut }) =>
+      Object.assign(cut, { flags: cut.flags & ~Flag.clockStopped }),
+    ),
     "a frozen bar that does not say so": each("content", ({ cut }) =>
       Object.assign(cut, { flags: cut.flags & ~Flag.stale }),
     ),
@@ -123,10 +182,52 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   gapless: {
     "a missing segment": (record) =>
       drop(record, some(delivered(record).find((d, i, all) => d.before && all[i + 1]?.before)).entry),
+    "a run that starts with a bridge": (record) =>
+      Object.assign(delivered(record)[0].content.layout, { focus: Focus.bridge }),
     "a repeated segment": (record) => repeat(record, middle(record.all("segment"))),
   },
   resume: {
     "a resumed run that skips": (record) => some(delivered(record).find(({ resumed }) => resumed)).content.cut.index++,
+  },
+  auto_size: {
+    "an automatic size that starts high": each("content", ({ layout }) => Object.assign(layout, { size: 3 })),
+  },
+  terms: {
+    "a run with no terms": each("terms", (terms, record) => drop(record, terms)),
+    "a silence of 2 s to bear": set("terms", { silenceMs: 2000 }),
+    "a Goodbye that names a stranger": set("goodbye", { unknown: ["http://elsewhere"] }),
+  },
+  bridge_cause: {
+    "a bridge for a viewer whom nothing held up": bridgeOfAge(1600),
+    "a bridge for a cut under a second old": (record) => {
+      const { entry, content } = some(delivered(record).find((delivery) => isBridge(delivery.content)));
+      entry.at = content.cut.cutMs + 900;
+    },
+  },
+  bridge_picture: {
+    "a bridge with a host's picture": (record) =>
+      Object.assign(some(record.all("content").find(isBridge)).frames[0].tiles[0], { state: Tile.live }),
+    "a bridge of a tenth of its rung": each("content", (content) => Object.assign(content, { bytes: 2000 }), isBridge),
+  },
+  bridge_identical: { "a mixer with another bridge": set("copy", { hash: "other" }, isBridge) },
+  back_to_live: {
+    "a viewer who is back 4 s later": (record) => {
+      const { client, at: to } = some(record.all("trouble")[0]);
+      shift("segment", 4000, (segment) => segment.client === client && segment.at > to)(record);
+    },
+  },
+  authority: {
+    "a refusal from old knowledge": set("inquiry", { got: "unknown_host" }, ({ restored }) => !restored),
+    "an edge that never learns": set("inquiry", { got: "unavailable" }, ({ restored }) => restored),
+  },
+  starved: {
+    "a picture that waits for the starved node": starveOf("segment"),
+    "votes that wait for it": starveOf("verdict"),
+    "feeds that wait for it": starveOf("chunkAnswer"),
+  },
+  apart: {
+    "answers that are 0.4 s slower in every battle": shift("verdict", 400),
+    "finals that wait for another cell": shift("answer", 4000),
   },
   join: { "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })) },
   run_end: {
@@ -138,10 +239,15 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       Object.assign(fault, { node: "edge0", action: "isolate" }),
     ),
     "a healthy edge that falls silent": each("lost", (lost) =>
-      Object.assign(lost, { cause: "silent", at: lost.at + 900 }),
+      Object.assign(lost, { cause: "silent", at: lost.at + 1400 }),
     ),
   },
-  switch: { "a switch that takes over 2 s": each("tap", (tap) => Object.assign(tap, { at: tap.at - 2000 })) },
+  switch: {
+    "a switch that takes over 2 s": shift("tap", -2000),
+    "taps that a healthy edge ignores": each("switched", (answer) =>
+      Object.assign(answer, { kind: "gaveUp", link: undefined }),
+    ),
+  },
   switch_effect: {
     "a switch to another layout": each("switch", (sent) => Object.assign(sent, { layout: { focus: 36, size: 0 } })),
   },
@@ -149,13 +255,13 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "two answers": (record) => repeat(record, record.all("switched").find(taken)),
     "no answer": each("switched", (answer, record) => drop(record, answer), taken),
   },
-  identical: { "a mixer with other bytes": set("copy", { hash: "other" }) },
+  identical: { "a mixer with other bytes": set("copy", { hash: "other" }, (copy) => !isBridge(copy)) },
   one_timeline: {
     "layouts with different cuts": each("content", ({ cut, layout }) => Object.assign(cut, { cutMs: layout.size })),
   },
   frames: {
-    "a frame of another layout": (record) => middle(record.all("content")).frames[1].layout.focus++,
-    "a bad checksum": (record) => Object.assign(middle(record.all("content")).frames[1], { intact: false }),
+    "a frame of another layout": (record) => middle(record.all("content")).frames[0].layout.focus++,
+    "a bad checksum": (record) => Object.assign(middle(record.all("content")).frames[0], { intact: false }),
     "another host in a tile": (record) => firstTile(record, Tile.live).host++,
   },
   tiles: {
@@ -174,7 +280,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       Object.assign(some(received), { bytes: 1.2 * 500 * record.bytesPerMs(record.content(entry.hash)) });
     }),
     "one burst": (record) =>
-      Object.assign(middle(record.all("received").filter(({ client }) => client.startsWith("viewer"))), {
+      Object.assign(middle(record.all("received").filter(isViewer)), {
         bytes: 500_000,
       }),
   },
@@ -220,35 +326,15 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   stop: {
     "a node that takes over 10 s": set("stopped", { from: 0 }),
     "a node that the signal kills": set("stopped", { cause: "SIGTERM" }),
-    "an edge that exits with no Goodbye": each("lost", (lost) => Object.assign(lost, { cause: "closed" })),
-  },
-  busy: {
-    "an edge that never says so": each("busy", (busy, record) => drop(record, busy)),
-    "two for one segment": (record) => repeat(record, record.all("busy")[0]),
-  },
-  busy_ends: {
-    "a jam that never ends": (record) =>
-      record
-        .all("segment")
-        .map((segment) => record.entries.splice(record.entries.indexOf(segment), 0, { ...segment, kind: "busy" })),
-  },
-  busy_answers: {
-    "answers that are held 1 s longer": each("verdict", (answer) => Object.assign(answer, { at: answer.at + 1000 })),
-    "answers that are withheld behind a vote from the end of a loss": (record) => {
-      const { at: healed, node } = some(record.all("healed")[0]);
-      const since = record.all("sent").filter(({ at, link }) => at > healed - 1000 && record.edgeOf(link) === node);
-      const links = new Set(since.filter(({ at }) => at < healed).map(({ link }) => link));
-      const held = new Set(since.filter(({ link }) => links.has(link)).flatMap(({ ballots }) => ballots));
-      for (const answer of record.all("verdict")) {
-        if (held.has(answer.ballot)) answer.at = Math.max(answer.at, healed + 8000);
-      }
-    },
+    "an edge that exits with no Goodbye": each("lost", (lost) => Object.assign(lost, { cause: "closed connection" })),
   },
   video: {
     "a fragment that is cut short": (record) =>
       Object.assign(record.all("content")[0], { fragment: record.all("content")[0].fragment.slice(0, 400) }),
-    "the wrong host in the big tile": each("content", ({ layout }) =>
-      Object.assign(layout, { focus: 3 - layout.focus }),
+    "the wrong host in the big tile": each(
+      "content",
+      ({ layout }) => Object.assign(layout, { focus: 3 - layout.focus }),
+      (content) => !isBridge(content),
     ),
     "a wrong timestamp": each("content", ({ cut }) => cut.index++),
   },

@@ -17,13 +17,26 @@ export function need<K, V>(map: Map<K, V>, key: K): V {
 
 export const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
 
-/** Judges one case. The evidence is shown if it does not hold. */
-export type Expect = (holds: boolean, at: number, evidence: unknown) => void;
-export type Check = { run(history: History, expect: Expect): void; applies?(plan: Plan): boolean };
+/** All that may excuse a broken promise. The report counts each. */
+export type Excuse = "the auditor's own stall" | "the viewer's own stall" | "the viewer's own link" | "its edge failed";
+
+/** Judges one case. The evidence is shown if it neither holds nor is excused. */
+export type Expect = (holds: boolean | Excuse, at: number, evidence: unknown) => void;
+export type Check = {
+  run(history: History, expect: Expect): void;
+  /** Whether it makes sense for this plan. */
+  applies?(plan: Plan): boolean;
+  /** Whether the plan is sure to exercise it, so that a run fails if nothing was checked. */
+  exercised?(plan: Plan): boolean;
+};
+
+export type Span = { from: number; to: number };
+export const overlaps = (span: Span, from: number, to: number) => span.from <= to && span.to >= from;
 
 export const synthetic = (plan: Plan) => plan.codec === "synthetic";
 export const changesFleet = (plan: Plan) => plan.faults === "changes";
-export const jamsEdge = (plan: Plan) => plan.faults === "jam";
+export const playsSeasons = (plan: Plan) => plan.faults !== "drills";
+export const drills = (start: string) => (plan: Plan) => plan.drills.some((name) => name.startsWith(start));
 export const ownFleet = (plan: Plan) => !plan.fleet;
 
 export class History {
@@ -36,9 +49,12 @@ export class History {
   viewers;
   /** Each connection's entries. */
   links;
+  /** Each lasts until its node is ready again. */
+  faults;
   #byKind;
   #stalls: Entry<"stall">[];
-  #faults;
+  #troubles;
+  #dials;
   #outages;
 
   constructor(readonly entries: Entry[]) {
@@ -58,11 +74,13 @@ export class History {
       (entry) => entry.link,
     );
     this.#stalls = this.all("stall");
-    this.#faults = this.all("fault").map(({ node, at }) => ({
-      node,
-      from: at,
-      to: this.all("ready").find((ready) => ready.node === node && ready.at > at)?.at ?? Infinity,
-    }));
+    this.faults = this.all("fault").map(({ node, action, at }) => {
+      const next = (kind: "healed" | "ready") =>
+        this.all(kind).find((entry) => entry.node === node && entry.at > at)?.at ?? Infinity;
+      return { node, action, from: at, healedAt: next("healed"), to: next("ready") };
+    });
+    this.#troubles = groupBy(this.all("trouble"), ({ client }) => client);
+    this.#dials = groupBy(this.all("dialed"), ({ client }) => client);
     this.#outages = this.all("outage")
       .filter(({ of }) => !of.startsWith("tally"))
       .map((outage) => this.#spanOf(outage));
@@ -89,27 +107,56 @@ export class History {
   /** The length of a span, less the auditor's own stalls. */
   elapsedMs = (from: number, to: number) => to - from - this.stalledMs(from, to);
 
+  /** Whether a span keeps a limit. */
+  within = (from: number, to: number, limitMs: number): boolean | Excuse =>
+    to - from <= limitMs || (this.elapsedMs(from, to) <= limitMs && "the auditor's own stall");
+
   edgeOf(link: number) {
-    return need(this.links, link).find((entry) => entry.kind === "connected")?.edge;
+    return need(this.links, link).find((entry) => entry.kind === "dialed")?.edge;
   }
 
   /** Whether a node was harmed during the span: a connection's edge, or any whose name starts with the text. */
   harmed(target: number | string, from: number, to: number) {
     const edge = typeof target === "number" ? this.edgeOf(target) : undefined;
     const matches = (node: string) => (typeof target === "number" ? node === edge : node.startsWith(target));
-    return this.#faults.some((fault) => fault.from <= to && fault.to >= from && matches(fault.node));
+    return this.faults.some((fault) => overlaps(fault, from, to) && matches(fault.node));
+  }
+
+  /** Whether a connection's edge could not answer during the span. One that still reaches its clients can. */
+  edgeFailed(link: number, from: number, to: number): false | Excuse {
+    const edge = this.edgeOf(link);
+    const silenced = ({ node, action }: (typeof this.faults)[number]) =>
+      node === edge && ["kill", "pause", "cut"].includes(action);
+    return this.faults.some((fault) => silenced(fault) && overlaps(fault, from, to)) && "its edge failed";
+  }
+
+  /** A client's connections, and attempts at one, during the span. Each lasts until the next is dialed. */
+  linksOf(client: string, from: number, to: number) {
+    return (this.#dials.get(client) ?? [])
+      .map(({ link, edge, at }, place, all) => ({ link, edge, from: at, to: all[place + 1]?.at ?? Infinity }))
+      .filter((span) => overlaps(span, from, to));
+  }
+
+  troublesOf = (client: string) => (this.#troubles.get(client) ?? []).map((each) => ({ ...each, to: each.at }));
+
+  ownTrouble(client: string, from: number, to: number): false | Excuse {
+    const trouble = this.troublesOf(client).find((span) => overlaps(span, from, to));
+    return !!trouble && (trouble.how === "dark" ? "the viewer's own link" : "the viewer's own stall");
   }
 
   /** Whether an outage that stops the picture overlaps the span. */
-  inOutage(from: number, to: number) {
-    return this.#outages.some((outage) => outage.from <= to && outage.to >= from);
+  inOutage = (from: number, to: number) => this.#outages.some((outage) => overlaps(outage, from, to));
+
+  /** Those outages, each until its last node was started, woken or linked again. */
+  get interruptions(): Span[] {
+    return this.#outages.map(({ from, healedAt }) => ({ from, to: healedAt }));
   }
 
-  /** It lasts from its first fault until the nodes are ready. */
   #spanOf({ from, at, nodes }: Entry<"outage">) {
-    const faults = this.#faults.filter((fault) => nodes.includes(fault.node) && fault.from <= from && fault.to >= at);
+    const faults = this.faults.filter((fault) => nodes.includes(fault.node) && fault.from <= from && fault.to >= at);
     return {
       from: Math.min(...faults.map((fault) => fault.from)),
+      healedAt: Math.max(...faults.map((fault) => fault.healedAt)),
       to: Math.max(...faults.map((fault) => fault.to)),
     };
   }
@@ -118,7 +165,7 @@ export class History {
   closeOf(battle: string) {
     const { at, spec } = need(this.battles, battle);
     return Math.min(
-      at + spec.voting_s * 1000,
+      at + (spec.voting_s + (this.finals.get(battle)?.grace_s ?? 0)) * 1000,
       this.all("ending").find((ending) => ending.battle === battle)?.at ?? Infinity,
     );
   }

@@ -3,6 +3,7 @@ import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
+import { DRILLS } from "./cluster/drills.ts";
 import { isPrivate, rerunInPrivate } from "./cluster/network.ts";
 import { judge, report, summarise } from "./judge.ts";
 import { play } from "./play.ts";
@@ -14,11 +15,13 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --viewers N      In all (60)
   --battles N      At a time (3)
   --edges N        (4), and likewise --relays (2) and --mixers (3)
-  --cells N        Stage cells, and as many tally cells (1)
+  --cells N        Stage cells, and as many tally cells (1, or 4 for the apart drills)
   --cell-size 3|5
   --segment-ms 500|250|1000
   --codec synthetic|h264
-  --faults all|minority|mixer|jam|changes|none
+  --faults all|minority|mixer|changes|drills|none
+  --drills A,B     Only the drills whose names start like these, such as close,live-dark. It implies --faults drills
+  --outage-s N     How long a drill's interruption lasts, up to 60 (10)
   --fleet FILE     Audit this running fleet, with no faults
   --out FOLDER     A new folder for the record and the nodes' logs. Without it, only a failed run's are kept
   --check RECORD   Only judge this record`;
@@ -45,6 +48,8 @@ function readOptions() {
         "segment-ms": { type },
         codec: { type },
         faults: { type },
+        drills: { type },
+        "outage-s": { type },
         fleet: { type },
         out: { type },
         check: { type },
@@ -58,11 +63,18 @@ function readOptions() {
 
 const options = readOptions();
 
-function whole(name: keyof typeof options, usual: number, least: number) {
+function whole(name: keyof typeof options, usual: number, least: number, most = Infinity) {
   const value = Number(options[name] ?? usual);
-  return Number.isInteger(value) && value >= least
+  return Number.isInteger(value) && value >= least && value <= most
     ? value
-    : refuse(`--${name} takes a whole number of at least ${least}`);
+    : refuse(`--${name} takes a whole number ${most < Infinity ? `from ${least} to ${most}` : `of at least ${least}`}`);
+}
+
+function chooseDrills(starts: string[]) {
+  const names = Object.keys(DRILLS);
+  for (const start of starts)
+    if (!names.some((name) => name.startsWith(start))) refuse(`There is no drill ${start}, only ${names.join(", ")}`);
+  return names.filter((name) => starts.some((start) => name.startsWith(start)));
 }
 
 function oneOf<T extends string>(name: "cell-size" | "segment-ms" | "codec" | "faults", ...choices: T[]) {
@@ -85,6 +97,13 @@ async function main() {
     return 0;
   }
   if (options.check) return (await check(options.check)) ? 0 : 1;
+  const faults = options.fleet
+    ? oneOf("faults", "none")
+    : options.drills
+      ? oneOf("faults", "drills")
+      : oneOf("faults", "all", "minority", "mixer", "changes", "drills", "none");
+  const drills = faults === "drills" ? chooseDrills(options.drills?.split(",") ?? [""]) : [];
+  const apart = drills.some((name) => name.startsWith("apart"));
   const plan: Plan = {
     seed: whole("seed", randomInt(1e9), 0),
     seconds: whole("seconds", 60, 10),
@@ -94,13 +113,13 @@ async function main() {
     edges: whole("edges", 4, 2),
     relays: whole("relays", 2, 1),
     mixers: whole("mixers", 3, 2),
-    cells: whole("cells", 1, 1),
+    cells: apart ? whole("cells", 4, 3) : whole("cells", 1, 1),
     cellSize: Number(oneOf("cell-size", "3", "5")),
     segmentMs: Number(oneOf("segment-ms", "500", "250", "1000")),
     codec: oneOf("codec", "synthetic", "h264"),
-    faults: options.fleet
-      ? oneOf("faults", "none")
-      : oneOf("faults", "all", "minority", "mixer", "jam", "changes", "none"),
+    faults,
+    drills,
+    outageSeconds: whole("outage-s", 10, 4, 60),
     fleet: options.fleet,
   };
   if (!plan.fleet && !isPrivate()) return rerunInPrivate();

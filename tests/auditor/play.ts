@@ -3,6 +3,7 @@ import { playSeason, type Schedule } from "./clients/season.ts";
 import { Session, until } from "./clients/session.ts";
 import { listenForResults } from "./clients/webhook.ts";
 import { Operator } from "./cluster/changes.ts";
+import { playDrills } from "./cluster/drills.ts";
 import { killEverything, playFaults } from "./cluster/faults.ts";
 import { Fleet } from "./cluster/fleet.ts";
 import { changesFleet } from "./history.ts";
@@ -27,7 +28,8 @@ async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
   const schedule = scheduleOf(plan);
   const { contests, closeAt } = schedule;
   const battles = () => contests.map(({ battle }) => battle);
-  if (changesFleet(plan)) {
+  if (plan.faults === "drills") await playDrills(session, fleet, contests);
+  else if (changesFleet(plan)) {
     const operator = new Operator(session, fleet, battles);
     await Promise.all([playBattles(session, { ...schedule, goesOn: () => operator.busy }), operator.play()]);
   } else {

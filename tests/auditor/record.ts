@@ -17,7 +17,11 @@ export type Plan = Size & {
   cellSize: number;
   segmentMs: number;
   codec: "synthetic" | "h264";
-  faults: "all" | "minority" | "mixer" | "jam" | "changes" | "none";
+  faults: "all" | "minority" | "mixer" | "changes" | "drills" | "none";
+  /** With "drills", their names in order. */
+  drills: string[];
+  /** The length of a drill's interruption. */
+  outageSeconds: number;
   /** The fleet file of a running fleet, which the auditor does not control. */
   fleet?: string;
 };
@@ -38,6 +42,8 @@ export type Battle = {
   outcome: string;
   reference: string;
   created_ms: number;
+  closed_ms: number | null;
+  grace_s?: number;
   newest_index: number | null;
   hosts: {
     id: string;
@@ -56,10 +62,14 @@ type OnLink = { client: string; link: number };
 type Fields = {
   plan: Plan;
   finished: object;
+  /** This drill begins. */
+  drill: { name: string };
   /** The auditor's own event loop did not run. */
   stall: { from: number; loadAverage: number };
   fault: { node: string; action: string };
   healed: { node: string };
+  /** From `from` until now, a viewer's own link dropped every packet, or the viewer read nothing. */
+  trouble: { client: string; how: "dark" | "stalled"; from: number };
   ready: { node: string; ready: boolean };
   crashed: { node: string; cause: string };
   /**
@@ -67,6 +77,10 @@ type Fields = {
    * nodes. It lasts from when it was complete until its repair began.
    */
   outage: { of: string; from: number; nodes: string[] };
+  /** One cell of a role was in trouble from `from` until now. Of these battles, the `spared` are known to be elsewhere. */
+  confined: { role: string; from: number; battles: string[]; spared: string[] };
+  /** One question to an edge whose knowledge was old, or had just been restored. */
+  inquiry: { what: string; edge: string; restored: boolean; truth: string; got: string };
   /** A fleet file that was copied to the machines from `from` on, and is now on all. */
   edit: { action: "add" | "drain" | "remove" | "replace"; from: number; nodes: string[] };
   /** A node that got SIGTERM at `from` has exited, with this status or signal. */
@@ -82,27 +96,31 @@ type Fields = {
   failure: { what: string };
   probe: { what: string; expected: string; got: string };
   webhook: { body: string; timestamp: string; signature: string; expectedSignature: string; accepted: boolean };
-  vote: Ballot & { via: string };
-  /** A viewer put these ballots in one message. `pooled` is for a Votes message. */
-  sent: OnLink & { ballots: number[]; pooled: boolean };
-  verdict: { ballot: number; verdict: string; host: number };
+  /** `countdownMs` is what the viewer's screen showed at the tap. */
+  vote: Ballot & { via: string; countdownMs?: number };
+  /** `points` is what the answer says that the ID counted. */
+  verdict: { ballot: number; verdict: string; host: number; points?: number };
   content: Segment & { battle: string; hash: string; bytes: number };
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
   init: { battle: string; size: number; data: string };
+  dialed: OnLink & { edge: string };
   connected: OnLink & { edge: string };
+  terms: OnLink & { silenceMs: number; voteGapMs: number };
   /** It arrived between `earliest` and `at`. */
   received: OnLink & { bytes: number; earliest: number };
-  lost: OnLink & { cause: string; heardAt: number };
+  lost: OnLink & { cause: string; heardAt: number; limitMs: number };
+  /** `unknown` are the URLs that it names and the fleet has never had. */
+  goodbye: OnLink & { code: string; edges: string[]; unknown: string[] };
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
   joinAnswer: OnLink & { request: number; code: string; layout?: Layout };
   segment: OnLink & { hash: string };
-  busy: OnLink;
   runEnded: OnLink & { battle: string; code: string; next: string | null };
   tap: { client: string; tap: number; layout: Layout };
   switch: OnLink & { tap: number; layout: Layout };
   switched: OnLink & { tap: number; code: string };
   /** The viewer refused its own tap. */
   gaveUp: { client: string; tap: number };
+  feedStarted: OnLink;
   chunk: OnLink & {
     battle: string;
     host: number;

@@ -7,6 +7,7 @@ export const Type = {
   segment: 1,
   hold: 2,
   goodbye: 3,
+  terms: 4,
   join: 16,
   switch: 17,
   vote: 18,
@@ -16,7 +17,6 @@ export const Type = {
   voteAnswers: 23,
   runEnded: 24,
   votes: 25,
-  busy: 26,
   startFeed: 32,
   chunk: 33,
   feedStarted: 34,
@@ -25,9 +25,11 @@ export const Type = {
   bulkAnswers: 49,
 } as const;
 export const Phase = { voting: 0, counting: 1, result: 2 } as const;
-export const Flag = { stale: 1, last: 2, lost: 4 } as const;
+export const Flag = { stale: 1, last: 2, lost: 4, clockStopped: 8 } as const;
 export const Tile = { live: 0, held: 1, placeholder: 2, blanked: 3 } as const;
-export const Focus = { grid: 0, leader: 37, ownRoom: 255 } as const;
+export const Focus = { grid: 0, leader: 37, bridge: 38, ownRoom: 255 } as const;
+/** Added to a size. */
+export const AUTOMATIC = 128;
 export const NOBODY = 255;
 
 const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
@@ -42,9 +44,12 @@ export const mustRetry = (verdict: string) => verdict === "retry" || verdict ===
 
 export type Layout = { focus: number; size: number };
 
+export const isBridge = ({ layout }: { layout: Layout }) => layout.focus === Focus.bridge;
+
 /** The seats that a focus other than `leader` puts in big tiles. */
 export function bigSeats(focus: number): number[] {
-  if (focus <= 6) return focus === Focus.grid ? [] : [focus - 1];
+  if (focus === Focus.grid || focus === Focus.bridge) return [];
+  if (focus <= 6) return [focus - 1];
   const [first, rest] = [Math.floor((focus - 7) / 5), (focus - 7) % 5];
   return [first, rest >= first ? rest + 1 : rest];
 }
@@ -53,7 +58,7 @@ export const sizeName = (size: number) => `${size < 4 ? "portrait" : "landscape"
 
 export function layoutName({ focus, size }: Layout): string {
   const seats = bigSeats(focus);
-  const name = focus === Focus.leader ? "leader" : ["grid", "seat", "pair"][seats.length] + seats.join("-");
+  const name = ["leader", "bridge"][focus - Focus.leader] ?? ["grid", "seat", "pair"][seats.length] + seats.join("-");
   return `${name}.${sizeName(size)}`;
 }
 
@@ -104,6 +109,8 @@ export class Reader {
   code = () => CODES[this.u8()] ?? "undocumented";
   verdict = () => VERDICTS[this.u8()] ?? "undocumented";
   list = <T>(read: () => T) => Array.from({ length: this.varint() }, read);
+  /** A list that a message may end without. */
+  trailing = <T>(read: () => T) => (this.at < this.data.length ? this.list(read) : []);
 
   varint(): number {
     const byte = this.u8();
@@ -121,17 +128,13 @@ function readFrame(reader: Reader) {
     source: `${reader.u32()}/${reader.u32()}`,
     points: reader.varint(),
   }));
-  reader.bytes();
+  const payloadBytes = reader.bytes().length;
   const checksum = crc32(reader.data.subarray(start, reader.at));
-  return { layout, tiles, intact: checksum === reader.u32() };
+  return { layout, tiles, payloadBytes, intact: checksum === reader.u32() };
 }
 
-/** A synthetic segment gets its `frames`, and an H.264 one its `fragment` in base64. */
-export function readSegment(data: Buffer, codec: string) {
-  const reader = new Reader(data);
-  reader.u8();
-  const layout = reader.layout();
-  const cut = {
+export function readCut(reader: Reader) {
+  return {
     index: reader.varint(),
     phase: reader.u8(),
     flags: reader.u8(),
@@ -141,6 +144,14 @@ export function readSegment(data: Buffer, codec: string) {
     seating: Array.from({ length: 6 }, reader.u8),
     counts: reader.list(() => reader.varint()),
   };
+}
+
+/** A synthetic segment gets its `frames`, and an H.264 one its `fragment` in base64. */
+export function readSegment(data: Buffer, codec: string) {
+  const reader = new Reader(data);
+  reader.u8();
+  const layout = reader.layout();
+  const cut = readCut(reader);
   const tracks = reader.list(() => ({ kind: reader.u8(), data: reader.bytes() }));
   const video = new Reader(tracks.find((track) => track.kind === 0)?.data ?? Buffer.of(0));
   const frames = codec === "synthetic" ? video.list(() => readFrame(video)) : [];

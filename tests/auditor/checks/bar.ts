@@ -1,11 +1,13 @@
-import { type Check, type Content, groupBy, type History } from "../history.ts";
-import { Flag, Phase } from "../wire.ts";
-import { lossySegments } from "./jams.ts";
+import { type Check, type Content, drills, groupBy, type History, need } from "../history.ts";
+import { Flag, isBridge, Phase } from "../wire.ts";
 import { deliveries } from "./runs.ts";
 import { isSaved, votesOf, worth } from "./votes.ts";
 
 const FRESH_MS = 3000;
+const FROZEN = Flag.stale | Flag.clockStopped;
 const PLAYER_BUFFER_MS = 300;
+/** Times are rounded, and the auditor's clock can drift from the wall's. */
+export const CLOCK_MS = 10;
 
 type Step = { battle: string; host: number; at: number; points: number };
 
@@ -20,18 +22,21 @@ function runningSums(steps: Step[]) {
     hosts.get(battle + host)?.findLast((step) => step.at <= at)?.points ?? 0;
 }
 
-/** A vote that was sent for several hosts counts for each of them here. */
+/** A vote that was sent for several hosts counts for each of them here, with the most points so far. */
 const sentPoints = (history: History) =>
   runningSums(
     votesOf(history).flatMap(({ attempts }) =>
-      [...groupBy(attempts, ({ host }) => host).values()].map(([first]) => ({ ...first, points: worth(first) })),
+      attempts.map((attempt, place) => {
+        const earlier = attempts.slice(0, place).filter(({ host }) => host === attempt.host);
+        return { ...attempt, points: Math.max(0, worth(attempt) - Math.max(0, ...earlier.map(worth))) };
+      }),
     ),
   );
 
 const savedPoints = (history: History) =>
   runningSums(
-    votesOf(history).flatMap(({ first, saved }) =>
-      saved ? { ...saved, battle: first.battle, points: worth(first) } : [],
+    votesOf(history).flatMap(({ saved, counted }) =>
+      saved && counted ? { ...counted, at: saved.at, points: worth(counted) } : [],
     ),
   );
 
@@ -67,31 +72,39 @@ export const barChecks: Record<string, Check> = {
     },
   },
 
+  // Other checks count from the time that a segment states for its cut, so that must fit what the clients saw.
+  cut_time: {
+    run(history, expect) {
+      const [sent, saved] = [sentPoints(history), savedPoints(history)];
+      for (const { battle, cut, at } of history.contents.values()) {
+        const notEarly = cut.counts.every((count, host) => count <= sent(battle, host, cut.cutMs + CLOCK_MS));
+        const notLate = cut.counts.every((count, host) => count >= saved(battle, host, cut.cutMs - CLOCK_MS));
+        expect(notEarly && notLate && cut.cutMs <= at + CLOCK_MS, at, { battle, cut, notEarly, notLate });
+      }
+    },
+  },
+
   bar_fresh: {
     run(history, expect) {
       const saved = savedPoints(history);
-      const lossy = lossySegments(history);
-      for (const {
-        entry: { at, client },
-        content: { battle, cut },
-        runStart,
-      } of deliveries(history)) {
-        // The auditor's stalls are the viewer's own link.
-        const lostPackets = lossy.get(client)?.some((segment) => segment.at > runStart && segment.at <= at);
-        const excusedMs = lostPackets || history.inOutage(runStart, at) ? Infinity : history.stalledMs(runStart, at);
-        const from = Math.max(Math.min(cut.cutMs, at), at - excusedMs);
-        const due = cut.counts.map((_, host) => saved(battle, host, from - FRESH_MS));
+      for (const { entry, content } of deliveries(history)) {
+        const [{ at, client }, { battle, cut }] = [entry, content];
+        const connectedAt = need(history.links, entry.link).find(({ kind }) => kind === "connected")?.at ?? at;
+        const freshAt = (time: number) =>
+          cut.counts.every((count, host) => count >= saved(battle, host, Math.min(time, at) - FRESH_MS));
         expect(
-          due.every((points, host) => cut.counts[host] >= points),
+          freshAt(isBridge(content) ? cut.cutMs : at) ||
+            (freshAt(cut.cutMs) && history.ownTrouble(client, Math.max(cut.cutMs, connectedAt), at)) ||
+            (freshAt(at - history.stalledMs(cut.cutMs, at)) && "the auditor's own stall"),
           at,
-          { client, battle, cut, due, behindMs: at - cut.cutMs },
+          { client, battle, cut, behindMs: at - cut.cutMs },
         );
       }
     },
   },
 
   no_majority: {
-    applies: (plan) => plan.faults === "all",
+    exercised: (plan) => plan.faults === "all" || drills("close-tally")(plan),
     run(history, expect) {
       const sent = sentPoints(history);
       for (const { of, from, at: to } of history.all("outage")) {
@@ -106,36 +119,25 @@ export const barChecks: Record<string, Check> = {
           const frozen = cut.counts.every((count, host) => count <= sent(battle, host, from));
           const mustSaySo =
             cut.phase === Phase.voting && cut.cutMs > Math.max(from, history.battles.get(battle)?.at ?? 0) + FRESH_MS;
-          expect(frozen && (!mustSaySo || (cut.flags & Flag.stale) !== 0), at, {
+          expect(frozen && (!mustSaySo || (cut.flags & FROZEN) === FROZEN), at, {
             battle,
             frozen,
             cut,
             outageMs: cut.cutMs - from,
           });
         }
-        // An earlier outage of the picture can leave a battle's viewers so far behind that its late cuts come afterwards.
-        const comesLate = (battle: string) =>
-          history.all("content").some((each) => each.battle === battle && each.at > from + FRESH_MS && each.at < to);
-        const isBehind = (battle: string) => history.inOutage(history.battles.get(battle)?.at ?? from, from);
-        // This outage may not add to how far behind they were when it began.
-        const before = [...history.contents.values()].filter(({ at }) => at < from);
-        const lagOf = (battle: string) =>
-          from -
-          before.reduce(
-            (newest, each) => (each.battle === battle ? Math.max(newest, each.cut.cutMs) : newest),
-            history.battles.get(battle)?.at ?? from,
-          );
-        const goesOn = during.some(
-          ({ battle, cut, at }) =>
-            cut.cutMs > from + FRESH_MS &&
-            (at < to || (isBehind(battle) && comesLate(battle) && at - cut.cutMs <= lagOf(battle))),
-        );
-        expect(goesOn || history.inOutage(from, to), to, "no picture late in the outage");
-
+        // The picture goes on, no further behind than it was, unless another outage stops it or every battle is over.
+        const running = history
+          .all("content")
+          .some(({ battle, at }) => at > to && need(history.battles, battle).at < from);
+        if (history.inOutage(from, to) || !running || to - from < FRESH_MS + 2 * history.plan.segmentMs) continue;
         const lags = during.filter(({ cut }) => cut.cutMs > from + FRESH_MS).map(({ cut, at }) => at - cut.cutMs);
         const lagMs = Math.min(...lags);
-        const limitMs = steadyLagMs(history, from, to) + PLAYER_BUFFER_MS + history.stalledMs(from, to);
-        expect(lagMs <= limitMs || history.inOutage(from, to), to, { lagMs, limitMs });
+        const limitMs = Math.min(steadyLagMs(history, from, to) + PLAYER_BUFFER_MS, FRESH_MS);
+        expect(lagMs <= limitMs || (lagMs <= limitMs + history.stalledMs(from, to) && "the auditor's own stall"), to, {
+          lagMs,
+          limitMs,
+        });
       }
     },
   },

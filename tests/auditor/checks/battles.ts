@@ -1,4 +1,4 @@
-import { type Check, groupBy, ownFleet, same, synthetic } from "../history.ts";
+import { type Check, groupBy, ownFleet, playsSeasons, same, synthetic } from "../history.ts";
 import type { Battle } from "../record.ts";
 import { NOBODY, Tile } from "../wire.ts";
 import { tallyOf } from "./votes.ts";
@@ -43,6 +43,7 @@ export const battleChecks: Record<string, Check> = {
 
   roster: {
     applies: synthetic,
+    exercised: playsSeasons,
     run(history, expect) {
       const contents = groupBy(history.contents.values(), ({ battle }) => battle);
       for (const { call, battle, host, body, at } of history.all("answer")) {
@@ -66,7 +67,7 @@ export const battleChecks: Record<string, Check> = {
   },
 
   take_down: {
-    applies: (plan) => synthetic(plan) && plan.battles > 1,
+    exercised: (plan) => playsSeasons(plan) && synthetic(plan) && plan.battles > 1,
     run(history, expect) {
       for (const { call, battle, body, at } of history.all("answer")) {
         if (call !== "take-down") continue;
@@ -79,6 +80,7 @@ export const battleChecks: Record<string, Check> = {
   },
 
   probes: {
+    exercised: playsSeasons,
     run(history, expect) {
       for (const probe of history.all("probe")) expect(probe.got === probe.expected, probe.at, probe);
     },
@@ -130,7 +132,7 @@ export const battleChecks: Record<string, Check> = {
       for (const entry of [...history.all("failure"), ...history.all("crashed")]) expect(false, entry.at, entry);
       for (const entry of history.all("ready")) expect(entry.ready, entry.at, entry);
       expect(history.all("finished").length === 1, history.plan.at, "the run did not finish");
-      if (["none", "changes", "jam"].includes(history.plan.faults)) return;
+      if (["none", "changes", "drills"].includes(history.plan.faults)) return;
       expect(
         history.all("fault").some(({ node, at }) => node.startsWith("mixer") && !history.inOutage(at, at)),
         history.plan.at,

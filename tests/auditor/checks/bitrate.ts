@@ -3,6 +3,8 @@ import type { Entry } from "../record.ts";
 
 const LONG_MS = 10_000;
 const JITTER_MS = 250;
+/** A viewer has read what waited for it this long after a stall. */
+const DRAIN_MS = 100;
 
 /** `rate` is the highest in force on either side of the message, in bytes a millisecond. */
 type Message = { at: number; earliest: number; bytes: number; rate: number };
@@ -23,8 +25,7 @@ function messagesOf(history: History, entries: Entry[]) {
 }
 
 /** The first window from this message on that holds too much. A window over 20 s is made of shorter ones. */
-function excess(messages: Message[], start: number) {
-  const from = messages[start].earliest;
+function excess(messages: Message[], start: number, from: number) {
   let [bytes, rate, largest] = [0, 0, 0];
   for (let end = start; end < messages.length && messages[end].at - from < 2.1 * LONG_MS; end++) {
     const ms = messages[end].at - from;
@@ -43,9 +44,17 @@ export const bitrateChecks: Record<string, Check> = {
     run(history, expect) {
       for (const [client, entries] of history.viewers) {
         const messages = messagesOf(history, entries);
-        for (const [start, { at }] of messages.entries()) {
-          const window = excess(messages, start);
-          expect(!window, at, { client, window });
+        const stalls = history.troublesOf(client).filter(({ how }) => how === "stalled");
+        for (const [start, { at, earliest }] of messages.entries()) {
+          const window = excess(messages, start, at);
+          const stall = stalls.find(({ to }) => at >= to && at < to + DRAIN_MS);
+          expect(
+            !window ||
+              (!excess(messages, start, earliest) && "the auditor's own stall") ||
+              (!!stall && !excess(messages, start, stall.from) && "the viewer's own stall"),
+            at,
+            { client, window },
+          );
         }
       }
     },

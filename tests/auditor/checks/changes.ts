@@ -45,7 +45,7 @@ export const changeChecks: Record<string, Check> = {
           const served = history.links
             .get(lost.link)
             ?.some(({ kind, at }) => (kind === "segment" || kind === "chunkAnswer") && at < stop.from);
-          if (served) expect(lost.cause !== "closed", lost.at, { stop, lost });
+          if (served) expect(lost.cause !== "closed connection", lost.at, { stop, lost });
         }
       }
     },

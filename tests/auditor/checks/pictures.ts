@@ -1,6 +1,6 @@
-import { type Check, type Content, groupBy, type History, same, synthetic } from "../history.ts";
+import { type Check, type Content, groupBy, type History, playsSeasons, same, synthetic } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { bigSeats, Focus, layoutName, NOBODY, Tile } from "../wire.ts";
+import { bigSeats, Focus, isBridge, layoutName, NOBODY, Tile } from "../wire.ts";
 
 const HELD_MS = 2000;
 /** The docs give a chunk's answer no deadline, so this stands for "never". */
@@ -47,22 +47,27 @@ function shownTiles(history: History) {
 const address = ({ battle, layout }: Content | Entry<"copy">, index: number) =>
   `${battle} ${layoutName(layout)} ${index}`;
 
-export const pictureChecks: Record<string, Check> = {
-  identical: {
-    run(history, expect) {
-      const contents = groupBy(history.contents.values(), (content) => address(content, content.cut.index));
-      const copies = groupBy(history.all("copy"), (copy) => address(copy, copy.index));
-      for (const key of new Set([...contents.keys(), ...copies.keys()])) {
-        const all = [...(contents.get(key) ?? []), ...(copies.get(key) ?? [])];
-        const hashes = new Set(all.map(({ hash }) => hash));
-        const mixers = new Set(copies.get(key)?.map(({ mixer }) => mixer));
-        const right = hashes.size === 1 && contents.has(key);
-        // Agreement counts only between two mixers.
-        if (!right || mixers.size > 1)
-          expect(right, all[all.length - 1].at, { key, hashes: [...hashes], mixers: [...mixers] });
-      }
-    },
+/** The check that all copies of each real segment, or of each bridge, agree. */
+const agreement = (bridges: boolean): Check => ({
+  run(history, expect) {
+    const chosen = (each: Content | Entry<"copy">) => isBridge(each) === bridges;
+    const contents = groupBy(history.all("content").filter(chosen), (content) => address(content, content.cut.index));
+    const copies = groupBy(history.all("copy").filter(chosen), (copy) => address(copy, copy.index));
+    for (const key of new Set([...contents.keys(), ...copies.keys()])) {
+      const all = [...(contents.get(key) ?? []), ...(copies.get(key) ?? [])];
+      const hashes = new Set(all.map(({ hash }) => hash));
+      const mixers = new Set(copies.get(key)?.map(({ mixer }) => mixer));
+      const right = hashes.size === 1 && contents.has(key);
+      // Agreement counts only between two mixers.
+      if (!right || mixers.size > 1)
+        expect(right, all[all.length - 1].at, { key, hashes: [...hashes], mixers: [...mixers] });
+    }
   },
+});
+
+export const pictureChecks: Record<string, Check> = {
+  identical: agreement(false),
+  bridge_identical: agreement(true),
 
   one_timeline: {
     run(history, expect) {
@@ -94,7 +99,7 @@ export const pictureChecks: Record<string, Check> = {
                 state !== frames[0].tiles[place].state || (state > Tile.held && source !== "0/0"),
             ),
         );
-        expect(!wrong && frames.length === frameCount(history, content), at, {
+        expect(!wrong && frames.length === (isBridge(content) ? 1 : frameCount(history, content)), at, {
           battle,
           layout,
           cut,
@@ -155,6 +160,7 @@ export const pictureChecks: Record<string, Check> = {
 
   displaced: {
     applies: synthetic,
+    exercised: playsSeasons,
     run(history, expect) {
       const shown = new Set(shownTiles(history).map(({ chunk }) => chunk));
       for (const chunk of history.all("chunk"))

@@ -1,9 +1,15 @@
-import { type Check, type Content, type Expect, type History, same } from "../history.ts";
+import { type Check, type Content, type Expect, type History, playsSeasons } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { Flag, isTransient, type Layout } from "../wire.ts";
+import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../wire.ts";
 
 const JOIN_MS = 2000;
 const ISOLATED_MS = 1500;
+/** 1.3 s and a round trip, which is short here. */
+const LONGEST_SILENCE_MS = 1400;
+/** The docs give the automatic size no deadline, so this stands for "never". */
+const STEP_UP_MS = 15_000;
+/** A client blames its edge only after reading its sockets, which takes about this long. */
+const READ_MS = 10;
 
 /** Each segment that a viewer got, with the layout in force and the run's segment before it. */
 export function* deliveries(history: History) {
@@ -12,7 +18,6 @@ export function* deliveries(history: History) {
     let join: Entry<"join"> | undefined;
     let inForce: Layout | undefined;
     let before: Content | undefined;
-    let runStart = 0;
     let switched = false;
     for (const entry of entries) {
       if (entry.kind === "join") join = entry;
@@ -20,8 +25,9 @@ export function* deliveries(history: History) {
       if (entry.kind === "lost" || entry.kind === "runEnded") [inForce, switched] = [undefined, false];
       if (entry.kind === "switched" && entry.code === "ok") [inForce, switched] = [asked.get(entry.tap), true];
       if (entry.kind === "joinAnswer" && entry.code === "ok" && join) {
-        inForce = { focus: join.layout.focus === 255 ? 1 + join.ownSeat : join.layout.focus, size: join.layout.size };
-        if (join.nextIndex === null) [before, runStart] = [undefined, join.at];
+        const { focus, size } = join.layout;
+        inForce = { focus: focus === Focus.ownRoom || focus === Focus.bridge ? 1 + join.ownSeat : focus, size };
+        if (join.nextIndex === null) before = undefined;
       }
       if (entry.kind !== "segment") continue;
       const content = history.content(entry.hash);
@@ -30,7 +36,6 @@ export function* deliveries(history: History) {
         content,
         inForce,
         before,
-        runStart,
         switched,
         resumed: !!before && join?.nextIndex === before.cut.index + 1,
       };
@@ -40,6 +45,15 @@ export function* deliveries(history: History) {
 }
 
 type Delivery = ReturnType<typeof deliveries> extends Generator<infer T> ? T : never;
+
+/** A bridge has only the size in force, and neither starts a run nor answers a tap. */
+function fits({ content, inForce, before, switched }: Delivery) {
+  if (!inForce) return false;
+  const { focus, size } = content.layout;
+  const top = inForce.size % AUTOMATIC;
+  const sized = inForce.size < AUTOMATIC ? size === top : size <= top && size >> 2 === top >> 2;
+  return sized && (isBridge(content) ? !!before && !switched : focus === inForce.focus);
+}
 
 /** The check that each chosen segment follows the one before, in the layout in force. */
 export const continuity = (chosen: (delivery: Delivery) => boolean): Check => ({
@@ -55,7 +69,7 @@ export const continuity = (chosen: (delivery: Delivery) => boolean): Check => ({
       const follows =
         !before ||
         (cut.index === before.cut.index + 1 && cut.phase >= before.cut.phase && !(before.cut.flags & Flag.last));
-      expect(follows && same(layout, inForce), entry.at, { ...entry, layout, inForce, cut, before: before?.cut });
+      expect(follows && fits(delivery), entry.at, { ...entry, layout, inForce, cut, before: before?.cut });
     }
   },
 });
@@ -64,17 +78,46 @@ export const continuity = (chosen: (delivery: Delivery) => boolean): Check => ({
 function expectNobodyKept(history: History, expect: Expect, { node, at }: Entry<"fault">) {
   const healedAt = history.all("healed").find((healed) => healed.node === node && healed.at > at)?.at ?? Infinity;
   for (const { link, edge, client, at: from } of history.all("connected")) {
-    if (edge !== node || from > at || client === "backend") continue;
+    if (edge !== node || from > at || client === "backend" || client === "probe") continue;
     const leftAt = history.links.get(link)?.find(({ kind }) => kind === "lost")?.at ?? Infinity;
     if (leftAt < at) continue;
-    const keptMs = history.elapsedMs(at, Math.min(leftAt, healedAt));
-    expect(keptMs <= ISOLATED_MS, at, { client, edge, keptMs });
+    const keptUntil = Math.min(leftAt, healedAt);
+    expect(history.within(at, keptUntil, ISOLATED_MS), at, { client, edge, keptMs: keptUntil - at });
   }
 }
 
 export const runChecks: Record<string, Check> = {
   gapless: continuity(() => true),
-  resume: continuity(({ resumed }) => resumed),
+  resume: { ...continuity(({ resumed }) => resumed), exercised: playsSeasons },
+
+  auto_size: {
+    run(history, expect) {
+      const lowSince = new Map<number, number>();
+      for (const { entry, content, inForce, before } of deliveries(history)) {
+        if (!inForce || inForce.size < AUTOMATIC) continue;
+        const [{ link, client, at }, { size }] = [entry, content.layout];
+        if (!before) expect(size % 4 === 0, at, { client, firstSize: size });
+        if (!before || size === inForce.size - AUTOMATIC || !lowSince.has(link)) lowSince.set(link, at);
+        const from = lowSince.get(link) ?? at;
+        if (!history.harmed("", from, at) && !history.ownTrouble(client, from, at))
+          expect(history.within(from, at, STEP_UP_MS), at, { client, size, lowForMs: at - from });
+      }
+    },
+  },
+
+  terms: {
+    run(history, expect) {
+      for (const entries of history.links.values()) {
+        const start = entries.find(
+          (entry) => entry.kind === "feedStarted" || (entry.kind === "joinAnswer" && entry.code === "ok"),
+        );
+        const terms = entries.filter((entry) => entry.kind === "terms");
+        if (start) expect(terms.length > 0 && terms[0].at <= start.at, start.at, { start, terms });
+        for (const each of terms) expect(each.silenceMs <= LONGEST_SILENCE_MS, each.at, each);
+      }
+      for (const goodbye of history.all("goodbye")) expect(goodbye.unknown.length === 0, goodbye.at, goodbye);
+    },
+  },
 
   join: {
     run(history, expect) {
@@ -86,8 +129,11 @@ export const runChecks: Record<string, Check> = {
           );
           const answer = entries[answerAt];
           if (!answer) continue;
-          const inTime = history.elapsedMs(join.at, answer.at) <= JOIN_MS || history.harmed(link, join.at, answer.at);
-          expect(inTime && (answer.kind !== "joinAnswer" || answer.request === join.request), answer.at, {
+          const inTime =
+            history.within(join.at, answer.at, JOIN_MS) ||
+            history.edgeFailed(link, join.at, answer.at) ||
+            history.ownTrouble(join.client, join.at, answer.at);
+          expect((answer.kind !== "joinAnswer" || answer.request === join.request) && inTime, answer.at, {
             join,
             answer,
           });
@@ -126,15 +172,17 @@ export const runChecks: Record<string, Check> = {
     run(history, expect) {
       for (const fault of history.all("fault"))
         if (fault.action === "isolate") expectNobodyKept(history, expect, fault);
-      // Clients drop a connection after the documented silence, so each such drop needs a harmed edge.
-      for (const { link, at, cause, client, heardAt } of history.all("lost")) {
+      // Clients drop a connection after the silence that they were told to bear, so each such drop needs a cause.
+      for (const { link, at, cause, client, heardAt, limitMs } of history.all("lost")) {
         if (client === "probe" || client === "backend") continue;
-        const entries = history.links.get(link) ?? [];
-        const isOpen = entries.some(({ kind }) => kind === "join" || kind === "chunk");
-        const broken =
-          (cause === "silent" && isOpen && history.elapsedMs(heardAt, at) > history.plan.segmentMs + 290) ||
-          cause === "malformed";
-        expect(!broken || history.harmed(link, heardAt, at), at, {
+        const isOpen = history.links.get(link)?.some(({ kind }) => kind === "join" || kind === "chunk");
+        const heard =
+          cause !== "silent" ||
+          !isOpen ||
+          history.edgeFailed(link, heardAt, at) ||
+          history.ownTrouble(client, heardAt, at) ||
+          history.within(heardAt, at, limitMs - READ_MS);
+        expect(cause !== "malformed" && heard, at, {
           client,
           link,
           cause,

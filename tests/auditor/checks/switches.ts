@@ -1,9 +1,11 @@
-import { type Check, type History, same } from "../history.ts";
+import type { Check, Excuse, History } from "../history.ts";
 import type { Entry } from "../record.ts";
+import { isBridge } from "../wire.ts";
 import { continuity } from "./runs.ts";
 
 const SWITCH_MS = 2000;
-/** An edge refuses 1.6 s after the tap, and a client gives up at 1.8 s. */
+/** An edge refuses this long after the tap, and needs the second to answer a Switch that comes later. */
+const REFUSAL_MS = 1600;
 const ANSWER_MS = 190;
 
 /** What settled a tap for its viewer, and the last Switch that was sent for it. */
@@ -16,14 +18,30 @@ function outcome(history: History, tap: Entry<"tap">, later: Entry[]) {
     if (entry.kind === "lost") taken = false;
     const settles =
       entry.kind === "segment"
-        ? taken && same(history.content(entry.hash).layout, tap.layout)
+        ? taken && !isBridge(history.content(entry.hash))
         : entry.kind === "switched"
           ? entry.tap === tap.tap && !taken
-          : ["tap", "gaveUp", "runEnded"].includes(entry.kind);
-    if (settles || (entry.kind === "joinAnswer" && ["ended", "taken_down"].includes(entry.code)))
-      return { end: entry, sent };
+          : entry.kind === "joinAnswer"
+            ? entry.code !== "ok"
+            : ["tap", "gaveUp", "runEnded"].includes(entry.kind);
+    if (settles) return { end: entry, sent };
   }
   return { sent };
+}
+
+/** A viewer may refuse its own tap only if its edge or link failed, and no healthy edge had the time to answer. */
+function mayGiveUp(history: History, tap: Entry<"tap">, at: number, sent?: Entry<"switch">): false | Excuse {
+  const own = history.ownTrouble(tap.client, tap.at, at);
+  if (own) return own;
+  const askedAt = Math.max(sent?.at ?? Infinity, tap.at + REFUSAL_MS);
+  const stayed = sent && history.links.get(sent.link)?.some((entry) => entry.kind === "lost" && entry.at >= at);
+  const hadTime = stayed && !history.edgeFailed(sent.link, sent.at, at) && at - askedAt > ANSWER_MS;
+  if (hadTime) return history.elapsedMs(askedAt, at) <= ANSWER_MS && "the auditor's own stall";
+  const links = history.linksOf(tap.client, tap.at, at);
+  const failed = links.some(({ link, from, to }) =>
+    history.edgeFailed(link, Math.max(from, tap.at - SWITCH_MS), Math.min(to, at)),
+  );
+  return failed && "its edge failed";
 }
 
 export const switchChecks: Record<string, Check> = {
@@ -33,15 +51,13 @@ export const switchChecks: Record<string, Check> = {
         for (const [place, tap] of entries.entries()) {
           if (tap.kind !== "tap") continue;
           const { end, sent } = outcome(history, tap, entries.slice(place + 1));
-          const inTime = !!end && history.elapsedMs(tap.at, end.at) <= SWITCH_MS;
-          // A viewer's own refusal is an answer only if no healthy edge had the time to give one.
-          const ignored =
-            end?.kind === "gaveUp" &&
-            !!sent &&
-            history.links.get(sent.link)?.some((entry) => entry.kind === "lost" && entry.at >= end.at) &&
-            history.elapsedMs(Math.max(sent.at, tap.at + 1600), end.at) > ANSWER_MS &&
-            !history.harmed(sent.link, sent.at, end.at);
-          expect(inTime && !ignored, tap.at, { tap, sent, end });
+          const inTime =
+            !!end && (history.within(tap.at, end.at, SWITCH_MS) || history.ownTrouble(tap.client, tap.at, end.at));
+          expect(inTime && end?.kind === "gaveUp" ? mayGiveUp(history, tap, end.at, sent) : inTime, tap.at, {
+            tap,
+            sent,
+            end,
+          });
         }
       }
     },
@@ -58,9 +74,12 @@ export const switchChecks: Record<string, Check> = {
         for (const answer of answers) if (!sent.some(({ tap }) => tap === answer.tap)) expect(false, answer.at, answer);
         for (const request of sent) {
           const own = answers.filter(({ tap }) => tap === request.tap);
-          const cutShort = history.elapsedMs(request.at, endAt) < SWITCH_MS || history.harmed(link, request.at, endAt);
+          const cutShort =
+            history.within(request.at, endAt, SWITCH_MS) ||
+            history.edgeFailed(link, request.at, request.at + SWITCH_MS) ||
+            history.ownTrouble(request.client, request.at, endAt);
           const overtaken = own[0]?.code !== "superseded" || sent.some(({ at }) => at > request.at && at < own[0].at);
-          expect((own.length === 1 || (own.length === 0 && cutShort)) && overtaken, request.at, { request, own });
+          expect(overtaken && (own.length === 1 || (own.length === 0 && cutShort)), request.at, { request, own });
         }
       }
     },

@@ -1,7 +1,7 @@
 // H.264 segments, as ffmpeg decodes them. The geometry and colours are those of docs/media.md.
 import { spawnSync } from "node:child_process";
 import { type Check, type Content, groupBy, type History } from "../history.ts";
-import { layoutName } from "../wire.ts";
+import { isBridge, layoutName } from "../wire.ts";
 import { frameCount } from "./pictures.ts";
 
 const SEAT_COLOURS = [
@@ -32,6 +32,20 @@ function decode(history: History, contents: Content[]) {
   return { pixels: [...(stdout ?? [])], complaint: `${error ?? ""}${stderr ?? ""}` };
 }
 
+/** The sum of the durations in a fragment's track run. */
+function duration(fragment: Buffer) {
+  const [header, run] = [fragment.indexOf("tfhd") + 4, fragment.indexOf("trun") + 4];
+  if (header < 4 || run < 4) return undefined;
+  const sizeOf = (flags: number, ...fields: number[]) => 4 * fields.filter((field) => flags & field).length;
+  const [headerFlags, flags, samples] = [header, run, run + 4].map((at) => fragment.readUInt32BE(at));
+  if (!(flags & 0x100))
+    return headerFlags & 8 ? samples * fragment.readUInt32BE(header + 8 + sizeOf(headerFlags, 1, 1, 2)) : undefined;
+  const [first, step] = [run + 8 + sizeOf(flags, 1, 4), sizeOf(flags, 0x100, 0x200, 0x400, 0x800)];
+  return Array.from({ length: samples }, (_, n) => fragment.readUInt32BE(first + n * step)).reduce((a, b) => a + b, 0);
+}
+
+const sampleCount = (fragment: Buffer) => fragment.readUInt32BE(fragment.indexOf("trun") + 8);
+
 function decodeTime(fragment: Buffer) {
   const box = fragment.indexOf("tfdt");
   if (box < 0) return undefined;
@@ -53,13 +67,15 @@ export const videoChecks: Record<string, Check> = {
         );
         for (const content of contents) {
           const { battle, layout, cut, fragment, at } = content;
-          const length = 3 * frameCount(history, content);
+          const bytes = Buffer.from(fragment, "base64");
+          const length = 3 * (isBridge(content) ? sampleCount(bytes) : frameCount(history, content));
           const colours = pixels.splice(0, length);
-          const rightSeat = colours.every(
-            (value, place) => Math.abs(value - SEAT_COLOURS[layout.focus - 1][place % 3]) < 40,
-          );
-          const time = decodeTime(Buffer.from(fragment, "base64"));
-          const onTime = time === cut.index * history.media(battle).segment_ms * 90;
+          const rightSeat =
+            isBridge(content) ||
+            colours.every((value, place) => Math.abs(value - SEAT_COLOURS[layout.focus - 1][place % 3]) < 40);
+          const ticks = history.media(battle).segment_ms * 90;
+          const time = [decodeTime(bytes), duration(bytes)];
+          const onTime = time[0] === cut.index * ticks && time[1] === ticks;
           expect(!complaint && colours.length === length && rightSeat && onTime, at, {
             key,
             index: cut.index,

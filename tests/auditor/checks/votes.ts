@@ -6,20 +6,22 @@ export type Attempt = Entry<"vote"> & { answer?: Entry<"verdict"> };
 
 export const isSaved = (attempt: Attempt) => ["counted", "already_counted"].includes(attempt.answer?.verdict ?? "");
 export const worth = (attempt: Attempt) => attempt.gift || 1;
+const KEEP_IDS_MS = 120_000;
 
-/** For each vote ID: every attempt, and the first answer that says it is saved. */
+/** For each vote ID: every attempt, the first answer that says it is saved, and the attempt which that answer describes. */
 export function votesOf(history: History) {
   const answers = new Map(history.all("verdict").map((verdict) => [verdict.ballot, verdict]));
   const all = history.all("vote").map((vote): Attempt => ({ ...vote, answer: answers.get(vote.ballot) }));
-  return [...groupBy(all, ({ battle, id }) => battle + id).values()].map((attempts) => ({
-    first: attempts[0],
-    attempts,
-    saved: attempts
+  return [...groupBy(all, ({ battle, id }) => battle + id).values()].map((attempts) => {
+    const saved = attempts
       .filter(isSaved)
       .flatMap(({ answer }) => answer ?? [])
       .sort((a, b) => a.at - b.at)
-      .at(0),
-  }));
+      .at(0);
+    // A viewer's answer has no points, and its ID is used once.
+    const counted = attempts.find((each) => each.host === saved?.host && worth(each) === (saved.points ?? 1));
+    return { first: attempts[0], attempts, saved, counted };
+  });
 }
 
 export const tallyOf = (battle: Battle) =>
@@ -32,11 +34,11 @@ export const voteChecks: Record<string, Check> = {
       for (const { battle, at } of history.battles.values()) {
         const final = history.finals.get(battle);
         const due = final?.hosts.map(() => [0, 0, 0]) ?? [];
-        for (const { first, saved } of votes.get(battle) ?? []) {
-          const sums = saved && due[saved.host];
+        for (const { counted } of votes.get(battle) ?? []) {
+          const sums = counted && due[counted.host];
           if (!sums) continue;
-          sums[0] += worth(first);
-          sums[first.gift ? 2 : 1] += worth(first);
+          sums[0] += worth(counted);
+          sums[counted.gift ? 2 : 1] += worth(counted);
         }
         expect(!!final && same(tallyOf(final), due), at, { battle, final: final && tallyOf(final), due });
       }
@@ -45,21 +47,15 @@ export const voteChecks: Record<string, Check> = {
 
   verdicts: {
     run(history, expect) {
-      const leaves = history.all("answer").filter(({ call }) => call === "leave");
       for (const { attempts, saved } of votesOf(history)) {
         for (const attempt of attempts) {
           const { answer, battle } = attempt;
           const lateMs = (answer?.at ?? 0) - history.closeOf(battle);
-          const hasLeft = leaves.some(
-            (leave) =>
-              leave.battle === battle && leave.host === `host${attempt.host}` && leave.sentAt < (answer?.at ?? 0),
-          );
           const allowed: Record<string, boolean> = {
             counted: true,
             already_counted: true,
             closed: lateMs >= 0 && !saved,
-            expired: lateMs >= 120_000,
-            unknown_host: hasLeft,
+            expired: lateMs >= KEEP_IDS_MS && attempt.at > history.closeOf(battle),
           };
           expect(allowed[answer?.verdict ?? "none"] ?? false, answer?.at ?? attempt.at, { attempt, saved });
         }
@@ -80,6 +76,24 @@ export const voteChecks: Record<string, Check> = {
               (answer.verdict === "already_counted" || (host === saved.host && at < saved.at)),
           );
         expect(wasChosen && agree, saved.at, attempts);
+      }
+    },
+  },
+
+  gift_points: {
+    run(history, expect) {
+      for (const { attempts, saved, counted } of votesOf(history)) {
+        if (!saved || attempts[0].via.startsWith("viewer")) continue;
+        const agree = attempts
+          .filter(isSaved)
+          .every(
+            (each) =>
+              each.answer?.points === saved.points &&
+              (each.answer?.verdict === "already_counted" || worth(each) === saved.points),
+          );
+        // Agreement counts only where an ID was sent with different points.
+        const right = !!counted && counted.at < saved.at && agree;
+        if (!right || new Set(attempts.map(worth)).size > 1) expect(right, saved.at, attempts);
       }
     },
   },

@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Ballot } from "../record.ts";
 import { message, mustRetry, NOBODY, type Reader, Type } from "../wire.ts";
 import { Link } from "./link.ts";
-import { PATIENCE_MS, type Session } from "./session.ts";
+import type { Session } from "./session.ts";
 
 type Choice = Omit<Ballot, "ballot">;
 
@@ -22,14 +22,16 @@ export async function postVote(session: Session, choice: Choice) {
     ballot,
     verdict: answer.verdict ?? answer.error,
     host: answer.host ? Number(answer.host.slice("host".length)) : NOBODY,
+    // An answer that leaves them out is wrong whatever was counted.
+    points: answer.points ?? -1,
   });
 }
 
 /** Sends one batch over a connection of its own, and repeats what is left of it on the next edges. */
-export async function sendBulk(session: Session, choices: Choice[]) {
+export async function sendBulk(session: Session, choices: Choice[], first = session.nextEdge()) {
   let open = choices.map((choice) => session.cast(choice, "bulk"));
-  const deadline = Date.now() + PATIENCE_MS;
-  for (let edge = session.nextEdge(); Date.now() < deadline; edge = session.edgeAfter(edge)) {
+  const deadline = Date.now() + session.patienceMs;
+  for (let edge = first; Date.now() < deadline; edge = session.edgeAfter(edge)) {
     await new Promise((lost) => {
       const link: Link = new Link(session, "backend", edge, "votes", session.platformKey, {
         open: () => {
@@ -60,15 +62,16 @@ function writeBatch(ballots: Ballot[]) {
 function recordAnswers(session: Session, ballots: Ballot[], reader: Reader) {
   const batch = reader.u32();
   const answers = reader.list(() => ({ verdict: reader.verdict(), host: reader.u8() }));
+  const otherPoints = new Map(reader.trailing(() => [reader.varint(), reader.u32() || 1]));
   if (batch !== ballots[0].ballot || answers.length !== ballots.length) {
     session.record.add("failure", {
       what: `batch ${ballots[0].ballot} got ${answers.length} answers for batch ${batch}`,
     });
     return ballots;
   }
-  return ballots.filter(({ ballot }, place) => {
+  return ballots.filter(({ ballot, gift }, place) => {
     if (mustRetry(answers[place].verdict)) return true;
-    session.record.add("verdict", { ballot, ...answers[place] });
+    session.record.add("verdict", { ballot, ...answers[place], points: otherPoints.get(place) ?? (gift || 1) });
     return false;
   });
 }

@@ -2,11 +2,11 @@ import { spawn } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { binary } from "../binary.ts";
 import { type Ballot, now, type Spec } from "../record.ts";
-import { bigSeats, Focus, type Layout, layoutName, message, sizeName, Type } from "../wire.ts";
+import { bigSeats, Focus, isBridge, type Layout, layoutName, message, sizeName, Type } from "../wire.ts";
 import { hostId, postVote, sendBulk } from "./backend.ts";
 import { Host } from "./host.ts";
 import { probeDirectory, probeHls, probeRefusals, probeSocket } from "./probes.ts";
-import { freshId, type Session, until } from "./session.ts";
+import { type Edge, freshId, type Session, until } from "./session.ts";
 
 export type Ending = "end" | "timer" | "close" | "take-down";
 
@@ -18,6 +18,12 @@ export class Contest {
   battle = "";
   hosts;
   layouts: Layout[];
+  topSize;
+  /** When its countdown reaches zero, if nothing stops it. */
+  zeroAt = 0;
+  /** Hosts who have been seated, and so can be voted for. */
+  #seated;
+  #finished?: Promise<void>;
   #spec: Spec;
   #random;
   #final = false;
@@ -31,16 +37,20 @@ export class Contest {
     room: string,
     readonly seconds: number,
     readonly ending: Ending,
+    /** Whether it is also probed and moderated. */
+    readonly eventful = true,
   ) {
     const real = session.plan.codec === "h264";
     this.#random = session.random(name);
     // Seat 5 stays unused, for the probes, and the guest takes another.
     this.hosts = real ? 2 : 2 + this.#random.below(3);
+    this.#seated = this.hosts;
     const focuses = Array.from({ length: Focus.leader + 1 }, (_, focus) => focus).filter(
       (focus) => focus === Focus.leader || bigSeats(focus).every((seat) => seat < this.hosts),
     );
     // Size 7 is not allowed, also for the probes.
     const sizes = real ? [0, 1] : [0, 1, 2, 3, 4, 5, 6];
+    this.topSize = real ? 1 : 3;
     this.layouts = (real ? [1, 2] : focuses).flatMap((focus) => sizes.map((size) => ({ focus, size })));
     this.#spec = {
       hosts: Array.from({ length: this.hosts }, (_, number) => ({
@@ -48,7 +58,7 @@ export class Contest {
         name: `Host ${number}`,
         room: `${room}-${number}`,
       })),
-      voting_s: ending === "timer" ? seconds : 3600,
+      voting_s: ending === "timer" ? Math.round(seconds) : 3600,
       result_s: 2,
       reference: name,
       media: { ...(real ? H264 : THIN), segment_ms: session.plan.segmentMs },
@@ -56,19 +66,38 @@ export class Contest {
     };
   }
 
-  async create() {
+  /** Its ID comes from `edge`, or from any. */
+  async create(edge?: Edge) {
     const { session } = this;
-    this.battle = (await session.demand("POST", "battle-ids"))?.id;
+    const minted = edge && JSON.parse((await session.requestAt(edge, "POST", "battle-ids")).data.toString());
+    this.battle = (minted?.id ? minted : await session.demand("POST", "battle-ids"))?.id;
+    this.zeroAt = now() + this.#spec.voting_s * 1000;
     session.record.add("creating", { battle: this.battle, spec: this.#spec });
     const [created] = await Promise.all([this.#put(), this.#put()]);
     if (!created) throw new Error(`could not create ${this.name}`);
     for (let number = 0; number < this.hosts; number++) this.#feed(number);
-    this.#tasks.push(this.#vote(), this.#sample(), probeRefusals(session, this.battle, this.#spec));
-    this.#tasks.push(probeDirectory(session, this.battle), this.#readWithToken());
-    this.#tasks.push(session.plan.codec === "h264" ? this.#fetchInits() : this.#moderate());
+    this.#tasks.push(this.#vote(), this.#sample(), this.#readWithToken());
+    if (session.plan.codec === "h264") this.#tasks.push(this.#fetchInits());
+    if (!this.eventful) return;
+    this.#tasks.push(probeRefusals(session, this.battle, this.#spec), probeDirectory(session, this.battle));
+    if (session.plan.codec === "synthetic") this.#tasks.push(this.#moderate());
   }
 
-  async finish(next: string | null) {
+  /** Seats one more host, who gets votes from then on. It gives the host's number, which is also its seat. */
+  async seatGuest(room: string) {
+    const host = hostId(this.hosts);
+    const seat = { path: `/hosts/${host}`, host, body: { name: "Guest", room } };
+    if (await this.session.call("seat", "PUT", this.battle, seat)) this.#seated++;
+    return this.hosts;
+  }
+
+  /** Ends it in its own way, once, and waits for its end. */
+  finish(next: string | null = null) {
+    this.#finished ??= this.#finish(next);
+    return this.#finished;
+  }
+
+  async #finish(next: string | null) {
     const { session, battle, ending } = this;
     const named = ending === "end" ? next : null;
     if (ending !== "timer") {
@@ -76,7 +105,7 @@ export class Contest {
       await session.call(ending, "POST", battle, { path: `/${ending}`, body: named ? { next } : undefined });
     }
     const read = () => session.call("read", "GET", battle);
-    await until(async () => (await read())?.outcome !== "pending", undefined, 200);
+    await until(async () => (await read())?.outcome !== "pending", session.patienceMs + this.seconds * 1000, 200);
     await this.revisit();
     this.#final = true;
     await until(async () => (await read())?.phase === "ended", undefined, 300);
@@ -122,14 +151,16 @@ export class Contest {
         ? 2 ** 32 - 1
         : this.#random.pick([1, 7, 1000])
       : 0;
-    const host = this.#random.below(this.hosts);
+    const host = this.#random.below(this.#seated);
     const choice = { battle: this.battle, id: freshId(), host, gift };
     this.#choices.push(choice);
     return choice;
   }
 
+  /** For any host, and often with other points. A gift of 1 keeps its own, as no answer tells it from a free vote. */
   #duplicate(of = this.#random.pick(this.#choices)) {
-    return { ...of, host: this.#random.below(this.hosts) };
+    const gift = of.gift !== 1 && this.#random.chance(0.3) ? this.#random.pick([0, 5, 500]) : of.gift;
+    return { ...of, host: this.#random.below(this.#seated), gift };
   }
 
   /** New votes and old ones, and pairs that race through two edges for different hosts. */
@@ -142,13 +173,14 @@ export class Contest {
       sent.push(
         sendBulk(session, [...fresh, this.#duplicate(fresh[0]), this.#duplicate(), this.#duplicate(single)]),
         postVote(session, single),
+        postVote(session, this.#duplicate()),
       );
       await sleep(this.#random.between(200, 500));
     }
     await Promise.all(sent);
   }
 
-  /** Has two mixers make a segment again that a viewer got, at once or many seconds later. */
+  /** Has two mixers make a segment again that a viewer got, and its bridge, at once or many seconds later. */
   async #sample() {
     const { session, battle } = this;
     while (!this.#final) {
@@ -156,19 +188,19 @@ export class Contest {
       const seen = this.#random.pick(session.recent.filter((item) => item.battle === battle));
       if (!seen) continue;
       const { layout, cut } = seen.segment;
-      if (session.plan.codec === "h264") await probeHls(session, battle, seen.segment);
-      for (const rank of [0, 1]) {
-        const path = `battles/${battle}/segments/${layoutName(layout)}/${cut.index}?mixer=${rank}`;
-        const { status, headers, data } = await session.request("GET", path, undefined, undefined, 100);
-        if (status !== 200) continue;
-        session.record.add("copy", {
-          battle,
-          layout,
-          index: cut.index,
-          hash: session.keep(battle, data),
-          mixer: headers.get("Duelcast-Mixer") ?? "",
-        });
-      }
+      if (session.plan.codec === "h264" && !isBridge(seen.segment)) await probeHls(session, battle, seen.segment);
+      await Promise.all([layout, { ...layout, focus: Focus.bridge }].map((each) => this.#remake(each, cut.index)));
+    }
+  }
+
+  async #remake(layout: Layout, index: number) {
+    const { session, battle } = this;
+    for (const rank of [0, 1]) {
+      const path = `battles/${battle}/segments/${layoutName(layout)}/${index}?mixer=${rank}`;
+      const { status, headers, data } = await session.request("GET", path, undefined, undefined, 100);
+      if (status !== 200) continue;
+      const mixer = headers.get("Duelcast-Mixer") ?? "";
+      session.record.add("copy", { battle, layout, index, hash: session.keep(battle, data), mixer });
     }
   }
 
@@ -182,11 +214,11 @@ export class Contest {
   async #moderate() {
     const { session, battle } = this;
     const guest = hostId(this.hosts);
-    const change = (call: string, method: string, host: string, suffix = "", body?: object) =>
-      session.call(call, method, battle, { path: `/hosts/${host}${suffix}`, host, body });
+    const change = (call: string, method: string, host: string, suffix = "") =>
+      session.call(call, method, battle, { path: `/hosts/${host}${suffix}`, host });
     const guestToken = session.token({ role: "host", battle, sub: guest });
     const steps = [
-      () => change("seat", "PUT", guest, "", { name: "Guest", room: "guest" }).then(() => this.#feed(this.hosts)),
+      () => this.seatGuest("guest").then((number) => this.#feed(number)),
       () => change("blank", "POST", hostId(1), "/blank"),
       // Viewers are of the first two hosts' rooms, so those keep their seats.
       () => change("leave", "DELETE", this.hosts > 2 ? hostId(2) : guest),

@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 import type { Entry } from "../record.ts";
 import { message, Type, writeChunk } from "../wire.ts";
 import { Link } from "./link.ts";
+import { Route } from "./route.ts";
 import type { Session } from "./session.ts";
 
 type Feed = { link: Link; tile?: number; chunks: number; frames: number; displaced: boolean };
@@ -9,7 +10,7 @@ type Feed = { link: Link; tile?: number; chunks: number; frames: number; displac
 /** A synthetic camera. It drops out, restarts its frame numbers, changes network and now and then sends a bad chunk. */
 export class Host {
   #random;
-  #edge;
+  #route;
   #feed!: Feed;
   #pulse;
   #stopped = false;
@@ -22,7 +23,7 @@ export class Host {
     readonly id: string,
   ) {
     this.#random = session.random(client);
-    this.#edge = session.nextEdge();
+    this.#route = new Route(session, client);
     this.#connect();
     this.#pulse = setInterval(() => this.#tick(), this.session.plan.segmentMs);
   }
@@ -62,23 +63,25 @@ export class Host {
   #connect(old?: Feed) {
     if (this.#stopped) return;
     const { session } = this;
-    this.#edge = session.edgeAfter(this.#edge);
+    if (old) this.#route.leave([]);
     const token = session.token({ role: "host", battle: this.battle, sub: this.id });
-    const link: Link = new Link(session, this.client, this.#edge, "feed", token, {
+    const link: Link = new Link(session, this.client, this.#route.edge, "feed", token, {
       open: () => link.send(message(Type.startFeed).id(this.battle)),
       message: (type, reader) => {
         if (type === Type.chunkAnswer)
           session.record.add("chunkAnswer", { ...link.names, number: reader.u32(), code: reader.code() });
         if (type !== Type.feedStarted) return;
+        session.record.add("feedStarted", link.names);
+        this.#route.works();
         feed.tile = reader.u8();
         if (old?.link.open) this.#haunt(old);
       },
-      lost: (cause) => {
+      lost: (cause, edges) => {
         if (feed.tile === undefined) old?.link.drop("left");
         if (feed.displaced || (feed !== this.#feed && cause === "displaced"))
           session.record.add("displaced", { ...link.names, goodbye: cause });
         const over = ["ended", "forbidden", "taken_down"].includes(cause);
-        if (feed === this.#feed && !over) setTimeout(() => this.#connect(), 50);
+        if (feed === this.#feed && !over) setTimeout(() => this.#connect(), this.#route.leave(edges));
       },
     });
     const feed: Feed = { link, chunks: 0, frames: 0, displaced: false };

@@ -1,47 +1,65 @@
 // Bad input, sent beside the load. Each has a documented refusal. Also the calls that only list things.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Battle, now, type Spec } from "../record.ts";
-import { isTransient, layoutName, message, type Reader, type Segment, Type, type Writer } from "../wire.ts";
+import { Focus, isTransient, layoutName, message, type Reader, type Segment, Type, type Writer } from "../wire.ts";
 import { hostId } from "./backend.ts";
 import { Link } from "./link.ts";
-import { freshId, PATIENCE_MS, type Reply, type Session } from "./session.ts";
+import { type Edge, freshId, type Reply, type Session } from "./session.ts";
 
 function describe(type: number, reader: Reader) {
   if (type === Type.joinRefused || type === Type.switched) {
     reader.u16();
     return reader.code();
   }
+  if (type === Type.joined || type === Type.feedStarted) return "ok";
   if (type !== Type.voteAnswers) return `message ${type}`;
   reader.varint();
   reader.u16();
   return reader.verdict();
 }
 
-/** Records the first lasting answer to one message on a new connection. */
+/** Whether an answer, or the lack of one, tells the client to try again. */
+export const isPassing = (got: string) =>
+  isTransient(got) || ["closed connection", "silent", "idle", "retry", "no answer", "HTTP 503"].includes(got);
+
+/** Sends messages on a new connection, and gives the answer to the last. */
+export function askSocket(session: Session, edge: Edge, path: string, token: string, sent: Writer[]) {
+  return new Promise<string>((lost) => {
+    let left = sent.length;
+    const link: Link = new Link(session, "probe", edge, path, token, {
+      open: () => {
+        link.allowSilence(2500);
+        for (const each of sent) link.send(each);
+      },
+      message: (type, reader) => {
+        if (type === Type.hold || type === Type.segment) return;
+        const got = describe(type, reader);
+        if (--left === 0 || got !== "ok") link.drop(got);
+      },
+      lost,
+    });
+  });
+}
+
+/** Records the first lasting answer. */
 export async function probeSocket(
   session: Session,
   what: string,
   expected: string,
   path: string,
   token: string,
-  sent: Writer,
+  ...sent: Writer[]
 ) {
   let got = "no answer";
-  for (const deadline = now() + PATIENCE_MS; now() < deadline; await sleep(200)) {
-    got = await new Promise((lost) => {
-      const link: Link = new Link(session, "probe", session.nextEdge(), path, token, {
-        open: () => {
-          link.allowSilence(2500);
-          link.send(sent);
-        },
-        message: (type, reader) => type === Type.hold || link.drop(describe(type, reader)),
-        lost,
-      });
-    });
-    if (!isTransient(got) && !["closed", "silent", "idle", "retry", "HTTP 503"].includes(got)) break;
+  for (const deadline = now() + session.patienceMs; now() < deadline; await sleep(200)) {
+    got = await askSocket(session, session.nextEdge(), path, token, sent);
+    if (!isPassing(got)) break;
   }
   session.record.add("probe", { what, expected, got });
 }
+
+export const join = (battle: string, focus: number, size = 0) =>
+  message(Type.join).u16(1).id(battle).layout({ focus, size }).u8(0).u16(65535);
 
 /** A running battle is listed once, across pages, and its edges are the fleet's. */
 export async function probeDirectory(session: Session, battle: string) {
@@ -99,8 +117,7 @@ export async function probeRefusals(session: Session, battle: string, spec: Spec
   const path = `battles/${battle}`;
   const vote = { id: freshId(), host: hostId(0) };
   const seven = Array.from({ length: 7 }, (_, number) => ({ id: hostId(number) }));
-  const join = (id: string, focus: number, size = 0) =>
-    message(Type.join).u16(1).id(id).layout({ focus, size }).u8(0).u16(65535);
+  const switchTo = (focus: number) => message(Type.switch).u16(1).layout({ focus, size: 0 }).u16(0);
 
   const http = async (what: string, expected: string, ...request: Parameters<Session["request"]>) => {
     const { status, data } = await session.request(...request);
@@ -170,7 +187,17 @@ export async function probeRefusals(session: Session, battle: string, spec: Spec
       join(unused, 0),
       session.token({ role: "viewer", battle: unused }),
     ),
-    watch("a Switch with no run", "not_watching", message(Type.switch).u16(1).layout({ focus: 0, size: 0 }).u16(0)),
+    watch("a Switch with no run", "not_watching", switchTo(0)),
+    watch("a Join that names the bridge", "ok", join(battle, Focus.bridge)),
+    probeSocket(
+      session,
+      "a Switch to the bridge",
+      "unknown_layout",
+      "watch",
+      viewer,
+      join(battle, 0),
+      switchTo(Focus.bridge),
+    ),
     watch("a Vote for nobody", "unknown_host", message(Type.vote).u16(1).id(battle).id(vote.id).u8(31)),
     watch("Votes with more than they hold", "malformed", message(Type.votes).varint(2 ** 40)),
     probeSocket(session, "a feed with a forged token", "HTTP 401", "feed", forged, message(Type.startFeed).id(battle)),

@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { phoneAddress } from "../cluster/network.ts";
 import { now } from "../record.ts";
 import { Contest, type Ending } from "./contest.ts";
 import { freshId, type Session, until } from "./session.ts";
@@ -9,15 +10,40 @@ const ROUND_S = 25;
 /** The last battles close at `closeAt`, unless `goesOn` then asks for another round. Each is added to `contests`. */
 export type Schedule = { closeAt: number; goesOn(): boolean; contests: Contest[] };
 
+/**
+ * The viewers of a room's first two hosts. Of each six, one is written for 0.1.0 and two take the automatic size.
+ * They take turns at `lagsMs`.
+ */
+export function gather(session: Session, name: string, room: string, count: number, lagsMs = [0]) {
+  return Array.from({ length: count }, (_, number) => {
+    const ownSeat = number % 2;
+    const token = session.token({ role: "viewer", room: `${room}-${ownSeat}` });
+    const old = number % 6 === 2;
+    return new Viewer(session, `viewer ${name}.${number}`, token, {
+      ownSeat,
+      old,
+      automatic: number % 3 === 1,
+      behindMs: lagsMs[Math.floor(number / 2) % lagsMs.length],
+      address: session.plan.fleet ? undefined : phoneAddress(session.nextNumber()),
+    });
+  });
+}
+
+export async function dismiss(session: Session, viewers: Viewer[]) {
+  await until(() => viewers.every((viewer) => viewer.done));
+  for (const viewer of viewers) {
+    if (!viewer.done)
+      session.record.add("failure", { what: `${viewer.client} still waits for a run's end or a verdict` });
+    viewer.stop();
+  }
+}
+
 /** One audience's battles, one after another. */
 export async function playSeason(session: Session, season: number, { closeAt, goesOn, contests }: Schedule) {
   const { plan } = session;
   const room = freshId();
   const random = session.random(`season${season}`);
-  const viewers = Array.from({ length: Math.ceil(plan.viewers / plan.battles) }, (_, number) => {
-    const token = session.token({ role: "viewer", room: `${room}-${number % 2}` });
-    return new Viewer(session, `viewer${season}.${number}`, token, number % 2, number % 3 > 0);
-  });
+  const viewers = gather(session, String(season), room, Math.ceil(plan.viewers / plan.battles));
   const rounds = plan.codec === "h264" ? 1 : Math.max(2, Math.round(plan.seconds / ROUND_S));
   const seconds = plan.seconds / rounds;
   const endings: Ending[] = ["end", "timer", "take-down", "close"];
@@ -41,11 +67,6 @@ export async function playSeason(session: Session, season: number, { closeAt, go
     await sleep(2000);
     last = contest;
   }
-  await Promise.all([...finishing, last?.finish(null)]);
-  await until(() => viewers.every((viewer) => viewer.done));
-  for (const viewer of viewers) {
-    if (!viewer.done)
-      session.record.add("failure", { what: `${viewer.client} still waits for a run's end or a verdict` });
-    viewer.stop();
-  }
+  await Promise.all([...finishing, last?.finish()]);
+  await dismiss(session, viewers);
 }

@@ -9,8 +9,9 @@ import { framed, readSegment, type Segment } from "../wire.ts";
 export type Edge = { name: string; url: string };
 export type Reply = { status: number; headers: Headers; data: Buffer };
 
-/** Longer than any outage that the auditor causes. */
+/** What the auditor waits for anything, beyond an outage that it causes. */
 export const PATIENCE_MS = 40_000;
+const NO_REPLY: Reply = { status: 0, headers: new Headers(), data: Buffer.from('{"error": "no answer"}') };
 export const freshId = () => randomBytes(16).toString("hex");
 
 export class Session {
@@ -46,9 +47,8 @@ export class Session {
     for (const { url } of this.edges) this.knownUrls.add(url);
   }
 
-  /** After this long with nothing from an edge, a client leaves it. */
-  get silenceMs() {
-    return this.plan.segmentMs + 300;
+  get patienceMs() {
+    return PATIENCE_MS + this.plan.outageSeconds * 1000;
   }
 
   random = (name: string) => new Random(this.plan.seed, name);
@@ -79,10 +79,22 @@ export class Session {
   }
 
   /** Records a choice that is about to be sent. It is then repeated until it has a verdict. */
-  cast(choice: Omit<Ballot, "ballot">, via: string): Ballot {
+  cast(choice: Omit<Ballot, "ballot">, via: string, countdownMs?: number): Ballot {
     const ballot = { ...choice, ballot: this.nextNumber() };
-    this.record.add("vote", { ...ballot, via });
+    this.record.add("vote", { ...ballot, via, countdownMs });
     return ballot;
+  }
+
+  /** One attempt. The status is 0 if the edge gave no answer. */
+  requestAt(edge: Edge, method: string, path: string, body?: object | string, credential = this.platformKey) {
+    return fetch(`${edge.url}/v1/${path}`, {
+      method,
+      headers: { Authorization: `Bearer ${credential}`, "Content-Type": "application/json" },
+      body: typeof body === "object" ? JSON.stringify(body) : body,
+      signal: AbortSignal.timeout(2000),
+    })
+      .then(async (got) => ({ status: got.status, headers: got.headers, data: Buffer.from(await got.arrayBuffer()) }))
+      .catch(() => NO_REPLY);
   }
 
   /** Goes round the edges until one gives a lasting answer. The status is 0 if none did. */
@@ -91,22 +103,15 @@ export class Session {
     path: string,
     body?: object | string,
     credential = this.platformKey,
-    patienceMs = PATIENCE_MS,
+    patienceMs = this.patienceMs,
   ): Promise<Reply> {
     const deadline = now() + patienceMs;
     for (let edge = this.nextEdge(); now() < deadline; edge = this.edgeAfter(edge)) {
-      const reply = await fetch(`${edge.url}/v1/${path}`, {
-        method,
-        headers: { Authorization: `Bearer ${credential}`, "Content-Type": "application/json" },
-        body: typeof body === "object" ? JSON.stringify(body) : body,
-        signal: AbortSignal.timeout(2000),
-      })
-        .then(async (got) => ({ status: got.status, headers: got.headers, data: Buffer.from(await got.arrayBuffer()) }))
-        .catch(() => undefined);
-      if (reply && ![429, 503, 504].includes(reply.status)) return reply;
+      const reply = await this.requestAt(edge, method, path, body, credential);
+      if (![0, 429, 503, 504].includes(reply.status)) return reply;
       await sleep(150);
     }
-    return { status: 0, headers: new Headers(), data: Buffer.from('{"error": "no answer"}') };
+    return NO_REPLY;
   }
 
   /** A request that must be answered 200. */

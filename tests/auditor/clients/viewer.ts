@@ -1,27 +1,34 @@
-import { jamsEdge } from "../history.ts";
+import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "../record.ts";
-import { Focus, isTransient, type Layout, message, type Reader, Type } from "../wire.ts";
-import { afterReading, Link } from "./link.ts";
+import { AUTOMATIC, Focus, isBridge, isTransient, type Layout, message, type Reader, readCut, Type } from "../wire.ts";
+import { Countdown } from "./countdown.ts";
+import { afterReading, Link, type Phone } from "./link.ts";
+import { Route } from "./route.ts";
 import { freshId, type Session } from "./session.ts";
 import { Voter } from "./voter.ts";
 
-export type Show = { battle: string; hosts: number; layouts: Layout[] };
+export type Show = { battle: string; hosts: number; layouts: Layout[]; topSize: number };
+/** `ownSeat` is the seat of its room's host. It shows each segment at least `behindMs` after its cut. */
+export type Habits = Phone & { ownSeat: number; automatic: boolean; behindMs: number };
 type Tap = { tap: number; layout: Layout; at: number; taken: boolean };
 
 const IDLE_MS = 3000;
-const GIVE_UP_MS = 1800;
-/** Votes at one time. The most need two Votes messages. */
-const FAST_VOTES = [0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 8];
+const GIVE_UP_MS = 1900;
+const OLD_GIVE_UP_MS = 1800;
+/** It votes as fast as it can for this long before its countdown shows zero. */
+const FINALE_MS = 1000;
 
-/** Follows a room from battle to battle. It switches, votes, and resumes on the next edge after any trouble. */
+/** Follows a room from battle to battle. It switches, votes, and resumes on another edge after any trouble. */
 export class Viewer {
   /** The battle that it watches, and those to come. */
   shows: Show[] = [];
   #random;
-  #edge;
+  #route;
+  #countdown;
   #link!: Link;
   #pulse;
   #stopped = false;
+  #stalled = false;
   #layout?: Layout;
   #nextIndex: number | null = null;
   #segmentAt = 0;
@@ -31,25 +38,37 @@ export class Viewer {
   #running?: string;
   #tap?: Tap;
   #voter;
-  /** A Busy has come since the last segment. */
-  #warned = false;
 
   constructor(
     readonly session: Session,
     readonly client: string,
     readonly token: string,
-    readonly ownSeat: number,
-    readonly heedsBusy: boolean,
+    readonly habits: Habits,
   ) {
     this.#random = session.random(client);
     this.#voter = new Voter(session, this.#random, () => this.#link);
-    this.#edge = session.nextEdge();
+    this.#route = new Route(session, client);
+    this.#countdown = new Countdown(session.plan.segmentMs, habits.behindMs);
     this.#connect();
     this.#pulse = setInterval(() => this.#act(), this.#random.between(150, 250));
   }
 
   get done() {
     return this.shows.length === 0 && this.#voter.done;
+  }
+
+  get watching() {
+    return this.#running !== undefined && this.#nextIndex !== null;
+  }
+
+  /** Does nothing for a while, and leaves its connection open. */
+  async stall(ms: number) {
+    const link = this.#link;
+    this.#stalled = true;
+    link.suspend();
+    await sleep(ms);
+    this.#stalled = false;
+    link.wake();
   }
 
   watch(show: Show) {
@@ -63,13 +82,14 @@ export class Viewer {
   }
 
   /** Taps a layout. Viewers whom the platform tells to do so together make a storm. */
-  switchTo(battle: string, layout: Layout) {
+  switchTo(battle: string, choice: Layout) {
     if (this.shows[0]?.battle !== battle || this.#nextIndex === null || this.#tap?.taken) return;
+    const layout = this.#wish(choice);
     const tap = { tap: this.#nextSerial(), layout, at: now(), taken: false };
     this.#tap = tap;
     this.session.record.add("tap", { client: this.client, tap: tap.tap, layout });
     this.#sendSwitch(tap);
-    afterReading(GIVE_UP_MS, () => {
+    afterReading(this.habits.old ? OLD_GIVE_UP_MS : GIVE_UP_MS, () => {
       if (this.#tap !== tap) return;
       this.#tap = undefined;
       this.session.record.add("gaveUp", { client: this.client, tap: tap.tap });
@@ -79,30 +99,34 @@ export class Viewer {
 
   #nextSerial = () => ++this.#serial % 65536;
 
+  /** A viewer of the automatic size always asks for the top one. */
+  #wish({ focus, size }: Layout): Layout {
+    return { focus, size: this.habits.automatic ? this.shows[0].topSize + AUTOMATIC : size };
+  }
+
   #act() {
     const [show] = this.shows;
-    if (!show) return;
+    if (!show || this.#stalled) return;
     if (this.#random.chance(0.1)) this.switchTo(show.battle, this.#random.pick(show.layouts));
-    const votes = jamsEdge(this.session.plan) ? this.#random.pick(FAST_VOTES) : Number(this.#random.chance(0.3));
-    for (let left = votes; left > 0; left--) {
+    const countdownMs = this.#countdown.shownMs();
+    if (this.#random.chance(0.3) || (countdownMs && countdownMs < FINALE_MS)) {
       const choice = { battle: show.battle, id: freshId(), host: this.#random.below(show.hosts), gift: 0 };
-      this.#voter.cast(this.#nextSerial(), choice);
+      this.#voter.cast(this.#nextSerial(), choice, countdownMs);
     }
     if (this.#random.chance(0.004) && !this.#tap) this.#link.drop("changed network");
   }
 
   #connect() {
     if (this.#stopped) return;
-    this.#link = new Link(this.session, this.client, this.#edge, "watch", this.token, {
+    const listener = {
       open: () => this.#resume(),
-      message: (type, reader) => this.#receive(type, reader),
-      lost: () => {
+      message: (type: number, reader: Reader) => this.#receive(type, reader),
+      lost: (_: string, edges: string[]) => {
         this.#running = undefined;
-        this.#warned = false;
-        this.#edge = this.session.edgeAfter(this.#edge);
-        setTimeout(() => this.#connect(), 30);
+        setTimeout(() => this.#connect(), this.#route.leave(edges));
       },
-    });
+    };
+    this.#link = new Link(this.session, this.client, this.#route.edge, "watch", this.token, listener, this.habits);
   }
 
   #resume() {
@@ -114,12 +138,12 @@ export class Viewer {
   #join() {
     if (!this.#link.open) return;
     const [show] = this.shows;
-    this.#link.allowSilence(show ? this.session.silenceMs : IDLE_MS);
+    this.#link.allowSilence(show ? undefined : IDLE_MS);
     this.#joining = show !== undefined;
     if (!show) return;
-    const layout = this.#layout ?? { focus: Focus.ownRoom, size: this.#random.pick(show.layouts).size };
+    const layout = this.#wish(this.#layout ?? { focus: Focus.ownRoom, size: this.#random.pick(show.layouts).size });
     const fields = { request: this.#nextSerial(), battle: show.battle, layout, nextIndex: this.#nextIndex };
-    this.session.record.add("join", { ...this.#link.names, ...fields, ownSeat: this.ownSeat });
+    this.session.record.add("join", { ...this.#link.names, ...fields, ownSeat: this.habits.ownSeat });
     const join = message(Type.join).u16(fields.request).id(show.battle).layout(layout);
     if (this.#nextIndex === null) join.u8(0);
     else join.u8(1).varint(this.#nextIndex);
@@ -141,7 +165,6 @@ export class Viewer {
   #receive(type: number, reader: Reader) {
     if (type === Type.segment) this.#onSegment(reader);
     if (type === Type.hold) this.#voter.flush();
-    if (type === Type.busy) this.#onBusy();
     if (type === Type.joined) this.#onJoinAnswer(reader.u16(), "ok", reader.layout());
     if (type === Type.joinRefused) this.#onJoinAnswer(reader.u16(), reader.code());
     if (type === Type.switched) this.#onSwitched(reader.u16(), reader.code());
@@ -152,23 +175,17 @@ export class Viewer {
   #onSegment(reader: Reader) {
     const hash = this.session.keep(this.#running ?? "no battle", reader.data);
     this.session.record.add("segment", { ...this.#link.names, hash });
-    this.#layout = reader.layout();
-    this.#nextIndex = reader.varint() + 1;
+    const segment = { layout: reader.layout(), cut: readCut(reader) };
+    // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
+    if (this.habits.old || !isBridge(segment)) this.#layout = segment.layout;
+    if (!isBridge(segment)) {
+      this.#countdown.receive(segment.cut);
+      if (this.#tap?.taken) this.#tap = undefined;
+    }
+    this.#nextIndex = segment.cut.index + 1;
     this.#segmentAt = now();
-    if (this.#tap?.taken) this.#tap = undefined;
-    this.#release(this.#warned);
-  }
-
-  #onBusy() {
-    this.session.record.add("busy", this.#link.names);
-    this.#link.busy = this.#warned = this.heedsBusy;
-  }
-
-  /** Sends the pooled votes. */
-  #release(stillBusy: boolean) {
+    this.#route.works();
     this.#voter.flush();
-    this.#link.busy = stillBusy;
-    this.#warned = false;
   }
 
   #onJoinAnswer(request: number, code: string, layout?: Layout) {
@@ -176,8 +193,11 @@ export class Viewer {
     if (!this.#joining) return;
     this.#joining = false;
     if (code === "ok") this.#running = this.shows[0].battle;
-    else if (isTransient(code)) this.#link.drop("join refused");
-    else this.#moveOn();
+    else if (isTransient(code)) {
+      // The Switch behind a refused Join is refused with it.
+      this.#tap = undefined;
+      this.#link.drop("join refused");
+    } else this.#moveOn();
   }
 
   #onSwitched(tap: number, code: string) {
@@ -193,7 +213,8 @@ export class Viewer {
   }
 
   #moveOn() {
-    this.#release(false);
+    this.#voter.flush();
+    this.#countdown.clear();
     this.shows.shift();
     this.#running = this.#layout = this.#tap = undefined;
     this.#nextIndex = null;

@@ -6,10 +6,11 @@ import type { Session } from "./session.ts";
 
 const VOTES_IN_MESSAGE = 7;
 
-/** A viewer's open votes. Each is repeated until it has a verdict, and waits for `flush` while the link is busy. */
+/** A viewer's open votes. Each is repeated until it has a verdict. Under a vote gap, they wait for `flush`. */
 export class Voter {
   #ballots = new Map<number, Ballot>();
   #unsent = new Set<number>();
+  #gap?: NodeJS.Timeout;
 
   constructor(
     readonly session: Session,
@@ -21,8 +22,8 @@ export class Voter {
     return this.#ballots.size === 0;
   }
 
-  cast(tag: number, choice: Omit<Ballot, "ballot">) {
-    this.#ballots.set(tag, this.session.cast(choice, "viewer"));
+  cast(tag: number, choice: Omit<Ballot, "ballot">, countdownMs?: number) {
+    this.#ballots.set(tag, this.session.cast(choice, this.link().names.client, countdownMs));
     this.#send(tag);
   }
 
@@ -36,15 +37,13 @@ export class Voter {
     const link = this.link();
     const votes = [...this.#ballots].filter(([tag]) => this.#unsent.has(tag));
     this.#unsent.clear();
+    clearTimeout(this.#gap);
+    this.#gap = undefined;
+    const pooled = link.terms.voteGapMs > 0;
     while (link.open && votes.length > 0) {
-      const some = votes.splice(0, link.busy ? VOTES_IN_MESSAGE : 1);
-      const sent = link.busy ? message(Type.votes).varint(some.length) : message(Type.vote);
+      const some = votes.splice(0, pooled ? VOTES_IN_MESSAGE : 1);
+      const sent = pooled ? message(Type.votes).varint(some.length) : message(Type.vote);
       for (const [tag, { battle, id, host }] of some) sent.u16(tag).id(battle).id(id).u8(host);
-      this.session.record.add("sent", {
-        ...link.names,
-        ballots: some.map(([, { ballot }]) => ballot),
-        pooled: link.busy,
-      });
       link.send(sent);
     }
   }
@@ -55,7 +54,9 @@ export class Voter {
 
   #send(tag: number) {
     this.#unsent.add(tag);
-    if (!this.link().busy) this.flush();
+    const { voteGapMs } = this.link().terms;
+    if (voteGapMs === 0) this.flush();
+    else this.#gap ??= setTimeout(() => this.flush(), voteGapMs);
   }
 
   #onVerdict(tag: number, verdict: string, host: number) {
@@ -66,7 +67,7 @@ export class Voter {
         what: `${link.names.client}: a verdict for tag ${tag}, which is not open`,
       });
     if (mustRetry(verdict)) {
-      setTimeout(() => link.open && this.#send(tag), this.random.between(200, 1000));
+      setTimeout(() => link.open && this.#send(tag), this.random.between(200, 500));
       return;
     }
     this.#ballots.delete(tag);

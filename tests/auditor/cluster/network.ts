@@ -24,12 +24,15 @@ export function rerunInPrivate() {
   return status ?? 1;
 }
 
-/** Each is a set of addresses in the firewall. */
-const LINK_FAULTS = ["cut", "isolate", "loss"] as const;
-type LinkFault = (typeof LINK_FAULTS)[number];
-export const isLinkFault = (action: string): action is LinkFault => LINK_FAULTS.some((fault) => fault === action);
+/** Nodes have addresses in here, and clients outside. */
+const NODES = "127.0.1.0-127.0.255.255";
 
-const SOME_PACKETS = "numgen random mod 100 < 25";
+/** An address for one viewer, whose link can then fail alone. */
+export const phoneAddress = (number: number) =>
+  `127.${1 + (Math.floor(number / 62_500) % 250)}.${Math.floor(number / 250) % 250}.${1 + (number % 250)}`;
+
+/** Each is a set in the firewall. An isolated node keeps its clients, and a pair is written "A . B". */
+export type LinkFault = "cut" | "isolate" | "pairs";
 
 export class Network {
   static async open() {
@@ -37,18 +40,17 @@ export class Network {
     await run("ip", ["link", "set", "lo", "up"]);
     // Dropping on input gives the sender no error.
     await run("nft", [
-      `table ip auditor { ${LINK_FAULTS.map((fault) => `set ${fault} { type ipv4_addr; };`).join(" ")}
+      `table ip auditor { set cut { type ipv4_addr; }; set isolate { type ipv4_addr; };
+      set pairs { type ipv4_addr . ipv4_addr; };
       chain input { type filter hook input priority 0; ip saddr @cut drop; ip daddr @cut drop;
-      ip saddr @isolate ip daddr != 127.0.0.1 drop; ip daddr @isolate ip saddr != 127.0.0.1 drop;
-      ip saddr @loss ip daddr 127.0.0.1 ${SOME_PACKETS} drop;
-      ip daddr @loss ip saddr 127.0.0.1 ${SOME_PACKETS} drop; }; }`,
+      ip saddr @isolate ip daddr ${NODES} drop; ip daddr @isolate ip saddr ${NODES} drop;
+      ip saddr . ip daddr @pairs drop; ip daddr . ip saddr @pairs drop; }; }`,
     ]);
     return new Network();
   }
 
   private constructor() {}
 
-  /** Clients dial from 127.0.0.1, so they still reach a node that is only isolated, and only they suffer its loss. */
-  cut = (how: LinkFault, address: string) => run("nft", [`add element ip auditor ${how} { ${address} }`]);
-  heal = (how: LinkFault, address: string) => run("nft", [`delete element ip auditor ${how} { ${address} }`]);
+  cut = (how: LinkFault, ...elements: string[]) => run("nft", [`add element ip auditor ${how} { ${elements} }`]);
+  heal = (how: LinkFault, ...elements: string[]) => run("nft", [`delete element ip auditor ${how} { ${elements} }`]);
 }

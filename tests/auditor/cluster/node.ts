@@ -7,9 +7,13 @@ import { binary } from "../binary.ts";
 import { PATIENCE_MS, until } from "../clients/session.ts";
 import type { NodeEntry } from "../fleet-file.ts";
 import { now, type Recorder } from "../record.ts";
-import { isLinkFault, type Network } from "./network.ts";
+import type { LinkFault, Network } from "./network.ts";
 
-export type Action = "kill" | "pause" | "cut" | "isolate" | "loss" | "old disk" | "empty disk";
+export type Action =
+  "kill" | "pause" | "cut" | "isolate" | "half cut" | "slow" | "old file" | "old disk" | "empty disk";
+
+/** A slow node runs for one such step in five. */
+const SLOW_STEP_MS = 200;
 
 /** One `duelcast node` process, and the harm that can come to it. */
 export class Node {
@@ -21,6 +25,9 @@ export class Node {
   #exited!: Promise<string>;
   #disk;
   #file;
+  /** What the firewall holds for it. */
+  #cuts?: [LinkFault, ...string[]];
+  #slowing?: NodeJS.Timeout;
 
   constructor(
     public entry: NodeEntry,
@@ -80,11 +87,17 @@ export class Node {
     this.#child.kill("SIGCONT");
   }
 
-  async harm(action: Action) {
+  /** A half cut parts it from `peers` alone. With an old file, it only misses the edits until it is healed. */
+  async harm(action: Action, peers: Node[] = []) {
     this.record.add("fault", { node: this.name, action });
-    if (action === "pause") this.#child.kill("SIGSTOP");
-    else if (isLinkFault(action)) await this.network.cut(action, this.address);
-    else await this.kill();
+    if (action === "cut" || action === "isolate") this.#cuts = [action, this.address];
+    if (action === "half cut") this.#cuts = ["pairs", ...peers.map(({ address }) => `${this.address} . ${address}`)];
+    let steps = 0;
+    if (this.#cuts) await this.network.cut(...this.#cuts);
+    else if (action === "pause") this.#child.kill("SIGSTOP");
+    else if (action === "slow")
+      this.#slowing = setInterval(() => this.#child.kill(++steps % 5 ? "SIGSTOP" : "SIGCONT"), SLOW_STEP_MS);
+    else if (action !== "old file") await this.kill();
     if (action === "empty disk") await rm(this.#disk, { recursive: true });
     if (action !== "old disk") return;
     await rename(this.#disk, `${this.#disk}.newer`);
@@ -92,10 +105,12 @@ export class Node {
     await rename(`${this.#disk}.newer`, `${this.#disk}.old`);
   }
 
-  async heal(action: Action) {
-    if (action === "pause") this.#child.kill("SIGCONT");
-    else if (isLinkFault(action)) await this.network.heal(action, this.address);
+  async heal() {
+    clearInterval(this.#slowing);
+    if (this.#cuts) await this.network.heal(...this.#cuts);
+    else if (this.running) this.#child.kill("SIGCONT");
     else this.start();
+    this.#cuts = undefined;
     this.record.add("healed", { node: this.name });
   }
 

@@ -1,0 +1,96 @@
+import { type Check, drills, groupBy, type History, overlaps, type Span } from "../history.ts";
+import type { Entry } from "../record.ts";
+import { isBridge, isTransient, Tile } from "../wire.ts";
+import { deliveries } from "./runs.ts";
+
+const OLD_CUT_MS = 1000;
+/** A cause may have ended this long before the first bridged cut, and still have held that one up. */
+const WAKE_MS = 2000;
+const BRIDGE_SHARE = 0.08;
+/** On lower rungs, the codec may not allow that share, and the way back to live may be slower. */
+const FULL_RUNG_KBIT = 300;
+const BACK_MS = 2000;
+
+/** The faults of a viewer's edges while it used or tried them. */
+const edgeFaults = (history: History, client: string) =>
+  history.faults.filter(({ node, from, to }) => history.linksOf(client, from, to).some(({ edge }) => edge === node));
+
+/** A viewer's interruptions, its own and the system's. Those that begin before it is due back from another join that. */
+function interruptionsOf(history: History, client: string) {
+  const ofEdges = edgeFaults(history, client).map(({ from, healedAt }) => ({ from, to: healedAt }));
+  const spans: Span[] = [];
+  for (const { from, to } of [...history.troublesOf(client), ...history.interruptions, ...ofEdges].sort(
+    (a, b) => a.from - b.from,
+  )) {
+    const last = spans.at(-1);
+    if (last && from < last.to + BACK_MS + (last.to - last.from) / 10) last.to = Math.max(last.to, to);
+    else spans.push({ from, to });
+  }
+  return spans;
+}
+
+const endsRun = (entry: Entry) =>
+  entry.kind === "runEnded" || (entry.kind === "joinAnswer" && entry.code !== "ok" && !isTransient(entry.code));
+
+export const bridgeChecks: Record<string, Check> = {
+  bridge_cause: {
+    exercised: (plan) => drills("live-dark")(plan) || drills("live-mixer")(plan),
+    run(history, expect) {
+      for (const [client, got] of groupBy(deliveries(history), ({ entry }) => entry.client)) {
+        // From outside, there is no telling which nodes behind its edge served a viewer.
+        const faults = [
+          ...edgeFaults(history, client),
+          ...history.faults.filter(({ node }) => !node.startsWith("edge")),
+          ...history.troublesOf(client),
+        ];
+        let firstCutMs: number | undefined;
+        for (const { entry, content } of got) {
+          firstCutMs = isBridge(content) ? (firstCutMs ?? content.cut.cutMs) : undefined;
+          if (firstCutMs === undefined) continue;
+          const [from, ageMs] = [firstCutMs - WAKE_MS, entry.at - content.cut.cutMs];
+          const caused =
+            faults.some((span) => overlaps(span, from, entry.at)) ||
+            (history.stalledMs(from, entry.at) > history.plan.segmentMs && "the auditor's own stall");
+          expect(ageMs > OLD_CUT_MS && caused, entry.at, { client, cut: content.cut, ageMs, caused });
+        }
+      }
+    },
+  },
+
+  bridge_picture: {
+    run(history, expect) {
+      for (const content of history.all("content").filter(isBridge)) {
+        const { battle, layout, cut, frames, bytes, at } = content;
+        const rate = history.bytesPerMs(content);
+        const small = rate * 8 < FULL_RUNG_KBIT || bytes <= BRIDGE_SHARE * rate * history.media(battle).segment_ms;
+        const empty = frames.every(
+          ({ tiles, payloadBytes }) => payloadBytes === 0 && tiles.every(({ state }) => state >= Tile.placeholder),
+        );
+        expect(small && empty, at, { battle, layout, cut, bytes, frames });
+      }
+    },
+  },
+
+  back_to_live: {
+    exercised: drills("live"),
+    run(history, expect) {
+      for (const [client, entries] of history.viewers) {
+        for (const { from, to } of interruptionsOf(history, client)) {
+          const state = entries.findLast((entry) => entry.at < to && (entry.kind === "join" || endsRun(entry)));
+          if (state?.kind !== "join") continue;
+          // A segment that had only waited in the viewer's buffer does not bring it back.
+          const isLive = ({ hash }: Entry<"segment">) =>
+            !isBridge(history.content(hash)) && history.content(hash).cut.cutMs > to - BACK_MS;
+          const back = entries.find(
+            (entry) => entry.at > to && (entry.kind === "segment" ? isLive(entry) : endsRun(entry)),
+          );
+          const last = entries.findLast((entry) => entry.kind === "segment" && entry.at <= (back?.at ?? to));
+          const kbit = last?.kind === "segment" ? 8 * history.bytesPerMs(history.content(last.hash)) : Infinity;
+          const limitMs = BACK_MS + (to - from) / (kbit < FULL_RUNG_KBIT ? 3 : 10);
+          const tookMs = (back?.at ?? Infinity) - to;
+          expect(history.within(to, to + tookMs, limitMs), to, { client, lastedMs: to - from, kbit, tookMs, limitMs });
+        }
+      }
+    },
+  },
+};

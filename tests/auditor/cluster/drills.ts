@@ -1,0 +1,256 @@
+// Scripted situations, one after another on one fleet. Each has its own battles and viewers.
+import { setTimeout as sleep } from "node:timers/promises";
+import { Contest, type Ending } from "../clients/contest.ts";
+import { prepareInquiries } from "../clients/inquiries.ts";
+import { dismiss, gather } from "../clients/season.ts";
+import { type Edge, freshId, type Session, until } from "../clients/session.ts";
+import type { Viewer } from "../clients/viewer.ts";
+import { now } from "../record.ts";
+import { type Blow, KEEPS_DISK, majorityOf, NEEDS, strike } from "./faults.ts";
+import { cellsOf, type Fleet } from "./fleet.ts";
+import { busiest, type Node } from "./node.ts";
+
+const VOTING_S = 5;
+const GRACE_MS = 5000;
+const SHORTEST_INTERRUPTION_MS = 5000;
+/** Long enough to tell a trouble that spreads from one that does not. */
+const CELL_TROUBLE_MS = 4000;
+
+type Setting = { battles?: number; ending?: Ending; lagsMs?: number[]; mintAt?: Edge };
+type Script = (contests: Contest[], viewers: Viewer[]) => Promise<unknown>;
+
+class Scene {
+  random;
+  outageMs;
+
+  constructor(
+    readonly name: string,
+    readonly session: Session,
+    readonly fleet: Fleet,
+    readonly contests: Contest[],
+  ) {
+    this.random = session.random(name);
+    this.outageMs = session.plan.outageSeconds * 1000;
+  }
+
+  /** Starts battles, plays the script once every viewer has a picture, and finishes them. */
+  async play({ battles = this.session.plan.battles, ending = "close", lagsMs, mintAt }: Setting, script: Script) {
+    const { session } = this;
+    session.record.add("drill", { name: this.name });
+    const shows = await Promise.all(
+      Array.from({ length: battles }, async (_, number) => {
+        const [name, room] = [`${this.name}${number}`, freshId()];
+        const contest = new Contest(session, name, room, VOTING_S, ending, false);
+        await contest.create(mintAt);
+        const viewers = gather(session, name, room, Math.ceil(session.plan.viewers / battles), lagsMs);
+        for (const viewer of viewers) viewer.watch(contest);
+        return { contest, viewers };
+      }),
+    );
+    const contests = shows.map(({ contest }) => contest);
+    const viewers = shows.flatMap((show) => show.viewers);
+    this.contests.push(...contests);
+    await until(() => viewers.every((viewer) => viewer.watching));
+    await sleep(1000);
+    await script(contests, viewers);
+    await Promise.all(contests.map((contest) => contest.finish()));
+    await dismiss(session, viewers);
+  }
+
+  /** The loss of a role, or of "all" nodes. */
+  outageOf(role: string): Blow {
+    if (role === "all") return { victims: this.fleet.nodes, action: "kill", outage: role };
+    const victims = majorityOf(this.random.shuffled(this.fleet.ofRole(role)));
+    return { victims, action: this.random.pick(KEEPS_DISK), outage: role };
+  }
+
+  busiestOf = (role: string, { battle }: Contest) => busiest(this.fleet.ofRole(role), (node) => node.loadOf(battle));
+  edgeOf = (node: Node) => this.session.edges.find(({ name }) => name === node.name) as Edge;
+
+  /** Longer than the way back to live may take. */
+  recover = () => sleep(3000 + this.outageMs / 3);
+}
+
+type Drill = (scene: Scene) => Promise<unknown>;
+
+/** A timed close, with a blow between 2 s before zero and the last tap of the viewer who is furthest behind. */
+const timedClose =
+  (lagsMs: number[], blow?: (scene: Scene, contest: Contest) => Blow | Promise<Blow>): Drill =>
+  (scene) =>
+    scene.play({ ending: "timer", lagsMs }, async ([contest]) => {
+      if (!blow) return;
+      const chosen = await blow(scene, contest);
+      const at = contest.zeroAt + scene.random.between(-2000, Math.max(...lagsMs));
+      await sleep(Math.max(0, at - now()));
+      await strike(scene.session, chosen, Math.max(scene.outageMs, contest.zeroAt + GRACE_MS + 1000 - now()));
+    });
+
+const LAGS_MS = [0, 2000, 4000];
+
+const closeInTallyOutage: Drill = (scene) =>
+  scene.play({}, (contests) =>
+    strike(scene.session, scene.outageOf("tally"), async () => {
+      await sleep(1000);
+      for (const contest of contests) contest.finish();
+      await sleep(scene.outageMs - 1000);
+    }),
+  );
+
+/** Each viewer has an interruption of its own length. */
+const ownInterruptions =
+  (how: "dark" | "stalled"): Drill =>
+  (scene) =>
+    scene.play({}, async (_, viewers) => {
+      const { session, fleet, random, outageMs } = scene;
+      const darken = async ({ habits: { address = "" } }: Viewer, ms: number) => {
+        await fleet.network.cut("cut", address);
+        await sleep(ms);
+        await fleet.network.heal("cut", address);
+      };
+      const shortestMs = Math.min(SHORTEST_INTERRUPTION_MS, outageMs);
+      await Promise.all(
+        random.shuffled(viewers).map(async (viewer, place) => {
+          const ms = outageMs - ((outageMs - shortestMs) * place) / viewers.length;
+          await sleep(place * 50);
+          await until(() => viewer.watching);
+          const from = now();
+          await (how === "dark" ? darken(viewer, ms) : viewer.stall(ms));
+          session.record.add("trouble", { client: viewer.client, how, from });
+        }),
+      );
+      await scene.recover();
+    });
+
+const interruption =
+  (role: string): Drill =>
+  (scene) =>
+    scene.play({}, () => strike(scene.session, scene.outageOf(role), scene.outageMs).then(scene.recover));
+
+/** The node of a role that does most for a battle loses some other roles. */
+const starve =
+  (role: string, lost: string[]): Drill =>
+  (scene) =>
+    scene.play({}, async ([contest]) => {
+      const blow: Blow = {
+        victims: [await scene.busiestOf(role, contest)],
+        action: "half cut",
+        peers: lost.flatMap(scene.fleet.ofRole),
+      };
+      await strike(scene.session, blow, scene.outageMs);
+    });
+
+/** A majority of one stage cell is slow or gone, and the other cells' battles close meanwhile. */
+const stageApart =
+  (slow: boolean): Drill =>
+  (scene) =>
+    scene.play({ battles: 2 * scene.session.plan.cells }, async (contests) => {
+      const { session, fleet, random } = scene;
+      const homes = await Promise.all(contests.map(async (each) => (await scene.busiestOf("stage", each)).entry.cell));
+      const members = fleet.ofRole("stage").filter(({ entry }) => entry.cell === homes[0]);
+      const spared = contests.filter((_, place) => homes[place] !== homes[0]);
+      const blow: Blow = slow
+        ? { victims: members, action: "slow" }
+        : { victims: majorityOf(members), action: random.pick(KEEPS_DISK), outage: "stage cell" };
+      await strike(session, blow, () => confine(scene, "stage", contests, spared, spared));
+    });
+
+/** Each tally cell in turn loses its majority, so that chance has no say in how many battles are touched in all. */
+const tallyApart: Drill = (scene) =>
+  scene.play({ battles: 2 * scene.session.plan.cells }, async (contests) => {
+    const cells = cellsOf(scene.fleet.ofRole("tally"));
+    for (const members of cells) {
+      const blow = { victims: majorityOf(members), action: scene.random.pick(KEEPS_DISK), outage: "tally cell" };
+      const closing = members === cells.at(-1) ? contests : [];
+      await strike(scene.session, blow, () => confine(scene, "tally", contests, [], closing));
+      await sleep(2000);
+    }
+  });
+
+async function confine({ session }: Scene, role: string, all: Contest[], spared: Contest[], closing: Contest[]) {
+  const from = now();
+  await sleep(CELL_TROUBLE_MS);
+  for (const contest of closing) contest.finish();
+  if (closing.length > 0) await sleep(CELL_TROUBLE_MS);
+  const ids = (contests: Contest[]) => contests.map(({ battle }) => battle);
+  session.record.add("confined", { role, from, battles: ids(all), spared: ids(spared) });
+}
+
+/** Seats a guest whom the edge may not know, and asks it about the guest. It gives a function that asks again. */
+async function inquire(scene: Scene, edge: Node, contest: Contest) {
+  const room = freshId();
+  const guest = { battle: contest.battle, number: await contest.seatGuest(room), room };
+  const ask = await prepareInquiries(scene.session, scene.edgeOf(edge), guest);
+  await ask(false);
+  return () => ask(true);
+}
+
+const seatUnseen: Drill = (scene) =>
+  scene.play({}, async ([contest]) => {
+    const edge = await scene.busiestOf("edge", contest);
+    let askAgain: () => unknown = () => {};
+    await strike(
+      scene.session,
+      { victims: [edge], action: "half cut", peers: scene.fleet.ofRole("stage") },
+      async () => {
+        askAgain = await inquire(scene, edge, contest);
+      },
+    );
+    await askAgain();
+  });
+
+/** New battles go to new cells, which an edge and every mixer but one have not been told of. */
+const cellsUnseen: Drill = async (scene) => {
+  const { session, fleet } = scene;
+  const [edge, freshEdge] = scene.random.shuffled(fleet.ofRole("edge"));
+  const behind = [edge, ...scene.random.shuffled(fleet.ofRole("mixer")).slice(1)];
+  const oldCells = cellsOf(fleet.nodes).flatMap(([{ entry }]) => entry.cell ?? []);
+  const informed = () => fleet.nodes.filter((node) => !behind.includes(node));
+  await Promise.all(behind.map((node) => node.harm("old file")));
+  const added = await fleet.add({ ...session.plan, cells: session.plan.cells + 1 });
+  await fleet.copyTo(informed());
+  await fleet.found(added);
+  await fleet.edit("--drain", ...oldCells);
+  await fleet.copyTo(informed());
+  await sleep(1500);
+  await scene.play({ mintAt: scene.edgeOf(freshEdge) }, async ([contest]) => {
+    if (!added.includes(await scene.busiestOf("stage", contest)))
+      session.record.add("failure", { what: "a new battle went to a drained cell" });
+    const askAgain = await inquire(scene, edge, contest);
+    await fleet.copyTo(behind);
+    await Promise.all(behind.map((node) => node.heal().then(() => node.awaitReady())));
+    await askAgain();
+  });
+};
+
+const named = <T>(items: T[], drill: (item: T) => [string, Drill]) => Object.fromEntries(items.map(drill));
+
+export const DRILLS: Record<string, Drill> = {
+  "close-calm": timedClose(LAGS_MS),
+  // No grace of 5 s covers a lag of 4 s and a silent edge together.
+  "close-one-edge": timedClose([0, 2000], async (scene, contest) => ({
+    victims: [await scene.busiestOf("edge", contest)],
+    action: scene.random.pick(KEEPS_DISK),
+  })),
+  ...named(["edge", "stage", "tally", "all"], (role) => [
+    `close-${role}`,
+    timedClose(LAGS_MS, (scene) => scene.outageOf(role)),
+  ]),
+  "close-by-call": closeInTallyOutage,
+  "live-dark": ownInterruptions("dark"),
+  "live-stalled": ownInterruptions("stalled"),
+  ...named(["edge", "relay", "mixer", "stage", "all"], (role) => [`live-${role}`, interruption(role)]),
+  ...named(
+    [...Object.entries(NEEDS).flatMap(([role, all]) => all.map((lost) => [role, lost])), ["edge", "media"]],
+    ([role, lost]) => [`starved-${role}-${lost}`, starve(role, lost === "media" ? ["relay", "mixer"] : [lost])],
+  ),
+  "apart-slow-stage": stageApart(true),
+  "apart-stage": stageApart(false),
+  "apart-tally": tallyApart,
+  "authority-seat": seatUnseen,
+  // It drains the first cells, so it comes last.
+  "authority-file": cellsUnseen,
+};
+
+export async function playDrills(session: Session, fleet: Fleet, contests: Contest[]) {
+  for (const name of session.plan.drills) await DRILLS[name](new Scene(name, session, fleet, contests));
+}
