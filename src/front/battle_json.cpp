@@ -158,7 +158,7 @@ json::object spec_to_json(const BattleSpec& spec) {
 
 BattleSpec spec_from_json(const json::value& json) {
   const JsonReader reader(json);
-  reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes"});
+  reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "next"});
   if (const auto media = reader.find("media")) {
     media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
   }

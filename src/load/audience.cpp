@@ -24,7 +24,7 @@ void Audience::perform(Time now, const Action& action) {
     case Action::Kind::arrive: {
       dismiss(now, action.slot);
       const auto viewer = viewers_[action.slot] = std::make_shared<ScriptedViewer>(*this, action);
-      return viewer->arrive(context_.zero == kNever ? now : context_.zero + action.at);
+      return viewer->arrive(now < context_.zero ? now : context_.zero + action.at);
     }
     case Action::Kind::leave:
       return dismiss(now, action.slot);

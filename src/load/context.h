@@ -22,7 +22,7 @@ struct Context {
   PartRecord& record;
   // Null unless the scenario gives the viewers a path.
   PhoneNetwork* phones;
-  // Unknown during the setup.
+  // Unknown during the setup of a local run without timed battles.
   Time zero = kNever;
 
   // 0 until time 0.

@@ -75,7 +75,8 @@ std::optional<PrivateNetwork> network_for(const Scenario& scenario) {
 
 class LocalRun {
  public:
-  LocalRun(const Scenario& scenario, const LocalOptions& options)
+  // With `setup`, time 0 is fixed now, that long and the lead-in ahead.
+  LocalRun(const Scenario& scenario, const LocalOptions& options, std::optional<Duration> setup)
       : scenario_(scenario),
         network_(network_for(scenario)),
         folder_(options.folder.empty() ? scratch_.path() : empty_folder(options.folder)),
@@ -84,6 +85,7 @@ class LocalRun {
         meter_(cluster_.file(), [this](const std::string& name) { return cluster_.pid(name); }),
         faults_(scenario, cluster_, meter_, network_ ? &*network_ : nullptr, notices_) {
     replace_file(notices_, "");
+    if (setup) fix_zero(*setup + kLeadIn);
     const fs::path ca = options.tls ? cluster_.file().client_tls->cert : fs::path();
     const auto parts = static_cast<uint32_t>(options.sizing.parts);
     for (uint32_t part = 0; part < parts; ++part) {
@@ -92,12 +94,16 @@ class LocalRun {
     }
   }
 
-  Evidence play() {
+  // Empty if the parts were not ready in time.
+  std::optional<Evidence> play() {
     spdlog::info("{} nodes are up, and {} parts are connecting", cluster_.file().nodes.size(), parts_.size());
-    while (running() > 0 && !std::ranges::all_of(parts_, &PartProcess::ready)) rest(kLookEvery);
+    while (running() > 0 && !std::ranges::all_of(parts_, &PartProcess::ready)) {
+      if (client::steady_now() + kLeadIn / 2 > zero_) return std::nullopt;
+      rest(kLookEvery);
+    }
+    if (zero_ != kNever) rest(-elapsed() - kLeadIn);
     faults_.copy_disks();
-    zero_ = client::steady_now() + kLeadIn;
-    append_notice(notices_, Start{client::wall_now() + kLeadIn / 1ms});
+    if (zero_ == kNever) fix_zero(kLeadIn);
 
     run_until(0s);
     spdlog::info("time 0: playing for {} s", to_seconds(scenario_.duration));
@@ -116,6 +122,10 @@ class LocalRun {
   }
 
  private:
+  void fix_zero(Duration ahead) {
+    zero_ = client::steady_now() + ahead;
+    append_notice(notices_, Start{client::wall_now() + ahead / 1ms});
+  }
   Duration elapsed() const { return client::steady_now() - zero_; }
   size_t running() {
     return std::ranges::count_if(parts_, [](PartProcess& part) { return !part.finished(); });
@@ -142,13 +152,23 @@ class LocalRun {
   UsageMeter meter_;
   Faults faults_;
   std::deque<PartProcess> parts_;
-  Time zero_;
+  Time zero_ = kNever;
 };
 
 }  // namespace
 
 Evidence run_locally(const Scenario& scenario, const LocalOptions& options) {
-  return LocalRun(scenario, options).play();
+  // A battle's clock starts at its creation, so timed battles need time 0 before the viewers are seated.
+  std::optional<Duration> setup = setup_time(scenario, options.sizing.parts);
+  while (true) {
+    std::optional<Evidence> evidence = LocalRun(scenario, options, setup).play();
+    if (evidence) return std::move(*evidence);
+    if (!setup || 2 * *setup > Platform::kLongestSetup) throw std::runtime_error("the setup takes too long");
+    spdlog::warn("the setup took over {:.1f} s: starting again with twice the time", to_seconds(*setup));
+    *setup *= 2;
+    if (options.folder.empty()) continue;
+    for (const auto& made : fs::directory_iterator(options.folder)) remove_all(made.path());
+  }
 }
 
 }  // namespace duelcast::load

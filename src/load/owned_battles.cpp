@@ -11,6 +11,22 @@ constexpr Duration kReadEvery = 500ms;
 
 }  // namespace
 
+void OwnedBattles::start(BattleNumber first) {
+  Platform& platform = context_.platform;
+  const Duration segment = context_.scenario.media.segment();
+  const auto wait_for = [&](BattleNumber battle) {
+    return context_.zero + creation_of(context_.plan[battle], segment) - client::steady_now();
+  };
+  for (auto next = context_.plan[first].next; next; next = context_.plan[*next].next) {
+    if (!context_.plan[*next].timed) continue;
+    platform.api().after(wait_for(*next),
+                         [&platform, battle = *next] { platform.when_created(battle, [] {}); });
+  }
+  hosts_[first];
+  const Duration wait = context_.plan[first].timed ? wait_for(first) % segment : 0s;
+  platform.api().after(wait, [this, first] { open(first); });
+}
+
 void OwnedBattles::open(BattleNumber battle) {
   auto& hosts = hosts_[battle];
   for (HostNumber host = 0; host < context_.plan[battle].hosts; ++host) {
@@ -28,17 +44,15 @@ void OwnedBattles::close(BattleNumber battle) {
   closed_.push_back(battle);
   reading_.insert(battle);
 
-  client::HttpRequest end = platform.request("POST", battle, "/end");
-  if (planned.next) {
-    open(*planned.next);
-    end.body = fmt::format(R"({{"next": "{}"}})", to_string(platform.id(*planned.next)));
-  }
-  platform.when_created(battle, [this, battle, end] {
-    Api& api = context_.platform.api();
-    api.call(end, [this, battle, &api](auto answer) {
+  if (planned.next) open(*planned.next);
+  platform.when_created(battle, [this, battle, &platform] {
+    const auto read = [this, battle, &platform] {
+      platform.api().after(kReadEvery, [this, battle] { read_final(battle); });
+    };
+    if (context_.plan[battle].timed) return read();
+    platform.api().call(platform.request("POST", battle, "/end"), [this, read](auto answer) {
       if (!answer) context_.note("end refused: " + answer.error().message);
-      api.after(kReadEvery, [this, battle] { read_final(battle); });
-      api.after(kFinalPatience, [this, battle] { hosts_.erase(battle); });
+      read();
     });
   });
 }
@@ -52,6 +66,7 @@ void OwnedBattles::read_final(BattleNumber battle) {
       return platform.api().after(kReadEvery, [this, battle] { read_final(battle); });
     }
     reading_.erase(battle);
+    platform.api().after(kFinalPatience, [this, battle] { hosts_.erase(battle); });
     if (read.outcome == Outcome::lost) return context_.recorder.miss_final(platform.id(battle));
     std::vector<uint64_t> points;
     points.reserve(read.points.size());
@@ -76,8 +91,9 @@ void OwnedBattles::drop_host(BattleNumber battle, HostNumber host, Time until) {
 }
 
 size_t OwnedBattles::starting() const {
-  return std::ranges::count_if(
-      hosts_, [](const auto& battle) { return !std::ranges::all_of(battle.second, &ScriptedHost::has_fed); });
+  return std::ranges::count_if(hosts_, [](const auto& battle) {
+    return battle.second.empty() || !std::ranges::all_of(battle.second, &ScriptedHost::has_fed);
+  });
 }
 
 }  // namespace duelcast::load

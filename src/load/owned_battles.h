@@ -11,7 +11,8 @@ class OwnedBattles {
  public:
   explicit OwnedBattles(Context& context) : context_(context) {}
 
-  void open(BattleNumber battle);
+  // Opens a rank's first battle, and sees to it that its timed ones are each created at the right moment.
+  void start(BattleNumber first);
   // Also opens the one that follows.
   void close(BattleNumber battle);
   void drop_host(BattleNumber battle, HostNumber host, Time until);
@@ -26,6 +27,7 @@ class OwnedBattles {
   void give_up();
 
  private:
+  void open(BattleNumber battle);
   void read_final(BattleNumber battle);
 
   Context& context_;

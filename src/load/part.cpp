@@ -81,6 +81,11 @@ class Part {
   PartRecord play() {
     const std::vector<Action> arrivals = schedule_.starting_viewers();
     read_ahead();
+    if (options_.start_ms) {
+      take(Start{*options_.start_ms});
+    } else {
+      read_notices(steady_now());
+    }
     open_battles();
     seat_viewers(arrivals);
     await_start();
@@ -140,7 +145,7 @@ class Part {
     size_t opened = 0;
     set_up("battles are fed", total, [&](Time) {
       const size_t ready = opened - battles_.starting();
-      while (opened < std::min(total, ready + kBattlesAtOnce)) battles_.open(own(opened++));
+      while (opened < std::min(total, ready + kBattlesAtOnce)) battles_.start(own(opened++));
       return ready;
     });
   }
@@ -181,11 +186,7 @@ class Part {
   }
 
   void await_start() {
-    if (options_.start_ms) {
-      take(Start{*options_.start_ms});
-    } else {
-      options_.ready();
-    }
+    if (!options_.start_ms) options_.ready();
     run_until(kTick, [&](Time now) {
       for (const Notice& notice : notices_.read()) std::visit([&](auto& kind) { take(kind); }, notice);
       return now >= context_.zero;
@@ -199,6 +200,7 @@ class Part {
     const Time now = steady_now();
     context_.zero =
         now + std::chrono::milliseconds(static_cast<int64_t>(start.wall_ms - recorder_.wall(now)));
+    platform_.set_zero(context_.zero);
   }
   void take(const Fault& /*fault*/) {}
   void take(const OutageChange& change) {

@@ -10,7 +10,8 @@ struct PartOptions {
   Share share;
   // Trusted for the edges' TLS.
   std::filesystem::path ca;
-  // Time 0. Without it, the part calls `ready` after its setup and waits for a Start among the notices.
+  // Time 0. Without it, the part calls `ready` after its setup and takes a Start from the notices, which
+  // must be there from the beginning if battles are timed.
   std::optional<WallMs> start_ms;
   std::function<void()> ready;
   std::filesystem::path notices;

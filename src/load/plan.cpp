@@ -1,12 +1,14 @@
 #include "load/plan.h"
 
 #include "load/random.h"
+#include "model/deadlines.h"
 
 namespace duelcast::load {
 namespace {
 
 constexpr Rank kTopRanks = 8;
 constexpr uint64_t kStream = 1;
+constexpr uint64_t kTimedStream = 4;
 
 bool listed(const Scenario& scenario, Rank rank) {
   return std::ranges::any_of(scenario.events,
@@ -54,7 +56,14 @@ std::vector<PlannedBattle> plan_battles(const Scenario& scenario) {
       start = close;
     }
   }
+  Random timing(scenario.seed, kTimedStream);
+  for (PlannedBattle& battle : plan) battle.timed = timing.chance(battles.timed_share);
   return plan;
+}
+
+Duration creation_of(const PlannedBattle& battle, Duration segment) {
+  const Duration zero = battle.close - deadline::kGrace;
+  return zero - segment * std::max<int64_t>(1, (zero - battle.start + segment - 1us) / segment);
 }
 
 BattleNumber battle_at(const std::vector<PlannedBattle>& plan, Rank rank, Duration at) {

@@ -13,11 +13,17 @@ struct PlannedBattle {
   uint8_t hosts = 2;
   Duration start{};
   Duration close{};
+  // It closes by its own clock, and not by a call.
+  bool timed = false;
   // The battle that takes the rank. None after a close at the end of the run.
   std::optional<BattleNumber> next;
 };
 
 std::vector<PlannedBattle> plan_battles(const Scenario& scenario);
+
+// When a timed battle must be created for its clock to close it on time: at its start or just before, or
+// earlier still if it is shorter than the grace. Voting lasts for whole segments.
+Duration creation_of(const PlannedBattle& battle, Duration segment);
 
 // The battle that holds a rank at a time.
 BattleNumber battle_at(const std::vector<PlannedBattle>& plan, Rank rank, Duration at);

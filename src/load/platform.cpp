@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "front/battle_json.h"
+#include "model/deadlines.h"
 
 namespace duelcast::load {
 namespace {
@@ -53,13 +54,15 @@ void Platform::learn_shards(std::function<void()> then) {
   });
 }
 
-// The close itself is a command at the scheduled time, because time 0 is not known while battles are set up.
+// A battle that a call will close must not close by itself first, however long the setup takes.
 BattleSpec Platform::spec(BattleNumber battle) const {
   const PlannedBattle& planned = plan_[battle];
   const bool starting = battle < scenario_.battles.count;
-  const Duration voting = planned.close - planned.start + (starting ? kLongestSetup : 0s);
+  const Duration voting = planned.timed ? zero_ + planned.close - deadline::kGrace - client::steady_now()
+                                        : planned.close - planned.start + (starting ? kLongestSetup : 0s);
+  const Duration segment = scenario_.media.segment();
   BattleSpec spec{.media = scenario_.media};
-  spec.voting_ms = std::chrono::ceil<std::chrono::milliseconds>(std::max<Duration>(voting, 1s)).count();
+  spec.voting_ms = std::max<int64_t>(1, (voting + segment - 1us) / segment) * scenario_.media.segment_ms;
   for (HostNumber host = 0; host < planned.hosts; ++host) {
     spec.hosts.push_back({host_id(host), fmt::format("Host {}", host), room(planned.rank, host)});
   }
@@ -73,7 +76,11 @@ void Platform::when_created(BattleNumber battle, std::function<void()> then) {
   if (waiting.size() > 1) return;
 
   client::HttpRequest call = request(owns(battle) ? "PUT" : "GET", battle);
-  if (owns(battle)) call.body = json::serialize(spec_to_json(spec(battle)));
+  if (owns(battle)) {
+    json::object body = spec_to_json(spec(battle));
+    if (const auto next = plan_[battle].next) body["next"] = to_string(id(*next));
+    call.body = json::serialize(body);
+  }
   const auto done = [this, battle](auto answer) {
     body_of(answer, "create a battle");
     created_[battle] = true;

@@ -22,6 +22,8 @@ class Platform {
   BattleId id(BattleNumber battle) const { return ids_.of(battle); }
   bool owns(BattleNumber battle) const { return share_.has(plan_[battle].rank - 1); }
 
+  // Time 0. Timed battles need it from the start.
+  void set_zero(Time zero) { zero_ = zero; }
   // Creates the battle if this part owns it, and otherwise waits until its owner has.
   void when_created(BattleNumber battle, std::function<void()> then);
   bool created(BattleNumber battle) const { return created_[battle]; }
@@ -49,6 +51,7 @@ class Platform {
   client::Edges all_edges_;
   Api api_;
   BattleIds ids_;
+  Time zero_ = kNever;
   std::vector<bool> created_;
   std::map<BattleNumber, std::vector<std::function<void()>>> waiting_;
 };

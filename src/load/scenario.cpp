@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "media/codec.h"
+#include "model/deadlines.h"
 #include "server/toml_reader.h"
 
 namespace duelcast::load {
@@ -211,10 +212,14 @@ bool Event::hits(duelcast::Role victim) const {
 
 Duration Scenario::calm_from() const {
   Duration calm = duration;
+  // A fault can stop a battle's clock, and a grace follows.
+  Duration stopped{};
   for (const Event& event : events) {
-    if (event.is_fault() && event.kind != Kind::kill) calm = std::max(calm, event.at + event.outage);
+    if (!event.is_fault()) continue;
+    if (event.kind != Kind::kill) calm = std::max(calm, event.at + event.outage);
+    if (battles.timed_share > 0) stopped += event.outage + deadline::kGrace;
   }
-  return calm;
+  return calm + stopped;
 }
 
 Scenario read_scenario(const std::filesystem::path& file, double scale) {

@@ -119,7 +119,7 @@ struct Scenario {
   std::vector<Event> events;
 
   bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
-  // When the last battle has closed and the last outage is over.
+  // By when the last battle has closed and the last outage is over.
   Duration calm_from() const;
   Ranks ranks_of(const Event& event) const { return event.battles.value_or(Ranks{1, battles.count}); }
 };

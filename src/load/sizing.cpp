@@ -1,5 +1,6 @@
 #include "load/sizing.h"
 
+#include "load/plan.h"
 #include "load/random.h"
 
 namespace duelcast::load {
@@ -19,6 +20,11 @@ constexpr double kEasyVotesPerS = 1e6;
 // A rendition's cost apart from the scenario's mixing, in cores: for itself, and for each bit a second.
 constexpr double kRenditionCores = 1e-4;
 constexpr double kBitCores = 2e-10;
+// The pace of a part's setup.
+constexpr double kOpenedPerS = 50;
+constexpr double kSeatedPerS = 2'000;
+constexpr Duration kShortestPhase = 1500ms;
+constexpr int kRoundTripsToJoin = 10;
 
 struct Demand {
   double viewers = 0;
@@ -112,6 +118,19 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   sizing.parts = count(connections / kMostConnections,
                        std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
   return sizing;
+}
+
+std::optional<Duration> setup_time(const Scenario& scenario, size_t parts) {
+  std::optional<Duration> earliest;
+  for (const PlannedBattle& battle : plan_battles(scenario)) {
+    if (battle.timed)
+      earliest = std::min(earliest.value_or(0s), creation_of(battle, scenario.media.segment()));
+  }
+  if (!earliest) return std::nullopt;
+  const Duration opening = kShortestPhase + from_seconds(scenario.battles.count / kOpenedPerS / parts);
+  const Duration seating = kShortestPhase + from_seconds(scenario.viewers.count / kSeatedPerS / parts) +
+                           kRoundTripsToJoin * scenario.viewers.round_trip;
+  return opening + std::max(seating, -*earliest);
 }
 
 }  // namespace duelcast::load

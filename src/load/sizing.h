@@ -14,4 +14,9 @@ struct Sizing {
 // useful.
 Sizing size_for(const Scenario& scenario, size_t cores);
 
+// How long the parts of a local run should need to open the battles and seat the viewers, and at least how
+// long before time 0 a timed battle must be created. Empty if no battle is timed, as time 0 can then wait for
+// them.
+std::optional<Duration> setup_time(const Scenario& scenario, size_t parts);
+
 }  // namespace duelcast::load

@@ -31,7 +31,11 @@ struct End {
 };
 // Closes the battle, stops its picture at once and withdraws its kept cuts.
 struct TakeDown {};
+// The battle that viewers are sent to at the end, or none. It need not exist yet.
+struct NameNext {
+  std::optional<BattleId> next;
+};
 
-using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown>;
+using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext>;
 
 }  // namespace duelcast::command

@@ -119,10 +119,17 @@ struct Amendment {
     return true;
   }
 
+  bool operator()(const command::NameNext& command) const {
+    check_next(battle.id, command.next);
+    if (command.next == battle.next) return false;
+    require_running();
+    battle.next = command.next;
+    return true;
+  }
+
   bool operator()(const command::End& end) const {
-    require(end.next != battle.id, Code::malformed, "a battle cannot name itself as the next");
-    const bool names_next = battle.phase != Phase::ended && end.next && end.next != battle.next;
-    if (names_next) battle.next = end.next;
+    check_next(battle.id, end.next);
+    const bool names_next = battle.phase != Phase::ended && end.next && (*this)(command::NameNext{end.next});
     return (*this)(command::Close{}) || names_next;
   }
 
@@ -160,6 +167,10 @@ struct Amendment {
 void check_command(const command::Command& command) {
   if (const auto* create = std::get_if<command::Create>(&command)) check_spec(create->spec);
   if (const auto* seat = std::get_if<command::SeatHost>(&command)) check_host(seat->host);
+}
+
+void check_next(const BattleId& battle, const std::optional<BattleId>& next) {
+  require(next != battle, Code::malformed, "a battle cannot name itself as the next");
 }
 
 Battle new_battle(const BattleId& id, const BattleSpec& spec, WallMs now) {

@@ -8,6 +8,7 @@ namespace duelcast::stage {
 
 // The checks that need no battle. A leader makes them before it proposes, since codecs differ between builds.
 void check_command(const command::Command& command);
+void check_next(const BattleId& battle, const std::optional<BattleId>& next);
 
 // A battle in its first version, without its ballot.
 Battle new_battle(const BattleId& id, const BattleSpec& spec, WallMs now);

@@ -52,6 +52,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
       json::parse(R"({"verdict": "already_counted", "host": "bo"})"));
   EXPECT_FALSE(ok("GET", battle, viewer).at_pointer("/hosts/1").as_object().contains("points"));
 
+  EXPECT_EQ(ok("PUT", battle + "/next").at("phase"), "voting");
   EXPECT_NE(ok("POST", battle + "/close").at("phase"), "voting");
   sim.run_for(400ms);
   const std::string rematch = to_string(id_of(create()));
@@ -75,6 +76,28 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
       continue;
     EXPECT_THAT(worked, testing::Contains(operation.description.at("operationId").as_string().c_str()));
   }
+}
+
+TEST_F(Door, TheNextBattleIsNamedAtAnyTimeBeforeTheEnd) {
+  const auto next = [](const json::value& id) { return R"("next": )" + serialize(id); };
+  const json::value first = ok("POST", "/v1/battle-ids").at("id");
+  const json::value second = ok("POST", "/v1/battle-ids").at("id");
+  const std::string battle = create(R"("voting_s": 1, "result_s": 0.5, )" + next(first));
+  EXPECT_EQ(ok("GET", battle).at("next"), first);
+  EXPECT_EQ(ok("PUT", battle + "/next", kKey, "{}").at("next"), nullptr);
+  EXPECT_EQ(ok("PUT", battle + "/next", kKey, "{" + next(second) + "}").at("phase"), "voting");
+
+  // A battle that names itself is not even created.
+  const std::string selfish = "/v1/battles/" + std::string(first.as_string());
+  EXPECT_THAT(refusal("PUT", selfish, kKey, R"({"hosts": [{"id": "a"}, {"id": "b"}], )" + next(first) + "}"),
+              testing::HasSubstr("malformed"));
+  EXPECT_THAT(refusal("GET", selfish), testing::HasSubstr("unknown_battle"));
+
+  sim.run_for(10s);
+  EXPECT_THAT(refusal("PUT", battle + "/next", kKey, "{" + next(first) + "}"), testing::HasSubstr("ended"));
+  const json::value repeated = ok("PUT", battle + "/next", kKey, "{" + next(second) + "}");
+  EXPECT_EQ(repeated.at("phase"), "ended");
+  EXPECT_EQ(repeated.at("next"), second);
 }
 
 TEST_F(Door, TheThreeSocketsFeedWatchAndVote) {

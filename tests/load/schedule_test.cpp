@@ -33,6 +33,15 @@ std::vector<Action> actions_of(const Scenario& scenario, std::optional<Kind> kin
   return actions;
 }
 
+TEST(Plan, TimedBattlesAreCreatedAWholeNumberOfSegmentsAndAGraceBeforeTheirClose) {
+  const Scenario scenario = scenario_of("battles = {count = 2000, length_s = 20.1, timed_share = 0.25}");
+  const std::vector<PlannedBattle> plan = plan_battles(scenario);
+  EXPECT_NEAR(1.0 * std::ranges::count(plan, true, &PlannedBattle::timed) / plan.size(), 0.25, 0.02);
+  EXPECT_EQ(creation_of({.start = 10s, .close = 30s}, 500ms), 10s);
+  EXPECT_EQ(creation_of({.start = 10s, .close = 30100ms}, 500ms), 9600ms);
+  EXPECT_EQ(creation_of({.start = 0s, .close = 1s}, 500ms), -4500ms);
+}
+
 TEST(Schedule, ItIsTheSameHoweverSlowlyItIsRead) {
   const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.0005);
   const std::vector<Action> actions = actions_of(scenario);

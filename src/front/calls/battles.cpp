@@ -2,17 +2,20 @@
 #include "front/battle_json.h"
 #include "front/calls/call.h"
 #include "front/json_reader.h"
+#include "stage/rules.h"
 
 namespace duelcast::front {
 namespace {
 
 namespace json = boost::json;
 
+Reply<BattlePtr> answer_with_battle(const Respond& respond) {
+  return then<BattlePtr>(
+      respond, [respond](const BattlePtr& battle) { respond(HttpResponse::json(battle_to_json(*battle))); });
+}
+
 void run(const Call& call, command::Command command) {
-  call.edge.stage().run(call.battle_id(), std::move(command),
-                        then<BattlePtr>(call.respond, [respond = call.respond](const BattlePtr& battle) {
-                          respond(HttpResponse::json(battle_to_json(*battle)));
-                        }));
+  call.edge.stage().run(call.battle_id(), std::move(command), answer_with_battle(call.respond));
 }
 
 // A key in the body of a call that takes none is a mistake, and ignoring it would hide that.
@@ -31,7 +34,22 @@ void mint(const Call& call) {
   call.respond(HttpResponse::json(json::object{{"id", to_string(*id)}}));
 }
 
-void create(const Call& call) { run(call, command::Create{spec_from_json(call.body())}); }
+std::optional<BattleId> next_in(const JsonReader& body) {
+  const auto next = body.find("next");
+  return next ? std::optional(next->parsed(parse_battle_id)) : std::nullopt;
+}
+
+void create(const Call& call) {
+  const json::value body = call.body();
+  const command::Create command{spec_from_json(body)};
+  const command::NameNext naming{next_in(JsonReader(body))};
+  if (!naming.next) return run(call, command);
+  stage::check_next(call.battle_id(), naming.next);
+  const auto name = [&stage = call.edge.stage(), respond = call.respond, naming](const BattlePtr& battle) {
+    stage.run(battle->id, naming, answer_with_battle(respond));
+  };
+  call.edge.stage().run(call.battle_id(), command, then<BattlePtr>(call.respond, name));
+}
 
 void read(const Call& call) {
   if (call.from_platform()) return run(call, command::Read{});
@@ -61,13 +79,12 @@ void unblank(const Call& call) { run_plain(call, command::BlankHost{host_id(call
 void close(const Call& call) { run_plain(call, command::Close{}); }
 void take_down(const Call& call) { run_plain(call, command::TakeDown{}); }
 
-void end(const Call& call) {
+template <class Command>
+void run_with_next(const Call& call) {
   const json::value body = call.body();
   const JsonReader reader(body);
   reader.allow_only({"next"});
-  command::End command;
-  if (const auto next = reader.find("next")) command.next = next->parsed(parse_battle_id);
-  run(call, command);
+  run(call, Command{next_in(reader)});
 }
 
 void edges(const Call& call) {
@@ -93,7 +110,8 @@ std::span<const Route> battle_routes() {
       {verb::post, "/v1/battles/{battle}/hosts/{host}/unblank", kPlatform, unblank},
       {verb::post, "/v1/battles/{battle}/hosts/{host}/remove", kPlatform, remove},
       {verb::post, "/v1/battles/{battle}/close", kPlatform, close},
-      {verb::post, "/v1/battles/{battle}/end", kPlatform, end},
+      {verb::post, "/v1/battles/{battle}/end", kPlatform, run_with_next<command::End>},
+      {verb::put, "/v1/battles/{battle}/next", kPlatform, run_with_next<command::NameNext>},
       {verb::post, "/v1/battles/{battle}/take-down", kPlatform, take_down},
   });
   return kRoutes;
