@@ -79,7 +79,7 @@ class Stage::Parts : public Part {
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
         archive_(node, results, replica_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
-        services_{node, replica_, lanes_, archive_, std::move(notifier)} {
+        services_{node, replica_, leaders_, lanes_, archive_, std::move(notifier)} {
     serve<ClientRequests>(services_.clients);
     serve<CutRequests>(services_.mixers);
     serve<FeedRequests>(services_.feeds);

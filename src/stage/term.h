@@ -13,6 +13,7 @@ namespace duelcast::stage {
 struct Services {
   Node& node;
   Replica& replica;
+  Leaders& leaders;
   LaneWatcher& lanes;
   Archive& archive;
   Notifier notifier;
