@@ -53,13 +53,47 @@ hundreds of parts and edges nearly every tap would be marked, and the warm ones 
 taps and the spans in which they received each rendition, and the merge groups them. `fault_hit` is decided there too,
 so faults on other machines can be described afterwards. A record therefore grows with taps, unlike the other checks.
 
+## Phone paths
+
+On loopback a segment is acknowledged at once, so load runs could not see that an edge which waits for each acknowledgement
+falls behind on a long round trip. The kernel at hand has no netem, and netem would not say which bytes it dropped.
+
+| Option | Verdict |
+|---|---|
+| A TCP proxy that delays bytes | Not built. The edge's kernel would see no loss and no round trip, and those are what is tested |
+| A namespace and a veth pair for each viewer | Not built. It still needs netem, and viewers come and go every second |
+| One tun device for each part, and an address for each viewer | Chosen. Routing rules send the addresses' packets there, so none is rewritten |
+
+The link has its own thread, which wakes every 0.5 ms, because a part's pauses to verify segments would otherwise be jitter on
+every link. With the edge of 0.1.0, one run of `phones.toml` on a shared machine gave a tap to display p99 of 1.57 s, 2.9% stalls
+and 228 late bars. The generator took 54 CPU seconds in three parts for those 60 s.
+
+The checks need to know when each byte of a message arrived. The link logs TCP sequence numbers, and the socket says where a
+message ends among the connection's bytes. With TLS that is the end of the record less the bytes that follow in it, so OpenSSL's
+read-ahead is off on these connections. A message is taken to be the bytes just before that point, which misplaces 22 bytes
+a record. The log first followed a viewer's newest SYN. That is wrong once a client races two edges, so it now follows the port
+that messages come from.
+
+## Timed battles and time 0
+
+A battle's clock starts at its creation, and half of the battles alive at time 0 must close by it on schedule. A local run used to
+choose time 0 only after all viewers were seated, which is after those battles are created.
+
+| Option | Verdict |
+|---|---|
+| Time only the battles that start during the run | Not built. In 60 s of the peak that is one battle in six, and never the top one before its finale |
+| Seat viewers in stand-in battles, and move them just before time 0 | Not built. The move needs a guessed lead too, and leaves viewers on edges chosen for another battle |
+| A call that moves or starts a battle's clock | Not built. It would remove the guess, but only the generator needs it so far |
+| Fix time 0 first, and start again with twice the time if the setup is late | Chosen. Runs with `timed_share = 0` still wait until all are seated |
+
+Voting lasts for whole segments, so a timed battle is created at the moment that makes its close fall on the schedule, and not up to
+a segment after it. The same clock is why the next battle need not exist when it is named: creating it early would start its countdown.
+
 ## Departures
 
 - Battle IDs are derived from the run and a cell's epoch, where a platform would mint them. Finding them by listing would
   have each of hundreds of parts read all 40,000 battles. The cost: new battles do not avoid a sick cell, which can only
   make a run look worse.
-- Battles are closed by the `end` call and not by `voting_s`, because a local run does not know time 0 while it creates
-  them. Load runs therefore do not exercise the timed close.
 - Resends through another edge use the bulk vote socket. Over HTTP, a tally outage in a finale would hold one connection
   for each open vote.
 
