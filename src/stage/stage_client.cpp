@@ -4,6 +4,7 @@
 
 #include "stage/routes.h"
 #include "stage/unlisted.h"
+#include "tally/probe.h"
 
 namespace duelcast {
 
@@ -27,6 +28,8 @@ class StageClient::Calls {
       : node_(node), leaders_(leaders), watcher_(std::move(watcher)), channel_(node, leaders, *this) {
     node.metrics().gauge("stage_calls_open", "Commands that wait for a stage",
                          [this] { return calls_.size(); });
+    node.on<tally::Probe>(
+        [&node](NodeId from, const tally::Probe& probe) { node.send(from, tally::Probed{probe}); });
     later([this] { open_shards(); });
   }
 
