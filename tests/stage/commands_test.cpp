@@ -39,10 +39,10 @@ TEST_F(Commands, ABadSpecIsRefusedWithItsCause) {
   EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
-TEST_F(Commands, IdsOfOtherEpochsAndCellsAreUnknown) {
+TEST_F(Commands, IdsOfOtherEpochsAndOfImpossibleShardsAreUnknown) {
   BattleId old_epoch = create();
   ++old_epoch.shard.epoch;
-  for (const BattleId& id : {old_epoch, BattleId{{1, 77, 0}, 1}, BattleId{{1, kTallyCell, 0}, 1}}) {
+  for (const BattleId& id : {old_epoch, BattleId{{1, 77, kMaxLogs}, 1}, BattleId{{1, kTallyCell, 0}, 1}}) {
     EXPECT_EQ(refusal(id, command::Create{small_spec()}).code, Code::unknown_battle);
     edges[0]->watched.clear();
     mixers[0]->refusals.clear();
