@@ -68,9 +68,9 @@ class BulkLine : OwnSocket, client::Client, public Line {
 
 }  // namespace
 
-Finale::Finale(const BurstPlan& plan)
+Finale::Finale(const BurstPlan& plan, size_t tally_cells)
     : plan_(plan),
-      cluster_({.edges = 4, .relays = 1, .mixers = 1}),
+      cluster_({.edges = 4, .relays = 1, .mixers = 1, .tally_cells = tally_cells}),
       battles_(cluster_.create_battles(plan.battles, kTwoHosts)) {}
 
 BurstResult Finale::run(const std::function<void()>& meanwhile) {

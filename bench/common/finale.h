@@ -12,8 +12,9 @@ inline constexpr auto kTwoHosts =
 
 class Finale {
  public:
-  // Starts four edges, a relay, a mixer and one stage and one tally cell of three, and creates the battles.
-  explicit Finale(const BurstPlan& plan);
+  // Starts four edges, a relay, a mixer and one stage cell and the tally cells, of three each, and creates
+  // the battles.
+  explicit Finale(const BurstPlan& plan, size_t tally_cells = 1);
 
   Cluster& cluster() { return cluster_; }
   const std::vector<BattleId>& battles() const { return battles_; }

@@ -1,4 +1,4 @@
-// usage: votes_bench [throughput] [redis] [latency] [leader-kill] [leader-freeze]
+// usage: votes_bench [throughput] [redis] [latency] [leader-kill] [leader-freeze] [four-cells]
 #include <fmt/format.h>
 
 #include "common/finale.h"
@@ -16,6 +16,13 @@ void measure_throughput(Report& report) {
   const BurstResult result = finale.run();
   report["votes_per_s"] = result.votes / result.seconds;
   report["cpu_ns_per_vote"] = finale.cpu_ns_per_vote();
+}
+
+// One battle in a fleet that has more cells than it uses.
+void measure_among_cells(Report& report) {
+  const BurstResult flat_out = Finale(kFlatOut, 4).run();
+  report["four_cells_votes_per_s"] = flat_out.votes / flat_out.seconds;
+  report["four_cells_ack_p99_s"] = Finale(kPeak, 4).run().acks.quantile(0.99);
 }
 
 void measure_redis(Report& report) {
@@ -69,6 +76,7 @@ int main(int argc, char** argv) {
       {"throughput", measure_throughput},
       {"redis", measure_redis},
       {"latency", measure_latency},
+      {"four-cells", measure_among_cells},
       {"leader-kill", [](Report& report) { measure_leader_loss(report, "leader_kill_ack_p99_s", false); }},
       {"leader-freeze",
        [](Report& report) { measure_leader_loss(report, "leader_freeze_ack_p99_s", true); }}};

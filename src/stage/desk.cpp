@@ -97,7 +97,7 @@ void Desk::admit(step::Run& step, const BattleSpec& spec) {
     ++refused_;
     throw Refusal(Code::overloaded, "the shard of this ID is full: create the battle under a new ID");
   }
-  step.lanes = term_.services.lanes.pick_lanes();
+  step.lanes = term_.services.choice.pick(term_.shard.log, turn_++);
   if (step.lanes.empty()) throw Refusal(Code::unavailable, "no tally cell is known to work");
   step.key = term_.node.world().random();
   step.window = term_.node.settings().cut_window / spec.media.segment() + 1;

@@ -31,6 +31,8 @@ class Desk : public Observer {
   Term& term_;
   absl::flat_hash_map<uint64_t, Answered> waiting_;
   uint64_t last_request_ = 0;
+  // Counts the battles that were given lanes.
+  uint64_t turn_ = term_.state.books().last_serial;
   uint64_t& refused_;
   Timer timer_;
 };

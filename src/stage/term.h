@@ -4,7 +4,9 @@
 
 #include "stage/archive.h"
 #include "stage/outbox.h"
+#include "stage/pulse.h"
 #include "stage/stage.h"
+#include "tally/lane_choice.h"
 #include "tally/lane_watcher.h"
 
 namespace duelcast::stage {
@@ -17,6 +19,8 @@ struct Services {
   LaneWatcher& lanes;
   Archive& archive;
   Notifier notifier;
+  LaneChoice choice{node, leaders};
+  Pulse pulse{node, leaders};
   Outbox<ClientReplies> clients{node};
   Outbox<CutReplies> mixers{node};
   Outbox<FeedReplies> feeds{node};
