@@ -3,33 +3,21 @@
 #include <algorithm>
 
 namespace duelcast {
-namespace {
-
-constexpr size_t kCellsPerBattle = 2;
-
-}  // namespace
 
 LaneChoice::LaneChoice(Node& node, Leaders& leaders) : Part(node), leaders_(leaders) { watch_.set_soon(); }
 
 std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
   const std::vector<const Cell*> cells = cells_for(shard, turn);
-  std::vector<const Cell*> chosen;
-  for (const Cell* cell : cells) {
-    if (chosen.size() < kCellsPerBattle && (chosen.empty() || !cell->draining) && works(*cell))
-      chosen.push_back(cell);
-  }
-  for (const Cell* cell : cells) {
-    if (chosen.empty() && leaders_.epoch(cell->number) != 0) chosen.push_back(cell);
-  }
-  std::vector<LogId> lanes;
-  const uint64_t first = node_.world().random() >> 1U;
-  for (LogNumber round = 0; round < kMaxLogs; ++round) {
-    for (const Cell* cell : chosen) {
-      if (round >= cell->logs || lanes.size() >= node_.settings().lanes_per_battle) continue;
-      lanes.push_back(
-          {leaders_.epoch(cell->number), cell->number, static_cast<LogNumber>((first + round) % cell->logs)});
-    }
-  }
+  auto found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
+  if (found == cells.end())
+    found =
+        std::ranges::find_if(cells, [this](const Cell* cell) { return leaders_.epoch(cell->number) != 0; });
+  if (found == cells.end()) return {};
+  const Cell& cell = **found;
+  std::vector<LogId> lanes(std::clamp<size_t>(node_.settings().lanes_per_battle, 1, cell.logs));
+  uint64_t log = node_.world().random() % cell.logs;
+  for (LogId& lane : lanes)
+    lane = {leaders_.epoch(cell.number), cell.number, static_cast<LogNumber>(log++ % cell.logs)};
   return lanes;
 }
 

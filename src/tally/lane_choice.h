@@ -4,7 +4,7 @@
 
 namespace duelcast {
 
-// Picks the lanes of a stage node's new battles.
+// Picks the lanes of a stage node's new battles. All lanes of a battle are in one tally cell.
 //
 // The shards share a circle in their order, and so do the tally cells. A shard's battles go in turn to the
 // cells at its stretch and to the next ones round. So the cells get equal shares, a cell gets at most half of

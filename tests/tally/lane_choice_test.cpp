@@ -1,0 +1,92 @@
+#include "tally/lane_choice.h"
+
+#include <gmock/gmock.h>
+
+#include "support/cells.h"
+#include "tally/tally.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ElementsAre;
+
+struct Chooser {
+  explicit Chooser(Node& node) : leaders(node), choice(node, leaders) {}
+
+  Leaders leaders;
+  LaneChoice choice;
+};
+
+// Real tally cells of three lanes, and a chooser on the first member of each stage cell.
+struct ChoiceRig {
+  ChoiceRig(size_t stage_cells, size_t tally_cells)
+      : sim(make_fleet({.stage_cells = stage_cells, .tally_cells = tally_cells, .logs = 3})) {
+    for (const auto& [number, cell] : sim.fleet().cells()) {
+      if (cell.role == Role::tally) boot_cell<Tally>(sim, number, disks);
+    }
+    for (const auto& [number, cell] : sim.fleet().cells()) {
+      if (cell.role == Role::stage) choosers.push_back(&sim.start<Chooser>(cell.members[0]));
+    }
+    sim.run_for(100ms);
+  }
+
+  // How many of 120 battles of each shard go to each cell.
+  static void count(Chooser& chooser, std::map<CellNumber, int>& battles) {
+    for (uint64_t turn = 0; turn < 360; ++turn) {
+      const std::vector<LogId> lanes = chooser.choice.pick(turn % 3, turn / 3);
+      ASSERT_EQ(std::set(lanes.begin(), lanes.end()).size(), 3);
+      EXPECT_THAT(lanes, testing::Each(testing::Field(&LogId::cell, lanes[0].cell)));
+      ++battles[lanes[0].cell];
+    }
+  }
+  std::vector<CellNumber> cells_in_use() {
+    std::map<CellNumber, int> battles;
+    count(*choosers[0], battles);
+    std::vector<CellNumber> cells;
+    cells.reserve(battles.size());
+    for (const auto& [cell, count] : battles) cells.push_back(cell);
+    return cells;
+  }
+
+  SimDisks disks;
+  Sim sim;
+  std::vector<Chooser*> choosers;
+};
+
+TEST(LaneChoice, CellsGetEqualSharesAndAStageCellKeepsToAFew) {
+  for (const auto& [stage_cells, tally_cells] : {std::pair{1, 4}, {3, 2}, {16, 4}, {20, 10}}) {
+    ChoiceRig rig(stage_cells, tally_cells);
+    std::map<CellNumber, int> all;
+    for (Chooser* chooser : rig.choosers) {
+      std::map<CellNumber, int> own;
+      ChoiceRig::count(*chooser, own);
+      EXPECT_LE(own.size(), tally_cells / stage_cells + 2);
+      for (const auto& [cell, battles] : own) all[cell] += battles;
+    }
+    EXPECT_EQ(all.size(), tally_cells);
+    for (const auto& [cell, battles] : all) EXPECT_EQ(battles, 360 * stage_cells / tally_cells);
+  }
+}
+
+TEST(LaneChoice, AvoidsSickCellsAndThenDrainingOnes) {
+  ChoiceRig rig(1, 3);
+  const auto take_majority = [&](CellNumber cell) {
+    for (const size_t member : {0, 1}) rig.sim.crash(rig.sim.fleet().find_cell(cell)->members[member]);
+    rig.sim.run_for(1500ms);
+  };
+  take_majority(102);
+  EXPECT_THAT(rig.cells_in_use(), ElementsAre(101, 103));
+
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  for (const auto& [id, member] : rig.sim.fleet().members()) members.push_back(member);
+  for (const auto& [number, cell] : rig.sim.fleet().cells())
+    cells.emplace_back(cell).draining = number == 101;
+  rig.sim.change_fleet(std::make_shared<Fleet>(members, cells));
+  EXPECT_THAT(rig.cells_in_use(), ElementsAre(103));
+  take_majority(103);
+  EXPECT_THAT(rig.cells_in_use(), ElementsAre(101));
+}
+
+}  // namespace
+}  // namespace duelcast::test
