@@ -8,27 +8,24 @@ namespace duelcast {
 namespace {
 
 constexpr double kTakeoverSlack = 1.08;
-// A strained edge still takes viewers who were watching, up to this.
-constexpr Duration kMostLateness = 90ms;
 // A loop that is this busy counts as full, so a slow machine is sent fewer viewers.
 constexpr double kFullBusyShare = 0.7;
 // An edge with fewer runs is not late because of them.
 constexpr int64_t kFewRuns = 250;
-// Beyond this, an edge that is far fuller than the others sends a share of its viewers away at each probe.
-constexpr Duration kShedFrom = 35ms;
+// An edge that is far fuller than the others sends a share of its viewers away at each probe.
 constexpr double kShedAboveMean = 1.3;
 constexpr double kShedBelowMean = 0.9;
 constexpr double kShedShare = 0.015;
-// A vote waits for the loop three times, so by then its answer is slow anyway.
-constexpr Duration kJammedFrom = 60ms;
+// In a Goodbye, whose bytes count against the bitrate cap.
+constexpr size_t kEdgesNamed = 2;
 // Viewers leave over this long, so that the other edges meet no herd.
-constexpr Duration kStopSpread = 2s;
-constexpr Duration kDrainSpread = 5s;
+constexpr Duration kLeavingSpread = 2s;
 
 }  // namespace
 
 Audience::Counters::Counters(Metrics& metrics)
     : segments(metrics.counter("segments_sent_total", "Segments sent to viewers")),
+      bridges(metrics.counter("bridges_sent_total", "Bridge segments sent in place of a late picture")),
       late_segments(
           metrics.counter("segments_late_total", "Segments sent after a 300 ms buffer would have run out")),
       joins(metrics.counter(R"(joins_total{outcome="joined"})", "Joins and resumes")),
@@ -44,23 +41,20 @@ Audience::Counters::Counters(Metrics& metrics)
       shed(metrics.counter("viewers_shed_total", "Viewers sent to other edges for lack of CPU")) {}
 
 Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams,
-                   const EdgeLoads& loads)
+                   Directions& directions)
     : Part(node),
       battles(battles),
       voting(voting),
       streams(streams),
       counters(node.metrics()),
-      loads_(loads),
+      directions_(directions),
       draining_(node.self().draining) {
   node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, joins are refused",
-                       [this] { return to_seconds(lateness_.recent()); });
+                       [this] { return to_seconds(pressure_.lateness()); });
   node.metrics().gauge("edge_load_share", "The share in use of the nearest limit: viewers, bitrate or CPU",
                        [this] { return load(); });
-  node.metrics().gauge("edge_jam",
-                       "The share of the viewers whose votes are slowed, as too many packets are late",
-                       [this] { return jam.level(node_.now()); });
   node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
                        [this] { return bits_per_s_; });
 }
@@ -76,10 +70,17 @@ Viewer* Audience::find(uint32_t number) const {
   return found == viewers_.end() ? nullptr : found->second;
 }
 
+std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
+  std::vector<std::string> urls = directions_.edges_for(battle);
+  std::erase(urls, node_.self().url);
+  urls.resize(std::min(urls.size(), kEdgesNamed));
+  return urls;
+}
+
 bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
   const bool watching = who != Newcomer::fresh;
   if (runs > 0 && who != Newcomer::staying &&
-      (watching ? lateness_.recent() > kMostLateness : lateness_.strained()))
+      pressure_.step() >= (watching ? Pressure::refuse_resuming : Pressure::refuse_new))
     return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
@@ -90,23 +91,23 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
 double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
-                   lateness_.busy_share() / kFullBusyShare});
+                   pressure_.busy_share() / kFullBusyShare});
 }
 
 void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;
-  lateness_.set_on(runs_ >= kFewRuns);
+  pressure_.set_on(runs_ >= kFewRuns);
 }
 
 void Audience::on_drain() {
   stopping_ = draining_ = true;
-  send_away(kStopSpread);
+  send_away();
 }
 
 void Audience::on_fleet_change() {
   const bool was_draining = std::exchange(draining_, stopping_ || node_.self().draining);
-  if (draining_ && !was_draining) send_away(kDrainSpread);
+  if (draining_ && !was_draining) send_away();
 }
 
 std::vector<std::pair<uint32_t, Viewer*>> Audience::in_order() const {
@@ -119,23 +120,19 @@ void Audience::dismiss(Code code) {
   for (const auto& [number, viewer] : in_order()) viewer->close(code, "");
 }
 
-void Audience::send_away(Duration over) {
+void Audience::send_away() {
   const auto viewers = in_order();
   for (size_t i = 0; i < viewers.size(); ++i)
-    viewers[i].second->send_away(node_.now() + over * i / viewers.size(), Code::draining);
-}
-
-void Audience::on_probe() {
-  if (lateness_.recent() > kJammedFrom) jam.note_overload(node_.now());
-  shed_if_behind();
+    viewers[i].second->send_away(node_.now() + kLeavingSpread * i / viewers.size(), Code::draining);
 }
 
 // Those who came first go first, as a newcomer may be behind already from its last move.
 void Audience::shed_if_behind() {
   // The posted load is as old as the others', which may have risen alike since.
-  const double posted = loads_.of(node_.id());
-  if (lateness_.recent() < kShedFrom || load() < 1 || !std::isfinite(posted) ||
-      loads_.mean() > kShedBelowMean || posted < std::max(1.0, kShedAboveMean * loads_.mean()))
+  const EdgeLoads& loads = directions_.loads();
+  const double posted = loads.of(node_.id());
+  if (pressure_.step() < Pressure::refuse_resuming || load() < 1 || !std::isfinite(posted) ||
+      loads.mean() > kShedBelowMean || posted < std::max(1.0, kShedAboveMean * loads.mean()))
     return;
   auto left = static_cast<int64_t>(kShedShare * static_cast<double>(runs_));
   for (const auto& [number, viewer] : in_order()) {

@@ -1,9 +1,8 @@
 #pragma once
 
 #include "delivery/stream.h"
-#include "edge/jam.h"
-#include "edge/lateness.h"
-#include "edge/load_board.h"
+#include "edge/directions.h"
+#include "edge/pressure.h"
 #include "edge/voting.h"
 
 namespace duelcast {
@@ -19,6 +18,7 @@ class Audience : public Part {
   struct Counters {
     explicit Counters(Metrics& metrics);
     uint64_t& segments;
+    uint64_t& bridges;
     uint64_t& late_segments;
     uint64_t& joins;
     uint64_t& refused_joins;
@@ -30,14 +30,17 @@ class Audience : public Part {
     uint64_t& shed;
   };
 
-  Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams, const EdgeLoads& loads);
+  Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams, Directions& directions);
 
   Node& node() const { return node_; }
   Battles& battles;
   Voting& voting;
   delivery::Streams& streams;
   Counters counters;
-  Jam jam;
+
+  const Pressure& pressure() const { return pressure_; }
+  // Where a viewer of this battle can go on, without this edge.
+  std::vector<std::string> other_edges(const BattleId& battle) const;
 
   // Callbacks name a viewer by a number, as it may be gone when they run.
   uint32_t add(Viewer& viewer);
@@ -45,7 +48,7 @@ class Audience : public Part {
   Viewer* find(uint32_t number) const;
 
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
-  // go a little over the limits, which is the slack for taking over from a dead edge. An edge that runs late
+  // go a little over the limits, which is the slack for taking over from a dead edge. An edge under pressure
   // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
   // The share in use of the nearest limit: viewers, bitrate or CPU.
@@ -62,8 +65,7 @@ class Audience : public Part {
   std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
 
  private:
-  void send_away(Duration over);
-  void on_probe();
+  void send_away();
   void shed_if_behind();
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
@@ -71,8 +73,8 @@ class Audience : public Part {
   uint32_t next_number_ = 0;
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;
-  const EdgeLoads& loads_;
-  Lateness lateness_{node_, [this] { on_probe(); }};
+  Directions& directions_;
+  Pressure pressure_{node_, [this] { shed_if_behind(); }};
   bool stopping_ = false;
   bool draining_ = false;
 };

@@ -2,42 +2,36 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "model/deadlines.h"
 
 namespace duelcast {
 
-// Tells when a viewer on the automatic size should change its rung, from how long its socket holds segments
-// up.
+// Tells when a viewer on the automatic size should go down a rung, from how long its path holds segments up,
+// and when it may try a higher one again.
 class AutoSize {
  public:
-  // `held_up` is how long the next segment has waited for the socket so far.
-  bool wants_lower(Duration held_up) const { return strain_ + held_up > kStrainLimit; }
-  bool wants_higher(Time now) const { return now >= calm_since_ + patience_; }
+  // `held_up` is how long the next segment has waited for the path so far.
+  bool wants_lower(Duration held_up) const { return strain_ + held_up > deadline::kPlayerBuffer; }
+  bool may_rise(Time now) const { return now >= rise_from_; }
 
-  void sent(Time now, Duration held_up) {
-    strain_ = strain_ * 3 / 4 + held_up;
-    if (held_up > 0us) calm_since_ = now;
-  }
+  // The strain is the lag that the path has caused, of which each period repays 5%.
+  void sent(Duration held_up, Duration period) { strain_ = std::max(strain_ + held_up - period / 20, 0us); }
 
   // A step up that soon fails makes the next one wait longer.
-  void stepped(Time now, bool up) {
-    if (!up)
-      patience_ =
-          now - stepped_up_ < kLeastPatience ? std::min(2 * patience_, kMostPatience) : kLeastPatience;
-    if (up) stepped_up_ = now;
+  void stepped_down(Time now) {
+    if (now >= rise_from_)
+      failures_ = now < rise_from_ + kRest * 4 ? std::min(failures_ + 1, kMostDoublings) : 0;
+    rise_from_ = now + kRest * (1 << failures_);
     strain_ = 0us;
-    calm_since_ = now;
   }
 
  private:
-  static constexpr Duration kStrainLimit = 250ms;
-  static constexpr Duration kLeastPatience = 8s;
-  static constexpr Duration kMostPatience = 64s;
+  static constexpr Duration kRest = 2s;
+  static constexpr int kMostDoublings = 5;
 
   Duration strain_{};
-  Duration patience_ = kLeastPatience;
-  Time calm_since_;
-  Time stepped_up_;
+  Time rise_from_;
+  int failures_ = 0;
 };
 
 }  // namespace duelcast

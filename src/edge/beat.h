@@ -22,9 +22,11 @@ class Beat {
   }
 
   static constexpr Duration kTick = 10ms;
+  // A wait that no viewer notices.
+  static constexpr Duration kMoment = 3 * kTick;
 
  private:
-  static constexpr Duration kSlotGap = 50ms;
+  static constexpr Duration kSlotGap = 5 * kTick;
   static constexpr int kTurns = 32;
 
   uint8_t hash_;

@@ -28,7 +28,7 @@ struct Edge::Parts {
                                   [this](const BattleId& battle) { return directions.width_of(battle); }};
   Fetches fetches{node, battles, subscriber.streams()};
   Directions directions{node, [this] { return audience.load(); }};
-  Audience audience{node, battles, voting, subscriber.streams(), directions.loads()};
+  Audience audience{node, battles, voting, subscriber.streams(), directions};
   Isolation isolation{node, [this] {
                         audience.dismiss(Code::unavailable);
                         feeds.dismiss(Code::unavailable, Isolation::kCause);

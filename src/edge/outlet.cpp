@@ -7,9 +7,6 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 512;
 constexpr size_t kMaxAnswers = 512;
-// Small messages wait this long for a segment, which saves a system call and a packet.
-constexpr Duration kRideAlong = 30ms;
-constexpr Duration kRideAlongInJam = 600ms;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
@@ -37,22 +34,8 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
 
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
 
-bool Outlet::follow_segment(Time now) {
-  const Transit::Look look = transit_.look(now, socket_.flight());
-  if (look.late) jam_.note_segment(now, *look.late);
-  if (look.as_if_sent) pacer_.delivered_late(*look.as_if_sent);
-  return look.arrived;
-}
-
-bool Outlet::congested(Time now) { return !follow_segment(now) || pacer_.segment_time(0) > now; }
-
-Time Outlet::watch_segment(Time now) {
-  if (transit_.next_look() <= now) follow_segment(now);
-  return transit_.next_look() > now ? transit_.next_look() : kNever;
-}
-
-Duration Outlet::ride_along(Time now) const {
-  return slowed(now) && messages_.empty() && !missed_segment_ ? kRideAlongInJam : kRideAlong;
+std::string Outlet::restate(const protocol::Terms& terms) const {
+  return differs(terms, terms_) ? protocol::framed(terms) : "";
 }
 
 Time Outlet::take(Time now, std::string& out) {
@@ -80,19 +63,14 @@ Time Outlet::take(Time now, std::string& out) {
   return kNever;
 }
 
-void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment) {
-  pacer_.sent_segment(now, prefix.size() + segment.bytes.size());
+void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture) {
+  pacer_.sent_segment(now, prefix.size() + segment.bytes.size(), picture);
   std::string frames;
   take(now, frames);
+  transit_.sent_messages(frames.size());
   frames += prefix;
   socket_.send(frames, &segment);
-  missed_segment_ = !answers_.empty();
-  transit_.sent_segment(last_beat_ = now, segment.bytes.size());
-}
-
-void Outlet::left_late(Time when) {
-  pacer_.resume(when);
-  transit_.left_late(when);
+  last_beat_ = now;
 }
 
 void Outlet::hold(Time now) {
@@ -104,15 +82,15 @@ Time Outlet::flush(Time now) {
   std::string frames;
   const Time more = take(now, frames);
   if (!frames.empty()) {
-    if (transit_.following()) follow_segment(now);
+    if (transit_.following()) look(now);
     socket_.send(frames);
     transit_.sent_messages(frames.size());
   }
   return more;
 }
 
-void Outlet::say_goodbye(Code code, const std::string& message) {
-  socket_.send(protocol::framed(protocol::Goodbye{code, message}));
+void Outlet::say_goodbye(const protocol::Goodbye& goodbye) {
+  socket_.send(protocol::framed(goodbye));
   socket_.close();
 }
 

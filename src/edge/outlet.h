@@ -1,9 +1,7 @@
 #pragma once
 
 #include "edge/beat.h"
-#include "edge/jam.h"
-#include "edge/pacer.h"
-#include "edge/transit.h"
+#include "edge/terms.h"
 #include "protocol/frame.h"
 
 namespace duelcast {
@@ -11,17 +9,12 @@ namespace duelcast {
 // Everything that one viewer is sent, in order and paced.
 class Outlet {
  public:
-  Outlet(Socket& socket, Jam& jam, Time now, uint32_t votes_per_s)
-      : socket_(socket),
-        jam_(jam),
-        pacer_(now, votes_per_s),
-        beat_(socket.address_hash()),
-        turn_(jam.next_turn()) {}
+  Outlet(Socket& socket, Time now, uint32_t votes_per_s)
+      : socket_(socket), pacer_(now, votes_per_s), beat_(socket.address_hash()) {}
 
   Pacer& pacer() { return pacer_; }
+  Transit& transit() { return transit_; }
   Beat beat() const { return beat_; }
-  // In a jam, its segments come with Busy.
-  bool slowed(Time now) const { return jam_.slows(now, turn_); }
 
   template <class Message>
   void queue(const Message& message) {
@@ -33,40 +26,29 @@ class Outlet {
   bool idle() const { return messages_.empty() && answers_.empty(); }
   // The viewer asks for more answers than its bitrate can carry.
   bool flooded() const;
-  // Of the last segment or Hold, from which the viewer counts a silence.
+  // Of the last segment or Hold.
   Time last_beat() const { return last_beat_; }
 
-  // Whether the last segment has yet to reach the viewer's machine, or did so too late for the next to go
-  // now.
-  bool congested(Time now);
-  // Whether it is on its way still, and late already.
-  bool stuck() const { return transit_.stuck(); }
-  // Returns when to call it again.
-  Time watch_segment(Time now);
-  // How long what is queued may wait for the next segment.
-  Duration ride_along(Time now) const;
-  // Sends `prefix` and the segment, with the small messages that may go along.
-  void send_segment(Time now, std::string_view prefix, const SharedFrame& segment);
-  // The last segment may have left as late as this.
-  void left_late(Time when);
+  // Asks the socket how the segments in flight have fared.
+  void look(Time now) { transit_.look(now, socket_.flight(), pacer_); }
+  // The frame that states these terms, or none if the client's are as good. `stated` follows once it is sent.
+  std::string restate(const protocol::Terms& terms) const;
+  void stated(const protocol::Terms& terms) { terms_ = terms; }
+  // Sends `prefix` and the segment, with the small messages that may go along. Transit is to be told next.
+  void send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
   Time flush(Time now);
   // Not paced, as it is the last.
-  void say_goodbye(Code code, const std::string& message);
+  void say_goodbye(const protocol::Goodbye& goodbye);
 
  private:
   // Moves what may go to `out`, and returns as flush does.
   Time take(Time now, std::string& out);
-  // Whether the last segment has arrived. The pacer and the jam learn how it fared.
-  bool follow_segment(Time now);
 
   Socket& socket_;
-  Jam& jam_;
   Pacer pacer_;
   Beat beat_;
-  uint8_t turn_;
-  // The pacer had no room for some answers beside the last segment, and may have none beside the next.
-  bool missed_segment_ = false;
+  protocol::Terms terms_;
   // Whole frames, each shorter than 126 bytes.
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;

@@ -2,19 +2,19 @@
 
 #include <algorithm>
 
+#include "model/deadlines.h"
+
 namespace duelcast {
 namespace {
 
 constexpr double kCap = 1.1;
 constexpr double kWindowS = 10;
-// The network may squeeze a window by this much.
-constexpr double kJitterS = 0.2;
 constexpr double kSegmentShare = 0.95;
 constexpr double kCatchUp = 1.05;
 // In seconds of the bitrate. With the jitter, it must fit the 0.275 s that a short window is allowed.
 constexpr double kMessageBurstS = 0.07;
-// What is left of a short window's 0.25 s for a late segment, when a whole burst of messages comes with it.
-constexpr double kLateS = 0.12;
+// Of what segments leave over, a slowed bucket keeps this.
+constexpr double kSlowedShare = 0.3;
 constexpr uint32_t kLowestBitsPerS = 10'000;
 // Of the lowest bitrate, for the messages before a connection's first segment.
 constexpr double kOpeningShare = 0.25;
@@ -38,25 +38,47 @@ void Pacer::set_rendition(const Media& media, size_t rung) {
   segment_ms_ = media.segment_ms;
 }
 
+// That segment may have been late.
 void Pacer::resume(Time last_segment) {
-  last_segment_ = std::max(last_segment_, last_segment);
+  last_picture_ = std::max(last_picture_, last_segment);
+  slow_down(last_segment);
   if (started_) paid_until_ = std::max(paid_until_, last_segment + depth());
 }
 
-void Pacer::delivered_late(Time when) { resume(when - from_seconds(kLateS)); }
+void Pacer::slow_down(Time from) {
+  slowed_until_ = std::max(slowed_until_, from + from_seconds(kWindowS));
+  slowed_ = slowed_until_ > opened_;
+}
+
+// Short windows count packets, and have room only for jitter. Long ones count messages, and have as much more
+// room as a slower bucket saves in one.
+void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
+  const auto paid_at = [&](size_t bytes) { return as_if_sent + cost(bytes, rate() * least_bits_per_s_); };
+  paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter);
+  if (paid_at(messages) - deadline::kJitter <= paid_until_) return;
+  const Duration deep = depth();
+  slow_down(as_if_sent);
+  const Duration room = from_seconds((kCap * kWindowS - burst_s()) / rate() - kWindowS) - (depth() - deep);
+  paid_until_ = std::max(paid_until_, paid_at(messages) - room);
+}
+
+size_t Pacer::bytes_in(Duration span) const {
+  return static_cast<size_t>(to_seconds(span) * bits_per_s_ / 8);
+}
+
+double Pacer::burst_s() const { return kSegmentShare * segment_ms_ / 1000 + kMessageBurstS; }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
 double Pacer::rate() const {
-  return (kCap * kWindowS - kSegmentShare * segment_ms_ / 1000 - kMessageBurstS) / (kWindowS + kJitterS);
+  const double most = (kCap * kWindowS - burst_s()) / (kWindowS + to_seconds(deadline::kJitter));
+  return slowed_ ? kSegmentShare + kSlowedShare * (most - kSegmentShare) : most;
 }
 
 double Pacer::spare_rate() const { return 0.9 * (rate() - kSegmentShare); }
 
 double Pacer::message_rate() const { return started_ ? spare_rate() : kOpeningShare; }
 
-Duration Pacer::depth() const {
-  return from_seconds((kSegmentShare * segment_ms_ / 1000 + kMessageBurstS) / rate());
-}
+Duration Pacer::depth() const { return from_seconds(burst_s() / rate()); }
 
 Duration Pacer::message_depth() const { return from_seconds(kMessageBurstS / message_rate()); }
 
@@ -64,16 +86,19 @@ Duration Pacer::message_depth() const { return from_seconds(kMessageBurstS / mes
 // connection or on others that brought no segment. Even a viewer with no segment yet may have had the burst.
 Time Pacer::owed_until() const {
   if (started_) return paid_until_;
-  const double flow = std::max(spare_rate(), message_rate() * least_bits_per_s_ / bits_per_s_);
-  const double flowed_s = flow * std::max(to_seconds(opened_ - last_segment_), 0.0);
-  const Time inherited = std::max(last_segment_ + depth() + from_seconds(flowed_s / rate()), opened_) +
+  const double flow = std::max(kCap - kSegmentShare, message_rate() * least_bits_per_s_ / bits_per_s_);
+  const double flowed_s = flow * std::max(to_seconds(opened_ - last_picture_), 0.0);
+  const Time inherited = std::max(last_picture_ + depth() + from_seconds(flowed_s / rate()), opened_) +
                          from_seconds(kMessageBurstS / rate());
   return std::max(paid_until_, inherited + cost(opening_bytes_, rate() * bits_per_s_));
 }
 
-Time Pacer::segment_time(size_t bytes) const {
-  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(),
-                  last_segment_ + from_seconds(segment_ms_ / (1000 * kCatchUp)));
+Time Pacer::bridge_time(size_t bytes) const {
+  return owed_until() + cost(bytes, rate() * bits_per_s_) - depth();
+}
+
+Time Pacer::picture_time(size_t bytes) const {
+  return std::max(bridge_time(bytes), last_picture_ + from_seconds(segment_ms_ / (1000 * kCatchUp)));
 }
 
 Time Pacer::message_time(size_t bytes) const {
@@ -83,11 +108,12 @@ Time Pacer::message_time(size_t bytes) const {
 
 size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS * least_bits_per_s_ / 8); }
 
-void Pacer::sent_segment(Time now, size_t bytes) {
+void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
   paid_until_ = std::max(owed_until(), now) + cost(bytes, rate() * bits_per_s_);
-  last_segment_ = now;
+  if (picture) last_picture_ = now;
   least_bits_per_s_ = bits_per_s_;
   started_ = true;
+  slowed_ = now < slowed_until_;
 }
 
 void Pacer::sent_message(Time now, size_t bytes) {

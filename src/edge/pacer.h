@@ -4,7 +4,7 @@
 
 namespace duelcast {
 
-// Keeps one viewer's bytes within 110% of its rendition's bitrate, over any 10 s.
+// Keeps one viewer's bytes within 110% of its rendition's bitrate, as they arrive.
 //
 // Two leaky buckets count in time rather than bytes, so a change of bitrate needs no conversion. Every byte
 // goes through the first. Small messages also go through the second, which holds them to what segments leave
@@ -21,17 +21,22 @@ class Pacer {
   void set_rendition(const Media& media, size_t rung);
   // A segment arrived at this time on an earlier connection.
   void resume(Time last_segment);
-  // The network held up the last segment, which arrived as if sent at this time.
-  void delivered_late(Time when);
+  // The network may have held up the newest bytes, so that they arrived as if sent at this time. So many came
+  // in `packets`, and completed messages of so many: a packet that was lost holds up all that follow it.
+  void arrived_late(Time as_if_sent, size_t packets, size_t messages);
 
   bool started() const { return started_; }
+  // The bytes of the rendition's bitrate in this time.
+  size_t bytes_in(Duration span) const;
 
-  // The earliest times at which these bytes may go. A segment needs a rendition.
-  Time segment_time(size_t bytes) const;
+  // The earliest times at which these bytes may go. Segments need a rendition. Pictures are also kept apart,
+  // so that a late run catches up no faster than a player plays.
+  Time picture_time(size_t bytes) const;
+  Time bridge_time(size_t bytes) const;
   Time message_time(size_t bytes) const;
   // The most bytes of small messages that may ever go at once.
   size_t message_burst() const;
-  void sent_segment(Time now, size_t bytes);
+  void sent_segment(Time now, size_t bytes, bool picture);
   void sent_message(Time now, size_t bytes);
 
  private:
@@ -39,22 +44,29 @@ class Pacer {
   double rate() const;
   double spare_rate() const;
   double message_rate() const;
+  // In seconds of the bitrate.
+  double burst_s() const;
   Duration depth() const;
   Duration message_depth() const;
   // The first bucket as a segment finds it, with all that an earlier connection may have left in it.
   Time owed_until() const;
+  void slow_down(Time from);
 
   uint32_t bits_per_s_ = 0;
   // The lowest that may have been in force since the last segment.
   uint32_t least_bits_per_s_;
   uint16_t segment_ms_ = 1000;
   bool started_ = false;
+  // Whether a long window may begin with late bytes. The first bucket then drains more slowly, to pay for
+  // them.
+  bool slowed_ = false;
+  // Sent before the first segment.
+  uint32_t opening_bytes_ = 0;
+  Time slowed_until_;
   Time paid_until_;
   Time messages_paid_until_;
-  Time last_segment_;
+  Time last_picture_;
   Time opened_;
-  // Sent before the first segment.
-  size_t opening_bytes_ = 0;
 };
 
 }  // namespace duelcast

@@ -1,51 +1,30 @@
 #include "edge/run.h"
 
+#include "edge/layout_choice.h"
+
 namespace duelcast {
 namespace {
 
+using deadline::kPlayerBuffer;
 using delivery::Need;
 
-// The promise is 2 s. The rest is for the answer's way to the viewer.
-constexpr Duration kAnswerWithin = 1600ms;
-constexpr Duration kPlayerBuffer = 300ms;
-// A segment in the old layout waits for the new one until the player has this much left.
-constexpr Duration kBufferKept = 100ms;
-constexpr Duration kLeastWait = 30ms;
-constexpr Duration kLongestWait = 200ms;
-constexpr Duration kSocketPoll = 20ms;
-
-bool is_auto(Layout layout) { return (layout.size & protocol::kAutoSize) != 0; }
-
-// The layout that a request starts with. An automatic size takes the best allowed rung up to `top_rung`, or
-// else the lowest above it.
-Layout resolve(const Battle& battle, Layout asked, size_t top_rung = kRungs) {
-  if (!is_auto(asked)) return asked;
-  asked.size &= ~protocol::kAutoSize;
-  const size_t lowest = asked.size - asked.rung();
-  const size_t top = lowest + std::min(asked.rung(), top_rung);
-  for (size_t size = lowest, found = 0; size < std::min(lowest + kRungs, kSizes); ++size) {
-    if ((battle.spec.sizes >> size & 1U) != 0 && (found++ == 0 || size <= top)) asked.size = size;
-  }
-  return asked;
-}
-
-Focus own_room_focus(const Battle& battle, const Grant& grant, Size size) {
-  for (const Host& host : battle.hosts) {
-    if (host.seat && !grant.room.empty() && host.spec.room == grant.room &&
-        offers(battle, {seat_focus(*host.seat), size})) {
-      return seat_focus(*host.seat);
-    }
-  }
-  Focus focus = kGridFocus;
-  while (focus < kLeaderFocus && !offers(battle, {focus, size})) ++focus;
-  return focus;
-}
+// So many bridges are fetched ahead, which hides the way to the mixer.
+constexpr Index kBridgesAhead = 8;
+// Segments in flight are looked at this often in a period, when the next one depends on them.
+constexpr int kLooksInPeriod = 8;
 
 }  // namespace
 
 void Run::Feed::on_change() {
   // A run that knows when it sends next needs no news, unless it is about a switch.
   if (run_.next_send_ == kNever || this == &run_.target_) run_.wake_.set_soon();
+}
+
+Index Run::Feed::oldest_wanted() const {
+  const auto& head = stream()->head();
+  if (!run_.next_ || !head || this == &run_.bridge_) return run_.next_.value_or(delivery::kNoIndex);
+  const auto showable = static_cast<Index>(deadline::kOldestPicture / head->period());
+  return std::max(*run_.next_, head->newest - std::min(head->newest, showable));
 }
 
 Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching)
@@ -64,17 +43,20 @@ Run::~Run() {
   if (carried_bits_per_s_ > 0) audience_.carry(-1, -int64_t{carried_bits_per_s_});
 }
 
-Duration Run::hold_after() const { return started_ ? media().segment() + 100ms : 300ms; }
+Duration Run::hold_after() const {
+  return started_ ? media().segment() + deadline::kHoldAfter : kPlayerBuffer;
+}
 
-void Run::open(const BattleId& id, const Result<Battles::Held>& battle, const Grant& grant) {
-  if (battle_ || over_ || id != join_.battle) return;
+void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
+  if (over_) return;
   wake_.set_soon();
   if (!battle) return end(battle.error().code);
   battle_ = *battle;
-  Layout layout = resolve(this->battle(), join_.layout);
-  if (layout.focus == protocol::kOwnRoomFocus)
-    layout.focus = own_room_focus(this->battle(), grant, layout.size);
-  if (const Code code = admit(layout, grant); code != Code::ok) return end(code);
+  Layout layout = resolve_size(this->battle(), join_.layout, rung_that_fits());
+  // A client that knows no bridges resumes in the layout of its last segment.
+  if (layout.focus == protocol::kOwnRoomFocus || layout.is_bridge())
+    layout.focus = default_focus(this->battle(), grant, layout.size);
+  if (const Code code = admit(layout); code != Code::ok) return end(code);
 
   audience_.carry(1, 0);
   follow(layout);
@@ -84,8 +66,7 @@ void Run::open(const BattleId& id, const Result<Battles::Held>& battle, const Gr
   }
 }
 
-Code Run::admit(Layout layout, const Grant& grant) const {
-  if (!grant.opens(battle())) return Code::forbidden;
+Code Run::admit(Layout layout) const {
   if (battle().taken_down) return Code::taken_down;
   if (battle().phase == Phase::ended && (!next_ || !battle().newest || *next_ > *battle().newest))
     return Code::ended;
@@ -109,7 +90,16 @@ void Run::set_sizing(Layout asked) {
 
 void Run::tap(const protocol::Switch& request) {
   answer_tap(Code::superseded);
-  tap_ = {request.tap, request.layout, audience_.node().now() - request.age_ms * 1ms};
+  const Time made = audience_.node().now() - request.age_ms * 1ms;
+  tap_ = {request.tap, request.layout, made, made + deadline::kTapAtEdge - outlet_.transit().round_trip()};
+}
+
+void Run::vouch_for_tap(uint16_t number, Code code) {
+  if (!tap_ || tap_->number != number) return;
+  wake_.set_soon();
+  tap_->vouched = true;
+  // A run that has not begun is about to be refused itself.
+  if (code != Code::ok && battle_) answer_tap(code);
 }
 
 // Starts on a layout to change to, unless the edge has no bandwidth for it.
@@ -123,16 +113,16 @@ bool Run::aim_at(Layout layout) {
 
 // Opens the target of a new tap, and gives up a target that is refused or too late.
 void Run::settle_target(Time now) {
-  if (tap_ && target_.stream() == nullptr) {
+  if (tap_ && now >= tap_->refuse_at) return answer_tap(Code::timeout);
+  if (tap_ && tap_->vouched && target_.stream() == nullptr) {
     // A change of focus keeps the rung that the automatic size has found.
-    const Layout layout = resolve(battle(), tap_->layout, auto_size_ ? current_.layout().rung() : kRungs);
+    const Layout layout = resolve_size(battle(), tap_->layout, current_.layout().rung());
     if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
     if (!aim_at(layout)) return answer_tap(Code::overloaded);
   }
   if (target_.stream() == nullptr) return;
   if (const Code code = target_.stream()->refusal(); code != Code::ok)
     return answer_tap(code == Code::taken_down ? Code::ended : code);
-  if (tap_ && now >= tap_->made + kAnswerWithin) answer_tap(Code::timeout);
 }
 
 void Run::answer_tap(Code code) {
@@ -143,28 +133,58 @@ void Run::answer_tap(Code code) {
   tap_.reset();
 }
 
-void Run::step_size(Time now, bool up) {
-  if (tap_ || target_.stream() != nullptr) return;
-  Layout layout = current_.layout();
-  while (up ? layout.rung() < top_rung_ : layout.rung() > 0) {
-    layout.size += up ? 1 : -1;
-    if (!offers(battle(), layout)) continue;
-    auto_size_->stepped(now, up);
-    aim_at(layout);
-    return;
-  }
+// The highest rung whose segments the path would carry with time to spare. The lowest, until that is known.
+size_t Run::rung_that_fits() const {
+  size_t rung = kRungs - 1;
+  while (rung > 0 && outlet_.transit().delay_of(media().segment_budget(rung)).value_or(media().segment()) >
+                         media().segment() * 4 / 5)
+    --rung;
+  return rung;
+}
+
+void Run::step_down(Time now) {
+  if (tap_ || target_.stream() != nullptr || current_.layout().rung() == 0) return;
+  const Layout asked{current_.layout().focus,
+                     static_cast<Size>(current_.layout().size | protocol::kAutoSize)};
+  const Layout lower = resolve_size(battle(), asked, std::min(asked.rung() - 1, rung_that_fits()));
+  auto_size_->stepped_down(now);
+  if (lower != current_.layout()) aim_at(lower);
+}
+
+void Run::step_up(Time now) {
+  const Layout layout = current_.layout();
+  if (tap_ || target_.stream() != nullptr || layout.rung() >= top_rung_ || !auto_size_->may_rise(now)) return;
+  const auto top = static_cast<Size>((layout.size - layout.rung() + top_rung_) | protocol::kAutoSize);
+  const Layout higher = resolve_size(battle(), {layout.focus, top}, rung_that_fits());
+  if (higher.size > layout.size) aim_at(higher);
 }
 
 // Why the run cannot go on at this index, or Code::ok. A begun run waits out transient trouble.
 Code Run::obstacle(Index index) const {
   if (battle().taken_down) return Code::taken_down;
-  const delivery::Stream& stream = *current_.stream();
-  const auto window = static_cast<Index>(audience_.node().settings().cut_window / media().segment());
-  if (stream.head() && stream.head()->newest > index && stream.head()->newest - index > window) {
+  const delivery::Stream& pictures = *current_.stream();
+  const Code picture_refusal = pictures.refusal(index);
+  // Where its chunks are gone, its cut may not be.
+  if (next_ && picture_refusal == Code::out_of_window && bridge_.stream() == nullptr) return Code::ok;
+  const bool bridging =
+      bridge_.stream() != nullptr && (picture_refusal == Code::ok || is_transient(picture_refusal) ||
+                                      picture_refusal == Code::out_of_window);
+  const delivery::Stream& stream = bridging ? *bridge_.stream() : pictures;
+  const auto kept = static_cast<Index>(deadline::kCutsKept / media().segment());
+  if (stream.head() && stream.head()->newest > index && stream.head()->newest - index > kept)
     return Code::out_of_window;
-  }
   const Code code = stream.find(index) != nullptr && next_ ? Code::ok : stream.refusal(index);
   return started_ && is_transient(code) ? Code::ok : code;
+}
+
+// From when an index goes as a bridge. A run that has begun to bridge goes on for as long as it may.
+Time Run::too_old_at(Index index) const {
+  const delivery::Stream& pictures = *current_.stream();
+  if (pictures.refusal(index) == Code::out_of_window && pictures.find(index) == nullptr) return Time();
+  const delivery::Stream* bridges = bridge_.stream();
+  const Time cut = std::min(pictures.cut_at(index), bridges != nullptr ? bridges->cut_at(index) : kNever);
+  if (cut == kNever) return kNever;
+  return cut + (bridges != nullptr ? deadline::kYoungestBridge : deadline::kOldestPicture);
 }
 
 Time Run::step(Time now) {
@@ -172,101 +192,138 @@ Time Run::step(Time now) {
   Time wake = kNever;
   if (battle_ && !over_) {
     settle_target(now);
-    const auto& head = current_.stream()->head();
-    const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
-    if (const Code code = obstacle(index); code != Code::ok) {
-      end(code);
-    } else if (next_ || current_.stream()->current()) {
-      wake = try_send(now, index);
-    }
+    if (outlet_.transit().overlapping()) outlet_.look(now);
+    do wake = advance(now);
+    while (wake == now && !over_);
+    if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
-  if (!started_ && now >= joined_at_ + kAnswerWithin) end(Code::timeout);
+  if (!started_ && now >= joined_at_ + deadline::kTapAtEdge) end(Code::timeout);
   if (over_) return kNever;
-  if (!started_) wake = std::min(wake, joined_at_ + kAnswerWithin);
-  if (tap_) wake = std::min(wake, tap_->made + kAnswerWithin);
-  if (tap_ && !battle_ && now >= wake) answer_tap(Code::timeout);
-  return wake;
+  if (!started_) wake = std::min(wake, joined_at_ + deadline::kTapAtEdge);
+  if (tap_ && !battle_ && now >= tap_->refuse_at) answer_tap(Code::timeout);
+  return tap_ ? std::min(wake, tap_->refuse_at) : wake;
 }
 
-// Until when a segment in the old layout waits for the tap's. The old one often comes first, so a player with
-// little in its buffer would never switch, did it not wait a moment anyway, and longer at the last chance.
+// Sends one segment and returns `now`, or returns when to try again. That is kNever to wait for news.
+Time Run::advance(Time now) {
+  const auto& head = current_.stream()->head();
+  const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
+  if (const Code code = obstacle(index); code != Code::ok) {
+    end(code);
+    return kNever;
+  }
+  if (!next_) return current_.stream()->current() ? try_picture(now, index) : kNever;
+  const Time too_old = too_old_at(index);
+  if (now >= too_old) return try_bridge(now, index);
+  return std::min(try_picture(now, index), too_old);
+}
+
+// Until when a segment in the old layout waits for the tap's: as long as the player can. The old one often
+// comes first, so a player with little in its buffer would never switch, did it not wait a moment anyway, and
+// longer at the last chance.
 Time Run::wait_for_target(const delivery::Stored& old) const {
-  const bool last_chance = old.arrived + media().segment() + kLongestWait > tap_->made + kAnswerWithin;
-  return std::max(needed_at_ - kBufferKept, old.arrived + (last_chance ? kLongestWait : kLeastWait));
+  const bool last_chance = old.arrived + media().segment() + deadline::kJitter > tap_->refuse_at;
+  return std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
+                  old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
 }
 
-// Returns when to try again, or kNever to wait for a segment.
-Time Run::try_send(Time now, Index index) {
-  const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr;
-  const delivery::Stored* segment = wanted != nullptr ? wanted : current_.stream()->get(index);
+Time Run::try_picture(Time now, Index index) {
+  if (const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr)
+    return try_send(now, index, *wanted, target_, slot_);
+  const delivery::Stored* segment = current_.stream()->get(index);
   // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
   if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
-  // The answers of the run before must go first.
-  if (!started_ && outlet_.has_messages()) return now + kSocketPoll;
-
-  std::string prefix;
-  if (outlet_.slowed(now)) prefix += protocol::framed(protocol::Busy{});
-  if (!started_) prefix += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
-  if (wanted != nullptr && tap_) prefix += protocol::framed(protocol::Switched{tap_->number, Code::ok});
-  Pacer pacer = outlet_.pacer();
-  if (wanted != nullptr) pacer.set_rendition(media(), target_.layout().rung());
-  Time due = std::max(slot_, pacer.segment_time(prefix.size() + segment->frame.bytes.size()));
-  if (tap_ && wanted == nullptr) due = std::max(due, wait_for_target(*segment));
-  if (due > now) return next_send_ = due;
-
-  if (outlet_.congested(now)) {
-    held_up_since_ = std::min(held_up_since_, now);
-    if (auto_size_ && auto_size_->wants_lower(now - held_up_since_)) step_size(now, false);
-    // After a late segment the pacer waits for longer than this anyway. Looking more often at thousands of
-    // stuck sockets would take the core that a jammed machine needs for its packets.
-    const Time allowed = outlet_.pacer().segment_time(0);
-    return next_send_ =
-               allowed > now ? allowed : now + (outlet_.stuck() ? media().segment() / 3 : kSocketPoll);
-  }
-  send(now, index, *segment, wanted != nullptr, prefix);
-  return over_ ? kNever : try_send(now, index + 1);
+  return try_send(now, index, *segment, current_, tap_ ? std::max(slot_, wait_for_target(*segment)) : slot_);
 }
 
-void Run::send(Time now, Index index, const delivery::Stored& segment, bool switching,
-               std::string_view prefix) {
-  Audience::Counters& counters = audience_.counters;
+Time Run::try_bridge(Time now, Index index) {
+  if (bridge_.stream() == nullptr) {
+    bridge_.open(audience_.streams, {join_.battle, {kBridgeFocus, current_.layout().size}},
+                 {Need::running, false, index});
+    return now;
+  }
+  for (Index ahead = index; ahead <= index + kBridgesAhead && now >= too_old_at(ahead); ++ahead)
+    bridge_.stream()->get(ahead);
+  const delivery::Stored* segment = bridge_.stream()->get(index);
+  return segment != nullptr ? try_send(now, index, *segment, bridge_, now) : kNever;
+}
+
+Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due) {
+  // The answers of the run before must go first.
+  if (!started_ && outlet_.has_messages()) return now + Beat::kTick;
+  if (due > now) return next_send_ = due;
+
+  const bool picture = &from != &bridge_;
+  const size_t rung = from.layout().rung();
   const Duration period = media().segment();
+  std::string prefix;
+  if (!started_) prefix += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
+  if (&from == &target_ && tap_) prefix += protocol::framed(protocol::Switched{tap_->number, Code::ok});
+  const auto allowed_at = [&](size_t bytes) {
+    Pacer pacer = outlet_.pacer();
+    pacer.set_rendition(media(), rung);
+    return picture ? pacer.picture_time(bytes) : pacer.bridge_time(bytes);
+  };
+  if (due = allowed_at(prefix.size() + segment.frame.bytes.size()); due > now) return next_send_ = due;
+
+  outlet_.look(now);
+  const protocol::Terms terms =
+      terms_for(now, outlet_.transit(), audience_.pressure().step(), period, media().segment_budget(rung));
+  const std::string restated = outlet_.restate(terms);
+  prefix.insert(0, restated);
+  const size_t bytes = prefix.size() + segment.frame.bytes.size();
+  if (!outlet_.transit().has_room(bytes, outlet_.pacer())) {
+    held_up_since_ = std::min(held_up_since_, now);
+    if (auto_size_ && auto_size_->wants_lower(now - held_up_since_)) step_down(now);
+    return next_send_ = now + period / kLooksInPeriod;
+  }
+  if (due = allowed_at(bytes); due > now) return next_send_ = due;
+
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
-  if (switching || !started_) follow(switching ? target_.layout() : current_.layout());
-  if (switching) target_.close();
-  if (switching && tap_) {
-    ++(now - tap_->made <= period + kPlayerBuffer - kBufferKept ? counters.switches : counters.slow_switches);
-    set_sizing(tap_->layout);
-    tap_.reset();
-  }
-  outlet_.send_segment(now, prefix, segment.frame);
-  // The process may have been stopped before the bytes left.
-  if (const Time after = audience_.node().now(); after > now + kSocketPoll) outlet_.left_late(after);
-  ++counters.segments;
+  if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout());
+  if (!restated.empty()) outlet_.stated(terms);
+  outlet_.send_segment(now, prefix, segment.frame, picture);
+  outlet_.transit().sent_segment(audience_.node().now(), bytes);
+  ++(picture ? audience_.counters.segments : audience_.counters.bridges);
 
   const auto& head = current_.stream()->head();
-  const Index behind = head && head->newest > index ? head->newest - index : 0;
+  const auto behind = static_cast<int64_t>(head && head->newest > index ? head->newest - index : 0);
   if (!std::exchange(started_, true)) {
-    ++counters.joins;
-    slot_ = outlet_.beat().slot_near(now) - period * static_cast<int64_t>(behind);
-    needed_at_ = now + kPlayerBuffer;
-  } else if (now > needed_at_) {
-    ++counters.late_segments;
+    ++audience_.counters.joins;
+    slot_ = outlet_.beat().slot_near(now) - period * behind;
     needed_at_ = now + kPlayerBuffer;
   }
   // A run that began on an old segment catches up too.
-  if (behind > 1) slot_ = std::min(slot_, now - period * static_cast<int64_t>(behind - 1));
+  if (behind > 1) slot_ = std::min(slot_, now - period * (behind - 1));
   slot_ += period;
+  const bool last = segment.last;
+  if (picture) sent_picture(now, &from == &target_);
+  if (last) end(Code::ended);
+  return now;
+}
+
+void Run::sent_picture(Time now, bool switching) {
+  Audience::Counters& counters = audience_.counters;
+  const Duration period = media().segment();
+  bridge_.close();
+  if (switching) target_.close();
+  if (switching && tap_) {
+    ++(now - tap_->made <= period + deadline::kJitter ? counters.switches : counters.slow_switches);
+    set_sizing(tap_->layout);
+    tap_.reset();
+  }
+  if (now > needed_at_) {
+    ++counters.late_segments;
+    needed_at_ = now + kPlayerBuffer;
+  }
   // A player runs 5% fast while it holds more than its buffer.
   needed_at_ += needed_at_ - now > kPlayerBuffer ? period * 100 / 105 : period;
 
   const Duration held_up = now - std::min(now, std::exchange(held_up_since_, kNever));
-  if (auto_size_) {
-    auto_size_->sent(now, switching ? 0us : held_up);
-    if (behind <= 1 && auto_size_->wants_higher(now)) step_size(now, true);
-  }
-  if (segment.last) end(Code::ended);
+  if (!auto_size_) return;
+  auto_size_->sent(switching ? 0us : held_up, period);
+  step_up(now);
 }
 
 void Run::end(Code code, bool by_viewer) {

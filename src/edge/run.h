@@ -2,7 +2,7 @@
 //
 // A run has a slot every segment duration, in the phase of its join, which spreads the edge's sends. A switch
 // is decided here alone: the old layout goes on until the new one's segment for the next unsent index is in
-// hand.
+// hand. An index that has become too old to show goes as a bridge, until the run is nearly live again.
 #pragma once
 
 #include "edge/audience.h"
@@ -19,14 +19,18 @@ class Run {
   Run& operator=(const Run&) = delete;
   ~Run();
 
-  // The stage's answer about the battle. Ignored if it is about another, or a repeat.
-  void open(const BattleId& id, const Result<Battles::Held>& battle, const Grant& grant);
+  // The stage's answer about the battle.
+  void open(const Result<Battles::Held>& battle, const Grant& grant);
   void tap(const protocol::Switch& request);
+  // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
+  // code.
+  void vouch_for_tap(uint16_t number, Code code);
   // Sends what is due, and returns when to look again.
   Time step(Time now);
   // Answers whatever is open. A run that has begun says RunEnded, unless the viewer itself has left it.
   void end(Code code, bool by_viewer = false);
 
+  const BattleId& battle_id() const { return join_.battle; }
   bool over() const { return over_; }
   bool started() const { return started_; }
   Time joined_at() const { return joined_at_; }
@@ -43,29 +47,37 @@ class Run {
 
    private:
     void on_change() override;
-    Index oldest_wanted() const override { return run_.next_.value_or(delivery::kNoIndex); }
+    Index oldest_wanted() const override;
     Run& run_;
   };
   struct Tap {
     uint16_t number = 0;
     Layout layout;
     Time made;
+    Time refuse_at;
+    bool vouched = false;
   };
 
   const Battle& battle() const { return *battle_->battle; }
   const Media& media() const { return battle().spec.media; }
   uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
-  Code admit(Layout layout, const Grant& grant) const;
+  Code admit(Layout layout) const;
   void follow(Layout layout);
   void set_sizing(Layout asked);
   bool aim_at(Layout layout);
   void settle_target(Time now);
   void answer_tap(Code code);
-  void step_size(Time now, bool up);
+  size_t rung_that_fits() const;
+  void step_down(Time now);
+  void step_up(Time now);
   Code obstacle(Index index) const;
+  Time too_old_at(Index index) const;
+  Time advance(Time now);
   Time wait_for_target(const delivery::Stored& old) const;
-  Time try_send(Time now, Index index);
-  void send(Time now, Index index, const delivery::Stored& segment, bool switching, std::string_view prefix);
+  Time try_picture(Time now, Index index);
+  Time try_bridge(Time now, Index index);
+  Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);
+  void sent_picture(Time now, bool switching);
 
   Audience& audience_;
   Outlet& outlet_;
@@ -76,6 +88,8 @@ class Run {
   // The layout of an open tap, or of a step of the automatic size.
   Feed target_{*this};
   std::optional<Tap> tap_;
+  // Open from the first bridge until the next picture.
+  Feed bridge_{*this};
   // These three are together, as each new segment has them read for all its viewers.
   Feed current_{*this};
   std::optional<Index> next_;

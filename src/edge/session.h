@@ -23,6 +23,9 @@ struct Flight {
   // For how long, in all, some bytes have been unacknowledged.
   Duration waited{};
   Duration least_round_trip{};
+  // Of `unsent`, what has arrived behind a lost packet.
+  size_t reordered = 0;
+  uint32_t packets = 0;
 };
 
 // A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.

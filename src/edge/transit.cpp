@@ -1,59 +1,75 @@
 #include "edge/transit.h"
 
 #include <algorithm>
-#include <span>
 #include <utility>
+
+#include "model/deadlines.h"
 
 namespace duelcast {
 namespace {
 
-// Within the jitter that the pacer allows for.
-constexpr Duration kPrompt = 190ms;
-constexpr Duration kTimerSlack = 20ms;
+using deadline::kJitter;
+
+// A path that loses more than one packet in so many is short of packets, not of signal.
+constexpr uint32_t kChokedFrom = 16;
 
 }  // namespace
 
 void Transit::sent_segment(Time now, size_t bytes) {
-  if (bytes > bytes_ + bytes_ / 4) comparable_ = 0;
-  sent_ = now;
-  bytes_ = bytes;
-  behind_ = 0;
-  late_ = false;
-}
+  if ((last_.resends - resends_) * kChokedFrom > last_.packets - packets_) choked_at_ = now;
+  resends_ = last_.resends;
+  packets_ = last_.packets;
 
-// A narrow link shows in one segment. But where packets get lost, a segment or two may be slow by chance.
-Duration Transit::longest_delay(uint32_t resends) const {
-  const size_t known = resends == 0 && comparable_ > 0 ? comparable_ : delays_ms_.size();
-  return std::ranges::min(std::span(delays_ms_).first(known)) * 1ms + kPrompt;
-}
-
-Time Transit::next_look() const {
-  return following() && behind_ > 0 ? sent_ + least_round_trip_ + longest_delay(resends_) - kTimerSlack
-                                    : kNever;
-}
-
-void Transit::remember(Duration delay) {
-  std::shift_right(delays_ms_.begin(), delays_ms_.end(), 1);
-  delays_ms_.front() = std::clamp<int64_t>(delay / 1ms, 0, UINT16_MAX);
-  if (comparable_ < delays_ms_.size()) ++comparable_;
-}
-
-Transit::Look Transit::look(Time now, const Flight& flight) {
-  Look look{.arrived = flight.unsent <= behind_};
-  if (following()) {
-    const Duration delay = std::min(flight.waited - waited_, now - sent_) - flight.least_round_trip;
-    const bool late = late_ || delay > longest_delay(flight.resends);
-    if (!std::exchange(late_, late) && (late || look.arrived) && comparable_ > 0) look.late = late;
-    if (!look.arrived) return look;
-    if (late) look.as_if_sent = sent_ + delay;
-    // However many are lost in a row, the next may not be.
-    if (flight.resends == resends_) remember(delay);
-    sent_ = kNever;
+  bytes += std::exchange(behind_, 0);
+  if (flying_.size() == flying_.capacity()) {
+    bytes += flying_.back().bytes;
+    missing_ -= std::min(missing_, flying_.back().bytes);
+    flying_.pop_back();
   }
-  waited_ = flight.waited;
-  least_round_trip_ = flight.least_round_trip;
-  resends_ = flight.resends;
-  return look;
+  flying_.push_back({now, static_cast<uint32_t>(bytes)});
+  missing_ += bytes;
+  looked_ = now;
+}
+
+size_t Transit::flying_bytes() const {
+  size_t bytes = 0;
+  for (const Sent& sent : flying_) bytes += sent.bytes;
+  return bytes;
+}
+
+void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
+  if (flight.resends != last_.resends) lost_at_ = now;
+  // Bytes have waited without a break from the last look until now, or until the last was acknowledged.
+  const Time acknowledged = std::min(now, looked_ + flight.waited - last_.waited);
+  last_ = flight;
+  looked_ = now;
+  if (!following()) return;
+
+  size_t flying = flying_bytes();
+  pacer.arrived_late(acknowledged - round_trip() - usual_, repairing() ? missing_ : flying, flying);
+
+  const size_t unacknowledged = flight.unsent - std::min<size_t>(flight.unsent, behind_);
+  for (; following() && flying - flying_.front().bytes >= unacknowledged; flying_.erase(flying_.begin())) {
+    const Sent& sent = flying_.front();
+    flying -= last_bytes_ = sent.bytes;
+    last_delay_ = std::max(acknowledged - sent.at - round_trip(), 0us);
+    // A delay becomes usual only by degrees, and never through losses.
+    usual_ = std::min(last_delay_, usual_ + (lost_at_ > sent.at ? 0us : kJitter / 2));
+  }
+  missing_ = unacknowledged - std::min(unacknowledged, flight.reordered);
+  if (!following()) behind_ = 0;
+}
+
+bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
+  if (!following()) return true;
+  if (overlapping() && flying_bytes() + bytes > pacer.bytes_in(deadline::kLongestSegment)) return false;
+  const bool overdue = looked_ > flying_.front().at + round_trip() + usual_ + kJitter / 2;
+  return !overdue || (repairing() && missing_ <= pacer.bytes_in(kJitter));
+}
+
+std::optional<Duration> Transit::delay_of(size_t bytes) const {
+  if (last_bytes_ == 0) return std::nullopt;
+  return (last_delay_ + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;
 }
 
 }  // namespace duelcast

@@ -1,54 +1,64 @@
 #pragma once
 
-#include <array>
-#include <optional>
+#include <boost/container/static_vector.hpp>
 
+#include "edge/pacer.h"
 #include "edge/session.h"
 
 namespace duelcast {
 
-// Follows each of a viewer's segments until its machine has acknowledged it, and tells which were late.
+// Follows a viewer's segments until its machine has acknowledged them. It charges late ones to the pacer, and
+// learns what the path carries.
 //
-// A socket tells only how long all its bytes have waited. So it needs a look just before each segment, and
-// while `following` also before other bytes and at `next_look`.
+// A socket tells only how long all its bytes have waited. So it needs a look before each segment, before
+// other bytes while `following`, and now and then while `overlapping`.
 class Transit {
  public:
-  struct Look {
-    bool arrived = true;
-    // Given once for a segment, as soon as it is known. Not if there is none to compare it with.
-    std::optional<bool> late;
-    // Given when a late segment has arrived: when it would have been sent, had nothing held it up.
-    std::optional<Time> as_if_sent;
-  };
-
+  // `now` is read after the write, as the process may have been stopped before it.
   void sent_segment(Time now, size_t bytes);
-  // It may have left as late as this.
-  void left_late(Time when) { sent_ = when; }
-  void sent_messages(size_t bytes) { behind_ += bytes; }
+  void sent_messages(size_t bytes) { behind_ += following() ? bytes : 0; }
+  void look(Time now, const Flight& flight, Pacer& pacer);
 
-  bool following() const { return sent_ != kNever; }
-  bool stuck() const { return following() && late_; }
-  // The last moment before the wait of later messages could make the segment seem late.
-  Time next_look() const;
-  Look look(Time now, const Flight& flight);
+  bool following() const { return !flying_.empty(); }
+  bool overlapping() const { return flying_.size() > 1; }
+  // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
+  bool has_room(size_t bytes, const Pacer& pacer) const;
+
+  // How long so many bytes would take at the pace of the last segment, round trip aside. Empty before the
+  // first.
+  std::optional<Duration> delay_of(size_t bytes) const;
+  Duration round_trip() const { return last_.least_round_trip; }
+  // When a packet was last found lost, and when far more than a phone loses.
+  Time lost_at() const { return lost_at_; }
+  Time choked_at() const { return choked_at_; }
 
  private:
-  Duration longest_delay(uint32_t resends) const;
-  void remember(Duration delay);
+  struct Sent {
+    Time at;
+    // With the messages that went since the segment before.
+    uint32_t bytes = 0;
+  };
 
-  Time sent_ = kNever;
-  // The socket's figures when the segment was sent.
-  Duration waited_{};
-  Duration least_round_trip_{};
-  uint32_t resends_ = 0;
-  uint32_t bytes_ = 0;
-  // Bytes of the messages that have followed it.
+  size_t flying_bytes() const;
+  // Whether the oldest segment in flight has met a loss, or may have.
+  bool repairing() const { return last_.reordered > 0 || lost_at_ > flying_.front().at; }
+
+  boost::container::static_vector<Sent, 4> flying_;
+  // Bytes of the messages that have followed the newest.
   uint32_t behind_ = 0;
-  // Of the last few segments. The least is what a standing queue or a narrow link adds to every one.
-  std::array<uint16_t, 3> delays_ms_{};
-  // So many of those, from the newest on, were not much smaller than this one.
-  uint8_t comparable_ = 0;
-  bool late_ = false;
+  // Of those in flight, the bytes whose packets had not arrived at the last look.
+  uint32_t missing_ = 0;
+  Flight last_;
+  Time looked_;
+  // What a narrow link or a standing queue adds to every segment's way.
+  Duration usual_{};
+  Duration last_delay_{};
+  uint32_t last_bytes_ = 0;
+  // The socket's counts at the last segment.
+  uint32_t resends_ = 0;
+  uint32_t packets_ = 0;
+  Time lost_at_;
+  Time choked_at_;
 };
 
 }  // namespace duelcast

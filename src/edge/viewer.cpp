@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "edge/layout_choice.h"
+
 namespace duelcast {
 namespace {
 
 // For a connection with no run.
 constexpr Duration kIdleLimit = 120s;
-constexpr Duration kLeaveWithin = 600ms;
 
 }  // namespace
 
@@ -15,7 +16,7 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
     : audience_(audience),
       number_(audience.add(*this)),
       wake_(audience.node(), [this] { step(); }),
-      outlet_(socket, audience.jam, audience.node().now(), audience.node().settings().viewer_votes_per_s),
+      outlet_(socket, audience.node().now(), audience.node().settings().viewer_votes_per_s),
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
   wake_.set_in(kIdleLimit);
@@ -48,16 +49,25 @@ void Viewer::on_message(std::string_view message) {
   step();
 }
 
+// Gets the run's battle, on the stage's word if this edge's copy lacks the layout.
+void Viewer::ask_stage(Layout layout, auto then) {
+  audience_.battles.get(
+      run_->battle_id(), &grant_, [layout](const Battle& battle) { return knows(battle, layout); },
+      [&audience = audience_, number = number_, run = runs_, then](const Result<Battles::Held>& battle) {
+        Viewer* viewer = audience.find(number);
+        if (viewer != nullptr && viewer->run_ && viewer->runs_ == run) then(*viewer, battle);
+      });
+}
+
 void Viewer::join(const protocol::Join& request) {
   leave();
   if (!within_rate(taps_, audience_.node().settings().viewer_switches_per_s)) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
+  ++runs_;
   run_.emplace(audience_, outlet_, wake_, request, watched_);
-  audience_.battles.get(request.battle, [&audience = audience_, number = number_,
-                                         id = request.battle](const Result<Battles::Held>& battle) {
-    Viewer* viewer = audience.find(number);
-    if (viewer != nullptr && viewer->run_) viewer->run_->open(id, battle, viewer->grant_);
+  ask_stage(request.layout, [](Viewer& viewer, const Result<Battles::Held>& battle) {
+    viewer.run_->open(battle, viewer.grant_);
   });
 }
 
@@ -67,6 +77,9 @@ void Viewer::tap(const protocol::Switch& request) {
     return outlet_.queue(protocol::Switched{request.tap, Code::rate_limited});
   }
   run_->tap(request);
+  ask_stage(request.layout, [tap = request.tap](Viewer& viewer, const Result<Battles::Held>& battle) {
+    viewer.run_->vouch_for_tap(tap, battle ? Code::ok : battle.error().code);
+  });
 }
 
 void Viewer::vote(const protocol::CastVote& request) {
@@ -80,7 +93,6 @@ void Viewer::vote(const protocol::CastVote& request) {
   if (!within_rate(votes_, audience_.node().settings().viewer_votes_per_s)) {
     return answered(std::array{VoteAnswer{Verdict::rate_limited}});
   }
-  audience_.jam.note_vote();
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
 }
 
@@ -110,19 +122,15 @@ void Viewer::step() {
   Time wake = run_ ? run_->step(now) : kNever;
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
-  if (!outlet_.idle() && (!run_ || run_->next_send() > now + outlet_.ride_along(now)))
+  // Small messages wait a moment for a segment, which saves a system call and a packet.
+  if (!outlet_.idle() && (!run_ || run_->next_send() > now + Beat::kMoment))
     wake = std::min(wake, outlet_.flush(now));
-  wake = std::min(wake, outlet_.watch_segment(now));
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
-  if (now >= leave_at_) {
-    // Just after a segment, the viewer has the most time to resume.
-    if (!run_ || outlet_.last_beat() == now || now >= leave_at_ + kLeaveWithin)
-      return close(leave_for_, "go on at another edge");
-    wake = std::min(wake, leave_at_ + kLeaveWithin);
-  } else {
-    wake = std::min(wake, leave_at_);
-  }
+  // Just after a segment or a Hold, the viewer has the most time to resume.
+  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now))
+    return close(leave_for_, "go on at another edge");
+  if (leave_at_ > now) wake = std::min(wake, leave_at_);
   if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");
   wake_.set(outlet_.beat().wake_at(std::min(wake, alive_until)));
 }
@@ -139,9 +147,11 @@ Time Viewer::keep_alive(Time now) {
 
 void Viewer::close(Code code, const std::string& message) {
   if (std::exchange(closed_, true)) return;
+  protocol::Goodbye goodbye{code, message};
+  if (run_ && is_transient(code)) goodbye.edges = audience_.other_edges(run_->battle_id());
   run_.reset();
   wake_.cancel();
-  outlet_.say_goodbye(code, message);
+  outlet_.say_goodbye(goodbye);
 }
 
 }  // namespace duelcast

@@ -20,6 +20,7 @@ class Viewer : public Session {
   void close(Code code, const std::string& message);
 
  private:
+  void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request);
@@ -30,6 +31,8 @@ class Viewer : public Session {
 
   Audience& audience_;
   uint32_t number_;
+  // Tells an answer for the present run from one for an earlier.
+  uint16_t runs_ = 0;
   bool watched_ = false;
   bool closed_ = false;
   Code leave_for_ = Code::draining;

@@ -126,7 +126,11 @@ Flight Channel::flight() const {
   socklen_t size = sizeof info;
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return {info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 ? 0 : unacknowledged(),
-          info.tcpi_total_retrans, Duration(info.tcpi_busy_time), Duration(info.tcpi_min_rtt)};
+          info.tcpi_total_retrans,
+          Duration(info.tcpi_busy_time),
+          Duration(info.tcpi_min_rtt),
+          size_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+          info.tcpi_data_segs_out};
 }
 
 ssize_t Channel::tls_outcome(int result) const {

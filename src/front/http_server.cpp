@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "front/http_connection.h"
@@ -38,6 +39,12 @@ tcp::acceptor listen_on(boost::asio::io_context& io, const tcp::endpoint& endpoi
                                         {TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes},
                                         {TCP_USER_TIMEOUT, kMaxStallMs}}) {
       ::setsockopt(acceptor.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
+    }
+    // Others take each lost packet for congestion, which stalls a phone.
+    if (::setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) {
+      spdlog::warn(
+          "viewers on lossy links will stall more often, as BBR cannot be had: load the kernel module "
+          "tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control");
     }
     ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
     // The kernel lowers it to its own limit.

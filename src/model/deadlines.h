@@ -16,6 +16,8 @@ inline constexpr Duration kPlayerBuffer = 300ms;
 inline constexpr Duration kLongestSegment = 1s;
 // A message's way over a phone's link, with one packet sent again.
 inline constexpr Duration kTransit = 300ms;
+// The network may bring bytes this much closer together than they were sent, and the bitrate cap still holds.
+inline constexpr Duration kJitter = 200ms;
 
 // A client refuses a tap itself after this. An edge does so earlier, by a further round trip.
 inline constexpr Duration kTapAtClient = 1900ms;
@@ -25,9 +27,16 @@ static_assert(kTapAtClient < kSwitch && kTapAtEdge > kLongestSegment + kPlayerBu
 // The most that an edge asks a client to bear, apart from a round trip, and what a client bears until told.
 inline constexpr Duration kLongestSilence = 1300ms;
 static_assert(kLongestSilence >= kLongestSegment + kTransit && kLongestSilence + kTransit < kTapAtClient);
+// An edge says Hold when a segment is this late, and asks for at least this much more silence to be borne.
+inline constexpr Duration kHoldAfter = 100ms;
+inline constexpr Duration kLeastSlack = 200ms;
+static_assert(kLongestSegment + kHoldAfter + kLeastSlack <= kLongestSilence);
 
 // An index whose cut is older is sent as a bridge. A cut has every vote that was acknowledged before it.
 inline constexpr Duration kOldestPicture = 1500ms;
+// A bridge is only for a cut that is over a second old.
+inline constexpr Duration kYoungestBridge = 1050ms;
+static_assert(kYoungestBridge > 1s && kYoungestBridge < kOldestPicture);
 static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
 // A second upstream is asked for a segment that is this late. A relay gets half as long again, and the second
@@ -38,7 +47,8 @@ static_assert(kLateUpstream * 3 / 2 + kLateUpstream <= kPlayerBuffer);
 // Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
 inline constexpr Duration kCutsKept = 2 * kInterruption;
 
-// Voting closes this long after the countdown shows zero: a viewer's lag and buffer, a silent edge and a retry.
+// Voting closes this long after the countdown shows zero: a viewer's lag and buffer, a silent edge and a
+// retry.
 inline constexpr Duration kGrace = 5s;
 inline constexpr Duration kVoteRetry = 1s;
 static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);

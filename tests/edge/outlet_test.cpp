@@ -25,7 +25,7 @@ class Watcher : private Socket {
   }
 
   void connect() {
-    outlet_ = std::make_unique<Outlet>(static_cast<Socket&>(*this), jam_, now_, votes_per_s_);
+    outlet_ = std::make_unique<Outlet>(static_cast<Socket&>(*this), now_, votes_per_s_);
     leave();
   }
   void join(size_t rung = 0) {
@@ -83,8 +83,8 @@ class Watcher : private Socket {
   void step() {
     if (asked_ && !starved) {
       const size_t bytes = media_.segment_budget(*asked_);
-      if (outlet_->pacer().segment_time(prefix_.size() + bytes) <= now_) {
-        outlet_->send_segment(now_, std::exchange(prefix_, {}), {Bytes(std::string(bytes, 0))});
+      if (outlet_->pacer().picture_time(prefix_.size() + bytes) <= now_) {
+        outlet_->send_segment(now_, std::exchange(prefix_, {}), {Bytes(std::string(bytes, 0))}, true);
         last_segment_ = now_;
       }
     }
@@ -99,7 +99,6 @@ class Watcher : private Socket {
   Media media_;
   uint32_t votes_per_s_;
   Time now_{1h};
-  Jam jam_;
   std::unique_ptr<Outlet> outlet_;
   std::optional<size_t> asked_;
   size_t in_force_ = 0;

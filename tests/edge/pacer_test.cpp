@@ -26,8 +26,8 @@ std::vector<Sent> send_greedily(const Media& media, bool answers) {
   std::mt19937 random(1);
   std::vector<Sent> sent;
   for (Time now{1h}; now < Time(1h + 60s); now += 1ms) {
-    if (pacer.segment_time(media.segment_budget(0)) <= now) {
-      pacer.sent_segment(now, media.segment_budget(0));
+    if (pacer.picture_time(media.segment_budget(0)) <= now) {
+      pacer.sent_segment(now, media.segment_budget(0), true);
       sent.push_back({now, media.segment_budget(0)});
     }
     const size_t bytes = 8 + random() % 40;
@@ -72,8 +72,8 @@ TEST(Pacer, AResumedConnectionWaitsOutItsLastSegmentAndABurstOfMessages) {
   pacer.set_rendition(thin(500), 0);
   const Time last{1h};
   pacer.resume(last);
-  EXPECT_GE(pacer.segment_time(593), last + 530ms);
-  EXPECT_LE(pacer.segment_time(593), last + 535ms);
+  EXPECT_GE(pacer.picture_time(593), last + 555ms);
+  EXPECT_LE(pacer.picture_time(593), last + 565ms);
 }
 
 }  // namespace

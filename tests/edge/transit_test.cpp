@@ -2,121 +2,139 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <functional>
+#include <random>
+
+#include "check/meter.h"
+#include "edge/terms.h"
+
 namespace duelcast {
 namespace {
 
-constexpr Duration kRoundTrip = 40ms;
 constexpr Duration kPeriod = 500ms;
 
-class TransitTest : public testing::Test {
- protected:
-  void SetUp() override { deliver(0ms); }
-
-  void send_segment() {
-    transit.look(now, flight);
-    transit.sent_segment(sent = now, flight.unsent = bytes);
-  }
-  void wait(Duration span) {
-    now += span;
-    if (flight.unsent > 0) flight.waited += span;
-  }
-  // Gives what is seen when the next segment is due.
-  Transit::Look deliver(Duration delay, uint32_t resends = 0) {
-    send_segment();
-    flight.resends += resends;
-    wait(kRoundTrip + delay);
-    flight.unsent = 0;
-    wait(kPeriod - kRoundTrip - delay);
-    return transit.look(now, flight);
+// A sender with every segment in hand at its slot, and a path that delays each as `delay_of` says.
+class Path {
+ public:
+  explicit Path(Duration round_trip) : flight_{.least_round_trip = round_trip} {
+    pacer_.set_rendition(media_, 3);
   }
 
+  void play(Duration span) {
+    for (const Time end = now_ + span; now_ < end; now_ += 1ms) step();
+  }
+  Duration behind() const { return now_ - slot_; }
+  protocol::Terms terms(Pressure::Step pressure = Pressure::none) const {
+    return terms_for(now_, transit, pressure, kPeriod, bytes_);
+  }
+
+  // Beyond half a round trip. Messages stay in order.
+  std::function<Duration(size_t)> delay_of = [](size_t) { return 0ms; };
+  uint32_t resends_of_each = 0;
   Transit transit;
-  Flight flight{.least_round_trip = kRoundTrip};
-  Time now{1h};
-  Time sent;
-  size_t bytes = 1000;
+  size_t most_in_flight = 0;
+  std::optional<std::string> excess;
+
+ private:
+  void step() {
+    const Duration one_way = flight_.least_round_trip / 2;
+    if (!arrivals_.empty()) flight_.waited += 1ms;
+    for (; !arrivals_.empty() && arrivals_.front() + one_way <= now_; arrivals_.pop_front())
+      flight_.unsent -= bytes_;
+    if (now_ < next_look_) return;
+    const bool due = now_ >= std::max(slot_, pacer_.picture_time(bytes_));
+    if (!due && !transit.overlapping()) return;
+    transit.look(now_, flight_, pacer_);
+    if (now_ >= std::max(slot_, pacer_.picture_time(bytes_)) && transit.has_room(bytes_, pacer_))
+      send(one_way);
+    next_look_ = now_ >= slot_ ? now_ + 20ms : std::min(now_ + kPeriod / 8, slot_);
+  }
+  void send(Duration one_way) {
+    pacer_.sent_segment(now_, bytes_, true);
+    transit.sent_segment(now_, bytes_);
+    arrived_ = std::max(arrived_, now_ + one_way + delay_of(sent_++));
+    arrivals_.push_back(arrived_);
+    most_in_flight = std::max(most_in_flight, arrivals_.size());
+    flight_.unsent += bytes_;
+    flight_.resends += resends_of_each;
+    flight_.packets += 100;
+    slot_ += kPeriod;
+    if (auto over = meter_.add(arrived_, bytes_, 3, media_); over && !excess) excess = over;
+  }
+
+  Media media_;
+  size_t bytes_ = media_.segment_budget(3);
+  Time now_{1h};
+  Time slot_ = now_;
+  Time next_look_;
+  Time arrived_;
+  size_t sent_ = 0;
+  Pacer pacer_{now_ - 1s, 30};
+  Flight flight_;
+  std::deque<Time> arrivals_;
+  check::Meter meter_;
 };
 
-TEST_F(TransitTest, JitterThatThePacerAllowsForIsNotLate) {
-  for (const Duration delay : {0ms, 180ms, 0ms, 40ms}) {
-    const Transit::Look look = deliver(delay);
-    EXPECT_EQ(look.late, false);
-    EXPECT_EQ(look.as_if_sent, std::nullopt);
+TEST(Transit, NoRoundTripAndNoLinkWithRoomPutsAViewerBehind) {
+  for (const Duration round_trip : {0ms, 80ms, 200ms, 480ms, 600ms}) {
+    for (const Duration delay : {0ms, 240ms, 340ms}) {
+      Path path(round_trip);
+      path.delay_of = [&](size_t) { return delay; };
+      path.play(60s);
+      EXPECT_LE(path.behind(), 0ms) << round_trip / 1ms << " ms and " << delay / 1ms;
+      EXPECT_EQ(path.excess, std::nullopt);
+    }
   }
 }
 
-TEST_F(TransitTest, ADelayIsNoticedThoughNothingWasLostAndAnAnswerFollowed) {
-  send_segment();
-  wait(kRoundTrip + 300ms);
-  flight.unsent = 0;
-  wait(50ms);
-  EXPECT_EQ(transit.look(now, flight).as_if_sent, sent + 300ms);
-  transit.sent_messages(flight.unsent = 8);
-  wait(10ms);
-  EXPECT_TRUE(transit.look(now, flight).arrived);
-}
-
-TEST_F(TransitTest, LossesCountByTheirDelayAndNeverBecomeUsual) {
-  const Transit::Look prompt = deliver(100ms, /*resends=*/1);
-  EXPECT_EQ(prompt.as_if_sent, std::nullopt);
-  EXPECT_EQ(prompt.late, false);
-  for (int segment = 0; segment < 10; ++segment) {
-    const Transit::Look look = deliver(250ms, /*resends=*/1);
-    EXPECT_EQ(look.as_if_sent, sent + 250ms);
-    EXPECT_EQ(look.late, true);
+TEST(Transit, SegmentsThatAreHeldUpAtRandomNeverBreakTheCap) {
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Path path(seed % 5 * 80ms);
+    path.delay_of = [&](size_t index) {
+      return index % 3 == 0 ? static_cast<int>(random() % 2000) * 1ms : 0ms;
+    };
+    path.play(60s);
+    EXPECT_EQ(path.excess, std::nullopt) << "seed " << seed;
   }
 }
 
-TEST_F(TransitTest, ASegmentThatIsStuckCountsAsLateOnceAndAtOnce) {
-  send_segment();
-  wait(100ms);
-  EXPECT_EQ(transit.look(now, flight).late, std::nullopt);
-  wait(200ms);
-  EXPECT_EQ(transit.look(now, flight).late, true);
-  wait(200ms);
-  EXPECT_FALSE(transit.look(now, flight).arrived);
-  flight.unsent = 0;
-  const Transit::Look look = transit.look(now, flight);
-  EXPECT_EQ(look.late, std::nullopt);
-  EXPECT_EQ(look.as_if_sent, now - kRoundTrip);
+TEST(Transit, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {
+  Path path(100ms);
+  path.delay_of = [](size_t index) { return 50ms * static_cast<int64_t>(index); };
+  path.play(60s);
+  EXPECT_EQ(path.most_in_flight, 2);
 }
 
-TEST_F(TransitTest, OnANarrowLinkOnlyTheFirstSegmentOfASizeIsMadeUpForAndNoneIsLate) {
-  transit = {};
-  for (const Duration delay : {210ms, 430ms}) {
-    bytes *= 2;
-    const Transit::Look first = deliver(delay);
-    EXPECT_EQ(first.as_if_sent, sent + delay);
-    EXPECT_EQ(first.late, std::nullopt);
-    EXPECT_EQ(deliver(delay).late, false);
-  }
+TEST(Terms, ACleanPathBearsTheLeastSilenceOnceASegmentHasCrossedIt) {
+  Path path(10ms);
+  EXPECT_EQ(path.terms(), (protocol::Terms{1300, 0}));
+  path.play(1s);
+  EXPECT_EQ(path.terms(), (protocol::Terms{800, 0}));
+  path.delay_of = [](size_t) { return 199ms; };
+  path.play(1s);
+  EXPECT_NEAR(path.terms().silence_ms, 1000, 5);
 }
 
-TEST_F(TransitTest, ASlowFirstSegmentExcusesNothingOnceAPacketIsLost) {
-  transit = {};
-  deliver(340ms);
-  for (const uint32_t resends : {1, 0}) {
-    const Transit::Look look = deliver(400ms, resends);
-    EXPECT_EQ(look.as_if_sent, sent + 400ms);
-  }
+TEST(Terms, LossesLengthenTheSilenceAndManyPoolTheVotesUntilTheyStop) {
+  Path path(80ms);
+  path.resends_of_each = 1;
+  path.play(2s);
+  EXPECT_EQ(path.terms(), (protocol::Terms{1380, 0}));
+  path.resends_of_each = 10;
+  path.play(2s);
+  EXPECT_EQ(path.terms(), (protocol::Terms{1380, 600}));
+  path.resends_of_each = 0;
+  path.play(6s);
+  EXPECT_EQ(path.terms(), (protocol::Terms{800, 0}));
 }
 
-TEST_F(TransitTest, AnswersThatKeepTheSocketWaitingDoNotMakeASegmentLate) {
-  send_segment();
-  EXPECT_EQ(transit.next_look(), kNever);
-  wait(kRoundTrip / 2);
-  transit.look(now, flight);
-  transit.sent_messages(flight.unsent = 8);
-  wait(transit.next_look() - now);
-  EXPECT_EQ(transit.look(now, flight).late, false);
-  EXPECT_EQ(transit.next_look(), kNever);
-}
-
-TEST_F(TransitTest, AStandingQueueIsMadeUpForOnlyUntilItIsUsual) {
-  for (int segment = 0; segment < 10; ++segment)
-    EXPECT_EQ(deliver(300ms).as_if_sent.has_value(), segment < 3) << segment;
-  deliver(0ms);
-  EXPECT_EQ(deliver(300ms).late, true);
+TEST(Terms, AnEdgeUnderPressureAsksForPatienceAndThenForPooledVotes) {
+  Path path(0ms);
+  path.play(1s);
+  EXPECT_EQ(path.terms(Pressure::refuse_new), (protocol::Terms{1300, 0}));
+  EXPECT_EQ(path.terms(Pressure::refuse_resuming), (protocol::Terms{1300, 600}));
 }
 
 }  // namespace

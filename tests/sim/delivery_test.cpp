@@ -169,7 +169,9 @@ TEST_F(Delivery, TheAutomaticSizeStepsDownOnASlowLinkAndUpAgain) {
   start();
   SimViewer& viewer = cluster->join(battle, {kGridFocus, protocol::kAutoSize | 3});
   const auto rung = [&] { return viewer.segments.back().layout.rung(); };
-  EXPECT_EQ(rung(), 3);
+  EXPECT_EQ(rung(), 0);
+  cluster->await(
+      "the top rung", [&] { return rung() == 3; }, 2s);
   // A queue builds up on the link.
   for (; viewer.line().latency < 600ms; cluster->run_for(500ms)) viewer.line().latency += 50ms;
   cluster->await("a lower rung", [&] { return rung() < 3; });
@@ -183,7 +185,10 @@ TEST_F(Delivery, TheAutomaticSizeKeepsToTheAllowedSizes) {
   BattleSpec spec = thin_battle();
   spec.sizes = 0b0110;
   start(kSmallCluster, spec);
-  EXPECT_EQ(cluster->join(battle, {kGridFocus, protocol::kAutoSize | 3}).segments[0].layout.size, 2);
+  const SimViewer& viewer = cluster->join(battle, {kGridFocus, protocol::kAutoSize | 3});
+  cluster->run_for(5s);
+  EXPECT_EQ(viewer.segments.front().layout.size, 1);
+  EXPECT_EQ(viewer.segments.back().layout.size, 2);
 }
 
 TEST_F(Delivery, ViewersDoNotNoticeAMixerOrARelayThatDiesOrFreezes) {
@@ -486,11 +491,13 @@ TEST_F(Delivery, FieldCaseOneViewerStopsReading) {
   stuck.stall(true);
   cluster->run_for(20s);
   EXPECT_EQ(stalls(), 0);
-  EXPECT_EQ(total(Role::edge, "viewers"), 99);
-  EXPECT_LE(total(Role::edge, "cached_segment_bytes"), 3 * 4 * spec.media.segment_budget(0));
+  // Four pictures on each edge, and a few bridges.
+  EXPECT_LE(total(Role::edge, "cached_segment_bytes"), (3 * 4 + 0.2) * spec.media.segment_budget(0));
   stuck.stall(false);
-  cluster->run_for(1s);
-  EXPECT_THAT(stuck.run_ends, ElementsAre(Code::out_of_window));
+  cluster->run_for(4s);
+  EXPECT_THAT(stuck.run_ends, testing::IsEmpty());
+  EXPECT_EQ(stuck.segments.back().layout, Layout());
+  EXPECT_GE(stuck.segments.back().header.index + 2, people[8]->segments.back().header.index);
 }
 
 }  // namespace

@@ -30,15 +30,13 @@ class Lag : public testing::TestWithParam<uint16_t> {
   }
 
   // The viewer's edge falls silent, and is back once the viewer has resumed elsewhere.
-  Duration lose_edge() {
+  void lose_edge() {
     const NodeId edge = node_id("edge" + std::to_string(viewer->client().edge()));
     cluster->run_for(cluster->sim().between(0ms, 1s));
     cluster->cut(edge);
     const size_t lost = viewer->lost_connections;
-    Duration age{};
-    while (viewer->lost_connections == lost) age = watch_one();
+    while (viewer->lost_connections == lost) watch_one();
     cluster->cut(edge, false);
-    return age;
   }
 
   std::optional<Cluster> cluster;
@@ -46,27 +44,19 @@ class Lag : public testing::TestWithParam<uint16_t> {
   SimViewer* viewer = nullptr;
 };
 
-TEST_P(Lag, FourSilentEdgesInARowLeaveTheBarFresh) {
+TEST_P(Lag, TenSilentEdgesInARowLeaveTheBarFreshAndTheViewerCatchesUp) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     start(seed);
-    for (int i = 0; i < 4; ++i) EXPECT_LT(lose_edge(), 3s);
-    EXPECT_EQ(cluster->finish().scores.examples(), "") << cluster->story();
-  }
-}
-
-TEST_P(Lag, TenMakeTheBarLateButBreakNothingElseAndTheViewerCatchesUp) {
-  start(1);
-  for (int i = 0; i < 9; ++i) lose_edge();
-  const Duration behind = lose_edge();
-  EXPECT_GT(behind, 3s);
-  cluster->run_for(behind * 100 / 3);
-  EXPECT_LT(watch_one(), 1ms * GetParam() + 100ms);
-
-  const check::Findings findings = cluster->finish();
-  EXPECT_EQ(findings.timings.broken_runs, 0);
-  for (const check::Promise promise : check::kPromises) {
-    EXPECT_EQ(findings.scores[promise].violations > 0, promise == check::Promise::bar_fresh)
-        << name_of(promise);
+    for (int i = 0; i < 10; ++i) {
+      lose_edge();
+      while (viewer->segments.back().layout.is_bridge()) watch_one();
+      EXPECT_LT(watch_one(), 1600ms);
+    }
+    cluster->run_for(60s);
+    EXPECT_LT(watch_one(), 1ms * GetParam() + 100ms);
+    const check::Findings findings = cluster->finish();
+    EXPECT_EQ(findings.scores.examples(), "") << cluster->story();
+    EXPECT_EQ(findings.timings.broken_runs, 0);
   }
 }
 

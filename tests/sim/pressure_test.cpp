@@ -1,0 +1,62 @@
+// An edge whose loop runs late in a finale, on the whole simulated cluster.
+#include <gmock/gmock.h>
+
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+class UnderPressure : public testing::Test {
+ protected:
+  static constexpr size_t kViewers = 300;
+
+  void SetUp() override {
+    for (size_t i = 0; i < kViewers; ++i, cluster.run_for(Duration(500ms) / kViewers)) {
+      people.push_back(&cluster.add_viewer());
+      people.back()->join(battle, {});
+    }
+    cluster.run_for(1s);
+    for (SimViewer* viewer : people) viewer->line().on_written = [this](size_t /*bytes*/) { ++writes; };
+  }
+
+  // Each viewer votes five times a second.
+  void finale(Duration span) {
+    for (const Time end = cluster.now() + span; cluster.now() < end;
+         cluster.run_for(Duration(1s) / (5 * kViewers)))
+      people[cluster.draw(kViewers)]->vote(0);
+  }
+  // The edge's writes for each viewer and second, while it is stopped so long in every 150 ms.
+  double writes_while_late_by(Duration late) {
+    writes = 0;
+    for (int turn = 0; turn < 10; ++turn) {
+      cluster.sim().pause(edge, late > 0ms);
+      finale(late);
+      cluster.sim().pause(edge, false);
+      finale(150ms - late);
+    }
+    return writes / 1.5 / kViewers;
+  }
+
+  Cluster cluster{{.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
+  NodeId edge = node_id("edge0");
+  BattleId battle = cluster.create(thin_battle(2));
+  std::vector<SimViewer*> people;
+  double writes = 0;
+};
+
+TEST_F(UnderPressure, ViewersPoolTheirVotesAndStayUntilItHasPassed) {
+  EXPECT_GT(writes_while_late_by(0ms), 6);
+  writes_while_late_by(130ms);
+  writes_while_late_by(130ms);
+  EXPECT_LT(writes_while_late_by(130ms), 4.5);
+  writes_while_late_by(0ms);
+  EXPECT_GT(writes_while_late_by(0ms), 6);
+
+  for (const SimViewer* viewer : people) EXPECT_EQ(viewer->lost_connections, 0);
+  const check::Findings findings = cluster.finish();
+  EXPECT_EQ(findings.scores.examples(), "");
+  EXPECT_EQ(findings.votes_unanswered, 0);
+}
+
+}  // namespace
+}  // namespace duelcast::test
