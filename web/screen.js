@@ -6,7 +6,7 @@
 const BUFFER_S = 0.25;
 const CATCH_UP_ABOVE_S = 0.32;
 const SKIP_ABOVE_S = 1.5;
-const KEPT_SEGMENTS = 40;
+const KEPT_S = 20;
 const TYPE = 'video/mp4; codecs="avc1.640020"';
 
 // iPhones have only the managed kind.
@@ -22,10 +22,19 @@ export const canPlay = () => Source?.isTypeSupported(TYPE) ?? false;
 const event = (target, name) => new Promise((resolve) => target.addEventListener(name, resolve, { once: true }));
 
 export class Screen {
-  /** @type {Map<number, Segment>} */
-  #segments = new Map();
+  /** @type {Segment[]} */
+  #segments = [];
   /** @type {number | undefined} */
   #size;
+  /**
+   * The index that would follow on with no gap.
+   * @type {number | undefined}
+   */
+  #next;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #jump;
+  #started = false;
+  #failed = false;
   #source = new Source();
   /** Each append waits for the one before. */
   #buffer;
@@ -39,7 +48,6 @@ export class Screen {
     this.video = video;
     this.period = segmentMs / 1000;
     this.initSegment = initSegment;
-    URL.revokeObjectURL(video.src);
     video.disableRemotePlayback = true;
     video.src = URL.createObjectURL(this.#source);
     this.#buffer = event(this.#source, "sourceopen").then(() => {
@@ -48,20 +56,45 @@ export class Screen {
     });
   }
 
-  /** The segment on the screen. */
+  /** The segment on the screen, which in a stall is the last one before it. */
   get showing() {
-    return this.#segments.get(Math.floor(this.video.currentTime / this.period + 1e-6));
+    const now = this.video.currentTime + 1e-6;
+    return this.#segments.findLast(({ index }) => index * this.period <= now);
   }
 
-  /** @param {Segment} segment */
+  /** The browser has refused to play, or something outside the page has paused it. */
+  get needsTap() {
+    return this.#started && this.video.paused;
+  }
+
+  /** It takes no more segments, as after the system has taken its decoder away. */
+  get broken() {
+    return this.#failed || this.video.error !== null;
+  }
+
+  /** Call it from a tap. The next segment brings it back to live. */
+  play() {
+    this.#next = undefined;
+    this.video.play().catch(() => {});
+  }
+
+  close() {
+    clearTimeout(this.#jump);
+    this.#failed = true;
+    URL.revokeObjectURL(this.video.src);
+    this.video.removeAttribute("src");
+    this.video.load();
+  }
+
+  /** @param {Segment} segment Not a bridge. */
   add(segment) {
-    this.#segments.set(segment.index, segment);
-    this.#segments.delete(segment.index - KEPT_SEGMENTS);
+    this.#segments = [...this.#segments.slice(1 - KEPT_S / this.period), segment];
     this.#buffer = this.#buffer.then(async (buffer) => {
-      await this.#append(buffer, segment);
+      await this.#append(buffer, segment).catch(() => {
+        this.#failed = true;
+      });
       return buffer;
     });
-    return this.#buffer;
   }
 
   /**
@@ -69,8 +102,7 @@ export class Screen {
    * @param {Segment} segment
    */
   async #append(buffer, { layout, index, video }) {
-    if (!video || this.#source.readyState !== "open") return;
-    const first = this.#size === undefined;
+    if (!video || this.#failed) return;
     if (this.#size !== layout.size) {
       this.#size = layout.size;
       buffer.appendBuffer(await this.initSegment(layout.size));
@@ -78,28 +110,39 @@ export class Screen {
     }
     buffer.appendBuffer(video);
     await event(buffer, "updateend");
-    this.#steer(index * this.period, first);
-    if (index % KEPT_SEGMENTS === 0 && index > KEPT_SEGMENTS) {
-      buffer.remove(0, (index - KEPT_SEGMENTS) * this.period);
+    if (this.#failed) return;
+    this.#steer(index);
+    if (index * this.period - buffer.buffered.start(0) > 2 * KEPT_S) {
+      buffer.remove(0, index * this.period - KEPT_S);
       await event(buffer, "updateend");
     }
   }
 
   /**
    * Keeps the playhead a short buffer before each arriving segment.
-   * @param {number} start
-   * @param {boolean} first
+   * @param {number} index
    */
-  #steer(start, first) {
+  #steer(index) {
+    const start = index * this.period;
     const ahead = start - this.video.currentTime;
-    if (first) {
-      this.video.currentTime = start;
-      setTimeout(() => this.video.play().catch(() => (this.video.controls = true)), BUFFER_S * 1000);
+    const follows = index === this.#next;
+    this.#next = index + 1;
+    if (!follows) {
+      if (!this.#started) this.video.currentTime = start;
+      clearTimeout(this.#jump);
+      this.#jump = setTimeout(() => this.#goOnFrom(start), BUFFER_S * 1000);
     } else if (ahead > SKIP_ABOVE_S || (Managed && ahead > 2 * CATCH_UP_ABOVE_S)) {
       this.video.currentTime = start - BUFFER_S;
     } else if (!Managed) {
       // Safari stalls on every change of rate, so it only skips.
       this.video.playbackRate = ahead > CATCH_UP_ABOVE_S ? 1.05 : ahead < BUFFER_S / 2 ? 0.97 : 1;
     }
+  }
+
+  /** @param {number} start Of the run, or of the first segment after bridges. */
+  #goOnFrom(start) {
+    if (this.video.currentTime < start) this.video.currentTime = start;
+    if (!this.#started) this.video.play().catch(() => {});
+    this.#started = true;
   }
 }

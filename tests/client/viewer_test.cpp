@@ -1,3 +1,4 @@
+// What the conformance traces cannot show: crowds, sweeps, and what only this client offers its owner.
 #include "client/viewer.h"
 
 #include <gmock/gmock.h>
@@ -11,7 +12,6 @@ namespace {
 
 using namespace protocol;
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 constexpr Layout kGrid{kGridFocus, 1};
 constexpr Layout kBig{seat_focus(1), 1};
@@ -46,16 +46,12 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
     ends_.push_back(code);
     if (next) viewer_.join(now, *next, kGrid, {now});
   }
-  void on_vote_answered(Time /*now*/, const client::Cast& /*cast*/, VoteAnswer answer) override {
-    verdicts_.push_back(answer.verdict);
-  }
   bool take_resend(Time /*now*/, const client::Cast& /*cast*/) override { return takes_resends_; }
 
   client::Viewer viewer_{*this, four_edges(), 1, *this};
   std::vector<Index> indexes_;
   std::vector<Code> switches_;
   std::vector<Code> ends_;
-  std::vector<Verdict> verdicts_;
   bool takes_resends_ = false;
 };
 
@@ -114,86 +110,11 @@ TEST_F(ViewerTest, AHerdSpreadsOverTheOtherEdges) {
   for (const auto& [edge, viewers] : herd) EXPECT_NEAR(viewers, 300, 60) << edge;
 }
 
-TEST_F(ViewerTest, TriesAgainAfterATransientRefusalOnly) {
-  viewer_.join(now, kBattle, kGrid, {now});
-  accept(viewer_);
-  edge_says(JoinRefused{take<Join>().request, Code::overloaded});
-  accept(viewer_);
-  edge_says(Goodbye{Code::draining});
-  accept(viewer_);
-  EXPECT_THAT(ends_, IsEmpty());
-
-  edge_says(JoinRefused{take<Join>().request, Code::unknown_battle});
-  wait(10s);
-  EXPECT_THAT(ends_, ElementsAre(Code::unknown_battle));
-  EXPECT_EQ(attempts.size(), 3);
-}
-
 TEST_F(ViewerTest, StopsForABadToken) {
   viewer_.join(now, kBattle, kGrid, {now});
   viewer_.on_closed(now, 7, Code::unauthorized);
   EXPECT_THAT(ends_, ElementsAre(Code::unauthorized));
   EXPECT_EQ(viewer_.next_wake(), kNever);
-}
-
-TEST_F(ViewerTest, ASwitchTakesEffectWithItsSegment) {
-  watch();
-  viewer_.switch_to(now, kBig, {now});
-  edge_says(Switched{take<Switch>().tap, Code::ok});
-  EXPECT_EQ(viewer_.layout(), kGrid);
-  edge_sends(11, kBig);
-  EXPECT_EQ(viewer_.layout(), kBig);
-  EXPECT_THAT(switches_, ElementsAre(Code::ok));
-}
-
-TEST_F(ViewerTest, RepeatsOnlyTheNewestTapOnTheNextEdge) {
-  watch();
-  viewer_.switch_to(now, {kLeaderFocus, 1}, {now});
-  viewer_.switch_to(now, kBig, {now});
-  wait(800ms);
-  accept(viewer_);
-
-  EXPECT_EQ(take<Join>().layout, kGrid);
-  const auto again = take<Switch>();
-  EXPECT_EQ(again.layout, kBig);
-  EXPECT_GE(again.age_ms, 800);
-  EXPECT_THAT(switches_, ElementsAre(Code::superseded));
-}
-
-TEST_F(ViewerTest, RefusesAnUnansweredTapItselfAndResumesInTheOldLayout) {
-  watch();
-  viewer_.switch_to(now, kBig, {now});
-  wait_with_holds(1900ms);
-  EXPECT_THAT(switches_, ElementsAre(Code::timeout));
-
-  accept(viewer_);
-  EXPECT_EQ(take<Join>().layout, kGrid);
-  EXPECT_THAT(sent, IsEmpty());
-}
-
-TEST_F(ViewerTest, RefusesATapWhenNoEdgeCanBeReached) {
-  watch();
-  viewer_.on_closed(now, 7);
-  viewer_.switch_to(now, kBig, {now});
-  wait(1900ms);
-  EXPECT_THAT(switches_, ElementsAre(Code::timeout));
-}
-
-TEST_F(ViewerTest, RetriesAVoteUnderItsIdUntilItHasAVerdict) {
-  watch();
-  viewer_.vote(now, kBattle, {5, 6}, 1);
-  const auto first = take<CastVote>();
-  edge_says(VoteAnswers{{{first.tag, {Verdict::retry}}}});
-  wait_with_holds(1s);
-  EXPECT_EQ(take<CastVote>().id, first.id);
-
-  viewer_.on_closed(now, 7);
-  accept(viewer_);
-  take<Join>();
-  EXPECT_EQ(take<CastVote>().id, first.id);
-  edge_says(VoteAnswers{{{first.tag, {Verdict::counted, 1}}, {first.tag, {Verdict::already_counted, 1}}}});
-  EXPECT_THAT(verdicts_, ElementsAre(Verdict::counted));
-  EXPECT_EQ(viewer_.open_votes(), 0);
 }
 
 TEST_F(ViewerTest, HandsOverAResendThatTheOwnerTakes) {
@@ -221,15 +142,6 @@ TEST_F(ViewerTest, JoinsTheNextBattleOnTheSameConnection) {
   EXPECT_THAT(indexes_, ElementsAre(10, 0));
   EXPECT_THAT(switches_, ElementsAre(Code::ended));
   EXPECT_EQ(attempts.size(), 1);
-}
-
-TEST_F(ViewerTest, SkipsUnknownMessagesAndLeavesAnEdgeThatSendsBrokenOnes) {
-  watch();
-  viewer_.on_message(now, "\x7f from a later version");
-  EXPECT_TRUE(viewer_.connected());
-  viewer_.on_message(now, "\x16");
-  EXPECT_FALSE(viewer_.connected());
-  EXPECT_TRUE(viewer_.watching());
 }
 
 }  // namespace

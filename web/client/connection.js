@@ -1,109 +1,143 @@
-// One WebSocket, kept up over a list of edges.
-import { decode } from "./messages.js";
+// One WebSocket, kept up over the edges, under the terms that its edge states.
+import { Dialer, Refusal } from "./dialer.js";
+import { decode, isTransient } from "./messages.js";
 
-const CONNECT_MS = 1000;
-// The protocol's advice on patience.
-const MARGIN_MS = 300;
-const LONGEST_LENIENT_MS = 1100;
+const FIRST_TERMS = { silenceMs: 1300, voteGapMs: 0 };
+// A WebSocket does not tell why it was refused, and browsers put off each new one for up to 5 s once many have
+// failed. So after this many in a row, an attempt first asks its edge over HTTP.
+const BLIND_ATTEMPTS = 6;
 
 /**
  * @typedef {object} Owner
  * @property {() => void} opened
  * @property {(message: ReturnType<typeof decode>) => void} received
- * @property {() => boolean} watching
+ * @property {() => void} lost Another edge will be tried.
+ * @property {(code: string) => void} stopped
  * @property {() => number} patienceMs How long the edge may be silent now.
- * @property {() => void} unreachable Every edge has failed in a row. A refused token looks the same.
  */
 
 export class Connection {
+  terms = FIRST_TERMS;
   /** @type {WebSocket | undefined} */
   #socket;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #timer;
-  #failures = 0;
-  #leniencyMs = 0;
-  #handshakeMs = 0;
+  #silence;
+  /** @type {Dialer<WebSocket>} */
+  #dialer;
+  #started = false;
+  #attempts = 0;
+  #edges;
+  #owner;
 
   /**
-   * @param {string[]} edges The best first.
-   * @param {string} token
+   * @param {import("./edges.js").Edges} edges
    * @param {Owner} owner
    */
-  constructor(edges, token, owner) {
-    this.edges = edges;
-    this.token = token;
-    this.owner = owner;
-    /** The edge in use, or being tried. */
-    this.edge = edges[0];
-    this.#connect();
+  constructor(edges, owner) {
+    this.#edges = edges;
+    this.#owner = owner;
+    this.#dialer = new Dialer({
+      edges: () => edges.urls,
+      attempt: (edge, signal) => this.#attempt(edge, signal),
+      won: (socket, edge) => this.#adopt(socket, edge),
+      refused: ({ code }) => this.fail(code),
+    });
+  }
+
+  get open() {
+    return this.#socket !== undefined;
+  }
+
+  /** Connects, unless it is connected or trying. */
+  start() {
+    if (this.#started) return;
+    this.#started = true;
+    this.#dialer.start(this.#edges.urls[0]);
   }
 
   /** @param {Uint8Array<ArrayBuffer>} message Dropped if there is no connection: the owner repeats it. */
   send(message) {
-    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(message);
+    this.#socket?.send(message);
   }
 
   /** Starts the silence rule afresh. */
   expect() {
-    if (this.#socket?.readyState !== WebSocket.OPEN) return;
-    const patience = this.owner.patienceMs();
-    const lenient = Math.min(patience + Math.max(this.#leniencyMs, this.#handshakeMs), LONGEST_LENIENT_MS);
-    this.#failAfter(Math.max(patience, lenient));
+    clearTimeout(this.#silence);
+    const ms = this.#owner.patienceMs();
+    if (!this.open || ms === Infinity) return;
+    this.#silence = setTimeout(() => this.fail("timeout"), ms);
   }
 
   succeed() {
-    this.#failures = 0;
+    this.#dialer.succeed();
   }
 
   /**
-   * Goes on at the next edge, after a random rest that grows while edges keep failing.
-   * @param {string} [code] The edge's refusal. Full edges are left alone for longer.
+   * Goes on at another edge, or stops if the code is a lasting one.
+   * @param {string} code
+   * @param {string[]} named Where to go on.
    */
-  fail(code) {
+  fail(code, named = []) {
     this.close();
-    this.edge = this.edges[(this.edges.indexOf(this.edge) + 1) % this.edges.length];
-    const doublings = Math.min(this.#failures, code === "overloaded" ? 8 : 6);
-    this.#timer = setTimeout(() => this.#connect(), Math.random() * 30 * 2 ** doublings);
-    if (++this.#failures % this.edges.length === 0) this.owner.unreachable();
+    if (!isTransient(code)) return this.#owner.stopped(code);
+    this.#started = true;
+    this.#dialer.retry(code, this.#edges.add(named));
+    this.#owner.lost();
   }
 
   close() {
-    clearTimeout(this.#timer);
     const socket = this.#socket;
     this.#socket = undefined;
+    this.#started = false;
+    clearTimeout(this.#silence);
+    this.#dialer.stop();
     socket?.close();
   }
 
-  /** @param {number} ms */
-  #failAfter(ms) {
-    clearTimeout(this.#timer);
-    if (!Number.isFinite(ms)) return;
-    this.#timer = setTimeout(() => {
-      if (this.#socket?.readyState === WebSocket.OPEN) this.#leniencyMs = MARGIN_MS;
-      this.fail();
-    }, ms);
+  /**
+   * @param {string} edge
+   * @param {AbortSignal} signal
+   * @returns {Promise<WebSocket>}
+   */
+  async #attempt(edge, signal) {
+    if (++this.#attempts > BLIND_ATTEMPTS) {
+      await this.#edges.ask(edge, "watch", signal).catch((error) => {
+        // An edge that likes the token finds fault only with the missing upgrade.
+        if (!(error instanceof Refusal) || ["unauthorized", "forbidden"].includes(error.code)) throw error;
+      });
+    }
+    const token = await this.#edges.token();
+    signal.throwIfAborted();
+    const socket = new WebSocket(`${edge.replace(/^http/, "ws")}/v1/watch?token=${token}`);
+    socket.binaryType = "arraybuffer";
+    signal.onabort = () => socket.close();
+    return new Promise((resolve, reject) => {
+      socket.onopen = () => resolve(socket);
+      socket.onerror = socket.onclose = reject;
+    });
   }
 
-  #connect() {
-    const socket = new WebSocket(`${this.edge.replace(/^http/, "ws")}/v1/watch?token=${this.token}`);
+  /**
+   * @param {WebSocket} socket
+   * @param {string} edge
+   */
+  #adopt(socket, edge) {
     this.#socket = socket;
-    this.#failAfter(CONNECT_MS * (1 + Math.min(this.#failures, 4)));
-    socket.binaryType = "arraybuffer";
-    socket.onerror = socket.onclose = () => socket === this.#socket && this.fail();
-    const began = performance.now();
-    socket.onopen = () => {
-      this.#handshakeMs = Math.min(performance.now() - began, MARGIN_MS);
-      this.owner.opened();
-      this.expect();
-    };
-    socket.onmessage = ({ data }) => {
-      if (socket !== this.#socket) return;
-      const message = decode(data);
-      this.owner.received(message);
-      // An answer does not put off the next segment or Hold.
-      if (["voteAnswers", "switched", "busy"].includes(message.type) && this.owner.watching()) return;
-      this.#leniencyMs *= 15 / 16;
-      this.expect();
-    };
+    this.#attempts = 0;
+    this.#edges.current = edge;
+    this.terms = FIRST_TERMS;
+    socket.onerror = socket.onclose = () => socket === this.#socket && this.fail("unavailable");
+    socket.onmessage = ({ data }) => socket === this.#socket && this.#receive(decode(data));
+    this.#owner.opened();
+    this.expect();
+  }
+
+  /** @param {ReturnType<typeof decode>} message */
+  #receive(message) {
+    if (message.type === "broken") return this.fail("unavailable");
+    if (message.type === "goodbye") return this.fail(message.code, message.edges);
+    if (message.type === "terms") this.terms = message;
+    this.#owner.received(message);
+    this.expect();
   }
 }

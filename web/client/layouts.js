@@ -7,6 +7,8 @@
 
 export const GRID = 0;
 export const LEADER = 37;
+/** The focus of a segment that has the bar and no host's video. */
+export const BRIDGE = 38;
 /** When joining: the host of the token's room. */
 export const OWN_ROOM = 255;
 /** Added to a size: the edge picks the rung, up to that one. */
@@ -67,11 +69,12 @@ function focused(area, big, small, landscape) {
 }
 
 /**
- * The tiles of a segment's picture, the big ones first.
+ * The tiles of a segment's picture, the big ones first. A bridge has none.
  * @param {Segment} segment
  * @returns {(Rect & {seat: number, big: boolean})[]}
  */
 export function tilesOf(segment) {
+  if (segment.bridge) return [];
   const big = bigSeats(segment);
   const small = [...segment.seating.keys()].filter((seat) => segment.seating[seat] !== null && !big.includes(seat));
   const landscape = segment.layout.size >= 4;

@@ -1,4 +1,5 @@
 // A viewer's WebSocket messages, as docs/protocol.md defines them.
+import { BRIDGE } from "./layouts.js";
 import { id, Reader, u16, varint } from "./wire.js";
 
 /**
@@ -6,10 +7,12 @@ import { id, Reader, u16, varint } from "./wire.js";
  * @typedef {{codec: "synthetic" | "h264" | "unknown", segmentMs: number}} Media
  * @typedef {object} Segment
  * @property {Layout} layout
+ * @property {boolean} bridge It stands in for a picture that came too late. A player passes over it.
  * @property {number} index
  * @property {string} phase "voting", "counting", "result" or "ended"
  * @property {boolean} stale Part of the tally is silent, so the counts may be frozen.
  * @property {boolean} lost There is no result.
+ * @property {boolean} clockStopped The battle cannot take votes, so its countdown stands still.
  * @property {number} countdown In segments.
  * @property {number} version Read the battle again when it changes.
  * @property {(number | null)[]} seating Each seat's host number.
@@ -17,10 +20,10 @@ import { id, Reader, u16, varint } from "./wire.js";
  * @property {Uint8Array<ArrayBuffer> | undefined} video
  */
 
-const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
+export const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
   rate_limited overloaded unavailable timeout superseded out_of_window ended bad_chunk displaced not_watching
   unsupported not_found taken_down draining`.split(/\s+/);
-const VERDICTS = `counted already_counted closed expired retry unknown_host unknown_battle forbidden
+export const VERDICTS = `counted already_counted closed expired retry unknown_host unknown_battle forbidden
   rate_limited`.split(/\s+/);
 const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
@@ -53,6 +56,8 @@ export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegm
  * @param {number} ageMs
  */
 export const encodeSwitch = (tap, { focus, size }, ageMs) => Uint8Array.of(17, ...u16(tap), focus, size, ...age(ageMs));
+
+export const encodeLeave = () => Uint8Array.of(19);
 
 /**
  * @param {number} tag
@@ -88,10 +93,12 @@ function readSegment(reader) {
   const video = tracks.find((track) => track.kind === 0)?.data;
   return {
     layout,
+    bridge: layout.focus === BRIDGE,
     index,
     phase,
     stale: !!(flags & 1),
     lost: !!(flags & 4),
+    clockStopped: !!(flags & 8),
     countdown,
     version,
     seating,
@@ -115,7 +122,15 @@ function readMedia(reader) {
 
 /** @param {ArrayBuffer} message */
 export function decode(message) {
-  const reader = new Reader(new Uint8Array(message));
+  try {
+    return read(new Reader(new Uint8Array(message)));
+  } catch {
+    return /** @type {const} */ ({ type: "broken" });
+  }
+}
+
+/** @param {Reader} reader */
+function read(reader) {
   const code = () => CODES[reader.uint(1)] ?? "unavailable";
   const answer = () => ({ tag: reader.uint(2), verdict: VERDICTS[reader.uint(1)] ?? "retry", host: reader.uint(1) });
   switch (reader.uint(1)) {
@@ -124,7 +139,14 @@ export function decode(message) {
     case 2:
       return /** @type {const} */ ({ type: "hold" });
     case 3:
-      return /** @type {const} */ ({ type: "goodbye", code: code() });
+      return /** @type {const} */ ({
+        type: "goodbye",
+        code: code(),
+        message: reader.text(),
+        edges: reader.list(() => reader.text()),
+      });
+    case 4:
+      return /** @type {const} */ ({ type: "terms", silenceMs: reader.uint(2), voteGapMs: reader.uint(2) });
     case 20:
       return /** @type {const} */ ({
         type: "joined",
@@ -140,8 +162,6 @@ export function decode(message) {
       return /** @type {const} */ ({ type: "voteAnswers", answers: reader.list(answer) });
     case 24:
       return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
-    case 26:
-      return /** @type {const} */ ({ type: "busy" });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

@@ -1,9 +1,12 @@
-// A Duelcast viewer for browsers, and for any runtime with fetch and WebSocket. It resumes on another edge
-// without a gap, and sends a vote again under the same ID until it is answered.
+// A Duelcast viewer for browsers, and for any runtime with fetch and WebSocket. It behaves as docs/protocol.md says.
 import { Connection } from "./connection.js";
-import { AUTO } from "./layouts.js";
-import { encodeJoin, encodeSwitch, encodeVotes, isTransient } from "./messages.js";
+import { Countdown } from "./countdown.js";
+import { Edges } from "./edges.js";
+import { OWN_ROOM } from "./layouts.js";
+import { encodeJoin, encodeLeave, encodeSwitch, encodeVotes, isTransient } from "./messages.js";
 import { toHex } from "./wire.js";
+
+export { Refusal } from "./dialer.js";
 
 /**
  * @typedef {import("./messages.js").Layout} Layout
@@ -12,96 +15,98 @@ import { toHex } from "./wire.js";
  * @typedef {{id: string, verdict: string, host: number}} VoteAnswer
  * @typedef {object} Listener
  * @property {(media: Media) => void} [joined] Once for each run, before its first segment.
- * @property {(segment: Segment) => void} [segment]
+ * @property {(segment: Segment) => void} [segment] Every index of the run, bridges included.
  * @property {(code: string, nextBattle?: string) => void} [ended] The run has ended, or its join was refused.
- * @typedef {{battle: string, layout: Layout, nextIndex?: number, shownSize?: number, media?: Media, served: boolean}} Run
+ * @property {() => Promise<string>} [token] Gives a token in place of a refused one. The run and its votes wait.
+ * @typedef {{battle: string, layout: Layout, nextIndex?: number, media?: Media, request?: number, served?: boolean}} Run
  * @typedef {{number: number, layout: Layout, at: number, resolve: (code: string) => void}} Tap
+ * @typedef {{battle: string, id: string, host: number, due: number, resolve: (answer: VoteAnswer) => void}} Vote
  */
 
-const TAP_MS = 1800;
-const VOTE_RESEND_MS = 1000;
-const BUSY_PATIENCE_MS = 1400;
-
-/** An HTTP refusal, with a code from docs/protocol.md. */
-export class Refusal extends Error {
-  /** @param {{error: string, message: string}} body */
-  constructor({ error, message }) {
-    super(message);
-    this.code = error;
-  }
-}
-
-/**
- * @param {string} edge
- * @param {string} token
- * @param {string} path Below /v1/battles/.
- */
-export async function get(edge, token, path) {
-  const response = await fetch(`${edge}/v1/battles/${path}?token=${token}`);
-  if (!response.ok) throw new Refusal(await response.json());
-  return response;
-}
+const TAP_AT_CLIENT_MS = 1900;
+const TAP_AT_EDGE_MS = 1600;
+const VOTE_RETRY_MS = 1000;
+// Without a run the edge sends no Hold, so only unanswered votes show that it is gone.
+const VOTE_PATIENCE_MS = 2500;
+const MOST_OPEN_VOTES = 4096;
 
 export class Viewer {
+  countdown = new Countdown();
   /** @type {Run | undefined} */
   #run;
-  /** @type {Tap | undefined} */
-  #tap;
+  /** @type {Tap[]} */
+  #taps = [];
   /**
-   * Taps that a later one has superseded, which the edge may still carry out.
-   * @type {Map<number, Layout>}
+   * The edge said yes to this tap, which stays open until its segment comes.
+   * @type {Tap | undefined}
    */
-  #overtaken = new Map();
-  /** @type {Map<number, {battle: string, id: string, host: number, resolve: (answer: VoteAnswer) => void}>} */
+  #accepted;
+  /**
+   * By tag.
+   * @type {Map<number, Vote>}
+   */
   #votes = new Map();
-  /**
-   * The tags of the votes that wait for a busy edge's next segment.
-   * @type {Set<number>}
-   */
-  #due = new Set();
-  /** Counts down with each segment, so that Busy lasts until one comes without it. */
-  #busyFor = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
   #number = 0;
-  #request = 0;
   #lastSegmentAt = -Infinity;
+  #edges;
   #connection;
   #listener;
 
   /**
-   * Asks any edge where to watch a battle, and connects there.
-   * @param {string} edge
+   * A viewer that has asked where to watch a battle.
+   * @param {string | string[]} edges Any of them can say.
    * @param {string} token
    * @param {string} battle
    * @param {Listener} listener
    */
-  static async connect(edge, token, battle, listener) {
-    const { edges } = await (await get(edge, token, `${battle}/edges`)).json();
-    return new Viewer(edges, token, listener);
+  static async connect(edges, token, battle, listener) {
+    const viewer = new Viewer([edges].flat(), token, listener);
+    await viewer.findEdges(battle);
+    return viewer;
   }
 
   /**
-   * @param {string[]} edges
+   * It connects at its first join or vote.
+   * @param {string[]} edges The best first.
    * @param {string} token
    * @param {Listener} listener
    */
   constructor(edges, token, listener) {
     this.#listener = listener;
-    this.#connection = new Connection(edges, token, {
+    this.#edges = new Edges(edges, token, listener.token?.bind(listener));
+    this.#connection = new Connection(this.#edges, {
       opened: () => this.#resume(),
       received: (message) => this.#receive(message),
-      watching: () => this.#run !== undefined,
+      lost: () => this.#lose(),
+      stopped: (code) => this.#stop(code),
       patienceMs: () => this.#patienceMs(),
-      unreachable: () => this.#checkToken(),
     });
   }
 
   get edge() {
-    return this.#connection.edge;
+    return this.#edges.current;
   }
 
-  /** @param {string} path Below /v1/battles/, on the edge in use. */
+  /** Whether an edge is serving the run. It is false while the viewer joins or resumes. */
+  get served() {
+    return this.#run?.served ?? false;
+  }
+
+  /** The layout that the newest open tap asks for, or else the one in force. */
+  get wantedLayout() {
+    return this.#taps.at(-1)?.layout ?? this.#run?.layout;
+  }
+
+  /** @param {string} path Below /v1/battles/. It tries until some edge gives a lasting answer. */
   get(path) {
-    return get(this.edge, this.#connection.token, path);
+    return this.#edges.get(`battles/${path}`);
+  }
+
+  /** @param {string} battle Later connections go to the edges that are best for it. */
+  async findEdges(battle) {
+    this.#edges.replace((await (await this.get(`${battle}/edges`)).json()).edges);
   }
 
   /**
@@ -110,31 +115,31 @@ export class Viewer {
    * @param {Layout} layout
    */
   join(battle, layout) {
-    this.#answerTap("ended");
-    this.#run = { battle, layout, served: false };
-    this.#askToJoin();
-    this.#stopPooling();
+    this.#endRun();
+    this.#run = { battle, layout };
+    this.#askToJoin(this.#run);
+    this.#connection.expect();
+    this.#connection.start();
+  }
+
+  /** Ends the run. The connection and the open votes stay. */
+  leave() {
+    if (this.#run) this.#connection.send(encodeLeave());
+    this.#endRun();
     this.#connection.expect();
   }
 
   /**
    * @param {Layout} layout
-   * @returns {Promise<string>} "ok" if the next segment is in that layout. Otherwise the old one goes on.
+   * @returns {Promise<string>} "ok" once a segment in that layout has come. Otherwise the old one goes on.
    */
   switchTo(layout) {
     if (!this.#run) return Promise.resolve("not_watching");
-    if (this.#tap) this.#overtaken.set(this.#tap.number, this.#tap.layout);
-    this.#answerTap("superseded");
     return new Promise((resolve) => {
-      const tap = { number: this.#nextNumber(), layout, at: performance.now(), resolve };
-      this.#tap = tap;
-      this.#connection.send(encodeSwitch(tap.number, layout, 0));
-      setTimeout(() => {
-        if (this.#tap !== tap) return;
-        // The edge might still carry it out, so the refusal holds only once the connection is gone.
-        this.#connection.fail();
-        this.#answerTap("timeout");
-      }, TAP_MS);
+      const number = this.#nextNumber();
+      this.#taps.push({ number, layout, at: performance.now(), resolve });
+      this.#connection.send(encodeSwitch(number, layout, 0));
+      this.#runDeadlines();
     });
   }
 
@@ -144,79 +149,58 @@ export class Viewer {
    * @returns {Promise<VoteAnswer>}
    */
   vote(battle, host, id = toHex(crypto.getRandomValues(new Uint8Array(16)))) {
+    if (this.#votes.size >= MOST_OPEN_VOTES) return Promise.resolve({ id, verdict: "rate_limited", host });
     return new Promise((resolve) => {
-      const [tag, vote] = [this.#nextNumber(), { battle, id, host, resolve }];
-      const send = () => {
-        if (this.#votes.get(tag) !== vote) return;
-        this.#due.add(tag);
-        if (this.#busyFor === 0) this.#sendVotes();
-        setTimeout(send, VOTE_RESEND_MS);
-      };
-      this.#votes.set(tag, vote);
-      send();
+      this.#votes.set(this.#nextNumber(), { battle, id, host, due: performance.now(), resolve });
       if (!this.#run && this.#votes.size === 1) this.#connection.expect();
+      this.#connection.start();
+      this.#runDeadlines();
     });
   }
 
   /** Open votes get the verdict "retry": they may or may not be saved. */
   close() {
     this.#connection.close();
-    this.#answerTap("ended");
-    this.#run = undefined;
+    this.#edges.close();
+    this.#endRun();
     for (const { id, host, resolve } of this.#votes.values()) resolve({ id, verdict: "retry", host });
     this.#votes.clear();
+    clearTimeout(this.#timer);
   }
 
   #patienceMs() {
-    if (!this.#run) return this.#votes.size ? 2500 : Infinity;
-    return Math.max((this.#run.media?.segmentMs ?? 1000) + 300, this.#busyFor ? BUSY_PATIENCE_MS : 0);
-  }
-
-  #sendVotes(votes = [...this.#votes].filter(([tag]) => this.#due.has(tag))) {
-    this.#due.clear();
-    for (const message of encodeVotes(votes)) this.#connection.send(message);
-  }
-
-  #stopPooling() {
-    this.#busyFor = 0;
-    this.#sendVotes();
+    if (this.#run) return this.#connection.terms.silenceMs;
+    return this.#votes.size > 0 ? VOTE_PATIENCE_MS : Infinity;
   }
 
   #nextNumber() {
-    this.#number = (this.#number + 1) % 65536;
+    do this.#number = (this.#number + 1) % 65536;
+    while (this.#votes.has(this.#number));
     return this.#number;
   }
 
-  #askToJoin() {
-    if (!this.#run) return;
-    const { battle, nextIndex, shownSize } = this.#run;
-    let { layout } = this.#run;
-    // A link too slow for its rung looks like a silent edge, so the automatic size resumes a rung lower.
-    const stepsDown = layout.size >= AUTO && shownSize !== undefined;
-    if (stepsDown) layout = { ...layout, size: AUTO + shownSize - Math.min(shownSize % 4, 1) };
-    this.#run.served = false;
-    this.#request = this.#nextNumber();
-    this.#overtaken.clear();
-    this.#connection.send(
-      encodeJoin(this.#request, battle, layout, nextIndex, performance.now() - this.#lastSegmentAt),
-    );
-    if (stepsDown && !this.#tap) this.#connection.send(encodeSwitch(this.#nextNumber(), this.#run.layout, 0));
+  /** @param {Run} run */
+  #askToJoin(run) {
+    run.request = this.#nextNumber();
+    const ageMs = performance.now() - this.#lastSegmentAt;
+    this.#connection.send(encodeJoin(run.request, run.battle, run.layout, run.nextIndex, ageMs));
   }
 
   #resume() {
-    this.#askToJoin();
-    const tap = this.#tap;
-    if (tap) this.#connection.send(encodeSwitch(tap.number, tap.layout, performance.now() - tap.at));
-    this.#busyFor = 0;
-    this.#sendVotes([...this.#votes]);
+    if (this.#run) this.#askToJoin(this.#run);
+    this.#sendVotes(Infinity);
+    for (const older of this.#taps.slice(0, -1)) this.#answerTap(older, "superseded");
+    for (const tap of this.#taps) {
+      const ageMs = performance.now() - tap.at;
+      if (ageMs >= TAP_AT_EDGE_MS) this.#answerTap(tap, "timeout");
+      else this.#connection.send(encodeSwitch(tap.number, tap.layout, ageMs));
+    }
+    this.#runDeadlines();
   }
 
-  /** A WebSocket does not tell why it was refused, but the same token over HTTP does. */
-  #checkToken() {
-    if (!this.#run) return;
-    this.get(this.#run.battle).catch((error) => {
-      if (error instanceof Refusal && !isTransient(error.code)) this.#stop(error.code);
-    });
+  #lose() {
+    this.#accepted = undefined;
+    if (this.#run) this.#run.served = false;
   }
 
   /** @param {string} code */
@@ -225,72 +209,111 @@ export class Viewer {
     this.#listener.ended?.(code);
   }
 
-  /** @param {string} code */
-  #answerTap(code) {
-    this.#tap?.resolve(code);
-    this.#tap = undefined;
+  #endRun() {
+    for (const tap of this.#taps) this.#answerTap(tap, "ended");
+    this.#run = undefined;
+    this.countdown = new Countdown();
+  }
+
+  /**
+   * @param {Tap} tap
+   * @param {string} code
+   */
+  #answerTap(tap, code) {
+    this.#taps = this.#taps.filter((other) => other !== tap);
+    if (this.#accepted === tap) this.#accepted = undefined;
+    tap.resolve(code);
+  }
+
+  /** @param {number} dueBy */
+  #sendVotes(dueBy) {
+    const due = [...this.#votes].filter(([, vote]) => vote.due <= dueBy);
+    for (const [, vote] of due) vote.due = performance.now() + VOTE_RETRY_MS;
+    for (const message of encodeVotes(due)) this.#connection.send(message);
+  }
+
+  /** Does what is due, and sets the timer for what is not. */
+  #runDeadlines() {
+    const now = performance.now();
+    const tapDue = () => (this.#taps[0]?.at ?? Infinity) + TAP_AT_CLIENT_MS;
+    const votesDue = () =>
+      Math.min(...[...this.#votes.values()].map(({ due }) => due)) + this.#connection.terms.voteGapMs;
+    while (tapDue() <= now) {
+      // The edge might still carry out the switch, so the refusal holds only once the connection is gone.
+      if (this.#connection.open) this.#connection.fail("timeout");
+      this.#answerTap(this.#taps[0], this.#taps.length > 1 ? "superseded" : "timeout");
+    }
+    if (votesDue() <= now) this.#sendVotes(now);
+    clearTimeout(this.#timer);
+    const next = Math.min(tapDue(), votesDue());
+    if (next < Infinity) this.#timer = setTimeout(() => this.#runDeadlines(), next - now);
   }
 
   /** @param {ReturnType<typeof import("./messages.js").decode>} message */
   #receive(message) {
-    if (message.type === "goodbye") {
-      return isTransient(message.code) ? this.#connection.fail() : this.#stop(message.code);
-    }
-    if (message.type === "voteAnswers") {
-      for (const { tag, verdict, host } of message.answers) {
-        const vote = this.#votes.get(tag);
-        if (!vote || isTransient(verdict)) continue;
-        this.#votes.delete(tag);
-        vote.resolve({ id: vote.id, verdict, host });
-      }
-      return;
-    }
-    if (message.type === "segment") this.#lastSegmentAt = performance.now();
     const run = this.#run;
-    if (!run) return;
-    if (message.type === "segment" || message.type === "hold") this.#sendVotes();
-    if (message.type === "segment" && this.#busyFor > 0) this.#busyFor--;
-    if (message.type === "busy") this.#busyFor = 2;
-    if (message.type === "joined" && message.request === this.#request) {
-      run.served = true;
-      run.layout = { ...run.layout, focus: message.layout.focus };
-      if (!run.media) this.#listener.joined?.(message.media);
-      run.media = message.media;
-    } else if (message.type === "joinRefused" && message.request === this.#request) {
-      isTransient(message.code) ? this.#connection.fail(message.code) : this.#endRun(message.code);
+    if (message.type === "segment") this.#lastSegmentAt = performance.now();
+    if (message.type === "segment" || message.type === "hold") this.#sendVotes(performance.now());
+    if (message.type === "terms") {
+      this.#runDeadlines();
+    } else if (message.type === "voteAnswers") {
+      for (const answer of message.answers) this.#answerVote(answer);
     } else if (message.type === "switched") {
-      this.#switched(run, message.tap, message.code);
-    } else if (message.type === "runEnded" && run.served) {
-      this.#endRun(message.code, message.next);
-    } else if (message.type === "segment" && run.served) {
-      this.#connection.succeed();
-      run.shownSize = message.segment.layout.size;
-      run.nextIndex = message.segment.index + 1;
-      this.#listener.segment?.(message.segment);
+      this.#switched(message.tap, message.code);
+    } else if (message.type === "segment" && run?.served) {
+      this.#takeSegment(run, message.segment);
+    } else if (message.type === "runEnded" && run?.served) {
+      this.#endRun();
+      this.#listener.ended?.(message.code, message.next);
+    } else if (message.type === "joined" && run?.request === message.request) {
+      const first = !run.media;
+      Object.assign(run, { served: true, media: message.media });
+      if (run.layout.focus === OWN_ROOM) run.layout = { ...run.layout, focus: message.layout.focus };
+      if (first) this.#listener.joined?.(message.media);
+    } else if (message.type === "joinRefused" && run?.request === message.request) {
+      if (isTransient(message.code)) return this.#connection.fail(message.code);
+      this.#endRun();
+      this.#listener.ended?.(message.code);
     }
   }
 
   /**
    * @param {Run} run
-   * @param {number} number
-   * @param {string} code
+   * @param {Segment} segment
    */
-  #switched(run, number, code) {
-    const open = this.#tap?.number === number ? this.#tap : undefined;
-    if (code === "ok") run.layout = open?.layout ?? this.#overtaken.get(number) ?? run.layout;
-    this.#overtaken.delete(number);
-    // An edge that turns down a resume ends its tap too, but the tap is still open for the next edge.
-    if (open && code !== "not_watching") this.#answerTap(code);
+  #takeSegment(run, segment) {
+    this.#connection.succeed();
+    run.nextIndex = segment.index + 1;
+    this.countdown.set(segment, run.media?.segmentMs ?? 0);
+    if (this.#accepted && !segment.bridge) {
+      run.layout = this.#accepted.layout;
+      this.#answerTap(this.#accepted, "ok");
+    }
+    this.#listener.segment?.(segment);
   }
 
   /**
+   * @param {number} number
    * @param {string} code
-   * @param {string} [next]
    */
-  #endRun(code, next) {
-    this.#answerTap("ended");
-    this.#run = undefined;
-    this.#stopPooling();
-    this.#listener.ended?.(code, next);
+  #switched(number, code) {
+    const tap = this.#taps.find((each) => each.number === number);
+    if (!tap) return;
+    if (code === "ok") {
+      if (this.#accepted) this.#answerTap(this.#accepted, "superseded");
+      this.#accepted = tap;
+    } else if (this.served || !["ended", "not_watching"].includes(code)) {
+      // An edge that turns down a resume ends its tap too, but the tap is still open for the next edge.
+      this.#answerTap(tap, code);
+    }
+  }
+
+  /** @param {{tag: number, verdict: string, host: number}} answer */
+  #answerVote({ tag, verdict, host }) {
+    const vote = this.#votes.get(tag);
+    if (!vote || isTransient(verdict)) return;
+    if (!this.#run) this.#connection.succeed();
+    this.#votes.delete(tag);
+    vote.resolve({ id: vote.id, verdict, host });
   }
 }

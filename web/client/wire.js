@@ -29,6 +29,10 @@ export class Reader {
     }
   }
 
+  text() {
+    return new TextDecoder().decode(this.take(this.varint()));
+  }
+
   id() {
     return toHex(this.take(16));
   }

@@ -1,0 +1,58 @@
+// The web client passes the conformance traces, and a copy of it that breaks one rule does not.
+import assert from "node:assert/strict";
+import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Viewer } from "../../web/client/viewer.js";
+import { playTrace, titles } from "./traces.js";
+
+// Waits and the order of edges are random.
+const REPEATS = 20;
+
+for (const title of titles) {
+  test(title, async () => {
+    for (let count = 0; count < REPEATS; count++) await playTrace(title, Viewer);
+  });
+}
+
+const BROKEN_RULES = [
+  ["drops an attempt when it races it", "dialer", "ATTEMPT_LIFE_MS = 4000", "ATTEMPT_LIFE_MS = 400"],
+  ["tries one edge twice at once", "dialer", "!this.#attempts.has(edge)", "true"],
+  ["does not double its wait", "dialer", "2 * this.#restMs", "this.#restMs"],
+  ["waits long for edges that are not full", "dialer", 'code === "overloaded"', "true"],
+  ["does not spare full edges", "dialer", 'code === "overloaded"', "false"],
+  ["goes back to the edge that failed", "dialer", "? 1 : Math.random()", "? -1 : Math.random()"],
+  ["ignores the edges of a Goodbye", "connection", "message.code, message.edges", "message.code"],
+  ["goes on after a lasting Goodbye", "connection", "!isTransient(code)", "false"],
+  ["ignores the stated silence", "viewer", "this.#connection.terms.silenceMs", "1300"],
+  ["keeps the terms of an old connection", "connection", "this.terms = FIRST_TERMS;", ""],
+  ["ignores the vote gap", "viewer", "this.#connection.terms.voteGapMs", "0"],
+  ["does not resume after bridges", "viewer", "run.nextIndex = s", "if (!segment.bridge) run.nextIndex = s"],
+  ["lets a bridge answer a tap", "viewer", "&& !segment.bridge", ""],
+  ["resumes with the size on its screen", "viewer", "focus: message.layout.focus", "...message.layout"],
+  ["shows the segments of an old run", "viewer", '"segment" && run?.served', '"segment" && run'],
+  ["hides the age of its last segment", "viewer", "this.#lastSegmentAt = performance.now()", ""],
+  ["stays after it has refused a tap", "viewer", 'this.#connection.fail("timeout")', ""],
+  ["repeats a tap as if it were new", "viewer", "tap.layout, ageMs", "tap.layout, 0"],
+  ["takes retry for an answer", "viewer", "|| isTransient(verdict)", ""],
+  ["leaves its votes behind", "viewer", "this.#sendVotes(Infinity);", ""],
+  ["lets a bridge add voting time", "countdown", "Math.min(shownMs, this.leftMs)", "shownMs"],
+  ["runs a stopped clock", "messages", "flags & 8", "false"],
+];
+
+for (const [fault, module, right, wrong] of BROKEN_RULES) {
+  test(`the traces fail a client that ${fault}`, async (t) => {
+    const folder = mkdtempSync(join(tmpdir(), "duelcast-"));
+    t.after(() => rmSync(folder, { recursive: true }));
+    cpSync(new URL("../../web/client", import.meta.url), folder, { recursive: true });
+    writeFileSync(join(folder, "package.json"), '{"type": "module"}');
+    const source = readFileSync(join(folder, `${module}.js`), "utf8");
+    assert.ok(source.includes(right), "the client has changed, and this fault must follow it");
+    writeFileSync(join(folder, `${module}.js`), source.replace(right, wrong));
+    const broken = await import(join(folder, "viewer.js"));
+    await assert.rejects(async () => {
+      for (const title of titles) await playTrace(title, broken.Viewer);
+    }, /\.txt:\d+|it did more/);
+  });
+}

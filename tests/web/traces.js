@@ -1,0 +1,182 @@
+// Plays the conformance traces to a JavaScript viewer, on a clock and sockets of its own. See docs/conformance.md.
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { setImmediate as settle } from "node:timers/promises";
+import { CODES, VERDICTS } from "../../web/client/messages.js";
+
+const FOLDER = new URL("../conformance/", import.meta.url);
+const blocks = { let: new Map(), steps: new Map(), trace: new Map() };
+for (const file of readdirSync(FOLDER)) {
+  let block;
+  for (const [number, line] of readFileSync(new URL(file, FOLDER), "utf8").split("\n").entries()) {
+    const [verb, ...words] = line.match(/"[^"]*"|\S+/g) ?? ["#"];
+    if (verb === "let") {
+      blocks.let.set(words[0], words.slice(1));
+    } else if (verb in blocks) {
+      block = [];
+      blocks[verb].set(words.join(" "), block);
+    } else if (verb !== "#") {
+      block.push({ verb, words, place: `${file}:${number + 1}` });
+    }
+  }
+}
+
+export const titles = [...blocks.trace.keys()];
+
+const expand = (words) => words.flatMap((word) => (blocks.let.has(word) ? expand(blocks.let.get(word)) : word));
+const bytesOf = (value, width) => Array.from({ length: width }, (_, i) => Math.floor(value / 256 ** i) % 256);
+const hex = (bytes) => Buffer.from(bytes).toString("hex");
+
+class Play {
+  now = 0;
+  timers = new Set();
+  /** What the client has done, and no step has expected yet. */
+  outputs = [];
+  sockets = new Map();
+  variables = new Map();
+  tried = new Set();
+
+  constructor(Viewer) {
+    this.Viewer = Viewer;
+  }
+
+  /** In place of the runtime's. */
+  globals() {
+    const play = this;
+    return {
+      performance: { now: () => this.now },
+      setTimeout: (action, ms) => {
+        const timer = { action, at: this.now + Math.max(Math.ceil(ms), 0) };
+        this.timers.add(timer);
+        return timer;
+      },
+      clearTimeout: (timer) => this.timers.delete(timer),
+      fetch: async () => ({ json: async () => ({ error: "malformed", message: "this is a WebSocket" }) }),
+      WebSocket: class {
+        constructor(url) {
+          this.edge = Number(url.match(/edge(\d+)/)[1]);
+          play.sockets.set(this.edge, this);
+          play.output("connect", this.edge);
+        }
+        send(message) {
+          play.output("send", ...message);
+        }
+        close() {
+          if (play.sockets.delete(this.edge)) play.output("drop", this.edge);
+        }
+      },
+    };
+  }
+
+  output(kind, ...bytes) {
+    this.outputs.push({ kind, bytes });
+  }
+
+  /** The least and the most that a word stands for, and its width in bytes. */
+  range(word) {
+    if (!/^[$%]/.test(word)) {
+      const [, least, most = least, width = 1] = word.match(/^(\d+)(?:\.\.(\d+))?(?::(\d+))?$/);
+      return [least, most, width].map(Number);
+    }
+    const value = this.variables.get(word);
+    return [value ?? 0, value ?? 65535, word[0] === "$" ? 2 : 1];
+  }
+
+  encode(words) {
+    return words.flatMap((word) => {
+      if (word[0] === '"') return [word.length - 2, ...Buffer.from(word.slice(1, -1))];
+      const [value, , width] = this.range(word);
+      return bytesOf(value, width);
+    });
+  }
+
+  expect([kind, ...words]) {
+    const place = this.outputs.findIndex((output) => output.kind === kind);
+    assert.ok(place >= 0, `there was no ${kind}`);
+    const [{ bytes }] = this.outputs.splice(place, 1);
+    for (const word of words) {
+      const [least, most, width] = this.range(word);
+      assert.ok(bytes.length >= width, `${word} is missing`);
+      const value = bytes.splice(0, width).reduceRight((sum, byte) => sum * 256 + byte, 0);
+      assert.ok(least <= value && value <= most, `${value} is not ${word}`);
+      if (word[0] === "%" && !this.variables.has(word)) assert.ok(!this.tried.has(value), "it was tried before");
+      if (kind === "connect") this.tried.add(value);
+      if (/^[$%]/.test(word)) this.variables.set(word, value);
+    }
+    assert.deepEqual(bytes, []);
+  }
+
+  async wait(least, most) {
+    const [earliest, end] = [this.now + least, this.now + most];
+    for (;;) {
+      const [timer] = [...this.timers].sort((a, b) => a.at - b.at);
+      if (!timer || timer.at > (this.outputs.length > 0 ? this.now : end)) break;
+      this.timers.delete(timer);
+      this.now = timer.at;
+      timer.action();
+      await settle();
+    }
+    if (this.outputs.length === 0) this.now = end;
+    assert.ok(this.now >= earliest, `it acted ${earliest - this.now} ms early`);
+  }
+
+  async act(verb, words) {
+    assert.deepEqual(this.outputs, [], "it did more");
+    if (verb === "wait") return this.wait(...this.range(words[0]));
+    if (verb === "countdown") return assert.equal(this.viewer.countdown.leftMs, Number(words[0]));
+    const bytes = this.encode(words);
+    const layout = { focus: bytes.at(-2), size: bytes.at(-1) };
+    const socket = this.sockets.get(bytes[0]);
+    const actions = {
+      edges: () => {
+        const urls = bytes.map((edge) => `http://edge${edge}`);
+        this.viewer = new this.Viewer(urls, "token", {
+          segment: ({ layout, index }) => this.output("segment", layout.focus, layout.size, index),
+          ended: (code) => this.output("ended", CODES.indexOf(code)),
+        });
+      },
+      join: () => this.viewer.join(hex(bytes.slice(0, 16)), layout),
+      leave: () => this.viewer.leave(),
+      tap: () => this.viewer.switchTo(layout).then((code) => this.output("tapped", CODES.indexOf(code))),
+      vote: () =>
+        this.viewer
+          .vote(hex(bytes.slice(0, 16)), bytes[32], hex(bytes.slice(16, 32)))
+          .then(({ verdict }) => this.output("verdict", VERDICTS.indexOf(verdict))),
+      open: () => {
+        this.open = socket;
+        socket.onopen();
+      },
+      close: () => this.sockets.delete(socket.edge) && socket.onclose(),
+      receive: () => this.open.onmessage({ data: Uint8Array.from(bytes).buffer }),
+      forget: () => this.variables.delete(words[0]),
+    };
+    actions[verb]();
+    await settle();
+  }
+
+  async run(steps) {
+    for (const { verb, words, place } of steps) {
+      try {
+        if (verb === "do") await this.run(blocks.steps.get(words[0]));
+        else if (verb === "expect") this.expect([words[0], ...expand(words.slice(1))]);
+        else await this.act(verb, expand(words));
+      } catch (error) {
+        throw new Error(`${place}: ${error.message}`);
+      }
+    }
+  }
+}
+
+/** Throws if the viewer does not follow the trace. */
+export async function playTrace(title, Viewer) {
+  const play = new Play(Viewer);
+  const fakes = play.globals();
+  const real = Object.fromEntries(Object.keys(fakes).map((name) => [name, globalThis[name]]));
+  Object.assign(globalThis, fakes);
+  try {
+    await play.run(blocks.trace.get(title));
+    assert.deepEqual(play.outputs, [], "it did more");
+  } finally {
+    Object.assign(globalThis, real);
+  }
+}
