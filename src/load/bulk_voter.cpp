@@ -31,11 +31,24 @@ class BulkVoter::Line final : public client::Client {
     if (filling_.size() == kBatchVotes) flush(now);
   }
 
+  // A batch is answered whole, so each stage shard has its own, and a slow one holds up no other.
   void flush(Time now) {
-    if (filling_.empty()) return;
-    protocol::BulkVotes message{next_batch_++};
     std::ranges::stable_sort(filling_, {}, [](const Parcel& parcel) { return parcel.cast.battle; });
-    for (const Parcel& parcel : filling_) {
+    std::map<LogId, std::vector<Parcel>> by_shard;
+    for (const Parcel& parcel : std::exchange(filling_, {}))
+      by_shard[parcel.cast.battle.shard].push_back(parcel);
+    for (auto& [shard, parcels] : by_shard) send_batch(now, std::move(parcels));
+  }
+
+ private:
+  struct Batch {
+    Time resend_at;
+    std::vector<Parcel> parcels;
+  };
+
+  void send_batch(Time now, std::vector<Parcel> parcels) {
+    protocol::BulkVotes message{next_batch_++};
+    for (const Parcel& parcel : parcels) {
       const auto& [battle, vote, first_sent, duplicate] = parcel.cast;
       if (message.groups.empty() || message.groups.back().battle != battle)
         message.groups.push_back({battle});
@@ -47,16 +60,10 @@ class BulkVoter::Line final : public client::Client {
       owes_since_ = now;
       expect_answer(now);
     }
-    batches_[message.batch] = {now + voter_.timeout_, std::exchange(filling_, {})};
+    batches_[message.batch] = {now + voter_.timeout_, std::move(parcels)};
     send(message);
     socket_->review_deadline();
   }
-
- private:
-  struct Batch {
-    Time resend_at;
-    std::vector<Parcel> parcels;
-  };
 
   void received(Time now, uint8_t type, std::string_view message) override {
     if (type != protocol::BulkAnswers::kType) return;

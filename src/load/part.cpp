@@ -31,7 +31,9 @@ constexpr Duration kSetupPatience = 30s;
 // After the last close or fault. A viewer has 5 s for the final, and may take as long to learn of the close.
 constexpr Duration kLastWatch = 2 * kFinalPatience;
 constexpr Duration kLastAnswers = 25s;
+// The whole run samples the mixers this often, and at least once for so many segments that viewers receive.
 constexpr Duration kSampleEvery = 1s;
+constexpr int kSegmentsPerSample = 10'000;
 
 // How long this thread has run, and how long it has waited for a core, in seconds.
 std::pair<double, double> own_times() {
@@ -217,11 +219,14 @@ class Part {
   void follow_schedule() {
     const auto before = own_times();
     const Share share = options_.share;
-    Time next_sample = context_.zero + kSampleEvery * share.part;
+    const Scenario& scenario = context_.scenario;
+    const Duration sample_every =
+        std::min(kSampleEvery, scenario.media.segment() * kSegmentsPerSample / scenario.viewers.count);
+    Time next_sample = context_.zero + sample_every * share.part;
     run_until(poll_every_, [&](Time began) {
       read_notices(began);
       if (began >= next_sample) {
-        next_sample += kSampleEvery * share.parts;
+        next_sample += sample_every * share.parts;
         sample_mixers();
       }
       while (const std::optional<Action> action = next_action(began - context_.zero)) {
@@ -229,7 +234,7 @@ class Part {
         perform(now, *action);
         if (now >= began + std::max(kLongestTurn, poll_every_)) return false;
       }
-      return began >= context_.zero + context_.scenario.duration;
+      return began >= context_.zero + scenario.duration;
     });
     const auto after = own_times();
     record_.cpu_s = after.first - before.first;

@@ -72,6 +72,41 @@ TEST_F(LoadRun, EveryKindOfFaultKeepsThePromises) {
   EXPECT_TRUE(report.at("incidents").as_object().contains("viewer lost its connection: the edge is silent"));
 }
 
+TEST_F(LoadRun, AHalfCutEdgeAndALostMachineKeepThePromises) {
+  write_scenario(R"(
+    {kind = "apart", at_s = 0.5, battles = [1, 1], from = ["relay", "mixer"], for_s = 3},
+    {kind = "restart", at_s = 4, battles = [1, 1], role = "machine", for_s = 1})");
+  const json::value report = expect_promises_kept("--local");
+  EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 1);
+  EXPECT_EQ(report.at_pointer("/faults/1/nodes").as_array().size(), 5);
+  EXPECT_THAT(serialize(report.at("incidents")), testing::HasSubstr("viewer lost its connection"));
+}
+
+TEST_F(LoadRun, AFaultThatCannotBeCarriedOutFailsTheRun) {
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 1
+    battles = {count = 1, timed_share = 0}
+    viewers = {count = 20, switches_per_s = 0}
+    votes = {per_s = 10}
+    event = [{kind = "apart", at_s = 0, from = ["relay"], for_s = 0.5}])";
+  const test::Ran ran = load("--local --relays 0");
+  EXPECT_EQ(ran.status, 1);
+  EXPECT_THAT(ran.output, testing::HasSubstr("has no node to be apart from"));
+}
+
+TEST_F(LoadRun, PhonesKeepThePromisesAcrossTimedClosesOverTls) {
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 10
+    media = {profile = "full"}
+    battles = {count = 1, top_hosts = 2, timed_share = 1}
+    viewers = {count = 20, switches_per_s = 4, round_trip_ms = 60, loss_share = 0.005, link_ratio = 3, auto_share = 0.5}
+    votes = {per_s = 50, timeout_ms = 150}
+    event = [{kind = "burst", at_s = 0, count = 300, over_s = 5}, {kind = "end", at_s = 3}])";
+  const json::value report = expect_promises_kept("--local --tls");
+  EXPECT_GE(report.at_pointer("/waits/vote_ack/p50_s").to_number<double>(), 0.06);
+  EXPECT_GT(report.at_pointer("/waits/join_after_end/count").as_int64(), 0);
+}
+
 class ShippedFaults : public LoadRun, public testing::WithParamInterface<const char*> {};
 
 TEST_P(ShippedFaults, KeepThePromises) {
