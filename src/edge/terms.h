@@ -1,6 +1,8 @@
 // What an edge asks of a viewer's client: how long to bear a silence, and whether to pool its votes.
 #pragma once
 
+#include <bit>
+
 #include "edge/pressure.h"
 #include "edge/transit.h"
 #include "model/deadlines.h"
@@ -15,9 +17,12 @@ namespace duelcast {
 inline protocol::Terms terms_for(Time now, const Transit& transit, Pressure::Step pressure, Duration period,
                                  size_t bytes) {
   constexpr Duration kLossRemembered = 5s;
-  const Duration longest = deadline::kLongestSilence + transit.round_trip();
   const Duration hold_after = period + deadline::kHoldAfter;
   const std::optional<Duration> delay = transit.delay_of(bytes);
+  // TCP starts a connection with ten packets a round trip, and doubles that with each.
+  constexpr size_t kFirstFlightBytes = 14'000;
+  const int round_trips = 1 + (delay ? 0 : static_cast<int>(std::bit_width(bytes / kFirstFlightBytes)));
+  const Duration longest = deadline::kLongestSilence + round_trips * transit.round_trip();
   const bool calm = delay && pressure == Pressure::none && now > transit.lost_at() + kLossRemembered;
   const Duration silence =
       calm ? std::min(longest, hold_after + std::max(deadline::kLeastSlack, 2 * *delay)) : longest;

@@ -16,8 +16,7 @@ class BackToLive : public testing::TestWithParam<std::tuple<uint16_t, bool>> {
     spec.media.segment_ms = std::get<0>(GetParam());
     spec.media.rung_bits_per_s = Media().rung_bits_per_s;
     battle = cluster.create(spec);
-    viewer = &cluster.join(
-        battle, {seat_focus(1), static_cast<Size>(std::get<1>(GetParam()) ? 1 + protocol::kAutoSize : 1)});
+    viewer = &cluster.join(battle, asked());
     cluster.run_for(3s);
   }
   void TearDown() override {
@@ -26,6 +25,12 @@ class BackToLive : public testing::TestWithParam<std::tuple<uint16_t, bool>> {
     EXPECT_EQ(findings.timings.broken_runs, 0);
   }
 
+  static Layout asked() {
+    return {seat_focus(1), static_cast<Size>(std::get<1>(GetParam()) ? 1 + protocol::kAutoSize : 1)};
+  }
+  ptrdiff_t bridges() const {
+    return std::ranges::count_if(viewer->segments, [](const Segment& one) { return one.layout.is_bridge(); });
+  }
   void run_with_votes(Duration span) {
     for (const Time end = cluster.now() + span; cluster.now() < end; cluster.run_for(100ms))
       cluster.gift(battle, 0, 1);
@@ -72,11 +77,19 @@ TEST_P(BackToLive, AfterAllMixersWereGone) {
 TEST_P(BackToLive, ALongRoundTripNeedsNoBridges) {
   viewer = &cluster.add_viewer();
   viewer->line().latency = 270ms;
-  viewer->join(battle,
-               {seat_focus(1), static_cast<Size>(std::get<1>(GetParam()) ? 1 + protocol::kAutoSize : 1)});
+  viewer->join(battle, asked());
   run_with_votes(60s);
-  EXPECT_EQ(
-      std::ranges::count_if(viewer->segments, [](const Segment& one) { return one.layout.is_bridge(); }), 0);
+  EXPECT_EQ(bridges(), 0);
+  expect_live_after(0s);
+}
+
+TEST_P(BackToLive, ANarrowLinkWithRoomNeedsNoBridges) {
+  viewer = &cluster.add_viewer();
+  viewer->line().latency = 100ms;
+  viewer->line().bits_per_s = 840'000;
+  viewer->join(battle, asked());
+  run_with_votes(60s);
+  EXPECT_EQ(bridges(), 0);
   expect_live_after(0s);
 }
 

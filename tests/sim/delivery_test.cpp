@@ -172,10 +172,11 @@ TEST_F(Delivery, TheAutomaticSizeStepsDownOnASlowLinkAndUpAgain) {
   EXPECT_EQ(rung(), 0);
   cluster->await(
       "the top rung", [&] { return rung() == 3; }, 2s);
-  // A queue builds up on the link.
-  for (; viewer.line().latency < 600ms; cluster->run_for(500ms)) viewer.line().latency += 50ms;
+  viewer.line().bits_per_s = 30'000;
   cluster->await("a lower rung", [&] { return rung() < 3; });
-  for (; viewer.line().latency > 5ms; cluster->run_for(500ms)) viewer.line().latency -= 10ms;
+  cluster->run_for(20s);
+  EXPECT_EQ(rung(), 2);
+  viewer.line().bits_per_s = 0;
   cluster->await(
       "the top rung", [&] { return rung() == 3; }, 90s);
   EXPECT_THAT(viewer.run_ends, testing::IsEmpty());

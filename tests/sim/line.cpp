@@ -28,7 +28,12 @@ Pipe::Pipe(Line& line, client::EdgeNumber edge)
     : line_(line), machines_(line.machines_), number_(edge), edge_(edge_node(edge)) {}
 
 void Pipe::push(Queue& queue, Signal signal, std::string_view message) {
-  const Duration delay = machines_.sim().between(line_.latency, line_.latency * 5 / 4);
+  Duration delay = machines_.sim().between(line_.latency, line_.latency * 5 / 4);
+  if (line_.bits_per_s > 0 && &queue == &down_) {
+    const Duration sending = from_seconds(8.0 * static_cast<double>(message.size()) / line_.bits_per_s);
+    sent_until_ = std::max(sent_until_, machines_.now()) + sending;
+    delay += sent_until_ - machines_.now();
+  }
   queue.push_back({machines_.now() + delay, signal, std::string(message)});
   if (queue.size() == 1) pump_in(queue, delay);
   least_latency_ = std::min(least_latency_, line_.latency);

@@ -49,6 +49,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   std::unique_ptr<Session> session_;
   Queue up_;
   Queue down_;
+  Time sent_until_;
   Time waiting_since_ = kNever;
   Duration waited_{};
   Duration least_latency_ = 1h;
@@ -81,6 +82,8 @@ class Line final : public client::Transport {
   bool stalled = false;
   // One way. Each packet takes up to a quarter longer.
   Duration latency = 5ms;
+  // Towards the client. 0 is no limit.
+  uint32_t bits_per_s = 0;
   // Hears how many bytes an edge writes, as it writes them, to a connection that the client still has.
   std::function<void(size_t)> on_written;
 

@@ -114,8 +114,11 @@ TEST_F(Story, ASegmentThatAShortCutHeldUpDoesNotArriveTogetherWithTheNext) {
   viewer.line().offline = false;
   const Time held_up = await_segment();
 
-  EXPECT_GE(await_segment() - held_up, 100ms);
+  // The cap allows two such segments and a burst of messages in 30 ms.
+  EXPECT_GE(await_segment() - held_up, 30ms);
   EXPECT_EQ(viewer.lost_connections, 0);
+  run_for(10s);
+  EXPECT_EQ(finish().scores.examples(), "");
 }
 
 // One of the edges goes through the relays, where a new layout can take a slower way than the old.
