@@ -3,13 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
+
+#include "model/deadlines.h"
 
 namespace duelcast::check {
 namespace {
 
-constexpr WallMs kFreshMs = 3000;
-constexpr WallMs kEver = std::numeric_limits<WallMs>::max() / 2;
+constexpr WallMs kFreshMs = to_ms(deadline::kFreshBar);
+constexpr WallMs kEver = kStillOpen;
+// Only an index that is older may be bridged.
+constexpr WallMs kYoungestBridgeMs = 1000;
+// What the clocks of a run's machines may differ by.
+constexpr WallMs kSkewMs = 100;
 
 using Counts = std::vector<uint64_t>;
 
@@ -43,12 +48,14 @@ class Totals {
 class BattleJudge {
  public:
   BattleJudge(const Record& record, const BattleId& id, Findings& findings)
-      : id_(id), battle_(record.battles.at(id)), outages_(record.outages), findings_(findings) {}
+      : id_(id), battle_(record.battles.at(id)), faults_(record.faults), findings_(findings) {}
 
   void judge() {
     find_final();
     if (final_ != nullptr) judge_final();
     judge_closed_answers();
+    judge_timely_votes();
+    judge_late_votes();
     findings_.segments_watched += battle_.pruned_copies;
     const IndexRecord* previous = nullptr;
     for (const auto& [number, index] : battle_.indexes) {
@@ -56,9 +63,12 @@ class BattleJudge {
       const size_t hosts = std::max({index.header.counts.size(), saved_.hosts(),
                                      previous == nullptr ? 0 : previous->header.counts.size()});
       for (size_t host = 0; host < hosts; ++host) judge_bar(index, previous, host);
+      judge_countdown(index.header);
+      if (index.first_bridged != 0) judge_bridge(index);
       previous = &index;
     }
     judge_samples();
+    judge_pleas(id_, battle_.pleas, faults_, scores_, findings_.way_back);
     time_final();
   }
 
@@ -95,13 +105,99 @@ class BattleJudge {
     }
   }
 
+  WallMs scheduled_close() const {
+    WallMs close = battle_.timed_close;
+    keep_earliest(close, battle_.called_close);
+    return close;
+  }
+
+  // The system's word counts only between the schedule and the first sign of the close that a client had.
+  WallMs closed_by() const {
+    WallMs close = battle_.first_closed_answer;
+    for (const auto& [number, index] : battle_.indexes) {
+      if (index.header.phase != Phase::voting) keep_earliest(close, index.first_received);
+    }
+    if (battle_.stated_close + kSkewMs >= scheduled_close() && battle_.stated_close != 0) {
+      keep_earliest(close, battle_.stated_close + kSkewMs);
+    }
+    return close;
+  }
+
   void judge_closed_answers() {
     if (battle_.first_closed_answer == 0) return;
-    const bool in_time =
-        battle_.scheduled_close != 0 && battle_.first_closed_answer >= battle_.scheduled_close;
-    scores_.expect(Promise::votes, in_time, [&] {
+    const WallMs close = scheduled_close();
+    scores_.expect(Promise::votes, close != 0 && battle_.first_closed_answer >= close, [&] {
       return fmt::format("a vote in {} was answered closed at {} ms, before the close at {} ms",
-                         to_string(id_), battle_.first_closed_answer, battle_.scheduled_close);
+                         to_string(id_), battle_.first_closed_answer, close);
+    });
+  }
+
+  void judge_timely_votes() {
+    for (const auto& [key, votes] : battle_.timely_closed.amounts) {
+      const WallMs answered = (key / 256 + 1) * Series::kStepMs;
+      if (battle_.called_close != 0 && battle_.called_close < answered) continue;
+      if (key % 256 != 0 || voting_out_before(answered) > to_ms(deadline::kLongestStop)) {
+        scores_[Promise::votes].excused += votes;
+        continue;
+      }
+      scores_.violate(
+          Promise::votes,
+          fmt::format("a vote in {} was tapped while its countdown showed time, and answered closed at {} ms",
+                      to_string(id_), answered),
+          votes);
+    }
+  }
+
+  void judge_late_votes() {
+    const WallMs close = closed_by();
+    if (close == 0) return;
+    scores_.expect(Promise::votes, battle_.last_saved_sent <= close, [&] {
+      return fmt::format("{} counted a vote that was first sent {} ms after its close", to_string(id_),
+                         battle_.last_saved_sent - close);
+    });
+  }
+
+  // For how long outages of this battle had lasted by then.
+  WallMs voting_out_before(WallMs end) const {
+    std::vector<std::pair<WallMs, WallMs>> spans;
+    for (const Fault& fault : faults_) {
+      if (fault.is_outage() && fault.battles.holds(id_))
+        spans.emplace_back(fault.from, std::min(fault.until, end));
+    }
+    std::ranges::sort(spans);
+    WallMs total = 0;
+    WallMs reached = battle_.created;
+    for (const auto& [from, until] : spans) {
+      total += until - std::min(until, std::max(from, reached));
+      reached = std::max(reached, until);
+    }
+    return total;
+  }
+
+  // It starts at the full voting time, and falls no faster than the timeline goes on.
+  void judge_countdown(const CutHeader& header) {
+    if (battle_.segment_ms == 0 || header.phase != Phase::voting) return;
+    const uint64_t shown = header.countdown * battle_.segment_ms;
+    const bool right = shown + header.index * battle_.segment_ms >= battle_.voting_ms &&
+                       shown < battle_.voting_ms + battle_.segment_ms;
+    scores_.expect(Promise::votes, right, [&] {
+      return fmt::format("{} counts down from {} ms, of {} ms for voting", describe(id_, header.index), shown,
+                         battle_.voting_ms);
+    });
+  }
+
+  // No cut comes more than one segment before its place on a timeline that began at the battle's creation.
+  WallMs cut_of(const IndexRecord& index) const {
+    const Index periods = std::max<Index>(index.header.index, 1) - 1;
+    return std::min(std::max(index.cut_from, battle_.created + periods * battle_.segment_ms),
+                    index.first_received);
+  }
+
+  void judge_bridge(const IndexRecord& index) {
+    const WallMs age = index.first_bridged - cut_of(index);
+    scores_.expect(Promise::gapless, age > kYoungestBridgeMs, [&] {
+      return fmt::format("{} came as a bridge only {} ms after its cut", describe(id_, index.header.index),
+                         age);
     });
   }
 
@@ -122,13 +218,15 @@ class BattleJudge {
     }
     at_most(sent_.at_most(host, index.first_received), "when the points sent were");
     if (final_ != nullptr) at_most(count_of(*final_, host), "and the final is");
-    for (const Outage& outage : outages_) {
-      if (outage.kind == Outage::Kind::tally && index.first_received < outage.until) {
-        at_most(sent_.at_most(host, outage.from), "when the points sent before the tally's outage were");
+    for (const Fault& fault : faults_) {
+      if (fault.kind == Fault::Kind::tally && index.first_received < fault.until) {
+        at_most(sent_.at_most(host, fault.from), "when the points sent before the tally's outage were");
       }
     }
-    if (index.fresh_at > kFreshMs) {
-      const uint64_t due = saved_.at_least(host, index.fresh_at - kFreshMs);
+    const WallMs cut = cut_of(index);
+    const WallMs as_of = std::max(index.fresh_at, tally_is_out(faults_, cut) ? 0 : cut);
+    if (as_of > kFreshMs) {
+      const uint64_t due = saved_.at_least(host, as_of - kFreshMs);
       expect(Promise::bar_fresh, count >= due, "when the points acknowledged 3 s before were", due);
     }
   }
@@ -151,19 +249,30 @@ class BattleJudge {
     }
   }
 
-  // An outage stops the timeline or the command, so it can delay a close that comes long after it.
+  // The most that faults can have put the close off. An outage holds up a call. A clock also stands still
+  // while a leader is replaced, and a full grace follows each stop.
+  WallMs excusable_delay(WallMs close) const {
+    const bool timed = close != battle_.called_close;
+    const WallMs closed = closed_by();
+    WallMs delay = 0;
+    for (const Fault& fault : faults_) {
+      if (!fault.battles.holds(id_) || !fault.overlaps(timed ? battle_.created : close, closed)) continue;
+      if (fault.is_outage()) delay += std::min(fault.until, closed) - fault.from + to_ms(kAfterFault);
+      if (timed) delay += to_ms(deadline::kSwitch + deadline::kGrace);
+    }
+    return delay;
+  }
+
   void time_final() {
-    WallMs close = battle_.scheduled_close;
+    WallMs close = scheduled_close();
     if (close == 0) return;
     const auto between = [](WallMs from, WallMs to) {
       return std::chrono::milliseconds(to - std::min(from, to));
     };
-    const auto delays = [&](const Outage& outage) {
-      return outage.kind != Outage::Kind::tally && outage.from < battle_.actual_close;
-    };
-    if (battle_.actual_close > close && std::ranges::any_of(outages_, delays)) {
-      findings_.timings.close_delay.add(between(close, battle_.actual_close));
-      close = battle_.actual_close;
+    const WallMs came = std::min({battle_.stated_close, closed_by(), close + excusable_delay(close)});
+    if (came > close) {
+      findings_.timings.close_delay.add(between(close, came));
+      close = came;
     }
     for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
       findings_.timings.final_on_screen.add(between(close, (key / 256 + 1) * Series::kStepMs), viewers);
@@ -172,7 +281,7 @@ class BattleJudge {
 
   const BattleId& id_;
   const BattleRecord& battle_;
-  const std::vector<Outage>& outages_;
+  const std::vector<Fault>& faults_;
   Findings& findings_;
   Scores& scores_ = findings_.scores;
   const Totals sent_{battle_.sent};
@@ -188,6 +297,7 @@ Findings judge(const Record& record) {
                     .votes_counted = record.votes_counted,
                     .votes_unanswered = record.votes_sent - record.votes_answered,
                     .segments_received = record.segments_received,
+                    .bridges_received = record.bridges_received,
                     .bytes_received = record.bytes_received};
   for (const auto& [id, battle] : record.battles) BattleJudge(record, id, findings).judge();
   return findings;

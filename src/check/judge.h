@@ -12,7 +12,9 @@ struct Findings {
   // Distinct segments that reached a viewer.
   uint64_t segments_watched = 0;
   uint64_t segments_received = 0;
+  uint64_t bridges_received = 0;
   uint64_t bytes_received = 0;
+  WayBack way_back;
 };
 
 // Adds the checks that need everybody's record, so merge them all first.

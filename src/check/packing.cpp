@@ -10,14 +10,18 @@
 namespace duelcast::check {
 namespace {
 
-constexpr uint8_t kRecordVersion = 2;
+constexpr uint8_t kRecordVersion = 3;
 
 // Whether `index` passes every check of the bar that the indexes around it pass.
 bool implied_by(const IndexRecord& before, const IndexRecord& index, const IndexRecord& after) {
   const auto shown = [](const IndexRecord& record) {
     return std::tie(record.header.counts, record.header.phase, record.header.flags);
   };
-  return shown(before) == shown(index) && shown(index) == shown(after) &&
+  const bool counts_down =
+      index.header.countdown <= before.header.countdown &&
+      index.header.countdown + index.header.index >= before.header.countdown + before.header.index;
+  return counts_down && index.first_bridged == 0 && index.cut_from <= after.cut_from &&
+         shown(before) == shown(index) && shown(index) == shown(after) &&
          before.first_received <= index.first_received && index.fresh_at <= after.fresh_at;
 }
 
@@ -41,7 +45,7 @@ struct Column {
 struct Columns {
   // The indexes, with zeros for the numbers that are in the columns.
   std::vector<IndexRecord> shells;
-  Column sizes, indexes, countdowns, cuts, receipts, lags, counts, keys, amounts;
+  Column sizes, indexes, countdowns, cuts, receipts, lags, bridges, dates, counts, keys, amounts;
   std::vector<uint32_t> hashes;
 };
 
@@ -55,6 +59,8 @@ void for_each_number(Columns& columns, IndexRecord& index, const IndexRecord& la
   move(columns.cuts, header.cut_ms, last.header.cut_ms);
   move(columns.receipts, index.first_received, last.first_received);
   move(columns.lags, index.fresh_at, last.fresh_at);
+  move(columns.bridges, index.first_bridged, last.first_bridged);
+  move(columns.dates, index.cut_from, last.cut_from);
   for (size_t host = 0; host < header.counts.size(); ++host) {
     move(columns.counts, header.counts[host], host < counts.size() ? counts[host] : 0);
   }
@@ -68,7 +74,9 @@ void pack(BattleRecord& battle, Columns& columns) {
   columns.sizes.put(battle.indexes.size());
   IndexRecord last;
   for (auto& [number, index] : std::exchange(battle.indexes, {})) {
-    IndexRecord shell{index.header, index.first_received, index.fresh_at, {}, 0, std::move(index.copies)};
+    IndexRecord shell{index.header, index.first_received, index.fresh_at, index.first_bridged,
+                      index.cut_from};
+    shell.copies = std::move(index.copies);
     std::ranges::sort(shell.copies, {}, &Copy::layout);
     for (Copy& copy : shell.copies) columns.hashes.push_back(std::exchange(copy.hash, 0));
     for_each_number(columns, shell, last, [](Column& column, uint64_t& value, uint64_t base) {

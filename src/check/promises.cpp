@@ -15,9 +15,9 @@ std::string_view name_of(Promise promise) {
   return kNames[static_cast<size_t>(promise)];
 }
 
-void Scores::violate(Promise promise, std::string example) {
+void Scores::violate(Promise promise, std::string example, uint64_t times) {
   Score& score = (*this)[promise];
-  ++score.violations;
+  score.violations += times;
   if (score.examples.size() < kExamples) score.examples.push_back(std::move(example));
 }
 
@@ -26,6 +26,7 @@ void Scores::merge(const Scores& other) {
     Score& score = (*this)[promise];
     score.checked += other[promise].checked;
     score.violations += other[promise].violations;
+    score.excused += other[promise].excused;
     for (const std::string& example : other[promise].examples) {
       if (score.examples.size() < kExamples) score.examples.push_back(example);
     }

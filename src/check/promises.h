@@ -18,6 +18,8 @@ std::string_view name_of(Promise promise);
 struct Score {
   uint64_t checked = 0;
   uint64_t violations = 0;
+  // Checks that were left out or eased, for a cause that the promise names.
+  uint64_t excused = 0;
   // The first few violations, in words.
   std::vector<std::string> examples;
 };
@@ -36,7 +38,7 @@ struct Scores {
       violate(promise, describe());
     }
   }
-  void violate(Promise promise, std::string example);
+  void violate(Promise promise, std::string example, uint64_t times = 1);
   void merge(const Scores& other);
 
   uint64_t violations() const;

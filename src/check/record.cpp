@@ -13,6 +13,8 @@ void merge_index(const BattleId& id, IndexRecord& index, const IndexRecord& othe
   }
   index.first_received = std::min(index.first_received, other.first_received);
   index.fresh_at = std::max(index.fresh_at, other.fresh_at);
+  index.cut_from = std::max(index.cut_from, other.cut_from);
+  keep_earliest(index.first_bridged, other.first_bridged);
   for (const Copy& copy : other.copies) add_copy(id, index, copy, scores);
 }
 
@@ -28,9 +30,15 @@ void merge_battle(const BattleId& id, BattleRecord& battle, const BattleRecord& 
   battle.saved.merge(other.saved);
   battle.rejected.merge(other.rejected);
   battle.finals_shown.merge(other.finals_shown);
-  keep_earliest(battle.scheduled_close, other.scheduled_close);
-  keep_earliest(battle.actual_close, other.actual_close);
-  keep_earliest(battle.first_closed_answer, other.first_closed_answer);
+  battle.timely_closed.merge(other.timely_closed);
+  for (const auto& [plea, viewers] : other.pleas) battle.pleas[plea] += viewers;
+  for (const auto time : {&BattleRecord::created, &BattleRecord::timed_close, &BattleRecord::called_close,
+                          &BattleRecord::stated_close, &BattleRecord::first_closed_answer}) {
+    keep_earliest(battle.*time, other.*time);
+  }
+  battle.voting_ms = std::max(battle.voting_ms, other.voting_ms);
+  battle.segment_ms = std::max(battle.segment_ms, other.segment_ms);
+  battle.last_saved_sent = std::max(battle.last_saved_sent, other.last_saved_sent);
 }
 
 }  // namespace
@@ -64,13 +72,14 @@ void Record::merge(const Record& other) {
   scores.merge(other.scores);
   timings.merge(other.timings);
   for (const auto& [id, battle] : other.battles) merge_battle(id, battles[id], battle, scores);
-  for (const Outage& outage : other.outages) {
-    if (std::ranges::find(outages, outage) == outages.end()) outages.push_back(outage);
+  for (const Fault& fault : other.faults) {
+    if (std::ranges::find(faults, fault) == faults.end()) faults.push_back(fault);
   }
   votes_sent += other.votes_sent;
   votes_answered += other.votes_answered;
   votes_counted += other.votes_counted;
   segments_received += other.segments_received;
+  bridges_received += other.bridges_received;
   bytes_received += other.bytes_received;
 }
 

@@ -4,7 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "check/promises.h"
+#include "check/pleas.h"
 #include "check/timings.h"
 #include "model/cut.h"
 
@@ -30,8 +30,16 @@ struct Copy {
 struct IndexRecord {
   CutHeader header;
   WallMs first_received = 0;
-  // The latest time from which a receipt's 3 s count back, or 0 if every receipt is exempt.
+  // The latest receipt whose 3 s count back from itself, or 0. The others count back from the cut.
   WallMs fresh_at = 0;
+  // The first receipt of its bridge, or 0.
+  WallMs first_bridged = 0;
+  // The earliest that it can have been cut: the header's time, if what the clients saw bears that out.
+  WallMs cut_from = 0;
+  // The next four are not merged. The latest that it can have been cut, likewise.
+  WallMs cut_by = 0;
+  // When it would have been cut if every earlier index had been as soon as its chunks were sent.
+  WallMs paced = 0;
   // The first frame number of each live tile.
   std::vector<uint32_t> live_frames;
   // A digest of the hosts' frames that were verified, which spares the other layouts that work.
@@ -60,38 +68,35 @@ struct BattleRecord {
   Series finals_shown;
   // Every final that was read over HTTP, by host.
   std::vector<std::vector<uint64_t>> finals;
-  // These are 0 if unknown.
-  WallMs scheduled_close = 0;
-  WallMs actual_close = 0;
+  // Votes that were tapped while the countdown showed time, by when they were answered closed. In place of
+  // the host it has 1 if the viewer's own link failed, and otherwise 0.
+  Series timely_closed;
+  Pleas pleas;
+  // The rest are 0 if unknown. When the battle was first asked for, and with what.
+  WallMs created = 0;
+  uint32_t voting_ms = 0;
+  uint16_t segment_ms = 0;
+  // When its own clock should close it, and when a call was made to.
+  WallMs timed_close = 0;
+  WallMs called_close = 0;
+  // As the system states it.
+  WallMs stated_close = 0;
   WallMs first_closed_answer = 0;
-};
-
-struct Outage {
-  enum class Kind : uint8_t {
-    // Every tally cell is without its majority.
-    tally,
-    // All edges, relays or mixers are gone, or a stage cell's majority.
-    role,
-    // Links fail so that it is unclear who is reachable. The bar is judged as of each cut.
-    partition,
-  };
-  Kind kind = Kind::tally;
-  WallMs from = 0;
-  WallMs until = 0;
-
-  bool operator==(const Outage&) const = default;
+  // When the last vote that was answered as saved was first sent.
+  WallMs last_saved_sent = 0;
 };
 
 struct Record {
   Scores scores;
   Timings timings;
   std::map<BattleId, BattleRecord> battles;
-  std::vector<Outage> outages;
+  std::vector<Fault> faults;
   // Distinct votes.
   uint64_t votes_sent = 0;
   uint64_t votes_answered = 0;
   uint64_t votes_counted = 0;
   uint64_t segments_received = 0;
+  uint64_t bridges_received = 0;
   uint64_t bytes_received = 0;
 
   void merge(const Record& other);

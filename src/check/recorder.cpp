@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "base/hash.h"
 #include "check/pictures.h"
@@ -11,12 +10,25 @@
 namespace duelcast::check {
 namespace {
 
-constexpr WallMs kStillOpen = std::numeric_limits<WallMs>::max() / 2;
-constexpr WallMs kAfterOutageMs = 5000;
-// The bar has this long to become fresh once the tally is back.
-constexpr WallMs kAfterTallyOutageMs = 3000;
 // A cut from further in the future has a stepped clock's time, which says nothing.
 constexpr WallMs kClockSkewMs = 1000;
+
+// A cut comes after its chunks were sent, and the timeline runs at most one segment ahead of real time.
+void date_cut(IndexRecord& index, const IndexRecord* before, WallMs segment_ms) {
+  const WallMs seen = index.first_received;
+  WallMs sent = 0;
+  for (const uint32_t captured : index.live_frames) {
+    sent = std::max(sent, seen - static_cast<int32_t>(seen - captured) + segment_ms);
+  }
+  const bool paced = before != nullptr && before->paced != 0;
+  const WallMs due = paced ? before->paced + (index.header.index - before->header.index) * segment_ms : 0;
+  index.paced = std::min(std::max(sent, due), seen);
+  const WallMs earliest = std::min(std::max(sent, due - std::min(due, segment_ms)), seen);
+  const WallMs stated = index.header.cut_ms;
+  const bool credible = stated + segment_ms >= earliest && stated <= seen + kClockSkewMs;
+  index.cut_from = credible ? std::clamp(stated, earliest, seen) : earliest;
+  index.cut_by = credible ? index.cut_from : seen;
+}
 
 Copy copy_of(Layout layout, std::string_view segment) {
   return {layout, static_cast<uint32_t>(hash64(segment))};
@@ -30,17 +42,30 @@ WallMs Recorder::wall(Time time) const {
   return origin_ms_ + std::chrono::floor<std::chrono::milliseconds>(time - origin_).count();
 }
 
+Time Recorder::time(WallMs wall) const {
+  return origin_ + std::chrono::milliseconds(static_cast<int64_t>(wall - origin_ms_));
+}
+
 Bytes Recorder::capture(const BattleId& battle, HostNumber host, const Media& media, Time captured) const {
   return capture_chunk(media, host, wall(captured), mix64(key_, battle.nonce)).chunk;
 }
 
-void Recorder::schedule_close(const BattleId& battle, Time when) {
-  keep_earliest(record_.battles[battle].scheduled_close, wall(when));
+void Recorder::create(const BattleId& battle, const BattleSpec& spec, Time now) {
+  BattleRecord& created = record_.battles[battle];
+  keep_earliest(created.created, wall(now));
+  created.voting_ms = spec.voting_ms;
+  created.segment_ms = spec.media.segment_ms;
+}
+
+void Recorder::schedule_close(const BattleId& battle, Time when, Close by) {
+  BattleRecord& closed = record_.battles[battle];
+  keep_earliest(by == Close::call ? closed.called_close : closed.timed_close, wall(when));
 }
 
 void Recorder::read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms) {
-  record_.battles[battle].finals.push_back(std::move(points));
-  keep_earliest(record_.battles[battle].actual_close, closed_ms);
+  BattleRecord& read = record_.battles[battle];
+  read.finals.push_back(std::move(points));
+  keep_earliest(read.stated_close, closed_ms);
 }
 
 void Recorder::miss_final(const BattleId& battle) {
@@ -61,9 +86,9 @@ void Recorder::vote_sent(const client::Cast& cast) {
   record_.battles[cast.battle].sent.add(wall(cast.first_sent), cast.vote.host, cast.vote.points());
 }
 
-void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, bool timed) {
-  const bool possible =
-      !cast.duplicate || answer.verdict == Verdict::already_counted || answer.verdict == Verdict::expired;
+void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, Standing standing) {
+  const bool possible = cast.duplicate ? answer.verdict == Verdict::already_counted
+                                       : answer.saved() || answer.verdict == Verdict::closed;
   record_.scores.expect(Promise::votes, possible && (!answer.saved() || answer.host == cast.vote.host), [&] {
     return fmt::format("{} {} for host {} got verdict {} for host {}",
                        cast.duplicate ? "the saved vote" : "vote", to_string(cast.vote.id), cast.vote.host,
@@ -71,48 +96,42 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
   });
   if (cast.duplicate) return;
   ++record_.votes_answered;
-  if (timed && !in_outage(cast.first_sent, now)) record_.timings.vote_ack.add(now - cast.first_sent);
+  if (standing.timed && !in_outage(cast.battle, cast.first_sent, now)) {
+    record_.timings.vote_ack.add(now - cast.first_sent);
+  }
   BattleRecord& battle = record_.battles[cast.battle];
   if (answer.saved()) {
     ++record_.votes_counted;
     battle.saved.add(wall(now), cast.vote.host, cast.vote.points());
+    battle.last_saved_sent = std::max(battle.last_saved_sent, wall(cast.first_sent));
   } else if (answer.verdict != Verdict::expired) {
     battle.rejected.add(0, cast.vote.host, cast.vote.points());
   }
-  if (answer.verdict == Verdict::closed) keep_earliest(battle.first_closed_answer, wall(now));
+  if (answer.verdict != Verdict::closed) return;
+  keep_earliest(battle.first_closed_answer, wall(now));
+  if (standing.timely) battle.timely_closed.add(wall(now), standing.link_failed ? 1 : 0, 1);
 }
 
-void Recorder::begin_outage(Outage::Kind kind, Time from) {
-  record_.outages.push_back({kind, wall(from), kStillOpen});
+void Recorder::begin_outage(Fault::Kind kind, Time from, Scope battles) {
+  record_.faults.push_back({kind, wall(from), kStillOpen, std::move(battles)});
 }
 
-void Recorder::end_outage(Outage::Kind kind, Time until) {
-  for (Outage& outage : record_.outages) {
-    if (outage.kind != kind || outage.until != kStillOpen) continue;
+void Recorder::end_outage(Fault::Kind kind, Time until, const Scope& battles) {
+  for (Fault& outage : record_.faults) {
+    if (outage.kind != kind || outage.until != kStillOpen || outage.battles != battles) continue;
     outage.until = wall(until);
     return;
   }
 }
 
-bool Recorder::in_outage(Time from, Time until, bool of_picture) const {
-  return std::ranges::any_of(record_.outages, [&](const Outage& outage) {
-    return (!of_picture || outage.kind != Outage::Kind::tally) && outage.from <= wall(until) &&
-           wall(from) <= outage.until + kAfterOutageMs;
+bool Recorder::in_outage(const BattleId& battle, Time from, Time until) const {
+  return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
+    return fault.is_outage() && fault.overlaps(wall(from), wall(until)) && fault.battles.holds(battle);
   });
 }
 
-WallMs Recorder::judged_as_of(Time now, const CutHeader& header, bool behind) const {
-  if (behind && header.cut_ms > wall(now) + kClockSkewMs) return 0;
-  const WallMs as_of = behind ? std::min(header.cut_ms, wall(now)) : wall(now);
-  const bool frozen = std::ranges::any_of(record_.outages, [&](const Outage& outage) {
-    return outage.kind == Outage::Kind::tally && outage.from <= as_of &&
-           as_of <= outage.until + kAfterTallyOutageMs;
-  });
-  return frozen ? 0 : as_of;
-}
-
-const IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
-                                     const client::Arrival& segment, bool behind) {
+IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
+                               const client::Arrival& segment) {
   ++record_.segments_received;
   auto place = battle.indexes.find(segment.index);
   try {
@@ -121,9 +140,10 @@ const IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord&
       place = battle.indexes.emplace(segment.index, IndexRecord{std::move(header), wall(now)}).first;
     }
     IndexRecord& index = place->second;
-    index.fresh_at = std::max(index.fresh_at, judged_as_of(now, index.header, behind));
     if (add_copy(id, index, copy_of(segment.layout, segment.bytes), record_.scores)) {
       verify(id, media, segment.bytes, index);
+      date_cut(index, place == battle.indexes.begin() ? nullptr : &std::prev(place)->second,
+               media.segment_ms);
     }
     return &index;
   } catch (const Refusal& refusal) {

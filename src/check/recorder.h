@@ -7,6 +7,18 @@
 
 namespace duelcast::check {
 
+// What a vote's viewer knows of it.
+struct Standing {
+  // It counts for the service bar.
+  bool timed = true;
+  // It was tapped while the viewer's countdown showed time.
+  bool timely = false;
+  // The viewer's own link failed while it was open.
+  bool link_failed = false;
+};
+
+enum class Close : uint8_t { call, clock };
+
 class Recorder {
  public:
   // `now` and `now_ms` are one moment on both clocks. `key` is the same for all recorders of a run.
@@ -17,8 +29,10 @@ class Recorder {
   // a host's frames and their age with no list of what was sent.
   Bytes capture(const BattleId& battle, HostNumber host, const Media& media, Time captured) const;
 
-  // The earliest of several calls counts, so a close by command may follow the one by `voting_s`.
-  void schedule_close(const BattleId& battle, Time when);
+  // Call it just before the battle is first asked for.
+  void create(const BattleId& battle, const BattleSpec& spec, Time now);
+  // The earliest of several counts.
+  void schedule_close(const BattleId& battle, Time when, Close by = Close::call);
   // A battle read with the outcome `exact`: its points by host number, and its `closed_ms`. Read it more than
   // once to check that it never changes.
   void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms);
@@ -28,25 +42,27 @@ class Recorder {
   void sample(const BattleId& battle, std::string_view segment, std::string mixer);
 
   // For votes that no Witness sees, such as gifts. Each is told once when first sent, and once with its first
-  // verdict that is not worth retrying. A duplicate is told only with its answer.
+  // verdict that is not worth retrying. A duplicate is told only with its answer. All must be valid votes.
   void vote_sent(const client::Cast& cast);
-  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, bool timed = true);
+  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, Standing standing = {});
 
-  // Call it once the fault is in place, and end_outage just before it is undone.
-  void begin_outage(Outage::Kind kind, Time from);
-  void end_outage(Outage::Kind kind, Time until);
+  // Call it once the outage is in place, and end_outage just before it is undone.
+  void begin_outage(Fault::Kind kind, Time from, Scope battles = {});
+  void end_outage(Fault::Kind kind, Time until, const Scope& battles = {});
 
   WallMs wall(Time time) const;
+  Time time(WallMs wall) const;
   Record& record() { return record_; }
 
   // The rest is for Witness.
 
-  // Whether an outage, or the 5 s after it, overlaps this span. `of_picture` leaves out the tally's.
-  bool in_outage(Time from, Time until, bool of_picture = false) const;
-  // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. If
-  // the viewer is `behind`, the bar is judged as of the cut. The result lasts until the next call.
-  const IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
-                             const client::Arrival& segment, bool behind);
+  // Whether an outage of this battle, or the 5 s after it, overlaps this span.
+  bool in_outage(const BattleId& battle, Time from, Time until) const;
+  bool tally_is_out(Time now) const { return check::tally_is_out(record_.faults, wall(now)); }
+  // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. The
+  // result lasts until the next call.
+  IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
+                       const client::Arrival& segment);
 
   // How long the client's own process may have kept the input waiting that it reads now. Such bytes were not
   // sent faster.
@@ -54,7 +70,6 @@ class Recorder {
 
  private:
   void verify(const BattleId& id, const Media& media, std::string_view segment, IndexRecord& index);
-  WallMs judged_as_of(Time now, const CutHeader& header, bool behind) const;
 
   Time origin_;
   WallMs origin_ms_;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "check/faults.h"
 #include "check/histogram.h"
 #include "client/viewer.h"
 
@@ -15,8 +16,6 @@ inline constexpr uint8_t kCold = 2;
 inline constexpr uint8_t kSmall = 4;
 // For a join that follows the end of a battle.
 inline constexpr uint8_t kAfterEnd = 8;
-
-inline constexpr Duration kAfterFault = 5s;
 
 // A tap with its answer.
 struct TimedTap {
@@ -64,6 +63,12 @@ struct Timings {
   uint64_t watched_us = 0;
   uint64_t stalled_us = 0;
   uint64_t broken_runs = 0;
+  // Those that viewers skipped as they had waited too long for a picture.
+  uint64_t taps_withheld = 0;
+  uint64_t votes_withheld = 0;
+  // Bitrates, summed over the segments of viewers of the automatic size. A bridge gives nothing.
+  uint64_t auto_bits_asked = 0;
+  uint64_t auto_bits_given = 0;
 
   // Adds it to the groups of the faults that hit it, or else to those of its marks.
   void add_tap(const TimedTap& tap, std::span<const WallMs> hits);

@@ -4,16 +4,25 @@
 
 #include <algorithm>
 
+#include "model/deadlines.h"
+
 namespace duelcast::check {
 namespace {
 
-constexpr Duration kSwitchLimit = 2s;
-// The time to read what waited in the receive buffer during a stall.
-constexpr Duration kAfterStall = 1s;
-// A viewer has caught up once segments come this soon after their cuts.
-constexpr Duration kCaughtUp = 1s;
+// A segment that comes this soon after its cut is on time. At 5%, a viewer who is just short of needing a
+// bridge takes kRepayment to get there.
+constexpr Duration kOnTime = 1s;
+constexpr Duration kRepayment = 20 * (deadline::kOldestPicture - kOnTime);
+// A rung below this has longer for the way back to live.
+constexpr uint32_t kLowBitsPerS = 300'000;
 // A join that is given up sooner says nothing about the system.
 constexpr Duration kJoinPatience = 2s;
+
+Time countdown_end(const CutHeader& header, Time shown, Duration segment) {
+  if (header.phase != Phase::voting || header.countdown == 0) return Time::min();
+  return header.has(CutHeader::kClockStopped) ? kNever
+                                              : shown + segment * static_cast<int64_t>(header.countdown);
+}
 
 // Whether a layout is the one that was asked for, or one that the request left to the edge.
 bool satisfies(Layout given, Layout asked) {
@@ -26,18 +35,15 @@ bool satisfies(Layout given, Layout asked) {
 
 }  // namespace
 
-void Witness::set_stalled(Time now, bool stalled) {
-  meter();
-  if (stalled) {
-    stall_ends_ = kNever;
-  } else if (stall_ends_ == kNever) {
-    stall_ends_ = now + kAfterStall;
-  }
+void Witness::set_path(const Path* path, Duration round_trip, bool lossy) {
+  link_.set_path(path, lossy);
+  round_trip_ms_ = round_trip / 1ms;
+  if (lossy) packets_ = std::make_unique<Packets>();
 }
 
-void Witness::hit_by_fault(Time at) {
-  std::erase_if(faults_, [at](Time fault) { return fault == at || fault + 3 * kAfterFault < at; });
-  faults_.push_back(at);
+void Witness::set_stalled(Time now, bool stalled) {
+  meter();
+  link_.set_stalled(now, stalled);
 }
 
 void Witness::give_up_on_final(Time now) {
@@ -46,63 +52,127 @@ void Witness::give_up_on_final(Time now) {
   }
 }
 
+void Witness::skip(Time now, Promise promise, Time waiting_since) {
+  if (now - waiting_since <= kJoinPatience || disturbed(waiting_since, now)) return;
+  Timings& timings = recorder_.record().timings;
+  ++(promise == Promise::votes ? timings.votes_withheld : timings.taps_withheld);
+}
+
+// An interruption of the viewer's own lasts until it is live again.
 bool Witness::disturbed(Time from, Time until) const {
-  return behind_ || stalled_since(from) || recorder_.in_outage(from, until);
+  return link_.down_since(last_index_ ? std::min(from, last_live_) : from) ||
+         recorder_.in_outage(battle_, from, until);
 }
 
 void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, client::Intent intent) {
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
-  layout_ = layout;
+  wanted_ = layout_ = layout;
   joining_ = intent;
   player_ = {};
   last_index_.reset();
-  behind_ = awaits_final_ = saw_last_ = false;
+  countdown_ends_ = Time::min();
+  bridging_ = awaits_final_ = saw_last_ = false;
 }
 
-void Witness::on_joined(Time /*now*/, Layout layout, const Media& media) {
+void Witness::on_joined(Time now, Layout layout, const Media& media) {
   if (!satisfies(layout, layout_)) {
-    recorder_.record().scores.violate(Promise::gapless, to_string(battle_) + " was joined in another layout");
+    scores().violate(Promise::gapless, to_string(battle_) + " was joined in another layout");
   }
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = layout.focus;
-  // Rungs of different ladders cannot be compared.
-  if (media_ && media_->rung_bits_per_s != media.rung_bits_per_s) meter_ = {};
   media_ = media;
-  rung_ = layout.rung();
+  meter_.learn(media);
+  rate_ = Rate::of(media, layout.rung());
+  link_.carry(now, rate_.bits_per_s, /*on_time=*/false);
 }
 
 void Witness::on_segment(Time now, const client::Arrival& segment) {
-  const Time since = last_index_ ? last_segment_ : now;
-  const bool held_back = stalled_since(since) || recorder_.in_outage(since, now, /*of_picture=*/true);
-  behind_ = behind_ || held_back;
-  const IndexRecord* index = recorder_.receive(now, battle_, *battle_record_, *media_, segment, behind_);
-  if (segment.layout.is_bridge()) {
-    player_.pass_over();
-    check_order(segment);
-    last_segment_ = now;
-    return meter();
+  connection_.served = true;
+  rate_ = Rate::of(*media_, segment.layout.rung());
+  meter();
+  if (!last_index_) last_picture_ = last_live_ = on_time_at_ = now;
+  if (IndexRecord* index = recorder_.receive(now, battle_, *battle_record_, *media_, segment)) {
+    age_ = now - recorder_.time(index->cut_from);
+    least_age_ = last_index_ ? std::min(least_age_, age_) : age_;
+    segment.layout.is_bridge() ? take_bridge(now, *index) : take_picture(now, segment, *index);
+  }
+  // Only a bridge or an unreadable segment leaves a switch open.
+  check_switch(now, segment, now);
+  if ((layout_.size & protocol::kAutoSize) != 0 && timed(now, now)) {
+    Timings& timings = recorder_.record().timings;
+    timings.auto_bits_asked += media_->rung_bits_per_s[layout_.rung()];
+    timings.auto_bits_given += segment.layout.is_bridge() ? 0 : rate_.bits_per_s;
+  }
+  check_order(segment);
+  last_segment_ = now;
+}
+
+void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord& index) {
+  const Time cut = now - age_;
+  const bool held_up = age_ > kOnTime && link_.held_up(cut, now);
+  if (held_up || recorder_.tally_is_out(now)) {
+    ++scores()[Promise::bar_fresh].excused;
+  } else {
+    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now));
   }
   const Player::Showing showing = player_.play(now, media_->segment());
-  if (index != nullptr) {
-    lag_ = std::chrono::milliseconds(static_cast<int64_t>(recorder_.wall(now) - index->header.cut_ms));
-    least_lag_ = last_index_ ? std::min(least_lag_, lag_) : lag_;
-    behind_ = held_back || (behind_ && abs(lag_) > kCaughtUp);
-    time_segment(now, showing, *index);
-  }
+  time_segment(now, showing, index);
   time_join(now, Code::ok);
   time_taps_displayed_by(now);
   check_switch(now, segment, showing.at);
-  check_order(segment);
-  last_segment_ = now;
-  rung_ = segment.layout.rung();
-  meter();
+
+  // Only the backlog of a viewer's own stall makes the player wait longer.
+  const Time shown = std::min(showing.at, now + deadline::kOldestPicture + Player::kBuffer);
+  countdown_ends_ = held_up ? Time::min() : countdown_end(index.header, shown, media_->segment());
+  if (now - recorder_.time(index.cut_by) <= deadline::kFreshBar) {
+    check_way_back(now);
+    last_live_ = now;
+    on_time_at_ = age_ <= kOnTime ? cut : std::max(on_time_at_, cut - kRepayment);
+  }
+  link_.carry(now, std::max(rate_.bits_per_s, media_->rung_bits_per_s[wanted_.rung()]), age_ <= kOnTime);
+  last_picture_ = now;
+  bridging_ = false;
+}
+
+void Witness::take_bridge(Time now, IndexRecord& index) {
+  ++recorder_.record().bridges_received;
+  keep_earliest(index.first_bridged, recorder_.wall(now));
+  player_.pass_over();
+  countdown_ends_ = std::min(countdown_ends_, countdown_end(index.header, now, media_->segment()));
+  if (!std::exchange(bridging_, true) && !link_.troubled_since(on_time_at_ - kAfterFault)) {
+    plead({.kind = Plea::Kind::bridge, .edge = connection_.edge}, on_time_at_, now);
+  }
+}
+
+void Witness::check_way_back(Time now) {
+  const Time due = last_live_ + media_->segment();
+  if (now <= due) return;
+  const Plea wait{.kind = Plea::Kind::wait_for_picture,
+                  .from = recorder_.wall(due),
+                  .until = recorder_.wall(now),
+                  .edge = connection_.edge,
+                  .own_ms = static_cast<uint32_t>((link_.interrupted_until(due, now) - due) / 1ms),
+                  .round_trip_ms = round_trip_ms_,
+                  .low_rung = rate_.bits_per_s < kLowBitsPerS};
+  if (wait.excess(wait.from + wait.own_ms) > 0us) plead(wait, due, now);
+}
+
+void Witness::plead(Plea plea, Time from, Time until) {
+  const bool wait = plea.kind == Plea::Kind::wait_for_picture;
+  const auto round = [&](Time time, bool up) {
+    return (recorder_.wall(time) / Plea::kStepMs + (up ? 1 : 0)) * Plea::kStepMs;
+  };
+  plea.from = round(from, wait);
+  plea.until = round(until, !wait);
+  plea.lost_edge = former_.served && former_.lost >= from - media_->segment() ? former_.edge : plea.edge;
+  ++battle_record_->pleas[plea];
 }
 
 void Witness::check_order(const client::Arrival& segment) {
   const bool next = !last_index_ || (segment.index == *last_index_ + 1 && !saw_last_);
   const bool bridge = segment.layout.is_bridge() && last_index_;
   const Layout shown{bridge ? layout_.focus : segment.layout.focus, segment.layout.size};
-  recorder_.record().scores.expect(Promise::gapless, next && satisfies(shown, layout_), [&] {
+  scores().expect(Promise::gapless, next && satisfies(shown, layout_), [&] {
     const std::string name = describe(battle_, segment.index);
     if (!next) return fmt::format("{} came after segment {}", name, *last_index_);
     return fmt::format("{} has focus {} and size {}, not {} and {}", name, segment.layout.focus,
@@ -115,7 +185,7 @@ void Witness::check_order(const client::Arrival& segment) {
 void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord& index) {
   const bool is_final = index.header.phase == Phase::result && std::exchange(awaits_final_, false);
   if (index.header.phase == Phase::voting) awaits_final_ = true;
-  if (!timed(last_index_ ? last_segment_ : now, now)) return;
+  if (!timed(last_picture_, now)) return;
   Timings& timings = recorder_.record().timings;
   timings.watched_us += (media_->segment() + showing.stall).count();
   timings.stalled_us += showing.stall.count();
@@ -141,36 +211,74 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
   time_join(now, over ? Code::ended : code);
   time_taps_displayed_by(kNever);
   switching_.reset();
+  countdown_ends_ = Time::min();
   meter();
-  if (!last_index_ || !timed(last_segment_, now)) return;
+  if (!last_index_) return;
   Timings& timings = recorder_.record().timings;
-  if (!over || (code == Code::ended && !saw_last_)) ++timings.broken_runs;
-  if (code == Code::ok && !saw_last_) {
-    timings.watched_us += player_.stall_at(now).count();
-    timings.stalled_us += player_.stall_at(now).count();
+  const bool undisturbed = timed(last_picture_, now);
+  if (!over && link_.interrupted_until(last_segment_, now) - last_segment_ > deadline::kInterruption) {
+    ++scores()[Promise::gapless].excused;
+  } else if (!over || (code == Code::ended && !saw_last_ && undisturbed)) {
+    ++timings.broken_runs;
+    if (code == Code::out_of_window) {
+      scores().violate(Promise::gapless, describe(battle_, *last_index_ + 1) + " never came");
+    }
   }
+  if (code == Code::ok && !saw_last_) {
+    check_way_back(now);
+    timings.watched_us += undisturbed ? player_.stall_at(now).count() : 0;
+    timings.stalled_us += undisturbed ? player_.stall_at(now).count() : 0;
+  }
+  last_index_.reset();
 }
 
-void Witness::on_tap(Time /*now*/, const client::Tap& tap) { newest_tap_ = tap.number; }
+void Witness::on_connection_lost(Time now, const Error& /*error*/) {
+  meter();
+  link_.lose_connection();
+  if (connection_.lost != kNever) return;
+  connection_.lost = now;
+  if (connection_.served) former_ = connection_;
+}
+
+void Witness::on_tap(Time now, const client::Tap& tap) {
+  newest_tap_ = tap.number;
+  wanted_ = tap.layout;
+  link_.carry(now, media_->rung_bits_per_s[tap.layout.rung()], /*on_time=*/false);
+}
 
 void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
-  check_answer_time(now, tap);
+  check_answer(now, tap, code);
   if (code == Code::ok) {
     switching_ = tap;
     return;
   }
-  if (code == Code::superseded && tap.number == newest_tap_) {
-    recorder_.record().scores.violate(Promise::switching, "a tap was superseded, but no other followed it");
+  if (tap.number == newest_tap_) {
+    wanted_ = layout_;
+    if (code == Code::superseded) {
+      scores().violate(Promise::switching, "a tap was superseded, but no other followed it");
+    }
   }
   time_tap({tap, code, now, now});
 }
 
-void Witness::check_answer_time(Time now, const client::Tap& tap) {
-  if (stalled_since(tap.at)) return;
-  recorder_.record().scores.expect(Promise::switching, now - tap.at <= kSwitchLimit, [&] {
-    return fmt::format("a tap in {} was answered after {:.3f} s", to_string(battle_),
-                       to_seconds(now - tap.at));
+void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
+  const Duration wait = now - tap.at;
+  const bool from_edge = connection_.lost == kNever && connection_.heard == now;
+  const bool given_up =
+      !from_edge && (code == Code::timeout || (code == Code::superseded && wait >= deadline::kTapAtClient));
+  // An edge that the viewer reached by its own deadline had the time to answer.
+  const bool had_time = connection_.lost >= now && connection_.since <= tap.at + deadline::kTapAtEdge;
+  const Connection& blamed = had_time || !former_.served ? connection_ : former_;
+  const Time since = had_time ? tap.at : std::min(tap.at, std::max(blamed.heard, last_segment_));
+
+  const bool late = wait > deadline::kSwitch;
+  const bool own_delay = late && now - link_.interrupted_until(tap.at, now) <= deadline::kSwitch;
+  const bool own_failure = given_up && link_.interrupted_until(since, now) > since;
+  if (own_delay || own_failure) ++scores()[Promise::switching].excused;
+  scores().expect(Promise::switching, !late || own_delay, [&] {
+    return fmt::format("a tap in {} was answered after {:.3f} s", to_string(battle_), to_seconds(wait));
   });
+  if (given_up && !own_failure) plead({.kind = Plea::Kind::tap_given_up, .edge = blamed.edge}, since, now);
 }
 
 void Witness::check_switch(Time now, const client::Arrival& segment, Time displayed) {
@@ -181,8 +289,8 @@ void Witness::check_switch(Time now, const client::Arrival& segment, Time displa
     answered_.push_back({*tap, Code::ok, now, displayed});
     return;
   }
-  recorder_.record().scores.violate(Promise::switching,
-                                    describe(battle_, segment.index) + " is not in the layout switched to");
+  scores().violate(Promise::switching,
+                   describe(battle_, segment.index) + " is not in the layout switched to");
   time_tap({*tap, Code::unknown_layout, now, now});
 }
 
@@ -198,35 +306,56 @@ void Witness::time_tap(const TimedTap& answered) {
   if (impaired_) return timings.impaired.add(answered);
   if (disturbed(answered.tap.intent.scheduled, answered.displayed)) return timings.in_outage.add(answered);
   if (diverted_) return diverted_(answered);
-  std::vector<WallMs> hits;
-  for (const Time fault : faults_) {
-    if (answered.overlaps(fault)) hits.push_back(recorder_.wall(fault));
-  }
-  timings.add_tap(answered, hits);
+  timings.add_tap(answered, {});
 }
 
-void Witness::on_vote(Time /*now*/, const client::Cast& cast) { recorder_.vote_sent(cast); }
+void Witness::on_vote(Time now, const client::Cast& cast) {
+  recorder_.vote_sent(cast);
+  const bool timely = cast.battle == battle_ && now < countdown_ends_;
+  if (timely && (!timely_.open || timely_.battle != battle_.nonce)) timely_ = {battle_.nonce, now};
+  if (timely) timely_.until = now;
+  timely_.open = timely;
+}
+
+Standing Witness::standing(Time now, const client::Cast& cast) const {
+  const Time tapped = cast.first_sent;
+  return {.timed = !impaired_ && !link_.down_since(tapped),
+          .timely = cast.battle.nonce == timely_.battle && timely_.from <= tapped && tapped <= timely_.until,
+          .link_failed = link_.interrupted_until(tapped, now) > tapped};
+}
 
 void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
-  recorder_.vote_answered(now, cast, answer, times_vote(cast));
+  recorder_.vote_answered(now, cast, answer, standing(now, cast));
 }
 
-// A message is metered once it has been handled, because a segment may change the rung in force.
+// A message is metered once it has been handled, because a segment may change the rate in force.
 void Witness::on_bytes(Time now, size_t bytes) {
   meter();
+  if (connection_.lost != kNever || connection_.since == kNever) {
+    connection_ = {client_ == nullptr ? 0 : client_->edge(), now};
+  }
+  connection_.heard = now;
   recorder_.record().bytes_received += bytes;
-  unmetered_at_ = now;
-  unmetered_bytes_ = bytes;
+  unmetered_bytes_ += bytes;
   unread_ = recorder_.unread_for(now);
+  if (packets_) std::ranges::copy(link_.lossy_path()->pieces(bytes), std::back_inserter(packets_->unmetered));
 }
 
 void Witness::meter() {
+  if (unmetered_bytes_ == 0 || !media_) return;
   const uint32_t bytes = std::exchange(unmetered_bytes_, 0);
-  if (bytes == 0 || !media_) return;
-  const size_t rung = std::max(std::exchange(metered_rung_, rung_), rung_);
-  if (stalled_since(unmetered_at_ - unread_)) return;
-  const auto excess = meter_.add(unmetered_at_, bytes, rung, *media_, unread_);
-  recorder_.record().scores.expect(Promise::bitrate, !excess, [&] {
+  const Rate rate = std::max(std::exchange(metered_rate_, rate_), rate_);
+  const std::vector<Piece> pieces = packets_ ? std::exchange(packets_->unmetered, {}) : std::vector<Piece>();
+  const bool waited = link_.backlog(connection_.heard - unread_);
+  if (waited || unread_ > 0us) ++scores()[Promise::bitrate].excused;
+  if (waited) return;
+  using Windows = Meter::Windows;
+  auto excess =
+      meter_.add(connection_.heard, bytes, rate, packets_ ? Windows::long_ones : Windows::all, unread_);
+  for (const Piece& piece : pieces) {
+    if (auto burst = packets_->meter.add(piece.at, piece.bytes, rate, Windows::short_ones)) excess = burst;
+  }
+  scores().expect(Promise::bitrate, !excess, [&] {
     return fmt::format("in {}, {}{}", to_string(battle_), *excess, impaired_ ? ", on a bad link" : "");
   });
 }

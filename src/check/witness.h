@@ -3,6 +3,7 @@
 #pragma once
 
 #include "check/meter.h"
+#include "check/own_link.h"
 #include "check/player.h"
 #include "check/recorder.h"
 #include "client/viewer.h"
@@ -13,22 +14,29 @@ class Witness final : public client::ViewerListener {
  public:
   explicit Witness(Recorder& recorder) : recorder_(recorder) {}
 
-  // This viewer is slow or stalls now and then, so its figures are reported apart.
+  // The client that it is the witness of, which tells the edge in use.
+  void follow(const client::Client& client) { client_ = &client; }
+  // `path` may be null unless it is lossy.
+  void set_path(const Path* path, Duration round_trip, bool lossy);
+  // This viewer is slow or stalls now and then, so its figures are reported apart. That excuses nothing.
   void set_impaired() { impaired_ = true; }
-  // It does not read, or reads slowly, or has dropped off the network. That time and the second after it are
-  // left out of `switch` and `bitrate`, and it counts as behind until it has caught up.
+  // It reads no faster than this.
+  void set_slow(uint32_t bytes_per_s) { link_.set_speed(bytes_per_s); }
+  // It does not read, or has dropped off the network.
   void set_stalled(Time now, bool stalled);
-  // A node that served its battle or connection fails at `at`. Call it then, or up to 5 s before.
-  void hit_by_fault(Time at);
   // For an owner that groups taps later, with Timings::add_tap: it gets all but `impaired` and `in_outage`.
   void divert_taps(std::function<void(const TimedTap&)> take) { diverted_ = std::move(take); }
   // It has waited in vain for the final.
   void give_up_on_final(Time now);
+  // It could not tap or vote, as it has waited for a picture since then.
+  void skip(Time now, Promise promise, Time waiting_since);
 
-  // False if the viewer's own link may have held the vote up.
-  bool times_vote(const client::Cast& cast) const { return !impaired_ && !stalled_since(cast.first_sent); }
+  // For a vote that goes on without this viewer.
+  Standing standing(Time now, const client::Cast& cast) const;
+  // When the countdown on its screen reaches zero: kNever while that stands still.
+  Time countdown_ends() const { return countdown_ends_; }
   // How long after its cut the last segment came, less the least such time in this run.
-  Duration behind_by() const { return lag_ - least_lag_; }
+  Duration behind_by() const { return age_ - least_age_; }
 
   void on_join(Time now, const BattleId& battle, Layout layout, client::Intent intent) override;
   void on_joined(Time now, Layout layout, const Media& media) override;
@@ -39,46 +47,85 @@ class Witness final : public client::ViewerListener {
   void on_vote(Time now, const client::Cast& cast) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   void on_bytes(Time now, size_t bytes) override;
+  void on_connection_lost(Time now, const Error& error) override;
 
  private:
+  struct Connection {
+    client::EdgeNumber edge = 0;
+    // Its first and last messages.
+    Time since = kNever;
+    Time heard = Time::min();
+    Time lost = kNever;
+    bool served = false;
+  };
+  // The latest unbroken series of votes that were tapped while the countdown showed time.
+  struct TimelyVotes {
+    uint64_t battle = 0;
+    Time from = kNever;
+    Time until = Time::min();
+    bool open = false;
+  };
+
+  void take_picture(Time now, const client::Arrival& segment, IndexRecord& index);
+  void take_bridge(Time now, IndexRecord& index);
   void check_order(const client::Arrival& segment);
   void check_switch(Time now, const client::Arrival& segment, Time displayed);
-  void check_answer_time(Time now, const client::Tap& tap);
+  void check_answer(Time now, const client::Tap& tap, Code code);
+  void check_way_back(Time now);
+  void plead(Plea plea, Time from, Time until);
   void time_segment(Time now, Player::Showing showing, const IndexRecord& index);
   void time_join(Time now, Code code);
   void time_tap(const TimedTap& answered);
   void time_taps_displayed_by(Time by);
   void meter();
-  bool stalled_since(Time from) const { return stall_ends_ >= from; }
   bool disturbed(Time from, Time until) const;
   bool timed(Time from, Time until) const { return !impaired_ && !disturbed(from, until); }
+  Scores& scores() { return recorder_.record().scores; }
+
+  // What a viewer on a lossy path needs for the short windows.
+  struct Packets {
+    Meter meter;
+    std::vector<Piece> unmetered;
+  };
 
   Recorder& recorder_;
+  const client::Client* client_ = nullptr;
   BattleId battle_;
   BattleRecord* battle_record_ = nullptr;
   std::optional<Media> media_;
+  OwnLink link_;
   Meter meter_;
+  std::unique_ptr<Packets> packets_;
   Player player_;
+  // The newest, and the last one that was lost after it had brought a segment.
+  Connection connection_;
+  Connection former_;
+  TimelyVotes timely_;
   std::optional<client::Intent> joining_;
   std::optional<Index> last_index_;
   std::optional<client::Tap> switching_;
-  // Taps wait here until they are displayed, as a fault before then changes their group.
+  // Taps are timed once their segments have been displayed, or the run has ended.
   std::vector<TimedTap> answered_;
   std::function<void(const TimedTap&)> diverted_;
-  std::vector<Time> faults_;
+  // The arrivals of the last segment, the last real one and the last live one.
   Time last_segment_;
-  Time stall_ends_ = Time::min();
-  Duration lag_{};
-  Duration least_lag_{};
-  Time unmetered_at_;
+  Time last_picture_;
+  Time last_live_;
+  // A fault from before this cannot explain a bridge.
+  Time on_time_at_;
+  Time countdown_ends_ = Time::min();
+  Duration age_{};
+  Duration least_age_{};
   Duration unread_{};
+  Rate rate_;
+  Rate metered_rate_;
   uint32_t unmetered_bytes_ = 0;
+  uint16_t round_trip_ms_ = 0;
   uint16_t newest_tap_ = 0;
   Layout layout_;
-  uint8_t rung_ = 0;
-  uint8_t metered_rung_ = 0;
+  Layout wanted_;
   bool impaired_ = false;
-  bool behind_ = false;
+  bool bridging_ = false;
   bool awaits_final_ = false;
   bool saw_last_ = false;
 };

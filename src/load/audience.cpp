@@ -12,7 +12,7 @@ Audience::Audience(Context& context, Share share, uint64_t key)
       receptions_(context.record.taps),
       bulk_(context.network, context.platform, share, context.scenario.votes.timeout,
             [this](Time now, const BulkVoter::Parcel& parcel, VoteAnswer answer) {
-              context_.recorder.vote_answered(now, parcel.cast, answer, parcel.timed);
+              context_.recorder.vote_answered(now, parcel.cast, answer, parcel.standing);
               answered(now, parcel, answer, {});
             }),
       duplicate_alarm_(context.network, [this](Time now) { send_duplicates(now); }) {}

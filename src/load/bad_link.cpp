@@ -23,6 +23,7 @@ void BadLink::impair(uint32_t bits_per_s) {
 void BadLink::make_slow(uint32_t bits_per_s) {
   impair(bits_per_s);
   slow_bytes_per_s_ = std::max(1.0, context_.scenario.viewers.slow_ratio * bits_per_s / 8);
+  witness_.set_slow(slow_bytes_per_s_);
 }
 
 void BadLink::make_stalling(uint32_t bits_per_s, Duration phase) {
@@ -69,7 +70,7 @@ void BadLink::apply(Time now) {
   socket_.set_silent(dropped());
   socket_.set_reading(!stalled_);
   viewer_.set_stalled(now, stalled_ || dropped());
-  witness_.set_stalled(now, stalled_ || dropped() || (begun_ && slow_bytes_per_s_ != 0));
+  witness_.set_stalled(now, stalled_ || dropped());
   alarm_.set(std::min(stall_turn_, back_at_));
 }
 

@@ -12,7 +12,7 @@ class BulkVoter {
   struct Parcel {
     client::Cast cast;
     // False if the voter's own link held it up.
-    bool timed = true;
+    check::Standing standing;
     std::optional<client::EdgeNumber> avoid;
   };
   // With a verdict that is not worth retrying.

@@ -149,8 +149,16 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
       meter_.forget(name);
     }
   }
-  append_notice(notices_, Fault{began, victims, ranks_served(fleet, victims, loads)});
-  announce_outages(clock_());
+  for (const auto& [event, names] : blows) {
+    Fault fault{began, names, ranks_served(fleet, names, loads)};
+    if (event->kind != Kind::kill) fault.until = event->at + event->outage;
+    for (const std::string& name : names) {
+      const Member& member = fleet.node(name).member;
+      if (member.role == Role::stage) fault.stage_cells.push_back(member.cell);
+    }
+    append_notice(notices_, fault);
+  }
+  announce_outages(clock_(), loads);
   for (const auto& [at, mended] : mends) plan(at, Order::mend, [this, mended = mended] { mend(mended); });
 }
 
@@ -163,7 +171,7 @@ void Faults::mend(const std::vector<Blow>& blows) {
       cuts_.erase(name);
     }
   }
-  announce_outages(clock_());
+  announce_outages(clock_(), {});
   for (const auto& [event, victims] : blows) {
     for (const std::string& name : victims) {
       if (event->kind == Kind::restart) cluster_.start(name);
@@ -180,13 +188,25 @@ void Faults::apply_cuts() {
   applied_cuts_ = cuts;
 }
 
-void Faults::announce_outages(Duration at) {
-  const std::set<check::Outage::Kind> now = outages_from(cluster_.file(), lost_);
-  for (const auto kind : {check::Outage::Kind::tally, check::Outage::Kind::role}) {
-    if (now.contains(kind) != outages_.contains(kind))
-      append_notice(notices_, OutageChange{at, kind, now.contains(kind)});
+void Faults::announce_outages(Duration at, const Loads& loads) {
+  const FleetFile& fleet = cluster_.file();
+  const std::set<Loss> losses = outages_from(fleet, lost_);
+  std::erase_if(outages_, [&](const auto& outage) {
+    const auto& [loss, began] = outage;
+    if (losses.contains(loss)) return false;
+    append_notice(notices_, OutageChange{at, began.kind, false, began.ranks, began.stage_cells});
+    return true;
+  });
+  for (const auto& [kind, cell] : losses) {
+    OutageChange change{at, kind};
+    std::vector<std::string> members;
+    for (const NodeEntry& node : fleet.nodes) {
+      if (kind == check::Fault::Kind::lanes && node.member.cell == cell) members.push_back(node.member.name);
+    }
+    if (cell != 0) change.ranks = ranks_served(fleet, members, loads);
+    if (cell != 0 && members.empty()) change.stage_cells = {cell};
+    if (outages_.try_emplace({kind, cell}, change).second) append_notice(notices_, change);
   }
-  outages_ = now;
 }
 
 fs::path Faults::old_disk(const std::string& name) const { return cluster_.data_folder(name) += ".old"; }

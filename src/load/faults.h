@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "load/notices.h"
+#include "load/excuses.h"
 #include "load/private_network.h"
 #include "load/usage.h"
 #include "load/victims.h"
@@ -42,7 +42,7 @@ class Faults {
   void mend(const std::vector<Blow>& blows);
   void replace_disk(const std::string& name, Event::Disk disk);
   void apply_cuts();
-  void announce_outages(Duration at);
+  void announce_outages(Duration at, const Loads& loads);
   std::filesystem::path old_disk(const std::string& name) const;
 
   const Scenario& scenario_;
@@ -60,7 +60,7 @@ class Faults {
   // By victim.
   std::map<std::string, std::set<PrivateNetwork::Cut>> cuts_;
   std::set<PrivateNetwork::Cut> applied_cuts_;
-  std::set<check::Outage::Kind> outages_;
+  std::map<Loss, OutageChange> outages_;
   std::vector<std::string> failures_;
 };
 

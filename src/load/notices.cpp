@@ -11,20 +11,38 @@ namespace duelcast::load {
 namespace {
 
 namespace json = boost::json;
-using check::Outage;
+
+constexpr auto kOutageNames = std::to_array<std::string_view>({"tally", "role", "lanes"});
+
+void put_battles(const auto& notice, json::object& line) {
+  if (notice.ranks) line["ranks"] = json::value_from(*notice.ranks);
+  if (!notice.stage_cells.empty()) line["stage_cells"] = json::value_from(notice.stage_cells);
+}
+
+Notice with_battles(auto notice, const json::object& line) {
+  if (line.contains("stage_cells")) {
+    notice.stage_cells = json::value_to<std::vector<CellNumber>>(line.at("stage_cells"));
+    notice.ranks.emplace();
+  }
+  if (line.contains("ranks")) notice.ranks = json::value_to<std::vector<Rank>>(line.at("ranks"));
+  return notice;
+}
 
 json::object to_json(const Start& start) { return {{"start_ms", start.wall_ms}}; }
 
 json::object to_json(const Fault& fault) {
   json::object line{{"at_s", to_seconds(fault.at)}, {"failed", json::value_from(fault.nodes)}};
-  if (fault.ranks) line["ranks"] = json::value_from(*fault.ranks);
+  if (fault.until) line["until_s"] = to_seconds(*fault.until);
+  put_battles(fault, line);
   return line;
 }
 
 json::object to_json(const OutageChange& change) {
-  return {{"at_s", to_seconds(change.at)},
-          {change.begins ? "outage_begins" : "outage_ends",
-           change.kind == Outage::Kind::tally ? "tally" : "role"}};
+  json::object line{
+      {"at_s", to_seconds(change.at)},
+      {change.begins ? "outage_begins" : "outage_ends", kOutageNames.at(static_cast<size_t>(change.kind))}};
+  put_battles(change, line);
+  return line;
 }
 
 Notice from_json(const json::object& line) {
@@ -33,15 +51,17 @@ Notice from_json(const json::object& line) {
   const Duration at = from_seconds(line.at("at_s").to_number<double>());
   if (line.contains("failed")) {
     Fault fault{at, json::value_to<std::vector<std::string>>(line.at("failed"))};
-    if (line.contains("ranks")) fault.ranks = json::value_to<std::vector<Rank>>(line.at("ranks"));
-    return fault;
+    if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());
+    return with_battles(fault, line);
   }
   const bool begins = line.contains("outage_begins");
   const json::value* kind = line.if_contains(begins ? "outage_begins" : "outage_ends");
-  if (kind == nullptr || (*kind != "tally" && *kind != "role")) {
-    throw std::invalid_argument(R"(it needs failed, or outage_begins or outage_ends with "tally" or "role")");
+  for (size_t number = 0; kind != nullptr && number < kOutageNames.size(); ++number) {
+    if (*kind != json::value(kOutageNames[number])) continue;
+    return with_battles(OutageChange{at, static_cast<check::Fault::Kind>(number), begins}, line);
   }
-  return OutageChange{at, *kind == "tally" ? Outage::Kind::tally : Outage::Kind::role, begins};
+  throw std::invalid_argument(
+      R"(it needs failed, or outage_begins or outage_ends with "tally", "lanes" or "role")");
 }
 
 }  // namespace

@@ -20,12 +20,19 @@ struct Fault {
   std::vector<std::string> nodes;
   // The ranks whose battles the nodes other than edges served. Empty for all of them.
   std::optional<std::vector<Rank>> ranks;
+  // Beside those, the battles of these cells.
+  std::vector<CellNumber> stage_cells;
+  // When they were brought back, if they were.
+  std::optional<Duration> until;
 };
 
 struct OutageChange {
   Duration at{};
-  check::Outage::Kind kind = check::Outage::Kind::role;
+  check::Fault::Kind kind = check::Fault::Kind::role;
   bool begins = true;
+  // The battles that it touches, as for a fault. Its end names the same ones.
+  std::optional<std::vector<Rank>> ranks;
+  std::vector<CellNumber> stage_cells;
 };
 
 using Notice = std::variant<Start, Fault, OutageChange>;

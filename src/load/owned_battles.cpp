@@ -40,7 +40,8 @@ void OwnedBattles::open(BattleNumber battle) {
 void OwnedBattles::close(BattleNumber battle) {
   Platform& platform = context_.platform;
   const PlannedBattle& planned = context_.plan[battle];
-  context_.recorder.schedule_close(platform.id(battle), context_.zero + planned.close);
+  context_.recorder.schedule_close(platform.id(battle), context_.zero + planned.close,
+                                   planned.timed ? check::Close::clock : check::Close::call);
   closed_.push_back(battle);
   reading_.insert(battle);
 

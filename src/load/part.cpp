@@ -7,6 +7,7 @@
 
 #include "check/packing.h"
 #include "load/audience.h"
+#include "load/excuses.h"
 #include "load/owned_battles.h"
 
 namespace duelcast::load {
@@ -72,6 +73,10 @@ class Part {
         audience_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
+    record_.run.key = key_;
+    platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
+      recorder_.create(id, spec, steady_now());
+    };
     recorder_.unread_for = [this](Time now) {
       const Duration age = network_.input_age(now);
       if (age <= kOwnStall) return Duration::zero();
@@ -206,8 +211,9 @@ class Part {
   }
   void take(const Fault& /*fault*/) {}
   void take(const OutageChange& change) {
-    if (change.begins) return recorder_.begin_outage(change.kind, context_.zero + change.at);
-    recorder_.end_outage(change.kind, context_.zero + change.at);
+    const check::Scope battles = scope_of(change.ranks, change.stage_cells, context_.plan, key_);
+    if (change.begins) return recorder_.begin_outage(change.kind, context_.zero + change.at, battles);
+    recorder_.end_outage(change.kind, context_.zero + change.at, battles);
   }
 
   void read_notices(Time now) {

@@ -11,7 +11,7 @@
 namespace duelcast::load {
 namespace {
 
-constexpr std::string_view kFormat = "duelcast load record 2\n";
+constexpr std::string_view kFormat = "duelcast load record 3\n";
 constexpr int kEffort = 9;
 // No deflate stream grows by more.
 constexpr uint64_t kMostExpansion = 1032;

@@ -12,6 +12,8 @@ struct RunIdentity {
   // Of the scenario as scaled.
   uint64_t scenario_hash = 0;
   WallMs start_ms = 0;
+  // From which its battles' IDs come.
+  uint64_t key = 0;
   uint32_t parts = 1;
   uint16_t segment_ms = 500;
   // Of the whole fleet, edges in the order of their numbers.

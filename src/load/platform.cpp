@@ -77,7 +77,9 @@ void Platform::when_created(BattleNumber battle, std::function<void()> then) {
 
   client::HttpRequest call = request(owns(battle) ? "PUT" : "GET", battle);
   if (owns(battle)) {
-    json::object body = spec_to_json(spec(battle));
+    const BattleSpec wanted = spec(battle);
+    on_create(id(battle), wanted);
+    json::object body = spec_to_json(wanted);
     if (const auto next = plan_[battle].next) body["next"] = to_string(id(*next));
     call.body = json::serialize(body);
   }

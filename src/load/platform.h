@@ -39,6 +39,9 @@ class Platform {
   const std::string& key() const { return fleet_.secrets.keys.platform.front(); }
   Api& api() { return api_; }
 
+  // Hears of each battle just before this part asks for it.
+  std::function<void(const BattleId&, const BattleSpec&)> on_create;
+
  private:
   BattleSpec spec(BattleNumber battle) const;
   std::string sign(TokenRole role, Grant grant) const;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "check/judge.h"
+#include "load/excuses.h"
 
 namespace duelcast::load {
 namespace {
@@ -14,6 +15,46 @@ namespace json = boost::json;
 using check::Promise;
 
 constexpr double kOnTimeS = 0.05;
+// Of the taps, and of the votes, that viewers may skip after a long wait for a picture.
+constexpr double kMostWithheld = 0.01;
+constexpr double kLeastAutoShare = 0.9;
+
+struct Limits {
+  double tap = 1.0;
+  double fault_hit_tap = 2.0;
+  double join = 1.0;
+  double camera = 2.5;
+  double stall_share = 0.001;
+  double vote = 0.25;
+  double final = 2.0;
+  double mixed = 1.1;
+};
+
+Limits limits_of(const Scenario& scenario, bool faults) {
+  const Scenario::Viewers& path = scenario.viewers;
+  const double r = to_seconds(path.round_trip);
+  Limits limits;
+  if (faults || path.loss_share > 0) {
+    limits = {.join = 1.5, .camera = 3.0, .stall_share = 0.015, .vote = 1.5, .final = 3.0, .mixed = 1.15};
+  }
+  if (path.loss_share > 0) {
+    limits.tap = 1.2 + 3 * r;
+    limits.join = 1.5 + 5 * r;
+    limits.vote = 0.75 + 2 * r;
+    limits.stall_share = 0.02;
+    return limits;
+  }
+  const double sending = path.link_ratio == 0 ? 0 : to_seconds(scenario.media.segment()) / path.link_ratio;
+  for (double* wait : {&limits.tap, &limits.fault_hit_tap, &limits.camera, &limits.vote, &limits.final}) {
+    *wait += r + sending;
+  }
+  limits.join += 5 * r + sending;
+  return limits;
+}
+
+double share(uint64_t part, uint64_t whole) {
+  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
 
 json::value finite_or_null(double value) { return std::isfinite(value) ? json::value(value) : json::value(); }
 double p99(const check::Histogram& waits) { return waits.quantile(0.99); }
@@ -81,9 +122,10 @@ class Reporter {
     }
     if (scenario.has_faults() && faults_.empty())
       failures_.emplace_back("no fault of the scenario was carried out");
+    const std::vector<PlannedBattle> plan = plan_battles(scenario);
+    add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, all_.run.key, all_.record);
     findings_ = check::judge(all_.record);
-    group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan_battles(scenario),
-               findings_.timings);
+    group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan, findings_.timings);
   }
 
   json::object report() {
@@ -100,6 +142,9 @@ class Reporter {
                       p99(all_.lateness)));
     }
     add_service_bar();
+    add_auto_share();
+    limit_withheld("taps", findings_.timings.taps_withheld, findings_.scores[Promise::switching].checked);
+    limit_withheld("votes", findings_.timings.votes_withheld, all_.record.votes_sent);
     add_promises();
     add_switches();
     add_costs();
@@ -111,8 +156,7 @@ class Reporter {
 
  private:
   template <class Number>
-  void add_limited(std::string_view key, Number value, double calm_limit, double fault_limit) {
-    const double limit = faults_.empty() ? calm_limit : fault_limit;
+  void add_limited(std::string_view key, Number value, double limit) {
     report_[key] = std::isfinite(value) ? json::value(value) : json::value();
     limits_[key] = limit;
     if (!(value <= limit)) failures_.push_back(fmt::format("{} is {:.4g}, over {}", key, 1.0 * value, limit));
@@ -127,22 +171,46 @@ class Reporter {
     const double mixed = all_.usage ? all_.usage->segments_mixed : 0;
     if (mixed == 0) failures_.emplace_back("no mixer reported what it mixed");
 
-    add_limited("tap_to_display_p99_s", worst, 1.0, 1.0);
-    add_limited("fault_hit_tap_to_display_p99_s", hit, 2.0, 2.0);
-    add_limited("join_p99_s", std::max(p99(timings.join), p99(timings.join_after_end)), 1.0, 1.5);
-    add_limited("camera_to_screen_p99_s", p99(timings.camera_to_screen), 2.5, 3.0);
-    add_limited("stall_share", timings.stall_share(), 0.001, 0.015);
-    add_limited("broken_runs", timings.broken_runs, 0, 0);
-    add_limited("vote_ack_p99_s", p99(timings.vote_ack), 0.25, 1.5);
-    add_limited("votes_unanswered", findings_.votes_unanswered, 0, 0);
-    add_limited("final_p99_s", p99(timings.final_on_screen), 2.0, 3.0);
-    add_limited("mixed_per_watched", mixed / static_cast<double>(findings_.segments_watched), 1.1, 1.15);
+    const Limits limits = limits_of(scenario_, !faults_.empty());
+    add_limited("tap_to_display_p99_s", worst, limits.tap);
+    add_limited("fault_hit_tap_to_display_p99_s", hit, limits.fault_hit_tap);
+    add_limited("join_p99_s", std::max(p99(timings.join), p99(timings.join_after_end)), limits.join);
+    add_limited("camera_to_screen_p99_s", p99(timings.camera_to_screen), limits.camera);
+    add_limited("stall_share", timings.stall_share(), limits.stall_share);
+    add_limited("broken_runs", timings.broken_runs, 0);
+    add_limited("vote_ack_p99_s", p99(timings.vote_ack), limits.vote);
+    add_limited("votes_unanswered", findings_.votes_unanswered, 0);
+    add_limited("final_p99_s", p99(timings.final_on_screen), limits.final);
+    add_limited("mixed_per_watched", mixed / static_cast<double>(findings_.segments_watched), limits.mixed);
+    add_limited("back_to_live_excess_s", to_seconds(findings_.way_back.excess), 0);
+    if (findings_.way_back.excess > 0us) failures_.back() += ": " + findings_.way_back.example;
+    report_["bridged_share"] = share(findings_.bridges_received, findings_.segments_received);
+    report_["close_delay_s"] = timings.close_delay.maximum();
+  }
+
+  void add_auto_share() {
+    const check::Timings& timings = findings_.timings;
+    if (scenario_.viewers.auto_share == 0) return;
+    const double given = share(timings.auto_bits_given, timings.auto_bits_asked);
+    report_["auto_bitrate_share"] = given;
+    const double link = scenario_.viewers.link_ratio;
+    if (given < kLeastAutoShare && (link == 0 || link >= 1.5)) {
+      failures_.push_back(fmt::format("auto_bitrate_share is {:.4g}, under {}", given, kLeastAutoShare));
+    }
+  }
+
+  void limit_withheld(std::string_view what, uint64_t withheld, uint64_t made) {
+    if (share(withheld, withheld + made) <= kMostWithheld) return;
+    failures_.push_back(
+        fmt::format("{} {} were skipped by viewers who had waited over 2 s for a picture", withheld, what));
   }
 
   bool exercised(Promise promise) {
     if (promise == Promise::identical) return all_.run.nodes[Role::mixer] > 1;
-    return promise != Promise::switching || all_.incidents.contains(kSkippedTaps) ||
-           findings_.timings.all.count > 0 || !findings_.timings.fault_hit.empty();
+    if (promise != Promise::switching) return true;
+    return all_.incidents.contains(kSkippedTaps) || findings_.timings.all.count > 0 ||
+           !findings_.timings.fault_hit.empty() ||
+           std::ranges::count(scenario_.events, Event::Kind::storm, &Event::kind) > 0;
   }
 
   void add_promises() {
@@ -151,7 +219,8 @@ class Reporter {
     for (const Promise promise : check::kPromises) {
       const check::Score& score = findings_.scores[promise];
       const std::string_view name = name_of(promise);
-      promises[name] = {{"checked", score.checked}, {"violations", score.violations}};
+      promises[name] = {
+          {"checked", score.checked}, {"violations", score.violations}, {"excused", score.excused}};
       for (const std::string& example : score.examples)
         examples.emplace_back(fmt::format("{}: {}", name, example));
       if (score.violations > 0)
@@ -195,7 +264,8 @@ class Reporter {
     report_["origin_requests"] = static_cast<uint64_t>(usage.origin_requests);
     report_["segments"] = {{"mixed", static_cast<uint64_t>(usage.segments_mixed)},
                            {"watched", findings_.segments_watched},
-                           {"received", findings_.segments_received}};
+                           {"received", findings_.segments_received},
+                           {"bridges", findings_.bridges_received}};
   }
 
   void add_details() {

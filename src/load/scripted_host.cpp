@@ -69,7 +69,9 @@ void ScriptedHost::send_chunk(Time now) {
   if (std::exchange(stopped_, false)) host_.feed(now, battle);
   // Its own few edges may all be gone.
   if (!host_.feeding()) host_.set_edges(context_.platform.all_edges());
-  host_.send_chunk(context_.recorder.capture(battle, number_, context_.scenario.media, captured_));
+  // The delay that the scenario gives a late host is left out of the time from camera to screen.
+  const Media& media = context_.scenario.media;
+  host_.send_chunk(context_.recorder.capture(battle, number_, media, send_at_ - media.segment()));
   if (send_at_ >= context_.zero) context_.record.lateness.add(now - send_at_);
 }
 

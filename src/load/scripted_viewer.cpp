@@ -28,9 +28,11 @@ ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
   const Scenario& scenario = context_.scenario;
   socket_.drive(viewer_);
   viewer_.set_vote_timeout(scenario.votes.timeout);
+  witness_.follow(viewer_);
   witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });
   if (context_.phones != nullptr)
     phone_ = std::make_unique<Phone>(*context_.phones, socket_, arrival.draw + 1);
+  witness_.set_path(phone_.get(), scenario.viewers.round_trip, scenario.viewers.loss_share > 0);
   automatic_ = Random(arrival.draw, 1).chance(scenario.viewers.auto_share);
   const uint32_t bitrate = scenario.media.rung_bits_per_s[layout_.rung()];
   if (random_.chance(scenario.viewers.slow_share)) link().make_slow(bitrate);
@@ -92,6 +94,7 @@ void ScriptedViewer::drop(Time now, Time until) {
 void ScriptedViewer::tap(Time now, const Action& action) {
   const PlannedBattle& planned = context_.plan[battle_];
   if (dropped() || !viewer_.watching() || state_ == State::moving) {
+    if (wish_) witness_.skip(now, check::Promise::switching, wish_->scheduled);
     return context_.note(kSkippedTaps);
   }
   Layout wanted = viewer_.wanted_layout();
@@ -127,6 +130,7 @@ void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
   // Until its first picture a viewer has nothing to vote on.
   if (dropped() || !served_ || !context_.platform.created(battle)) {
     context_.platform.when_created(battle, [] {});
+    if (wish_) witness_.skip(now, check::Promise::votes, wish_->scheduled);
     return context_.note("votes skipped while joining or dropped");
   }
   if (!viewer_.vote(now, context_.platform.id(battle), id, action.host % context_.plan[battle].hosts)) {
@@ -141,7 +145,7 @@ bool ScriptedViewer::resend(Time now, const client::Cast& cast) {
 }
 
 BulkVoter::Parcel ScriptedViewer::parcel_of(const client::Cast& cast) const {
-  return {cast, witness_.times_vote(cast), viewer_.edge()};
+  return {cast, witness_.standing(client::steady_now(), cast), viewer_.edge()};
 }
 
 bool ScriptedViewer::take_resend(Time /*now*/, const client::Cast& cast) {

@@ -43,10 +43,13 @@ std::string summarize(const json::object& report) {
   for (const auto& [key, limit] : report.at("limits").as_object()) {
     fmt::format_to(out, "{:<32}{:>10}{:>10}\n", std::string(key), show(report.at(key)), show(limit));
   }
-  fmt::format_to(out, "\n{:<32}{:>10}{:>10}\n", "Promise", "checked", "broken");
+  for (const std::string_view key : {"auto_bitrate_share", "bridged_share", "close_delay_s"}) {
+    if (report.contains(key)) fmt::format_to(out, "{:<32}{:>10}\n", key, show(report.at(key)));
+  }
+  fmt::format_to(out, "\n{:<32}{:>10}{:>10}{:>10}\n", "Promise", "checked", "broken", "excused");
   for (const auto& [key, score] : report.at("promises").as_object()) {
-    fmt::format_to(out, "{:<32}{:>10}{:>10}\n", std::string(key), show(score.at("checked")),
-                   show(score.at("violations")));
+    fmt::format_to(out, "{:<32}{:>10}{:>10}{:>10}\n", std::string(key), show(score.at("checked")),
+                   show(score.at("violations")), show(score.at("excused")));
   }
   constexpr std::string_view kRow = "{:<32}{:>10}{:>10}{:>10}{:>10}{:>10}\n";
   fmt::format_to(out, "\n");

@@ -93,10 +93,9 @@ void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vecto
     std::vector<WallMs> hits;
     bool in_outage = false;
     for (const auto& [at, damage] : damages) {
-      in_outage = in_outage || (damage.begins_outage && tap.overlaps(Time(at)));
-      if (tap.overlaps(Time(at)) && damage.served(logged, plan.at(logged.outlet.battle).rank, at)) {
-        hits.push_back(at / 1ms);
-      }
+      if (!tap.overlaps(Time(at)) || !damage.served(logged, plan.at(logged.outlet.battle).rank, at)) continue;
+      in_outage = in_outage || damage.begins_outage;
+      hits.push_back(at / 1ms);
     }
     in_outage ? timings.in_outage.add(tap) : timings.add_tap(tap, hits);
   }

@@ -137,30 +137,4 @@ std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const Fle
   return victims;
 }
 
-std::set<check::Outage::Kind> outages_from(const FleetFile& fleet, const std::set<std::string>& failed) {
-  // Each group's nodes, and how many of them have failed.
-  std::map<std::pair<Role, CellNumber>, std::pair<size_t, size_t>> groups;
-  for (const NodeEntry& node : fleet.nodes) {
-    auto& [size, down] = groups[{node.member.role, node.member.cell}];
-    ++size;
-    down += failed.count(node.member.name);
-  }
-  bool role_lost = false;
-  bool tally_cell_lost = false;
-  bool tally_cell_left = false;
-  for (const auto& [group, counts] : groups) {
-    const auto [size, down] = counts;
-    const bool lost = replicated(group.first) ? 2 * down > size : down == size;
-    if (group.first == Role::tally) {
-      (lost ? tally_cell_lost : tally_cell_left) = true;
-    } else {
-      role_lost = role_lost || lost;
-    }
-  }
-  std::set<check::Outage::Kind> outages;
-  if (tally_cell_lost && !tally_cell_left) outages.insert(check::Outage::Kind::tally);
-  if (role_lost || (tally_cell_lost && tally_cell_left)) outages.insert(check::Outage::Kind::role);
-  return outages;
-}
-
 }  // namespace duelcast::load

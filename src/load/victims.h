@@ -1,9 +1,9 @@
 // Whom a fault event hits.
 #pragma once
 
+#include <map>
 #include <set>
 
-#include "check/record.h"
 #include "load/battle_ids.h"
 
 namespace duelcast::load {
@@ -19,8 +19,5 @@ Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
 // Throws if the role has no healthy node.
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                       const std::set<std::string>& failed, const Loads& loads);
-
-// What the loss of these nodes amounts to, beyond a minority.
-std::set<check::Outage::Kind> outages_from(const FleetFile& fleet, const std::set<std::string>& failed);
 
 }  // namespace duelcast::load

@@ -56,21 +56,110 @@ TEST_F(Show, HeldAndMissingPicturesPassButAreNotTimed) {
   EXPECT_EQ(findings().timings.camera_to_screen.count(), 0);
 }
 
-TEST_F(Show, ThePlayerPassesOverBridges) {
-  play(1);
-  now_ += 2s;
-  for (int i = 0; i < 3; ++i) deliver(witness_, bridge(cut(next_++)));
-  play(1, kGrid, 0ms);
-  EXPECT_EQ(broken(), "");
-  EXPECT_EQ(findings().timings.stalled_us, 1'500'000);
-}
-
 TEST_F(Show, AnAnswerAfterTwoSecondsFails) {
   play(1);
   const client::Tap late = tap(kBig);
   play(4);
-  witness_.on_switched(now_ + 1ms, late, Code::timeout);
+  witness_.on_switched(now_ + 1ms, late, Code::overloaded);
   EXPECT_EQ(broken(), "switch");
+}
+
+TEST_F(Show, ATapThatAHealthyEdgeIgnoresFails) {
+  play(1);
+  const client::Tap ignored = tap(kBig);
+  play(3);
+  witness_.on_connection_lost(now_ += 400ms, {});
+  witness_.on_switched(now_, ignored, Code::timeout);
+  EXPECT_EQ(broken(), "switch");
+  fail_edge(1, 1s);
+  EXPECT_EQ(broken(), "switch");
+  fail_edge(0, 1s);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(findings().scores[check::Promise::switching].excused, 1);
+}
+
+TEST_F(Show, AnEdgeMayRefuseATapInTime) {
+  play(1);
+  const client::Tap refused = tap(kBig);
+  play(3);
+  witness_.on_bytes(now_ += 100ms, 6);
+  witness_.on_switched(now_, refused, Code::timeout);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Show, AStallExcusesATapOnlyUntilTwoSecondsAfterIt) {
+  play(1);
+  witness_.set_stalled(now_, true);
+  const client::Tap late = tap(kBig);
+  witness_.set_stalled(now_ += 1s, false);
+  play(5);
+  witness_.on_switched(now_, late, Code::overloaded);
+  EXPECT_EQ(broken(), "switch");
+}
+
+TEST_F(Show, ASlowViewerIsExcusedOnlyWhileItsLinkCannotCarryItsRung) {
+  witness_.set_slow(1500);
+  play(2);
+  play(2, kGrid, 50ms);
+  EXPECT_EQ(broken(), "");
+  join(witness_);
+  play(1);
+  const Layout low{kGridFocus, 0};
+  witness_.on_switched(now_, tap(low), Code::ok);
+  play(4, low);
+  play(2, low, 50ms);
+  EXPECT_EQ(broken(), "bitrate");
+}
+
+TEST_F(Show, TheBitrateHoldsAcrossLadders) {
+  play(3);
+  Media other = kThin;
+  other.rung_bits_per_s.front() /= 2;
+  witness_.on_run_ended(now_, Code::ok, {});
+  witness_.on_join(now_, kBattle, kGrid, {now_});
+  witness_.on_joined(now_, kGrid, other);
+  play(1, kGrid, 50ms);
+  EXPECT_EQ(broken(), "bitrate");
+}
+
+// Every message comes in one packet, which reached the viewer this long before TCP handed it over.
+struct LossyPath final : check::Path {
+  explicit LossyPath(const Time& clock) : now(clock) {}
+  std::vector<check::Piece> pieces(size_t bytes) const override {
+    return {{now - early, static_cast<uint32_t>(bytes)}};
+  }
+  Duration held_twice(Time /*from*/, Time /*until*/) const override { return held; }
+  Time last_drop() const override { return now; }
+
+  const Time& now;
+  Duration early{};
+  Duration held{};
+};
+
+TEST_F(Show, OnALossyPathTheShortWindowsCountPacketsAsTheyArrive) {
+  LossyPath path(now_);
+  witness_.set_path(&path, 0ms, true);
+  play(3);
+  now_ += 1s;
+  for (path.early = 500ms; path.early >= 0ms; path.early -= 500ms) play(1, kGrid, 0ms);
+  EXPECT_EQ(broken(), "");
+  join(witness_);
+  path.early = 0ms;
+  play(1, kGrid, 50ms);
+  EXPECT_EQ(broken(), "bitrate");
+}
+
+TEST_F(Show, OnALossyPathOnlyBytesDroppedTwiceExcuseATap) {
+  LossyPath path(now_);
+  witness_.set_path(&path, 0ms, true);
+  play(1);
+  for (const Duration held : {600ms, 0ms}) {
+    path.held = held;
+    const client::Tap late = tap(kBig);
+    play(5);
+    witness_.on_switched(now_, late, Code::overloaded);
+    EXPECT_EQ(recorder_.record().scores[check::Promise::switching].violations, held == 0ms ? 1 : 0);
+  }
 }
 
 TEST_F(Show, AYesFollowedByTheOldLayoutFails) {

@@ -29,7 +29,9 @@ class Show : public testing::Test {
   }
 
   Cut cut(Index index) const {
-    Cut made{kThin, {index, phase_, 0, recorder_.wall(now_), 0, 1, {0, 1, 255, 255, 255, 255}, bar_}};
+    const Index countdown = countdown_ - std::min(countdown_, index);
+    Cut made{kThin,
+             {index, phase_, flags_, recorder_.wall(now_), countdown, 1, {0, 1, 255, 255, 255, 255}, bar_}};
     for (const HostNumber host : {0, 1}) {
       made.tiles[host] = {TileState::live, "", recorder_.capture(kBattle, host, kThin, now_ - 600ms)};
     }
@@ -61,6 +63,28 @@ class Show : public testing::Test {
       now_ += apart;
       deliver(witness_, mix(cut(next_++), layout));
     }
+  }
+
+  // The indexes of that time are cut as usual, and all come at its end as bridges.
+  void bridge_over(Duration gap) {
+    std::vector<std::string> bridges;
+    for (const Time end = now_ + gap; now_ < end;) {
+      now_ += 500ms;
+      bridges.push_back(bridge(cut(next_++)));
+    }
+    now_ += 1100ms;
+    for (const std::string& bytes : bridges) {
+      now_ += 40ms;
+      deliver(witness_, bytes);
+    }
+  }
+
+  void fail_edge(uint32_t edge, Duration span) {
+    recorder_.record().faults.push_back({check::Fault::Kind::minority,
+                                         recorder_.wall(now_),
+                                         recorder_.wall(now_ + span),
+                                         {.all = false},
+                                         {edge}});
   }
 
   client::Cast send_vote(HostNumber host) {
@@ -116,6 +140,9 @@ class Show : public testing::Test {
   check::Witness witness_{recorder_};
   std::vector<uint64_t> bar_{0, 0};
   Phase phase_ = Phase::voting;
+  uint8_t flags_ = 0;
+  // At index 0.
+  Index countdown_ = 0;
   Index next_ = 0;
   uint64_t votes_ = 0;
   uint16_t taps_ = 0;

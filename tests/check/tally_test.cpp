@@ -4,7 +4,7 @@
 namespace duelcast::test {
 namespace {
 
-using Kind = check::Outage::Kind;
+using Kind = check::Fault::Kind;
 
 TEST_F(Show, AFlawlessBattleChecksEveryPromiseAndBreaksNone) {
   play(2);
@@ -56,6 +56,14 @@ TEST_F(Show, AnAnswerOfClosedBeforeTheCloseFails) {
   recorder_.schedule_close(kBattle, now_ + 1ms);
   vote(0, Verdict::closed);
   EXPECT_EQ(broken(), "votes");
+}
+
+TEST_F(Show, EveryOtherLastingAnswerToAValidVoteFails) {
+  for (const Verdict verdict :
+       {Verdict::unknown_battle, Verdict::unknown_host, Verdict::forbidden, Verdict::expired}) {
+    vote(0, verdict);
+  }
+  EXPECT_EQ(findings().scores[check::Promise::votes].violations, 4);
 }
 
 TEST_F(Show, AVoteCountedTwiceFails) {
@@ -116,17 +124,33 @@ TEST_F(Show, TheBarMayFreezeWithoutAMajorityButMustThaw) {
   vote(0);
   recorder_.begin_outage(Kind::tally, now_);
   play(10);
-  recorder_.end_outage(Kind::tally, now_);
-  play(6);
+  recorder_.end_outage(Kind::tally, now_ + 1ms);
   EXPECT_EQ(broken(), "");
+  EXPECT_EQ(findings().scores[check::Promise::bar_fresh].excused, 10);
   play(1);
   EXPECT_EQ(broken(), "bar_fresh");
 }
 
-TEST_F(Show, FailingLinksExcuseNoStaleCut) {
+TEST_F(Show, NoOutageOfThePictureExcusesALateBar) {
+  play(1);
+  const std::string late = mix(cut(next_));
   vote(0);
-  recorder_.begin_outage(Kind::partition, now_);
-  play(10);
+  recorder_.begin_outage(Kind::role, now_);
+  recorder_.end_outage(Kind::role, now_ += 4s);
+  deliver(witness_, late);
+  EXPECT_EQ(broken(), "bar_fresh");
+}
+
+TEST_F(Show, ACutThatClaimsToBeOlderThanItsFramesExcusesNothing) {
+  play(1);
+  vote(0);
+  const WallMs before = recorder_.wall(now_);
+  witness_.set_stalled(now_, true);
+  now_ += 4s;
+  Cut backdated = cut(next_);
+  backdated.header.cut_ms = before;
+  witness_.set_stalled(now_ += 2s, false);
+  deliver(witness_, mix(backdated));
   EXPECT_EQ(broken(), "bar_fresh");
 }
 

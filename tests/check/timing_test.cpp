@@ -47,20 +47,24 @@ TEST_F(Show, TapsAreTimedToDisplayInTheirGroups) {
   EXPECT_EQ(timings.join.maximum(), 0.5);
 }
 
-TEST_F(Show, ATapThatAFaultCatchesBeforeItsDisplayLeavesTheOtherGroups) {
-  play(1);
-  witness_.on_switched(now_, tap(kBig, check::kStorm), Code::ok);
-  play(1, kBig);
-  witness_.hit_by_fault(now_ + 200ms);
-  play(11, kBig);
-  witness_.on_switched(now_, tap(kGrid, check::kCold), Code::ok);
-  play(1);
+TEST_F(Show, AnOutageIsLeftOutOnlyForItsBattlesAndForFiveSeconds) {
+  const check::Scope others{.all = false, .stage_cells = {2}};
+  const check::Scope own{.all = false, .stage_cells = {kBattle.shard.cell}};
+  recorder_.begin_outage(check::Fault::Kind::role, now_, others);
+  vote(0);
+  recorder_.begin_outage(check::Fault::Kind::role, now_, own);
+  vote(0);
+  recorder_.end_outage(check::Fault::Kind::role, now_, own);
+  for (int i = 0; i < 2; ++i) {
+    now_ += 3s;
+    vote(0);
+  }
+  EXPECT_EQ(findings().timings.vote_ack.count(), 2);
+}
 
-  const check::Timings timings = findings().timings;
-  EXPECT_EQ(timings.storm.count, 0);
-  ASSERT_EQ(timings.fault_hit.size(), 1);
-  EXPECT_EQ(timings.fault_hit.begin()->second.count, 1);
-  EXPECT_EQ(timings.cold.count, 1);
+TEST_F(Show, ATapThatIsSkippedAfterALongWaitForAPictureCounts) {
+  for (const Duration waited : {1s, 3s}) witness_.skip(now_, check::Promise::switching, now_ - waited);
+  EXPECT_EQ(findings().timings.taps_withheld, 1);
 }
 
 TEST_F(Show, StallsAndBrokenRunsCount) {

@@ -5,6 +5,7 @@
 
 #include <boost/json.hpp>
 
+#include "load/battle_ids.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -36,6 +37,7 @@ class Report : public testing::Test {
   boost::json::value at(std::string_view pointer) const {
     return boost::json::value(make_report(scenario_, evidence_)).at_pointer(pointer);
   }
+  double at_number(std::string_view pointer) const { return at(pointer).to_number<double>(); }
   void tap(uint16_t edge, uint64_t battle, uint64_t at_s, uint64_t wait_us = kSecond / 2) {
     first().taps.taps.push_back({{edge, battle, {}}, at_s * kSecond, wait_us, wait_us});
   }
@@ -72,8 +74,7 @@ TEST_F(Report, AFaultHitsTheViewersOfItsEdgesAndBattlesForFiveSeconds) {
 }
 
 TEST_F(Report, ATapThatAnOutageOvertookBeforeThePartsHeardOfItIsNotJudged) {
-  evidence_.notices = {Fault{10s, {"edge0", "edge1"}},
-                       OutageChange{10020ms, check::Outage::Kind::role, true}};
+  evidence_.notices = {Fault{10s, {"edge0", "edge1"}}, OutageChange{10020ms, check::Fault::Kind::role, true}};
   tap(0, 0, 9, 3 * kSecond);
   tap(0, 0, 9);
   EXPECT_EQ(at("/switches/in_outage/count"), 1);
@@ -120,12 +121,64 @@ TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
   expect_failure("final_p99_s");
   evidence_.usage->segments_mixed = 2;
   expect_failure("mixed_per_watched");
+  second().record.battles[{}].pleas[{.kind = check::Plea::Kind::wait_for_picture, .until = 2020}] = 1;
+  expect_failure("back_to_live_excess_s");
+  timings().taps_withheld = 1;
+  expect_failure("1 taps were skipped");
+  timings().votes_withheld = 1;
+  expect_failure("1 votes were skipped");
   second().lateness.add(60ms);
   expect_failure("the generator fell behind");
   second().record.battles[{}].indexes[0].copies.push_back({.hash = 1});
   expect_failure("identical was broken");
   first().record.scores[check::Promise::identical] = second().record.scores[check::Promise::identical] = {};
   expect_failure("nothing checked identical");
+}
+
+TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
+  evidence_.notices = {Fault{10s, {"edge1"}, {}, {}, 12s}, Fault{30s, {"mixer0"}, {{2}}}};
+  const auto violations = [&](BattleNumber battle, uint32_t edge, WallMs at) {
+    second().record.battles.clear();
+    second().record.battles[{{}, nonce_of(0, battle)}].pleas[{check::Plea::Kind::bridge, at, at, edge,
+                                                              edge}] = 1;
+    return at_number("/promises/gapless/violations");
+  };
+  EXPECT_EQ(violations(0, 1, 16'000), 0);
+  EXPECT_EQ(violations(0, 0, 16'000), 1);
+  EXPECT_EQ(violations(0, 1, 18'000), 1);
+  EXPECT_EQ(violations(1, 0, 34'000), 0);
+  EXPECT_EQ(violations(0, 0, 34'000), 1);
+  EXPECT_EQ(violations(1, 0, 36'000), 1);
+}
+
+TEST_F(Report, APhonesPathSetsTheLimits) {
+  scenario_.viewers.round_trip = 100ms;
+  scenario_.viewers.link_ratio = 2;
+  EXPECT_DOUBLE_EQ(at_number("/limits/tap_to_display_p99_s"), 1.35);
+  EXPECT_DOUBLE_EQ(at_number("/limits/join_p99_s"), 1.75);
+  EXPECT_DOUBLE_EQ(at_number("/limits/stall_share"), 0.001);
+  scenario_.viewers.loss_share = 0.01;
+  EXPECT_DOUBLE_EQ(at_number("/limits/tap_to_display_p99_s"), 1.5);
+  EXPECT_DOUBLE_EQ(at_number("/limits/join_p99_s"), 2);
+  EXPECT_DOUBLE_EQ(at_number("/limits/vote_ack_p99_s"), 0.95);
+  EXPECT_DOUBLE_EQ(at_number("/limits/final_p99_s"), 3);
+  EXPECT_DOUBLE_EQ(at_number("/limits/stall_share"), 0.02);
+}
+
+TEST_F(Report, AutomaticSizesMustGetNineTenthsOfTheirBitrateOnALinkWithRoom) {
+  scenario_.viewers.auto_share = 1;
+  second().record.timings.auto_bits_asked = 100;
+  second().record.timings.auto_bits_given = 89;
+  EXPECT_EQ(at("/passed"), false);
+  scenario_.viewers.link_ratio = 1.2;
+  EXPECT_EQ(at("/passed"), true);
+  EXPECT_DOUBLE_EQ(at_number("/auto_bitrate_share"), 0.89);
+}
+
+TEST_F(Report, AStormWhoseTapsNothingCheckedFails) {
+  scenario_.events.push_back({.kind = Event::Kind::storm});
+  first().record.scores[check::Promise::switching] = second().record.scores[check::Promise::switching] = {};
+  EXPECT_EQ(at("/failures/0"), "nothing checked switch");
 }
 
 TEST_F(Report, TheMergeTakesEachPartOfOneRunOnce) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "load/excuses.h"
 #include "server/fleet_plan.h"
 
 namespace duelcast::load {
@@ -9,7 +10,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-using Outage = check::Outage::Kind;
+using Outage = check::Fault::Kind;
 
 class Victims : public testing::Test {
  protected:
@@ -64,9 +65,12 @@ TEST_F(Victims, ARoleWithNoHealthyNodeCannotBeHit) {
 
 TEST_F(Victims, OnlyAMajorityOrAWholeRoleIsAnOutage) {
   EXPECT_THAT(outages_from(fleet_, {"edge0", "mixer0", "stage0", "tally0", "tally3"}), IsEmpty());
-  EXPECT_THAT(outages_from(fleet_, {"mixer0", "mixer1"}), ElementsAre(Outage::role));
-  EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1"}), ElementsAre(Outage::role));
-  EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1", "tally3", "tally4"}), ElementsAre(Outage::tally));
+  const auto cell = [&](const char* node) { return fleet_.node(node).member.cell; };
+  EXPECT_THAT(outages_from(fleet_, {"mixer0", "mixer1"}), ElementsAre(Loss{Outage::role, 0}));
+  EXPECT_THAT(outages_from(fleet_, {"stage0", "stage1"}), ElementsAre(Loss{Outage::role, cell("stage0")}));
+  EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1"}), ElementsAre(Loss{Outage::lanes, cell("tally0")}));
+  EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1", "tally3", "tally4"}),
+              testing::Contains(Loss{Outage::tally, 0}));
 }
 
 }  // namespace

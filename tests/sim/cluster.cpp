@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "model/deadlines.h"
+
 namespace duelcast::test {
 namespace {
 
@@ -30,10 +32,29 @@ BattleSpec thin_battle(size_t hosts, Duration voting, Duration result) {
 }
 
 Cluster::Cluster(const Shape& shape, uint64_t seed)
-    : Machines(shape, seed), recorder_(now(), sim().wall_ms(), seed) {}
+    : Machines(shape, seed), recorder_(now(), sim().wall_ms(), seed) {
+  sim().on_fault = [this](NodeId id) { record_fault(id); };
+}
+
+// An edge touches its own viewers. Any other node may touch every battle.
+void Cluster::record_fault(NodeId id) {
+  std::vector<check::Fault>& faults = recorder_.record().faults;
+  const WallMs at = recorder_.wall(now());
+  const auto [open, added] = open_faults_.try_emplace(id, faults.size());
+  if (added) {
+    const bool edge = member(id).role == Role::edge;
+    faults.push_back({check::Fault::Kind::minority, at, check::kStillOpen, {.all = !edge}});
+    if (edge)
+      faults.back().edges.push_back(std::stoul(member(id).name.substr(std::string_view("edge").size())));
+  }
+  if (sim().failing(id)) return;
+  faults[open->second].until = at;
+  open_faults_.erase(open);
+}
 
 // The edges go first, as their connections refer to the people.
 Cluster::~Cluster() {
+  sim().on_fault = [](NodeId) {};
   for (const NodeId id : with_role(Role::edge)) sim().crash(id);
 }
 
@@ -57,7 +78,9 @@ void Cluster::begin_create(const BattleSpec& spec, Created created) {
     --open_calls_;
     note(fmt::format("the platform creates {}, with segments of {} ms", to_string(*id),
                      spec.media.segment_ms));
-    recorder_.schedule_close(*id, now() + std::chrono::milliseconds(spec.voting_ms));
+    recorder_.create(*id, spec, now());
+    recorder_.schedule_close(*id, now() + std::chrono::milliseconds(spec.voting_ms) + deadline::kGrace,
+                             check::Close::clock);
     begin_command(*id, command::Create{spec}, [this, spec, created, id](const Result<BattlePtr>& battle) {
       if (!battle) throw std::runtime_error("a battle was refused: " + battle.error().message);
       battles_.push_back(*id);

@@ -71,8 +71,11 @@ class Cluster : public Machines {
   using Attempt = std::function<void(Edge&, std::shared_ptr<bool> done)>;
   void retry(Attempt attempt, std::shared_ptr<bool> done = std::make_shared<bool>());
   void on_some_edge(std::function<void(Edge&)> action);
+  void record_fault(NodeId id);
 
   check::Recorder recorder_;
+  // Where each failing node's fault is in the record.
+  std::map<NodeId, size_t> open_faults_;
   std::deque<SimViewer> viewers_;
   std::deque<SimHost> hosts_;
   std::map<std::pair<BattleId, std::string>, SimHost*> feeds_;

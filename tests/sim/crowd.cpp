@@ -1,10 +1,13 @@
 #include "sim/crowd.h"
 
+#include "model/deadlines.h"
+
 namespace duelcast::test {
 
 Crowd::Crowd(Cluster& cluster) : cluster_(cluster) {
   BattleSpec spec = thin_battle(2 + cluster.draw(2));
   spec.media.segment_ms = std::array{500, 500, 250, 1000}[cluster.draw(4)];
+  segment_ = spec.media.segment();
   current_.fill(cluster.create(spec));
   start_short_battle();
   for (const size_t series : {0, 0, 0, 1, 1}) add_watcher(series);
@@ -14,7 +17,9 @@ Crowd::Crowd(Cluster& cluster) : cluster_(cluster) {
   every(500ms, [this] { anyone().switch_to(any_layout()); });
   every(2s, [this] { compare_mixers(); });
   every(4s, [this] { change_roster(); });
-  every(5s, [this] { disturb_someone(); });
+  every(5s, [this] {
+    if (!calm_) disturb_someone(cluster_.sim().between(200ms, 4s));
+  });
 }
 
 void Crowd::later(Duration low, Duration high, std::function<void()> action) {
@@ -50,21 +55,31 @@ void Crowd::add_watcher(size_t series) {
     if (!answer.saved() || std::exchange(cast.duplicate, true) || cluster_.draw(8) != 0) return;
     later(0s, 4s, [this, cast] { anyone().resend(cast); });
   };
+  if (series == 1) viewer.after_segment = [this, &viewer] { vote_at_the_last_moment(viewer); };
   later(100ms, 1s, join);
+}
+
+void Crowd::vote_at_the_last_moment(SimViewer& viewer) {
+  const Time zero = viewer.witness().countdown_ends();
+  if (zero < cluster_.now() || zero > cluster_.now() + 1s) return;
+  const Duration left = zero - cluster_.now();
+  later(left * 9 / 10, left, [this, &viewer] {
+    if (viewer.client().watching()) viewer.vote(cluster_.draw(2));
+  });
 }
 
 // Its voting closes by itself or on command, often with a burst of votes around that moment.
 void Crowd::start_short_battle() {
-  const Duration voting = std::chrono::seconds(2 + cluster_.draw(4));
+  const Duration voting = std::chrono::seconds(1 + cluster_.draw(4));
   cluster_.begin_create(thin_battle(2, voting), [this, voting](const BattleId& battle) {
     current_[1] = battle;
-    const Duration close = cluster_.draw(2) == 0 ? voting : cluster_.sim().between(1s, voting);
-    if (close < voting)
-      later(close, close, [this, battle] { cluster_.begin_command(battle, command::Close{}); });
+    const bool called = cluster_.draw(3) == 0;
+    const Duration close = called ? cluster_.sim().between(1s, voting) : voting + deadline::kGrace;
+    if (called) later(close, close, [this, battle] { cluster_.begin_command(battle, command::Close{}); });
     for (int i = 0; i < 6; ++i) {
       later(close - 50ms, close + 500ms, [this, battle] { cluster_.gift(battle, cluster_.draw(2), 2); });
     }
-    later(close + 1s, close + 3s, [this] { start_short_battle(); });
+    later(close + 500ms, close + 2s, [this] { start_short_battle(); });
   });
 }
 
@@ -93,8 +108,7 @@ void Crowd::change_roster() {
                          });
 }
 
-void Crowd::disturb_someone() {
-  if (calm_) return;
+void Crowd::disturb_someone(Duration span) {
   SimViewer& viewer = anyone();
   SimHost& host = cluster_.host(long_battle(), "host0");
   if (viewer.line().stalled || host.line().offline) return;
@@ -107,7 +121,30 @@ void Crowd::disturb_someone() {
     if (kind == 2) viewer.stall(on);
   };
   set(true);
-  cluster_.sim().after(cluster_.sim().between(200ms, 4s), [set] { set(false); });
+  cluster_.sim().after(span, [set] { set(false); });
+}
+
+void Crowd::demand_service(Duration span) {
+  const Time start = cluster_.now();
+  std::map<const SimViewer*, Time> owed_since;
+  std::map<const SimViewer*, size_t> answers;
+  const auto served = [&](SimViewer& viewer) {
+    const Time now = cluster_.now();
+    if (now - std::max(viewer.last_picture, start) > deadline::kSwitch + segment_) {
+      throw std::runtime_error("the picture did not go on within 2 s");
+    }
+    const bool answered = std::exchange(answers[&viewer], viewer.answers.size()) < viewer.answers.size();
+    Time& since = owed_since.try_emplace(&viewer, now).first->second;
+    if (answered || viewer.client().open_votes() == 0) since = now;
+    if (now - since > deadline::kSwitch + segment_)
+      throw std::runtime_error("voting did not go on within 2 s");
+  };
+  cluster_.await("the end of the watch", [&] {
+    for (const auto& [viewer, series] : watchers_) {
+      if (series == 0) served(*viewer);
+    }
+    return cluster_.now() >= start + span;
+  });
 }
 
 void Crowd::demand_progress() {

@@ -12,6 +12,11 @@ class Crowd {
 
   // Hosts and viewers stop dropping and stalling.
   void calm_down() { calm_ = true; }
+  // A host or a viewer is offline for that long, or a viewer does not read.
+  void disturb_someone(Duration span);
+  // Runs that long, and throws if a viewer of the long battle waits over 2 s longer than usual for a picture,
+  // or for any answer to its votes. The crowd must be calm.
+  void demand_service(Duration span);
   // Throws unless the long battle's hosts are heard, and its viewers can switch and vote.
   void demand_progress();
   // No new battles, joins, taps or votes.
@@ -34,11 +39,12 @@ class Crowd {
   void vote();
   void compare_mixers();
   void change_roster();
-  void disturb_someone();
+  void vote_at_the_last_moment(SimViewer& viewer);
 
   Cluster& cluster_;
   std::array<BattleId, 2> current_;
   std::vector<Watcher> watchers_;
+  Duration segment_{};
   bool calm_ = false;
   bool stopped_ = false;
 };

@@ -2,9 +2,11 @@
 
 #include <cerrno>
 
+#include "model/deadlines.h"
+
 namespace duelcast::test {
 
-using Kind = check::Outage::Kind;
+using Kind = check::Fault::Kind;
 
 std::vector<std::vector<NodeId>> Mischief::groups(Role role) {
   std::map<CellNumber, std::vector<NodeId>> by_cell;
@@ -12,7 +14,7 @@ std::vector<std::vector<NodeId>> Mischief::groups(Role role) {
   std::vector<std::vector<NodeId>> all;
   for (auto& [cell, nodes] : by_cell) {
     std::ranges::shuffle(nodes, cluster_.sim().rng());
-    const auto busiest = std::ranges::find(nodes, cluster_.busiest(role, battle_));
+    const auto busiest = std::ranges::find(nodes, cluster_.busiest(role, crowd_.long_battle()));
     if (busiest != nodes.end() && chance(2)) std::iter_swap(nodes.begin(), busiest);
     all.push_back(nodes);
   }
@@ -37,7 +39,8 @@ void Mischief::undo_in(Duration span, std::optional<NodeId> victim, std::functio
 }
 
 void Mischief::await_undoing() {
-  cluster_.await("the faults' end", [&] { return open_faults_ == 0; });
+  cluster_.await(
+      "the faults' end", [&] { return open_faults_ == 0; }, deadline::kInterruption);
 }
 
 DiskState Mischief::choose_disk(NodeId id) {
@@ -120,6 +123,28 @@ void Mischief::split_cell(Duration span) {
   undo_in(span, {}, [set] { set(false); });
 }
 
+void Mischief::keep_apart(NodeId id, Duration span) {
+  std::vector<NodeId> others;
+  std::string roles;
+  while (others.empty()) {
+    for (const Role role : kRoles) {
+      if (role == Role::edge && cluster_.member(id).role == role) continue;
+      if (!chance(3)) continue;
+      std::ranges::remove_copy(cluster_.with_role(role), std::back_inserter(others), id);
+      roles += " " + std::string(name_of(role));
+    }
+  }
+  const auto set = [=, this](bool apart) {
+    cluster_.note(cluster_.member(id).name + (apart ? " is apart from:" + roles : " is apart no more"));
+    for (const NodeId other : others) {
+      cluster_.sim().block(id, other, apart);
+      cluster_.sim().block(other, id, apart);
+    }
+  };
+  set(true);
+  undo_in(span, id, [set] { set(false); });
+}
+
 void Mischief::step_clock() {
   const NodeId id = any_node();
   const bool forward = chance(2);
@@ -158,9 +183,38 @@ void Mischief::fail_minorities() {
   }
 }
 
+void Mischief::starve_one() {
+  crowd_.calm_down();
+  cluster_.run_for(between(1500ms, 5s));
+  for (int round = 0; round < 2; ++round) {
+    const Duration span = between(2s, 6s);
+    keep_apart(any_node(), span);
+    crowd_.demand_service(span + between(1s, 3s));
+    cluster_.await("the cells to settle", [&] { return cluster_.cells_settled(); });
+  }
+}
+
+Duration Mischief::any_interruption() {
+  return between(100ms, long_interruptions_ && chance(3) ? deadline::kInterruption - 2s : 7s);
+}
+
+void Mischief::interrupt_clients() {
+  cluster_.run_for(between(1500ms, 5s));
+  crowd_.calm_down();
+  const Duration span = any_interruption();
+  for (int i = 0; i < 4; ++i) crowd_.disturb_someone(between(span / 2, span));
+  if (chance(2)) fail(any_node(), between(10ms, 3s));
+  cluster_.run_for(span);
+  await_undoing();
+  await_way_back(span);
+}
+
+// Long enough for a viewer who is late to be found out.
+void Mischief::await_way_back(Duration interruption) { cluster_.run_for(3500ms + interruption / 3); }
+
 void Mischief::cause_outage() {
-  cluster_.run_for(between(500ms, 5s));
-  const Duration span = between(100ms, 7s);
+  cluster_.run_for(between(500ms, 8s));
+  const Duration span = any_interruption();
   const bool blackout = chance(4);
   const Role lost = kRoles[cluster_.draw(kRoles.size())];
   for (const Role role : kRoles) {
@@ -178,31 +232,33 @@ void Mischief::cause_outage() {
     undo_in(span, {}, [this, kind] { cluster_.recorder().end_outage(kind, cluster_.now()); });
   }
   await_undoing();
-  // Long enough for the bar to be judged again.
-  cluster_.run_for(3500ms);
+  await_way_back(span);
 }
 
 void Mischief::run_wild() {
   cluster_.run_for(between(0s, 2s));
-  cluster_.recorder().begin_outage(Kind::partition, cluster_.now());
+  cluster_.recorder().begin_outage(Kind::role, cluster_.now());
   if (chance(2)) make_slow();
   const Duration gap = between(200ms, 1500ms);
   for (const Time end = cluster_.now() + 8s; cluster_.now() < end; cluster_.run_for(between(0ms, gap))) {
     const Duration span = between(1ms, chance(2) ? 400ms : 3s);
     const NodeId id = any_node();
-    const uint64_t kind = cluster_.draw(12);
+    const uint64_t kind = cluster_.draw(14);
     if (kind < 2) {
       fail_link(span);
     } else if (kind < 4) {
       split_cell(span);
     } else if (kind == 4) {
       chance(2) ? step_clock() : cluster_.back_up(id);
+    } else if (kind >= 12 && !failing_.contains(id)) {
+      keep_apart(id, span);
     } else if (!failing_.contains(id)) {
       kind == 5 && cluster_.member(id).cell != 0 ? fail_disk(id, span) : fail(id, span);
     }
   }
   await_undoing();
-  cluster_.recorder().end_outage(Kind::partition, cluster_.now());
+  cluster_.recorder().end_outage(Kind::role, cluster_.now());
+  await_way_back(0s);
 }
 
 }  // namespace duelcast::test

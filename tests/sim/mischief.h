@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/cluster.h"
+#include "sim/crowd.h"
 
 namespace duelcast::test {
 
@@ -8,13 +8,20 @@ namespace duelcast::test {
 // outages that the promises allow for. It never damages more than a minority of a cell's disks at once.
 class Mischief {
  public:
-  Mischief(Cluster& cluster, const BattleId& battle) : cluster_(cluster), battle_(battle) {}
+  // Interruptions last up to a minute if they may be long, and otherwise up to 7 s.
+  Mischief(Cluster& cluster, Crowd& crowd, bool long_interruptions)
+      : cluster_(cluster), crowd_(crowd), long_interruptions_(long_interruptions) {}
 
   // A few times, a minority of some roles fails or is restarted at once. Nothing is excused.
   void fail_minorities();
+  // One node at a time cannot reach some roles. The picture and the votes must go on within 2 s.
+  void starve_one();
+  // Viewers and a host drop off the network or stop reading.
+  void interrupt_clients();
   // A whole role or a cell's majority is lost for a while, or every machine loses power.
   void cause_outage();
-  // Overlapping faults of every kind, on nodes, links and disks. Only the bar's freshness is excused.
+  // Overlapping faults of every kind, on nodes, links and disks. The way back to live counts from
+  // their end.
   void run_wild();
 
  private:
@@ -24,11 +31,14 @@ class Mischief {
   void fail_disk(NodeId id, Duration span);
   void fail_link(Duration span);
   void split_cell(Duration span);
+  void keep_apart(NodeId id, Duration span);
   void step_clock();
   void make_slow();
   DiskState choose_disk(NodeId id);
   void undo_in(Duration span, std::optional<NodeId> victim, std::function<void()> undo);
   void await_undoing();
+  void await_way_back(Duration interruption);
+  Duration any_interruption();
 
   // Groups that must keep a majority: each cell, and each other role. The busiest node often comes first.
   std::vector<std::vector<NodeId>> groups(Role role);
@@ -37,7 +47,8 @@ class Mischief {
   Duration between(Duration low, Duration high) { return cluster_.sim().between(low, high); }
 
   Cluster& cluster_;
-  BattleId battle_;
+  Crowd& crowd_;
+  bool long_interruptions_;
   std::set<NodeId> failing_;
   size_t open_faults_ = 0;
 };

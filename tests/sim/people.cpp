@@ -20,9 +20,12 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
       line_(
           machines, viewer_,
           [grant = std::move(grant)](Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
-      viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {}
+      viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {
+  witness_.follow(viewer_);
+}
 
 void SimViewer::join(const BattleId& battle, Layout layout) {
+  witness_.set_path(nullptr, 2 * line_.latency, /*lossy=*/false);
   viewer_.join(machines_.now(), battle, layout, {machines_.now()});
   line_.arm();
 }
@@ -60,8 +63,10 @@ void SimViewer::go_offline(bool offline) {
   stall(offline);
 }
 
-void SimViewer::on_segment(Time /*now*/, const client::Arrival& segment) {
+void SimViewer::on_segment(Time now, const client::Arrival& segment) {
   segments.push_back(wire::decode<Segment>(segment.bytes.substr(1)));
+  if (!segment.layout.is_bridge()) last_picture = now;
+  if (after_segment) after_segment();
   if (!spdlog::should_log(spdlog::level::debug)) return;
   const CutHeader& header = segments.back().header;
   trace(fmt::format("has {} in {}, {} ms after its cut, with {}",

@@ -35,7 +35,10 @@ class SimViewer final : private client::ViewerListener {
   std::vector<Code> run_ends;
   std::map<VoteId, VoteAnswer> answers;
   size_t lost_connections = 0;
+  // When the last real segment came.
+  Time last_picture;
 
+  std::function<void()> after_segment;
   std::function<void(Code)> after_run;
   std::function<void(const client::Cast&, VoteAnswer)> after_answer;
 

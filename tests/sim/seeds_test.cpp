@@ -10,7 +10,6 @@
 
 #include <csignal>
 
-#include "sim/crowd.h"
 #include "sim/mischief.h"
 
 namespace duelcast::test {
@@ -44,9 +43,10 @@ Ending play(uint64_t seed) {
   try {
     cluster.emplace(shape_of(seed), seed);
     Crowd crowd(*cluster);
-    Mischief mischief(*cluster, crowd.long_battle());
-    static constexpr std::array kWays = {&Mischief::fail_minorities, &Mischief::cause_outage,
-                                         &Mischief::run_wild, &Mischief::run_wild};
+    Mischief mischief(*cluster, crowd, /*long_interruptions=*/!has_aftermath(seed));
+    static constexpr std::array kWays = {
+        &Mischief::fail_minorities, &Mischief::cause_outage, &Mischief::run_wild,         &Mischief::run_wild,
+        &Mischief::run_wild,        &Mischief::starve_one,   &Mischief::interrupt_clients};
     const auto way = kWays[seed / 2 % kWays.size()];
     (mischief.*way)();
 
@@ -58,13 +58,17 @@ Ending play(uint64_t seed) {
     check::Findings findings = cluster->finish();
     if (has_aftermath(seed)) {
       cluster->run_for(12s);
-      for (int i = 0; i < 2; ++i) (mischief.*way)();
+      const bool needs_crowd = way == &Mischief::starve_one || way == &Mischief::interrupt_clients;
+      for (int i = 0; i < 2; ++i) needs_crowd ? mischief.fail_minorities() : (mischief.*way)();
       cluster->await("the cells to settle", [&] { return cluster->cells_settled(); });
       findings = cluster->finish();
     }
     ending.scores = findings.scores;
     if (findings.votes_unanswered > 0) ending.problems += "votes were left unanswered\n";
     if (findings.timings.broken_runs > 0) ending.problems += "a run was broken\n";
+    if (const auto& [excess, example] = findings.way_back; excess > 0us) {
+      ending.problems += fmt::format("back to live {} ms late: {}\n", excess / 1ms, example);
+    }
   } catch (const std::exception& error) {
     ending.problems += std::string(error.what()) + '\n';
     if (cluster) ending.scores = check::judge(cluster->recorder().record()).scores;

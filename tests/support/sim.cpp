@@ -249,14 +249,17 @@ void Sim::start(NodeId id, const Boot& boot) {
   invariant(!running(id), "a node is started while it is down");
   const auto process = processes_[id] = std::make_shared<Process>(*this, id);
   process->logic_ = boot(process->node_);
+  on_fault(id);
 }
 
 void Sim::crash(NodeId id, bool silently) {
   if (running(id)) find(id)->die(silently);
+  on_fault(id);
 }
 
 void Sim::pause(NodeId id, bool paused) {
   if (running(id)) find(id)->set_paused(paused);
+  on_fault(id);
 }
 
 void Sim::block(NodeId from, NodeId to, bool blocked) {
@@ -265,6 +268,7 @@ void Sim::block(NodeId from, NodeId to, bool blocked) {
   } else {
     blocked_.erase({from, to});
   }
+  for (const NodeId id : {from, to}) on_fault(id);
 }
 
 void Sim::isolate(NodeId id, bool isolated) {
@@ -273,10 +277,12 @@ void Sim::isolate(NodeId id, bool isolated) {
   } else {
     isolated_.erase(id);
   }
+  on_fault(id);
 }
 
 void Sim::break_session(NodeId a, NodeId b) {
   if (running(a)) find(a)->break_session(b);
+  for (const NodeId id : {a, b}) on_fault(id);
 }
 
 void Sim::step_wall_clock(NodeId id, std::chrono::milliseconds step) { wall_steps_[id] += step; }
@@ -291,6 +297,11 @@ void Sim::change_fleet(FleetPtr fleet) {
 bool Sim::running(NodeId id) const { return find(id) != nullptr && find(id)->alive_; }
 
 bool Sim::paused(NodeId id) const { return running(id) && find(id)->paused_; }
+
+bool Sim::failing(NodeId id) const {
+  const auto ends_here = [id](const auto& link) { return link.first == id || link.second == id; };
+  return !running(id) || paused(id) || isolated_.contains(id) || std::ranges::any_of(blocked_, ends_here);
+}
 
 Node& Sim::node(NodeId id) {
   invariant(running(id), "only a running node can be looked at");

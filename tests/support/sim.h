@@ -38,6 +38,8 @@ class Sim {
 
   bool running(NodeId id) const;
   bool paused(NodeId id) const;
+  // It is down or paused, or one of its links is blocked.
+  bool failing(NodeId id) const;
   Node& node(NodeId id);
   const Fleet& fleet() const { return *fleet_; }
   Time now() const { return now_; }
@@ -58,6 +60,8 @@ class Sim {
   std::function<Duration(NodeId id, Workers workers)> work_time;
   // Sees each message as it is sent.
   std::function<void(NodeId from, NodeId to, const Bytes& message)> tap;
+  // Hears of each node that a fault, or its end, has just touched.
+  std::function<void(NodeId)> on_fault = [](NodeId) {};
 
  private:
   class Process;

@@ -1,0 +1,46 @@
+#include "check/own_link.h"
+
+#include <algorithm>
+
+namespace duelcast::check {
+namespace {
+
+// The time to read what waited in the receive buffer, and in the edge's, during a stall.
+constexpr Duration kAfterStall = 1s;
+
+}  // namespace
+
+void OwnLink::set_stalled(Time now, bool stalled) {
+  if (stalled == (stall_ended_ == kNever)) return;
+  stall_ended_ = stalled ? kNever : now;
+  buffered_ = buffered_ || stalled;
+}
+
+void OwnLink::carry(Time now, uint32_t bits_per_s, bool on_time) {
+  if (bytes_per_s_ == 0) return;
+  if (8.0 * bytes_per_s_ < 1.1 * bits_per_s) {
+    overrun_until_ = kNever;
+  } else if (on_time) {
+    overrun_until_ = std::min(overrun_until_, now);
+  }
+}
+
+bool OwnLink::backlog(Time now) const {
+  return overrun_until_ >= now || (buffered_ && stall_ended_ >= now - kAfterStall);
+}
+
+bool OwnLink::held_up(Time cut, Time now) const {
+  return (backlog(now) && down_since(cut)) ||
+         (lossy_path_ != nullptr && lossy_path_->held_twice(cut, now) > 0us);
+}
+
+Time OwnLink::interrupted_until(Time from, Time now) const {
+  const Duration lost = lossy_path_ == nullptr ? 0us : lossy_path_->held_twice(from, now);
+  return std::min(std::max({from, stall_ended_, overrun_until_}), now - lost) + lost;
+}
+
+bool OwnLink::troubled_since(Time from) const {
+  return down_since(from) || (lossy_path_ != nullptr && lossy_path_->last_drop() >= from);
+}
+
+}  // namespace duelcast::check

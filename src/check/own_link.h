@@ -1,0 +1,41 @@
+#pragma once
+
+#include "check/path.h"
+
+namespace duelcast::check {
+
+// When a viewer's own link, and not the system, kept bytes from it.
+class OwnLink {
+ public:
+  // It does not read, or has dropped off the network.
+  void set_stalled(Time now, bool stalled);
+  void set_speed(uint32_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
+  void set_path(const Path* path, bool lossy) { lossy_path_ = lossy ? path : nullptr; }
+  // What waited in the old connection is gone.
+  void lose_connection() { buffered_ = false; }
+  // A slow link is overrun from when a rung that it cannot carry is asked for, until a segment of one that it
+  // can comes on time.
+  void carry(Time now, uint32_t bits_per_s, bool on_time);
+
+  const Path* lossy_path() const { return lossy_path_; }
+  // Whether bytes that are read now may have waited in the receive buffer.
+  bool backlog(Time now) const;
+  // Whether it kept a segment of this age from arriving sooner.
+  bool held_up(Time cut, Time now) const;
+  // When its last interruption in the span ended, or `from` if it had none.
+  Time interrupted_until(Time from, Time now) const;
+  // Whether it was stalled or overrun at any time from then on.
+  bool down_since(Time from) const { return std::max(stall_ended_, overrun_until_) >= from; }
+  // That, or the loss of any packet.
+  bool troubled_since(Time from) const;
+
+ private:
+  const Path* lossy_path_ = nullptr;
+  // Both are kNever while it lasts.
+  Time stall_ended_ = Time::min();
+  Time overrun_until_ = Time::min();
+  uint32_t bytes_per_s_ = 0;
+  bool buffered_ = false;
+};
+
+}  // namespace duelcast::check
