@@ -37,7 +37,7 @@ struct Fetch {
   Rendition rendition;
   Index index = 0;
 };
-// Sent when a segment is late, and answered at once. It tells a busy upstream from a dead one.
+// Sent when a segment is late, and answered at once. It finds an upstream that is worth asking.
 struct Ping {
   static constexpr uint16_t kType = 403;
 };

@@ -1,14 +1,13 @@
 #include "delivery/mix_budget.h"
 
 #include "media/codec.h"
+#include "model/deadlines.h"
 
 namespace duelcast::delivery {
 namespace {
 
 // Queueing and sending a segment, whatever its codec.
 constexpr Duration kOverhead = 20us;
-// A viewer who switches from a burst's first segment to its last must not run out of its 300 ms.
-constexpr Duration kSpareBurst = 120ms;
 constexpr double kSpareShare = 0.6;
 // By Need.
 constexpr std::array kInsistedShare = {0.8, 0.85, 0.95};
@@ -29,8 +28,10 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Demand de
     // An idle mixer takes anything, or a costly rendition could never be watched.
     return battles_.empty() || share <= kInsistedShare[std::min<size_t>(static_cast<size_t>(demand.need), 2)];
   }
-  // Decoding delays all the layouts alike, so it is no part of the burst.
-  return share <= kSpareShare && (first || found->second.burst - decoding + added <= kSpareBurst * threads);
+  // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
+  // burst's first segment to its last, that one must not be late.
+  return share <= kSpareShare &&
+         (first || found->second.burst - decoding + added <= deadline::kLateUpstream * threads);
 }
 
 void MixBudget::add(const Rendition& rendition, const Media& media) {

@@ -9,13 +9,11 @@ namespace {
 
 // Enough for a viewer who resumes here after its edge has gone silent.
 constexpr Index kKeptNewest = 4;
-// How long a fetched segment, or an unread stream, waits for another reader.
-constexpr Duration kKeptIdle = 1s;
-constexpr Duration kLeastRetry = 100ms;
 
-// Bridges are small, and those who share a gap may cross it at different times.
+// How long a fetched segment, or an unread stream, waits for another reader. Those who share a gap may cross
+// it at different times.
 Duration kept_idle(const Rendition& rendition) {
-  return rendition.layout.is_bridge() ? deadline::kInterruption : kKeptIdle;
+  return rendition.layout.is_bridge() ? deadline::kInterruption : deadline::kOldestPicture;
 }
 
 }  // namespace
@@ -88,7 +86,7 @@ void Stream::refused(Code code, Duration remember) {
   halt();
   refusal_ = code;
   refused_until_ = node_.now() + remember;
-  timer_.set_in(std::max(remember, kLeastRetry));
+  timer_.set_in(remember);
   notify();
 }
 
@@ -112,6 +110,8 @@ void Stream::out_of_window(Index index) {
   fetching_.erase(fetching_.begin(), fetching_.upper_bound(index));
   notify();
 }
+
+size_t Stream::siblings() const { return streams_.streams_.size(); }
 
 Demand Stream::demand() const {
   Demand strongest{.from = kNoIndex};
@@ -162,7 +162,7 @@ void Stream::on_timer() {
   } else if (started_) {
     stop();
     halt();
-    timer_.set_in(segments_.empty() ? kKeptIdle : kept_idle(rendition_));
+    timer_.set_in(segments_.empty() ? 0us : kept_idle(rendition_));
   } else {
     streams_.streams_.erase(Rendition(rendition_));
   }

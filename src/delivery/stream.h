@@ -106,6 +106,11 @@ class Stream {
   // The source has dropped a fetch, which a later `get` repeats.
   void abandoned(Index index) { fetching_.erase(index); }
 
+  // Whether a source has accepted the stream, and is not being changed.
+  bool sourced() const { return unasked_from_.has_value(); }
+  bool fetching() const { return !fetching_.empty(); }
+  // How many streams this node has.
+  size_t siblings() const;
   // The strongest of the readers' demands.
   Demand demand() const;
 

@@ -1,0 +1,73 @@
+// A stream that an edge or a relay fills from the tier above.
+//
+// Every upstream has the same bytes, so there is one answer to lateness, whatever its cause: ask a second
+// upstream as well, and keep the one that delivers first. Only a node that has just answered is asked, so
+// nothing moves when a whole role is gone or this node's own network stalls.
+#pragma once
+
+#include "delivery/stream.h"
+#include "delivery/upstreams.h"
+
+namespace duelcast::delivery {
+
+class RemoteStream : public Stream {
+ public:
+  RemoteStream(Streams& streams, Upstreams& upstreams, const Rendition& rendition,
+               std::vector<NodeId> choices);
+
+  // The best first.
+  void set_choices(std::vector<NodeId> choices) { choices_ = std::move(choices); }
+  void handle(NodeId from, const Subscribed& message);
+  void handle(NodeId from, const Deliver& message);
+  void handle(NodeId from, const Refuse& message);
+  // The peer has forgotten this node's subscriptions.
+  void on_reset(NodeId peer);
+
+ private:
+  // One round of the choices: first for a mixer with room to spare, and then insisting.
+  struct Walk {
+    std::vector<NodeId> asked;
+    // Those that would take the rendition if it insisted.
+    std::vector<NodeId> busy;
+    bool met_full = false;
+    bool insists = false;
+  };
+
+  void start(Demand demand) override;
+  void stop() override;
+  void fetch(Index index) override;
+
+  bool late() const { return reach_ > 0; }
+  bool is_relay(NodeId id) const;
+  NodeId best_choice() const;
+  std::vector<NodeId> unasked(bool beyond_choices) const;
+  NodeId next_in_walk(size_t longest);
+
+  void subscribe(NodeId& slot, NodeId peer);
+  void unsubscribe(NodeId& slot);
+  void replace_upstream();
+  void replace_second();
+  void take_second();
+  void expect(Duration due_in);
+  void on_progress();
+  void on_deadline();
+  void ask_second();
+  void give_up(Code code, Duration remember = Upstreams::kRetry);
+
+  Upstreams& upstreams_;
+  std::vector<NodeId> choices_;
+  Demand demand_;
+  Walk walk_;
+  NodeId upstream_ = NodeId::none;
+  // Asked because the stream is late, or else because it is a better choice.
+  NodeId second_ = NodeId::none;
+  // The best healthy choice when the stream last looked for one. When that changes, it looks again.
+  NodeId home_ = NodeId::none;
+  Time settled_at_;
+  // While the stream is late: how many others it pings, and when it last asked one.
+  size_t reach_ = 0;
+  Time asked_at_ = kNever;
+  Timer deadline_;
+};
+
+}  // namespace duelcast::delivery

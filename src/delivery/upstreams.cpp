@@ -1,0 +1,46 @@
+#include "delivery/upstreams.h"
+
+#include <algorithm>
+
+#include "model/deadlines.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// What each stream earns in the long run. An ask wastes one segment at most, which is 3% at 500 ms.
+constexpr Duration kAskEvery = 16s;
+
+}  // namespace
+
+Upstreams::Upstreams(Node& node)
+    : Part(node),
+      moves(node.metrics().counter("upstream_moves_total", "Subscriptions moved off a late or failed node")),
+      second_asks(node.metrics().counter("upstream_second_asks_total",
+                                         "Times that a late rendition was also asked of a second node")) {
+  node.on<Pong>([this](NodeId from, Pong /*pong*/) { hear(from); });
+}
+
+bool Upstreams::answers(NodeId peer) {
+  Contact& contact = contacts_[peer];
+  const Duration quiet = node_.now() - contact.heard;
+  if (quiet >= deadline::kLateUpstream / 2 && contact.pinged <= contact.heard) {
+    contact.pinged = node_.now();
+    node_.send(peer, Ping{});
+  }
+  return quiet < deadline::kLateUpstream;
+}
+
+bool Upstreams::may_ask(Reason reason, size_t streams) {
+  if (repaid_at_ >= node_.now() + kAskEvery * static_cast<int>(reason)) return false;
+  repaid_at_ = std::max(repaid_at_, node_.now()) + kAskEvery / static_cast<int64_t>(streams);
+  return true;
+}
+
+// The longer the mixers have been full, the less likely a retry is to find room.
+Duration Upstreams::note_all_full() {
+  const Time now = node_.now();
+  if (now - std::exchange(last_full_, now) > 2 * kSettle) full_since_ = now;
+  return std::clamp((now - full_since_) / 2, kRetry, kSettle);
+}
+
+}  // namespace duelcast::delivery
