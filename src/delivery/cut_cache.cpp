@@ -1,9 +1,14 @@
 #include "delivery/cut_cache.h"
 
+#include "model/deadlines.h"
+
 namespace duelcast::delivery {
 namespace {
 
-constexpr Duration kKeep = 1500ms;
+// Nobody asks for the picture of an older cut.
+constexpr Duration kKeep = deadline::kOldestPicture;
+
+bool settles(const Cut& cut, Layout layout) { return layout.is_bridge() || cut.chunks != Chunks::left_out; }
 
 }  // namespace
 
@@ -17,7 +22,6 @@ CutCache::CutCache(Node& node, Leaders& leaders, Moved moved)
 }
 
 CutCache::Followed& CutCache::follow(const BattleId& battle) {
-  if (battles_.empty()) swept_ = node_.now();
   const auto [place, added] = battles_.try_emplace(battle);
   if (added) source_.follow(battle);
   place->second.last_used = node_.now();
@@ -25,15 +29,7 @@ CutCache::Followed& CutCache::follow(const BattleId& battle) {
   return place->second;
 }
 
-void CutCache::hold(const BattleId& battle) {
-  Followed& followed = follow(battle);
-  if (followed.holders++ > 0 || !followed.newest.cut || node_.now() < followed.moved + kKeep) return;
-  // This node may have been cut off, and a new viewer must not start from the cut that it had then.
-  followed.newest = {};
-  source_.unfollow(battle);
-  source_.follow(battle);
-  for (const auto& [index, waiting] : followed.waiting) source_.fetch(battle, index);
-}
+void CutCache::hold(const BattleId& battle) { ++follow(battle).holders; }
 
 void CutCache::release(const BattleId& battle) {
   const auto found = battles_.find(battle);
@@ -47,14 +43,19 @@ const MixInput* CutCache::newest(const BattleId& battle) const {
   return found == battles_.end() || !found->second.newest.cut ? nullptr : &found->second.newest;
 }
 
-void CutCache::get(const BattleId& battle, Index index, Got got) {
-  Followed& followed = follow(battle);
-  if (const auto kept = followed.kept.find(index); kept != followed.kept.end()) {
-    return got(Code::ok, input_of(kept->second));
-  }
-  auto& waiting = followed.waiting[index];
-  if (waiting.empty()) source_.fetch(battle, index);
-  waiting.push_back(std::move(got));
+void CutCache::get(const Rendition& rendition, Index index, Got got) {
+  Followed& followed = follow(rendition.battle);
+  Waiter waiter{rendition.layout, std::move(got)};
+  const auto kept = followed.kept.find(index);
+  if (kept != followed.kept.end() && settles(*kept->second.cut, waiter.layout))
+    return waiter.give(input_of(kept->second));
+  source_.fetch(rendition.battle, index, !waiter.layout.is_bridge());
+  followed.waiting[index].push_back(std::move(waiter));
+}
+
+void CutCache::Waiter::give(const MixInput& input) const {
+  const bool usable = layout.is_bridge() || input.cut->chunks == Chunks::included;
+  got(usable ? Code::ok : Code::out_of_window, input);
 }
 
 MixInput CutCache::input_of(Kept& kept) {
@@ -63,27 +64,28 @@ MixInput CutCache::input_of(Kept& kept) {
   return {kept.cut, scene, kept.cut_at};
 }
 
-void CutCache::answer(Followed& followed, Index index, Code code, const MixInput& input) {
+void CutCache::refuse(Followed& followed, Index index, Code code) {
   if (const auto waiting = followed.waiting.extract(index)) {
-    for (const Got& got : waiting.mapped()) got(code, input);
+    for (const Waiter& waiter : waiting.mapped()) waiter.got(code, {});
   }
 }
 
 void CutCache::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) {
-  if (cut->chunks != Chunks::included) {
-    return live ? on_cut_refused(battle, {}, Code::ended)
-                : on_cut_refused(battle, cut->header.index, Code::out_of_window);
-  }
   const auto found = battles_.find(battle);
   if (found == battles_.end()) return;
   if (find_codec(cut->media) == nullptr) return drop(battle, Code::unsupported);
   Followed& followed = found->second;
   const Index index = cut->header.index;
-  const MixInput input =
-      input_of(followed.kept.try_emplace(index, Kept{cut, {}, node_.now(), cut_at}).first->second);
+  Kept& kept = followed.kept[index];
+  if (!kept.cut || kept.cut->chunks == Chunks::left_out) kept = {cut, {}, node_.now(), cut_at};
+  const MixInput input = input_of(kept);
   const bool newer = live && (!followed.newest.cut || index > followed.newest.cut->header.index);
-  if (newer) std::tie(followed.newest, followed.moved) = std::pair(input, node_.now());
-  answer(followed, index, Code::ok, input);
+  if (newer) followed.newest = input;
+  if (auto waiting = followed.waiting.extract(index)) {
+    for (Waiter& waiter : waiting.mapped())
+      settles(*input.cut, waiter.layout) ? waiter.give(input)
+                                         : followed.waiting[index].push_back(std::move(waiter));
+  }
   if (newer) moved_(battle, Code::ok);
 }
 
@@ -91,7 +93,7 @@ void CutCache::on_cut_refused(const BattleId& battle, std::optional<Index> index
   const auto found = battles_.find(battle);
   if (found == battles_.end()) return;
   if (index && (code == Code::out_of_window || code == Code::ended))
-    return answer(found->second, *index, code, {});
+    return refuse(found->second, *index, code);
   drop(battle, code);
 }
 
@@ -99,17 +101,14 @@ void CutCache::drop(BattleId battle, Code code) {
   source_.unfollow(battle);
   Followed followed = std::move(battles_.extract(battle).mapped());
   moved_(battle, code);
-  while (!followed.waiting.empty()) answer(followed, followed.waiting.begin()->first, code, {});
+  while (!followed.waiting.empty()) refuse(followed, followed.waiting.begin()->first, code);
 }
 
 void CutCache::sweep() {
   const Time old = node_.now() - kKeep;
-  // After a freeze, old cuts arrive as if they were new. Every subscriber has left by then.
-  const bool was_frozen = swept_ < old;
-  swept_ = node_.now();
   std::vector<BattleId> idle;
   for (auto& [battle, followed] : battles_) {
-    if (was_frozen || (followed.holders == 0 && followed.last_used < old)) idle.push_back(battle);
+    if (followed.holders == 0 && followed.last_used < old) idle.push_back(battle);
     absl::erase_if(followed.kept, [&, newest = followed.newest.cut.get()](const auto& entry) {
       return entry.second.arrived < old && entry.second.cut.get() != newest;
     });

@@ -21,8 +21,8 @@ class CutCache : private CutSource::Listener {
   void release(const BattleId& battle);
   // Null until the first has come.
   const MixInput* newest(const BattleId& battle) const;
-  // Calls back once, at once if the cut is here.
-  void get(const BattleId& battle, Index index, Got got);
+  // Calls back once, at once if the cut is here. A bridge's may lack its chunks.
+  void get(const Rendition& rendition, Index index, Got got);
 
  private:
   struct Kept {
@@ -31,15 +31,19 @@ class CutCache : private CutSource::Listener {
     Time arrived;
     Time cut_at;
   };
+  struct Waiter {
+    Layout layout;
+    Got got;
+
+    void give(const MixInput& input) const;
+  };
   struct Followed {
     size_t holders = 0;
     Time last_used;
-    // When the newest cut came.
-    Time moved;
     // Decoded frames are large, so only the newest cut's outlive their jobs.
     MixInput newest;
     absl::btree_map<Index, Kept> kept;
-    absl::btree_map<Index, std::vector<Got>> waiting;
+    absl::btree_map<Index, std::vector<Waiter>> waiting;
   };
 
   void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) override;
@@ -48,13 +52,12 @@ class CutCache : private CutSource::Listener {
   void drop(BattleId battle, Code code);
   void sweep();
   static MixInput input_of(Kept& kept);
-  static void answer(Followed& followed, Index index, Code code, const MixInput& input);
+  static void refuse(Followed& followed, Index index, Code code);
 
   Node& node_;
   CutSource source_;
   Moved moved_;
   std::map<BattleId, Followed> battles_;
-  Time swept_;
   Timer sweep_;
 };
 

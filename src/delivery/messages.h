@@ -26,6 +26,8 @@ struct Subscribe {
   static constexpr uint16_t kType = 400;
   Rendition rendition;
   Demand demand;
+  // Only to hear where the rendition stands, so that nothing is mixed.
+  bool standby = false;
 };
 struct Unsubscribe {
   static constexpr uint16_t kType = 401;
@@ -41,8 +43,15 @@ struct Fetch {
 struct Ping {
   static constexpr uint16_t kType = 403;
 };
+// Asks after a late segment. It is answered only if that is being made.
+struct Poll {
+  static constexpr uint16_t kType = 404;
+  Rendition rendition;
+  Index index = 0;
+};
 
-// Segments from `from` on will come unasked. Bridges never do, so for them this is repeated with each cut.
+// Segments from `from` on will come unasked. None do on standby or for bridges: this is repeated with each
+// cut.
 struct Subscribed {
   static constexpr uint16_t kType = 410;
   Rendition rendition;
@@ -52,6 +61,7 @@ struct Subscribed {
   // The newest index's.
   Aged cut;
   Index from = 0;
+  bool heads_only = false;
 };
 struct Deliver {
   static constexpr uint16_t kType = 411;
@@ -62,6 +72,10 @@ struct Deliver {
   Aged cut;
   // With its WebSocket framing, so that no later tier copies it.
   Bytes frame;
+};
+struct Coming {
+  static constexpr uint16_t kType = 414;
+  Rendition rendition;
 };
 struct Pong {
   static constexpr uint16_t kType = 413;

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kBatchCost = 2ms;
 constexpr Duration kMemory = 3s;
 // The estimates count as this much evidence, so that one slow job decides nothing.
-constexpr double kPriorS = 0.3;
+constexpr double kPriorS = std::chrono::duration<double>(kMemory).count() / 10;
 
 }  // namespace
 

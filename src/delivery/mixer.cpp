@@ -28,13 +28,15 @@ class Mixer::MixedStream : public Stream {
                newest + 1);
     }
     for (const Index index : std::exchange(asked_, {})) {
-      mixer_.cuts_.get(rendition().battle, index,
+      mixer_.cuts_.get(rendition(), index,
                        [this, life = Life(life_), index](Code code, const MixInput& input) {
                          if (life.expired()) return;
                          code == Code::ok ? mix(input) : out_of_window(index);
                        });
     }
   }
+
+  bool coming(Index index) const override { return head() && index <= head()->newest; }
 
   void refuse(Code code) {
     stop();
@@ -154,7 +156,7 @@ void Mixer::on_audit(NodeId from, const Audit& audit) {
     node_.send(from, Audited{request, code, std::move(segment)});
   };
   const Layout layout = audit.rendition.layout;
-  cuts_.get(audit.rendition.battle, audit.index, [this, reply, layout](Code code, const MixInput& input) {
+  cuts_.get(audit.rendition, audit.index, [this, reply, layout](Code code, const MixInput& input) {
     if (code != Code::ok) return reply(code, {});
     const auto done = [this, reply](const Bytes& frame) {
       ++audited_;

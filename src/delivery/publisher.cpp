@@ -14,8 +14,13 @@ constexpr Duration kPushEvery = 15ms;
 
 class Publisher::Subscription : public Reader, public Due {
  public:
-  Subscription(Publisher& publisher, NodeId peer, Index from)
-      : publisher_(publisher), peer_(peer), next_(from) {}
+  Subscription(Publisher& publisher, NodeId peer, const Subscribe& request)
+      : publisher_(publisher),
+        peer_(peer),
+        heads_only_(request.standby || request.rendition.layout.is_bridge()),
+        next_(request.demand.from) {}
+
+  bool brings(Index index) const { return confirmed_ && stream()->coming(index); }
 
   void want(Index index) {
     if (std::ranges::find(wanted_, index) == wanted_.end()) wanted_.push_back(index);
@@ -40,7 +45,7 @@ class Publisher::Subscription : public Reader, public Due {
     if (!confirmed_ && !source.current()) return;
     if (!source.head()) return;
     const Index newest = source.head()->newest;
-    if (rendition.layout.is_bridge()) {
+    if (heads_only_) {
       if (!confirmed_ || next_ <= newest) confirm(source, newest + 1);
     } else if (!confirmed_) {
       confirm(source, next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1);
@@ -55,8 +60,8 @@ class Publisher::Subscription : public Reader, public Due {
   void confirm(const Stream& source, Index from) {
     const Head& head = *source.head();
     const Aged cut = Aged::of(head.cut_at, publisher_.node_.now());
-    publisher_.node_.send(peer_,
-                          Subscribed{source.rendition(), head.newest, head.last, head.segment_ms, cut, from});
+    publisher_.node_.send(peer_, Subscribed{source.rendition(), head.newest, head.last, head.segment_ms, cut,
+                                            from, heads_only_});
     confirmed_ = true;
     next_ = from;
   }
@@ -74,6 +79,7 @@ class Publisher::Subscription : public Reader, public Due {
 
   Publisher& publisher_;
   NodeId peer_;
+  bool heads_only_;
   bool confirmed_ = false;
   bool served_ = false;
   Index next_;
@@ -84,6 +90,11 @@ Publisher::Publisher(Node& node, Streams& streams, std::function<void()> request
     : Part(node), streams_(streams), requested_(std::move(requested)), push_(node, [this] { push(); }) {
   node.on<Subscribe>([this](NodeId from, const Subscribe& message) { on_subscribe(from, message); });
   node.on<Fetch>([this](NodeId from, const Fetch& message) { on_fetch(from, message); });
+  node.on<Poll>([this](NodeId from, const Poll& poll) {
+    const auto found = subscriptions_.find(Key{from, poll.rendition});
+    if (found != subscriptions_.end() && found->second->brings(poll.index))
+      node_.send(from, Coming{poll.rendition});
+  });
   node.on<Ping>([this](NodeId from, Ping /*ping*/) { node_.send(from, Pong{}); });
   node.on<Unsubscribe>([this](NodeId from, const Unsubscribe& message) {
     subscriptions_.erase(Key{from, message.rendition});
@@ -108,7 +119,7 @@ void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
   if (!message.rendition.layout.exists()) throw Refusal(Code::malformed, "a subscription names no layout");
   requested_();
   auto& slot = subscriptions_[Key{from, message.rendition}];
-  slot = std::make_unique<Subscription>(*this, from, message.demand.from);
+  slot = std::make_unique<Subscription>(*this, from, message);
   Subscription& subscription = *slot;
   Demand demand = message.demand;
   // A relay's next subscriber is likely to want the newest segment, which then costs no second request.

@@ -9,10 +9,9 @@
 namespace duelcast::delivery {
 namespace {
 
-// A late stream looks this often. Its first look only pings.
-constexpr Duration kLook = deadline::kLateUpstream / 2;
+// How long it waits for an upstream that is at work, or for a second that is no further.
+constexpr Duration kPatience = Upstreams::kSettle / 2;
 // While none of the nodes that it pings answers, it pings twice as many.
-constexpr size_t kFirstReach = 2;
 constexpr size_t kWidestReach = 64;
 
 bool has(const std::vector<NodeId>& nodes, NodeId id) { return std::ranges::find(nodes, id) != nodes.end(); }
@@ -30,12 +29,11 @@ void RemoteStream::start(Demand demand) {
   demand_ = demand;
   walk_ = {};
   home_ = best_choice();
-  settled_at_ = node_.now() + Upstreams::kSettle;
   replace_upstream();
 }
 
 void RemoteStream::stop() {
-  reach_ = 0;
+  late_.reset();
   deadline_.cancel();
   unsubscribe(upstream_);
   unsubscribe(second_);
@@ -44,44 +42,44 @@ void RemoteStream::stop() {
 void RemoteStream::fetch(Index index) {
   node_.send(upstream_, Fetch{rendition(), index});
   // After the last cut, only a fetch can be late.
-  if (!deadline_.pending()) expect(head()->period());
+  if (!deadline_.pending()) expect(node_.now() + head()->period());
 }
 
+bool RemoteStream::coming(Index index) const { return find(index) != nullptr || promised(); }
+
 void RemoteStream::handle(NodeId from, const Subscribed& message) {
-  const Head offered{message.newest, message.last, message.segment_ms,
-                     upstreams_.clocks.place(from, message.cut)};
+  const Head head{message.newest, message.last, message.segment_ms,
+                  upstreams_.clocks.place(from, message.cut)};
   if (from == second_) {
-    // In a race for a picture, only the picture counts.
-    const bool racing = late() && !offered.last;
-    const bool ahead = sourced() && rendition().layout.is_bridge() && offered.newest > head()->newest;
-    if (sourced() && !ahead && (racing || offered.newest < head()->newest)) return;
-    take_second();
+    hear_second(head);
+  } else if (from == upstream_ && (!message.heads_only || rendition().layout.is_bridge())) {
+    demand_ = {Need::running, false, message.from};
+    accepted(head, message.from);
+    on_progress(head.cut_at + (message.from > head.newest ? head.period() : 0us));
   }
-  if (from != upstream_) return;
-  demand_ = {Need::running, false, message.from};
-  accepted(offered, message.from);
-  on_progress();
 }
 
 void RemoteStream::handle(NodeId from, const Deliver& message) {
-  const bool fresh = sourced() && message.index > head()->newest;
-  const bool wins = from == second_ && sourced() && (fresh || (!late() && message.index == head()->newest));
-  demand_.from = std::max(demand_.from, message.index + 1);
-  store(message.index, {{message.frame},
-                        message.mixer,
-                        message.last,
-                        node_.now(),
-                        upstreams_.clocks.place(from, message.cut)});
-  if (wins) {
-    take_second();
-    accepted(*head(), message.index + 1);
-  }
-  if (fresh || (sourced() && head()->last)) on_progress();
+  const bool awaited = message.index >= demand_.from;
+  if (awaited) demand_.from = message.index + 1;
+  const Time cut_at = upstreams_.clocks.place(from, message.cut);
+  // A first segment may be most of a period old, so it does not show when the next is due.
+  const bool in_step = sourced() && (message.index > head()->newest || head()->last);
+  store(message.index, {{message.frame}, message.mixer, message.last, node_.now(), cut_at});
+  if (sourced() && (awaited || head()->last))
+    on_progress((in_step ? node_.now() : cut_at) + head()->period());
+}
+
+void RemoteStream::handle(NodeId from, const Coming& /*message*/) {
+  if (from == upstream_ && late_) late_->promised = node_.now();
 }
 
 void RemoteStream::handle(NodeId from, const Refuse& message) {
   if (from != upstream_ && from != second_) return;
-  if (message.index) return out_of_window(*message.index);
+  if (message.index) {
+    demand_.from = std::max(demand_.from, *message.index + 1);
+    return out_of_window(*message.index);
+  }
   const bool by_second = from == second_;
   (by_second ? second_ : upstream_) = NodeId::none;
   if (!is_transient(message.code) && message.code != Code::unsupported) return give_up(message.code);
@@ -96,12 +94,29 @@ void RemoteStream::handle(NodeId from, const Refuse& message) {
 void RemoteStream::on_reset(NodeId peer) {
   if (peer == second_) {
     second_ = NodeId::none;
-    asked_at_ = kNever;
+    if (late_) late_->asked_second = kNever;
   } else if (peer == upstream_) {
-    ++upstreams_.moves;
+    if (!late() || second_ == NodeId::none) ++upstreams_.moves;
     upstream_ = NodeId::none;
     start(demand_);
   }
+}
+
+bool RemoteStream::promised() const {
+  return late_ && node_.now() < std::min(late_->promised + deadline::kLateUpstream, late_->since + kPatience);
+}
+
+void RemoteStream::hear_second(const Head& offered) {
+  if (!sourced() || (late_ ? offered.last : offered.newest >= head()->newest)) return take_second();
+  if (!late_ || offered.newest < demand_.from) return;
+  // After an outage further up, both get the cut at about the same time, however old it is.
+  const bool had_it = node_.now() < late_->asked_second + Upstreams::kLook;
+  late_->second_has = std::min(late_->second_has, had_it ? offered.cut_of(demand_.from) : node_.now());
+  if (second_is_ahead()) take_second();
+}
+
+bool RemoteStream::second_is_ahead() const {
+  return second_ != NodeId::none && !promised() && late_->second_has <= node_.now() - deadline::kLateUpstream;
 }
 
 bool RemoteStream::is_relay(NodeId id) const {
@@ -121,7 +136,7 @@ std::vector<NodeId> RemoteStream::unasked(bool beyond_choices) const {
     std::ranges::copy_if(rank_for(node_.fleet(), role, rendition().battle, most), std::back_inserter(nodes),
                          [&](NodeId id) { return !has(choices_, id); });
   };
-  if (beyond_choices && node_.self().role == Role::edge) add(Role::relay, kFirstReach);
+  if (beyond_choices && node_.self().role == Role::edge) add(Role::relay, 2);
   if (beyond_choices) add(Role::mixer, SIZE_MAX);
   std::erase_if(nodes, [&](NodeId id) { return !node_.healthy(id) || has(walk_.asked, id); });
   return nodes;
@@ -146,28 +161,31 @@ void RemoteStream::subscribe(NodeId& slot, NodeId peer) {
   slot = peer;
   if (peer == NodeId::none) return;
   if (!has(walk_.asked, peer)) walk_.asked.push_back(peer);
-  node_.send(peer, Subscribe{rendition(), {demand_.need, walk_.insists, demand_.from}});
+  if (late_) late_->second_has = kNever;
+  node_.send(peer, Subscribe{rendition(), {demand_.need, walk_.insists, demand_.from}, peer == second_});
 }
 
 void RemoteStream::unsubscribe(NodeId& slot) {
   if (slot != NodeId::none) node_.send(std::exchange(slot, NodeId::none), Unsubscribe{rendition()});
 }
 
-// A second that is asked again says again where it stands.
 void RemoteStream::replace_upstream() {
+  if (late() && second_ != NodeId::none) return take_second();
+  unsubscribe(second_);
+  move_to(next_in_walk(kMostChoices));
+}
+
+void RemoteStream::move_to(NodeId peer) {
   interrupted();
-  if (!late()) unsubscribe(second_);
-  if (second_ != NodeId::none) home_ = NodeId::none;
-  subscribe(upstream_,
-            second_ != NodeId::none ? std::exchange(second_, NodeId::none) : next_in_walk(kMostChoices));
-  expect(0us);
-  if (upstream_ == NodeId::none) deadline_.set_soon();
+  subscribe(upstream_, peer);
+  expect(node_.now());
+  if (peer == NodeId::none) deadline_.set_soon();
 }
 
 void RemoteStream::replace_second() {
   if (late()) {
     // In an overload everything is late, and long walks would have every mixer fetch every battle's chunks.
-    const size_t longest = upstreams_.answers(upstream_) ? 1 + kFirstReach : kMostChoices;
+    const size_t longest = upstreams_.answers(upstream_) ? 1 + late_->reach : kMostChoices;
     return subscribe(second_, next_in_walk(longest));
   }
   const std::vector<NodeId> nodes = unasked(false);
@@ -181,20 +199,19 @@ void RemoteStream::take_second() {
     settled_at_ = node_.now() + Upstreams::kSettle;
   }
   unsubscribe(upstream_);
-  std::swap(upstream_, second_);
-  interrupted();
+  move_to(std::exchange(second_, NodeId::none));
 }
 
 // A relay gets one more look, in which it can replace its own upstream.
-void RemoteStream::expect(Duration due_in) {
-  reach_ = 0;
-  deadline_.set_in(due_in + kLook * (is_relay(upstream_) ? 2 : 1));
+void RemoteStream::expect(Time due) {
+  late_.reset();
+  deadline_.set(std::max(due, node_.now()) + Upstreams::kLook * (is_relay(upstream_) ? 2 : 1));
 }
 
-void RemoteStream::on_progress() {
+void RemoteStream::on_progress(Time next_due) {
   if (late()) unsubscribe(second_);
   if (second_ == NodeId::none) walk_ = {};
-  expect(head()->period());
+  expect(next_due);
   // Just after a segment, a move wastes no work.
   if (node_.now() < settled_at_ || best_choice() == home_) return;
   home_ = best_choice();
@@ -208,42 +225,54 @@ void RemoteStream::on_deadline() {
   if (upstream_ == NodeId::none)
     return walk_.met_full ? give_up(Code::overloaded, upstreams_.note_all_full())
                           : give_up(Code::unavailable);
-  if (sourced() && head()->last && !fetching()) {
-    reach_ = 0;
+  if (sourced() && head()->last && demand_.from > head()->newest && !fetching()) {
+    late_.reset();
     return unsubscribe(second_);
   }
-  deadline_.set_in(kLook);
-  if (late()) return ask_second();
-  // A better choice that has not confirmed by now is of no use in the race. It stays among those asked.
+  if (late() && second_is_ahead()) return take_second();
+  if (!late() || node_.now() < late_->since + kPatience)
+    node_.send(upstream_, Poll{rendition(), demand_.from});
+  if (!late()) {
+    begin_lateness();
+  } else if (!promised()) {
+    ask_second();
+  }
+  deadline_.set_in(Upstreams::kLook);
+}
+
+void RemoteStream::begin_lateness() {
+  late_ = Lateness{.since = node_.now()};
+  // A better choice that has not confirmed by now is of no use, and stays among those asked.
   if (second_ != NodeId::none) home_ = NodeId::none;
   unsubscribe(second_);
   if (!has(walk_.asked, upstream_)) walk_.asked.push_back(upstream_);
-  reach_ = kFirstReach;
-  asked_at_ = kNever;
   upstreams_.answers(upstream_);
   const std::vector<NodeId> nodes = unasked(false);
-  for (const NodeId id : nodes | std::views::take(reach_)) upstreams_.answers(id);
+  for (const NodeId id : nodes | std::views::take(late_->reach)) upstreams_.answers(id);
 }
 
 void RemoteStream::ask_second() {
-  if (second_ != NodeId::none && !node_.healthy(second_)) asked_at_ = kNever;
-  if (asked_at_ != kNever && node_.now() < asked_at_ + Upstreams::kSettle / 2) return;
+  Time& asked = late_->asked_second;
+  size_t& reach = late_->reach;
+  if (second_ != NodeId::none && !node_.healthy(second_)) asked = kNever;
+  if (asked != kNever && node_.now() < asked + kPatience) return;
   using Reason = Upstreams::Reason;
-  const bool heard = node_.healthy(upstream_) && upstreams_.answers(upstream_);
-  const auto reason = asked_at_ != kNever ? Reason::still_late : heard ? Reason::late : Reason::silent;
+  const bool failed = !node_.healthy(upstream_);
+  const bool silent = failed || !upstreams_.answers(upstream_);
+  const Reason reason = silent ? Reason::silent : asked == kNever ? Reason::late : Reason::still_late;
 
-  const std::vector<NodeId> nodes = unasked(reach_ > choices_.size());
-  if (nodes.empty() && reach_ > choices_.size()) walk_ = {.asked = {upstream_, second_}};
-  for (const NodeId id : nodes | std::views::take(reach_)) {
+  const std::vector<NodeId> nodes = unasked(reach > choices_.size());
+  if (nodes.empty() && reach > choices_.size()) walk_ = {.asked = {upstream_, second_}};
+  for (const NodeId id : nodes | std::views::take(reach)) {
     if (!upstreams_.answers(id)) continue;
-    // A failed upstream makes no second copy, so leaving it is free.
-    if (node_.healthy(upstream_) && !upstreams_.may_ask(reason, siblings())) return;
+    // A failed upstream has to be replaced anyway.
+    if (!failed && !upstreams_.may_ask(reason, siblings())) return;
     ++upstreams_.second_asks;
-    asked_at_ = node_.now();
+    asked = node_.now();
     unsubscribe(second_);
     return subscribe(second_, id);
   }
-  reach_ = std::min(2 * reach_, kWidestReach);
+  reach = std::min(2 * reach, kWidestReach);
 }
 
 void RemoteStream::give_up(Code code, Duration remember) {

@@ -1,8 +1,9 @@
 // A stream that an edge or a relay fills from the tier above.
 //
 // Every upstream has the same bytes, so there is one answer to lateness, whatever its cause: ask a second
-// upstream as well, and keep the one that delivers first. Only a node that has just answered is asked, so
-// nothing moves when a whole role is gone or this node's own network stalls.
+// upstream to stand by, and move there if it has had the missing cut for a while and the first is not at work
+// on it. Only a node that has just answered is asked, so nothing moves when a whole role is gone or this
+// node's own network stalls.
 #pragma once
 
 #include "delivery/stream.h"
@@ -17,8 +18,10 @@ class RemoteStream : public Stream {
 
   // The best first.
   void set_choices(std::vector<NodeId> choices) { choices_ = std::move(choices); }
+  bool coming(Index index) const override;
   void handle(NodeId from, const Subscribed& message);
   void handle(NodeId from, const Deliver& message);
+  void handle(NodeId from, const Coming& message);
   void handle(NodeId from, const Refuse& message);
   // The peer has forgotten this node's subscriptions.
   void on_reset(NodeId peer);
@@ -33,11 +36,25 @@ class RemoteStream : public Stream {
     bool insists = false;
   };
 
+  // A time in which the awaited index is overdue.
+  struct Lateness {
+    Time since;
+    // When the upstream last said that it is coming.
+    Time promised;
+    Time asked_second = kNever;
+    // Since when the second has had the cut.
+    Time second_has = kNever;
+    // How many others are pinged.
+    size_t reach = 2;
+  };
+
   void start(Demand demand) override;
   void stop() override;
   void fetch(Index index) override;
 
-  bool late() const { return reach_ > 0; }
+  bool late() const { return late_.has_value(); }
+  bool promised() const;
+  bool second_is_ahead() const;
   bool is_relay(NodeId id) const;
   NodeId best_choice() const;
   std::vector<NodeId> unasked(bool beyond_choices) const;
@@ -46,27 +63,29 @@ class RemoteStream : public Stream {
   void subscribe(NodeId& slot, NodeId peer);
   void unsubscribe(NodeId& slot);
   void replace_upstream();
+  void move_to(NodeId peer);
   void replace_second();
+  void hear_second(const Head& offered);
   void take_second();
-  void expect(Duration due_in);
-  void on_progress();
+  void expect(Time due);
+  void on_progress(Time next_due);
   void on_deadline();
+  void begin_lateness();
   void ask_second();
   void give_up(Code code, Duration remember = Upstreams::kRetry);
 
   Upstreams& upstreams_;
   std::vector<NodeId> choices_;
+  // Its `from` is the awaited index.
   Demand demand_;
   Walk walk_;
   NodeId upstream_ = NodeId::none;
-  // Asked because the stream is late, or else because it is a better choice.
+  // It stands by because the stream is late, or else because it is a better choice.
   NodeId second_ = NodeId::none;
   // The best healthy choice when the stream last looked for one. When that changes, it looks again.
   NodeId home_ = NodeId::none;
   Time settled_at_;
-  // While the stream is late: how many others it pings, and when it last asked one.
-  size_t reach_ = 0;
-  Time asked_at_ = kNever;
+  std::optional<Lateness> late_;
   Timer deadline_;
 };
 

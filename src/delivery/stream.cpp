@@ -49,9 +49,7 @@ bool Stream::current() const {
 
 Time Stream::cut_at(Index index) const {
   if (const Stored* segment = find(index)) return segment->cut_at;
-  if (!head_ || index > head_->newest) return kNever;
-  // Cuts are a period apart, or more after an outage.
-  return head_->cut_at - head_->period() * static_cast<int64_t>(head_->newest - index);
+  return head_ ? head_->cut_of(index) : kNever;
 }
 
 const Stored* Stream::get(Index index) {

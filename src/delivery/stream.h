@@ -30,6 +30,10 @@ struct Head {
   Time cut_at;
 
   Duration period() const { return segment_ms * 1ms; }
+  // The latest that an index can have been cut, as cuts are a period apart or more. kNever past the newest.
+  Time cut_of(Index index) const {
+    return index > newest ? kNever : cut_at - period() * static_cast<int64_t>(newest - index);
+  }
 };
 
 struct Stored {
@@ -81,6 +85,8 @@ class Stream {
   bool current() const;
   // The latest that an index can have been cut, without fetching it. kNever if it is past the head.
   Time cut_at(Index index) const;
+  // Whether the index has been cut, and a mixer that has its cut is known to be at work on it.
+  virtual bool coming(Index index) const = 0;
   // These pointers last until the stream next changes.
   const Stored* find(Index index) const;
   // Like find, and sees to it that a missing segment is coming.

@@ -8,7 +8,6 @@ namespace duelcast::delivery {
 template <class Message>
 void Subscriber::route() {
   node_.on<Message>([this](NodeId from, const Message& message) {
-    upstreams_.hear(from);
     if (Stream* stream = streams_.find(message.rendition))
       static_cast<RemoteStream*>(stream)->handle(from, message);
   });
@@ -23,6 +22,7 @@ Subscriber::Subscriber(Node& node, Width width)
       }) {
   route<Subscribed>();
   route<Deliver>();
+  route<Coming>();
   route<Refuse>();
 }
 

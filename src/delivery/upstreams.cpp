@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "model/deadlines.h"
-
 namespace duelcast::delivery {
 namespace {
 
-// What each stream earns in the long run. An ask wastes one segment at most, which is 3% at 500 ms.
+// What each stream earns in the long run. An ask has one more mixer fetch the battle's chunks for a moment.
 constexpr Duration kAskEvery = 16s;
 
 }  // namespace
@@ -17,17 +15,24 @@ Upstreams::Upstreams(Node& node)
       moves(node.metrics().counter("upstream_moves_total", "Subscriptions moved off a late or failed node")),
       second_asks(node.metrics().counter("upstream_second_asks_total",
                                          "Times that a late rendition was also asked of a second node")) {
-  node.on<Pong>([this](NodeId from, Pong /*pong*/) { hear(from); });
+  node.on<Pong>([this](NodeId from, Pong /*pong*/) {
+    Contact& contact = contacts_[from];
+    const Time pinged = std::exchange(contact.pinged, kNever);
+    const Time recent = node_.now() - deadline::kLateUpstream;
+    // A pong that waited out a stall is likely to be followed by the late segments.
+    if (pinged == kNever || pinged <= recent) return;
+    if (std::exchange(contact.answered, node_.now()) <= recent) contact.answering_since = pinged;
+  });
 }
 
 bool Upstreams::answers(NodeId peer) {
   Contact& contact = contacts_[peer];
-  const Duration quiet = node_.now() - contact.heard;
-  if (quiet >= deadline::kLateUpstream / 2 && contact.pinged <= contact.heard) {
+  const Duration quiet = node_.now() - contact.answered;
+  if (quiet >= kLook / 2 && contact.pinged == kNever) {
     contact.pinged = node_.now();
     node_.send(peer, Ping{});
   }
-  return quiet < deadline::kLateUpstream;
+  return quiet < deadline::kLateUpstream && contact.answering_since <= node_.now() - kLook;
 }
 
 bool Upstreams::may_ask(Reason reason, size_t streams) {

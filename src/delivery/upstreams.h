@@ -1,6 +1,7 @@
 #pragma once
 
 #include "delivery/messages.h"
+#include "model/deadlines.h"
 
 namespace duelcast::delivery {
 
@@ -12,14 +13,16 @@ class Upstreams : public Part {
   // late for a long time, or often, leave enough for the death of a node.
   enum class Reason : uint8_t { still_late = 2, late = 3, silent = 4 };
 
+  // A late stream looks this often. Its first look only pings.
+  static constexpr Duration kLook = deadline::kLateUpstream / 2;
   // The longest that a refusal is remembered, and the least that a stream stays where it has moved.
   static constexpr Duration kSettle = 2s;
+  // The least that a refusal is remembered.
   static constexpr Duration kRetry = 300ms;
 
   explicit Upstreams(Node& node);
 
-  void hear(NodeId peer) { contacts_[peer].heard = node_.now(); }
-  // Whether it has just been heard. It is pinged as needed for the answer to be of use at the next look.
+  // Whether it has answered pings promptly since the last look. It is pinged again for the next.
   bool answers(NodeId peer);
   // Takes one ask from the budget, which grows with the number of `streams`.
   bool may_ask(Reason reason, size_t streams);
@@ -34,8 +37,10 @@ class Upstreams : public Part {
 
  private:
   struct Contact {
-    Time heard;
-    Time pinged;
+    // Of the ping that is out.
+    Time pinged = kNever;
+    Time answered;
+    Time answering_since;
   };
 
   absl::flat_hash_map<NodeId, Contact> contacts_;

@@ -37,7 +37,7 @@ class Fetches::Request : public delivery::Reader {
 
   void look() {
     if (delivery::Stream* source = stream()) {
-      if (!index && source->head()) index = source->head()->newest;
+      if (!index && source->current()) index = source->head()->newest;
       if (const delivery::Stored* segment = index ? source->get(*index) : nullptr) {
         return owner_.finish(number_,
                              Edge::Fetched{protocol::frame_payload(segment->frame.bytes), segment->mixer});
@@ -111,16 +111,23 @@ void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
     return reply(Error{Code::overloaded, "too many segments are being fetched"});
   const uint64_t number = next_number_++;
   requests_[number] = std::make_unique<Request>(*this, number, std::move(reply));
-  battles_.get(rendition.battle, [this, number, layout = rendition.layout,
-                                  go](const Result<Battles::Held>& copy) {
-    if (!copy) return finish(number, copy.error());
-    const Battle& battle = *(*copy)->battle;
-    if (battle.taken_down) return finish(number, Error{Code::taken_down, "the battle was taken down"});
-    if (layout.is_bridge() ? (battle.spec.sizes >> layout.size & 1U) == 0 : !offers(battle, layout)) {
-      return finish(number, Error{Code::unknown_layout, "the battle does not offer " + to_string(layout)});
-    }
-    if (const auto found = requests_.find(number); found != requests_.end()) go(number, *found->second);
-  });
+  const Layout layout = rendition.layout;
+  const Battles::Test served = [layout](const Battle& battle) {
+    return layout.is_bridge() ? (battle.spec.sizes >> layout.size & 1U) != 0 : offers(battle, layout);
+  };
+  battles_.get(rendition.battle, nullptr, served,
+               [this, number, layout, served, go](const Result<Battles::Held>& copy) {
+                 if (!copy) return finish(number, copy.error());
+                 const Battle& battle = *(*copy)->battle;
+                 if (battle.taken_down)
+                   return finish(number, Error{Code::taken_down, "the battle was taken down"});
+                 if (!served(battle)) {
+                   return finish(
+                       number, Error{Code::unknown_layout, "the battle does not offer " + to_string(layout)});
+                 }
+                 if (const auto found = requests_.find(number); found != requests_.end())
+                   go(number, *found->second);
+               });
 }
 
 void Fetches::finish(uint64_t number, Result<Edge::Fetched> result) {

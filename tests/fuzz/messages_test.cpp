@@ -59,7 +59,7 @@ TEST(Fuzz, TallyMessages) {
 
 TEST(Fuzz, DeliveryMessages) {
   using namespace delivery;
-  fuzz_each<Subscribe, Unsubscribe, Fetch, Subscribed, Deliver, Refuse, Audit, Audited>();
+  fuzz_each<Subscribe, Unsubscribe, Fetch, delivery::Poll, Subscribed, Deliver, Coming, Refuse, Audit, Audited>();
 }
 
 TEST(Fuzz, VoteBatches) {

@@ -120,6 +120,38 @@ TEST_F(BridgeRenditions, OnlyThoseAskedForAreMadeAndEachIsFetchedOnce) {
   EXPECT_EQ(bridges_mixed(), 10);
 }
 
+TEST_F(BridgeRenditions, TheyGoBackTwoMinutesWherePicturesDoNot) {
+  start(thin_battle(), 2, deadline::kCutsKept + 30s);
+  const Index newest = viewer->segments.back().header.index;
+  const Index oldest = newest - 230;
+  Taker& late = open(0, {});
+  late.take(oldest, oldest + 1);
+  Taker& too_late = open(1);
+  too_late.take(0, 1);
+  cluster->run_for(100ms);
+  EXPECT_EQ(late.stream()->refusal(oldest), Code::out_of_window);
+  EXPECT_EQ(too_late.stream()->refusal(0), Code::out_of_window);
+  EXPECT_NEAR(to_seconds(cluster->now() - late.stream()->cut_at(oldest)), 115.5, 1);
+  EXPECT_EQ(take(2, oldest, newest).size(), 230);
+}
+
+TEST_F(BridgeRenditions, TheyOutliveTheBattleAndTheMixerThatServedThem) {
+  start();
+  cluster->end(battle);
+  cluster->run_for(60s);
+  Taker& taker = open(0);
+  cluster->run_for(1s);
+  const Index last = taker.stream()->head()->newest;
+  EXPECT_EQ(taker.stream()->refusal(last + 1), Code::ended);
+
+  const NodeId mixer = cluster->busiest(Role::mixer, battle);
+  for (const NodeId member : cluster->with_role(Role::stage)) cluster->sim().block(member, mixer, true);
+  taker.take(0, last + 1);
+  cluster->await(
+      "the bridges", [&] { return taker.done(); }, 2s);
+  EXPECT_TRUE(taker.taken.back().last);
+}
+
 TEST_F(BridgeRenditions, AFullMixerStillMakesThem) {
   BattleSpec spec = thin_battle(6);
   spec.media.rung_bits_per_s = {10'000, 10'000, 10'000, 10'000};

@@ -21,8 +21,8 @@ class LateUpstreams : public testing::TestWithParam<uint64_t> {
       cluster->run_for(cluster->sim().between(0ms, 100ms));
     }
     cluster->run_for(cluster->sim().between(2s, 2500ms));
-    mixed_before_ = total(Role::mixer, kMixed);
-    watched_before_ = watched();
+    mixed_before_ = pictures_mixed();
+    cuts_before_ = cuts();
   }
 
   void part(NodeId id, Role from, bool parted = true) {
@@ -55,8 +55,7 @@ class LateUpstreams : public testing::TestWithParam<uint64_t> {
     return sum;
   }
   double mixed_per_watched() {
-    return noted("mixed_per_watched",
-                 (total(Role::mixer, kMixed) - mixed_before_) / (watched() - watched_before_));
+    return noted("mixed_per_watched", (pictures_mixed() - mixed_before_) / (cuts() - cuts_before_));
   }
   double moves() {
     return noted("moves",
@@ -79,17 +78,12 @@ class LateUpstreams : public testing::TestWithParam<uint64_t> {
     return number;
   }
 
-  double watched() const {
-    std::set<std::tuple<size_t, Layout, Index>> distinct;
-    for (size_t i = 0; i < viewers.size(); ++i) {
-      for (const Segment& segment : viewers[i]->segments)
-        distinct.emplace(i / kEdges, segment.layout, segment.header.index);
-    }
-    return static_cast<double>(distinct.size());
-  }
+  // Each is watched in one layout.
+  double cuts() { return total(Role::stage, "stage_cuts_total"); }
+  double pictures_mixed() { return total(Role::mixer, kMixed) - total(Role::mixer, "bridges_mixed_total"); }
 
   double mixed_before_ = 0;
-  double watched_before_ = 0;
+  double cuts_before_ = 0;
 };
 
 TEST_P(LateUpstreams, FieldCaseAMixerCannotReachTheStage) {
@@ -145,11 +139,11 @@ TEST_P(LateUpstreams, MixersThatAreOftenLateCauseLittleWaste) {
     return workers == Workers::mixing ? cluster->sim().between(1ms, 250ms) : 1ms;
   };
   longest_wait(60s);
-  moves();
-  EXPECT_LT(mixed_per_watched(), 1.1);
+  EXPECT_EQ(moves(), 0);
+  EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
-TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallAskNobodyElse) {
+TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
   start(20, 12);
   const double requests = total(Role::mixer, "origin_requests_total");
   for (const NodeId edge : cluster->with_role(Role::edge)) {
@@ -162,7 +156,7 @@ TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallAskNobodyElse) {
   EXPECT_LE(total(Role::mixer, "origin_requests_total") - requests, 10);
 }
 
-TEST_P(LateUpstreams, NoStreamMovesWhileAllMixersAreFrozen) {
+TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
   start(20, 12);
   cluster->recorder().begin_outage(check::Outage::Kind::role, cluster->now());
   for (const bool frozen : {true, false}) {
@@ -171,9 +165,9 @@ TEST_P(LateUpstreams, NoStreamMovesWhileAllMixersAreFrozen) {
   }
   cluster->recorder().end_outage(check::Outage::Kind::role, cluster->now());
   cluster->run_for(10s);
-  moves();
+  EXPECT_LE(moves(), 5);
   EXPECT_EQ(total(Role::mixer, "mixer_battles"), 20);
-  EXPECT_LT(mixed_per_watched(), 1.02);
+  EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
 TEST_P(LateUpstreams, AStageOutageWastesLittleAndLeavesEnoughForADeadMixer) {
@@ -185,10 +179,10 @@ TEST_P(LateUpstreams, AStageOutageWastesLittleAndLeavesEnoughForADeadMixer) {
   }
   cluster->recorder().end_outage(check::Outage::Kind::role, cluster->now());
   cluster->run_for(10s);
-  moves();
+  EXPECT_LE(moves(), 5);
   cluster->cut(cluster->busiest(Role::mixer, battle));
   EXPECT_LE(longest_wait(10s), kUnnoticedMs);
-  EXPECT_LT(mixed_per_watched(), 1.15);
+  EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, LateUpstreams, story_seeds(), testing::PrintToStringParamName());
