@@ -32,13 +32,16 @@ void BadLink::make_stalling(uint32_t bits_per_s, Duration phase) {
   stall_phase_ = phase;
 }
 
-void BadLink::on_segment(Time now) {
+void BadLink::on_segment(Time now, bool bridge) {
   if (!std::exchange(begun_, true)) {
     if (stall_phase_) stall_turn_ = now + *stall_phase_;
     socket_.limit_reading(slow_bytes_per_s_);
     apply(now);
   }
-  if (slow_bytes_per_s_ != 0 && witness_.behind_by() >= kStepDownEvery * (steps_down_ + 1)) step_down(now);
+  // A bridge counts as lag until the next segment shows the time that it has made up.
+  const Duration lost = witness_.behind_by() + bridges_ * context_.scenario.media.segment();
+  if (bridge) ++bridges_;
+  if (slow_bytes_per_s_ != 0 && lost >= kStepDownEvery * (steps_down_ + 1)) step_down(now);
 }
 
 void BadLink::step_down(Time now) {

@@ -15,13 +15,13 @@ class BadLink {
   void make_slow(uint32_t bits_per_s);
   void make_stalling(uint32_t bits_per_s, Duration phase);
   // Slowness and stalls begin with the first segment.
-  void on_segment(Time now);
+  void on_segment(Time now, bool bridge);
   void drop(Time now, Time until);
 
   bool impaired() const { return slow_bytes_per_s_ != 0 || stall_phase_; }
   bool dropped() const { return back_at_ != kNever; }
-  // A slow viewer asks for one rung less for every 2 s that it is behind in this run.
-  void forget_steps() { steps_down_ = 0; }
+  // A slow viewer asks for one rung less for every 2 s that it is behind or was bridged in this run.
+  void forget_steps() { steps_down_ = bridges_ = 0; }
 
  private:
   void impair(uint32_t bits_per_s);
@@ -40,6 +40,7 @@ class BadLink {
   Time back_at_ = kNever;
   uint32_t slow_bytes_per_s_ = 0;
   int steps_down_ = 0;
+  int bridges_ = 0;
   bool begun_ = false;
   bool stalled_ = false;
 };

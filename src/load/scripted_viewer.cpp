@@ -80,6 +80,9 @@ void ScriptedViewer::join() {
 void ScriptedViewer::leave(Time now) {
   viewer_.close(now);
   for (const client::Cast& cast : viewer_.take_votes()) audience_.bulk_.send(parcel_of(cast));
+  if (detour_) {
+    for (const client::Cast& cast : detour_->take_votes()) audience_.bulk_.send(parcel_of(cast));
+  }
   // A join that never got as far as asking an edge is a wait too.
   if (state_ != State::arriving && state_ != State::moving) return;
   witness_.on_join(now, context_.platform.id(battle_), layout_, *wish_);
@@ -123,9 +126,15 @@ void ScriptedViewer::log_tap(const check::TimedTap& timed) {
                                        us(timed.displayed - tapped), timed.code, marks, lost_});
 }
 
+// A clock that stands still may give a viewer's countdown some time back.
+bool ScriptedViewer::may_vote(Time now) const {
+  if (state_ != State::voting) return state_ == State::arriving;
+  return !viewer_.watching() || viewer_.countdown(now) > 0s;
+}
+
 void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
   const bool burst = action.kind == Action::Kind::vote_burst;
-  if (!burst && state_ != State::voting && state_ != State::arriving) return;
+  if (!burst && !may_vote(now)) return;
   const BattleNumber battle = burst ? action.battle : battle_;
   // Until its first picture a viewer has nothing to vote on.
   if (dropped() || !served_ || !context_.platform.created(battle)) {
@@ -148,10 +157,19 @@ BulkVoter::Parcel ScriptedViewer::parcel_of(const client::Cast& cast) const {
   return {cast, witness_.standing(client::steady_now(), cast), viewer_.edge()};
 }
 
-bool ScriptedViewer::take_resend(Time /*now*/, const client::Cast& cast) {
+bool ScriptedViewer::take_resend(Time now, const client::Cast& cast) {
   if (!audience_.goes_elsewhere()) return false;
-  audience_.bulk_.send(parcel_of(cast));
-  return true;
+  if (!phone_) {
+    audience_.bulk_.send(parcel_of(cast));
+    return true;
+  }
+  const auto answered = [this](Time at, const client::Cast& resent, VoteAnswer answer) {
+    witness_.on_vote_answered(at, resent, answer);
+    on_vote_answered(at, resent, answer);
+  };
+  if (!detour_)
+    detour_ = std::make_unique<Detour>(context_, *phone_, socket_.token(), random_.next(), answered);
+  return detour_->resend(now, cast, viewer_.edge());
 }
 
 void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
@@ -169,7 +187,7 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   wish_.reset();
   index_ = segment.index;
   receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout});
-  if (link_) link_->on_segment(now);
+  if (link_) link_->on_segment(now, segment.layout.is_bridge());
   if (segment.phase == Phase::counting) learn_of_close(now);
   if (segment.phase >= Phase::result) move_on(now, check::kAfterEnd);
 }

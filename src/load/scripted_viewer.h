@@ -2,6 +2,7 @@
 
 #include "load/audience.h"
 #include "load/bad_link.h"
+#include "load/detour.h"
 
 namespace duelcast::load {
 
@@ -24,7 +25,7 @@ class ScriptedViewer final : public client::ViewerListener,
   bool impaired() const { return link_ && link_->impaired(); }
   // Its rank's last battle is over.
   bool finished() const { return state_ == State::finished; }
-  size_t open_votes() const { return viewer_.open_votes(); }
+  size_t open_votes() const { return viewer_.open_votes() + (detour_ ? detour_->open_votes() : 0); }
   std::optional<Audience::Seen> newest() const;
 
  private:
@@ -41,6 +42,7 @@ class ScriptedViewer final : public client::ViewerListener,
   bool dropped() const { return link_ && link_->dropped(); }
   // Tells the phone's link of the bitrate, and gives the layout as the protocol names it.
   Layout ask_for(Layout layout);
+  bool may_vote(Time now) const;
   void join();
   void learn_of_close(Time now);
   void move_on(Time now, uint8_t marks);
@@ -57,6 +59,7 @@ class ScriptedViewer final : public client::ViewerListener,
   check::Witness witness_;
   client::Viewer viewer_;
   std::unique_ptr<BadLink> link_;
+  std::unique_ptr<Detour> detour_;
   client::Alarm alarm_;
   // Since when it has wanted a first segment, across refused joins.
   std::optional<client::Intent> wish_;

@@ -88,8 +88,8 @@ TEST_F(LoadRun, AFaultThatCannotBeCarriedOutFailsTheRun) {
     battles = {count = 1, timed_share = 0}
     viewers = {count = 20, switches_per_s = 0}
     votes = {per_s = 10}
-    event = [{kind = "apart", at_s = 0, from = ["relay"], for_s = 0.5}])";
-  const test::Ran ran = load("--local --relays 0");
+    event = [{kind = "apart", at_s = 0, role = "relay", from = ["relay"], for_s = 0.5}])";
+  const test::Ran ran = load("--local --relays 1");
   EXPECT_EQ(ran.status, 1);
   EXPECT_THAT(ran.output, testing::HasSubstr("has no node to be apart from"));
 }
