@@ -249,18 +249,25 @@ class BattleJudge {
     }
   }
 
-  // The most that faults can have put the close off. An outage holds up a call. A clock also stands still
+  // The latest that faults can have put the close off to. An outage holds up a call. A clock also stands still
   // while a leader is replaced, and a full grace follows each stop.
-  WallMs excusable_delay(WallMs close) const {
+  WallMs latest_close(WallMs close) const {
     const bool timed = close != battle_.called_close;
-    const WallMs closed = closed_by();
-    WallMs delay = 0;
+    std::map<WallMs, WallMs> stops;
+    const auto stop = [&](WallMs from, WallMs until) { stops[from] = std::max(stops[from], until); };
     for (const Fault& fault : faults_) {
-      if (!fault.battles.holds(id_) || !fault.overlaps(timed ? battle_.created : close, closed)) continue;
-      if (fault.is_outage()) delay += std::min(fault.until, closed) - fault.from + to_ms(kAfterFault);
-      if (timed) delay += to_ms(deadline::kSwitch + deadline::kGrace);
+      if (!fault.battles.holds(id_)) continue;
+      if (fault.is_outage()) {
+        stop(fault.from, fault.until + to_ms(kAfterFault));
+      } else if (timed) {
+        for (const WallMs change : {fault.from, fault.until}) stop(change, change + to_ms(deadline::kSwitch));
+      }
     }
-    return delay;
+    for (const auto& [from, until] : stops) {
+      if (from > close || until < battle_.created) continue;
+      close = timed ? std::max(close + until - from, until + to_ms(deadline::kGrace)) : std::max(close, until);
+    }
+    return close;
   }
 
   void time_final() {
@@ -269,7 +276,7 @@ class BattleJudge {
     const auto between = [](WallMs from, WallMs to) {
       return std::chrono::milliseconds(to - std::min(from, to));
     };
-    const WallMs came = std::min({battle_.stated_close, closed_by(), close + excusable_delay(close)});
+    const WallMs came = std::min({battle_.stated_close, closed_by(), latest_close(close)});
     if (came > close) {
       findings_.timings.close_delay.add(between(close, came));
       close = came;

@@ -289,8 +289,10 @@ class Reporter {
                             {"waited_for_cpu_s", all_.starved_s},
                             {"lateness", to_json(all_.lateness)}};
     json::array faults;
-    for (const Fault& fault : faults_) {
-      faults.push_back({{"at_s", to_seconds(fault.at)}, {"nodes", json::value_from(fault.nodes)}});
+    std::map<Duration, std::vector<std::string>> victims;
+    for (const Fault& fault : faults_) std::ranges::copy(fault.nodes, std::back_inserter(victims[fault.at]));
+    for (const auto& [at, nodes] : victims) {
+      faults.push_back({{"at_s", to_seconds(at)}, {"nodes", json::value_from(nodes)}});
     }
     report_["faults"] = faults;
     report_["incidents"] = json::value_from(all_.incidents);
