@@ -64,7 +64,7 @@ export class Screen {
 
   /** The browser has refused to play, or something outside the page has paused it. */
   get needsTap() {
-    return this.#started && this.video.paused;
+    return this.#started && !this.#failed && this.video.paused;
   }
 
   /** It takes no more segments, as after the system has taken its decoder away. */

@@ -217,6 +217,7 @@ export class Show {
   #ended(code, next) {
     if (this.#retired) return;
     if (code === "out_of_window") return this.#join();
+    if (code === "taken_down") this.screen?.close();
     if (!next) {
       this.#ending = ENDINGS.get(code) ?? `The battle cannot be shown (${code}).`;
       return;

@@ -79,9 +79,9 @@ export class Cluster {
     return id;
   }
 
-  /** Has `duelcast host` send a test picture. */
-  feed(battle, number) {
-    const child = this.spawn(binary, ["host", "--fleet", this.fleetPath, battle, "--as", `host${number}`]);
+  /** Has `duelcast host` send a test picture, unless the options name a video. */
+  feed(battle, number, ...options) {
+    const child = this.spawn(binary, ["host", "--fleet", this.fleetPath, battle, "--as", `host${number}`, ...options]);
     child.stdout.resume();
     return child;
   }

@@ -1,14 +1,16 @@
 // Headless Chromium at a phone's size, and what a test can see of the player in it.
 import { execFileSync } from "node:child_process";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export async function openPhone() {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-  const viewport = { width: 390, height: 844 };
-  const page = await browser.newPage({ viewport, deviceScaleFactor: 2, hasTouch: true, isMobile: true });
-  return { browser, page };
+  return { browser, page: await newPage(browser) };
 }
+
+export const newPage = (browser) =>
+  browser.newPage({ viewport: { width: 390, height: 844 }, deviceScaleFactor: 2, hasTouch: true, isMobile: true });
 
 /**
  * Runs in the page. For every frame that is shown it notes the time, and whose test picture fills the big tile, from
@@ -58,4 +60,13 @@ export async function makeBig(page, seat) {
     const tapped = window.taps.at(-1);
     return (window.frames_shown.find(({ at, big }) => at > tapped && big === wanted).at - tapped) / 1000;
   }, seat);
+}
+
+/** Stops all of the browser's processes for a time, as a phone does to an app in the background. */
+export async function suspend(browser, ms) {
+  const session = await browser.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  for (const { id } of processInfo) process.kill(id, "SIGSTOP");
+  await sleep(ms);
+  for (const { id } of processInfo) process.kill(id, "SIGCONT");
 }

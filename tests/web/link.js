@@ -1,0 +1,29 @@
+// The browser's link to the edges, which a test can slow down or darken below TCP. Other clients have other addresses.
+import { Network, run } from "../auditor/cluster/network.ts";
+
+export class Link {
+  /** Call it before the cluster starts. It refuses any network but the test's own. */
+  static async open() {
+    await Network.open();
+    await run("ip", "link set lo mtu 1500 gso_max_segs 1".split(" "));
+    await run("tc", "qdisc add dev lo root handle 1: htb".split(" "));
+    await run("tc", "class add dev lo parent 1: classid 1:1 htb rate 450kbit".split(" "));
+    await run("tc", "qdisc add dev lo parent 1:1 pfifo limit 20".split(" "));
+    await run("nft", [
+      `table ip phone { set dark { type ipv4_addr; }; set slow { type ipv4_addr; };
+      chain input { type filter hook input priority 0;
+        ip saddr 127.0.0.1 ip daddr @dark drop; ip daddr 127.0.0.1 ip saddr @dark drop; };
+      chain output { type filter hook output priority 0; ip daddr 127.0.0.1 ip saddr @slow meta priority set "1:1"; }; }`,
+    ]);
+    return new Link();
+  }
+
+  /** `how` is "dark", or "slow" for 450 kbit/s. */
+  impair(how, edges) {
+    return run("nft", [`add element ip phone ${how} { ${edges.map((edge) => new URL(edge).hostname)} }`]);
+  }
+
+  heal() {
+    return run("nft", ["flush set ip phone dark; flush set ip phone slow"]);
+  }
+}
