@@ -31,6 +31,7 @@ std::string points_of(const View& view, const synthetic::MixedTile& tile) {
 
 std::string state_of(const View& view, const synthetic::MixedTile& tile) {
   if (tile.host == kNoHost) return "empty";
+  if (view.bridge) return "bridge";
   if (view.media.codec != CodecKind::synthetic) return "H.264";
   const std::string state = kStates[static_cast<size_t>(tile.state)];
   return tile.has_picture() ? fmt::format("{} {}", state, tile.frame_number) : state;

@@ -8,6 +8,8 @@ namespace duelcast::tools {
 struct View {
   Media media;
   Layout layout;
+  // The picture in that layout was lost, and the header is a bridge's.
+  bool bridge = false;
   CutHeader header;
   // By host number, as far as they are known.
   std::vector<std::string> names;

@@ -46,8 +46,9 @@ void Watcher::on_segment(Time /*now*/, const client::Arrival& arrival) {
   ++totals_.segments;
   if (next_index_ && arrival.index != *next_index_) ++totals_.gaps;
   next_index_ = arrival.index + 1;
+  view_.bridge = segment.layout.is_bridge();
+  if (!view_.bridge) view_.layout = segment.layout;
   read_tiles(segment);
-  view_.layout = segment.layout;
   view_.header = segment.header;
   if (segment.header.version > names_version_) read_names();
   show();
@@ -57,7 +58,8 @@ void Watcher::read_tiles(const Segment& segment) {
   const auto keep = [&](const synthetic::MixedFrame& frame) {
     view_.tiles.assign(frame.tiles.begin(), frame.tiles.end());
   };
-  keep(synthetic::empty_frame(segment.layout, segment.header));
+  keep(synthetic::empty_frame(view_.layout, segment.header));
+  if (view_.bridge) return;
   for (const Track& track : segment.tracks) {
     if (track.kind == TrackKind::video && view_.media.codec == CodecKind::synthetic) {
       synthetic::verify_mixed_track(view_.media, segment.layout, segment.header, track.data.view(), keep);
@@ -100,7 +102,7 @@ void Watcher::on_run_ended(Time now, Code code, std::optional<BattleId> next) {
   next_index_.reset();
   names_version_ = 0;
   view_.names.clear();
-  viewer_.join(now, *next, {protocol::kOwnRoomFocus, view_.layout.size}, {now});
+  viewer_.join(now, *next, {protocol::kOwnRoomFocus, viewer_.layout().size}, {now});
 }
 
 void Watcher::on_switched(Time now, const client::Tap& tap, Code code) {

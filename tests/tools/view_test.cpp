@@ -48,6 +48,13 @@ TEST(View, TheBigTileStandsAboveTheSmallOnes) {
                                    "|     no video     |     no video     "));
 }
 
+TEST(View, ABridgeKeepsTheLayoutAndNamesItself) {
+  View view = three_hosts({seat_focus(1), 1});
+  view.bridge = true;
+  EXPECT_EQ(describe_view(view),
+            "9 seat1.portrait1 0:10 | Bo 1,023 (bridge) | Ana 0 (bridge) | host 2 7 (bridge)");
+}
+
 TEST(View, ATinyTerminalLosesTheTilesFirst) {
   EXPECT_EQ(draw_view(three_hosts({pair_focus(5, 0), 4}), 3, 2).size(), 4);
 }
