@@ -40,7 +40,7 @@ export const bridgeChecks: Record<string, Check> = {
         // From outside, there is no telling which nodes behind its edge served a viewer.
         const faults = [
           ...edgeFaults(history, client),
-          ...history.faults.filter(({ node }) => !node.startsWith("edge")),
+          ...history.faults.filter(({ node }) => /^(relay|mixer|stage)/.test(node)),
           ...history.troublesOf(client),
         ];
         let firstCutMs: number | undefined;
