@@ -34,6 +34,8 @@ export function askSocket(session: Session, edge: Edge, path: string, token: str
       message: (type, reader) => {
         if (type === Type.hold || type === Type.segment) return;
         const got = describe(type, reader);
+        // A Switch behind a refused Join only shares its fate.
+        if (got === "not_watching" && left > 1) return;
         if (--left === 0 || got !== "ok") link.drop(got);
       },
       lost,
