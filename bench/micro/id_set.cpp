@@ -41,7 +41,7 @@ struct Ours {
       const size_t count = std::min(kAhead, items.size());
       for (size_t i = 0; i < count; ++i) hashes[i] = sets[items[i].set].prepare(items[i].id);
       for (size_t i = 0; i < count; ++i)
-        added += sets[items[i].set].insert(items[i].id, hashes[i], 0) == kNoHost;
+        added += sets[items[i].set].insert(items[i].id, hashes[i], 0).host == kNoHost;
       items = items.subspan(count);
     }
     return added;

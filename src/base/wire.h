@@ -8,6 +8,8 @@
 //   optional                                           a bool, then the value
 //   variant                                            a byte for the alternative, then the value
 //
+// A type with `write` and `read` encodes itself.
+//
 // Decoding throws Refusal(malformed), and ignores bytes after the value so that messages can grow.
 #pragma once
 
@@ -71,6 +73,8 @@ class Writer {
     } else if constexpr (kIs<T, std::variant>) {
       put(static_cast<uint8_t>(value.index()));
       std::visit([this](const auto& item) { this->put(item); }, value);
+    } else if constexpr (requires { value.write(*this); }) {
+      value.write(*this);
     } else if constexpr (Tuple<T>) {
       std::apply([this](const auto&... items) { (this->put(items), ...); }, value);
     } else {
@@ -123,6 +127,8 @@ class Reader {
       if (index >= std::variant_size_v<T>) throw Refusal(Code::malformed, "unknown alternative in a message");
       boost::mp11::mp_with_index<std::variant_size_v<T>>(
           index, [&](auto i) { value = this->template get<std::variant_alternative_t<i, T>>(); });
+    } else if constexpr (requires { value.read(*this); }) {
+      value.read(*this);
     } else if constexpr (Tuple<T>) {
       std::apply([this](auto&... items) { (this->get(items), ...); }, value);
     } else {

@@ -38,7 +38,10 @@ void vote(const VoteOptions& options) {
     fmt::print("Vote {}: {}\n", id, verdict);
     throw CLI::RuntimeError(1);
   }
-  fmt::print("Vote {}: {} for {}\n", id, verdict, tools::printable(answer.at("host").as_string()));
+  const boost::json::value& points = answer.at("points");
+  const bool other = !points.is_null() && points != std::max<uint64_t>(options.points, 1);
+  fmt::print("Vote {}: {} for {}{}\n", id, verdict, tools::printable(answer.at("host").as_string()),
+             other ? ", with points " + serialize(points) : "");
 }
 
 }  // namespace

@@ -32,8 +32,16 @@ struct VoteAnswer {
   Verdict verdict = Verdict::retry;
   // Whom the vote counts for, if it is counted or already counted.
   HostNumber host = kNoHost;
+  // The ID was first counted with `points`, and not with those of this vote. 0 means that they are not known.
+  bool other_points = false;
+  uint32_t points = 0;
 
-  static constexpr bool kWireRaw = true;
+  // A viewer is told only the verdict and the host. See answer_list.h for the rest.
+  void write(auto& writer) const { writer.put(std::pair(verdict, host)); }
+  void read(auto& reader) {
+    reader.get(verdict);
+    reader.get(host);
+  }
   bool saved() const { return verdict == Verdict::counted || verdict == Verdict::already_counted; }
   bool operator==(const VoteAnswer&) const = default;
 };

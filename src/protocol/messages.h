@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/wire.h"
+#include "model/answer_list.h"
 #include "model/segment.h"
 #include "model/vote.h"
 
@@ -164,6 +165,15 @@ struct BulkAnswers {
   static constexpr uint8_t kType = 49;
   uint32_t batch = 0;
   std::vector<VoteAnswer> answers;
+
+  void write(wire::Writer& writer) const {
+    writer.put(batch);
+    write_answers(writer, answers);
+  }
+  void read(wire::Reader& reader) {
+    reader.get(batch);
+    read_answers(reader, answers);
+  }
 };
 
 }  // namespace duelcast::protocol

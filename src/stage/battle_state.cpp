@@ -82,22 +82,19 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
 
 std::vector<Points>* BattleState::open_maxima(const LogId& lane) {
   const size_t position = battle.ballot.position_of(lane);
-  return battle.outcome == Outcome::pending && position < maxima.size() ? &maxima[position] : nullptr;
+  const bool open = battle.phase == Phase::voting || std::ranges::count(unheard, lane) > 0;
+  return open && position < maxima.size() ? &maxima[position] : nullptr;
 }
 
 void BattleState::prefetch_maxima() const {
   __builtin_prefetch(battle.ballot.lanes.data());
-  __builtin_prefetch(&battle.outcome);
+  __builtin_prefetch(&battle.phase);
+  __builtin_prefetch(&unheard);
   for (size_t lane = 0; lane < maxima.size(); lane += 2) __builtin_prefetch(&maxima[lane]);
 }
 
-void BattleState::finalize(const step::Finalize& step) {
-  bool lost = step.lost;
-  for (size_t lane = 0; lane < maxima.size(); ++lane) {
-    std::vector<Points> sealed = step.sealed[lane];
-    lost |= raise(sealed, maxima[lane]);
-    maxima[lane] = sealed;
-  }
+void BattleState::finalize() {
+  unheard.clear();
   battle.points = sum();
   battle.outcome = lost ? Outcome::lost : Outcome::exact;
   if (lost) battle.points.clear();

@@ -11,7 +11,7 @@ bool raise(std::vector<Points>& maxima, const std::vector<Points>& points);
 struct BattleState {
   Battle battle;
   Timeline timeline;
-  // The most that each lane has reported.
+  // The most that each lane reported before the close.
   LanePoints maxima;
   // Cuts that have shown the result.
   uint32_t result_cuts = 0;
@@ -22,6 +22,11 @@ struct BattleState {
   // How many cuts have stopped the clock, and the index after the last of them.
   uint32_t stopped_cuts = 0;
   Index resumed = 0;
+  // A lane has lost votes.
+  bool lost = false;
+  // The lanes that have not reported since the battle ran in format 1, whose IDs they cannot drop. The close
+  // leaves each open for one report.
+  std::vector<LogId> unheard;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -36,10 +41,10 @@ struct BattleState {
 
   void cut(WallMs now, bool stale, bool stopped);
   void cut_in_format1(WallMs now, bool stale);
-  // Null if it is not one of the battle's lanes, or there is a final.
+  // Null if it is not one of the battle's lanes, or its count is frozen.
   std::vector<Points>* open_maxima(const LogId& lane);
   void prefetch_maxima() const;
-  void finalize(const step::Finalize& step);
+  void finalize();
 
  private:
   // The voting time in whole periods.

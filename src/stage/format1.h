@@ -12,8 +12,16 @@ struct MakeCut {
   uint8_t skips = 0;
 };
 
+// The lanes took votes until they were sealed, and the final was what they then had.
+struct Finalize {
+  uint64_t serial = 0;
+  LanePoints sealed;
+  bool lost = false;
+  bool notify = false;
+};
+
 using Step = std::variant<step::Run, step::OpenFeed, step::AddChunk, MakeCut, step::Count, step::CloseVoting,
-                          step::Finalize, step::Notified, step::Settle, step::Retire>;
+                          Finalize, step::Notified, step::Settle, step::Retire>;
 
 struct BattleState {
   Battle battle;

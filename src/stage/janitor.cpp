@@ -4,7 +4,6 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Duration kSweepEvery = 500ms;
-constexpr Duration kForgetEvery = 5s;
 
 }  // namespace
 
@@ -14,7 +13,6 @@ Janitor::Janitor(Term& term) : term_(term), timer_(term.node, [this] { sweep(); 
 
 void Janitor::on_change(const Staged& staged) {
   if (staged.battle.outcome == Outcome::pending) return;
-  to_expire_.emplace(expiry(staged), staged.serial());
   if (staged.battle.phase == Phase::ended && staged.sequence == 0) {
     to_settle_.emplace(staged.cut_at + term_.node.settings().cut_window, staged.serial());
   }
@@ -22,15 +20,10 @@ void Janitor::on_change(const Staged& staged) {
 
 void Janitor::sweep() {
   timer_.set_in(kSweepEvery);
-  LaneWatcher& lanes = term_.services.lanes;
-  run_due(to_settle_, [&](const Staged& staged) { term_.propose_later(step::Settle{staged.serial()}); });
-  run_due(to_expire_, [&](const Staged& staged) { lanes.expire(staged.battle.ballot); });
+  while (!to_settle_.empty() && to_settle_.begin()->first <= term_.node.now()) {
+    term_.propose_later(step::Settle{to_settle_.extract(to_settle_.begin()).value().second});
+  }
   retire();
-  if (term_.node.now() < forget_at_) return;
-  forget_at_ = term_.node.now() + kForgetEvery;
-  const auto& battles = term_.state.battles();
-  lanes.forget_below(term_.shard,
-                     battles.empty() ? term_.state.books().last_serial + 1 : battles.begin()->first);
 }
 
 void Janitor::retire() {
@@ -39,15 +32,9 @@ void Janitor::retire() {
   uint64_t sequence = term_.state.books().retired;
   for (; sequence < limit; ++sequence) {
     const Staged* next = term_.state.find_result(sequence + 1);
-    if (next == nullptr || expiry(*next) > term_.node.now()) break;
+    if (next == nullptr || expiry_of(*next, term_.node.settings()) > term_.node.now()) break;
   }
   if (sequence > term_.state.books().retired) term_.propose_later(step::Retire{sequence});
-}
-
-void Janitor::run_due(Agenda& agenda, const std::function<void(const Staged&)>& act) {
-  while (!agenda.empty() && agenda.begin()->first <= term_.node.now()) {
-    if (const Staged* staged = term_.state.find(agenda.extract(agenda.begin()).value().second)) act(*staged);
-  }
 }
 
 }  // namespace duelcast::stage

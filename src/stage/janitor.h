@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "stage/term.h"
+#include "stage/scorer.h"
 
 namespace duelcast::stage {
 
@@ -15,19 +15,12 @@ class Janitor : public Observer {
   void on_change(const Staged& staged) override;
 
  private:
-  // Times and serials.
-  using Agenda = std::set<std::pair<Time, uint64_t>>;
-
   void sweep();
   void retire();
-  Time expiry(const Staged& staged) const { return staged.final_at + term_.node.settings().keep_vote_ids; }
-  // Calls `act` for the battles that are due and still in memory.
-  void run_due(Agenda& agenda, const std::function<void(const Staged&)>& act);
 
   Term& term_;
-  Agenda to_settle_;
-  Agenda to_expire_;
-  Time forget_at_;
+  // Times and serials.
+  std::set<std::pair<Time, uint64_t>> to_settle_;
   Timer timer_;
 };
 

@@ -10,61 +10,102 @@ Scorer::Scorer(Term& term)
     : term_(term),
       lost_(term.node.metrics().counter("stage_finals_lost_total",
                                         "Finals withheld because a tally cell lost counted votes")) {
-  term_.services.lanes.watch(term_.shard);
+  term_.services.lanes.watch(term_.shard, *this);
 }
 
 Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
-
-// Even counts that change nothing go through the log, since a deposed leader may not know their battle.
-void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, std::function<void()> committed) {
-  term_.propose_later(step::Count{group.reach.lane, group.reports}, urgent ? Term::kTick / 2 : Term::kTick,
-                      std::move(committed));
-  for_each_report(group.reports, [&](const LaneReport& report) {
-    if (report.state != LaneReport::State::open) note_end(group.reach.lane, report);
-  });
-}
-
-void Scorer::note_end(const LogId& lane, const LaneReport& report) {
-  const auto found = scores_.find(report.serial);
-  if (found == scores_.end()) return;
-  Score& score = found->second;
-  const size_t position = term_.state.find(report.serial)->battle.ballot.position_of(lane);
-  if (position == score.ends.size() || score.ends[position]) return;
-  score.ends[position] = report;
-  try_final(report.serial, score);
-}
 
 bool Scorer::stale(const Battle& battle) const {
   return !std::ranges::all_of(battle.ballot.lanes,
                               [&](const LogId& lane) { return term_.services.lanes.fresh(lane); });
 }
 
-void Scorer::on_change(const Staged& staged) {
-  const Battle& battle = staged.battle;
-  if (battle.outcome != Outcome::pending) {
-    if (scores_.erase(staged.serial()) != 0 && battle.outcome == Outcome::lost) {
-      ++lost_;
-      spdlog::error("battle {} has no final, because a tally cell lost counted votes", to_string(battle.id));
+std::string Scorer::blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const {
+  std::string reports;
+  for (const auto& [serial, staged] : term_.state.battles()) {
+    const Battle& battle = staged.battle;
+    if (battle.outcome == Outcome::pending && std::ranges::count(battle.ballot.lanes, lane) > 0 &&
+        chosen(staged)) {
+      wire::Writer(reports).put(LaneReport{serial, state});
     }
-    return;
   }
-  Score& score = scores_[staged.serial()];
-  score.ends.resize(battle.ballot.lanes.size());
-  if (battle.phase == Phase::voting || std::exchange(score.sealing, true)) return;
-  try_final(staged.serial(), score);
-  term_.services.lanes.seal(battle.ballot);
+  return reports;
 }
 
-void Scorer::try_final(uint64_t serial, Score& score) {
-  if (!score.sealing || score.proposed) return;
-  if (!std::ranges::all_of(score.ends, [](const auto& end) { return end.has_value(); })) return;
-  step::Finalize step{.serial = serial, .notify = static_cast<bool>(term_.services.notifier)};
-  for (const std::optional<LaneReport>& end : score.ends) {
-    step.sealed.push_back(end->points);
-    step.lost |= end->state == LaneReport::State::lost;
+void Scorer::count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed) {
+  term_.propose_later(step::Count{lane, std::move(reports)}, tick);
+  committed_.push_back(std::move(committed));
+}
+
+// Even counts that change nothing go through the log, since a deposed leader may not know their battle.
+void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) {
+  const LogId& lane = group.reach.pair.lane;
+  Bytes reports = group.reports;
+  // A lane that leaves a battle out of all its counts has been heard too.
+  if (inherited_ && group.reach.after == 0) {
+    const auto unheard = [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; };
+    reports = Bytes(std::string(reports.view()) + blank_reports(lane, LaneReport::State::open, unheard));
   }
-  score.proposed = true;
-  term_.propose(step);
+  count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
+}
+
+void Scorer::on_lost(const LogId& lane) {
+  std::string reports = blank_reports(lane, LaneReport::State::lost, [&](const Staged& staged) {
+    return !staged.lost || std::ranges::count(staged.unheard, lane) > 0;
+  });
+  if (!reports.empty())
+    count(lane, Bytes(std::move(reports)), Term::kTick, [](const LaneOrders& /*none*/) {});
+}
+
+void Scorer::on_counted(const LaneOrders& orders) {
+  LaneOrders own = orders;
+  for (Poll& poll : own.expire) poll.shard = term_.shard;
+  committed_.front()(std::move(own));
+  committed_.pop_front();
+}
+
+// A deposed leader knows too few battles and finals, so it only orders less.
+LaneOrders Scorer::review(const tally::Holdings& holdings) {
+  const auto& battles = term_.state.battles();
+  const uint64_t next = term_.state.books().last_serial + 1;
+  const uint64_t oldest = battles.empty() ? next : battles.begin()->first;
+  LaneOrders orders;
+  if (oldest > holdings.forgotten_below) orders.forget_below.push_back({term_.shard, oldest});
+  for (const uint64_t serial : holdings.serials) {
+    const Staged* staged = term_.state.find(serial);
+    const bool expired = staged == nullptr
+                             ? serial < next
+                             : staged->battle.outcome != Outcome::pending &&
+                                   expiry_of(*staged, term_.node.settings()) <= term_.node.now();
+    if (expired) orders.expire.push_back({term_.shard, serial});
+  }
+  return orders;
+}
+
+void Scorer::on_change(const Staged& staged) {
+  const Battle& battle = staged.battle;
+  const auto [found, added] = battles_.try_emplace(staged.serial());
+  bool& finalizing = found->second;
+  if (added) term_.services.lanes.add(battle.ballot, battle.newest == 0);
+  inherited_ |= !staged.unheard.empty();
+
+  if (battle.outcome == Outcome::pending) {
+    if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;
+    term_.propose(step::Finalize{staged.serial(), static_cast<bool>(term_.services.notifier)});
+  } else if (std::exchange(finalizing, false)) {
+    for (size_t lane = 0; lane < staged.maxima.size(); ++lane) {
+      term_.services.lanes.seal(battle.ballot.lanes[lane],
+                                {battle.ballot.poll, position_of(staged.maxima[lane])});
+    }
+    if (battle.outcome != Outcome::lost) return;
+    ++lost_;
+    spdlog::error("battle {} has no final, because a tally cell lost counted votes", to_string(battle.id));
+  }
+}
+
+void Scorer::on_retire(const Staged& staged) {
+  battles_.erase(staged.serial());
+  term_.services.lanes.remove(staged.battle.ballot);
 }
 
 }  // namespace duelcast::stage

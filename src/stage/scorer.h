@@ -1,35 +1,45 @@
 #pragma once
 
+#include <deque>
+
 #include "stage/term.h"
 
 namespace duelcast::stage {
 
-// A leader's dealings with the tally: it logs the lanes' counts, seals closed battles and
-// proposes their finals.
-class Scorer : public Observer {
+// When the lanes may drop the vote IDs of a battle that has a final.
+inline Time expiry_of(const Staged& staged, const Settings& settings) {
+  return staged.final_at + settings.keep_vote_ids;
+}
+
+// A leader's dealings with the tally. It logs the lanes' counts, proposes each closed battle's final, and
+// tells the lanes what became of their votes.
+class Scorer : public Observer, public LaneWatcher::Listener {
  public:
   explicit Scorer(Term& term);
   ~Scorer() override;
 
-  void on_reports(const tally::Counts::Group& group, bool urgent, std::function<void()> committed);
   bool stale(const Battle& battle) const;
 
+  void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
+  void on_lost(const LogId& lane) override;
+  LaneOrders review(const tally::Holdings& holdings) override;
+
   void on_change(const Staged& staged) override;
+  void on_counted(const LaneOrders& orders) override;
+  void on_retire(const Staged& staged) override;
 
  private:
-  // A battle without a final.
-  struct Score {
-    // By lane: its last word.
-    std::vector<std::optional<LaneReport>> ends;
-    bool sealing = false;
-    bool proposed = false;
-  };
-
-  void note_end(const LogId& lane, const LaneReport& report);
-  void try_final(uint64_t serial, Score& score);
+  // A report without points for each battle of the lane that is `chosen`.
+  std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
+  void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
 
   Term& term_;
-  absl::flat_hash_map<uint64_t, Score> scores_;
+  // For each battle in memory, by serial: whether its final is proposed and not yet applied.
+  absl::flat_hash_map<uint64_t, bool> battles_;
+  // Some battle had unheard lanes when this term began.
+  bool inherited_ = false;
+  // One for each Count step that is not applied yet.
+  std::deque<LaneWatcher::Committed> committed_;
   uint64_t& lost_;
 };
 

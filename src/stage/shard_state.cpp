@@ -3,7 +3,6 @@
 #include "base/wire.h"
 #include "stage/format1.h"
 #include "stage/rules.h"
-#include "tally/lane_report.h"
 
 namespace duelcast::stage {
 namespace {
@@ -22,12 +21,14 @@ uint8_t read_format(wire::Reader& reader) {
 BattleState read_battle(wire::Reader& reader, uint8_t format) {
   if (format == kFormat) return reader.get<BattleState>();
   auto old = reader.get<format1::BattleState>();
+  auto unheard = old.battle.outcome == Outcome::pending ? old.battle.ballot.lanes : std::vector<LogId>();
   return {.battle = std::move(old.battle),
           .timeline = std::move(old.timeline),
           .maxima = std::move(old.maxima),
           .result_cuts = old.result_cuts,
           .ending = old.ending,
-          .sequence = old.sequence};
+          .sequence = old.sequence,
+          .unheard = std::move(unheard)};
 }
 
 }  // namespace
@@ -99,9 +100,17 @@ class ShardState::Applier {
     for (const std::vector<Points>* points : maxima) {
       if (points != nullptr) __builtin_prefetch(points->data(), 1);
     }
-    for_each_report(step.reports, [next = maxima.begin()](const LaneReport& report) mutable {
-      if (std::vector<Points>* points = *next++) raise(*points, report.points);
+    LaneOrders orders;
+    size_t next = 0;
+    for_each_report(step.reports, [&](const LaneReport& report) {
+      if (maxima[next] != nullptr) {
+        take(*battles[next], step.lane, *maxima[next], report, orders);
+      } else if (report.state == LaneReport::State::open) {
+        decline(battles[next], step.lane, report.serial, orders);
+      }
+      ++next;
     });
+    tell(&Observer::on_counted, orders);
   }
 
   void operator()(const step::CloseVoting& step) {
@@ -111,7 +120,7 @@ class ShardState::Applier {
   void operator()(const step::Finalize& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
-    staged->finalize(step);
+    staged->finalize();
     staged->final_at = now_;
     if (step.notify) books_.unnotified.emplace(step.serial, staged->battle.id);
     if (books_.unnotified.size() > kMaxUnnotified) {
@@ -120,13 +129,24 @@ class ShardState::Applier {
     changed(*staged);
   }
 
+  void operator()(const format1::Finalize& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
+    staged->lost = step.lost;
+    for (size_t lane = 0; lane < staged->maxima.size(); ++lane) {
+      std::vector<Points> sealed = step.sealed[lane];
+      staged->lost |= raise(sealed, staged->maxima[lane]);
+      staged->maxima[lane] = sealed;
+    }
+    (*this)(step::Finalize{step.serial, step.notify});
+  }
+
   void operator()(const step::Notified& step) { books_.unnotified.erase(step.serial); }
 
   void operator()(const step::Settle& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->sequence != 0) return;
     staged->timeline = {};
-    staged->maxima = {};
     staged->sequence = ++books_.settled;
     shard_.by_sequence_.emplace(staged->sequence, staged);
     changed(*staged);
@@ -135,6 +155,7 @@ class ShardState::Applier {
   void operator()(const step::Retire& step) {
     while (books_.retired < step.sequence) {
       const Staged* staged = shard_.by_sequence_.extract(++books_.retired).mapped();
+      tell(&Observer::on_retire, *staged);
       shard_.by_id_.erase(staged->battle.id);
       shard_.by_serial_.erase(staged->serial());
       shard_.battles_.erase(staged->serial());
@@ -152,6 +173,29 @@ class ShardState::Applier {
     format_ == 1 ? state.cut_in_format1(wall_ms_, stale) : state.cut(wall_ms_, stale, stopped);
   }
 
+  // A lane's counts only grow, so of two reports one has all that the other has, unless the lane has lost
+  // votes.
+  void take(Staged& staged, const LogId& lane, std::vector<Points>& maxima, const LaneReport& report,
+            LaneOrders& orders) {
+    const bool rose = raise(maxima, report.points);
+    if (format_ == 1) return;
+    const uint64_t position = position_of(maxima);
+    const bool behind = position_of(report.points) < position;
+    if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
+    if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
+    if (std::erase(staged.unheard, lane) > 0 && staged.unheard.empty()) changed(staged);
+  }
+
+  // Format 1 kept no counts of a settled battle, but all its lanes were sealed.
+  static void decline(const Staged* staged, const LogId& id, uint64_t serial, LaneOrders& orders) {
+    const size_t lane = staged != nullptr ? staged->battle.ballot.position_of(id) : 0;
+    if (staged != nullptr && lane < staged->maxima.size()) {
+      orders.seal.push_back({staged->battle.ballot.poll, position_of(staged->maxima[lane])});
+    } else {
+      orders.expire.push_back({{}, serial});
+    }
+  }
+
   Staged& create(const step::Run& step) {
     // The battle may be among the results that the leader did not search.
     if (step.searched < books_.retired)
@@ -161,6 +205,7 @@ class ShardState::Applier {
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, ++books_.last_serial}, step.lanes, step.key};
     state.maxima.resize(step.lanes.size());
+    if (format_ == 1) state.unheard = step.lanes;
     cut(state, false, false);
     Staged& staged = shard_.add(std::move(state), now_);
     changed(staged);

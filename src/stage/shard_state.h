@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "log/replica.h"
 #include "stage/battle_state.h"
+#include "tally/lane_report.h"
 
 namespace duelcast::stage {
 
@@ -24,8 +25,12 @@ class Observer {
   // `ticket` is higher than that of any earlier command.
   virtual void on_answer(uint64_t /*request*/, const Result<const Battle*>& /*result*/, uint64_t /*ticket*/) {
   }
-  // A battle is new, settled, or has a new version.
+  // A battle is new, settled, has heard its last lane, or has a new version.
   virtual void on_change(const Staged& /*staged*/) {}
+  virtual void on_retire(const Staged& /*staged*/) {}
+  // After each Count step: what its lane must do before it answers the votes that it reported. Those to
+  // expire lack their shard, which the state does not know.
+  virtual void on_counted(const LaneOrders& /*orders*/) {}
   virtual void on_cut(const Staged& /*staged*/) {}
   // Too many finals wait for the platform, so this one will never be announced.
   virtual void on_given_up(const BattleId& /*battle*/) {}

@@ -75,7 +75,7 @@ class Stage::Parts : public Part {
       : Part(node),
         shards_(make_shards()),
         leaders_(node),
-        lanes_(node, leaders_, std::bind_front(&Parts::on_reports, this)),
+        lanes_(node, leaders_),
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
         archive_(node, results, replica_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
@@ -153,11 +153,6 @@ class Stage::Parts : public Part {
       };
       for (auto& item : requests.items) std::visit(take, item);
     });
-  }
-
-  void on_reports(const tally::Counts::Group& group, bool urgent, std::function<void()> committed) {
-    if (Leader* leader = leader_of(group.reach.shard))
-      leader->scorer().on_reports(group, urgent, std::move(committed));
   }
 
   void add_gauge(const std::string& name, const std::string& help, size_t (*read)(const ShardState&)) {

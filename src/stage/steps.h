@@ -44,7 +44,7 @@ struct MakeCut {
   // The battle cannot take votes, or could not at some time since the last cut.
   bool stopped = false;
 };
-// Raises one lane's maxima.
+// Raises one lane's maxima, in the battles that have not closed.
 struct Count {
   LogId lane;
   // See for_each_report.
@@ -53,11 +53,9 @@ struct Count {
 struct CloseVoting {
   uint64_t serial = 0;
 };
+// Publishes the counts that the close has frozen.
 struct Finalize {
   uint64_t serial = 0;
-  LanePoints sealed;
-  // A lane's cell was refounded.
-  bool lost = false;
   bool notify = false;
 };
 struct Notified {

@@ -1,19 +1,21 @@
-// Gathers a batch for each lane, and decides when they leave. A vote that finds the node idle leaves in the
-// same turn of the loop. The wait until the next flush grows with the votes in the last one, so from a few
-// thousand votes a second on, it stays at its longest and the batches grow instead.
+// Gathers a batch for each lane and shard, and decides when they leave. A vote that finds the node idle
+// leaves in the same turn of the loop. The wait until the next flush grows with the votes in the last one, so
+// from a few thousand votes a second on, it stays at its longest and the batches grow instead.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "base/hash.h"
 #include "node/node.h"
+#include "tally/messages.h"
 
 namespace duelcast {
 
 template <class Batch>
 class BatchWindow {
  public:
-  using Send = std::function<void(const LogId& lane, Batch& batch)>;
+  using Send = std::function<void(const tally::Pair& pair, Batch& batch)>;
 
   // `longest` is asked at each flush.
   BatchWindow(Node& node, std::function<Duration()> longest, Send send)
@@ -23,9 +25,9 @@ class BatchWindow {
         timer_(node, [this] { flush(); }) {}
 
   // The reference lasts until the next flush.
-  Batch& batch_for(const LogId& lane) {
-    Batch*& batch = places_[std::bit_cast<uint64_t>(lane)];
-    if (batch == nullptr) batch = &batches_.emplace_back(lane, Batch()).second;
+  Batch& batch_for(const tally::Pair& pair) {
+    Batch*& batch = places_[pair];
+    if (batch == nullptr) batch = &batches_.emplace_back(pair, Batch()).second;
     return *batch;
   }
 
@@ -45,18 +47,24 @@ class BatchWindow {
   // Waiting for more than this saves nothing.
   static constexpr size_t kFullBatchVotes = 2000;
 
+  struct PairHash {
+    size_t operator()(const tally::Pair& pair) const {
+      return mix64(std::bit_cast<uint64_t>(pair.shard), std::bit_cast<uint64_t>(pair.lane));
+    }
+  };
+
   void flush() {
     next_flush_ = node_.now() + std::min(longest_(), kWaitPerVote * static_cast<int64_t>(votes_));
     votes_ = 0;
     places_.clear();
-    for (auto& [lane, batch] : std::exchange(batches_, {})) send_(lane, batch);
+    for (auto& [pair, batch] : std::exchange(batches_, {})) send_(pair, batch);
   }
 
   Node& node_;
   std::function<Duration()> longest_;
   Send send_;
-  std::deque<std::pair<LogId, Batch>> batches_;
-  boost::unordered_flat_map<uint64_t, Batch*> places_;
+  std::deque<std::pair<tally::Pair, Batch>> batches_;
+  boost::unordered_flat_map<tally::Pair, Batch*, PairHash> places_;
   size_t votes_ = 0;
   // Zero once the batches are full.
   Time next_flush_{};

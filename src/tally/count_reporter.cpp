@@ -15,14 +15,15 @@ constexpr Duration kLongestPause = 80ms;
 // So many waiting votes are worth an extra commit at the stage.
 constexpr size_t kUrgentVotes = 2000;
 
-void add_all(tally::Counts& counts, const Lane& lane, std::span<const LogId> shards) {
+// An empty group says something too: that the lane has no votes of the shard.
+void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pair> pairs) {
   if (!lane.caught_up()) return;
-  for (const LogId& shard : shards) {
+  for (const tally::Pair& pair : pairs) {
+    if (pair.lane != lane.id()) continue;
     std::string reports;
     lane.state().report_shard(
-        shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
-    if (!reports.empty())
-      counts.groups.push_back({{shard, lane.id(), lane.applied()}, Bytes(std::move(reports))});
+        pair.shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
+    counts.groups.push_back({{pair, 0, lane.applied()}, Bytes(std::move(reports))});
   }
 }
 
@@ -33,10 +34,12 @@ CountReporter::CountReporter(Node& node, const std::vector<std::unique_ptr<Lane>
       lanes_(lanes),
       round_timer_(node, [this] { send_round(); }),
       heartbeat_timer_(node, [this] { send_heartbeats(); }),
+      holdings_timer_(node, [this] { show_holdings(); }),
       reports_(node.metrics().counter("tally_reports_total", "Changed counts of a battle sent to a stage.")) {
   node.on<tally::Watch>([this](NodeId from, tally::Watch message) { watch(from, std::move(message)); });
   node.on<tally::Recount>([this](NodeId from, const tally::Recount& message) { recount(from, message); });
   node.on<tally::Confirm>([this](NodeId from, const tally::Confirm& message) { confirm(from, message); });
+  holdings_timer_.set_in(kShowHoldings);
 }
 
 void CountReporter::wake(size_t votes) {
@@ -44,15 +47,36 @@ void CountReporter::wake(size_t votes) {
   round_timer_.set_by(std::max(node_.now(), next_round_));
 }
 
-void CountReporter::watch(NodeId from, tally::Watch watch) {
-  if (watch.shards.empty()) return on_peer_reset(from);
-  std::ranges::sort(watch.shards);
-  Watcher& watcher = watchers_[from];
-  std::vector<LogId> added;
-  std::ranges::set_difference(watch.shards, watcher.watch.shards, std::back_inserter(added));
-  watcher = {std::move(watch), watcher.last_sent};
+void CountReporter::report_all(const Lane& lane) {
+  for (const auto& [to, watcher] : watchers_) {
+    tally::Counts counts{.leading = leading()};
+    add_all(counts, lane, watcher.pairs);
+    if (!counts.groups.empty()) node_.send(to, counts);
+  }
+}
 
-  tally::Counts counts{.watch = watcher.watch.number, .leading = leading()};
+Lane* CountReporter::find(const LogId& lane) const {
+  return lane.log < lanes_.size() && lanes_[lane.log]->id() == lane ? lanes_[lane.log].get() : nullptr;
+}
+
+// There are two while a shard's old leader has not heard of the new one.
+std::vector<NodeId> CountReporter::watchers_of(const tally::Pair& pair) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, watcher] : watchers_) {
+    if (std::ranges::binary_search(watcher.pairs, pair)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void CountReporter::watch(NodeId from, tally::Watch watch) {
+  if (watch.pairs.empty()) return on_peer_reset(from);
+  std::ranges::sort(watch.pairs);
+  Watcher& watcher = watchers_[from];
+  std::vector<tally::Pair> added;
+  std::ranges::set_difference(watch.pairs, watcher.pairs, std::back_inserter(added));
+  watcher = {std::move(watch.pairs), watcher.last_sent};
+
+  tally::Counts counts{.leading = leading()};
   for (const auto& lane : lanes_) add_all(counts, *lane, added);
   node_.send(from, counts);
   heartbeat_timer_.set_by(node_.now() + kHeartbeat);
@@ -62,33 +86,35 @@ void CountReporter::recount(NodeId from, const tally::Recount& recount) {
   const auto found = watchers_.find(from);
   if (found == watchers_.end()) return;
   Watcher& watcher = found->second;
-  tally::Counts counts{.watch = watcher.watch.number};
-  for (const LogNumber number : recount.lanes) {
-    if (number >= lanes_.size() || !lanes_[number]->caught_up()) continue;
-    const Lane& lane = *lanes_[number];
-    if (std::exchange(watcher.recounted[number], lane.applied()) != lane.applied()) {
-      add_all(counts, lane, watcher.watch.shards);
+  tally::Counts counts;
+  for (const LogId& id : recount.lanes) {
+    if (id.cell != node_.self().cell || id.log >= lanes_.size() || !lanes_[id.log]->caught_up()) continue;
+    const Lane* lane = find(id);
+    if (lane == nullptr) {
+      counts.lost.push_back(id);
+    } else if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied()) {
+      add_all(counts, *lane, watcher.pairs);
     }
   }
-  if (!counts.groups.empty()) node_.send(from, counts);
+  if (!counts.groups.empty() || !counts.lost.empty()) node_.send(from, counts);
 }
 
 // A follower passes a stage's word on, since the stage may have no link to the leader.
 void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
   const Member* sender = node_.fleet().find(from);
-  for (const tally::Reach& reach : confirm.reaches) {
-    if (reach.lane.log >= lanes_.size() || reach.lane != lanes_[reach.lane.log]->id()) continue;
-    Lane& lane = *lanes_[reach.lane.log];
-    if (lane.leads()) {
-      lane.held().confirm(reach.shard, reach.index);
+  for (const tally::Confirm::Item& item : confirm.items) {
+    Lane* lane = find(item.reach.pair.lane);
+    if (lane == nullptr) continue;
+    if (lane->leads()) {
+      lane->take(item);
     } else if (sender != nullptr && sender->role == Role::stage) {
-      const NodeId leader = lane.leader();
-      if (leader != NodeId::none && leader != node_.id()) node_.send(leader, tally::Confirm{{reach}});
+      const NodeId leader = lane->leader();
+      if (leader != NodeId::none && leader != node_.id()) node_.send(leader, tally::Confirm{{item}});
     }
   }
 }
 
-// Gives the number of reports. Two nodes watch a shard while its old leader has not heard of the new one.
+// Gives the number of reports.
 size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages) {
   size_t count = 0;
   std::map<LogId, std::string> changes;
@@ -97,14 +123,9 @@ size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>
     ++count;
   });
   for (auto& [shard, reports] : changes) {
-    const tally::Counts::Group group{{shard, lane.id(), lane.applied()}, Bytes(std::move(reports))};
-    bool watched = false;
-    for (const auto& [node, watcher] : watchers_) {
-      if (!std::ranges::binary_search(watcher.watch.shards, shard)) continue;
-      messages[node].groups.push_back(group);
-      watched = true;
-    }
-    lane.held().await(shard, lane.applied(), watched);
+    const tally::Reach reach{{shard, lane.id()}, lane.held().await(shard, lane.applied()), lane.applied()};
+    const tally::Counts::Group group{reach, Bytes(std::move(reports))};
+    for (const NodeId node : watchers_of(reach.pair)) messages[node].groups.push_back(group);
   }
   lane.held().reported(lane.applied());
   return count;
@@ -120,9 +141,8 @@ void CountReporter::send_round() {
   const bool urgent = std::exchange(votes_in_round_, 0) >= kUrgentVotes;
   const std::vector<LogId> led = leading();
   for (auto& [to, counts] : messages) {
-    Watcher& watcher = watchers_[to];
-    watcher.last_sent = now;
-    node_.send(to, tally::Counts{watcher.watch.number, urgent, led, std::move(counts.groups)});
+    watchers_[to].last_sent = now;
+    node_.send(to, tally::Counts{urgent, led, std::move(counts.groups)});
   }
   reports_ += reports;
   next_round_ =
@@ -136,6 +156,22 @@ void CountReporter::send_heartbeats() {
     if (idle && !heartbeat.leading.empty() && node_.healthy(to)) node_.send(to, heartbeat);
   }
   if (!watchers_.empty()) heartbeat_timer_.set_in(kHeartbeat);
+}
+
+// A shard that has retired its last battle in a lane watches it no more, so its whole cell is told.
+void CountReporter::show_holdings() {
+  holdings_timer_.set_in(kShowHoldings);
+  for (const auto& lane : lanes_) {
+    if (!lane->leads()) continue;
+    for (const tally::Holdings& holdings : lane->state().holdings(lane->id())) {
+      std::vector<NodeId> readers = watchers_of(holdings.pair);
+      const Cell* cell = node_.fleet().find_cell(holdings.pair.shard.cell);
+      if (readers.empty() && cell != nullptr) readers = cell->members;
+      for (const NodeId reader : readers) {
+        if (node_.healthy(reader)) node_.send(reader, holdings);
+      }
+    }
+  }
 }
 
 std::vector<LogId> CountReporter::leading() const {

@@ -14,29 +14,36 @@ class Lane;
 class CountReporter : public Part {
  public:
   static constexpr Duration kHeartbeat = 200ms;
+  static constexpr Duration kShowHoldings = 2s;
 
   CountReporter(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes);
 
   // A lane has changes to report, after deciding so many votes.
-  void wake(size_t votes = 0);
+  void wake(size_t votes);
+  // A lane has a new leader, on this node.
+  void report_all(const Lane& lane);
 
   void on_peer_reset(NodeId peer) override { watchers_.erase(peer); }
 
  private:
   struct Watcher {
-    // Its shards are sorted.
-    tally::Watch watch;
+    // Sorted.
+    std::vector<tally::Pair> pairs;
     Time last_sent{};
     // By lane: how far its last recount reached.
     std::map<LogNumber, LogIndex> recounted;
   };
 
+  // Null unless this node holds that lane, in that epoch.
+  Lane* find(const LogId& lane) const;
+  std::vector<NodeId> watchers_of(const tally::Pair& pair) const;
   void watch(NodeId from, tally::Watch watch);
   void recount(NodeId from, const tally::Recount& recount);
   void confirm(NodeId from, const tally::Confirm& confirm);
   size_t report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages);
   void send_round();
   void send_heartbeats();
+  void show_holdings();
   std::vector<LogId> leading() const;
 
   const std::vector<std::unique_ptr<Lane>>& lanes_;
@@ -45,6 +52,7 @@ class CountReporter : public Part {
   Time next_round_{};
   Timer round_timer_;
   Timer heartbeat_timer_;
+  Timer holdings_timer_;
   uint64_t& reports_;
 };
 

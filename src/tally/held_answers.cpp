@@ -1,24 +1,40 @@
 #include "tally/held_answers.h"
 
-#include "tally/vote_batch.h"
-
 namespace duelcast {
 
-HeldAnswers::HeldAnswers(Node& node)
+HeldAnswers::HeldAnswers(Node& node, const LaneState& state)
     : node_(node),
+      state_(state),
       release_timer_(node, [this] { release(); }),
       withheld_(
           node.metrics().counter("tally_votes_unconfirmed_total",
                                  "Saved votes told to retry, as no stage had committed their counts.")) {}
 
-void HeldAnswers::hold(LogIndex index, NodeId to, Bytes batch, tally::Answers answers) {
-  held_.push_back({index, node_.now(), to, std::move(batch), std::move(answers)});
+void HeldAnswers::lead(LogIndex index) { inherited_ = reported_ = index; }
+
+void HeldAnswers::give_up() {
+  for (const auto& [shard, account] : std::exchange(accounts_, {})) {
+    for (const Held& held : account.held) node_.send(held.to, tally::Answers{held.answers.request});
+  }
 }
 
-// A new leader reports every shard, even one that is long gone. Nothing waits for that one.
-void HeldAnswers::await(const LogId& shard, LogIndex index, bool watched) {
-  const Time since = node_.now() - (reported_ == 0 && !watched ? kLongestHold : 0s);
-  debts_.try_emplace(shard, Debt{reported_, index, since}).first->second.awaited = index;
+HeldAnswers::Account& HeldAnswers::account_of(const LogId& shard) {
+  const auto [found, added] = accounts_.try_emplace(shard);
+  if (added) {
+    found->second.awaited = inherited_;
+    found->second.since = node_.now();
+  }
+  return found->second;
+}
+
+void HeldAnswers::hold(const LogId& shard, LogIndex index, NodeId to, Bytes batch, tally::Answers answers) {
+  account_of(shard).held.push_back({index, node_.now(), to, std::move(batch), std::move(answers)});
+}
+
+LogIndex HeldAnswers::await(const LogId& shard, LogIndex index) {
+  Account& account = account_of(shard);
+  if (account.confirmed >= account.awaited) account.since = node_.now();
+  return std::exchange(account.awaited, index);
 }
 
 void HeldAnswers::reported(LogIndex index) {
@@ -26,48 +42,66 @@ void HeldAnswers::reported(LogIndex index) {
   release();
 }
 
-void HeldAnswers::confirm(const LogId& shard, LogIndex index) {
-  const auto found = debts_.find(shard);
-  if (found == debts_.end() || index <= found->second.confirmed) return;
-  found->second.confirmed = index;
-  found->second.since = node_.now();
-  if (index >= found->second.awaited) debts_.erase(found);
+// One that leaves a gap is void, since the lost one before it may have had a seal.
+void HeldAnswers::confirm(const tally::Reach& reach, std::optional<uint64_t> proposal) {
+  Account& account = account_of(reach.pair.shard);
+  const LogIndex accepted = account.deferred.empty() ? account.confirmed : account.deferred.back().index;
+  if (reach.after > accepted || reach.index <= accepted) return;
+  if (proposal) {
+    account.deferred.push_back({*proposal, reach.index});
+  } else if (!account.deferred.empty()) {
+    account.deferred.back().index = reach.index;
+  } else {
+    settle(account, reach.index);
+  }
+}
+
+void HeldAnswers::obeyed(uint64_t proposal, LogIndex index, const LaneOrders& orders) {
+  const auto note = [&](const Poll& poll) {
+    Account& account = account_of(poll.shard);
+    account.ordered = index;
+    for (; !account.deferred.empty() && account.deferred[0].proposal <= proposal;
+         account.deferred.pop_front()) {
+      settle(account, account.deferred[0].index);
+    }
+  };
+  std::ranges::for_each(orders.seal, note, &Standing::poll);
+  std::ranges::for_each(orders.audit, note, &Standing::poll);
+  std::ranges::for_each(orders.expire, note);
+  std::ranges::for_each(orders.forget_below, note);
+}
+
+void HeldAnswers::settle(Account& account, LogIndex index) {
+  account.confirmed = index;
+  account.since = node_.now();
   release_timer_.set_soon();
 }
 
-void HeldAnswers::give_up() {
-  for (const Held& held : std::exchange(held_, {})) node_.send(held.to, tally::Answers{held.answers.request});
-  debts_.clear();
-  reported_ = 0;
+void HeldAnswers::release() {
+  Time next = kNever;
+  for (auto& [shard, account] : accounts_) next = std::min(next, release(account));
+  release_timer_.set(next);
 }
 
-// "Already counted" can rest on any earlier entry, so every debt from before a batch holds it.
-void HeldAnswers::release() {
-  for (; !held_.empty() && held_.front().index <= reported_; held_.pop_front()) {
-    Held& held = held_.front();
-    std::optional<Time> deadline;
-    for (const auto& [shard, debt] : debts_) {
-      if (debt.confirmed >= held.index) continue;
-      deadline = std::max(deadline, std::optional(std::min(debt.since, held.since) + kLongestHold));
+// "Already counted" can rest on any earlier entry, so every unconfirmed change before a batch holds it.
+Time HeldAnswers::release(Account& account) {
+  for (; !account.held.empty() && account.held.front().index <= reported_; account.held.pop_front()) {
+    Held& held = account.held.front();
+    const bool confirmed = account.confirmed >= std::min(held.index, account.awaited);
+    const Time deadline = std::min(account.since, held.since) + kLongestHold;
+    if (!confirmed && deadline > node_.now()) return deadline;
+    if (!confirmed || account.ordered >= held.index) {
+      withheld_ += state_.revise(held.batch.view(), confirmed, held.answers.answers);
     }
-    if (deadline > node_.now()) return release_timer_.set(*deadline);
-    if (deadline) withhold_unconfirmed(held);
     node_.send(held.to, held.answers);
   }
-  release_timer_.cancel();
+  return kNever;
 }
 
-void HeldAnswers::withhold_unconfirmed(Held& held) {
-  BatchReader reader(held.batch.view());
-  Poll poll;
-  Vote vote;
-  for (VoteAnswer& answer : held.answers.answers) {
-    reader.read(poll, vote);
-    const auto debt = debts_.find(poll.shard);
-    if (!answer.saved() || debt == debts_.end() || debt->second.confirmed >= held.index) continue;
-    answer = {Verdict::retry};
-    ++withheld_;
-  }
+size_t HeldAnswers::size() const {
+  size_t batches = 0;
+  for (const auto& [shard, account] : accounts_) batches += account.held.size();
+  return batches;
 }
 
 }  // namespace duelcast

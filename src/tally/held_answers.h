@@ -1,35 +1,40 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <deque>
+#include <map>
 
 #include "log/replica.h"
-#include "tally/messages.h"
+#include "tally/lane_state.h"
 
 namespace duelcast {
 
-// A lane leader's answers, until the stage has committed the counts that they rest on. So an acknowledged
-// vote reaches the bar whatever fails next, its whole cell included.
+// A lane leader's answers, until their shard has committed the counts that they rest on. So an acknowledged
+// vote is in the bar and the final whatever fails next, its whole cell included. Each shard has a queue of
+// its own.
 class HeldAnswers {
  public:
   // Enough for a stage's election or a recount. A vote whose shard takes longer is answered `retry`, at once
-  // from then on, so that it holds up no votes of other shards.
+  // from then on, so that its votes do not fill the queues on their way.
   static constexpr Duration kLongestHold = 550ms;
 
-  explicit HeldAnswers(Node& node);
+  HeldAnswers(Node& node, const LaneState& state);
 
-  // The answers to a batch that the entry at `index` has decided.
-  void hold(LogIndex index, NodeId to, Bytes batch, tally::Answers answers);
-  // A round of reports calls `await` for each shard whose counts have changed, and then `reported`.
-  void await(const LogId& shard, LogIndex index, bool watched);
-  void reported(LogIndex index);
-  // The shard has committed all its counts of this lane up to that entry.
-  void confirm(const LogId& shard, LogIndex index);
+  // Nothing that the lane has up to that entry is known to be confirmed.
+  void lead(LogIndex index);
   // The lead is lost. The senders are told to ask the next leader.
   void give_up();
 
-  size_t size() const { return held_.size(); }
+  // The answers to a batch that the entry at `index` has decided.
+  void hold(const LogId& shard, LogIndex index, NodeId to, Bytes batch, tally::Answers answers);
+  // A round of reports calls `await` for each shard whose counts have changed, and then `reported`. It gives
+  // the index that the shard's report follows on.
+  LogIndex await(const LogId& shard, LogIndex index);
+  void reported(LogIndex index);
+  // If orders came with it, it takes effect only after `proposal`, which carries them.
+  void confirm(const tally::Reach& reach, std::optional<uint64_t> proposal);
+  void obeyed(uint64_t proposal, LogIndex index, const LaneOrders& orders);
+
+  size_t size() const;
 
  private:
   struct Held {
@@ -39,21 +44,33 @@ class HeldAnswers {
     Bytes batch;
     tally::Answers answers;
   };
-  // A shard that has yet to confirm the counts up to `awaited`.
-  struct Debt {
-    LogIndex confirmed = 0;
+  struct Deferred {
+    uint64_t proposal = 0;
+    LogIndex index = 0;
+  };
+  // One shard's.
+  struct Account {
+    // The last change that was reported, and how far confirmations have taken effect.
     LogIndex awaited = 0;
-    // When it arose, or last shrank.
+    LogIndex confirmed = 0;
+    // When the gap between those two opened, or last shrank.
     Time since;
+    // The last entry with an order that can overturn an answer.
+    LogIndex ordered = 0;
+    std::deque<Deferred> deferred;
+    std::deque<Held> held;
   };
 
+  Account& account_of(const LogId& shard);
+  void settle(Account& account, LogIndex index);
   void release();
-  void withhold_unconfirmed(Held& held);
+  // Gives the time at which the rest must go.
+  Time release(Account& account);
 
   Node& node_;
-  std::deque<Held> held_;
-  absl::btree_map<LogId, Debt> debts_;
-  // 0 until this leader's first round.
+  const LaneState& state_;
+  std::map<LogId, Account> accounts_;
+  LogIndex inherited_ = 0;
   LogIndex reported_ = 0;
   Timer release_timer_;
   uint64_t& withheld_;

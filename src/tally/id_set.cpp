@@ -5,7 +5,7 @@
 #include <cmath>
 #include <span>
 
-#include "base/error.h"
+#include "base/wire.h"
 
 namespace duelcast {
 namespace {
@@ -59,23 +59,39 @@ class IdSet::Filler {
   std::array<uint16_t, 1U << kBucketBits> used_{};
 };
 
-HostNumber IdSet::match(const Bucket& bucket, const VoteId& id, uint32_t hash) const {
-  for (uint32_t slot = 0; slot < kSlots; ++slot) {
-    if (bucket.hashes[slot] != (hash | kUsed)) continue;
-    const uint32_t place = bucket.places[slot];
-    const char* record = blocks_[place >> kRecordBits].get() + place % (1U << kRecordBits) * kRecordBytes;
-    if (std::memcmp(record, &id, sizeof id) == 0) return static_cast<HostNumber>(record[sizeof id]);
-  }
-  return kNoHost;
+IdSet::Counted IdSet::read(const char* record) {
+  const auto tag = static_cast<uint8_t>(record[sizeof(VoteId)]);
+  Counted counted{static_cast<HostNumber>(tag & kHost), (tag & kGift) != 0, (tag & kUnknown) != 0 ? 0U : 1U};
+  if (counted.gift) std::memcpy(&counted.points, record + kRecordBytes, sizeof counted.points);
+  return counted;
 }
 
+// The index still has the places of dropped records, which lie past the end.
+const char* IdSet::match(const Bucket& bucket, const VoteId& id, uint32_t hash) const {
+  for (uint32_t slot = 0; slot < kSlots; ++slot) {
+    const uint32_t place = bucket.places[slot];
+    if (bucket.hashes[slot] != (hash | kUsed) || place >= next_place_) continue;
+    const char* record = blocks_[place >> kOffsetBits].bytes.get() + place % (1U << kOffsetBits);
+    if (std::memcmp(record, &id, sizeof id) == 0) return record;
+  }
+  return nullptr;
+}
+
+std::string_view IdSet::records_of(size_t block) const {
+  const uint32_t used = block + 1 < blocks_.size() ? blocks_[block].used : next_place_ % (1U << kOffsetBits);
+  return {blocks_[block].bytes.get(), used};
+}
+
+// A block's last byte stays free, so that its end is a place in it.
 void IdSet::add_block() {
-  static_assert(kLargestBlockBytes / kRecordBytes < 1U << kRecordBits);
-  invariant(blocks_.size() < 1U << (31 - kRecordBits), "an ID set can grow");
+  static_assert(kLargestBlockBytes <= 1U << kOffsetBits);
+  invariant(blocks_.size() < 1U << (32 - kOffsetBits), "an ID set can grow");
+  if (!blocks_.empty()) blocks_.back().used = next_place_ % (1U << kOffsetBits);
   const size_t bytes = bytes_of_block(blocks_.size());
-  next_place_ = blocks_.size() << kRecordBits;
-  next_record_ = blocks_.emplace_back(static_cast<char*>(take_block(bytes)), ReleaseBlock{bytes}).get();
-  block_room_ = bytes / kRecordBytes;
+  next_place_ = blocks_.size() << kOffsetBits;
+  next_record_ = static_cast<char*>(take_block(bytes));
+  blocks_.push_back({{next_record_, ReleaseBlock{bytes}}});
+  block_room_ = bytes - 1;
 }
 
 void IdSet::grow() {
@@ -111,25 +127,46 @@ void IdSet::split_next_part() {
 
 void IdSet::share_records(std::vector<Bytes>& pieces) const {
   for (size_t block = 0; block < blocks_.size(); ++block) {
-    const size_t records =
-        bytes_of_block(block) / kRecordBytes - (block + 1 == blocks_.size() ? block_room_ : 0);
-    pieces.emplace_back(blocks_[block], std::string_view(blocks_[block].get(), records * kRecordBytes));
+    pieces.emplace_back(blocks_[block].bytes, records_of(block));
   }
 }
 
-void IdSet::insert_records(std::string_view records) {
-  std::array<VoteId, 32> ids;
-  std::array<uint32_t, ids.size()> hashes{};
-  while (records.size() >= kRecordBytes) {
-    const size_t count = std::min(ids.size(), records.size() / kRecordBytes);
-    for (size_t i = 0; i < count; ++i) {
-      std::memcpy(static_cast<void*>(&ids[i]), &records[i * kRecordBytes], sizeof(VoteId));
-      hashes[i] = prepare(ids[i]);
+void IdSet::insert_records(std::string_view records, uint32_t unknown) {
+  struct Record {
+    VoteId id;
+    uint8_t tag = 0;
+    uint32_t gift = 0;
+    uint32_t hash = 0;
+  };
+  std::array<Record, 32> room;
+  for (wire::Reader reader(records); !reader.rest().empty();) {
+    size_t count = 0;
+    for (; count < room.size() && !reader.rest().empty(); ++count) {
+      Record& record = room[count];
+      reader.get(record.id);
+      reader.get(record.tag);
+      if ((record.tag & kGift) != 0) reader.get(record.gift);
+      if ((unknown >> (record.tag & kHost) & 1U) != 0) record.tag |= kUnknown;
+      record.hash = prepare(record.id);
     }
-    for (size_t i = 0; i < count; ++i) {
-      insert(ids[i], hashes[i], static_cast<HostNumber>(records[i * kRecordBytes + sizeof(VoteId)]));
+    for (const Record& record : std::span(room).first(count))
+      add(record.id, record.hash, record.tag, record.gift);
+  }
+}
+
+void IdSet::drop_newest(const std::function<bool(const Counted&)>& drop) {
+  while (!blocks_.empty()) {
+    const std::string_view records = records_of(blocks_.size() - 1);
+    std::vector<uint32_t> offsets;
+    for (uint32_t at = 0; at < records.size(); at += bytes_of(records[at + sizeof(VoteId)]))
+      offsets.push_back(at);
+    for (; !offsets.empty(); offsets.pop_back()) {
+      if (!drop(read(&records[offsets.back()]))) return;
+      next_place_ = (blocks_.size() - 1) << kOffsetBits | offsets.back();
+      --size_;
     }
-    records.remove_prefix(count * kRecordBytes);
+    blocks_.pop_back();
+    if (!blocks_.empty()) next_place_ = (blocks_.size() - 1) << kOffsetBits | blocks_.back().used;
   }
 }
 

@@ -1,4 +1,4 @@
-// An exact set of vote IDs, each with its host, that grows without a pause and throws no memory away.
+// An exact set of vote IDs, each with what it counted, that grows without a pause and throws no memory away.
 //
 // The records lie in append-only blocks, which snapshots share. An index finds them. Its buckets are a cache
 // line each, and hold 32 bits of hash beside each record's place, so growing reads no record. A small index
@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstring>
+#include <functional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -18,8 +19,16 @@ namespace duelcast {
 
 class IdSet {
  public:
-  // The ID, then the host's number.
+  // The ID, then a tag with the host's number. A gift's points follow.
   static constexpr size_t kRecordBytes = sizeof(VoteId) + 1;
+
+  struct Counted {
+    // kNoHost if the ID is new.
+    HostNumber host = kNoHost;
+    bool gift = false;
+    // 0 if they are not known.
+    uint32_t points = 0;
+  };
 
   // Voters who do not know `key` cannot choose IDs that collide. No result depends on it.
   explicit IdSet(uint64_t key) : key_(key) {}
@@ -33,47 +42,50 @@ class IdSet {
     return hash;
   }
 
-  // Both give the host that the ID already had, or kNoHost.
-  HostNumber find(const VoteId& id, uint32_t hash) const {
-    return size_ == 0 ? kNoHost : probe(id, hash).host;
+  // Both give what the ID had counted already.
+  Counted find(const VoteId& id, uint32_t hash) const {
+    const char* record = size_ == 0 ? nullptr : probe(id, hash).record;
+    return record == nullptr ? Counted() : read(record);
   }
-  HostNumber insert(const VoteId& id, uint32_t hash, HostNumber host) {
-    if (size_ == grow_at_) grow();
-    const Probe found = probe(id, hash);
-    if (found.host != kNoHost) return found.host;
-    if (block_room_ == 0) add_block();
-    std::memcpy(next_record_, &id, sizeof id);
-    next_record_[sizeof id] = static_cast<char>(host);
-    next_record_ += kRecordBytes;
-    --block_room_;
-    found.bucket->hashes[found.slot] = hash | kUsed;
-    found.bucket->places[found.slot] = next_place_++;
-    ++size_;
-    return kNoHost;
+  Counted insert(const VoteId& id, uint32_t hash, HostNumber host, uint32_t gift = 0) {
+    return add(id, hash, gift == 0 ? host : host | kGift, gift);
   }
 
   size_t size() const { return size_; }
   // Appends the records so far, without copying. Later inserts leave those bytes alone.
   void share_records(std::vector<Bytes>& pieces) const;
-  // Inserts the records of one such piece.
-  void insert_records(std::string_view records);
+  // Inserts the records of one such piece. Format 1 kept no points, so `unknown` has a bit for each host
+  // whose votes may have been gifts.
+  void insert_records(std::string_view records, uint32_t unknown = 0);
+  // Offers the records from the newest on, and drops them until `drop` declines one. No insert may follow.
+  void drop_newest(const std::function<bool(const Counted&)>& drop);
 
  private:
   static constexpr uint32_t kSlots = 8;
   static constexpr uint32_t kUsed = 1U << 31U;
   // A hash's low bits pick the bucket, and the next ones the part.
   static constexpr uint32_t kBucketBits = 10;
-  // A place is a block's number, and then these bits for the record's number in it.
-  static constexpr uint32_t kRecordBits = 12;
+  // A place is a block's number, and then these bits for the record's offset in it.
+  static constexpr uint32_t kOffsetBits = 16;
+  static constexpr uint32_t kLongestRecord = kRecordBytes + sizeof(uint32_t);
+  // A tag's bits.
+  static constexpr uint8_t kHost = 0x1f;
+  static constexpr uint8_t kGift = 0x20;
+  static constexpr uint8_t kUnknown = 0x40;
 
   // It fills from the front, and overflows into the next bucket of its part.
   struct Bucket {
     std::array<uint32_t, kSlots> hashes;
     std::array<uint32_t, kSlots> places;
   };
-  // The ID's host, or else the free slot where it belongs.
+  struct RecordBlock {
+    std::shared_ptr<char[]> bytes;
+    // Set once it is full.
+    uint32_t used = 0;
+  };
+  // The ID's record, or else the free slot where it belongs.
   struct Probe {
-    HostNumber host = kNoHost;
+    const char* record = nullptr;
     uint32_t slot = 0;
     Bucket* bucket = nullptr;
   };
@@ -93,14 +105,35 @@ class IdSet {
       uint32_t sum = 0;
       for (const uint32_t other : bucket.hashes) sum += (other >> 31U) + (other == (hash | kUsed) ? 256 : 0);
       if (sum > kSlots) {
-        if (const HostNumber host = match(bucket, id, hash); host != kNoHost) return {host};
+        if (const char* record = match(bucket, id, hash)) return {record};
         sum %= 256;
       }
-      if (sum < kSlots) return {kNoHost, sum, &bucket};
+      if (sum < kSlots) return {nullptr, sum, &bucket};
     }
   }
 
-  HostNumber match(const Bucket& bucket, const VoteId& id, uint32_t hash) const;
+  Counted add(const VoteId& id, uint32_t hash, uint8_t tag, uint32_t gift) {
+    if (size_ == grow_at_) grow();
+    const Probe found = probe(id, hash);
+    if (found.record != nullptr) return read(found.record);
+    if (block_room_ < kLongestRecord) add_block();
+    std::memcpy(next_record_, &id, sizeof id);
+    next_record_[sizeof id] = static_cast<char>(tag);
+    std::memcpy(next_record_ + kRecordBytes, &gift, sizeof gift);
+    found.bucket->hashes[found.slot] = hash | kUsed;
+    found.bucket->places[found.slot] = next_place_;
+    const uint32_t bytes = bytes_of(tag);
+    next_record_ += bytes;
+    next_place_ += bytes;
+    block_room_ -= bytes;
+    ++size_;
+    return {};
+  }
+
+  static uint32_t bytes_of(uint8_t tag) { return (tag & kGift) != 0 ? kLongestRecord : kRecordBytes; }
+  static Counted read(const char* record);
+  const char* match(const Bucket& bucket, const VoteId& id, uint32_t hash) const;
+  std::string_view records_of(size_t block) const;
   void add_block();
   void grow();
   void double_only_part();
@@ -117,7 +150,7 @@ class IdSet {
   uint32_t bucket_mask_ = 0;
   uint32_t part_mask_ = 0;
   std::vector<Block<Bucket>> parts_;
-  std::vector<std::shared_ptr<char[]>> blocks_;
+  std::vector<RecordBlock> blocks_;
 };
 
 }  // namespace duelcast

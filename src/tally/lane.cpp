@@ -10,12 +10,25 @@ namespace {
 constexpr Duration kStuckAfter = 500ms;
 
 // An entry is this version, a head, and then one vote batch to its end. The votes are applied first.
-constexpr uint8_t kEntryVersion = 1;
+constexpr uint8_t kEntryVersion = 2;
 struct EntryHead {
   // The leader had no room for more IDs. It is in the entry so that all replicas decide alike.
   bool full = false;
   LaneOrders orders;
 };
+
+EntryHead read_head(wire::Reader& reader) {
+  const auto version = reader.get<uint8_t>();
+  invariant(version == 1 || version == kEntryVersion, "this release can read the lane's log");
+  if (version == kEntryVersion) return reader.get<EntryHead>();
+  EntryHead head{reader.get<bool>()};
+  for (const Poll& poll : reader.get<std::vector<Poll>>()) {
+    head.orders.seal.push_back({poll, LaneState::kWhereItStands});
+  }
+  reader.get(head.orders.expire);
+  reader.get(head.orders.forget_below);
+  return head;
+}
 
 }  // namespace
 
@@ -25,7 +38,7 @@ Lane::Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number)
       reporter_(reporter),
       number_(number),
       state_(node.world().random()),
-      held_(node),
+      held_(node, state_),
       answered_(node.metrics().counter("tally_votes_total", "Votes decided by lanes that this node leads.")),
       shed_(node.metrics().counter("tally_votes_shed_total", "Votes told to retry by a full backlog.")) {}
 
@@ -44,7 +57,8 @@ bool Lane::committing() const {
 size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_) + batch_bytes_ : 0; }
 
 void Lane::take(NodeId from, const tally::Votes& votes) {
-  const size_t count = count_votes(votes.batch.view());
+  const BatchSummary summary = summarize(votes.batch.view());
+  const size_t count = summary.votes;
   const auto answer_all = [&](Verdict verdict) {
     node_.send(from, tally::Answers{votes.request, std::vector(count, VoteAnswer{verdict})});
   };
@@ -55,29 +69,20 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
     return answer_all(Verdict::retry);
   }
   batch_bytes_ += votes.batch.size();
-  senders_.push_back({from, votes.request, count, votes.batch});
+  senders_.push_back({from, votes.request, summary.shard, count, votes.batch});
   tally_.gathered(count);
 }
 
-void Lane::take(NodeId from, const tally::Orders& orders) {
-  if (!leads_) return;
-  if (orders.lane != id()) return report_lost(from, orders);
-  // Orders get room that votes cannot use up. Dropped ones are asked again.
-  if (backlog() >= 2 * kMaxBacklogBytes) return;
-  std::ranges::copy(orders.orders.seal, std::back_inserter(orders_.seal));
-  std::ranges::copy(orders.orders.expire, std::back_inserter(orders_.expire));
-  std::ranges::copy_if(orders.orders.forget_below, std::back_inserter(orders_.forget_below),
-                       [this](const Poll& mark) { return mark.serial > state_.forgotten_below(mark.shard); });
-  if (!orders_.empty()) tally_.gathered(0);
+// Orders get room that votes cannot use up.
+void Lane::take(NodeId /*from*/, const tally::Orders& orders) {
+  if (!leads_ || orders.lane != id() || backlog() >= 2 * kMaxBacklogBytes) return;
+  if (state_.sift(orders.orders, orders_)) tally_.gathered(0);
 }
 
-void Lane::report_lost(NodeId to, const tally::Orders& orders) {
-  tally::Counts counts;
-  for (const Poll& poll : orders.orders.seal) {
-    const LaneReport report{poll.serial, LaneReport::State::lost};
-    counts.groups.push_back({{poll.shard, orders.lane}, Bytes(wire::encode(report))});
-  }
-  if (!counts.groups.empty()) node_.send(to, counts);
+void Lane::take(const tally::Confirm::Item& item) {
+  const bool ordered = state_.sift(item.orders, orders_);
+  if (ordered) tally_.gathered(0);
+  held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
 }
 
 void Lane::propose() {
@@ -86,19 +91,19 @@ void Lane::propose() {
   entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
   for (const Sender& sender : senders_) entry.append(sender.batch.view());
   const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
-  proposals_.push_back({index, node_.now(), std::exchange(senders_, {})});
+  proposals_.push_back({index, node_.now(), std::exchange(senders_, {}), next_proposal_++});
 }
 
 void Lane::apply(LogIndex index, const Bytes& entry) {
   wire::Reader reader(entry);
-  invariant(reader.get<uint8_t>() == kEntryVersion, "this release can read the lane's log");
-  const auto head = reader.get<EntryHead>();
+  const EntryHead head = read_head(reader);
   answers_.clear();
   state_.count(reader.rest(), head.full, answers_);
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;
   answer(proposals_.front());
+  held_.obeyed(proposals_.front().number, index, head.orders);
   proposals_.pop_front();
   reporter_.wake(answers_.size());
 }
@@ -108,15 +113,17 @@ void Lane::answer(Proposal& proposal) {
   auto next = answers_.begin();
   for (Sender& sender : proposal.senders) {
     const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(sender.votes));
-    held_.hold(proposal.index, sender.node, std::move(sender.batch), {sender.request, {first, next}});
+    held_.hold(sender.shard, proposal.index, sender.node, std::move(sender.batch),
+               {sender.request, {first, next}});
   }
 }
 
 void Lane::on_lead() {
   leads_ = true;
-  // The last leader may have committed votes that it never reported.
   state_.track_changes(true);
-  reporter_.wake();
+  // The last leader may have committed votes that it never reported.
+  held_.lead(applied());
+  reporter_.report_all(*this);
 }
 
 void Lane::on_follow() {

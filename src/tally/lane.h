@@ -25,6 +25,7 @@ class Lane : public Machine {
 
   void take(NodeId from, const tally::Votes& votes);
   void take(NodeId from, const tally::Orders& orders);
+  void take(const tally::Confirm::Item& item);
   // Proposes what it has gathered, if anything.
   void propose();
 
@@ -53,6 +54,7 @@ class Lane : public Machine {
   struct Sender {
     NodeId node;
     uint64_t request;
+    LogId shard;
     size_t votes;
     Bytes batch;
   };
@@ -60,9 +62,9 @@ class Lane : public Machine {
     LogIndex index = 0;
     Time made{};
     std::vector<Sender> senders;
+    uint64_t number = 0;
   };
 
-  void report_lost(NodeId to, const tally::Orders& orders);
   void answer(Proposal& proposal);
 
   Node& node_;
@@ -77,6 +79,7 @@ class Lane : public Machine {
   size_t batch_bytes_ = 0;
   std::vector<Sender> senders_;
   LaneOrders orders_;
+  uint64_t next_proposal_ = 0;
 
   std::deque<Proposal> proposals_;
   std::vector<VoteAnswer> answers_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/wire.h"
 #include "model/battle.h"
 
@@ -10,7 +12,7 @@ struct LaneReport {
   enum class State : uint8_t {
     open,
     sealed,
-    // The lane's cell was refounded, so its votes are gone.
+    // Votes that the lane had committed are gone.
     lost,
   };
   uint64_t serial = 0;
@@ -29,14 +31,30 @@ void for_each_report(const Bytes& reports, auto visit) {
   }
 }
 
-// What a stage asks of a lane. Each order may be repeated.
+// Every vote is worth a point at least, so a battle's points in a lane tell how many of its IDs they cover.
+inline uint64_t position_of(std::span<const Points> points) {
+  uint64_t position = 0;
+  for (const Points& host : points) position += host.total();
+  return position;
+}
+
+// How far a stage has taken a battle's votes from a lane.
+struct Standing {
+  Poll poll;
+  uint64_t position = 0;
+};
+
+// What a stage asks of a lane. Each order states a committed fact, so it may come late, or twice.
 struct LaneOrders {
-  std::vector<Poll> seal;
+  // The battle has closed there. The IDs beyond are not in the final.
+  std::vector<Standing> seal;
+  // The stage has more than was reported. Either the report was old, or the lane has lost votes.
+  std::vector<Standing> audit;
   std::vector<Poll> expire;
   // Every battle of the shard with a lower serial has expired.
   std::vector<Poll> forget_below;
 
-  bool empty() const { return seal.empty() && expire.empty() && forget_below.empty(); }
+  bool empty() const { return seal.empty() && audit.empty() && expire.empty() && forget_below.empty(); }
 };
 
 }  // namespace duelcast

@@ -9,6 +9,7 @@ namespace duelcast {
 const LaneReport& LaneState::Box::report(LaneReport& report) const {
   report.serial = poll.serial;
   report.state = status == Status::open ? LaneReport::State::open : LaneReport::State::sealed;
+  if (status == Status::lost) report.state = LaneReport::State::lost;
   report.points.assign(points.begin(), points.end());
   return report;
 }
@@ -56,10 +57,14 @@ struct LaneState::Step {
 }
 
 inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, bool full) {
-  if (box == nullptr || box->status == Status::expired) return {Verdict::expired};
+  if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
   const bool taking = box->status == Status::open && !full;
-  const HostNumber first = taking ? box->ids.insert(vote.id, hash, vote.host) : box->ids.find(vote.id, hash);
-  if (first != kNoHost) return {Verdict::already_counted, first};
+  const IdSet::Counted first =
+      taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
+  if (first.host != kNoHost) {
+    const bool other = first.points != vote.points();
+    return {Verdict::already_counted, first.host, other, other ? first.points : 0};
+  }
   if (!taking) return {box->status == Status::open ? Verdict::retry : Verdict::closed};
 
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
@@ -70,24 +75,98 @@ inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, b
   return {Verdict::counted, vote.host};
 }
 
+size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const {
+  BatchReader reader(batch);
+  Poll poll;
+  Vote vote;
+  const Box* box = nullptr;
+  size_t withheld = 0;
+  for (VoteAnswer& answer : answers) {
+    if (reader.read(poll, vote)) box = find(poll);
+    if (!answer.saved()) continue;
+    if (box == nullptr || box->status >= Status::expired) {
+      answer = {Verdict::expired};
+    } else if (box->status == Status::sealed) {
+      if (box->ids.find(vote.id, box->ids.prepare(vote.id)).host == kNoHost) answer = {Verdict::closed};
+    } else if (!confirmed) {
+      answer = {Verdict::retry};
+      ++withheld;
+    }
+  }
+  return withheld;
+}
+
 LaneState::Box* LaneState::box_for(const Poll& poll) {
   if (const auto found = index_.find(poll); found != index_.end()) return found->second;
   if (poll.serial < forgotten_below(poll.shard)) return nullptr;
   return index_[poll] = &boxes_.try_emplace(poll, poll, key_).first->second;
 }
 
+const LaneState::Box* LaneState::find(const Poll& poll) const {
+  const auto found = index_.find(poll);
+  return found == index_.end() ? nullptr : found->second;
+}
+
+LaneState::Status LaneState::status_of(const Poll& poll) const {
+  if (const Box* box = find(poll)) return box->status;
+  return poll.serial < forgotten_below(poll.shard) ? Status::expired : Status::open;
+}
+
+bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
+  bool any = false;
+  const auto keep = [&](const auto& from, auto& to, auto needed) {
+    const size_t before = to.size();
+    std::ranges::copy_if(from, std::back_inserter(to), needed);
+    any |= to.size() > before;
+  };
+  keep(orders.seal, open.seal,
+       [this](const Standing& order) { return status_of(order.poll) == Status::open; });
+  keep(orders.audit, open.audit, [this](const Standing& order) {
+    const Box* box = find(order.poll);
+    return status_of(order.poll) == Status::open && (box != nullptr ? box->position() : 0) < order.position;
+  });
+  keep(orders.expire, open.expire, [this](const Poll& poll) { return status_of(poll) != Status::expired; });
+  keep(orders.forget_below, open.forget_below,
+       [this](const Poll& mark) { return mark.serial > forgotten_below(mark.shard); });
+  return any;
+}
+
+// The stage hears only of committed votes, so an order's entry comes after all those that it speaks of.
 void LaneState::obey(const LaneOrders& orders) {
   finish_restoring();
-  for (const Poll& poll : orders.seal) {
-    if (Box* box = box_for(poll)) {
-      box->status = std::max(box->status, Status::sealed);
-      note_change(*box);
-    }
+  for (const auto& [poll, position] : orders.audit) {
+    Box* box = box_for(poll);
+    if (box != nullptr && box->status == Status::open && box->position() < position) lose(*box);
+  }
+  for (const auto& [poll, position] : orders.seal) {
+    Box* box = box_for(poll);
+    if (box != nullptr && box->status == Status::open) seal(*box, position);
   }
   for (const Poll& poll : orders.expire) {
     if (Box* box = box_for(poll)) drop_ids(*box);
   }
   for (const Poll& mark : orders.forget_below) forget_below(mark);
+}
+
+void LaneState::seal(Box& box, uint64_t position) {
+  box.status = Status::sealed;
+  if (position == kWhereItStands) return;
+  uint64_t own = box.position();
+  box.ids.drop_newest([&](const IdSet::Counted& newest) {
+    if (own <= position || newest.points == 0) return false;
+    Points& points = box.points[newest.host];
+    (newest.gift ? points.gift : points.free) -= newest.points;
+    own -= newest.points;
+    --ids_;
+    return true;
+  });
+  if (own != position) lose(box);
+}
+
+void LaneState::lose(Box& box) {
+  drop_ids(box);
+  box.status = Status::lost;
+  note_change(box);
 }
 
 void LaneState::drop_ids(Box& box) {
@@ -121,9 +200,7 @@ inline void LaneState::note_change(Box& box) {
 
 void LaneState::track_changes(bool tracking) {
   tracking_ = tracking;
-  for (auto& [poll, box] : boxes_) {
-    if (box.status != Status::expired) note_change(box);
-  }
+  for (Box* box : std::exchange(changed_, {})) box->changed = false;
 }
 
 void LaneState::take_changes(const Visit& visit) {
@@ -142,6 +219,17 @@ void LaneState::report_shard(const LogId& shard, const Visit& visit) const {
   }
 }
 
+std::vector<tally::Holdings> LaneState::holdings(const LogId& lane) const {
+  std::vector<tally::Holdings> all;
+  for (const auto& [poll, box] : boxes_) {
+    if (all.empty() || all.back().pair.shard != poll.shard) {
+      all.push_back({{poll.shard, lane}, forgotten_below(poll.shard)});
+    }
+    if (box.status != Status::expired) all.back().serials.push_back(poll.serial);
+  }
+  return all;
+}
+
 bool LaneState::holds(const LogId& shard) const {
   const auto first = boxes_.lower_bound({shard, 0});
   return first != boxes_.end() && first->first.shard == shard;
@@ -149,7 +237,7 @@ bool LaneState::holds(const LogId& shard) const {
 
 // A snapshot's first piece. The others are the ID records of these battles, in order.
 struct LaneState::Saved {
-  static constexpr uint8_t kVersion = 1;
+  static constexpr uint8_t kVersion = 2;
   struct Battle {
     Poll poll;
     Status status = Status::open;
@@ -182,28 +270,30 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   unrestored_.clear();
   ids_ = 0;
   wire::Reader reader(pieces.at(0));
-  invariant(reader.get<uint8_t>() == Saved::kVersion, "this release can read the lane's snapshot");
+  const auto version = reader.get<uint8_t>();
+  invariant(version == 1 || version == Saved::kVersion, "this release can read the lane's snapshot");
   auto saved = reader.get<Saved>();
   size_t next = 1;
   for (const Saved::Battle& battle : saved.battles) {
     Box& box = *box_for(battle.poll);
     box.status = battle.status;
     box.points.assign(battle.points.begin(), battle.points.end());
-    for (uint64_t left = battle.pieces; left > 0; --left) {
-      ids_ += unrestored_.emplace_back(&box, pieces.at(next++)).second.size() / IdSet::kRecordBytes;
+    uint32_t unknown = 0;
+    for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {
+      if (box.points[host].gift != 0) unknown |= 1U << host;
     }
+    for (uint64_t left = battle.pieces; left > 0; --left)
+      unrestored_.push_back({&box, pieces.at(next++), unknown});
   }
   marks_ = std::move(saved.marks);
 }
 
 bool LaneState::keep_restoring() {
-  for (size_t room = 30'000 * IdSet::kRecordBytes; room > 0 && !unrestored_.empty();) {
-    auto& [box, records] = unrestored_.front();
-    const std::string_view share = records.view().substr(0, room);
-    box->ids.insert_records(share);
-    room -= share.size();
-    records = records.slice(share.size());
-    if (records.empty()) unrestored_.pop_front();
+  for (const size_t enough = ids_ + 30'000; ids_ < enough && !unrestored_.empty(); unrestored_.pop_front()) {
+    const auto& [box, records, unknown] = unrestored_.front();
+    const size_t before = box->ids.size();
+    box->ids.insert_records(records.view(), unknown);
+    ids_ += box->ids.size() - before;
   }
   return !unrestored_.empty();
 }

@@ -11,7 +11,7 @@
 
 #include "model/vote.h"
 #include "tally/id_set.h"
-#include "tally/lane_report.h"
+#include "tally/messages.h"
 
 namespace duelcast {
 
@@ -19,18 +19,26 @@ class LaneState {
  public:
   using Visit = std::function<void(const LogId& shard, const LaneReport& report)>;
 
+  // The position of a seal in format 1, where the stage took whatever the lane then had.
+  static constexpr uint64_t kWhereItStands = UINT64_MAX;
+
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
 
   // Appends one answer for each vote of the batch. If `full`, a vote that would need a new ID gets `retry`.
   void count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers);
+  // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,
+  // those that an open battle has saved become `retry`. Gives the number of these.
+  size_t revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const;
   void obey(const LaneOrders& orders);
-  uint64_t forgotten_below(const LogId& shard) const;
+  // Adds those of `orders` that would still change something to `open`, and says whether there were any.
+  bool sift(const LaneOrders& orders, LaneOrders& open) const;
 
-  // Only a leader needs to know what has changed. Starting counts every battle as changed.
+  // Only a leader needs to know what has changed.
   void track_changes(bool tracking);
   void take_changes(const Visit& visit);
   void report_shard(const LogId& shard, const Visit& visit) const;
+  std::vector<tally::Holdings> holdings(const LogId& lane) const;
 
   bool holds(const LogId& shard) const;
   size_t ids() const { return ids_; }
@@ -43,8 +51,8 @@ class LaneState {
   bool keep_restoring();
 
  private:
-  // It only moves forward. The numbers are stored.
-  enum class Status : uint8_t { open = 0, sealed = 1, expired = 2 };
+  // It only moves forward, but a lost battle expires too. The numbers are stored.
+  enum class Status : uint8_t { open = 0, sealed = 1, expired = 2, lost = 3 };
 
   // One battle's share of the lane. Once expired it is a tombstone, until its shard's mark passes it.
   // A vote reads only its first two cache lines.
@@ -52,6 +60,7 @@ class LaneState {
     Box(const Poll& poll, uint64_t key) : ids(key), poll(poll) {}
     // Fills in `report`, whose room is thus reused, and gives it back.
     const LaneReport& report(LaneReport& report) const;
+    uint64_t position() const { return position_of({points.data(), points.size()}); }
 
     Status status = Status::open;
     bool changed = false;
@@ -64,14 +73,25 @@ class LaneState {
       return mix64(std::bit_cast<uint64_t>(poll.shard), poll.serial);
     }
   };
+  // ID records that their box has yet to take in.
+  struct Unrestored {
+    Box* box;
+    Bytes records;
+    uint32_t unknown;
+  };
   struct Step;
   struct Saved;
 
   // Makes the box if need be. Null if the battle is forgotten.
   Box* box_for(const Poll& poll);
+  const Box* find(const Poll& poll) const;
+  uint64_t forgotten_below(const LogId& shard) const;
+  Status status_of(const Poll& poll) const;
   VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, bool full);
   void finish_restoring();
   void note_change(Box& box);
+  void seal(Box& box, uint64_t position);
+  void lose(Box& box);
   void drop_ids(Box& box);
   void forget_below(const Poll& mark);
 
@@ -80,8 +100,7 @@ class LaneState {
   std::map<Poll, Box, std::less<>, BlockAllocator<std::pair<const Poll, Box>>> boxes_;
   absl::flat_hash_map<Poll, Box*, PollHash> index_;
   absl::btree_map<LogId, uint64_t> marks_;
-  // ID records that their boxes have yet to take in.
-  std::deque<std::pair<Box*, Bytes>> unrestored_;
+  std::deque<Unrestored> unrestored_;
   size_t ids_ = 0;
   bool tracking_ = false;
   std::vector<Box*> changed_;

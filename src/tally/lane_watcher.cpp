@@ -9,60 +9,61 @@ namespace {
 
 constexpr Duration kFreshFor = 5 * CountReporter::kHeartbeat / 2;
 constexpr Duration kWatchTick = 100ms;
-constexpr Duration kRepeatSeals = 300ms;
-
-// The lanes of a tally cell. None until it is known to be founded.
-std::vector<LogId> lanes_of(const Cell& cell, Leaders& leaders) {
-  std::vector<LogId> lanes;
-  const Epoch epoch = cell.role == Role::tally ? leaders.epoch(cell.number) : 0;
-  for (LogNumber log = 0; epoch != 0 && log < cell.logs; ++log) lanes.push_back({epoch, cell.number, log});
-  return lanes;
-}
 
 }  // namespace
 
-LaneWatcher::LaneWatcher(Node& node, Leaders& leaders, Reported reported)
+LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
     : Part(node),
       leaders_(leaders),
-      reported_(std::move(reported)),
       confirm_timer_(node, [this] { confirm(); }),
       flush_timer_(node, [this] { flush(); }),
       tick_timer_(node, [this] { tick(); }) {
   node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
-  leaders.listen([this](CellNumber) { flush_timer_.set_soon(); });
-  node.metrics().gauge("stage_open_seals", "Seals that a lane has yet to report.", [this] {
-    size_t open = 0;
-    for (const auto& [lane, sealing] : sealing_) open += sealing.polls.size();
-    return open;
-  });
+  node.on<tally::Holdings>([this](NodeId from, const tally::Holdings& holdings) { take(from, holdings); });
   tick_timer_.set_soon();
 }
 
-void LaneWatcher::watch(const LogId& shard) {
-  if (!shards_.try_emplace(shard, watch_number_ + 1).second) return;
-  announce_shards();
-}
+void LaneWatcher::watch(const LogId& shard, Listener& listener) { shards_[shard] = &listener; }
 
 void LaneWatcher::unwatch(const LogId& shard) {
-  if (shards_.erase(shard) == 0) return;
-  for (auto& [lane, sealing] : sealing_) {
-    absl::erase_if(sealing.polls, [&](const Poll& poll) { return poll.shard == shard; });
+  shards_.erase(shard);
+  for (auto& [cell, dealings] : cells_) {
+    const auto own = [&](const auto& entry) { return entry.first.shard == shard; };
+    if (absl::erase_if(dealings.pairs, own) > 0) announce(dealings);
   }
-  announce_shards();
 }
 
-tally::Watch LaneWatcher::current_watch() const {
-  tally::Watch watch{watch_number_};
-  for (const auto& [shard, added] : shards_) watch.shards.push_back(shard);
+void LaneWatcher::add(const Ballot& ballot, bool just_created) {
+  for (const LogId& lane : ballot.lanes) {
+    Dealings& dealings = cells_[lane.cell];
+    if (dealings.pairs[{ballot.poll.shard, lane}]++ > 0) continue;
+    // So that its leader is known when the seal is due.
+    leaders_.leader(lane);
+    if (just_created) heard_[lane] = node_.now();
+    announce(dealings);
+    flush_timer_.set_soon();
+  }
+}
+
+void LaneWatcher::remove(const Ballot& ballot) {
+  for (const LogId& lane : ballot.lanes) {
+    Dealings& dealings = cells_.at(lane.cell);
+    const tally::Pair pair{ballot.poll.shard, lane};
+    if (--dealings.pairs.at(pair) > 0) continue;
+    dealings.pairs.erase(pair);
+    announce(dealings);
+  }
+}
+
+tally::Watch LaneWatcher::Dealings::watch() const {
+  tally::Watch watch;
+  for (const auto& [pair, battles] : pairs) watch.pairs.push_back(pair);
   return watch;
 }
 
-// Every change is sent, so that a shard that is dropped and watched again gets all its counts again.
-void LaneWatcher::announce_shards() {
-  ++watch_number_;
-  const tally::Watch watch = current_watch();
-  for (const NodeId member : told_) node_.send(member, watch);
-  send_watches();
+// Every change is sent, so that a pair that is dropped and added again gets all its counts again.
+void LaneWatcher::announce(const Dealings& dealings) {
+  for (const NodeId member : dealings.told) node_.send(member, dealings.watch());
 }
 
 bool LaneWatcher::fresh(const LogId& lane) const { return heard_within(lane, kFreshFor); }
@@ -72,71 +73,35 @@ bool LaneWatcher::heard_within(const LogId& lane, Duration span) const {
   return heard != heard_.end() && node_.now() - heard->second < span;
 }
 
-std::vector<LogId> LaneWatcher::pick_lanes() {
-  // By how unfit they are. A cell is sick when no lane has a leader, which one election does not cause.
-  std::map<int, std::vector<std::vector<LogId>>> cells;
-  for (const auto& [number, cell] : node_.fleet().cells()) {
-    std::vector<LogId> lanes = lanes_of(cell, leaders_);
-    if (lanes.empty()) continue;
-    const bool sick =
-        std::ranges::all_of(lanes, [&](auto lane) { return leaders_.leader(lane) == NodeId::none; });
-    std::ranges::rotate(lanes, lanes.begin() + static_cast<ptrdiff_t>(node_.world().random() % lanes.size()));
-    cells[(sick ? 2 : 0) + (cell.draining ? 1 : 0)].push_back(std::move(lanes));
-  }
-  if (cells.empty()) return {};
-
-  // Deals from the best cells in turn, until there are enough or none are left.
-  auto& best = cells.begin()->second;
-  std::vector<LogId> picked;
-  size_t turn = node_.world().random() % best.size();
-  while (!best.empty() && picked.size() < std::max(1U, node_.settings().lanes_per_battle)) {
-    std::vector<LogId>& lanes = best[turn++ % best.size()];
-    picked.push_back(lanes.back());
-    lanes.pop_back();
-    std::erase(best, std::vector<LogId>());
-  }
-  return picked;
-}
-
-void LaneWatcher::seal(const Ballot& ballot) {
-  for (const LogId& lane : ballot.lanes) {
-    Sealing& sealing = sealing_[lane];
-    if (sealing.polls.empty()) sealing = {{}, leaders_.leader(lane), node_.now()};
-    if (sealing.polls.insert(ballot.poll).second) orders_[lane].seal.push_back(ballot.poll);
-  }
-  flush_timer_.set_soon();
-}
-
-void LaneWatcher::expire(const Ballot& ballot) {
-  for (const LogId& lane : ballot.lanes) orders_[lane].expire.push_back(ballot.poll);
-  flush_timer_.set_soon();
-}
-
-void LaneWatcher::forget_below(const LogId& shard, uint64_t serial) {
-  for (const auto& [number, cell] : node_.fleet().cells()) {
-    for (const LogId& lane : lanes_of(cell, leaders_)) orders_[lane].forget_below.push_back({shard, serial});
-  }
+void LaneWatcher::seal(const LogId& lane, const Standing& standing) {
+  orders_[lane].seal.push_back(standing);
   flush_timer_.set_soon();
 }
 
 void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
   for (const LogId& lane : counts.leading) heard_[lane] = node_.now();
   for (const tally::Counts::Group& group : counts.groups) {
-    const tally::Reach& reach = group.reach;
-    const auto shard = shards_.find(reach.shard);
+    const auto shard = shards_.find(group.reach.pair.shard);
     if (shard == shards_.end()) continue;
-    const auto sealing = sealing_.find(reach.lane);
-    for_each_report(group.reports, [&](const LaneReport& report) {
-      if (report.state == LaneReport::State::open || sealing == sealing_.end()) return;
-      sealing->second.polls.erase({reach.shard, report.serial});
-    });
-    // Changes that were meant for an earlier spell of leading build on counts that may never have committed.
-    const bool whole = counts.watch >= shard->second;
-    reported_(group, counts.urgent, [this, from, reach, whole] {
-      if (!whole) return;
-      confirms_[from].reaches.push_back(reach);
+    for_each_report(group.reports, [](const LaneReport& /*checked*/) {});
+    shard->second->on_reports(group, counts.urgent, [this, from, reach = group.reach](LaneOrders orders) {
+      confirms_[from].items.push_back({reach, std::move(orders)});
       confirm_timer_.set_soon();
     });
+  }
+  for (const LogId& lane : counts.lost) {
+    for (const auto& [shard, listener] : shards_) listener->on_lost(lane);
+  }
+}
+
+void LaneWatcher::take(NodeId from, const tally::Holdings& holdings) {
+  const LogId& asked = holdings.pair.shard;
+  for (const auto& [shard, listener] : shards_) {
+    if (shard.cell != asked.cell || shard.log != asked.log) continue;
+    // The battles from before this cell was founded anew are all gone.
+    const LaneOrders orders =
+        shard == asked ? listener->review(holdings) : LaneOrders{.forget_below = {{asked, UINT64_MAX}}};
+    if (!orders.empty()) node_.send(from, tally::Orders{holdings.pair.lane, orders});
   }
 }
 
@@ -145,44 +110,30 @@ void LaneWatcher::confirm() {
 }
 
 void LaneWatcher::flush() {
-  send_watches();
-  repeat_seals();
+  absl::erase_if(cells_, [](const auto& entry) { return entry.second.pairs.empty(); });
+  for (auto& [number, dealings] : cells_) {
+    const Cell* cell = node_.fleet().find_cell(number);
+    if (cell == nullptr) continue;
+    for (const NodeId member : cell->members) {
+      if (node_.healthy(member) && dealings.told.insert(member).second) node_.send(member, dealings.watch());
+    }
+  }
   for (auto& [lane, orders] : std::exchange(orders_, {})) {
     const NodeId leader = leaders_.leader(lane);
     if (leader != NodeId::none) node_.send(leader, tally::Orders{lane, std::move(orders)});
   }
 }
 
-void LaneWatcher::send_watches() {
-  if (shards_.empty()) return;
-  for (const NodeId member : node_.fleet().with_role(Role::tally)) {
-    if (node_.healthy(member) && told_.insert(member).second) {
-      node_.send(member, current_watch());
-    }
-  }
-}
-
-void LaneWatcher::repeat_seals() {
-  absl::erase_if(sealing_, [](const auto& entry) { return entry.second.polls.empty(); });
-  for (auto& [lane, sealing] : sealing_) {
-    const NodeId leader = leaders_.leader(lane);
-    if (leader == sealing.asked && node_.now() - sealing.asked_at < kRepeatSeals) continue;
-    sealing.asked = leader;
-    sealing.asked_at = node_.now();
-    orders_[lane].seal.assign(sealing.polls.begin(), sealing.polls.end());
-  }
-}
-
 // A leader that this node cannot hear may be holding answers. Its followers know the counts too.
 void LaneWatcher::recount_silent_lanes() {
-  for (const auto& [number, cell] : node_.fleet().cells()) {
-    tally::Recount recount;
-    for (const LogId& lane : lanes_of(cell, leaders_)) {
-      if (!heard_within(lane, World::kLinkSilence)) recount.lanes.push_back(lane.log);
+  for (const auto& [cell, dealings] : cells_) {
+    absl::btree_set<LogId> silent;
+    for (const auto& [pair, battles] : dealings.pairs) {
+      if (!heard_within(pair.lane, World::kLinkSilence)) silent.insert(pair.lane);
     }
-    if (recount.lanes.empty() || shards_.empty()) continue;
-    for (const NodeId member : cell.members) {
-      if (node_.healthy(member)) node_.send(member, recount);
+    if (silent.empty()) continue;
+    for (const NodeId member : dealings.told) {
+      if (node_.healthy(member)) node_.send(member, tally::Recount{{silent.begin(), silent.end()}});
     }
   }
 }
@@ -197,7 +148,9 @@ void LaneWatcher::tick() {
 void LaneWatcher::on_peer_health(NodeId /*peer*/) { flush_timer_.set_soon(); }
 
 void LaneWatcher::on_peer_reset(NodeId peer) {
-  if (told_.erase(peer) > 0) flush_timer_.set_soon();
+  for (auto& [cell, dealings] : cells_) {
+    if (dealings.told.erase(peer) > 0) flush_timer_.set_soon();
+  }
 }
 
 void LaneWatcher::on_fleet_change() { flush_timer_.set_soon(); }

@@ -7,65 +7,66 @@
 
 namespace duelcast {
 
-// A stage node's way to the tally, for the shards that it leads.
+// A stage node's way to the lanes of the battles whose shards it leads.
 class LaneWatcher : public Part {
  public:
-  // Call `committed` once the shard's log has the reports. Voters' answers wait for that.
-  using Reported =
-      std::function<void(const tally::Counts::Group& group, bool urgent, std::function<void()> committed)>;
+  // To be called once the shard's log has the reports, with what the lane must do about those that it did not
+  // take as they were. Voters' answers wait for that.
+  using Committed = std::function<void(LaneOrders orders)>;
 
-  LaneWatcher(Node& node, Leaders& leaders, Reported reported);
+  // A shard's leader.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
+    // The lane's cell has been founded anew. It is told again and again.
+    virtual void on_lost(const LogId& lane) = 0;
+    virtual LaneOrders review(const tally::Holdings& holdings) = 0;
+  };
 
-  // Brings all the counts of the shard's battles from every lane, and then each change.
-  void watch(const LogId& shard);
-  // Also gives up the shard's seals.
+  LaneWatcher(Node& node, Leaders& leaders);
+
+  void watch(const LogId& shard, Listener& listener);
   void unwatch(const LogId& shard);
-  // Whether the lane has a leader that was heard lately, so that its reports are current.
+  // While a battle is added, its lanes give all their counts of its shard, and then each change. The lanes of
+  // one that is `just_created` are fresh until they have had time to answer.
+  void add(const Ballot& ballot, bool just_created);
+  void remove(const Ballot& ballot);
+  // Whether a watched lane has a leader that was heard lately, so that its reports are current.
   bool fresh(const LogId& lane) const;
 
-  // Lanes for a new battle, from the best cells. Empty if no tally cell is known to be founded.
-  std::vector<LogId> pick_lanes();
-  // Keeps asking until every lane has reported sealed or lost. Call it only once the close is committed.
-  void seal(const Ballot& ballot);
-  // Lets the lanes drop the vote IDs of a battle whose final is committed. Best effort.
-  void expire(const Ballot& ballot);
-  // All the shard's battles below `serial` have expired, so the lanes can drop every trace of them. Best
-  // effort: call it every few seconds.
-  void forget_below(const LogId& shard, uint64_t serial);
+  // Best effort: a lane that misses it is told when it next reports the battle.
+  void seal(const LogId& lane, const Standing& standing);
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
   void on_fleet_change() override;
 
  private:
-  // The seals that one lane has yet to report.
-  struct Sealing {
-    absl::btree_set<Poll> polls;
-    NodeId asked = NodeId::none;
-    Time asked_at{};
+  // With one tally cell.
+  struct Dealings {
+    // The number of battles of each pair.
+    absl::btree_map<tally::Pair, size_t> pairs;
+    // The members whose current session has been sent the pairs.
+    absl::btree_set<NodeId> told;
+
+    tally::Watch watch() const;
   };
 
   bool heard_within(const LogId& lane, Duration span) const;
   void take(NodeId from, const tally::Counts& counts);
+  void take(NodeId from, const tally::Holdings& holdings);
   void confirm();
+  void announce(const Dealings& dealings);
   void flush();
-  tally::Watch current_watch() const;
-  void announce_shards();
-  void send_watches();
-  void repeat_seals();
   void recount_silent_lanes();
   void tick();
 
   Leaders& leaders_;
-  Reported reported_;
-  // Each with the number of the Watch that added it.
-  absl::btree_map<LogId, uint64_t> shards_;
-  uint64_t watch_number_ = 0;
-  // The tally nodes whose current session has been sent `shards_`.
-  absl::btree_set<NodeId> told_;
+  absl::btree_map<LogId, Listener*> shards_;
+  absl::btree_map<CellNumber, Dealings> cells_;
   // When each lane's leader was last heard.
   absl::btree_map<LogId, Time> heard_;
-  absl::btree_map<LogId, Sealing> sealing_;
   // Emptied at the end of each turn of the loop.
   absl::btree_map<LogId, LaneOrders> orders_;
   absl::btree_map<NodeId, tally::Confirm> confirms_;

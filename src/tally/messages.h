@@ -1,7 +1,7 @@
 // What the tally says to other nodes. A changed format takes a new type number.
 #pragma once
 
-#include "model/vote.h"
+#include "model/answer_list.h"
 #include "tally/lane_report.h"
 
 namespace duelcast::tally {
@@ -21,53 +21,79 @@ struct Answers {
   uint64_t request = 0;
   // One for each vote. None means that this node could not have them decided, so another should be asked.
   std::vector<VoteAnswer> answers;
+
+  void write(wire::Writer& writer) const {
+    writer.put(request);
+    write_answers(writer, answers);
+  }
+  void read(wire::Reader& reader) {
+    reader.get(request);
+    read_answers(reader, answers);
+  }
 };
 
-// From a stage node to every tally node. It replaces the sender's last, and brings all counts of the shards
-// that are new in it.
+// A shard and a lane that share a battle. No others talk.
+struct Pair {
+  LogId shard;
+  LogId lane;
+
+  auto operator<=>(const Pair&) const = default;
+};
+// From a stage node to the members of a tally cell. It replaces the sender's last, and brings all counts of
+// the pairs that are new in it.
 struct Watch {
   static constexpr uint16_t kType = 310;
-  // Higher than the sender's last.
-  uint64_t number = 0;
-  std::vector<LogId> shards;
+  std::vector<Pair> pairs;
 };
 // Asks any replica for all its counts of lanes whose leader is silent.
 struct Recount {
   static constexpr uint16_t kType = 311;
-  std::vector<LogNumber> lanes;
+  std::vector<LogId> lanes;
 };
-// One shard's counts in one lane, up to an entry of the lane's log.
+// A stretch of a lane's log, as it bears on one shard.
 struct Reach {
-  LogId shard;
-  LogId lane;
+  Pair pair;
+  // 0 if it starts at the beginning.
+  uint64_t after = 0;
   uint64_t index = 0;
 };
 struct Counts {
   static constexpr uint16_t kType = 312;
   struct Group {
-    // With the groups before it, since the shard was first watched.
     Reach reach;
-    // See for_each_report.
+    // Of each battle that has changed in that stretch. See for_each_report.
     Bytes reports;
   };
-  // The number of the last Watch that the sender has taken.
-  uint64_t watch = 0;
   // Many votes wait for these counts to be confirmed.
   bool urgent = false;
   // The lanes that the sender leads, and whose counts are current with this message.
   std::vector<LogId> leading;
   std::vector<Group> groups;
+  // Lanes of a Recount whose cell has been founded anew.
+  std::vector<LogId> lost;
 };
-// The shards have committed these counts.
+// The shards have committed these counts, except as the orders say.
 struct Confirm {
   static constexpr uint16_t kType = 313;
-  std::vector<Reach> reaches;
+  struct Item {
+    Reach reach;
+    LaneOrders orders;
+  };
+  std::vector<Item> items;
 };
-// From a stage node to a lane's leader.
+// From a stage node to a lane's leader. It may be lost.
 struct Orders {
   static constexpr uint16_t kType = 314;
   LogId lane;
   LaneOrders orders;
+};
+// Every few seconds from a lane's leader to each shard that it keeps anything of. Orders say what may go.
+struct Holdings {
+  static constexpr uint16_t kType = 315;
+  Pair pair;
+  uint64_t forgotten_below = 0;
+  // The battles that have not expired.
+  std::vector<uint64_t> serials;
 };
 
 }  // namespace duelcast::tally

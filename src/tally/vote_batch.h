@@ -1,5 +1,6 @@
 // The votes for one lane, across battles. The same bytes go from the edge through a relay into the log, and
-// two batches joined end to end are a batch.
+// two batches joined end to end are a batch. One that travels is answered whole, so its battles are of one
+// shard.
 //
 // A vote is a tag byte, [shard], [serial], its ID, [gift]. The tag has the host in its low five bits, and a
 // bit for each optional field. A shard or serial holds until the next, so most votes take 17 bytes.
@@ -87,14 +88,23 @@ class BatchReader {
   LogId shard_;
 };
 
+struct BatchSummary {
+  LogId shard;
+  size_t votes = 0;
+};
+
 // Checks a batch that came from another node.
-inline size_t count_votes(std::string_view batch) {
-  size_t count = 0;
+inline BatchSummary summarize(std::string_view batch) {
+  BatchSummary summary;
   Poll poll;
   Vote vote;
-  for (BatchReader reader(batch); !reader.done(); ++count) reader.read(poll, vote);
-  if (count == 0) throw Refusal(Code::malformed, "a vote batch is empty");
-  return count;
+  for (BatchReader reader(batch); !reader.done(); ++summary.votes) {
+    if (!reader.read(poll, vote)) continue;
+    if (summary.votes == 0) summary.shard = poll.shard;
+    if (poll.shard != summary.shard) throw Refusal(Code::malformed, "a vote batch has several shards");
+  }
+  if (summary.votes == 0) throw Refusal(Code::malformed, "a vote batch is empty");
+  return summary;
 }
 
 }  // namespace duelcast

@@ -14,17 +14,17 @@ VoteMerger::VoteMerger(Node& node, Leaders& leaders)
       sender_(node, leaders, kPatience),
       window_(
           node, [] { return kLongestWindow; },
-          [this](const LogId& lane, Batch& batch) { send(lane, batch); }) {
+          [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
   node.on<tally::Votes>([this](NodeId from, const tally::Votes& votes) { take(from, votes); });
   node.metrics().gauge("relay_waiting_votes", "Votes that wait for a lane.", [this] { return waiting_; });
 }
 
 void VoteMerger::take(NodeId from, const tally::Votes& votes) {
-  const size_t count = count_votes(votes.batch.view());
+  const auto [shard, count] = summarize(votes.batch.view());
   if (waiting_ >= kMaxWaitingVotes) {
     return node_.send(from, tally::Answers{votes.request, std::vector<VoteAnswer>(count)});
   }
-  Batch& batch = window_.batch_for(votes.lane);
+  Batch& batch = window_.batch_for({shard, votes.lane});
   batch.bytes.append(votes.batch.view());
   batch.votes += count;
   batch.shares.push_back({from, votes.request, count});

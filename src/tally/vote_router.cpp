@@ -34,10 +34,10 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
       sender_(node, leaders, kRouterPatience),
       bulk_window_(
           node, [&node] { return longest_window(node); },
-          [this](const LogId& lane, BulkBatch& batch) { send(lane, batch); }),
+          [this](const tally::Pair& pair, BulkBatch& batch) { send(pair, batch); }),
       lone_window_(
           node, [&node] { return longest_window(node); },
-          [this](const LogId& lane, LoneBatch& batch) { send(lane, batch); }),
+          [this](const tally::Pair& pair, LoneBatch& batch) { send(pair.lane, batch); }),
       refuse_timer_(node,
                     [this] {
                       for (const uint32_t call : std::exchange(refused_, {})) finish_call(call);
@@ -49,7 +49,7 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered) {
   if (votes.size() != 1) return cast(std::array{Run{&ballot, votes.size()}}, votes, std::move(answered));
   if (ballot.lanes.empty() || waiting_ >= kMaxWaitingVotes) return refuse(1, std::move(answered));
-  LoneBatch& batch = lone_window_.batch_for(ballot.lanes[lane_of(ballot, votes[0].id)]);
+  LoneBatch& batch = lone_window_.batch_for({ballot.poll.shard, ballot.lanes[lane_of(ballot, votes[0].id)]});
   batch.writer.add(ballot.poll, votes[0]);
   batch.answered.push_back(std::move(answered));
   ++waiting_;
@@ -57,7 +57,7 @@ void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answere
 }
 
 void VoteRouter::cast(std::span<const Run> runs, std::span<const Vote> votes, Answered answered) {
-  if (votes.empty() || waiting_ >= kMaxWaitingBulkVotes ||
+  if (votes.empty() || !has_room(runs) ||
       std::ranges::any_of(runs, [](const Run& run) { return run.ballot->lanes.empty(); })) {
     return refuse(votes.size(), std::move(answered));
   }
@@ -70,13 +70,22 @@ void VoteRouter::cast(std::span<const Run> runs, std::span<const Vote> votes, An
   bulk_window_.added(votes.size());
 }
 
+bool VoteRouter::has_room(std::span<const Run> runs) const {
+  if (waiting_ < kMaxWaitingBulkVotes) return true;
+  return waiting_ < (kMaxWaitingBulkVotes + kMaxWaitingVotes) / 2 &&
+         std::ranges::all_of(runs, [this](const Run& run) {
+           const auto found = under_way_.find(run.ballot->poll.shard);
+           return found == under_way_.end() || found->second < kShardReserve;
+         });
+}
+
 // Looks each lane's batch up only once.
 void VoteRouter::add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first) {
   absl::InlinedVector<BulkBatch*, 8> batches(ballot.lanes.size());
   for (const Vote& vote : votes) {
     const size_t lane = lane_of(ballot, vote.id);
     BulkBatch*& batch = batches[lane];
-    if (batch == nullptr) batch = &bulk_window_.batch_for(ballot.lanes[lane]);
+    if (batch == nullptr) batch = &bulk_window_.batch_for({ballot.poll.shard, ballot.lanes[lane]});
     batch->writer.add(ballot.poll, vote);
     batch->tickets.push_back({first.call, first.place++});
   }
@@ -113,10 +122,14 @@ BatchSender::Way VoteRouter::way_for(size_t votes, BatchSender::Way otherwise) c
   return votes < kRelayBelowVotes && edges_in(node_) >= kRelayFromEdges ? BatchSender::Way::relay : otherwise;
 }
 
-void VoteRouter::send(const LogId& lane, BulkBatch& batch) {
+void VoteRouter::send(const tally::Pair& pair, BulkBatch& batch) {
   const size_t votes = batch.tickets.size();
-  sender_.send(lane, batch.writer.take(), votes, way_for(votes, BatchSender::Way::bulk),
-               [this, tickets = std::move(batch.tickets)](auto answers) { settle(tickets, answers); });
+  under_way_[pair.shard] += votes;
+  sender_.send(pair.lane, batch.writer.take(), votes, way_for(votes, BatchSender::Way::bulk),
+               [this, shard = pair.shard, tickets = std::move(batch.tickets)](auto answers) {
+                 under_way_[shard] -= tickets.size();
+                 settle(tickets, answers);
+               });
 }
 
 void VoteRouter::send(const LogId& lane, LoneBatch& batch) {

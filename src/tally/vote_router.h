@@ -10,7 +10,7 @@
 
 namespace duelcast {
 
-// An edge's way to the tally. It batches votes by lane, and sends them again when a leader changes.
+// An edge's way to the tally. It batches votes by lane and shard, and sends them again when a leader changes.
 class VoteRouter : public Part {
  public:
   // Gets one answer for each vote, in order.
@@ -19,6 +19,9 @@ class VoteRouter : public Part {
   static constexpr size_t kMaxWaitingVotes = 500'000;
   // The rest is kept for votes that are cast alone, which also travel in batches of their own.
   static constexpr size_t kMaxWaitingBulkVotes = 250'000;
+  // Beyond that, a shard with fewer than this waiting still has half of the rest, so a slow one shuts out no
+  // other.
+  static constexpr size_t kShardReserve = 20'000;
 
   // So many votes in a row are for one battle.
   struct Run {
@@ -55,12 +58,13 @@ class VoteRouter : public Part {
     std::vector<Answered> answered;
   };
 
+  bool has_room(std::span<const Run> runs) const;
   uint32_t open_call(size_t votes, Answered answered);
   void finish_call(uint32_t number);
   void refuse(size_t votes, Answered answered);
   void add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first);
   BatchSender::Way way_for(size_t votes, BatchSender::Way otherwise) const;
-  void send(const LogId& lane, BulkBatch& batch);
+  void send(const tally::Pair& pair, BulkBatch& batch);
   void send(const LogId& lane, LoneBatch& batch);
   void settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers);
 
@@ -70,6 +74,8 @@ class VoteRouter : public Part {
   // Answered at the end of this turn of the loop.
   std::vector<uint32_t> refused_;
   size_t waiting_ = 0;
+  // By shard: the bulk votes that have left and are not answered.
+  std::map<LogId, size_t> under_way_;
   BatchSender sender_;
   BatchWindow<BulkBatch> bulk_window_;
   BatchWindow<LoneBatch> lone_window_;

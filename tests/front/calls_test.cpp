@@ -37,7 +37,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_EQ(ok("PUT", guest, kKey, R"({"name": "<b>\"C\"</b>"})").at_pointer("/hosts/2/name"),
             "<b>\"C\"</b>");
   EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote_body(1, "c/é", R"(, "points": 500)")),
-            json::parse(R"({"verdict": "counted", "host": "c/é"})"));
+            json::parse(R"({"verdict": "counted", "host": "c/é", "points": 500})"));
   EXPECT_EQ(ok("POST", guest + "/blank").at_pointer("/hosts/2/blanked"), true);
   EXPECT_EQ(ok("POST", guest + "/unblank").at_pointer("/hosts/2/blanked"), false);
   EXPECT_EQ(ok("DELETE", guest).at_pointer("/hosts/2/seat"), nullptr);
@@ -49,7 +49,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
       "counted");
   EXPECT_EQ(
       ok("POST", battle + "/votes", viewer, R"({"id": "aabbccdd00112233445566778899aabb", "host": "ana"})"),
-      json::parse(R"({"verdict": "already_counted", "host": "bo"})"));
+      json::parse(R"({"verdict": "already_counted", "host": "bo", "points": 1})"));
   EXPECT_FALSE(ok("GET", battle, viewer).at_pointer("/hosts/1").as_object().contains("points"));
 
   EXPECT_EQ(ok("PUT", battle + "/next").at("phase"), "voting");
@@ -59,7 +59,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   ok("POST", battle + "/end", kKey, R"({"next": ")" + rematch + "\"}");
   sim.run_for(3s);
   EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote_body(2, "bo")),
-            json::parse(R"({"verdict": "closed", "host": null})"));
+            json::parse(R"({"verdict": "closed", "host": null, "points": null})"));
   const json::value result = ok("GET", battle, viewer);
   EXPECT_EQ(result.at("outcome"), "exact");
   EXPECT_EQ(result.at("phase"), "ended");
@@ -142,6 +142,27 @@ TEST_F(Door, ABulkBatchOverSeveralBattlesIsAnsweredInOrderWhateverIsWrongInIt) {
                      {Verdict::unknown_battle},
                      {Verdict::unknown_host},
                      {Verdict::counted, 0}}));
+}
+
+TEST_F(Door, AnIdThatIsSentAgainWithOtherPointsIsToldWhatItCounted) {
+  const std::string battle = create();
+  const auto points_of = [&](uint64_t id, std::string_view more) {
+    return ok("POST", battle + "/votes", kKey, vote_body(id, "bo", more)).at("points");
+  };
+  EXPECT_EQ(points_of(1, R"(, "points": 4294967295)"), 4'294'967'295);
+  EXPECT_EQ(points_of(1, R"(, "points": 7)"), 4'294'967'295);
+  EXPECT_EQ(points_of(2, ""), 1);
+  EXPECT_EQ(points_of(2, R"(, "points": 7)"), 1);
+
+  Peer bulk = open_socket("/v1/votes", kKey);
+  const std::vector<VoteId> ids{{3, 0xab}, {1, 0xab}, {2, 0xab}, {2, 0xab}};
+  bulk.send(client_frame(
+      protocol::encode(protocol::BulkVotes{5, {{id_of(battle), ids, {0, 0, 0, 0}, {9, 0, 0, 9}}}})));
+  using namespace std::string_literals;
+  EXPECT_EQ(bulk.message().payload,
+            "\x31\5\0\0\0"                       // BulkAnswers to batch 5
+            "\4\0\0\1\1\1\1\1\1"                 // four verdicts and hosts
+            "\2\1\xff\xff\xff\xff\3\1\0\0\0"s);  // two positions and points
 }
 
 TEST_F(Door, ASegmentIsImmutableAndTheSameFromEachMixer) {

@@ -54,7 +54,7 @@ TEST(Fuzz, StageMessages) {
 
 TEST(Fuzz, TallyMessages) {
   using namespace tally;
-  fuzz_each<Votes, Answers, Watch, Recount, Counts, Confirm, Orders>();
+  fuzz_each<Votes, Answers, Watch, Recount, Counts, Confirm, Orders, Holdings>();
 }
 
 TEST(Fuzz, DeliveryMessages) {
@@ -65,9 +65,9 @@ TEST(Fuzz, DeliveryMessages) {
 TEST(Fuzz, VoteBatches) {
   BatchWriter writer;
   for (uint32_t vote = 0; vote < 6; ++vote)
-    writer.add({{vote / 4, 1, 2}, vote / 2}, {{vote, 1}, 3, vote % 2});
+    writer.add({{1, 1, 2}, vote / 2}, {{vote, 1}, 3, vote % 2});
   fuzz({std::string(writer.take().view())}, 20'000,
-       [](const std::string& input) { EXPECT_LE(count_votes(input) * 17, input.size()); });
+       [](const std::string& input) { EXPECT_LE(summarize(input).votes * 17, input.size()); });
 }
 
 // The messages, and then the refusal if there is one.

@@ -56,7 +56,7 @@ TEST(Fuzz, LaneSnapshots) {
   LaneState lane(1);
   std::vector<VoteAnswer> answers;
   lane.count(batch.take().view(), false, answers);
-  lane.obey({.seal = {{{1, 1, 0}, 2}}, .forget_below = {{{1, 1, 0}, 1}}});
+  lane.obey({.seal = {{{{1, 1, 0}, 2}, 2}}, .forget_below = {{{1, 1, 0}, 1}}});
   fuzz_snapshots(lane.snapshot(), [](const std::vector<Bytes>& pieces) {
     LaneState restored(1);
     restored.restore(pieces);

@@ -81,15 +81,18 @@ TEST_P(Disks, ACellWaitsForItsOnlyUpToDateMemberAndLosesNothing) {
 
 TEST_P(Disks, ATallyCellThatReturnsEmptyWaitsAndThenGivesNoNumber) {
   start();
+  const BattleId closed_meanwhile = cluster->create();
+  cluster->gift(closed_meanwhile, 0, 5);
+  cluster->run_for(1s);
   return_empty(Role::tally);
   cluster->run_for(1s);
   const std::vector<uint64_t> saved = saved_points();
-  cluster->begin_command(battle, command::Close{});
+  EXPECT_THAT(cluster->end(closed_meanwhile), testing::Optional(testing::ElementsAre(5, 0)));
   expect_picture_for(20s);
-  EXPECT_EQ(on_screen().phase, Phase::counting);
   EXPECT_EQ(saved_points(), saved);
 
   found_cell(cluster->sim(), 101);
+  cluster->run_for(1s);
   EXPECT_EQ(cluster->end(battle), std::nullopt);
   cluster->await(
       "the loss on screen", [&] { return on_screen().has(CutHeader::kLost); }, 1s);

@@ -1,6 +1,4 @@
-#include "stage/battle_state.h"
 #include "stage/rig.h"
-#include "stage/rules.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -105,6 +103,7 @@ TEST_F(Finals, ATallyCellThatLostItsDisksGivesNoNumber) {
     disks[member].wipe();
   }
   boot_cell<Tally>(sim, kTallyCell, disks);
+  sim.run_for(1s);
   must(id, command::Close{});
   const Battle battle = wait_for_final(id);
   EXPECT_EQ(battle.outcome, Outcome::lost);
@@ -113,13 +112,59 @@ TEST_F(Finals, ATallyCellThatLostItsDisksGivesNoNumber) {
   EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_finals_lost_total"), 1);
 }
 
-TEST(Final, ASealedCountBelowTheMaximumIsLostEvenIfTheSumIsHigher) {
-  stage::BattleState state;
-  state.battle = stage::new_battle({}, small_spec(), 0);
-  state.maxima.resize(2);
-  state.maxima[0] = {Points{5, 0}};
-  state.finalize({.sealed = {{Points{4, 0}}, {Points{9, 0}}}});
-  EXPECT_EQ(state.battle.outcome, Outcome::lost);
+TEST_F(Finals, ATallyCellWhoseDisksAreAllOldGivesNoNumberEvenIfLaterVotesMakeUpTheSum) {
+  const BattleId id = create();
+  vote(id, 0, 40);
+  const Ballot ballot = must(id, command::Read{}).ballot;
+  const auto members = sim.fleet().with_role(Role::tally);
+  SimDisks old = disks;
+  vote(id, 0, 40);
+  for (const NodeId member : members) {
+    sim.crash(member);
+    disks[member] = old[member];
+  }
+  for (const NodeId member : members) sim.start<Tally>(member, disks[member]);
+  for (uint64_t number = 0; number < 200; ++number) {
+    edges[0]->votes.cast(ballot, std::array{Vote{{number, 1}, 0, 1000}}, [](auto /*answers*/) {});
+    sim.run_for(10ms);
+  }
+  must(id, command::Close{});
+  EXPECT_EQ(wait_for_final(id).outcome, Outcome::lost);
+}
+
+TEST_F(Finals, NeedNoTallyAndLeaveOutAVoteThatOnlyTheTallyHas) {
+  const BattleId id = create();
+  vote(id, 0, 40);
+  const Ballot ballot = must(id, command::Read{}).ballot;
+  const auto cast = [&](uint64_t number) {
+    std::optional<Verdict> verdict;
+    edges[0]->votes.cast(ballot, std::array{Vote{{number, 1}, 1, 500}},
+                         [&](auto answers) { verdict = answers[0].verdict; });
+    wait_for([&] { return verdict.has_value(); });
+    return *verdict;
+  };
+  const auto part = [&](bool parted) {
+    for (const NodeId tally : sim.fleet().with_role(Role::tally)) {
+      for (const NodeId stage : sim.fleet().with_role(Role::stage)) {
+        sim.block(tally, stage, parted);
+        sim.block(stage, tally, parted);
+      }
+    }
+  };
+  part(true);
+  EXPECT_EQ(cast(1), Verdict::retry);
+  const Time closed = sim.now();
+  must(id, command::Close{});
+  EXPECT_THAT(wait_for_final(id).points, ElementsAre(Points{40, 0}, Points{}));
+  EXPECT_LT(sim.now() - closed, 1s);
+  EXPECT_EQ(cast(1), Verdict::retry);
+  EXPECT_EQ(cast(2), Verdict::retry);
+
+  part(false);
+  sim.run_for(3s);
+  EXPECT_EQ(cast(1), Verdict::closed);
+  EXPECT_EQ(cast(2), Verdict::closed);
+  EXPECT_THAT(must(id, command::Read{}).points, ElementsAre(Points{40, 0}, Points{}));
 }
 
 TEST_F(Finals, PowerFailsEverywhereAndTheKeptCutsAreTheSame) {

@@ -128,13 +128,12 @@ TEST_F(Timeline, WithoutATallyMajorityThePictureGoesOnAndSaysStale) {
   EXPECT_FALSE(newest(id).header.has(CutHeader::kStale));
   const auto lost = sim.fleet().with_role(Role::tally).first(2);
   for (const NodeId member : lost) sim.isolate(member, true);
-  must(id, command::Close{});
   const size_t before = cuts(id).size();
   sim.run_for(10s);
   EXPECT_EQ(cuts(id).size(), before + 20);
   EXPECT_TRUE(newest(id).header.has(CutHeader::kStale));
-  EXPECT_EQ(newest(id).header.phase, Phase::counting);
-  for (const NodeId member : lost) sim.isolate(member, false);
+  EXPECT_EQ(newest(id).header.phase, Phase::voting);
+  must(id, command::Close{});
   EXPECT_THAT(wait_for_final(id).points, ElementsAre(Points{7, 0}, Points{}));
 }
 

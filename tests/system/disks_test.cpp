@@ -214,24 +214,26 @@ TEST_F(RealDisks, ATallyCellThatReturnsEmptyPublishesNoNumber) {
   const BattleId battle = create_battle();
   const std::string path = tools::battle_path(battle);
   send_gift(battle, 7);
+  const BattleId closed_meanwhile = create_battle();
+  send_gift(closed_meanwhile, 5);
   for (const std::string& node : names(Role::tally)) {
     cluster->kill(node);
     remove_all(cluster->data_folder(node));
   }
   for (const std::string& node : names(Role::tally)) cluster->start(node);
   EXPECT_THROW(gateway.call(gift(battle, 8)), Refusal);
-  call("POST", path + "/close");
-  EXPECT_EQ(call("GET", path).at("outcome"), "pending");
+  EXPECT_EQ(final_points(closed_meanwhile), 5);
 
   ASSERT_EQ(
       shell(fmt::format("'{}' found --fleet '{}'", DUELCAST_BINARY, cluster->fleet_path().string())).status,
       0);
-  ASSERT_TRUE(await([&] { return call("GET", path).at("outcome") != "pending"; }));
-  EXPECT_EQ(call("GET", path).at("outcome"), "lost");
-
   const BattleId next = create_battle();
   send_gift(next, 9);
   EXPECT_EQ(final_points(next), 9);
+
+  call("POST", path + "/close");
+  ASSERT_TRUE(await([&] { return call("GET", path).at("outcome") != "pending"; }));
+  EXPECT_EQ(call("GET", path).at("outcome"), "lost");
 }
 
 }  // namespace

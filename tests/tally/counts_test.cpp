@@ -4,12 +4,6 @@
 namespace duelcast::test {
 namespace {
 
-std::set<CellNumber> cells_of(const std::vector<LogId>& lanes) {
-  std::set<CellNumber> cells;
-  for (const LogId& lane : lanes) cells.insert(lane.cell);
-  return cells;
-}
-
 TEST(Counts, ReachTheStageBeforeAnyVoterHearsOfThemEvenOverASlowerLink) {
   VoteRig rig;
   rig.sim.latency = [](NodeId, NodeId to) { return to == nth(Role::stage, 0) ? 60ms : 1ms; };
@@ -48,7 +42,7 @@ TEST(Counts, NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong) {
   EXPECT_EQ(rig.vote(1, 1), (VoteAnswer{Verdict::already_counted, 0}));
 }
 
-TEST(Counts, AShardWithoutALeaderHoldsUpTheVotesOfOthersOnlyOnce) {
+TEST(Counts, AShardWithoutALeaderHoldsUpNoVoteOfAnother) {
   VoteRig rig({.logs = 1});
   const auto vote_in_a_dead_shard = [&](uint64_t id) {
     const LogId shard = std::exchange(rig.ballot.poll.shard, {7, 1, 1});
@@ -60,6 +54,7 @@ TEST(Counts, AShardWithoutALeaderHoldsUpTheVotesOfOthersOnlyOnce) {
     const Time asked = rig.sim.now();
     const auto unsaved = vote_in_a_dead_shard(id);
     EXPECT_EQ(rig.vote(id, 0).verdict, Verdict::counted);
+    EXPECT_LT(rig.sim.now() - asked, 50ms);
     EXPECT_EQ(rig.await(unsaved).verdict, Verdict::retry);
     EXPECT_LT(rig.sim.now() - asked, 50ms + (id == 0 ? HeldAnswers::kLongestHold : 0s));
   }
@@ -79,7 +74,6 @@ TEST(Counts, ANewStageLeaderGetsThemFromALoneFollower) {
   rig.sim.run_for(100ms);
   EXPECT_EQ(rig.bar(), 5);
   EXPECT_FALSE(rig.all_fresh());
-  EXPECT_EQ(rig.watcher->pick_lanes(), rig.ballot.lanes);
 }
 
 TEST(Counts, ComeFromFollowersWhenOnlyTheStageCannotReachTheLeader) {
@@ -103,25 +97,6 @@ TEST(Counts, AnIdleLaneStaysFreshAndOneWithoutAMajorityDoesNot) {
   EXPECT_TRUE(rig.sim.run_until([&] { return rig.all_fresh(); }, 1s));
 }
 
-TEST(Lanes, SpreadOverCellsAndAvoidSickAndDrainingOnes) {
-  VoteRig rig({.tally_cells = 3, .logs = 3});
-  EXPECT_EQ(std::set(rig.ballot.lanes.begin(), rig.ballot.lanes.end()).size(), 6);
-  EXPECT_THAT(cells_of(rig.ballot.lanes), testing::ElementsAre(101, 102, 103));
-
-  rig.sim.crash(rig.members(102)[0]);
-  rig.sim.crash(rig.members(102)[1]);
-  rig.sim.run_for(1500ms);
-  EXPECT_THAT(cells_of(rig.watcher->pick_lanes()), testing::ElementsAre(101, 103));
-
-  std::vector<Member> members;
-  std::vector<Cell> cells;
-  for (const auto& [id, member] : rig.sim.fleet().members()) members.push_back(member);
-  for (const auto& [number, cell] : rig.sim.fleet().cells())
-    cells.emplace_back(cell).draining = number == 101;
-  rig.sim.change_fleet(std::make_shared<Fleet>(members, cells));
-  EXPECT_THAT(cells_of(rig.watcher->pick_lanes()), testing::ElementsAre(103));
-}
-
 TEST(Lanes, ALeaderCarriesMoreOfABattlesLoadThanAFollower) {
   VoteRig rig({.logs = 1});
   rig.vote(1, 0);
@@ -137,11 +112,9 @@ TEST(Lanes, ForgetAnExpiredBattleAndStillRefuseIt) {
   VoteRig rig;
   rig.vote(1, 0);
   EXPECT_EQ(rig.final_points(), 1);
-  rig.watcher->expire(rig.ballot);
-  rig.sim.run_for(100ms);
+  rig.expire();
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::expired);
-  rig.watcher->forget_below(VoteRig::kShard, 2);
-  rig.sim.run_for(100ms);
+  rig.expire(true);
   EXPECT_EQ(rig.vote(2, 0).verdict, Verdict::expired);
   rig.sim.run_for(1s);
   for (const NodeId id : rig.members()) EXPECT_EQ(rig.metric(id, "tally_polls"), 0);
@@ -154,13 +127,11 @@ TEST(Lanes, OfARefoundedCellAreLostAndTakeNoVotes) {
     rig.sim.crash(id);
     rig.disks[id].wipe();
   }
-  const Epoch epoch = boot_cell<Tally>(rig.sim, VoteRig::kCell, rig.disks);
+  boot_cell<Tally>(rig.sim, VoteRig::kCell, rig.disks);
   rig.sim.run_for(1s);
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::expired);
   EXPECT_FALSE(rig.watcher->fresh(rig.ballot.lanes[0]));
-  rig.watcher->seal(rig.ballot);
-  EXPECT_TRUE(rig.sim.run_until([&] { return rig.all_lanes(LaneReport::State::lost); }));
-  EXPECT_EQ(rig.watcher->pick_lanes().at(0).epoch, epoch);
+  EXPECT_THAT(rig.lost_lanes, testing::UnorderedElementsAreArray(rig.ballot.lanes));
 }
 
 }  // namespace

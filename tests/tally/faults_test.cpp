@@ -35,7 +35,7 @@ TEST(Snapshots, WaitWhileTheyWouldBeAsLargeAsTheLog) {
   EXPECT_GT(rig.acknowledged * sizeof(VoteId), 4 * kSnapshotsOften.settings.log_snapshot_bytes);
   EXPECT_FALSE(has_snapshot(rig.disks[rig.lane_leader()]));
   rig.expect_exact_final();
-  rig.watcher->expire(rig.ballot);
+  rig.expire();
   EXPECT_TRUE(rig.sim.run_until([&] { return has_snapshot(rig.disks[rig.lane_leader()]); }, 1s));
 }
 
@@ -68,7 +68,7 @@ TEST(Faults, AVoteTakenByALeaderThatIsThenCutOffAgreesWithTheFinal) {
     const auto second = rig.cast(std::array{Vote{{1, 0}, 0}}, 1);
     rig.sim.run_for(100ms);
     EXPECT_TRUE(first->empty() && second->empty());
-    rig.sim.after(rig.sim.between(0ms, 600ms), [&] { rig.watcher->seal(rig.ballot); });
+    rig.sim.after(rig.sim.between(0ms, 600ms), [&] { rig.close(); });
     rig.sim.run_for(2s);
     for (const NodeId id : rig.members()) rig.sim.block(leader, id, false);
     await_settled(rig);

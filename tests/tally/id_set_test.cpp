@@ -7,18 +7,18 @@ namespace {
 
 VoteId id_number(uint64_t number) { return {number, 7}; }
 HostNumber insert(IdSet& set, uint64_t number, HostNumber host) {
-  return set.insert(id_number(number), set.prepare(id_number(number)), host);
+  return set.insert(id_number(number), set.prepare(id_number(number)), host).host;
 }
 HostNumber find(const IdSet& set, uint64_t number) {
-  return set.find(id_number(number), set.prepare(id_number(number)));
+  return set.find(id_number(number), set.prepare(id_number(number))).host;
 }
 
 TEST(IdSet, KeepsTheFirstChoiceOfEveryIdTheZeroOneIncluded) {
   IdSet set(1);
   const VoteId zero;
-  EXPECT_EQ(set.find(zero, set.prepare(zero)), kNoHost);
-  EXPECT_EQ(set.insert(zero, set.prepare(zero), 0), kNoHost);
-  EXPECT_EQ(set.insert(zero, set.prepare(zero), 5), 0);
+  EXPECT_EQ(set.find(zero, set.prepare(zero)).host, kNoHost);
+  EXPECT_EQ(set.insert(zero, set.prepare(zero), 0).host, kNoHost);
+  EXPECT_EQ(set.insert(zero, set.prepare(zero), 5).host, 0);
   EXPECT_EQ(set.size(), 1);
 }
 
@@ -59,10 +59,10 @@ TEST(IdSet, StaysExactWhenHashesCollideAndProbesWrapAround) {
     IdSet set(0);
     const auto hash = [&](uint64_t n) { return n % 2 == 0 ? static_cast<uint32_t>(mix64(n, 1)) : lowest; };
     for (uint64_t number = 0; number < 1500; ++number) {
-      ASSERT_EQ(set.insert(id_number(number), hash(number), number % 32), kNoHost);
+      ASSERT_EQ(set.insert(id_number(number), hash(number), number % 32).host, kNoHost);
     }
     for (uint64_t number = 0; number < 1500; ++number) {
-      ASSERT_EQ(set.find(id_number(number), hash(number)), number % 32);
+      ASSERT_EQ(set.find(id_number(number), hash(number)).host, number % 32);
     }
   }
 }
@@ -80,6 +80,30 @@ TEST(IdSet, SharedRecordsOutliveTheSetAndIgnoreLaterInserts) {
   EXPECT_EQ(copy.size(), 1000);
   for (uint64_t number = 0; number < 3000; ++number)
     ASSERT_EQ(find(copy, number), number < 1000 ? 4 : kNoHost);
+}
+
+TEST(IdSet, DropsAnyNumberOfItsNewestRecordsAndKnowsThePointsOfTheRest) {
+  constexpr uint32_t kIds = 300;
+  const auto gift = [](uint32_t number) { return number % 3 == 0 ? number * 1000 : 0; };
+  for (uint32_t kept = 0; kept <= kIds; ++kept) {
+    IdSet set(kept);
+    for (uint32_t n = 0; n < kIds; ++n) set.insert(id_number(n), set.prepare(id_number(n)), n % 32, gift(n));
+    set.drop_newest([&](const IdSet::Counted& newest) {
+      EXPECT_EQ(newest.host, (set.size() - 1) % 32);
+      return set.size() > kept;
+    });
+    std::vector<Bytes> pieces;
+    set.share_records(pieces);
+    IdSet copy(1);
+    for (const Bytes& piece : pieces) copy.insert_records(piece.view());
+    for (const IdSet* either : {&set, &copy}) {
+      ASSERT_EQ(either->size(), kept);
+      for (uint32_t n = 0; n < kIds; ++n) {
+        ASSERT_EQ(either->find(id_number(n), either->prepare(id_number(n))).points,
+                  n < kept ? std::max(gift(n), 1U) : 0);
+      }
+    }
+  }
 }
 
 }  // namespace

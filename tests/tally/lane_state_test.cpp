@@ -37,7 +37,7 @@ std::vector<uint64_t> changed_serials(LaneState& state) {
 TEST(LaneState, CountsTheFirstChoiceAndKeepsGiftsApart) {
   LaneState state(1);
   EXPECT_EQ(vote(state, kPoll, 1, 1), (VoteAnswer{Verdict::counted, 1}));
-  EXPECT_EQ(vote(state, kPoll, 1, 0, 99), (VoteAnswer{Verdict::already_counted, 1}));
+  EXPECT_EQ(vote(state, kPoll, 1, 0, 99), (VoteAnswer{Verdict::already_counted, 1, true, 1}));
   vote(state, kPoll, 2, 1, 4'000'000'000);
   vote(state, kPoll, 3, 1, 4'000'000'000);
   EXPECT_THAT(reports(state).at(0).points, ElementsAre(Points{}, Points{1, 8'000'000'000}));
@@ -67,25 +67,88 @@ TEST(VoteBatch, ADamagedBatchIsRefused) {
   writer.add(kPoll, {{1, 1}, 0});
   writer.add(kPoll, {{2, 2}, 0});
   const Bytes batch = writer.take();
-  EXPECT_EQ(count_votes(batch.view()), 2);
-  EXPECT_THROW(count_votes(batch.view().substr(0, batch.size() - 1)), Refusal);
-  EXPECT_THROW(count_votes(batch.view().substr(batch.size() - 17)), Refusal);
-  EXPECT_THROW(count_votes(""), Refusal);
+  EXPECT_EQ(summarize(batch.view()).votes, 2);
+  EXPECT_THROW(summarize(batch.view().substr(0, batch.size() - 1)), Refusal);
+  EXPECT_THROW(summarize(batch.view().substr(batch.size() - 17)), Refusal);
+  EXPECT_THROW(summarize(""), Refusal);
+  writer.add({{9, 1, 1}, 5}, {{3, 3}, 0});
+  EXPECT_THROW(summarize(std::string(batch.view()).append(writer.take().view())), Refusal);
 }
 
 TEST(LaneState, ASealedBattleStillKnowsItsVotes) {
   LaneState state(1);
   vote(state, kPoll, 1, 0);
-  state.obey({.seal = {kPoll}});
+  state.obey({.seal = {{kPoll, 1}}});
   EXPECT_EQ(vote(state, kPoll, 1, 1), (VoteAnswer{Verdict::already_counted, 0}));
   EXPECT_EQ(vote(state, kPoll, 2, 1).verdict, Verdict::closed);
   EXPECT_EQ(reports(state).at(0).state, LaneReport::State::sealed);
   EXPECT_THAT(reports(state).at(0).points, ElementsAre(Points{1, 0}));
 }
 
+TEST(LaneState, AnIdSentAgainWithOtherPointsSaysWhatItCounted) {
+  LaneState state(1);
+  vote(state, kPoll, 1, 0, 500);
+  vote(state, kPoll, 2, 1);
+  LaneState copy(2);
+  copy.restore(state.snapshot());
+  copy.obey({.seal = {{kPoll, 501}}});
+  for (LaneState* either : {&state, &copy}) {
+    EXPECT_EQ(vote(*either, kPoll, 1, 0, 500), (VoteAnswer{Verdict::already_counted, 0}));
+    EXPECT_EQ(vote(*either, kPoll, 1, 1, 7), (VoteAnswer{Verdict::already_counted, 0, true, 500}));
+    EXPECT_EQ(vote(*either, kPoll, 1, 0), (VoteAnswer{Verdict::already_counted, 0, true, 500}));
+    EXPECT_EQ(vote(*either, kPoll, 2, 1, 9), (VoteAnswer{Verdict::already_counted, 1, true, 1}));
+    EXPECT_EQ(vote(*either, kPoll, 2, 1, 1), (VoteAnswer{Verdict::already_counted, 1}));
+  }
+}
+
+TEST(LaneState, ASealDropsTheIdsBeyondItsPositionAlsoAfterASnapshot) {
+  LaneState state(1);
+  for (uint32_t id = 0; id < 4; ++id) vote(state, kPoll, id, id % 2, id * 10);
+  LaneState copy(2);
+  copy.restore(state.snapshot());
+  copy.obey({.seal = {{kPoll, 11}}});
+  state.restore(copy.snapshot());
+  for (LaneState* either : {&state, &copy}) {
+    EXPECT_EQ(vote(*either, kPoll, 1, 1, 10).verdict, Verdict::already_counted);
+    EXPECT_EQ(vote(*either, kPoll, 2, 0, 20).verdict, Verdict::closed);
+    EXPECT_EQ(either->ids(), 2);
+    EXPECT_THAT(reports(*either).at(0).points, ElementsAre(Points{1, 0}, Points{0, 10}));
+  }
+}
+
+TEST(LaneState, ALaneThatCannotHaveHadTheStagesPositionIsLostAndSaysNothingOfItsVotes) {
+  for (const LaneOrders& orders : {LaneOrders{.seal = {{kPoll, 11}}}, LaneOrders{.seal = {{kPoll, 4}}},
+                                   LaneOrders{.audit = {{kPoll, 11}}}}) {
+    LaneState state(1);
+    vote(state, kPoll, 1, 0, 10);
+    state.obey({.audit = {{kPoll, 10}}});
+    EXPECT_EQ(reports(state).at(0).state, LaneReport::State::open);
+    state.obey(orders);
+    EXPECT_EQ(reports(state).at(0).state, LaneReport::State::lost);
+    EXPECT_EQ(vote(state, kPoll, 1, 0, 10).verdict, Verdict::expired);
+    EXPECT_EQ(vote(state, kPoll, 2, 0).verdict, Verdict::expired);
+  }
+}
+
+TEST(LaneState, ASnapshotOfFormat1KnowsThePointsOnlyOfHostsWithoutGifts) {
+  const std::vector<Points> points{{1, 0}, {0, 50}};
+  const auto battle = std::tuple(kPoll, uint8_t{0}, points, uint64_t{1});
+  LaneState old(1);
+  old.restore({Bytes(wire::encode(uint8_t{1}, uint64_t{0}, std::vector{battle})),
+               Bytes(wire::encode(VoteId{1, 0}, HostNumber{0}, VoteId{2, 0}, HostNumber{1}))});
+  vote(old, kPoll, 3, 1, 7);
+  LaneState state(2);
+  state.restore(old.snapshot());
+  EXPECT_EQ(vote(state, kPoll, 3, 1), (VoteAnswer{Verdict::already_counted, 1, true, 7}));
+  state.obey({.seal = {{kPoll, 51}}});
+  EXPECT_EQ(vote(state, kPoll, 1, 0), (VoteAnswer{Verdict::already_counted, 0}));
+  EXPECT_EQ(vote(state, kPoll, 2, 1, 50), (VoteAnswer{Verdict::already_counted, 1, true, 0}));
+  EXPECT_EQ(vote(state, kPoll, 3, 1, 7).verdict, Verdict::closed);
+}
+
 TEST(LaneState, ABattleWithNoVotesCanBeSealed) {
   LaneState state(1);
-  state.obey({.seal = {kPoll}});
+  state.obey({.seal = {{kPoll, 0}}});
   EXPECT_EQ(vote(state, kPoll, 1, 0).verdict, Verdict::closed);
   EXPECT_THAT(reports(state).at(0).points, IsEmpty());
 }
@@ -93,13 +156,13 @@ TEST(LaneState, ABattleWithNoVotesCanBeSealed) {
 TEST(LaneState, NeverReopensAfterExpiringOrForgetting) {
   LaneState state(1);
   vote(state, kPoll, 1, 0);
-  state.obey({.seal = {kPoll}, .expire = {kPoll}});
-  state.obey({.seal = {kPoll}});
+  state.obey({.seal = {{kPoll, 1}}, .expire = {kPoll}});
+  state.obey({.seal = {{kPoll, 1}}});
   EXPECT_EQ(state.ids(), 0);
   EXPECT_EQ(vote(state, kPoll, 1, 0).verdict, Verdict::expired);
 
   state.obey({.forget_below = {{kShard, 6}, {kShard, 2}}});
-  state.obey({.seal = {kPoll}});
+  state.obey({.seal = {{kPoll, 1}}});
   EXPECT_EQ(vote(state, kPoll, 1, 0).verdict, Verdict::expired);
   EXPECT_EQ(state.polls(), 0);
   EXPECT_EQ(vote(state, {kShard, 6}, 1, 0).verdict, Verdict::counted);
@@ -111,17 +174,16 @@ TEST(LaneState, WhenFullItTakesNoNewIdButStillAnswersTheRest) {
   vote(state, kPoll, 1, 0);
   EXPECT_EQ(vote(state, kPoll, 1, 0, 0, true).verdict, Verdict::already_counted);
   EXPECT_EQ(vote(state, kPoll, 2, 0, 0, true).verdict, Verdict::retry);
-  state.obey({.seal = {kPoll}});
+  state.obey({.seal = {{kPoll, 1}}});
   EXPECT_EQ(vote(state, kPoll, 2, 0, 0, true).verdict, Verdict::closed);
 }
 
-TEST(LaneState, ANewLeaderReportsEverythingAndThenOnlyChanges) {
+TEST(LaneState, OnlyALeaderTracksChanges) {
   LaneState state(1);
   vote(state, {kShard, 1}, 1, 0);
   vote(state, {kShard, 2}, 1, 0);
   EXPECT_THAT(changed_serials(state), IsEmpty());
   state.track_changes(true);
-  EXPECT_THAT(changed_serials(state), testing::UnorderedElementsAre(1, 2));
   for (uint64_t id = 2; id < 5; ++id) vote(state, {kShard, id % 2 + 1}, id, 0);
   state.obey({.forget_below = {{kShard, 2}}});
   EXPECT_THAT(changed_serials(state), ElementsAre(2));
@@ -130,7 +192,7 @@ TEST(LaneState, ANewLeaderReportsEverythingAndThenOnlyChanges) {
 TEST(LaneState, ASnapshotCarriesIdsSealsTombstonesAndMarks) {
   LaneState state(1);
   for (uint64_t id = 0; id < 300; ++id) vote(state, {kShard, 1 + id % 4}, id, 1);
-  state.obey({.seal = {{kShard, 3}}, .expire = {{kShard, 2}}, .forget_below = {{kShard, 2}}});
+  state.obey({.seal = {{{kShard, 3}, 75}}, .expire = {{kShard, 2}}, .forget_below = {{kShard, 2}}});
   const std::vector<Bytes> pieces = state.snapshot();
   vote(state, {kShard, 4}, 1000, 1);
 

@@ -139,16 +139,36 @@ TEST(Overload, AnEdgeOrALaneThatRefusesBulkVotesStillTakesSingleOnes) {
   EXPECT_EQ(rig.await(past_the_edge).verdict, Verdict::counted);
 }
 
+TEST(Overload, ASlowShardThatFillsAnEdgeLeavesRoomForTheBulkVotesOfOthers) {
+  VoteRig rig;
+  const LogId healthy = std::exchange(rig.ballot.poll.shard, {7, 1, 1});
+  const auto waiting = rig.cast(many_votes(0, VoteRouter::kMaxWaitingBulkVotes));
+  rig.sim.run_for(100ms);
+  EXPECT_EQ(rig.await(rig.cast(many_votes(300'000, 2))).verdict, Verdict::retry);
+  rig.ballot.poll.shard = healthy;
+  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 2))).verdict, Verdict::counted);
+  EXPECT_TRUE(waiting->empty());
+}
+
+TEST(Routing, WhatAnIdFirstCountedComesBackThroughARelay) {
+  VoteRig rig({.edges = 20, .relays = 1, .logs = 1});
+  rig.await(rig.cast(std::array{Vote{{1, 0}, 0, 500}}));
+  const auto other = rig.cast(many_votes(0, 3), 1);
+  const auto again = rig.cast(std::array{Vote{{2, 0}, 1}, Vote{{1, 0}, 1, 7}}, 2);
+  rig.await(again);
+  EXPECT_THAT(*again, testing::ElementsAre(VoteAnswer{Verdict::counted, 1},
+                                           VoteAnswer{Verdict::already_counted, 0, true, 500}));
+  EXPECT_EQ(rig.await(other), (VoteAnswer{Verdict::counted, 0}));
+}
+
 TEST(Overload, ANodeOutOfRoomForIdsTakesVotesAgainOnceABattleExpires) {
   VoteRig rig({.settings = {.tally_vote_ids = 100}});
   rig.await(rig.cast(many_votes(0, 150)));
   rig.sim.run_for(1s);
-  const Ballot old = rig.ballot;
   EXPECT_EQ(rig.final_points(), 150);
   ++rig.ballot.poll.serial;
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::retry);
-  rig.watcher->expire(old);
-  rig.sim.run_for(1s);
+  rig.expire();
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::counted);
 }
 

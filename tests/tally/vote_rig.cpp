@@ -1,5 +1,7 @@
 #include "vote_rig.h"
 
+#include "tally/count_reporter.h"
+
 namespace duelcast::test {
 namespace {
 
@@ -13,8 +15,11 @@ FleetPtr fleet_of(Shape shape) {
 }  // namespace
 
 VoteRig::VoteRig(Shape shape, uint64_t seed) : sim(fleet_of(shape), seed) {
+  ballot = {{kShard, 1}, {}, sim.rng()()};
   for (const auto& [number, cell] : sim.fleet().cells()) {
-    if (cell.role == Role::tally) boot_cell<Tally>(sim, number, disks);
+    if (cell.role != Role::tally) continue;
+    const Epoch epoch = boot_cell<Tally>(sim, number, disks);
+    for (LogNumber log = 0; log < cell.logs; ++log) ballot.lanes.push_back({epoch, number, log});
   }
   for (const NodeId id : sim.fleet().with_role(Role::relay)) sim.start<WithLeaders<VoteMerger>>(id);
   for (const NodeId id : sim.fleet().with_role(Role::edge)) {
@@ -22,35 +27,41 @@ VoteRig::VoteRig(Shape shape, uint64_t seed) : sim(fleet_of(shape), seed) {
   }
   start_stage(0);
   sim.run_for(2s);
-  ballot = {{kShard, 1}, watcher->pick_lanes(), sim.rng()()};
   tick();
 }
 
 void VoteRig::start_stage(size_t number) {
-  const NodeId id = nth(Role::stage, number);
-  for (auto& [lane, share] : shares_) share.state = LaneReport::State::open;
-  LaneWatcher::Reported reported = [this, number](const tally::Counts::Group& group, bool, auto committed) {
-    sim.after(stage_commit, [this, number, group, committed] {
-      if (number != stage_) return;
-      for_each_report(group.reports, [&](const LaneReport& report) { take(group.reach.lane, report); });
-      committed();
-    });
-  };
   stage_ = number;
-  watcher = &sim.start<WithLeaders<LaneWatcher>>(id, reported).logic;
-  watcher->watch(kShard);
+  watcher = &sim.start<WithLeaders<LaneWatcher>>(nth(Role::stage, number)).logic;
+  watcher->watch(kShard, *this);
+  watcher->add(ballot, false);
 }
 
 void VoteRig::crash_stage() { sim.crash(nth(Role::stage, std::exchange(stage_, SIZE_MAX))); }
 
-void VoteRig::take(const LogId& lane, const LaneReport& report) {
-  if (report.serial != ballot.poll.serial || std::ranges::count(ballot.lanes, lane) == 0) return;
-  uint64_t points = 0;
-  for (const Points& host : report.points) points += host.total();
-  Share& share = shares_[lane];
-  share.points = std::max(share.points, points);
-  share.state = std::max(share.state, report.state);
-  if (report.state == LaneReport::State::sealed) share.sealed_points = points;
+void VoteRig::on_reports(const tally::Counts::Group& group, bool /*urgent*/,
+                         LaneWatcher::Committed committed) {
+  sim.after(stage_commit, [this, stage = stage_, group, committed] {
+    if (stage != stage_) return;
+    LaneOrders orders;
+    uint64_t& position = positions_[group.reach.pair.lane];
+    for_each_report(group.reports, [&](const LaneReport& report) {
+      if (report.serial < open_from_) {
+        orders.seal.push_back({{kShard, report.serial}, position});
+      } else if (report.serial == ballot.poll.serial) {
+        position = std::max(position, position_of(report.points));
+      }
+    });
+    committed(orders);
+  });
+}
+
+LaneOrders VoteRig::review(const tally::Holdings& holdings) {
+  LaneOrders orders{.forget_below = {{kShard, known_from_}}};
+  for (const uint64_t serial : holdings.serials) {
+    if (serial < kept_from_) orders.expire.push_back({kShard, serial});
+  }
+  return orders;
 }
 
 std::shared_ptr<std::vector<VoteAnswer>> VoteRig::cast(std::span<const Vote> votes, size_t edge) {
@@ -97,12 +108,22 @@ void VoteRig::cast_until_answered(std::vector<Vote> votes) {
   });
 }
 
+void VoteRig::close(bool told) {
+  open_from_ = ballot.poll.serial + 1;
+  for (const LogId& lane : ballot.lanes) {
+    if (told) watcher->seal(lane, {ballot.poll, positions_[lane]});
+  }
+}
+
 uint64_t VoteRig::final_points() {
-  watcher->seal(ballot);
-  EXPECT_TRUE(sim.run_until([this] { return all_lanes(LaneReport::State::sealed); }));
-  uint64_t points = 0;
-  for (const auto& [lane, share] : shares_) points += share.sealed_points;
-  return points;
+  close();
+  return bar();
+}
+
+void VoteRig::expire(bool forget) {
+  kept_from_ = open_from_;
+  if (forget) known_from_ = open_from_;
+  sim.run_for(CountReporter::kShowHoldings + 100ms);
 }
 
 void VoteRig::expect_exact_final() {
@@ -111,18 +132,12 @@ void VoteRig::expect_exact_final() {
   EXPECT_TRUE(sim.run_until([this] { return unanswered == 0; }));
   EXPECT_GT(points, 0);
   EXPECT_EQ(points, acknowledged);
-  EXPECT_EQ(points, bar());
 }
 
 uint64_t VoteRig::bar() const {
   uint64_t points = 0;
-  for (const auto& [lane, share] : shares_) points += share.points;
+  for (const auto& [lane, position] : positions_) points += position;
   return points;
-}
-
-bool VoteRig::all_lanes(LaneReport::State state) const {
-  return shares_.size() == ballot.lanes.size() &&
-         std::ranges::all_of(shares_, [&](const auto& share) { return share.second.state == state; });
 }
 
 bool VoteRig::all_fresh() const {

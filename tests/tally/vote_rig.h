@@ -1,5 +1,5 @@
 // Real edges' routers, relays and tally cells around one battle. The stage is only its LaneWatcher, and a bar
-// that keeps each lane's maximum.
+// that keeps each lane's highest position until the close.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -25,19 +25,19 @@ struct WithLeaders {
   Logic logic;
 };
 
-class VoteRig {
+class VoteRig : public LaneWatcher::Listener {
  public:
   static constexpr CellNumber kCell = 101;
   static constexpr LogId kShard{7, 1, 0};
 
-  // Adds a stage cell, and two edges and a tally cell if the shape has none.
+  // Adds a stage cell, and two edges and a tally cell if the shape has none. The battle has every lane.
   explicit VoteRig(Shape shape = {}, uint64_t seed = 1);
 
   void start_tally(NodeId id) { sim.start<Tally>(id, disks[id]); }
   // The stage node takes over the shard, knowing the counts that were committed.
   void start_stage(size_t number);
   void crash_stage();
-  void forget_counts() { shares_.clear(); }
+  void forget_counts() { positions_.clear(); }
   std::span<const NodeId> members(CellNumber cell = kCell) const {
     return sim.fleet().find_cell(cell)->members;
   }
@@ -54,13 +54,16 @@ class VoteRig {
   // Casts this many new votes every 10 ms, and retries each on random edges until it has a real answer.
   void keep_voting(size_t votes);
   void stop_voting() { votes_a_tick_ = 0; }
-  // Seals the battle, and gives the sum of the sealed counts.
+  // Freezes the counts. Unless `told`, the lanes hear of it only when they next report.
+  void close(bool told = true);
+  // Closes the battle, and gives the frozen counts' sum.
   uint64_t final_points();
+  // Lets the lanes drop the battle's IDs, or every trace of it, and waits until they have asked.
+  void expire(bool forget = false);
   // Closes amid the voting, and expects the final to be just the votes that were acknowledged.
   void expect_exact_final();
 
   uint64_t bar() const;
-  bool all_lanes(LaneReport::State state) const;
   bool all_fresh() const;
 
   Sim sim;
@@ -68,24 +71,25 @@ class VoteRig {
   LaneWatcher* watcher = nullptr;
   Ballot ballot;
   Duration stage_commit = 5ms;
+  std::set<LogId> lost_lanes;
   // Of keep_voting. Each vote is one point.
   uint64_t sent = 0;
   uint64_t acknowledged = 0;
   uint64_t unanswered = 0;
 
  private:
-  struct Share {
-    uint64_t points = 0;
-    LaneReport::State state = LaneReport::State::open;
-    uint64_t sealed_points = 0;
-  };
-
-  void take(const LogId& lane, const LaneReport& report);
+  void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
+  void on_lost(const LogId& lane) override { lost_lanes.insert(lane); }
+  LaneOrders review(const tally::Holdings& holdings) override;
   void tick();
   void cast_until_answered(std::vector<Vote> votes);
 
   std::vector<VoteRouter*> routers_;
-  std::map<LogId, Share> shares_;
+  std::map<LogId, uint64_t> positions_;
+  // The battle with the lowest serial that has not closed, expired or been forgotten.
+  uint64_t open_from_ = 1;
+  uint64_t kept_from_ = 1;
+  uint64_t known_from_ = 1;
   size_t stage_ = 0;
   size_t votes_a_tick_ = 0;
 };

@@ -7,7 +7,7 @@
 namespace duelcast::front {
 namespace {
 
-HttpResponse response_to(VoteAnswer answer, const Battle& battle) {
+HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vote = {}) {
   switch (answer.verdict) {
     case Verdict::retry:
       return HttpResponse::error(
@@ -24,11 +24,13 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle) {
     default:
       break;
   }
-  boost::json::object body{{"verdict", name_of(answer.verdict)}, {"host", nullptr}};
+  boost::json::object body{{"verdict", name_of(answer.verdict)}, {"host", nullptr}, {"points", nullptr}};
   if (answer.saved()) {
     // The ID was first sent for a host who is too new for this copy of the battle.
     if (answer.host >= battle.hosts.size()) return response_to({Verdict::retry}, battle);
     body["host"] = battle.hosts[answer.host].spec.id;
+    if (const uint64_t points = answer.other_points ? answer.points : vote.points(); points != 0)
+      body["points"] = points;
   }
   return HttpResponse::json(std::move(body));
 }
@@ -49,7 +51,7 @@ void cast(const Call& call) {
     const Host* host = stage::find_host(*battle, id);
     if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
     edge.vote(battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
-              [respond, battle](VoteAnswer answer) { respond(response_to(answer, *battle)); });
+              [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); });
   };
   call.with_battle(send, [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; });
 }
