@@ -249,8 +249,8 @@ class BattleJudge {
     }
   }
 
-  // The latest that faults can have put the close off to. An outage holds up a call. A clock also stands still
-  // while a leader is replaced, and a full grace follows each stop.
+  // The latest that faults can have put the close off to. An outage holds up a call. A clock also stands
+  // still while a leader is replaced, and a full grace follows each stop.
   WallMs latest_close(WallMs close) const {
     const bool timed = close != battle_.called_close;
     std::map<WallMs, WallMs> stops;
@@ -265,7 +265,8 @@ class BattleJudge {
     }
     for (const auto& [from, until] : stops) {
       if (from > close || until < battle_.created) continue;
-      close = timed ? std::max(close + until - from, until + to_ms(deadline::kGrace)) : std::max(close, until);
+      close =
+          timed ? std::max(close + until - from, until + to_ms(deadline::kGrace)) : std::max(close, until);
     }
     return close;
   }

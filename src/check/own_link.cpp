@@ -30,17 +30,16 @@ bool OwnLink::backlog(Time now) const {
 }
 
 bool OwnLink::held_up(Time cut, Time now) const {
-  return (backlog(now) && down_since(cut)) ||
-         (lossy_path_ != nullptr && lossy_path_->held_twice(cut, now) > 0us);
+  return (backlog(now) && down_since(cut)) || (path_ != nullptr && path_->held_twice(cut, now) > 0us);
 }
 
 Time OwnLink::interrupted_until(Time from, Time now) const {
-  const Duration lost = lossy_path_ == nullptr ? 0us : lossy_path_->held_twice(from, now);
+  const Duration lost = path_ == nullptr ? 0us : path_->held_twice(from, now);
   return std::min(std::max({from, stall_ended_, overrun_until_}), now - lost) + lost;
 }
 
 bool OwnLink::troubled_since(Time from) const {
-  return down_since(from) || (lossy_path_ != nullptr && lossy_path_->last_drop() >= from);
+  return down_since(from) || (path_ != nullptr && path_->last_drop() >= from);
 }
 
 }  // namespace duelcast::check

@@ -10,14 +10,15 @@ class OwnLink {
   // It does not read, or has dropped off the network.
   void set_stalled(Time now, bool stalled);
   void set_speed(uint32_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
-  void set_path(const Path* path, bool lossy) { lossy_path_ = lossy ? path : nullptr; }
-  // What waited in the old connection is gone.
-  void lose_connection() { buffered_ = false; }
+  void set_path(const Path* path) { path_ = path; }
+  // What waited in the old connection is gone, but a stall that goes on fills the next one.
+  void lose_connection() { buffered_ = stall_ended_ == kNever; }
   // A slow link is overrun from when a rung that it cannot carry is asked for, until a segment of one that it
   // can comes on time.
   void carry(Time now, uint32_t bits_per_s, bool on_time);
 
-  const Path* lossy_path() const { return lossy_path_; }
+  const Path* path() const { return path_; }
+  bool loses_packets() const { return path_ != nullptr && path_->last_drop() != Time::min(); }
   // Whether bytes that are read now may have waited in the receive buffer.
   bool backlog(Time now) const;
   // Whether it kept a segment of this age from arriving sooner.
@@ -30,7 +31,7 @@ class OwnLink {
   bool troubled_since(Time from) const;
 
  private:
-  const Path* lossy_path_ = nullptr;
+  const Path* path_ = nullptr;
   // Both are kNever while it lasts.
   Time stall_ended_ = Time::min();
   Time overrun_until_ = Time::min();

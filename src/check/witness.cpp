@@ -35,10 +35,10 @@ bool satisfies(Layout given, Layout asked) {
 
 }  // namespace
 
-void Witness::set_path(const Path* path, Duration round_trip, bool lossy) {
-  link_.set_path(path, lossy);
+void Witness::set_path(const Path* path, Duration round_trip) {
+  link_.set_path(path);
   round_trip_ms_ = round_trip / 1ms;
-  if (lossy) packets_ = std::make_unique<Packets>();
+  if (path != nullptr) packets_ = std::make_unique<Packets>();
 }
 
 void Witness::set_stalled(Time now, bool stalled) {
@@ -129,9 +129,15 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
     last_live_ = now;
     on_time_at_ = age_ <= kOnTime ? cut : std::max(on_time_at_, cut - kRepayment);
   }
-  link_.carry(now, std::max(rate_.bits_per_s, media_->rung_bits_per_s[wanted_.rung()]), age_ <= kOnTime);
+  link_.carry(now, bits_to_carry(), age_ <= kOnTime);
   last_picture_ = now;
   bridging_ = false;
+}
+
+// An automatic size asks for no more than it is given.
+uint32_t Witness::bits_to_carry() const {
+  const bool automatic = (wanted_.size & protocol::kAutoSize) != 0;
+  return std::max(rate_.bits_per_s, automatic ? 0 : media_->rung_bits_per_s[wanted_.rung()]);
 }
 
 void Witness::take_bridge(Time now, IndexRecord& index) {
@@ -243,7 +249,7 @@ void Witness::on_connection_lost(Time now, const Error& /*error*/) {
 void Witness::on_tap(Time now, const client::Tap& tap) {
   newest_tap_ = tap.number;
   wanted_ = tap.layout;
-  link_.carry(now, media_->rung_bits_per_s[tap.layout.rung()], /*on_time=*/false);
+  link_.carry(now, bits_to_carry(), /*on_time=*/false);
 }
 
 void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
@@ -338,7 +344,7 @@ void Witness::on_bytes(Time now, size_t bytes) {
   recorder_.record().bytes_received += bytes;
   unmetered_bytes_ += bytes;
   unread_ = recorder_.unread_for(now);
-  if (packets_) std::ranges::copy(link_.lossy_path()->pieces(bytes), std::back_inserter(packets_->unmetered));
+  if (packets_) std::ranges::copy(link_.path()->pieces(bytes), std::back_inserter(packets_->unmetered));
 }
 
 void Witness::meter() {
@@ -350,10 +356,12 @@ void Witness::meter() {
   if (waited || unread_ > 0us) ++scores()[Promise::bitrate].excused;
   if (waited) return;
   using Windows = Meter::Windows;
+  const bool lossy = link_.loses_packets();
   auto excess =
-      meter_.add(connection_.heard, bytes, rate, packets_ ? Windows::long_ones : Windows::all, unread_);
+      meter_.add(connection_.heard, bytes, rate, lossy ? Windows::long_ones : Windows::all, unread_);
   for (const Piece& piece : pieces) {
-    if (auto burst = packets_->meter.add(piece.at, piece.bytes, rate, Windows::short_ones)) excess = burst;
+    const auto burst = packets_->meter.add(piece.at, piece.bytes, rate, Windows::short_ones);
+    if (burst && lossy) excess = burst;
   }
   scores().expect(Promise::bitrate, !excess, [&] {
     return fmt::format("in {}, {}{}", to_string(battle_), *excess, impaired_ ? ", on a bad link" : "");

@@ -16,8 +16,8 @@ class Witness final : public client::ViewerListener {
 
   // The client that it is the witness of, which tells the edge in use.
   void follow(const client::Client& client) { client_ = &client; }
-  // `path` may be null unless it is lossy.
-  void set_path(const Path* path, Duration round_trip, bool lossy);
+  // `path` is null if nothing is known below TCP.
+  void set_path(const Path* path, Duration round_trip);
   // This viewer is slow or stalls now and then, so its figures are reported apart. That excuses nothing.
   void set_impaired() { impaired_ = true; }
   // It reads no faster than this.
@@ -78,11 +78,12 @@ class Witness final : public client::ViewerListener {
   void time_tap(const TimedTap& answered);
   void time_taps_displayed_by(Time by);
   void meter();
+  uint32_t bits_to_carry() const;
   bool disturbed(Time from, Time until) const;
   bool timed(Time from, Time until) const { return !impaired_ && !disturbed(from, until); }
   Scores& scores() { return recorder_.record().scores; }
 
-  // What a viewer on a lossy path needs for the short windows.
+  // What a viewer on a path needs for the short windows, once that has lost a packet.
   struct Packets {
     Meter meter;
     std::vector<Piece> unmetered;

@@ -32,7 +32,7 @@ ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
   witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });
   if (context_.phones != nullptr)
     phone_ = std::make_unique<Phone>(*context_.phones, socket_, arrival.draw + 1);
-  witness_.set_path(phone_.get(), scenario.viewers.round_trip, scenario.viewers.loss_share > 0);
+  witness_.set_path(phone_.get(), scenario.viewers.round_trip);
   automatic_ = Random(arrival.draw, 1).chance(scenario.viewers.auto_share);
   const uint32_t bitrate = scenario.media.rung_bits_per_s[layout_.rung()];
   if (random_.chance(scenario.viewers.slow_share)) link().make_slow(bitrate);

@@ -138,7 +138,7 @@ struct LossyPath final : check::Path {
 
 TEST_F(Show, OnALossyPathTheShortWindowsCountPacketsAsTheyArrive) {
   LossyPath path(now_);
-  witness_.set_path(&path, 0ms, true);
+  witness_.set_path(&path, 0ms);
   play(3);
   now_ += 1s;
   for (path.early = 500ms; path.early >= 0ms; path.early -= 500ms) play(1, kGrid, 0ms);
@@ -151,7 +151,7 @@ TEST_F(Show, OnALossyPathTheShortWindowsCountPacketsAsTheyArrive) {
 
 TEST_F(Show, OnALossyPathOnlyBytesDroppedTwiceExcuseATap) {
   LossyPath path(now_);
-  witness_.set_path(&path, 0ms, true);
+  witness_.set_path(&path, 0ms);
   play(1);
   for (const Duration held : {600ms, 0ms}) {
     path.held = held;
@@ -185,6 +185,19 @@ TEST_F(Show, AViewersOwnStallExcusesItsSwitchAndItsBytes) {
   play(8, kBig, 0ms);
   play(4, kBig);
   EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Show, AStallExcusesNoBytesOfAConnectionThatIsMadeAfterIt) {
+  for (const bool during : {true, false}) {
+    play(2);
+    witness_.set_stalled(now_, true);
+    if (during) witness_.on_connection_lost(now_, {});
+    witness_.set_stalled(now_ += 1s, false);
+    if (!during) witness_.on_connection_lost(now_, {});
+    play(3, kGrid, 0ms);
+    play(2);
+    EXPECT_EQ(recorder_.record().scores[check::Promise::bitrate].violations > 0, !during);
+  }
 }
 
 TEST_F(Show, MixersThatDisagreeFail) {

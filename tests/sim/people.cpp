@@ -25,7 +25,7 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
 }
 
 void SimViewer::join(const BattleId& battle, Layout layout) {
-  witness_.set_path(nullptr, 2 * line_.latency, /*lossy=*/false);
+  witness_.set_path(nullptr, 2 * line_.latency);
   viewer_.join(machines_.now(), battle, layout, {machines_.now()});
   line_.arm();
 }
@@ -59,6 +59,7 @@ void SimViewer::stall(bool stalled) {
 
 void SimViewer::go_offline(bool offline) {
   line_.offline = offline;
+  witness_.set_stalled(machines_.now(), offline);
   if (!offline) viewer_.reconnect(machines_.now());
   stall(offline);
 }
