@@ -187,6 +187,16 @@ TEST_F(Door, ASegmentIsImmutableAndTheSameFromEachMixer) {
   EXPECT_THAT(refusal("GET", address), StartsWith("410 out_of_window"));
 }
 
+TEST_F(Door, ABridgeOutlastsItsPictureAndHasItsOwnAddress) {
+  const std::string battle = create();
+  sim.run_for(60s);
+  EXPECT_THAT(refusal("GET", battle + "/segments/grid.portrait1/3"), StartsWith("410 out_of_window"));
+  const std::string address = battle + "/segments/bridge.portrait1/3";
+  const std::string bridge = call("GET", address, token({id_of(battle)})).body();
+  EXPECT_EQ(wire::decode<Segment>(std::string_view(bridge).substr(1)).layout, (Layout{kBridgeFocus, 1}));
+  for (const char* mixer : {"?mixer=0", "?mixer=1"}) EXPECT_EQ(call("GET", address + mixer).body(), bridge);
+}
+
 TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
   const std::string battle = create();
   const BattleId id = id_of(battle);

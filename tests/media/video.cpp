@@ -59,7 +59,7 @@ Picture play(const Cut& cut, Layout layout) {
   const std::string raw = run_on_file(file, "ffmpeg -v error -xerror -i $FILE -vsync 0 -f rawvideo -");
   const Rect bounds = picture_bounds(layout.size);
   const size_t frame = bounds.width * bounds.height * 3 / 2;
-  EXPECT_EQ(raw.size(), frame * cut.media.frames_in(cut.header.index));
+  EXPECT_EQ(raw.size(), frame * (layout.is_bridge() ? 2 : cut.media.frames_in(cut.header.index)));
   Picture picture = Picture::allocate(bounds.width, bounds.height);
   raw.copy(reinterpret_cast<char*>(picture.planes[0].data), frame, raw.size() - frame);
   return picture;

@@ -22,7 +22,8 @@ void draw_status(const Picture& box, const Cut& cut, int text) {
     return seat == cut.header.seating.end() ? "a host who left"
                                             : cut.tiles[seat - cut.header.seating.begin()].name;
   });
-  const bool stale = cut.header.has(CutHeader::kStale) && cut.header.phase < Phase::result;
+  const bool stale =
+      cut.header.has(CutHeader::kStale | CutHeader::kClockStopped) && cut.header.phase < Phase::result;
   if (stale) box.fill(kStaleColour);
   const Dots dots = typeset(status);
   Pen pen{.height = box.height() / 8 * 8, .align = Align::centre, .colour = stale ? kBlack : kWhite};
@@ -30,14 +31,25 @@ void draw_status(const Picture& box, const Cut& cut, int text) {
   draw_text(box, dots, pen);
 }
 
-void draw_bar(const Picture& box, const Cut& cut, Seat seat, int text) {
-  const HostNumber host = cut.header.seating[seat];
-  const uint64_t points = host < cut.header.counts.size() ? cut.header.counts[host] : 0;
-  box.fill(dimmed(kSeatColours[seat]));
-  box.part({0, 0, even(bar_length(points, box.width())), box.height()}).fill(kSeatColours[seat]);
+uint64_t count_of(const CutHeader& header, Seat seat) {
+  const HostNumber host = header.seating[seat];
+  return host < header.counts.size() ? header.counts[host] : 0;
+}
 
+Dots points_of(const CutHeader& header, Seat seat) {
+  return header.has(CutHeader::kLost) ? Dots() : typeset(points_text(count_of(header, seat)));
+}
+
+void draw_length(const Picture& box, const CutHeader& header, Seat seat) {
+  box.fill(dimmed(kSeatColours[seat]));
+  box.part({0, 0, even(bar_length(count_of(header, seat), box.width())), box.height()})
+      .fill(kSeatColours[seat]);
+}
+
+void draw_bar(const Picture& box, const Cut& cut, Seat seat, int text) {
+  draw_length(box, cut.header, seat);
   const Picture inside = with_margins(box, text / 4);
-  const Dots number = cut.header.has(CutHeader::kLost) ? Dots() : typeset(points_text(points));
+  const Dots number = points_of(cut.header, seat);
   const Pen pen{.height = text, .align = Align::right};
   draw_text(inside, number, pen);
   const int name_width = std::max(0, inside.width() - pen.width_of(number) - text / 2);
@@ -83,6 +95,28 @@ Picture draw_backdrop(const Cut& cut, Size size, const std::vector<PlacedTile>& 
   draw_panel(backdrop.part(panel_bounds(size)), cut, text_height(size));
   for (const PlacedTile& tile : tiles) draw_tile(backdrop, cut, tile, text_height(size));
   return backdrop;
+}
+
+// Text on black and plain bars, each in whole macroblocks, stay legible in far fewer bytes than the panel.
+Picture draw_bridge(const Cut& cut, Size size, BridgeText shown) {
+  const Rect bounds = picture_bounds(size);
+  const int text = (text_height(size) + 15) / 16 * 16;
+  Picture picture = Picture::allocate(bounds.width, bounds.height);
+  picture.fill(kBlack);
+  int rows = 0;
+  const auto next_row = [&] { return picture.part({0, text * rows++, bounds.width, text}); };
+  draw_status(next_row(), cut, text);
+  for (const Seat seat : tile_seats(kBridgeFocus, cut.header.seating, cut.header.counts)) {
+    const Picture line = with_margins(next_row(), text / 2);
+    const Dots number = shown.points ? points_of(cut.header, seat) : Dots();
+    const Pen pen{.height = text, .align = Align::right};
+    draw_text(line, number, pen);
+    const int name_width =
+        std::clamp(line.width() - pen.width_of(number) - text / 2, 0, shown.letters * text / 2);
+    draw_text(line.part({0, 0, name_width, text}), typeset(cut.tiles[seat].name), {.height = text});
+    draw_length(next_row(), cut.header, seat);
+  }
+  return picture;
 }
 
 }  // namespace duelcast::h264

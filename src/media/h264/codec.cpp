@@ -18,6 +18,7 @@ constexpr uint32_t kMinBitsPerS = 100'000;
 
 // For admission, as measured by bench/video. Decoding is for four hosts at 720x1280.
 constexpr Duration kDecodeFrameCost = 7ms;
+constexpr Duration kBridgeCost = 6ms;
 constexpr int kMixedPixelsPerMicrosecond = 90;
 
 enum class Detail : uint8_t { moving, still, no_pictures, black };
@@ -33,6 +34,10 @@ constexpr Step kLadder[] = {{Detail::moving, 26},
                             {Detail::still, 40},
                             {Detail::no_pictures, 26},
                             {Detail::black, 51}};
+
+// The coarsest at which text can still be read.
+constexpr int kBridgeQuantiser = 46;
+constexpr BridgeText kBridgeLadder[] = {{16, true}, {8, true}, {8, false}, {4, false}, {2, false}};
 
 Encoding encoding_of(const Media& media, Size size) {
   const Rect bounds = picture_bounds(size);
@@ -63,11 +68,20 @@ class VideoScene final : public Scene {
   }
 
  private:
-  std::string make_bridge(Size size, size_t bytes) const {
-    const Encoding encoding = encoding_of(cut_->media, size);
-    const auto still = [&](size_t /*k*/) { return draw_backdrop(*cut_, size, {}); };
-    return cmaf_fragment(cut_->media, cut_->header.index, encoding,
-                         encode(encoding, 1, bytes - std::min(bytes, fragment_overhead(1)), still));
+  // A still picture with as much text as fits. It is repeated once, since H.264 forbids two keyframes in a
+  // row with the same number, and a fresh encoder always gives the same.
+  std::string make_bridge(Size size, size_t room) const {
+    Encoding encoding = encoding_of(cut_->media, size);
+    encoding.sharp_rows = 0;
+    encoding.finest = kBridgeQuantiser;
+    std::string fragment;
+    for (const BridgeText shown : kBridgeLadder) {
+      const auto still = [picture = draw_bridge(*cut_, size, shown)](size_t /*k*/) { return picture; };
+      fragment =
+          cmaf_fragment(cut_->media, cut_->header.index, encoding, encode(encoding, 2, INT_MAX, still));
+      if (fragment.size() <= room) break;
+    }
+    return fragment;
   }
 
   std::string make_fragment(Layout layout, Step step, size_t bytes) {
@@ -118,8 +132,8 @@ class VideoCodec final : public Codec {
   Duration decode_cost(const Media& media) const override { return kDecodeFrameCost * media.frames_in(0); }
   Duration mix_cost(const Media& media, Layout layout) const override {
     const Rect bounds = picture_bounds(layout.size);
-    const size_t frames = layout.is_bridge() ? 1 : media.frames_in(0);
-    return Duration(frames * bounds.width * bounds.height / kMixedPixelsPerMicrosecond);
+    if (layout.is_bridge()) return kBridgeCost;
+    return Duration(media.frames_in(0) * bounds.width * bounds.height / kMixedPixelsPerMicrosecond);
   }
 
  private:
