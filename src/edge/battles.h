@@ -31,7 +31,6 @@ class Battles {
   // errors `forbidden` and `unknown_battle`, come only once the stage has confirmed them, after this call. If
   // it is silent, the error is transient. `grant` is null for the platform, or if it has been checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
-  void get(const BattleId& id, Reply<Held> reply) { get(id, nullptr, {}, std::move(reply)); }
 
  private:
   struct Waiter {

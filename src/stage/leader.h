@@ -19,7 +19,6 @@ class Leader {
 
   std::span<Observer* const> observers() const { return observers_; }
   Scorer& scorer() { return scorer_; }
-  void on_applied(LogIndex index) { term_.on_applied(index); }
 
   // Takes one item of a batch of requests. `replies` is the outbox for that kind of client.
   template <class Request, class Replies>

@@ -27,7 +27,6 @@ class Shard : public Machine {
     const uint64_t settled = state_.books().settled;
     cuts_.set_time(services_.replica.proposed(log_, index));
     state_.apply(entry, services_.node.now(), observers_);
-    if (leader_) leader_->on_applied(index);
     if (state_.books().settled != settled) services_.archive.catch_up(log_);
   }
   std::vector<Bytes> snapshot() override {

@@ -20,23 +20,14 @@ void Term::propose(const Step& step) {
   flush_.set_soon();
 }
 
-void Term::propose_later(const Step& step, Duration tick, std::function<void()> applied) {
-  if (applied) waiting_for_entry_.push_back(std::move(applied));
+void Term::propose_later(const Step& step, Duration tick) {
   wire::Writer(entry_).put(step);
   flush_.set_by(entry_.size() < kLargeEntryBytes ? tick_from(node.now(), tick) : node.now());
 }
 
-void Term::on_applied(LogIndex index) {
-  for (; !waiting_.empty() && waiting_.front().first <= index; waiting_.pop_front()) {
-    for (const auto& applied : waiting_.front().second) applied();
-  }
-}
-
 void Term::flush() {
-  const LogIndex index =
-      services.replica.propose(shard.log, Bytes(wire::encode(kFormat, node.world().wall_ms()) + entry_));
+  services.replica.propose(shard.log, Bytes(wire::encode(kFormat, node.world().wall_ms()) + entry_));
   entry_.clear();
-  waiting_.emplace_back(index, std::exchange(waiting_for_entry_, {}));
 }
 
 }  // namespace duelcast::stage

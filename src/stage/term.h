@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "stage/archive.h"
 #include "stage/outbox.h"
 #include "stage/pulse.h"
@@ -39,9 +37,8 @@ class Term {
 
   // The step joins the entry that is proposed at the end of this turn.
   void propose(const Step& step);
-  // The step can wait for the next tick. `applied` is not called if the term ends first.
-  void propose_later(const Step& step, Duration tick = kTick, std::function<void()> applied = {});
-  void on_applied(LogIndex index);
+  // The step can wait for the next tick.
+  void propose_later(const Step& step, Duration tick = kTick);
   // Bytes that are not applied yet.
   size_t backlog() const { return services.replica.backlog(shard.log) + entry_.size(); }
 
@@ -61,8 +58,6 @@ class Term {
   void flush();
 
   std::string entry_;
-  std::vector<std::function<void()>> waiting_for_entry_;
-  std::deque<std::pair<LogIndex, std::vector<std::function<void()>>>> waiting_;
   Timer flush_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
