@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/deadlines.h"
+
 namespace duelcast::stage {
 namespace {
 
@@ -9,6 +11,12 @@ namespace {
 // the picture by a period.
 constexpr Duration kJitter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
+
+// The pulse is taken from a little before the grace. The grace is broken if its proof grows this old.
+constexpr Duration kPulseFrom = deadline::kGrace + 2 * deadline::kLongestSegment;
+constexpr Duration kPulseEvery = 100ms;
+constexpr Duration kOldestProof = 600ms;
+constexpr Duration kAwaitProof = 10ms;
 
 }  // namespace
 
@@ -58,20 +66,26 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 
 void Cutter::schedule(const Staged& staged, Clock& clock) {
   clock.cut.set(Term::tick_from(clock.slot));
-  // Closing between two cuts lets the very next one show the result.
-  const Duration left = staged.voting_left();
-  clock.close.set(left <= staged.period() ? staged.cut_at + left : kNever);
+  if (staged.voting_left() <= kPulseFrom) clock.close.set_soon();
 }
 
+// Closing between two cuts lets the very next one show the result.
 void Cutter::try_close(const Staged& staged, Clock& clock) {
   if (staged.battle.phase != Phase::voting) return;
-  clock.interrupted |= scorer_.stale(staged.battle);
-  if (!clock.interrupted || !staged.may_stop()) term_.propose(step::CloseVoting{staged.serial()});
+  const Time now = term_.node.now();
+  const Time worked = staged.may_stop() ? term_.services.pulse.take(staged.battle.ballot) : now;
+  if (staged.in_grace() && now > worked + kOldestProof) clock.interrupted = true;
+  // Only from the last cut of the grace, since cuts are the proof that the shard itself commits.
+  const Duration after_slot = staged.voting_left() - staged.period();
+  const bool unbroken = !clock.interrupted || !staged.may_stop();
+  const Time due = after_slot <= 0s && unbroken ? clock.slot + after_slot : kNever;
+  if (worked >= due) return term_.propose(step::CloseVoting{staged.serial()});
+  clock.close.set(now < due ? std::min(due, now + kPulseEvery) : now + kAwaitProof);
 }
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
   const bool stale = scorer_.stale(staged.battle);
-  clock.interrupted |= stale;
+  clock.interrupted |= stale || !term_.services.pulse.any_edge();
   term_.propose(step::MakeCut{staged.serial(), stale, pick_skips(staged, clock), clock.interrupted});
 }
 

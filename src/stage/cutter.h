@@ -8,6 +8,10 @@ namespace duelcast::stage {
 //
 // A battle has a slot in every period. A late cut is made at once, and the slots that it overran stay empty,
 // so the cadence neither drifts nor builds a backlog, and the timeline never runs ahead of real time.
+//
+// A cut stops the countdown if the battle cannot take votes, or if anything has broken the grace since the
+// last cut, a change of leader included. The close comes once the grace has run unbroken, and Pulse has proof
+// up to its end.
 class Cutter : public Observer {
  public:
   Cutter(Term& term, Scorer& scorer);
@@ -23,7 +27,7 @@ class Cutter : public Observer {
     Time slot;
     Timer cut;
     Timer close;
-    // The grace was broken, so the next cut must stop the clock.
+    // The next cut must stop the clock.
     bool interrupted;
     // By seat: when the newest chunk came, and for how many cuts in a row one was to spare.
     std::array<Time, kSeats> arrived{};

@@ -1,0 +1,221 @@
+// The timed close, as viewers meet it.
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "model/deadlines.h"
+#include "sim/live_battle.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Duration kVoting = 4s;
+constexpr Duration kClose = kVoting + deadline::kGrace;
+
+// A viewer on each edge taps all along, also after its countdown has run out. Its screen is `lag` behind what
+// it has received.
+class Contest {
+ public:
+  Contest(uint64_t seed, Duration lag)
+      : cluster((spdlog::set_level(spdlog::level::critical), kSmallCluster), seed), lag_(lag) {
+    battle = cluster.create(thin_battle(2, kVoting, 600s));
+    created = cluster.now();
+    for (client::EdgeNumber edge = 0; edge < kSmallCluster.edges; ++edge)
+      viewers.push_back(&cluster.join(battle, {}, edge));
+    for (SimViewer* viewer : viewers) keep_tapping(*viewer);
+  }
+
+  void run_to(Duration age) { cluster.run_for(created + age - cluster.now()); }
+  const CutHeader& on_screen() const { return viewers[0]->segments.back().header; }
+
+  // Expects every timely vote in the final and no late one, and gives the time from the creation to the
+  // close.
+  Duration judge() {
+    cluster.await(
+        "the result", [&] { return on_screen().phase == Phase::result; }, 30s);
+    cluster.run_for(lag_ + 500ms);
+    over_ = true;
+    for (const SimViewer* viewer : viewers)
+      cluster.await("the answers", [&] { return viewer->client().open_votes() == 0; });
+    const BattlePtr final = *cluster.command(battle, command::Read{});
+    size_t timely = 0;
+    size_t timely_lost = 0;
+    size_t late = 0;
+    size_t late_saved = 0;
+    uint64_t saved = 0;
+    for (const Tapped& tap : taps_) {
+      const bool counts = tap.viewer->answers.at(tap.id).saved();
+      saved += counts ? 1 : 0;
+      timely += tap.timely ? 1 : 0;
+      timely_lost += tap.timely && !counts ? 1 : 0;
+      late += tap.when > final->closed_ms ? 1 : 0;
+      late_saved += tap.when > final->closed_ms && counts ? 1 : 0;
+    }
+    EXPECT_GT(timely, 30);
+    EXPECT_EQ(timely_lost, 0) << "of " << timely << '\n' << cluster.story();
+    EXPECT_GT(late, 0);
+    EXPECT_EQ(late_saved, 0) << cluster.story();
+    EXPECT_EQ(final->points.at(0).total(), saved) << cluster.story();
+    return 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
+  }
+
+  Cluster cluster;
+  BattleId battle;
+  Time created;
+  std::vector<SimViewer*> viewers;
+
+ private:
+  struct Tapped {
+    const SimViewer* viewer;
+    VoteId id;
+    WallMs when;
+    bool timely;
+  };
+
+  void keep_tapping(SimViewer& viewer) {
+    if (over_) return;
+    cluster.sim().after(lag_, [this, &viewer, timely = viewer.client().countdown(cluster.now()) > 0s] {
+      if (!over_) taps_.push_back({&viewer, viewer.vote(0), cluster.sim().wall_ms(), timely});
+    });
+    cluster.sim().after(cluster.sim().between(100ms, 300ms), [this, &viewer] { keep_tapping(viewer); });
+  }
+
+  Duration lag_;
+  std::vector<Tapped> taps_;
+  bool over_ = false;
+};
+
+// Begins an outage, and gives what ends it.
+using Outage = std::function<std::function<void()>(Contest&)>;
+
+std::function<void()> cut_power(Cluster& cluster, const std::vector<NodeId>& nodes) {
+  for (const NodeId id : nodes) cluster.crash(id, Crash::power);
+  return [&cluster, nodes] {
+    for (const NodeId id : nodes) cluster.restart(id);
+  };
+}
+
+Outage without_all(Role role) {
+  return [role](Contest& contest) { return cut_power(contest.cluster, contest.cluster.with_role(role)); };
+}
+
+// The leader is left, and takes a while to notice.
+Outage without_followers(Role role) {
+  return [role](Contest& contest) {
+    std::vector<NodeId> members = contest.cluster.with_role(role);
+    std::erase(members, contest.cluster.busiest(role, contest.battle));
+    return cut_power(contest.cluster, members);
+  };
+}
+
+// The members keep their links and their leaders, but commit nothing.
+Outage with_stuck_disks(Role role, Duration span) {
+  return [role, span](Contest& contest) -> std::function<void()> {
+    Cluster& cluster = contest.cluster;
+    cluster.sim().work_time = [&cluster, role, usual = cluster.sim().work_time, end = cluster.now() + span](
+                                  NodeId id, Workers workers) {
+      const bool stuck = cluster.member(id).role == role && workers == Workers::log;
+      return std::max(usual(id, workers), stuck ? end - cluster.now() : 0s);
+    };
+    return [] {};
+  };
+}
+
+class FairClose : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr Duration kOutage = 10s;
+
+  // The outage begins before the countdown ends, early in the grace, and too late to be noticed by the close.
+  static void expect_fair_through(const Outage& outage, Duration span = kOutage) {
+    for (const auto& [before_close, lag] :
+         {std::pair<Duration, Duration>{6s, 0s}, {4s, 2s}, {1300ms, 4s}, {1100ms, 4500ms}}) {
+      SCOPED_TRACE(fmt::format("{} ms before the close", before_close / 1ms));
+      Contest contest(GetParam(), lag);
+      contest.run_to(kClose - before_close + contest.cluster.sim().between(0ms, 200ms));
+      const auto end = outage(contest);
+      contest.cluster.run_for(span);
+      end();
+      const Duration ended = contest.cluster.now() - contest.created;
+      const Duration closed = contest.judge();
+      EXPECT_GE(closed, ended + deadline::kGrace);
+      EXPECT_LE(closed, ended + deadline::kGrace + 5s);
+    }
+  }
+};
+
+TEST_P(FairClose, AViewerWhoIsBehindStillVotesAndTheCloseIsOnTime) {
+  for (const Duration lag : {0s, 2s, 4s}) {
+    Contest contest(GetParam(), lag);
+    const Duration closed = contest.judge();
+    EXPECT_GE(closed, kClose);
+    EXPECT_LE(closed, kClose + 150ms);
+    for (const Segment& segment : contest.viewers[0]->segments) {
+      EXPECT_FALSE(segment.header.has(CutHeader::kClockStopped));
+      EXPECT_EQ(segment.header.countdown, 8 - std::min<Index>(8, segment.header.index));
+    }
+  }
+}
+
+TEST_P(FairClose, ThroughTheLossOfAViewersEdgeWhichStopsNoClock) {
+  for (const Duration lag : {0s, 2s}) {
+    Contest contest(GetParam(), lag);
+    contest.run_to(kVoting + lag - contest.cluster.sim().between(100ms, 600ms));
+    contest.cluster.crash(node_id("edge0"), Crash::power);
+    EXPECT_LE(contest.judge(), kClose + 150ms);
+  }
+}
+
+TEST_P(FairClose, ThroughTheLossOfEveryEdge) { expect_fair_through(without_all(Role::edge)); }
+TEST_P(FairClose, ThroughTheLossOfTheStage) { expect_fair_through(without_all(Role::stage)); }
+TEST_P(FairClose, ThroughTheLossOfTheStagesMajority) { expect_fair_through(without_followers(Role::stage)); }
+TEST_P(FairClose, ThroughTheLossOfTheTallysMajority) { expect_fair_through(without_followers(Role::tally)); }
+
+TEST_P(FairClose, WhileLeadersCannotCommit) {
+  expect_fair_through(with_stuck_disks(Role::tally, 3s), 3s);
+  expect_fair_through(with_stuck_disks(Role::stage, 3s), 3s);
+}
+
+TEST_P(FairClose, ThroughAFrozenStage) {
+  expect_fair_through([](Contest& contest) -> std::function<void()> {
+    const auto pause = [&cluster = contest.cluster](bool paused) {
+      for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id, paused);
+    };
+    pause(true);
+    return [pause] { pause(false); };
+  });
+}
+
+TEST_P(FairClose, ThroughARestartOfTheWholeCluster) {
+  expect_fair_through([](Contest& contest) {
+    std::vector<NodeId> all;
+    for (const auto& [id, member] : contest.cluster.sim().fleet().members()) all.push_back(id);
+    return cut_power(contest.cluster, all);
+  });
+}
+
+TEST_P(FairClose, TheClockStandsStillForAMinuteInAllAndThenRunsOut) {
+  Contest contest(GetParam(), 0s);
+  contest.run_to(1s);
+  const auto end = without_all(Role::tally)(contest);
+  contest.run_to(25s);
+  EXPECT_TRUE(contest.viewers[0]->client().clock_stopped());
+  EXPECT_GE(contest.viewers[0]->client().countdown(contest.cluster.now()), 1500ms);
+  contest.run_to(kClose + deadline::kLongestStop + 1s);
+  EXPECT_NE(contest.on_screen().phase, Phase::voting);
+  const auto& seen = contest.viewers[0]->segments;
+  EXPECT_EQ(
+      std::ranges::count_if(seen, [](auto& segment) { return segment.header.has(CutHeader::kClockStopped); }),
+      120);
+}
+
+TEST_P(FairClose, ACloseCallDoesNotWaitForAStoppedClock) {
+  Contest contest(GetParam(), 0s);
+  const auto end = without_all(Role::tally)(contest);
+  contest.run_to(3s);
+  ASSERT_TRUE(contest.on_screen().has(CutHeader::kClockStopped));
+  EXPECT_NE((*contest.cluster.command(contest.battle, command::Close{}))->closed_ms, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, FairClose, story_seeds(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,58 @@
+#include "stage/format1.h"
+
+#include <gmock/gmock.h>
+
+#include "stage/shard_state.h"
+
+namespace duelcast::stage {
+namespace {
+
+using testing::ElementsAre;
+
+// A battle of 3 s that was created in format 1.
+class Format1 : public testing::Test {
+ protected:
+  Format1() {
+    const BattleSpec spec{.hosts = {{"ana", "Ana", "r1"}, {"bo", "Bo", "r2"}}, .voting_ms = 3000};
+    apply(1, format1::Step{step::Run{.battle = kId, .command = command::Create{spec}, .window = 99}});
+  }
+
+  void apply(uint8_t format, const auto& step) {
+    shard.apply(Bytes(wire::encode(format, ++wall_ms, step)), {}, {});
+  }
+  const Staged& staged() const { return *shard.find(kId); }
+  std::vector<uint64_t> countdowns() const {
+    std::vector<uint64_t> shown;
+    for (const auto& [index, cut] : staged().timeline.cuts) shown.push_back(cut.header.countdown);
+    return shown;
+  }
+
+  static constexpr BattleId kId{{1, 1, 0}, 1};
+  ShardState shard;
+  WallMs wall_ms = 0;
+};
+
+TEST_F(Format1, EntriesGiveTheShortCountdownAndCloseWithoutAGrace) {
+  for (int cut = 1; cut <= 6; ++cut) {
+    EXPECT_EQ(staged().battle.phase, Phase::voting);
+    apply(1, format1::Step{format1::MakeCut{1, true}});
+  }
+  EXPECT_THAT(countdowns(), ElementsAre(2, 1, 0, 0, 0, 0, 0));
+  EXPECT_EQ(staged().battle.closed_ms, wall_ms);
+  EXPECT_EQ(staged().timeline.cuts.at(6).header.phase, Phase::counting);
+  EXPECT_EQ(staged().timeline.cuts.at(3).header.flags, CutHeader::kStale);
+}
+
+TEST_F(Format1, ARunningBattleGoesOnWithTheFairClock) {
+  apply(1, format1::Step{format1::MakeCut{1}});
+  for (const bool stopped : {false, true, false, false})
+    apply(kFormat, Step{step::MakeCut{.serial = 1, .stopped = stopped}});
+  EXPECT_THAT(countdowns(), ElementsAre(2, 1, 4, 3, 3, 2));
+  EXPECT_EQ(staged().voting_left(), 6s);
+
+  shard.restore(shard.snapshot(), {});
+  EXPECT_EQ(staged().voting_left(), 6s);
+}
+
+}  // namespace
+}  // namespace duelcast::stage
