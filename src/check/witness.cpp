@@ -53,10 +53,12 @@ void Witness::give_up_on_final(Time now) {
 }
 
 void Witness::skip(Time now, Promise promise, Time waiting_since) {
-  if (now - waiting_since <= kJoinPatience || disturbed(waiting_since, now)) return;
+  if (now - waiting_since <= join_patience() || disturbed(waiting_since, now)) return;
   Timings& timings = recorder_.record().timings;
   ++(promise == Promise::votes ? timings.votes_withheld : timings.taps_withheld);
 }
+
+Duration Witness::join_patience() const { return kJoinPatience + 5 * round_trip_ms_ * 1ms; }
 
 // An interruption of the viewer's own lasts until it is live again.
 bool Witness::disturbed(Time from, Time until) const {
@@ -206,7 +208,7 @@ void Witness::time_join(Time now, Code code) {
   const auto intent = std::exchange(joining_, {});
   if (!intent || !timed(intent->scheduled, now)) return;
   const Duration wait = now - intent->scheduled;
-  if (code == Code::ended && wait < kJoinPatience) return;
+  if (code == Code::ended && wait < join_patience()) return;
   const auto add = [&](Histogram& waits) { code == Code::ok ? waits.add(wait) : void(++waits.infinite); };
   add(recorder_.record().timings.join);
   if ((intent->marks & kAfterEnd) != 0) add(recorder_.record().timings.join_after_end);

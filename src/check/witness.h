@@ -79,6 +79,7 @@ class Witness final : public client::ViewerListener {
   void time_taps_displayed_by(Time by);
   void meter();
   uint32_t bits_to_carry() const;
+  Duration join_patience() const;
   bool disturbed(Time from, Time until) const;
   bool timed(Time from, Time until) const { return !impaired_ && !disturbed(from, until); }
   Scores& scores() { return recorder_.record().scores; }

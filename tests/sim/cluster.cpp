@@ -61,7 +61,11 @@ Cluster::~Cluster() {
 void Cluster::on_some_edge(std::function<void(Edge&)> action) {
   const auto edges = with_role(Role::edge);
   const NodeId id = edges[draw(edges.size())];
-  if (!is_cut(id)) sim().after(1ms, id, [this, id, action = std::move(action)] { action(edge(id)->edge); });
+  if (is_cut(id)) return;
+  sim().after(1ms, id, [this, id, action = std::move(action)] {
+    // A story may run something else on an edge's node.
+    if (EdgeProcess* process = edge(id)) action(process->edge);
+  });
 }
 
 void Cluster::retry(Attempt attempt, std::shared_ptr<bool> done) {
