@@ -80,7 +80,18 @@ export class History {
       return { node, action, from: at, healedAt: next("healed"), to: next("ready") };
     });
     this.#troubles = groupBy(this.all("trouble"), ({ client }) => client);
-    this.#dials = groupBy(this.all("dialed"), ({ client }) => client);
+    const ends = new Map([...this.all("lost"), ...this.all("unopened")].map(({ link, at }) => [link, at]));
+    this.#dials = new Map(
+      [...groupBy(this.all("dialed"), ({ client }) => client)]
+        .filter(([client]) => client.startsWith("viewer"))
+        .map(([client, all]) => [
+          client,
+          all.map(({ link, edge, at }) => {
+            const next = all.find((other) => other.at > (ends.get(link) ?? Infinity));
+            return { link, edge, from: at, to: next?.at ?? Infinity };
+          }),
+        ]),
+    );
     this.#outages = this.all("outage")
       .filter(({ of }) => !of.startsWith("tally"))
       .map((outage) => this.#spanOf(outage));
@@ -130,11 +141,9 @@ export class History {
     return this.faults.some((fault) => silenced(fault) && overlaps(fault, from, to)) && "its edge failed";
   }
 
-  /** A client's connections, and attempts at one, during the span. Each lasts until the next is dialed. */
+  /** A viewer's connections, and attempts at one, during the span. Each lasts until another is dialed after its end. */
   linksOf(client: string, from: number, to: number) {
-    return (this.#dials.get(client) ?? [])
-      .map(({ link, edge, at }, place, all) => ({ link, edge, from: at, to: all[place + 1]?.at ?? Infinity }))
-      .filter((span) => overlaps(span, from, to));
+    return (this.#dials.get(client) ?? []).filter((span) => overlaps(span, from, to));
   }
 
   troublesOf = (client: string) => (this.#troubles.get(client) ?? []).map((each) => ({ ...each, to: each.at }));

@@ -104,6 +104,8 @@ type Fields = {
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
   init: { battle: string; size: number; data: string };
   dialed: OnLink & { edge: string };
+  /** The attempt has ended. */
+  unopened: OnLink;
   connected: OnLink & { edge: string };
   terms: OnLink & { silenceMs: number; voteGapMs: number };
   /** It arrived between `earliest` and `at`. */

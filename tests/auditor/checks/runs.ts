@@ -96,7 +96,7 @@ export const runChecks: Record<string, Check> = {
       for (const { entry, content, inForce, before } of deliveries(history)) {
         if (!inForce || inForce.size < AUTOMATIC) continue;
         const [{ link, client, at }, { size }] = [entry, content.layout];
-        if (!before) expect(size % 4 === 0, at, { client, firstSize: size });
+        if (!before && !lowSince.has(link)) expect(size % 4 === 0, at, { client, firstSize: size });
         if (!before || size === inForce.size - AUTOMATIC || !lowSince.has(link)) lowSince.set(link, at);
         const from = lowSince.get(link) ?? at;
         if (!history.harmed("", from, at) && !history.ownTrouble(client, from, at))

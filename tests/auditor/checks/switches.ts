@@ -1,6 +1,6 @@
 import type { Check, Excuse, History } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { isBridge } from "../wire.ts";
+import { isBridge, isTransient } from "../wire.ts";
 import { continuity } from "./runs.ts";
 
 const SWITCH_MS = 2000;
@@ -22,7 +22,7 @@ function outcome(history: History, tap: Entry<"tap">, later: Entry[]) {
         : entry.kind === "switched"
           ? entry.tap === tap.tap && !taken
           : entry.kind === "joinAnswer"
-            ? entry.code !== "ok"
+            ? entry.code !== "ok" && (entry.link === sent?.link || !isTransient(entry.code))
             : ["tap", "gaveUp", "runEnded"].includes(entry.kind);
     if (settles) return { end: entry, sent };
   }

@@ -1,5 +1,6 @@
 // Nodes that are alive but starved or out of date, and cells in trouble beside healthy ones.
 import { isPassing } from "../clients/probes.ts";
+import { REPEAT_MS } from "../clients/voter.ts";
 import { type Check, drills, groupBy, type History } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { isBridge } from "../wire.ts";
@@ -7,8 +8,6 @@ import { deliveries } from "./runs.ts";
 import { votesOf } from "./votes.ts";
 
 const GO_ON_MS = 2000;
-/** A viewer's longest wait before it repeats a vote. */
-const REPEAT_MS = 500;
 /** The service bar's limits for a vote's answer with and without faults, and for the final with them. */
 const ANSWER_MS = 1500;
 const USUAL_ANSWER_MS = 250;

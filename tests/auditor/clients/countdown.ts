@@ -1,22 +1,30 @@
 import { now } from "../record.ts";
-import { Flag, Phase, type Segment } from "../wire.ts";
+import { Flag, isBridge, Phase, type Segment } from "../wire.ts";
 
 const BUFFER_MS = 300;
 
+type Shown = { from: number; leftMs: number; stopped: boolean };
+
+const leftAt = ({ from, leftMs, stopped }: Shown, at: number) => Math.max(0, leftMs - (stopped ? 0 : at - from));
+
 /** The countdown on a viewer's screen. It runs on by the viewer's own clock, unless the picture says that it stands. */
 export class Countdown {
-  #shown: { from: number; leftMs: number; stopped: boolean }[] = [];
+  #shown: Shown[] = [];
 
   constructor(
     readonly segmentMs: number,
     readonly behindMs: number,
   ) {}
 
-  receive({ phase, flags, countdown, cutMs }: Segment["cut"]) {
+  /** A bridge can only lower it or start it. */
+  receive(segment: Pick<Segment, "layout" | "cut">) {
+    const { phase, flags, countdown, cutMs } = segment.cut;
+    const from = Math.max(now() + BUFFER_MS, cutMs + this.behindMs);
+    const bound = isBridge(segment) ? this.#shown.at(-1) : undefined;
     this.#shown.push({
-      from: Math.max(now() + BUFFER_MS, cutMs + this.behindMs),
-      leftMs: phase === Phase.voting ? countdown * this.segmentMs : 0,
-      stopped: (flags & Flag.clockStopped) !== 0,
+      from,
+      leftMs: Math.min(phase === Phase.voting ? countdown * this.segmentMs : 0, bound ? leftAt(bound, from) : Infinity),
+      stopped: (flags & Flag.clockStopped) !== 0 && (bound?.stopped ?? true),
     });
   }
 
@@ -27,6 +35,6 @@ export class Countdown {
   /** There is none before the first picture. */
   shownMs() {
     const shown = this.#shown.findLast(({ from }) => from <= now());
-    return shown && Math.max(0, shown.leftMs - (shown.stopped ? 0 : now() - shown.from));
+    return shown && leftAt(shown, now());
   }
 }

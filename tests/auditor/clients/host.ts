@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import type { Entry } from "../record.ts";
-import { message, Type, writeChunk } from "../wire.ts";
-import { Link } from "./link.ts";
+import { message, type Reader, Type, writeChunk } from "../wire.ts";
+import type { Link } from "./link.ts";
 import { Route } from "./route.ts";
 import type { Session } from "./session.ts";
 
@@ -11,37 +11,41 @@ type Feed = { link: Link; tile?: number; chunks: number; frames: number; displac
 export class Host {
   #random;
   #route;
-  #feed!: Feed;
+  #feed?: Feed;
+  /** The feed that stays open while its successor starts, and then sends again. */
+  #old?: Feed;
   #pulse;
-  #stopped = false;
   #restingTicks = 0;
 
   constructor(
     readonly session: Session,
     readonly client: string,
     readonly battle: string,
-    readonly id: string,
+    id: string,
   ) {
     this.#random = session.random(client);
-    this.#route = new Route(session, client);
-    this.#connect();
+    const token = session.token({ role: "host", battle, sub: id });
+    this.#route = new Route(session, client, "feed", token, (link) => this.#start(link));
+    this.#route.connect();
     this.#pulse = setInterval(() => this.#tick(), this.session.plan.segmentMs);
   }
 
   stop() {
-    this.#stopped = true;
+    this.#route.stop();
     clearInterval(this.#pulse);
-    this.#feed.link.drop("left");
+    this.#feed?.link.drop("left");
   }
 
   #tick() {
     const feed = this.#feed;
-    if (feed.tile === undefined || !feed.link.open || this.#restingTicks-- > 0) return;
+    if (feed?.tile === undefined || !feed.link.open || this.#restingTicks-- > 0) return;
     if (this.#random.chance(0.02)) this.#restingTicks = this.#random.below(8);
     // Fixed places, so that every run has each of these.
     if (feed.chunks % 25 === 3) this.#send(feed, this.#random.pick(["damaged", "other tile"] as const));
     this.#send(feed, "none");
-    if (feed.chunks === 8 && this.#random.chance(0.6)) this.#connect(feed);
+    if (feed.chunks !== 8 || !this.#random.chance(0.6)) return;
+    [this.#old, this.#feed] = [feed, undefined];
+    this.#route.connect();
   }
 
   #send(feed: Feed, flaw: Entry<"chunk">["flaw"]) {
@@ -59,15 +63,14 @@ export class Host {
     feed.link.send(message(Type.chunk).u32(number).bytes(chunk));
   }
 
-  /** Starts a feed. An `old` one stays open, and sends again once the new one has started. */
-  #connect(old?: Feed) {
-    if (this.#stopped) return;
+  #start(link: Link) {
     const { session } = this;
-    if (old) this.#route.leave([]);
-    const token = session.token({ role: "host", battle: this.battle, sub: this.id });
-    const link: Link = new Link(session, this.client, this.#route.edge, "feed", token, {
-      open: () => link.send(message(Type.startFeed).id(this.battle)),
-      message: (type, reader) => {
+    const old = this.#old;
+    const feed: Feed = { link, chunks: 0, frames: 0, displaced: false };
+    [this.#old, this.#feed] = [undefined, feed];
+    link.send(message(Type.startFeed).id(this.battle));
+    return {
+      message: (type: number, reader: Reader) => {
         if (type === Type.chunkAnswer)
           session.record.add("chunkAnswer", { ...link.names, number: reader.u32(), code: reader.code() });
         if (type !== Type.feedStarted) return;
@@ -76,16 +79,14 @@ export class Host {
         feed.tile = reader.u8();
         if (old?.link.open) this.#haunt(old);
       },
-      lost: (cause, edges) => {
+      lost: (cause: string, named: string[]) => {
         if (feed.tile === undefined) old?.link.drop("left");
         if (feed.displaced || (feed !== this.#feed && cause === "displaced"))
           session.record.add("displaced", { ...link.names, goodbye: cause });
         const over = ["ended", "forbidden", "taken_down"].includes(cause);
-        if (feed === this.#feed && !over) setTimeout(() => this.#connect(), this.#route.leave(edges));
+        if (feed === this.#feed && !over) this.#route.rest(cause, named);
       },
-    });
-    const feed: Feed = { link, chunks: 0, frames: 0, displaced: false };
-    this.#feed = feed;
+    };
   }
 
   #haunt(old: Feed) {

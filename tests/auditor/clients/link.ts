@@ -84,6 +84,7 @@ export class Link {
     if (this.#closed) return;
     if (this.open)
       this.session.record.add("lost", { ...this.names, cause, heardAt: this.#heardAt, limitMs: this.terms.silenceMs });
+    else this.session.record.add("unopened", this.names);
     this.#closed = true;
     this.open = false;
     clearTimeout(this.#timer);

@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "../record.ts";
 import { AUTOMATIC, Focus, isBridge, isTransient, type Layout, message, type Reader, readCut, Type } from "../wire.ts";
 import { Countdown } from "./countdown.ts";
-import { afterReading, Link, type Phone } from "./link.ts";
+import { afterReading, type Link, type Phone } from "./link.ts";
 import { Route } from "./route.ts";
 import { freshId, type Session } from "./session.ts";
 import { Voter } from "./voter.ts";
@@ -12,7 +12,9 @@ export type Show = { battle: string; hosts: number; layouts: Layout[]; topSize: 
 export type Habits = Phone & { ownSeat: number; automatic: boolean; behindMs: number };
 type Tap = { tap: number; layout: Layout; at: number; taken: boolean };
 
-const IDLE_MS = 3000;
+const IDLE_MS = 2500;
+/** An older tap is not sent again. */
+const RESEND_TAP_MS = 1600;
 const GIVE_UP_MS = 1900;
 const OLD_GIVE_UP_MS = 1800;
 /** It votes as fast as it can for this long before its countdown shows zero. */
@@ -25,9 +27,8 @@ export class Viewer {
   #random;
   #route;
   #countdown;
-  #link!: Link;
+  #link?: Link;
   #pulse;
-  #stopped = false;
   #stalled = false;
   #layout?: Layout;
   #nextIndex: number | null = null;
@@ -46,10 +47,10 @@ export class Viewer {
     readonly habits: Habits,
   ) {
     this.#random = session.random(client);
-    this.#voter = new Voter(session, this.#random, () => this.#link);
-    this.#route = new Route(session, client);
+    this.#voter = new Voter(session, client, () => this.#link);
+    this.#route = new Route(session, client, "watch", token, (link) => this.#resume(link), habits);
     this.#countdown = new Countdown(session.plan.segmentMs, habits.behindMs);
-    this.#connect();
+    this.#route.connect();
     this.#pulse = setInterval(() => this.#act(), this.#random.between(150, 250));
   }
 
@@ -65,10 +66,10 @@ export class Viewer {
   async stall(ms: number) {
     const link = this.#link;
     this.#stalled = true;
-    link.suspend();
+    link?.suspend();
     await sleep(ms);
     this.#stalled = false;
-    link.wake();
+    link?.wake();
   }
 
   watch(show: Show) {
@@ -76,9 +77,9 @@ export class Viewer {
   }
 
   stop() {
-    this.#stopped = true;
+    this.#route.stop();
     clearInterval(this.#pulse);
-    this.#link.drop("left");
+    this.#link?.drop("left");
   }
 
   /** Taps a layout. Viewers whom the platform tells to do so together make a storm. */
@@ -91,10 +92,14 @@ export class Viewer {
     this.#sendSwitch(tap);
     afterReading(this.habits.old ? OLD_GIVE_UP_MS : GIVE_UP_MS, () => {
       if (this.#tap !== tap) return;
-      this.#tap = undefined;
-      this.session.record.add("gaveUp", { client: this.client, tap: tap.tap });
-      this.#link.drop("tap unanswered");
+      this.#giveUp(tap);
+      this.#link?.drop("tap unanswered");
     });
+  }
+
+  #giveUp({ tap }: Tap) {
+    this.#tap = undefined;
+    this.session.record.add("gaveUp", { client: this.client, tap });
   }
 
   #nextSerial = () => ++this.#serial % 65536;
@@ -113,30 +118,26 @@ export class Viewer {
       const choice = { battle: show.battle, id: freshId(), host: this.#random.below(show.hosts), gift: 0 };
       this.#voter.cast(this.#nextSerial(), choice, countdownMs);
     }
-    if (this.#random.chance(0.004) && !this.#tap) this.#link.drop("changed network");
+    if (this.#random.chance(0.004) && !this.#tap) this.#link?.drop("changed network");
   }
 
-  #connect() {
-    if (this.#stopped) return;
-    const listener = {
-      open: () => this.#resume(),
-      message: (type: number, reader: Reader) => this.#receive(type, reader),
-      lost: (_: string, edges: string[]) => {
+  #resume(link: Link) {
+    this.#link = link;
+    this.#join();
+    this.#voter.sendAll();
+    if (this.#tap && !this.habits.old && now() - this.#tap.at >= RESEND_TAP_MS) this.#giveUp(this.#tap);
+    if (this.#tap) this.#sendSwitch(this.#tap);
+    return {
+      message: (type: number, reader: Reader) => this.#receive(link, type, reader),
+      lost: (cause: string, named: string[]) => {
         this.#running = undefined;
-        setTimeout(() => this.#connect(), this.#route.leave(edges));
+        this.#route.rest(cause, named);
       },
     };
-    this.#link = new Link(this.session, this.client, this.#route.edge, "watch", this.token, listener, this.habits);
-  }
-
-  #resume() {
-    this.#join();
-    if (this.#tap) this.#sendSwitch(this.#tap);
-    this.#voter.sendAll();
   }
 
   #join() {
-    if (!this.#link.open) return;
+    if (!this.#link?.open) return;
     const [show] = this.shows;
     this.#link.allowSilence(show ? undefined : IDLE_MS);
     this.#joining = show !== undefined;
@@ -152,7 +153,7 @@ export class Viewer {
 
   #sendSwitch(tap: Tap) {
     tap.taken = false;
-    if (!this.#link.open) return;
+    if (!this.#link?.open) return;
     this.session.record.add("switch", { ...this.#link.names, tap: tap.tap, layout: tap.layout });
     this.#link.send(
       message(Type.switch)
@@ -162,53 +163,49 @@ export class Viewer {
     );
   }
 
-  #receive(type: number, reader: Reader) {
-    if (type === Type.segment) this.#onSegment(reader);
+  #receive(link: Link, type: number, reader: Reader) {
+    if (type === Type.segment) this.#onSegment(link, reader);
     if (type === Type.hold) this.#voter.flush();
-    if (type === Type.joined) this.#onJoinAnswer(reader.u16(), "ok", reader.layout());
-    if (type === Type.joinRefused) this.#onJoinAnswer(reader.u16(), reader.code());
-    if (type === Type.switched) this.#onSwitched(reader.u16(), reader.code());
+    if (type === Type.joined) this.#onJoinAnswer(link, reader.u16(), "ok", reader.layout());
+    if (type === Type.joinRefused) this.#onJoinAnswer(link, reader.u16(), reader.code());
+    if (type === Type.switched) this.#onSwitched(link, reader.u16(), reader.code());
     if (type === Type.voteAnswers) this.#voter.onAnswers(reader);
-    if (type === Type.runEnded) this.#onRunEnded(reader.code(), reader.u8() ? reader.id() : null);
+    if (type === Type.runEnded) this.#onRunEnded(link, reader.code(), reader.u8() ? reader.id() : null);
   }
 
-  #onSegment(reader: Reader) {
+  #onSegment(link: Link, reader: Reader) {
     const hash = this.session.keep(this.#running ?? "no battle", reader.data);
-    this.session.record.add("segment", { ...this.#link.names, hash });
+    this.session.record.add("segment", { ...link.names, hash });
     const segment = { layout: reader.layout(), cut: readCut(reader) };
     // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
     if (this.habits.old || !isBridge(segment)) this.#layout = segment.layout;
-    if (!isBridge(segment)) {
-      this.#countdown.receive(segment.cut);
-      if (this.#tap?.taken) this.#tap = undefined;
-    }
+    if (this.#tap?.taken) this.#tap = undefined;
+    this.#countdown.receive(segment);
     this.#nextIndex = segment.cut.index + 1;
     this.#segmentAt = now();
     this.#route.works();
     this.#voter.flush();
   }
 
-  #onJoinAnswer(request: number, code: string, layout?: Layout) {
-    this.session.record.add("joinAnswer", { ...this.#link.names, request, code, layout });
+  #onJoinAnswer(link: Link, request: number, code: string, layout?: Layout) {
+    this.session.record.add("joinAnswer", { ...link.names, request, code, layout });
     if (!this.#joining) return;
     this.#joining = false;
     if (code === "ok") this.#running = this.shows[0].battle;
-    else if (isTransient(code)) {
-      // The Switch behind a refused Join is refused with it.
-      this.#tap = undefined;
-      this.#link.drop("join refused");
-    } else this.#moveOn();
+    else if (isTransient(code)) link.drop(code);
+    else this.#moveOn();
   }
 
-  #onSwitched(tap: number, code: string) {
-    this.session.record.add("switched", { ...this.#link.names, tap, code });
+  #onSwitched(link: Link, tap: number, code: string) {
+    this.session.record.add("switched", { ...link.names, tap, code });
     if (this.#tap?.tap !== tap) return;
     if (code === "ok") this.#tap.taken = true;
-    else this.#tap = undefined;
+    // A tap that ends along with a refused Join stays open.
+    else if (!this.#joining || code !== "not_watching") this.#tap = undefined;
   }
 
-  #onRunEnded(code: string, next: string | null) {
-    this.session.record.add("runEnded", { ...this.#link.names, battle: this.shows[0]?.battle, code, next });
+  #onRunEnded(link: Link, code: string, next: string | null) {
+    this.session.record.add("runEnded", { ...link.names, battle: this.shows[0]?.battle, code, next });
     this.#moveOn();
   }
 

@@ -1,49 +1,54 @@
-import type { Random } from "../random.ts";
 import type { Ballot } from "../record.ts";
 import { message, mustRetry, type Reader, Type } from "../wire.ts";
 import type { Link } from "./link.ts";
 import type { Session } from "./session.ts";
 
 const VOTES_IN_MESSAGE = 7;
+export const REPEAT_MS = 1000;
 
-/** A viewer's open votes. Each is repeated until it has a verdict. Under a vote gap, they wait for `flush`. */
+/** A viewer's votes. Each is repeated until it has a verdict. Under a vote gap, those that are due wait for `flush`. */
 export class Voter {
-  #ballots = new Map<number, Ballot>();
-  #unsent = new Set<number>();
+  #open = new Map<number, Ballot & { repeat?: NodeJS.Timeout }>();
+  /** The host that each finished vote was saved for, or nobody. */
+  #settled = new Map<number, number>();
+  #due = new Set<number>();
   #gap?: NodeJS.Timeout;
 
   constructor(
     readonly session: Session,
-    readonly random: Random,
-    readonly link: () => Link,
+    readonly client: string,
+    readonly link: () => Link | undefined,
   ) {}
 
   get done() {
-    return this.#ballots.size === 0;
+    return this.#open.size === 0;
   }
 
   cast(tag: number, choice: Omit<Ballot, "ballot">, countdownMs?: number) {
-    this.#ballots.set(tag, this.session.cast(choice, this.link().names.client, countdownMs));
+    this.#open.set(tag, this.session.cast(choice, this.client, countdownMs));
     this.#send(tag);
   }
 
   /** For a new connection. */
   sendAll() {
-    this.#unsent = new Set(this.#ballots.keys());
+    this.#due = new Set(this.#open.keys());
     this.flush();
   }
 
   flush() {
     const link = this.link();
-    const votes = [...this.#ballots].filter(([tag]) => this.#unsent.has(tag));
-    this.#unsent.clear();
+    const votes = [...this.#open].filter(([tag]) => this.#due.has(tag));
+    this.#due.clear();
     clearTimeout(this.#gap);
     this.#gap = undefined;
-    const pooled = link.terms.voteGapMs > 0;
-    while (link.open && votes.length > 0) {
-      const some = votes.splice(0, pooled ? VOTES_IN_MESSAGE : 1);
-      const sent = pooled ? message(Type.votes).varint(some.length) : message(Type.vote);
-      for (const [tag, { battle, id, host }] of some) sent.u16(tag).id(battle).id(id).u8(host);
+    while (link?.open && votes.length > 0) {
+      const some = votes.splice(0, VOTES_IN_MESSAGE);
+      const sent = some.length > 1 ? message(Type.votes).varint(some.length) : message(Type.vote);
+      for (const [tag, vote] of some) {
+        sent.u16(tag).id(vote.battle).id(vote.id).u8(vote.host);
+        clearTimeout(vote.repeat);
+        vote.repeat = setTimeout(() => this.#send(tag), REPEAT_MS);
+      }
       link.send(sent);
     }
   }
@@ -53,24 +58,23 @@ export class Voter {
   }
 
   #send(tag: number) {
-    this.#unsent.add(tag);
-    const { voteGapMs } = this.link().terms;
-    if (voteGapMs === 0) this.flush();
-    else this.#gap ??= setTimeout(() => this.flush(), voteGapMs);
+    this.#due.add(tag);
+    const gapMs = this.link()?.terms.voteGapMs;
+    if (gapMs) this.#gap ??= setTimeout(() => this.flush(), gapMs);
+    else this.flush();
   }
 
   #onVerdict(tag: number, verdict: string, host: number) {
-    const link = this.link();
-    const ballot = this.#ballots.get(tag);
-    if (!ballot)
-      return this.session.record.add("failure", {
-        what: `${link.names.client}: a verdict for tag ${tag}, which is not open`,
-      });
-    if (mustRetry(verdict)) {
-      setTimeout(() => link.open && this.#send(tag), this.random.between(200, 500));
-      return;
+    if (mustRetry(verdict)) return;
+    const vote = this.#open.get(tag);
+    if (vote) {
+      clearTimeout(vote.repeat);
+      this.#open.delete(tag);
+      this.#settled.set(tag, host);
+      this.session.record.add("verdict", { ballot: vote.ballot, verdict, host });
+    } else if (this.#settled.get(tag) !== host) {
+      const what = `${this.client}: ${verdict} for tag ${tag}, which was never sent or had another verdict`;
+      this.session.record.add("failure", { what });
     }
-    this.#ballots.delete(tag);
-    this.session.record.add("verdict", { ballot: ballot.ballot, verdict, host });
   }
 }
