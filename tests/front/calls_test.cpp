@@ -306,11 +306,12 @@ TEST_F(Door, AViewersTokenVotesNoFasterOverHttpThanOverAWebSocket) {
   const std::string votes = create() + "/votes";
   const std::string eager = token({.room = "ana"});
   ok("GET", votes.substr(0, votes.rfind('/')), eager);
-  // The edge refuses an unknown host by itself, so time can stand still.
+  // The edge refuses a host that is no string by itself, so time can stand still.
   const auto burst = static_cast<int>(2 * Settings().viewer_votes_per_s);
+  const std::string nameless = R"({"id": ")" + std::string(32, 'a') + R"(", "host": 7})";
   loop.tick = [] {};
   for (int vote = 0; vote < burst; ++vote)
-    ASSERT_THAT(refusal("POST", votes, eager, vote_body(vote, "cy")), StartsWith("404"));
+    ASSERT_THAT(refusal("POST", votes, eager, nameless), StartsWith("400"));
   client.emplace(loop, door->endpoint());
   EXPECT_THAT(refusal("POST", votes, eager, vote_body(100, "bo")), StartsWith("429 rate_limited"));
 
