@@ -33,7 +33,7 @@ each with a walk, a cold start and a move back two seconds later, and mixers hel
 extra work came when there was least time for it: at load average 110 the large run collapsed, with 1.83 segments mixed for each
 one watched. Link heartbeats are too slow to tell the two apart within 120 ms, and faster ones would cost every link all the time.
 Now a subscriber pings after 60 ms of lateness, and the mixer's loop answers while its threads mix. Nothing is sent while
-segments are on time.
+segments are on time. [A second upstream](second-upstream.md) has since replaced that rule.
 
 **Full mixers were asked again and again.** Each refused rendition walked every mixer twice, every 300 ms, and one run counted
 175,000 declines in 40 s. A decline now says whether insisting would help, so the second walk skips those that are really full. A

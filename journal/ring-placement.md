@@ -67,6 +67,7 @@ That edge also lost its network for half a second, and moved its streams 5,467 t
 upstream at all answers. An edge that is short of CPU now sheds viewers, if the others have room. A model-made review broke the first
 form of both rules: pings to three dead relays kept an edge deaf, and a lone edge shed viewers to nowhere. A second review found that
 pings which were answered at once also counted as a deaf spell, and that an edge shed to others at their viewer limit.
+[A second upstream](second-upstream.md) has since replaced the deaf spells.
 
 On real processes, with 126 edges on one machine, the peak at 0.0125 and `edge_viewers` at a tenth, the finale added 4.5 times the mean
 of packets to the busiest edge at `d6a65b8`, and 1.9 times at `afecfe2`. Both runs passed.
