@@ -1,32 +1,27 @@
 #pragma once
 
-#include "node/node.h"
+#include "node/starvation.h"
 
 namespace duelcast {
 
-// Whether an edge is cut off from the fleet. Its clients may still reach it, and would take its Holds for a
-// sign that waiting there is as good as anywhere.
-class Isolation : public Part {
+// Whether an edge is starved. Its clients still reach it, and would take its Holds for a sign that waiting
+// there is as good as anywhere.
+class Isolation : public Starvation {
  public:
-  static constexpr const char* kCause = "this edge reaches no relay, mixer, stage or tally node";
+  static constexpr const char* kCause = "this edge cannot reach the nodes that it needs: use another";
 
-  // `began` is called each time that it becomes cut off.
-  Isolation(Node& node, std::function<void()> began);
+  using Starvation::Starvation;
 
-  bool cut_off() const { return cut_off_; }
-  void on_peer_health(NodeId /*peer*/) override { review_.set_soon(); }
-  void on_fleet_change() override;
-  std::string waiting_for() const override { return cut_off_ ? kCause : ""; }
-
- private:
-  void choose_witnesses();
-  void review();
-
-  // A few nodes of every other role, so that losing a whole role sends nobody away.
-  std::vector<NodeId> witnesses_;
-  Timer review_;
-  Timer grace_;
-  bool cut_off_ = false;
+  bool cut_off() const { return starved(); }
+  std::string waiting_for() const override { return starved() ? cause() : ""; }
+  // The URLs of the edges that have just reached what this one cannot.
+  std::vector<std::string> other_edges() const {
+    std::vector<std::string> urls;
+    for (const NodeId heir : heirs()) {
+      if (const Member* member = node_.fleet().find(heir)) urls.push_back(member->url);
+    }
+    return urls;
+  }
 };
 
 }  // namespace duelcast

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include "node/errands.h"
+
 namespace duelcast {
 namespace {
 
@@ -32,6 +34,10 @@ void Timer::set_soon() { set_by(node_.now()); }
 Part::Part(Node& node) : node_(node) { node_.parts_.push_back(this); }
 
 Part::~Part() { std::erase(node_.parts_, this); }
+
+Node::Node(World& world, FleetPtr fleet, NodeId id) : world_(world), fleet_(std::move(fleet)), id_(id) {
+  run_errands(*this);
+}
 
 void Node::receive(NodeId from, const Bytes& message) {
   wire::Reader reader(message);

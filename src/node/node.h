@@ -66,7 +66,7 @@ class Part {
 };
 
 // A message between nodes is a struct with a `static constexpr uint16_t kType`. The hundreds tell its owner:
-// 1 log, 2 stage, 3 tally, 4 delivery, 5 edge.
+// 0 node, 1 log, 2 stage, 3 tally, 4 delivery, 5 edge.
 template <class Message>
 Bytes pack(const Message& message) {
   return Bytes(wire::encode(Message::kType, message));
@@ -74,7 +74,7 @@ Bytes pack(const Message& message) {
 
 class Node {
  public:
-  Node(World& world, FleetPtr fleet, NodeId id) : world_(world), fleet_(std::move(fleet)), id_(id) {}
+  Node(World& world, FleetPtr fleet, NodeId id);
 
   NodeId id() const { return id_; }
   // References into the fleet last until the next on_fleet_change.

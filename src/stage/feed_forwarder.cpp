@@ -13,8 +13,8 @@ std::unique_ptr<Session> FeedForwarder::open(Socket& socket, Grant grant) {
   return std::make_unique<stage::HostSession>(*hub_, socket, std::move(grant));
 }
 
-void FeedForwarder::dismiss(Code code, const std::string& message) {
-  for (const auto& [id, session] : hub_->sessions) session->end(code, message);
+void FeedForwarder::dismiss(Code code, const std::string& message, const std::vector<std::string>& edges) {
+  for (const auto& [id, session] : hub_->sessions) session->end(code, message, edges);
 }
 
 uint64_t FeedForwarder::load_of(const BattleId& battle) const {

@@ -18,8 +18,8 @@ class FeedForwarder : public Part {
   // Sessions must be destroyed before the forwarder.
   std::unique_ptr<Session> open(Socket& socket, Grant grant);
 
-  // Sends the hosts to other edges.
-  void dismiss(Code code, const std::string& message);
+  // Sends the hosts to other edges, and names these.
+  void dismiss(Code code, const std::string& message, const std::vector<std::string>& edges = {});
   void on_drain() override { dismiss(Code::draining, "this edge is shutting down"); }
   // The battle's feeds.
   uint64_t load_of(const BattleId& battle) const override;

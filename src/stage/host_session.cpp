@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "media/codec.h"
+#include "model/deadlines.h"
 #include "protocol/frame.h"
 #include "stage/unlisted.h"
 
@@ -128,6 +129,9 @@ void HostSession::on_news(const FeedNews& news) {
   if (state_ == State::opening) {
     state_ = State::feeding;
     deadline_.cancel();
+    const Duration silence =
+        std::min(media_.segment() + kHoldSlack + deadline::kTransit, deadline::kLongestSilence);
+    say(protocol::Terms{static_cast<uint16_t>(silence / 1ms)});
     say(protocol::FeedStarted{source_.host, media_, static_cast<uint32_t>(media_.max_chunk_bytes())});
   }
   const auto found = std::ranges::find(unsaved_, news.sequence, &Unsaved::sequence);
@@ -138,9 +142,9 @@ void HostSession::on_news(const FeedNews& news) {
   unsaved_.erase(found);
 }
 
-void HostSession::end(Code code, const std::string& message) {
+void HostSession::end(Code code, const std::string& message, const std::vector<std::string>& edges) {
   if (std::exchange(state_, State::over) == State::over) return;
-  say(protocol::Goodbye{code, message});
+  say(protocol::Goodbye{code, message, edges});
   socket_.close();
   unsaved_.clear();
   quiet_.cancel();

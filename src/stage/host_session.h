@@ -43,7 +43,7 @@ class HostSession : public Session {
   void resend();
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
-  void end(Code code, const std::string& message);
+  void end(Code code, const std::string& message, const std::vector<std::string>& edges = {});
 
  private:
   enum class State : uint8_t { idle, reading, opening, feeding, over };

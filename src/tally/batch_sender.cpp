@@ -29,11 +29,16 @@ void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, Way way, Do
   flight = {lane, pack(tally::Votes{request, lane, std::move(batch), way == Way::bulk}), votes,
             std::move(done), node_.now()};
   tick_timer_.set_by(flight.started + kTick);
-  if (way == Way::relay) flight.to = relay();
-  if (flight.to == NodeId::none) return steer(flight);
-  flight.relayed = true;
+  if (way == Way::relay) fly(flight, relay(), true);
+  steer(flight);
+}
+
+void BatchSender::fly(Flight& flight, NodeId to, bool relayed) {
+  if (to == NodeId::none || to == flight.to) return;
+  flight.to = to;
+  flight.relayed = relayed;
   ++sent_;
-  node_.world().send(flight.to, flight.message);
+  node_.world().send(to, flight.message);
 }
 
 // One relay takes the batches of all lanes, so that they share packets.
@@ -44,14 +49,19 @@ NodeId BatchSender::relay() {
   return fit == relays.end() ? NodeId::none : *fit;
 }
 
-// A relay follows the leader itself, so an edge that uses only relays needs no link to the tally.
+// A relay follows the leader itself, so an edge that uses only relays needs no link to the tally. It may also
+// reach a leader that the edge does not.
 void BatchSender::steer(Flight& flight) {
   if (flight.relayed) return;
   const NodeId leader = leaders_.leader(flight.lane);
-  if (leader == NodeId::none || leader == flight.to) return;
-  flight.to = leader;
-  ++sent_;
-  node_.world().send(leader, flight.message);
+  if (leader != NodeId::none) return fly(flight, leader, false);
+  if (node_.self().role == Role::edge && misses_a_member(flight.lane.cell)) fly(flight, relay(), true);
+}
+
+bool BatchSender::misses_a_member(CellNumber number) const {
+  const Cell* cell = node_.fleet().find_cell(number);
+  return cell != nullptr &&
+         !std::ranges::all_of(cell->members, [this](NodeId id) { return node_.healthy(id); });
 }
 
 void BatchSender::steer_all() {

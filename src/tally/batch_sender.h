@@ -15,8 +15,8 @@ class BatchSender : public Part {
 
   BatchSender(Node& node, Leaders& leaders, Duration patience);
 
-  // `relay` tries a relay first, and after any trouble there goes to the leader itself. `bulk` is as in
-  // Votes.
+  // `relay` tries a relay first, and after any trouble there goes to the leader itself. The others
+  // try a relay only while the leader may be out of this edge's reach. `bulk` is as in Votes.
   enum class Way : uint8_t { direct, relay, bulk };
   void send(const LogId& lane, Bytes batch, size_t votes, Way way, Done done);
 
@@ -36,7 +36,9 @@ class BatchSender : public Part {
   };
 
   NodeId relay();
+  void fly(Flight& flight, NodeId to, bool relayed);
   void steer(Flight& flight);
+  bool misses_a_member(CellNumber number) const;
   void steer_all();
   void recall_from(NodeId peer);
   void take(NodeId from, const tally::Answers& answers);

@@ -178,6 +178,7 @@ TEST_F(Feeds, AcrossFailoversEachChunkIsAnsweredOnceAndShownAtMostOnce) {
   ASSERT_EQ(host.answers.size(), host.sent.size());
   EXPECT_TRUE(shown_in_order(id, host));
   EXPECT_EQ(live_chunks(id, 0).back(), host.sent.back());
+  EXPECT_EQ(host.terms, protocol::Terms{900});
   for (size_t i = 1; i < host.heard_at.size(); ++i) EXPECT_LE(host.heard_at[i] - host.heard_at[i - 1], 650ms);
 }
 

@@ -39,6 +39,7 @@ void TestHost::send(std::string_view frames, const SharedFrame* /*shared*/) {
   heard_at.push_back(sim->now());
   wire::Reader reader(frames.substr(frames[1] == 126 ? 4 : 2));
   const auto type = reader.get<uint8_t>();
+  if (type == protocol::Terms::kType && !started) terms = reader.get<protocol::Terms>();
   if (type == protocol::FeedStarted::kType) started = reader.get<protocol::FeedStarted>();
   if (type == protocol::Goodbye::kType) goodbye = reader.get<protocol::Goodbye>();
   if (type == protocol::ChunkAnswer::kType) answers.push_back(reader.get<protocol::ChunkAnswer>());

@@ -72,6 +72,8 @@ struct TestHost : Socket {
   uint64_t seed = 0;
   bool streaming = false;
   bool closed = false;
+  // As of FeedStarted.
+  std::optional<protocol::Terms> terms;
   std::optional<protocol::FeedStarted> started;
   std::optional<protocol::Goodbye> goodbye;
   std::vector<Bytes> sent;

@@ -1,0 +1,186 @@
+// One node that is alive, but has lost whole roles.
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "model/deadlines.h"
+#include "sim/live_battle.h"
+
+namespace duelcast::test {
+namespace {
+
+// A set of roles, one bit each.
+constexpr unsigned bit_of(Role role) { return 1U << static_cast<unsigned>(role); }
+
+// The longest time in which a count did not rise.
+struct Pause {
+  void see(Time now, size_t count) {
+    if (rose == kNever || std::exchange(last, count) != count) rose = now;
+    longest = std::max(longest, now - rose);
+  }
+
+  size_t last = 0;
+  Time rose = kNever;
+  Duration longest{};
+};
+
+class Starved : public LiveBattle {
+ protected:
+  void part(NodeId victim, unsigned roles, bool parted) {
+    for (const auto& [id, member] : cluster->sim().fleet().members()) {
+      if (id == victim || (roles & bit_of(member.role)) == 0) continue;
+      cluster->sim().block(victim, id, parted);
+      cluster->sim().block(id, victim, parted);
+    }
+  }
+
+  NodeId victim_in(Role role) {
+    return role == Role::stage ? leader_of(role) : cluster->busiest(role, battle);
+  }
+
+  // No viewer's picture and no host's feed pauses for 2 s, and every vote is saved within that.
+  void expect_service_for(Duration span) {
+    std::map<std::string, Pause> pauses;
+    std::vector<std::tuple<SimViewer*, VoteId, Time>> open;
+    Duration slowest_vote{};
+    for (int step = 0; step * 20ms < span; ++step, cluster->run_for(20ms)) {
+      const Time now = cluster->now();
+      for (size_t i = 0; i < viewers.size(); ++i) {
+        const auto real = [](const Segment& segment) { return segment.layout.focus != kBridgeFocus; };
+        pauses[fmt::format("viewer {}", i)].see(now, std::ranges::count_if(viewers[i]->segments, real));
+        if (step % 25 == 0) open.emplace_back(viewers[i], viewers[i]->vote(0), now);
+      }
+      for (const char* host : {"host0", "host1"})
+        pauses[host].see(now, cluster->host(battle, host).chunks_saved);
+      std::erase_if(open, [&](const auto& vote) {
+        const auto& [viewer, id, cast] = vote;
+        slowest_vote = std::max(slowest_vote, now - cast);
+        return viewer->answers.contains(id) && viewer->answers.at(id).saved();
+      });
+    }
+    for (const auto& [who, pause] : pauses) EXPECT_LE(pause.longest / 1ms, deadline::kSwitch / 1ms) << who;
+    EXPECT_LE(slowest_vote / 1ms, deadline::kSwitch / 1ms);
+  }
+
+  void starve(const Shape& shape, Role role, unsigned lost) {
+    if (cluster) TearDown();
+    start(shape);
+    const NodeId victim = victim_in(role);
+    std::string event = cluster->member(victim).name + " loses:";
+    for (const Role each : kRoles) {
+      if ((lost & bit_of(each)) != 0) event += fmt::format(" {}", name_of(each));
+    }
+    SCOPED_TRACE(event);
+    cluster->note(event);
+    part(victim, lost, true);
+    expect_service_for(5s);
+    part(victim, lost, false);
+    expect_service_for(3s);
+    expect_exact_final();
+  }
+
+  double sum_of(const std::string& name, std::initializer_list<Role> roles) {
+    double sum = 0;
+    for (const Role role : roles) {
+      for (const NodeId id : cluster->with_role(role))
+        sum += cluster->sim().running(id) ? metric(id, name) : 0;
+    }
+    return sum;
+  }
+
+  size_t lost_connections() const {
+    size_t lost = 0;
+    for (const SimViewer* viewer : viewers) lost += viewer->lost_connections;
+    return lost;
+  }
+};
+
+TEST_P(Starved, PictureFeedsAndVotesGoOnWhicheverNodeLosesWhicheverRoles) {
+  for (const Role role : kRoles) {
+    for (unsigned lost = 1; lost < 1U << kRoles.size(); ++lost) {
+      // Three seeds share the sets of several roles.
+      if (std::has_single_bit(lost) || lost % 3 == GetParam() % 3) starve(kSmallCluster, role, lost);
+    }
+  }
+}
+
+// From 16 edges on, votes go through relays.
+TEST_P(Starved, AlsoWhereRelaysCarryTheVotes) {
+  Shape shape = kSmallCluster;
+  shape.edges = 16;
+  const NodeId relay = make_fleet(shape)->own_relays(node_id("edge0"))[0];
+  start(shape);
+  part(relay, bit_of(Role::tally), true);
+  expect_service_for(7s);
+  part(relay, bit_of(Role::tally), false);
+  starve(shape, Role::tally, bit_of(Role::relay));
+  starve(shape, Role::tally, bit_of(Role::relay) | bit_of(Role::edge));
+}
+
+TEST_P(Starved, NothingIsPassedRoundWhenAWholeRoleGoesAndComesBack) {
+  using enum Role;
+  for (const unsigned gone : {bit_of(tally), bit_of(stage), bit_of(edge), bit_of(relay) | bit_of(mixer),
+                              bit_of(relay) | bit_of(tally), bit_of(relay) | bit_of(edge)}) {
+    for (const Duration span : {600ms, 1100ms, 5000ms}) {
+      if (cluster) TearDown();
+      start();
+      SCOPED_TRACE(fmt::format("roles {:#b} for {} ms", gone, span / 1ms));
+      // The leaders have found their places.
+      cluster->run_for(3s);
+      const double handovers = sum_of("log_handovers_total", {stage, tally});
+      // The roles keep their own links, so no cell has an election. Their nodes return one after another.
+      std::vector<NodeId> nodes;
+      for (const auto& [id, member] : cluster->sim().fleet().members()) {
+        if ((gone & bit_of(member.role)) == 0) nodes.push_back(id);
+      }
+      const auto stays_put = [&](Duration time) {
+        EXPECT_FALSE(cluster->sim().run_until([&] { return sum_of("starved", {stage, tally}) > 0; }, time));
+      };
+      set_outage((gone & bit_of(tally)) != 0 ? tally : stage, true);
+      for (const NodeId id : nodes) part(id, gone, true);
+      stays_put(span);
+      for (const NodeId id : nodes) {
+        part(id, gone, false);
+        stays_put(cluster->sim().between(0ms, 60ms));
+      }
+      set_outage((gone & bit_of(tally)) != 0 ? tally : stage, false);
+      stays_put(4s);
+      EXPECT_EQ(sum_of("log_handovers_total", {stage, tally}), handovers);
+      EXPECT_EQ(lost_connections(), 0U);
+    }
+  }
+}
+
+TEST_P(Starved, ALeaderWhoseLinksFlapHandsOverEveryFewSecondsAtMost) {
+  start();
+  const NodeId victim = leader_of(Role::stage);
+  for (int flap = 0; flap < 10; ++flap) {
+    part(victim, bit_of(Role::tally), true);
+    expect_service_for(1200ms);
+    part(victim, bit_of(Role::tally), false);
+    expect_service_for(800ms);
+  }
+  EXPECT_GE(metric(victim, "log_handovers_total"), 1);
+  EXPECT_LE(sum_of("log_handovers_total", {Role::stage}), 20s / 3s);
+}
+
+TEST_P(Starved, ALeaderHandsOverOnlyToAMemberThatLacksLess) {
+  start();
+  const std::vector<NodeId> stage = leader_first(Role::stage);
+  part(stage[0], bit_of(Role::tally), true);
+  part(stage[1], bit_of(Role::edge), true);
+  expect_service_for(5s);
+  EXPECT_EQ(leader_of(Role::stage), stage[2]);
+  const double handovers = sum_of("log_handovers_total", {Role::stage});
+  set_outage(Role::tally, true);
+  part(stage[2], bit_of(Role::tally), true);
+  expect_picture_for(8s);
+  EXPECT_EQ(sum_of("log_handovers_total", {Role::stage}), handovers);
+  for (const NodeId member : stage) part(member, bit_of(Role::tally) | bit_of(Role::edge), false);
+  set_outage(Role::tally, false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Starved, story_seeds(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test
