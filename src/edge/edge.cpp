@@ -22,7 +22,7 @@ struct Edge::Parts {
   Leaders leaders{node};
   Battles battles{node, leaders};
   Voting voting{node, leaders, battles};
-  BulkVotes bulk{node, voting};
+  BulkVotes bulk{node, voting, isolation};
   FeedForwarder feeds{node, leaders};
   delivery::Subscriber subscriber{node,
                                   [this](const BattleId& battle) { return directions.width_of(battle); }};
@@ -31,7 +31,7 @@ struct Edge::Parts {
   Audience audience{node, battles, voting, subscriber.streams(), directions};
   Isolation isolation{node, [this] {
                         audience.dismiss(Code::unavailable);
-                        feeds.dismiss(Code::unavailable, Isolation::kCause);
+                        feeds.dismiss(Code::unavailable, Isolation::kCause, isolation.other_edges());
                       }};
 };
 

@@ -29,6 +29,20 @@ void CutServer::add(const Battle& battle, const KeptCut& kept, Time time) {
   reel.add(battle, kept);
   cut_at[reel.newest % cut_at.size()] = time;
   if (reel.over) keep_a_while(battle.id);
+  if (time < node_.now() - deadline::kCutsKept) hold_until_old(kept.header.cut_ms);
+}
+
+// A cut of unknown age is called old, and so is bridged. After a quick restart it must first become so. A
+// wrong wall clock can lengthen the wait only to that age.
+void CutServer::hold_until_old(WallMs cut_ms) {
+  const WallMs now_ms = node_.world().wall_ms();
+  const Duration wait =
+      deadline::kYoungestBridge - std::chrono::milliseconds(now_ms - std::min(now_ms, cut_ms));
+  if (wait > 0s) hold_.set(held_until_ = std::max(held_until_, node_.now() + wait));
+}
+
+void CutServer::catch_up_all() {
+  for (const auto& [id, timed] : reels_) catch_up(id);
 }
 
 void CutServer::catch_up(const BattleId& id) {
@@ -59,7 +73,7 @@ void CutServer::take(NodeId from, const Fetch& fetch) {
   // The end of the following has answered the fetch too.
   if (followed == followers_.end() || !followed->second.contains(from)) return;
   const auto timed = reels_.find(fetch.battle);
-  const Reel* reel = timed != reels_.end() ? &timed->second.reel : nullptr;
+  const Reel* reel = timed != reels_.end() && !hold_.pending() ? &timed->second.reel : nullptr;
   if (reel == nullptr || fetch.index > reel->newest) {
     if (reel != nullptr && reel->over) {
       return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
@@ -112,8 +126,10 @@ void CutServer::take_from(std::vector<Bytes>& pieces) {
   if (reader.get<uint8_t>() != kReelsFormat) return;
   while (!reader.rest().empty()) {
     const auto id = reader.get<BattleId>();
-    reader.get(reels_[id].reel);
-    if (reels_[id].reel.over) keep_a_while(id);
+    Reel& reel = reels_[id].reel;
+    reader.get(reel);
+    if (reel.over) keep_a_while(id);
+    hold_until_old(reel.find(reel.newest).value().header.cut_ms);
   }
   pieces.erase(pieces.begin());
 }
@@ -126,7 +142,7 @@ void CutServer::on_restored() {
     }
     on_change(staged);
   }
-  for (const auto& [id, timed] : reels_) catch_up(id);
+  catch_up_all();
 }
 
 std::optional<Cut> CutServer::find(const BattleId& id, const Reel& reel, Index index) const {
@@ -147,6 +163,7 @@ void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut c
 
 // Cuts whose chunks are gone are passed over, apart from the newest.
 void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
+  if (hold_.pending()) return;
   const Reel& reel = reels_.at(id).reel;
   const Staged* staged = state_.find(id);
   const bool whole = staged != nullptr && !staged->timeline.cuts.empty();

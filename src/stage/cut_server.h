@@ -49,7 +49,7 @@ class CutServer : public Observer {
     std::optional<Index> next;
     // Whether it has the cut before `next` from this subscription.
     bool primed = false;
-    // For cuts that it had from a member that was ahead of this one.
+    // Fetches that must wait, as for a cut that it had from a member that was ahead of this one.
     std::vector<Fetch> early;
   };
 
@@ -57,7 +57,9 @@ class CutServer : public Observer {
   void send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut);
   void send_cuts(const BattleId& id, NodeId to, Follower& follower);
   void add(const Battle& battle, const KeptCut& kept, Time time);
+  void hold_until_old(WallMs cut_ms);
   void catch_up(const BattleId& id);
+  void catch_up_all();
   void keep_a_while(const BattleId& id);
   void drop_ended();
 
@@ -69,6 +71,9 @@ class CutServer : public Observer {
   std::map<BattleId, std::map<NodeId, Follower>> followers_;
   // Ended battles, with the times at which their reels go.
   std::deque<std::pair<Time, BattleId>> ended_;
+  // Nothing is sent while it is pending.
+  Timer hold_{node_, [this] { catch_up_all(); }};
+  Time held_until_ = kLongAgo;
   Timer drop_{node_, [this] { drop_ended(); }};
 };
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "stage/routes.h"
+#include "stage/unlisted.h"
 
 namespace duelcast {
 
@@ -14,9 +15,9 @@ class CutSource::Followed {
       : listener_(listener),
         clocks_(node),
         channel_(node, leaders, *this, &Leaders::reader),
-        refuse_(node, [this] {
+        refuse_(node, [this, &node] {
           for (const BattleId& battle : std::exchange(unknown_, {})) {
-            receive(CutRefused{battle, {}, Code::unknown_battle});
+            receive(CutRefused{battle, {}, unlisted(node.fleet(), battle.shard).code});
           }
         }) {}
 

@@ -79,6 +79,8 @@ TEST_P(Leadership, AFollowerThatLosesItsLinksDeposesNobody) {
 }
 
 TEST_P(Leadership, AnIdleCellSendsOnePulseATickOnEachLinkAndWritesNothing) {
+  // Members that reach no edge ask each other about it.
+  rig_.sim.start<Leaders>(node_id("edge0"));
   rig_.sim.run_for(1s);
   const size_t stored = rig_.disks[first_].bytes();
   size_t messages = 0;

@@ -128,7 +128,7 @@ TEST_P(Starved, NothingIsPassedRoundWhenAWholeRoleGoesAndComesBack) {
       // The leaders have found their places.
       cluster->run_for(3s);
       const double handovers = sum_of("log_handovers_total", {stage, tally});
-      // The roles keep their own links, so no cell has an election. Their nodes return one after another.
+      // The roles keep their own links, so no cell has an election. The others find them again one by one.
       std::vector<NodeId> nodes;
       for (const auto& [id, member] : cluster->sim().fleet().members()) {
         if ((gone & bit_of(member.role)) == 0) nodes.push_back(id);
@@ -141,7 +141,7 @@ TEST_P(Starved, NothingIsPassedRoundWhenAWholeRoleGoesAndComesBack) {
       stays_put(span);
       for (const NodeId id : nodes) {
         part(id, gone, false);
-        stays_put(cluster->sim().between(0ms, 60ms));
+        stays_put(cluster->sim().between(0ms, 30ms));
       }
       set_outage((gone & bit_of(tally)) != 0 ? tally : stage, false);
       stays_put(4s);
@@ -171,9 +171,11 @@ TEST_P(Starved, ALeaderHandsOverOnlyToAMemberThatLacksLess) {
   part(stage[1], bit_of(Role::edge), true);
   expect_service_for(5s);
   EXPECT_EQ(leader_of(Role::stage), stage[2]);
-  const double handovers = sum_of("log_handovers_total", {Role::stage});
+  // Now each lacks something, and the leaders stay wherever their preference has put them.
   set_outage(Role::tally, true);
   part(stage[2], bit_of(Role::tally), true);
+  cluster->run_for(5s);
+  const double handovers = sum_of("log_handovers_total", {Role::stage});
   expect_picture_for(8s);
   EXPECT_EQ(sum_of("log_handovers_total", {Role::stage}), handovers);
   for (const NodeId member : stage) part(member, bit_of(Role::tally) | bit_of(Role::edge), false);

@@ -142,6 +142,19 @@ TEST_F(Cuts, NeverLookYoungerThanTheyAre) {
   for (const CutRecorder::Seen& seen : cuts(id)) EXPECT_LT(flattered(seen), 20ms) << seen.cut->header.index;
 }
 
+TEST_F(Cuts, OneThatIsCalledOldAfterAQuickRestartIsOldEnoughForABridge) {
+  const BattleId id = create();
+  sim.run_for(2s);
+  const size_t before = cuts(id).size();
+  wait_for([&] { return cuts(id).size() > before; });
+  const CutRecorder::Seen last = cuts(id).back();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.crash(member);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) start_stage(member);
+  EXPECT_EQ(fetch(id, last.cut->header.index, false)->header, last.cut->header);
+  EXPECT_GT(sim.now() - last.cut_at, 1s);
+  EXPECT_LT(sim.now() - last.cut_at, 1200ms);
+}
+
 TEST_F(Cuts, OnlyTheLeaderCallsABattleUnknown) {
   const BattleId id = mint();
   const NodeId first = leader(id);
@@ -150,7 +163,7 @@ TEST_F(Cuts, OnlyTheLeaderCallsABattleUnknown) {
   mixers[1]->source.follow({{id.shard.epoch, 77, 0}, 1});
   sim.run_for(2s);
   EXPECT_THAT(mixers[0]->refusals, ElementsAre());
-  EXPECT_THAT(mixers[1]->refusals, ElementsAre(Pair(std::nullopt, Code::unknown_battle)));
+  EXPECT_THAT(mixers[1]->refusals, ElementsAre(Pair(std::nullopt, Code::unavailable)));
   sim.crash(first);
   sim.run_for(1s);
   EXPECT_THAT(mixers[0]->refusals, ElementsAre(Pair(std::nullopt, Code::unknown_battle)));
