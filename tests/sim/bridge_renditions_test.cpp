@@ -137,7 +137,7 @@ TEST_F(BridgeRenditions, TheyGoBackTwoMinutesWherePicturesDoNot) {
 
 TEST_F(BridgeRenditions, TheyOutliveTheBattleAndTheMixerThatServedThem) {
   start();
-  cluster->end(battle);
+  cluster->edge(node_id("edge0"))->edge.stage().run(battle, command::End{}, [](const auto& /*answer*/) {});
   cluster->run_for(60s);
   Taker& taker = open(0);
   cluster->run_for(1s);

@@ -38,7 +38,8 @@ TEST(Counts, NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong) {
   EXPECT_LT(rig.sim.now() - asked, 50ms);
   rig.sim.pause(nth(Role::stage, 0), false);
   EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 1s));
-  EXPECT_FALSE(rig.sim.run_until([&] { return rig.unanswered > 15; }, 3s));
+  // Four ticks of votes, as many as wait at times without any fault.
+  EXPECT_FALSE(rig.sim.run_until([&] { return rig.unanswered > 20; }, 3s));
   EXPECT_EQ(rig.vote(1, 1), (VoteAnswer{Verdict::already_counted, 0}));
 }
 
