@@ -85,12 +85,13 @@ class LocalRun {
         meter_(cluster_.file(), [this](const std::string& name) { return cluster_.pid(name); }),
         faults_(scenario, cluster_, meter_, network_ ? &*network_ : nullptr, notices_) {
     replace_file(notices_, "");
-    if (setup) fix_zero(*setup + kLeadIn);
+    if (setup) zero_ = client::steady_now() + *setup + kLeadIn;
     const fs::path ca = options.tls ? cluster_.file().client_tls->cert : fs::path();
     const auto parts = static_cast<uint32_t>(options.sizing.parts);
     for (uint32_t part = 0; part < parts; ++part) {
-      parts_.emplace_back(scenario, cluster_.file(),
-                          PartOptions{.share = {part, parts}, .ca = ca, .notices = notices_}, folder_);
+      parts_.emplace_back(
+          scenario, cluster_.file(),
+          PartOptions{.share = {part, parts}, .ca = ca, .planned_zero = zero_, .notices = notices_}, folder_);
     }
   }
 
@@ -103,7 +104,8 @@ class LocalRun {
     }
     if (zero_ != kNever) rest(-elapsed() - kLeadIn);
     faults_.copy_disks();
-    if (zero_ == kNever) fix_zero(kLeadIn);
+    if (zero_ == kNever) zero_ = client::steady_now() + kLeadIn;
+    append_notice(notices_, Start{client::wall_now() - elapsed() / 1ms});
 
     run_until(0s);
     spdlog::info("time 0: playing for {} s", to_seconds(scenario_.duration));
@@ -122,10 +124,6 @@ class LocalRun {
   }
 
  private:
-  void fix_zero(Duration ahead) {
-    zero_ = client::steady_now() + ahead;
-    append_notice(notices_, Start{client::wall_now() + ahead / 1ms});
-  }
   Duration elapsed() const { return client::steady_now() - zero_; }
   size_t running() {
     return std::ranges::count_if(parts_, [](PartProcess& part) { return !part.finished(); });

@@ -88,11 +88,8 @@ class Part {
   PartRecord play() {
     const std::vector<Action> arrivals = schedule_.starting_viewers();
     read_ahead();
-    if (options_.start_ms) {
-      take(Start{*options_.start_ms});
-    } else {
-      read_notices(steady_now());
-    }
+    platform_.set_zero(context_.zero = options_.planned_zero);
+    if (options_.start_ms) take(Start{*options_.start_ms});
     open_battles();
     seat_viewers(arrivals);
     await_start();

@@ -10,10 +10,11 @@ struct PartOptions {
   Share share;
   // Trusted for the edges' TLS.
   std::filesystem::path ca;
-  // Time 0. Without it, the part calls `ready` after its setup and takes a Start from the notices, which
-  // must be there from the beginning if battles are timed.
+  // Time 0. Without it, the part calls `ready` after its setup and waits for a Start among the notices.
   std::optional<WallMs> start_ms;
   std::function<void()> ready;
+  // When that Start will be, if battles are timed.
+  Time planned_zero = kNever;
   std::filesystem::path notices;
   // Added to this machine's clock, so that the parts' records can be compared.
   Duration clock_offset{};
