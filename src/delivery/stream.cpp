@@ -49,7 +49,10 @@ bool Stream::current() const {
 
 Time Stream::cut_at(Index index) const {
   if (const Stored* segment = find(index)) return segment->cut_at;
-  return head_ ? head_->cut_of(index) : kNever;
+  if (!head_ || index > head_->newest) return kNever;
+  // Cuts are due a period apart or more, but this one may have been almost a period late.
+  return head_->cut_at -
+         head_->period() * std::max<int64_t>(static_cast<int64_t>(head_->newest - index) - 1, 0);
 }
 
 const Stored* Stream::get(Index index) {

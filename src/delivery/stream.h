@@ -30,10 +30,6 @@ struct Head {
   Time cut_at;
 
   Duration period() const { return segment_ms * 1ms; }
-  // The latest that an index can have been cut, as cuts are a period apart or more. kNever past the newest.
-  Time cut_of(Index index) const {
-    return index > newest ? kNever : cut_at - period() * static_cast<int64_t>(newest - index);
-  }
 };
 
 struct Stored {
