@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 512;
 constexpr size_t kMaxAnswers = 512;
+// TCP resends a lost packet after one round trip if three more have followed it, and otherwise after two or
+// more. So on a lossy path, the terms are repeated behind each segment in packets of their own.
+constexpr int kTrailers = 3;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
@@ -41,7 +44,7 @@ std::string Outlet::restate(const protocol::Terms& terms) const {
 Time Outlet::take(Time now, std::string& out) {
   while (!messages_.empty()) {
     const size_t size = 2 + static_cast<uint8_t>(messages_[1]);
-    if (const Time when = pacer_.message_time(size); when > now) return when;
+    if (const Time when = pacer_.urgent_time(size); when > now) return when;
     pacer_.sent_message(now, size);
     out.append(messages_, 0, size);
     messages_.erase(0, size);
@@ -63,14 +66,21 @@ Time Outlet::take(Time now, std::string& out) {
   return kNever;
 }
 
-void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture) {
-  pacer_.sent_segment(now, prefix.size() + segment.bytes.size(), picture);
+size_t Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture) {
+  const bool trailed = transit_.needs_trailers(segment.bytes.size());
+  const std::string trailer = trailed ? protocol::framed(terms_) : "";
+  const size_t bytes = prefix.size() + segment.bytes.size() + (1 + kTrailers) * trailer.size();
+  pacer_.sent_segment(now, bytes, picture);
   std::string frames;
   take(now, frames);
   transit_.sent_messages(frames.size());
   frames += prefix;
+  // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
+  frames.insert(0, trailer);
   socket_.send(frames, &segment);
+  for (int i = 0; trailed && i < kTrailers; ++i) socket_.send(trailer);
   last_beat_ = now;
+  return bytes;
 }
 
 void Outlet::hold(Time now) {

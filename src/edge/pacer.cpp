@@ -53,7 +53,9 @@ void Pacer::slow_down(Time from) {
 // Short windows count packets, and have room only for jitter. Long ones count messages, and have as much more
 // room as a slower bucket saves in one.
 void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
-  const auto paid_at = [&](size_t bytes) { return as_if_sent + cost(bytes, rate() * least_bits_per_s_); };
+  const auto paid_at = [&](size_t bytes) {
+    return as_if_sent + cost(bytes, rate() * std::ranges::max(sent_bits_per_s_));
+  };
   paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter);
   if (paid_at(messages) - deadline::kJitter <= paid_until_) return;
   const Duration deep = depth();
@@ -93,12 +95,9 @@ Time Pacer::owed_until() const {
   return std::max(paid_until_, inherited + cost(opening_bytes_, rate() * bits_per_s_));
 }
 
-Time Pacer::bridge_time(size_t bytes) const {
-  return owed_until() + cost(bytes, rate() * bits_per_s_) - depth();
-}
-
 Time Pacer::picture_time(size_t bytes) const {
-  return std::max(bridge_time(bytes), last_picture_ + from_seconds(segment_ms_ / (1000 * kCatchUp)));
+  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(),
+                  last_picture_ + from_seconds(segment_ms_ / (1000 * kCatchUp)));
 }
 
 Time Pacer::message_time(size_t bytes) const {
@@ -106,10 +105,15 @@ Time Pacer::message_time(size_t bytes) const {
                   messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_) - message_depth());
 }
 
+Time Pacer::urgent_time(size_t bytes) const {
+  return started_ ? paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth() : message_time(bytes);
+}
+
 size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS * least_bits_per_s_ / 8); }
 
 void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
   paid_until_ = std::max(owed_until(), now) + cost(bytes, rate() * bits_per_s_);
+  sent_bits_per_s_ = {bits_per_s_, sent_bits_per_s_[0]};
   if (picture) last_picture_ = now;
   least_bits_per_s_ = bits_per_s_;
   started_ = true;

@@ -26,14 +26,19 @@ class Pacer {
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);
 
   bool started() const { return started_; }
+  // Whether a segment at this bitrate would be a step up from the last.
+  bool rises_to(uint32_t bits_per_s) const { return started_ && bits_per_s > sent_bits_per_s_[0]; }
   // The bytes of the rendition's bitrate in this time.
   size_t bytes_in(Duration span) const;
 
   // The earliest times at which these bytes may go. Segments need a rendition. Pictures are also kept apart,
   // so that a late run catches up no faster than a player plays.
   Time picture_time(size_t bytes) const;
-  Time bridge_time(size_t bytes) const;
+  // The room for one whole segment is kept for the picture that follows.
+  Time bridge_time() const { return owed_until(); }
   Time message_time(size_t bytes) const;
+  // For the few messages that have a deadline, and so may delay a segment or a vote's answer.
+  Time urgent_time(size_t bytes) const;
   // The most bytes of small messages that may ever go at once.
   size_t message_burst() const;
   void sent_segment(Time now, size_t bytes, bool picture);
@@ -55,6 +60,8 @@ class Pacer {
   uint32_t bits_per_s_ = 0;
   // The lowest that may have been in force since the last segment.
   uint32_t least_bits_per_s_;
+  // Of the last two segments, the newest first.
+  std::array<uint32_t, 2> sent_bits_per_s_{};
   uint16_t segment_ms_ = 1000;
   bool started_ = false;
   // Whether a long window may begin with late bytes. The first bucket then drains more slowly, to pay for

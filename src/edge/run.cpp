@@ -262,7 +262,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   const auto allowed_at = [&](size_t bytes) {
     Pacer pacer = outlet_.pacer();
     pacer.set_rendition(media(), rung);
-    return picture ? pacer.picture_time(bytes) : pacer.bridge_time(bytes);
+    return picture ? pacer.picture_time(bytes) : pacer.bridge_time();
   };
   if (due = allowed_at(prefix.size() + segment.frame.bytes.size()); due > now) return next_send_ = due;
 
@@ -279,12 +279,13 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   }
   if (due = allowed_at(bytes); due > now) return next_send_ = due;
 
+  if (outlet_.pacer().rises_to(bits_per_s(from.layout()))) outlet_.probe_speed();
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
   if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout());
   if (!restated.empty()) outlet_.stated(terms);
-  outlet_.send_segment(now, prefix, segment.frame, picture);
-  outlet_.transit().sent_segment(audience_.node().now(), bytes);
+  const size_t written = outlet_.send_segment(now, prefix, segment.frame, picture);
+  outlet_.transit().sent_segment(audience_.node().now(), written);
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
 
   const auto& head = current_.stream()->head();

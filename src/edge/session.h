@@ -37,6 +37,8 @@ class Socket {
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
   virtual Flight flight() { return {unsent()}; }
+  // More bytes a second are to come, so the path's speed is to be found afresh.
+  virtual void probe_speed() {}
   // Equal for clients behind one address.
   virtual uint8_t address_hash() const { return 0; }
   // Closes after what was sent. No more messages come, and the session is destroyed later.

@@ -19,9 +19,8 @@ inline protocol::Terms terms_for(Time now, const Transit& transit, Pressure::Ste
   constexpr Duration kLossRemembered = 5s;
   const Duration hold_after = period + deadline::kHoldAfter;
   const std::optional<Duration> delay = transit.delay_of(bytes);
-  // TCP starts a connection with ten packets a round trip, and doubles that with each.
-  constexpr size_t kFirstFlightBytes = 14'000;
-  const int round_trips = 1 + (delay ? 0 : static_cast<int>(std::bit_width(bytes / kFirstFlightBytes)));
+  const int round_trips =
+      1 + (delay ? 0 : static_cast<int>(std::bit_width(bytes / Transit::kFirstFlightBytes)));
   const Duration longest = deadline::kLongestSilence + round_trips * transit.round_trip();
   const bool calm = delay && pressure == Pressure::none && now > transit.lost_at() + kLossRemembered;
   const Duration silence =

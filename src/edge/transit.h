@@ -14,6 +14,9 @@ namespace duelcast {
 // other bytes while `following`, and now and then while `overlapping`.
 class Transit {
  public:
+  // TCP starts a connection with ten packets a round trip, and doubles that with each.
+  static constexpr size_t kFirstFlightBytes = 14'000;
+
   // `now` is read after the write, as the process may have been stopped before it.
   void sent_segment(Time now, size_t bytes);
   void sent_messages(size_t bytes) { behind_ += following() ? bytes : 0; }
@@ -24,6 +27,8 @@ class Transit {
   // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
   bool has_room(size_t bytes, const Pacer& pacer) const;
 
+  // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
+  bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
   // How long so many bytes would take at the pace of the last segment, round trip aside. Empty before the
   // first.
   std::optional<Duration> delay_of(size_t bytes) const;

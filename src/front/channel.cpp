@@ -18,6 +18,29 @@
 namespace duelcast::front {
 namespace {
 
+// No two writes share a packet, which the trailers of edge/outlet.cpp rely on.
+constexpr int kSendFlags = MSG_NOSIGNAL | MSG_EOR;
+
+// OpenSSL's socket, with those flags.
+const BIO_METHOD* socket_method() {
+  static const BIO_METHOD* const method = [] {
+    const BIO_METHOD* plain = BIO_s_socket();
+    BIO_METHOD* made = BIO_meth_new(BIO_TYPE_SOCKET, "client socket");
+    BIO_meth_set_create(made, BIO_meth_get_create(plain));
+    BIO_meth_set_destroy(made, BIO_meth_get_destroy(plain));
+    BIO_meth_set_ctrl(made, BIO_meth_get_ctrl(plain));
+    BIO_meth_set_read(made, BIO_meth_get_read(plain));
+    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
+      const auto sent = static_cast<int>(::send(BIO_get_fd(bio, nullptr), bytes, size, kSendFlags));
+      BIO_clear_retry_flags(bio);
+      if (sent < 0 && errno == EAGAIN) BIO_set_retry_write(bio);
+      return sent;
+    });
+    return made;
+  }();
+  return method;
+}
+
 ssize_t outcome(ssize_t result) {
   if (result > 0) return result;
   return result < 0 && (errno == EAGAIN || errno == EINTR) ? 0 : Channel::kEnded;
@@ -64,8 +87,10 @@ Channel::~Channel() = default;
 Channel::Channel(Descriptor socket, SSL_CTX* tls) : socket_(std::move(socket)) {
   if (tls == nullptr) return;
   tls_ = std::make_unique<Tls>(Tls{{SSL_new(tls), SSL_free}});
-  invariant(tls_->session && SSL_set_fd(tls_->session.get(), socket_.get()) == 1,
-            "there is memory for a TLS connection");
+  BIO* bio = BIO_new(socket_method());
+  invariant(tls_->session && bio != nullptr, "there is memory for a TLS connection");
+  BIO_set_fd(bio, socket_.get(), BIO_NOCLOSE);
+  SSL_set_bio(tls_->session.get(), bio, bio);
   SSL_set_mode(tls_->session.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
                                         SSL_MODE_RELEASE_BUFFERS);
   SSL_set_accept_state(tls_->session.get());
@@ -88,10 +113,10 @@ ssize_t Channel::write(std::string_view first, std::string_view second) {
     const ssize_t more = write_tls(second);
     return more == kEnded ? kEnded : written + more;
   }
-  if (second.empty()) return outcome(::send(socket_.get(), first.data(), first.size(), MSG_NOSIGNAL));
+  if (second.empty()) return outcome(::send(socket_.get(), first.data(), first.size(), kSendFlags));
   std::array pieces = {piece(first), piece(second)};
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  return outcome(::sendmsg(socket_.get(), &message, MSG_NOSIGNAL));
+  return outcome(::sendmsg(socket_.get(), &message, kSendFlags));
 }
 
 ssize_t Channel::write_file(int file, size_t size) {
@@ -109,6 +134,15 @@ size_t Channel::unacknowledged() const {
   int bytes = 0;
   ::ioctl(socket_.get(), SIOCOUTQ, &bytes);
   return tls_ ? tls_->plain_bytes(bytes) : bytes;
+}
+
+// BBR takes seconds to raise a speed that it has settled on, but starts afresh when it is chosen anew.
+void Channel::probe_speed() const {
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), size);
 }
 
 uint8_t Channel::address_hash() const {
