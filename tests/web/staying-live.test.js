@@ -7,6 +7,8 @@ import { join } from "node:path";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { BRIDGE } from "../../web/client/layouts.js";
+import { decode } from "../../web/client/messages.js";
 import { isPrivate, rerunInPrivate } from "../auditor/cluster/network.ts";
 import { Cluster, until } from "../support/cluster.js";
 import { bigSeatIs, makeBig, newPage, openPhone, recordFrames, suspend } from "./browser.js";
@@ -17,7 +19,6 @@ if (!isPrivate()) process.exit(rerunInPrivate());
 const NAMES = ["Amber", "Blue"];
 // Light enough for two cores.
 const LIGHT = { media: { codec: "h264", fps: 10 }, sizes: ["portrait0", "portrait1", "landscape0"], result_s: 1 };
-const BRIDGE = 38;
 
 const cluster = new Cluster();
 let link;
@@ -98,7 +99,10 @@ beforeEach(async () => {
   page.on("websocket", (socket) => {
     sockets.push(socket.url());
     socket.on("framereceived", ({ payload }) => {
-      if (payload[0] === 1) segments.push({ focus: payload[1], size: payload[2], bytes: payload.length });
+      if (payload[0] === 1) {
+        const { layout, index } = decode(payload).segment;
+        segments.push({ ...layout, index, bytes: payload.length });
+      }
     });
   });
 });
@@ -168,6 +172,12 @@ test("after a suspension of 10 s it returns to live with its view and its votes"
   await sees("Your votes: 1");
   await suspend(browser, 10_000);
   t.diagnostic(`live ${await backToLive()} s after it woke`);
+  // There are no bridges if the kernel has kept every segment, and the page reads them before its timer rings.
+  for (const { index } of segments.filter(({ focus }) => focus === BRIDGE).slice(-1)) {
+    const gapEnd = (index + 1) / 2;
+    const shown = await page.evaluate((end) => window.frames_shown.find(({ mediaTime }) => mediaTime >= end), gapEnd);
+    assert.ok(shown.mediaTime < gapEnd + 1.5, "the first pictures after the bridges were not shown");
+  }
   await bigSeatIs(page, 0);
   await vote(1);
   await sees("Your votes: 2");
