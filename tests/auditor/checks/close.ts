@@ -23,6 +23,11 @@ function closeTimes(history: History) {
 
 const calledOff = (history: History) => new Set(history.all("ending").map(({ battle }) => battle));
 
+/** Besides a fault, the orderly stop of a cell's member may break a grace, since it hands over what it leads. */
+const disturbed = (history: History, from: number, to: number) =>
+  history.harmed("", from, to) ||
+  history.all("stopped").some((stop) => /^(stage|tally)/.test(stop.node) && stop.from <= to && stop.at >= from);
+
 export const closeChecks: Record<string, Check> = {
   timely_votes: {
     exercised: (plan) => plan.drills.some((name) => name.startsWith("close") && name !== "close-by-call"),
@@ -58,7 +63,7 @@ export const closeChecks: Record<string, Check> = {
           const stopped = (cut.flags & Flag.clockStopped) !== 0;
           const next = cuts.get(cut.index + 1)?.countdown;
           const steps = next === undefined || next === (stopped ? cut.countdown : Math.max(0, cut.countdown - 1));
-          const right = history.harmed("", createdAt, cut.cutMs)
+          const right = disturbed(history, createdAt, cut.cutMs)
             ? cut.countdown >= unstopped && cut.countdown <= full
             : cut.countdown === unstopped && !stopped;
           expect(right && steps, at, { battle, cut, full, next });
@@ -76,7 +81,7 @@ export const closeChecks: Record<string, Check> = {
       const untimed = calledOff(history);
       for (const [battle, at] of closeTimes(history)) {
         const createdAt = history.all("answer").find((answer) => answer.battle === battle)?.at ?? 0;
-        if (untimed.has(battle) || history.harmed("", createdAt, at)) continue;
+        if (untimed.has(battle) || disturbed(history, createdAt, at)) continue;
         const graceS = history.finals.get(battle)?.grace_s ?? Infinity;
         const dueMs = (need(history.battles, battle).spec.voting_s + graceS) * 1000;
         const onTime = at >= history.closeOf(battle) && history.within(createdAt, at, dueMs + PROMPT_MS);
