@@ -244,8 +244,8 @@ void ScriptedViewer::on_bytes(Time /*now*/, size_t /*bytes*/) {
 void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
   if (outlet_) lost_ = {outlet_->edge, context_.elapsed(now).count()};
   receive_from(now, {});
-  context_.note(
-      fmt::format("viewer {}lost its connection: {}", link_ ? "on a bad link " : "", error.message));
+  context_.note(fmt::format("viewer {}lost its connection: {}", link_ ? "on a bad link " : "",
+                            error.message.empty() ? name_of(error.code) : error.message));
   alarm_.set_by(widen_at_ = now + kWidenAfter);
 }
 

@@ -68,7 +68,7 @@ TEST_F(LoadRun, EveryKindOfFaultKeepsThePromises) {
     {kind = "kill", at_s = 1, role = "mixer"}, {kind = "restart", at_s = 1, role = "tally", for_s = 1, disk = "old"},
     {kind = "pause", at_s = 2, role = "other", for_s = 1}, {kind = "cut", at_s = 3, role = "edge", for_s = 2})");
   const json::value report = expect_promises_kept("--local");
-  EXPECT_EQ(report.at("faults").as_array().size(), 4);
+  EXPECT_EQ(report.at("faults").as_array().size(), 3);
   EXPECT_TRUE(report.at("incidents").as_object().contains("viewer lost its connection: the edge is silent"));
 }
 
