@@ -61,7 +61,7 @@ void Viewer::ask_stage(Layout layout, auto then) {
 
 void Viewer::join(const protocol::Join& request) {
   leave();
-  if (!within_rate(taps_, audience_.node().settings().viewer_switches_per_s)) {
+  if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
   ++runs_;
@@ -73,7 +73,7 @@ void Viewer::join(const protocol::Join& request) {
 
 void Viewer::tap(const protocol::Switch& request) {
   if (!run_ || run_->over()) return outlet_.queue(protocol::Switched{request.tap, Code::not_watching});
-  if (!within_rate(taps_, audience_.node().settings().viewer_switches_per_s)) {
+  if (!may_tap()) {
     return outlet_.queue(protocol::Switched{request.tap, Code::rate_limited});
   }
   run_->tap(request);
@@ -83,17 +83,25 @@ void Viewer::tap(const protocol::Switch& request) {
 }
 
 void Viewer::vote(const protocol::CastVote& request) {
-  auto answered = [&audience = audience_, number = number_,
-                   tag = request.tag](std::span<const VoteAnswer> answers) {
+  const Node& node = audience_.node();
+  const VoteAllowance::Key key{request.battle, request.id};
+  if (const auto answer = votes_.admit(node.now(), key, node.settings().viewer_votes_per_s)) {
+    if (answer->verdict == Verdict::rate_limited) ++audience_.counters.limited;
+    return answer_vote(request.tag, *answer);
+  }
+  auto answered = [&audience = audience_, number = number_, tag = request.tag,
+                   key](std::span<const VoteAnswer> answers) {
     Viewer* viewer = audience.find(number);
     if (viewer == nullptr || viewer->closed_) return;
-    viewer->outlet_.queue_answer(tag, answers[0]);
-    viewer->wake_.set_by(viewer->outlet_.beat().wake_at(audience.node().now(), Beat::kTick));
+    viewer->votes_.note(audience.node().now(), key, answers[0]);
+    viewer->answer_vote(tag, answers[0]);
   };
-  if (!within_rate(votes_, audience_.node().settings().viewer_votes_per_s)) {
-    return answered(std::array{VoteAnswer{Verdict::rate_limited}});
-  }
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
+}
+
+void Viewer::answer_vote(uint16_t tag, VoteAnswer answer) {
+  outlet_.queue_answer(tag, answer);
+  wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
 }
 
 void Viewer::leave() {
@@ -103,8 +111,8 @@ void Viewer::leave() {
   run_.reset();
 }
 
-bool Viewer::within_rate(Allowance& allowance, uint32_t per_s) {
-  const bool taken = allowance.take(audience_.node().now(), per_s);
+bool Viewer::may_tap() {
+  const bool taken = taps_.take(audience_.node().now(), audience_.node().settings().viewer_switches_per_s);
   if (!taken) ++audience_.counters.limited;
   return taken;
 }

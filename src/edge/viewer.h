@@ -2,6 +2,7 @@
 
 #include "edge/allowance.h"
 #include "edge/run.h"
+#include "edge/vote_allowance.h"
 
 namespace duelcast {
 
@@ -25,7 +26,8 @@ class Viewer : public Session {
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request);
   void leave();
-  bool within_rate(Allowance& allowance, uint32_t per_s);
+  void answer_vote(uint16_t tag, VoteAnswer answer);
+  bool may_tap();
   void step();
   Time keep_alive(Time now);
 
@@ -41,7 +43,7 @@ class Viewer : public Session {
   std::optional<Run> run_;
   Time last_heard_;
   Allowance taps_;
-  Allowance votes_;
+  VoteAllowance votes_;
   Time leave_at_ = kNever;
   Grant grant_;
 };

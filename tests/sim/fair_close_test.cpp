@@ -35,7 +35,9 @@ class Contest {
     cluster.run_for(lag_ + 500ms);
     over_ = true;
     for (const SimViewer* viewer : viewers)
-      cluster.await("the answers", [&] { return viewer->client().open_votes() == 0; });
+      cluster.await(
+          "the answers", [&] { return viewer->client().open_votes() == 0; },
+          Cluster::patience_for_answers(*viewer));
     const BattlePtr final = *cluster.command(battle, command::Read{});
     size_t timely = 0;
     size_t timely_lost = 0;
@@ -107,6 +109,16 @@ Outage without_followers(Role role) {
   };
 }
 
+Outage frozen(Role role) {
+  return [role](Contest& contest) -> std::function<void()> {
+    const auto pause = [role, &cluster = contest.cluster](bool paused) {
+      for (const NodeId id : cluster.with_role(role)) cluster.pause(id, paused);
+    };
+    pause(true);
+    return [pause] { pause(false); };
+  };
+}
+
 // The members keep their links and their leaders, but commit nothing.
 Outage with_stuck_disks(Role role, Duration span) {
   return [role, span](Contest& contest) -> std::function<void()> {
@@ -174,14 +186,20 @@ TEST_P(FairClose, WhileLeadersCannotCommit) {
   expect_fair_through(with_stuck_disks(Role::stage, 3s), 3s);
 }
 
-TEST_P(FairClose, ThroughAFrozenStage) {
-  expect_fair_through([](Contest& contest) -> std::function<void()> {
-    const auto pause = [&cluster = contest.cluster](bool paused) {
-      for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id, paused);
-    };
-    pause(true);
-    return [pause] { pause(false); };
-  });
+TEST_P(FairClose, ThroughAFrozenStageAndFrozenEdges) {
+  expect_fair_through(frozen(Role::stage));
+  expect_fair_through(frozen(Role::edge));
+}
+
+// They are far more than a viewer may cast in one grace.
+TEST_P(FairClose, ForAllTheVotesThatWereTappedDuringALongStop) {
+  Contest contest(GetParam(), 0s);
+  contest.run_to(kVoting - 2s);
+  const auto end = without_all(Role::tally)(contest);
+  contest.cluster.run_for(55s);
+  end();
+  EXPECT_GT(contest.viewers[0]->client().open_votes(), 250);
+  contest.judge();
 }
 
 TEST_P(FairClose, ThroughARestartOfTheWholeCluster) {
