@@ -121,7 +121,8 @@ void Run::settle_target(Time now) {
     if (!aim_at(layout)) return answer_tap(Code::overloaded);
   }
   if (target_.stream() == nullptr) return;
-  if (const Code code = target_.stream()->refusal(); code != Code::ok)
+  // With no upstream in reach, the tap stays open. If the edge proves to be starved, it goes with the viewer.
+  if (const Code code = target_.stream()->refusal(); code != Code::ok && code != Code::unavailable)
     return answer_tap(code == Code::taken_down ? Code::ended : code);
 }
 
@@ -182,7 +183,10 @@ Time Run::too_old_at(Index index) const {
   const delivery::Stream& pictures = *current_.stream();
   if (pictures.refusal(index) == Code::out_of_window && pictures.find(index) == nullptr) return Time();
   const delivery::Stream* bridges = bridge_.stream();
-  const Time cut = std::min(pictures.cut_at(index), bridges != nullptr ? bridges->cut_at(index) : kNever);
+  Time cut = pictures.cut_at(index);
+  for (const delivery::Stream* other : std::array<const delivery::Stream*, 2>{bridges, target_.stream()}) {
+    if (other != nullptr) cut = std::min(cut, other->cut_at(index));
+  }
   if (cut == kNever) return kNever;
   return cut + (bridges != nullptr ? deadline::kYoungestBridge : deadline::kOldestPicture);
 }

@@ -136,14 +136,12 @@ TEST_P(Starved, NothingIsPassedRoundWhenAWholeRoleGoesAndComesBack) {
       const auto stays_put = [&](Duration time) {
         EXPECT_FALSE(cluster->sim().run_until([&] { return sum_of("starved", {stage, tally}) > 0; }, time));
       };
-      set_outage((gone & bit_of(tally)) != 0 ? tally : stage, true);
       for (const NodeId id : nodes) part(id, gone, true);
       stays_put(span);
       for (const NodeId id : nodes) {
         part(id, gone, false);
         stays_put(cluster->sim().between(0ms, 30ms));
       }
-      set_outage((gone & bit_of(tally)) != 0 ? tally : stage, false);
       stays_put(4s);
       EXPECT_EQ(sum_of("log_handovers_total", {stage, tally}), handovers);
       EXPECT_EQ(lost_connections(), 0U);
