@@ -301,7 +301,8 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   }
   // A run that began on an old segment catches up too.
   if (behind > 1) slot_ = std::min(slot_, now - period * (behind - 1));
-  slot_ += period;
+  // After a bridge the slot must not lie ahead, or each picture could grow too old while it waits for it.
+  if (picture || slot_ + period <= now) slot_ += period;
   const bool last = segment.last;
   if (picture) sent_picture(now, &from == &target_);
   if (last) end(Code::ended);
