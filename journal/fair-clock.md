@@ -34,7 +34,7 @@ That memory is the connection's. A viewer that changes edge with over about 200 
 ## Checks
 
 `FairClose` starts each kind of outage at four moments, from 6 s to 1.1 s before the close, with screens up to 4.5 s behind. Two planted bugs fail it on its three default seeds.
-`close-without-proof` loses timely votes when the edges are gone and when the tally's disks are stuck. `grace-goes-on-after-an-outage` closes too early in every outage story, though it
+`close-without-proof` loses timely votes when the edges are gone and when a cell's disks are stuck. `grace-goes-on-after-an-outage` closes too early in every outage story, though it
 lost no vote there, because the clients retry within a second.
 
 Entries of format 1 replay with the old countdown and the old close. A battle that is running at the upgrade gains the 2 s and the grace at its next cut.
