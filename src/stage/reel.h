@@ -6,8 +6,8 @@
 
 namespace duelcast::stage {
 
-// One battle's cuts of the last `deadline::kCutsKept`, without their chunks. They are kept encoded, in some
-// 35 bytes each, and outlive the rest of the battle's state.
+// One battle's cuts of the last `deadline::kCutsKept`, without their chunks. They are kept encoded, in 28 to
+// 50 bytes each, and outlive the rest of the battle's state.
 struct Reel {
   Media media;
   // By host number.

@@ -4,6 +4,8 @@
 #include <bit>
 
 #include "model/deadlines.h"
+#include "node/errands.h"
+#include "protocol/frame.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
@@ -178,6 +180,53 @@ TEST_P(Starved, ALeaderHandsOverOnlyToAMemberThatLacksLess) {
   EXPECT_EQ(sum_of("log_handovers_total", {Role::stage}), handovers);
   for (const NodeId member : stage) part(member, bit_of(Role::tally) | bit_of(Role::edge), false);
   set_outage(Role::tally, false);
+}
+
+// Keeps the last Goodbye.
+struct Farewell : Socket {
+  void send(std::string_view frames, const SharedFrame* /*shared*/) override {
+    const Bytes message = protocol::frame_payload(Bytes::copy(frames));
+    if (wire::decode<uint8_t>(message) == protocol::Goodbye::kType)
+      goodbye = wire::decode<protocol::Goodbye>(message.slice(1));
+  }
+  size_t unsent() override { return 0; }
+  void close() override {}
+
+  protocol::Goodbye goodbye;
+};
+
+TEST_P(Starved, AnEdgeNamesItsHeirsToHostsAndTakesNoMoreBulkVotes) {
+  start();
+  const NodeId victim = node_id("edge0");
+  Edge& edge = cluster->edge(victim)->edge;
+  Farewell host;
+  Farewell platform;
+  const auto feed = edge.open_host(host, {});
+  const auto bulk = edge.open_bulk(platform);
+  part(node_id("edge1"), bit_of(Role::stage), true);
+  part(victim, bit_of(Role::stage), true);
+  cluster->run_for(1200ms);
+  EXPECT_EQ(host.goodbye.code, Code::unavailable);
+  EXPECT_THAT(host.goodbye.edges, testing::ElementsAre(cluster->member(node_id("edge2")).url));
+  EXPECT_THAT([&] { bulk->on_message(protocol::encode(protocol::BulkVotes{})); },
+              testing::ThrowsMessage<Refusal>(testing::HasSubstr("use another")));
+  for (const NodeId id : {victim, node_id("edge1")}) part(id, bit_of(Role::stage), false);
+  cluster->run_for(1s);
+  EXPECT_EQ(sum_of("starved", {Role::edge}), 0);
+}
+
+TEST_P(Starved, AHealthyNodeProbesOneWitnessForEachNeedHoweverLargeTheFleet) {
+  start({.edges = 24, .relays = 8, .mixers = 8, .stage_cells = 2, .tally_cells = 2});
+  std::map<NodeId, std::set<NodeId>> probed;
+  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId from, NodeId to, const Bytes& message) {
+    const auto type = wire::decode<uint16_t>(message);
+    if (type == Probe::kType) probed[from].insert(to);
+    EXPECT_NE(type, TryReaching::kType);
+  });
+  cluster->run_for(3s);
+  cluster->sim().tap = tap;
+  EXPECT_EQ(probed.size(), 24U + 6 + 6);
+  for (const auto& [id, witnesses] : probed) EXPECT_EQ(witnesses.size(), 2U) << cluster->member(id).name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Starved, story_seeds(), testing::PrintToStringParamName());

@@ -1,0 +1,25 @@
+# Old cuts, and how old they are
+
+## The problem
+
+A viewer who returns after a minute needs a bridge for every index that it missed, and the stage kept only 15 s of cuts. An edge must also know a
+cut's age to choose between picture and bridge. A cut's wall time cannot tell it, since clocks step and differ.
+
+## Keeping two minutes of cuts
+
+| Option | Outcome |
+|---|---|
+| A longer window | Not built. A snapshot on disk leaves out the window, and is saved only when that has passed. The log would hold eight times as many chunks |
+| Keep the cuts in the battle's state, without chunks | Not built. A kept cut takes about 200 bytes in memory, and an ended battle would reach the result store two minutes late |
+| A reel of encoded cuts beside the state, on every member | Chosen, in `src/stage/reel.h`. It outlives the battle's state, and is a piece of its own in the snapshot, so older snapshots open as they are |
+
+By its encoding, a cut takes 28 to 50 bytes. That makes at most 13 kB for a battle of 500 ms segments, or 0.3 to 0.5 GB for each copy of 40,000 battles.
+The window of one top-rung feed alone takes 4.7 MB. In the simulator, the snapshot of one battle of two hosts had 4,330 bytes after 90 s.
+
+## A cut's age
+
+The time at which a member applies a cut is no use. A member that catches up, or wakes from a freeze, applies old cuts now. So each log entry carries the age of its
+proposal from member to member, and the stage passes it on to mixers. An entry that was read from a disk, and a cut that came in a snapshot, count as old.
+
+That was at first wrong in the other direction. After a power loss of under a second, random seeds saw bridges for cuts that were only 760 to 980 ms old. A member now
+holds its cuts back until those of unknown age are old enough for a bridge. The wall clock only shortens that wait, which is never much over a second.
