@@ -14,8 +14,8 @@ The rule is now a full countdown, a grace of 5 s, and a clock that stops while v
 | With proof (71e1080) | Chosen. Through the grace the stage probes each lane and three edges ten times a second. It closes only once all lanes and one edge have answered a probe sent after the grace's end |
 
 A lane answers a probe only after it has committed an entry and sent its counts, so the close also has every vote that reached a lane before the probe.
-The probes of all a node's battles are shared, and a node with no battle near its close sends none. An undisturbed close came within 0.1 s of its time in the
-simulator. It was up to 0.12 s late while the grace was timed from each cut's commit and not from its slot.
+The probes of all a node's battles are shared, and a node with no battle near its close sends none. An undisturbed close came within 0.15 s of its time in
+the simulator, on 30 seeds.
 
 Every interruption of the grace becomes a cut with flag 8, so the rule has one piece of replicated state and can be checked from the segments alone.
 We first meant to keep the grace in the leader's memory. Leaders that kept changing could then have put off the close for ever. Now each restart of the

@@ -75,11 +75,10 @@ void Cutter::try_close(const Staged& staged, Clock& clock) {
   const Time now = term_.node.now();
   const Time worked = staged.may_stop() ? term_.services.pulse.take(staged.battle.ballot) : now;
   if (staged.in_grace() && now > worked + kOldestProof) clock.interrupted = true;
-  // Only from the last cut of the grace, since cuts are the proof that the shard itself commits.
   const Duration after_slot = staged.voting_left() - staged.period();
-  const bool unbroken = !clock.interrupted || !staged.may_stop();
-  const Time due = after_slot <= 0s && unbroken ? clock.slot + after_slot : kNever;
-  if (worked >= due) return term_.propose(step::CloseVoting{staged.serial()});
+  const Time due = clock.interrupted && staged.may_stop() ? kNever : clock.slot + after_slot;
+  // Only after the last cut of the grace, since cuts are the proof that the shard itself commits.
+  if (worked >= due && after_slot <= 0s) return term_.propose(step::CloseVoting{staged.serial()});
   clock.close.set(now < due ? std::min(due, now + kPulseEvery) : now + kAwaitProof);
 }
 

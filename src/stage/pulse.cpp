@@ -6,7 +6,7 @@ namespace duelcast::stage {
 namespace {
 
 // However many battles are closing.
-constexpr Duration kProbeGap = 20ms;
+constexpr Duration kProbeGap = 10ms;
 // So that one that fails is not missed.
 constexpr size_t kEdgesProbed = 3;
 constexpr LogId kEdges{};
