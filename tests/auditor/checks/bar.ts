@@ -129,7 +129,7 @@ export const barChecks: Record<string, Check> = {
         // The picture goes on, no further behind than it was, unless another outage stops it or every battle is over.
         const running = history
           .all("content")
-          .some(({ battle, at }) => at > to && need(history.battles, battle).at < from);
+          .some(({ battle, cut }) => cut.cutMs > to && need(history.battles, battle).at < from);
         if (history.inOutage(from, to) || !running || to - from < FRESH_MS + 2 * history.plan.segmentMs) continue;
         const lags = during.filter(({ cut }) => cut.cutMs > from + FRESH_MS).map(({ cut, at }) => at - cut.cutMs);
         const lagMs = Math.min(...lags);
