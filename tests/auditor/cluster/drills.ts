@@ -121,10 +121,18 @@ const ownInterruptions =
       await scene.recover();
     });
 
+/** Half of the viewers tap just before its end, so that a cold layout meets the backlog. */
 const interruption =
   (role: string): Drill =>
   (scene) =>
-    scene.play({}, () => strike(scene.session, scene.outageOf(role), scene.outageMs).then(scene.recover));
+    scene.play({}, async (contests, viewers) => {
+      await strike(scene.session, scene.outageOf(role), async () => {
+        await sleep(scene.outageMs);
+        for (const viewer of scene.random.shuffled(viewers).slice(viewers.length >> 1))
+          for (const { battle, layouts } of contests) viewer.switchTo(battle, scene.random.pick(layouts));
+      });
+      await scene.recover();
+    });
 
 /** The node of a role that does most for a battle loses some other roles. */
 const starve =
