@@ -10,6 +10,8 @@ import { type Edge, freshId, type Session, until } from "./session.ts";
 
 export type Ending = "end" | "timer" | "close" | "take-down";
 
+/** In a long outage, more would only keep the auditor busy with repeats. */
+const OPEN_ROUNDS = 16;
 const THIN = { codec: "synthetic", fps: 8, rungs_kbit: [40, 80, 160, 320] };
 const H264 = { codec: "h264", fps: 10, rungs_kbit: [200, 400, 800, 1600] };
 
@@ -167,14 +169,18 @@ export class Contest {
   async #vote() {
     const { session } = this;
     const sent = [];
+    let open = 0;
     while (!this.#final) {
       const fresh = Array.from({ length: 10 }, () => this.#choose());
       const single = this.#choose();
-      sent.push(
+      open++;
+      const round = Promise.all([
         sendBulk(session, [...fresh, this.#duplicate(fresh[0]), this.#duplicate(), this.#duplicate(single)]),
         postVote(session, single),
         postVote(session, this.#duplicate()),
-      );
+      ]);
+      sent.push(round.then(() => open--));
+      await until(() => open < OPEN_ROUNDS || this.#final, session.patienceMs);
       await sleep(this.#random.between(200, 500));
     }
     await Promise.all(sent);
