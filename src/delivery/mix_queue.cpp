@@ -1,6 +1,7 @@
 #include "delivery/mix_queue.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "protocol/frame.h"
 
@@ -16,8 +17,9 @@ constexpr double kPriorS = std::chrono::duration<double>(kMemory).count() / 10;
 }  // namespace
 
 MixQueue::MixQueue(Node& node) : node_(node), dispatch_(node, [this] { dispatch(); }) {
-  node.metrics().gauge("mix_queue_jobs", "Segments waiting for a mixing thread",
-                       [this] { return waiting_[0].size() + waiting_[1].size() + waiting_[2].size(); });
+  node.metrics().gauge("mix_queue_jobs", "Segments waiting for a mixing thread", [this] {
+    return std::transform_reduce(waiting_.begin(), waiting_.end(), size_t{0}, std::plus(), std::ranges::size);
+  });
 }
 
 void MixQueue::push(Urgency urgency, Job job) {
@@ -41,7 +43,10 @@ void MixQueue::measure(Duration estimated, Duration taken) {
 std::vector<MixQueue::Job> MixQueue::take_batch() {
   std::vector<Job> batch;
   Duration cost{};
-  for (auto& queue : waiting_) {
+  bridges_first_ = !bridges_first_;
+  const size_t first = bridges_first_ ? static_cast<size_t>(Urgency::bridge) : 0;
+  for (size_t i = 0; i < waiting_.size(); ++i) {
+    auto& queue = waiting_[(first + i) % waiting_.size()];
     while (!queue.empty() && (batch.empty() || cost + queue.front().cost <= kBatchCost)) {
       Job job = std::move(queue.front());
       queue.pop_front();

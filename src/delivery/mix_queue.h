@@ -18,7 +18,8 @@ struct MixInput {
 class MixQueue {
  public:
   // A cold rendition goes first: otherwise it would lose the race against its viewers' old layout every time.
-  enum class Urgency : uint8_t { cold, live, backlog };
+  // Bridges take turns with all the rest: while a viewer waits for one, its pictures are mixed in vain.
+  enum class Urgency : uint8_t { cold, live, backlog, bridge };
   struct Job {
     MixInput input;
     Layout layout;
@@ -41,7 +42,8 @@ class MixQueue {
   void measure(Duration estimated, Duration taken);
 
   Node& node_;
-  std::array<std::deque<Job>, 3> waiting_;
+  std::array<std::deque<Job>, 4> waiting_;
+  bool bridges_first_ = false;
   size_t running_ = 0;
   double estimated_s_ = 0;
   double taken_s_ = 0;

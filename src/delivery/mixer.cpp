@@ -1,5 +1,6 @@
 #include "delivery/mixer.h"
 
+#include "model/deadlines.h"
 #include "protocol/frame.h"
 
 namespace duelcast {
@@ -49,7 +50,7 @@ class Mixer::MixedStream : public Stream {
 
   void start(Demand /*demand*/) override {
     life_ = std::make_shared<char>();
-    cold_ = !rendition().layout.is_bridge();
+    cold_ = true;
     mixer_.started_[rendition().battle].push_back(this);
     mixer_.cuts_.hold(rendition().battle);
     soon_.set_soon();
@@ -89,11 +90,17 @@ class Mixer::MixedStream : public Stream {
   void mix(const MixInput& input) {
     using enum MixQueue::Urgency;
     const Index index = input.cut->header.index;
-    const auto urgency = std::exchange(cold_, false) ? cold : index + 2 >= head()->newest ? live : backlog;
-    const auto still_wanted = [this, life = Life(life_), index] {
+    // Were late pictures kept in the queue, a slow mixer would finish each just when it is too old to show.
+    const Time late = input.cut_at + std::max(head()->period(), deadline::kOldestPicture / 2);
+    const auto urgency = rendition().layout.is_bridge() ? bridge
+                         : std::exchange(cold_, false)  ? cold
+                         : node_.now() < late           ? live
+                                                        : backlog;
+    const auto still_wanted = [this, life = Life(life_), index, until = urgency == live ? late : kNever] {
       if (life.expired()) return false;
-      if (readers() == 0) abandoned(index);
-      return readers() > 0;
+      const bool wanted = readers() > 0 && node_.now() < until;
+      if (!wanted) abandoned(index);
+      return wanted;
     };
     const Layout layout = rendition().layout;
     const auto done = [this, &mixer = mixer_, layout, life = Life(life_), index,

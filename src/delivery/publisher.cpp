@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/deadlines.h"
+
 namespace duelcast::delivery {
 
 namespace {
@@ -27,7 +29,7 @@ class Publisher::Subscription : public Reader, public Due {
   }
 
   void on_change() override {
-    if (!served_ || !wanted_.empty() || stream()->refusal() != Code::ok) return serve();
+    if (!served_ || !wanted_.empty() || !pushing_.empty() || stream()->refusal() != Code::ok) return serve();
     if (!Due::is_linked()) publisher_.due_.push_back(*this);
     publisher_.push_.set_by(std::max(publisher_.node_.now(), publisher_.pushed_ + kPushEvery));
   }
@@ -52,7 +54,21 @@ class Publisher::Subscription : public Reader, public Due {
     }
     // After an outage only the newest segment is pushed. Those who want the ones before it fetch them.
     if (next_ + 1 < newest) next_ = newest;
-    for (; next_ <= newest; ++next_) want(next_);
+    for (; next_ <= newest; ++next_) {
+      pushing_.push_back(next_);
+      source.get(next_);
+    }
+    bool gave_up = false;
+    std::erase_if(pushing_, [&](Index index) {
+      // A mixer drops a picture that has waited too long, and only a fetch asks for that again.
+      if (index == newest || source.find(index) != nullptr) return answer(source, index);
+      const bool too_old = source.cut_at(index) < publisher_.node_.now() - deadline::kYoungestBridge;
+      gave_up |= too_old;
+      return too_old;
+    });
+    // The head tells the subscriber how old the missing pictures are.
+    if (gave_up) confirm(source, pushing_.empty() ? next_ : pushing_.front());
+    next_ = std::max(next_, newest + 1);
     std::erase_if(wanted_, [&](Index index) { return answer(source, index); });
   }
 
@@ -83,6 +99,8 @@ class Publisher::Subscription : public Reader, public Due {
   bool confirmed_ = false;
   bool served_ = false;
   Index next_;
+  // What is still to be sent unasked, and what was fetched.
+  std::vector<Index> pushing_;
   std::vector<Index> wanted_;
 };
 
