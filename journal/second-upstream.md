@@ -62,6 +62,20 @@ The code is no shorter than before. It has fewer rules, but also finds relays an
 - A subscription's first segment can be most of a period old. Timing the next from its arrival made a tap at a starved mixer miss a boundary.
 - An edge pings for other reasons too. Taking such a pong for an answer marked the best choices as never answering.
 
+## Slow mixers
+
+Bridges brought a collapse of their own. In `explosion.toml` at 0.00005, on a shared machine at load average 90, the old code fell 12 s behind and stalled 4% of
+the time. The new code stalled 46%, and mixed 1.70 segments for each one watched. A queue that is over 1.5 s long finishes every picture just after
+the edges have given up on it, and bridges waited behind that queue. `tests/sim/overloaded_mixers_test.cpp` gives the mixers time for 75% of the pictures:
+
+| Share of pictures that viewers get | One mixer | Three mixers |
+|---|---|---|
+| Pictures stay queued, and bridges take turns with them | 2% | 19% |
+| A picture is dropped after 750 ms (chosen) | 73% | 31% |
+
+Two mixers give 57%. The case of three misses the test's bar of 50%, and is not in the suite. There a mixer is 40 times slower than the estimate, admission believes
+in 5 times at most, and so streams keep going home to it while the third mixer idles. The simulator also charges a batch of bridges as much as a picture.
+
 ## What is left
 
 An edge that stands by at a relay makes that relay subscribe for real. If the battle's mixer looks dead just then, the relay picks another, which
