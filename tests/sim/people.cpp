@@ -87,8 +87,12 @@ void SimViewer::on_switched(Time /*now*/, const client::Tap& tap, Code code) {
   trace(fmt::format("has tap {} answered {}", tap.number, name_of(code)));
 }
 
-void SimViewer::on_vote_answered(Time /*now*/, const client::Cast& cast, VoteAnswer answer) {
+void SimViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
   answers[cast.vote.id] = answer;
+  if (spdlog::should_log(spdlog::level::debug)) {
+    trace(fmt::format("has verdict {} after {} ms, and {} votes open", static_cast<int>(answer.verdict),
+                      (now - cast.first_sent) / 1ms, viewer_.open_votes()));
+  }
   if (after_answer) after_answer(cast, answer);
 }
 
