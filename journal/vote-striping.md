@@ -123,6 +123,8 @@ ride on the stage's 25 ms tick, or on half a tick when thousands of votes wait, 
 - Every replica of the stage now applies each report. Over 5,000 even battles the stage went from 179 to 248 ns a vote,
   before it overlapped the cache misses of a group of reports.
 
+The close came to rest on these confirmations later, and answers to wait by shard: see `the-close.md`.
+
 ## A thin stream of votes
 
 At 1,000 single votes a second each had a commit of its own, and the three tally nodes used 34 CPU seconds a minute,
