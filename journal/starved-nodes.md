@@ -51,4 +51,5 @@ in the half second before it knew that it was starved. A tap now stays open whil
 
 ## What it does not cover
 
-A need is a whole role. An edge that loses one stage leader, or one stage cell of several, stays where it is, and its hosts in those battles wait for the link.
+A need is a whole role. An edge that loses only one stage leader is not starved, but it learns from the other members that there is a leader, and sends that
+shard's hosts away in place of their second Hold. One that loses a whole stage cell of several cannot tell that from the cell's outage, and its hosts there wait.

@@ -36,8 +36,9 @@ std::string explain(Code code) {
 
 }  // namespace
 
-FeedHub::FeedHub(Node& own_node, Leaders& leaders)
+FeedHub::FeedHub(Node& own_node, Leaders& own_leaders)
     : node(own_node),
+      leaders(own_leaders),
       channel(node, leaders, *this),
       chunks_saved(node.metrics().counter("chunks_saved_total", "Hosts' chunks that a stage has committed")),
       chunks_refused(node.metrics().counter("chunks_refused_total", "Hosts' chunks that were refused")),
@@ -49,6 +50,10 @@ FeedHub::FeedHub(Node& own_node, Leaders& leaders)
     for (const auto& [id, session] : sessions) sum += session->unsaved();
     return sum;
   });
+}
+
+bool FeedHub::misses_leader(const LogId& shard) const {
+  return leaders.leader(shard) == NodeId::none && leaders.reader(shard) != NodeId::none;
 }
 
 void FeedHub::resend(const LogId& shard) {
@@ -125,6 +130,7 @@ void HostSession::on_battle(const Answer& answer) {
 }
 
 void HostSession::on_news(const FeedNews& news) {
+  missed_leader_ = false;
   if (news.sequence == 0 && news.code != Code::ok) return end(news.code, explain(news.code));
   if (state_ == State::opening) {
     state_ = State::feeding;
@@ -212,6 +218,10 @@ void HostSession::forward(protocol::Chunk chunk) {
 
 void HostSession::on_quiet() {
   if (socket_.unsent() > kMaxUnreadBytes) return end(Code::overloaded, "the host does not read its answers");
+  // An election or a handover is over by the second Hold. What lasts longer is this edge's own broken link.
+  const bool missed = feeding() && hub_.misses_leader(battle().shard);
+  if (std::exchange(missed_leader_, missed) && missed)
+    return end(Code::unavailable, "this edge cannot reach the leader of the battle's stage: use another");
   say(protocol::Hold{});
 }
 

@@ -13,13 +13,16 @@ class HostSession;
 // What the host connections of one edge share.
 class FeedHub {
  public:
-  FeedHub(Node& own_node, Leaders& leaders);
+  FeedHub(Node& own_node, Leaders& own_leaders);
 
+  // Whether another member of the cell hears a leader that this edge does not.
+  bool misses_leader(const LogId& shard) const;
   void resend(const LogId& shard);
   void receive(const Answer& answer);
   void receive(const FeedNews& news);
 
   Node& node;
+  Leaders& leaders;
   Channel<FeedRequests, FeedReplies> channel;
   // By Feed::id.
   absl::btree_map<uint64_t, HostSession*> sessions;
@@ -72,6 +75,8 @@ class HostSession : public Session {
   uint64_t last_sequence_ = 0;
   // The chunks so far are paid for until then, at twice the rate that the battle needs.
   Time paid_until_;
+  // At the last Hold, with no answer since.
+  bool missed_leader_ = false;
   Timer quiet_;
   Timer deadline_;
 };

@@ -106,6 +106,20 @@ TEST_P(Starved, PictureFeedsAndVotesGoOnWhicheverNodeLosesWhicheverRoles) {
   }
 }
 
+TEST_P(Starved, HostsLeaveAnEdgeThatLosesOnlyTheirStagesLeader) {
+  start();
+  const NodeId leader = leader_of(Role::stage);
+  for (const NodeId edge : cluster->with_role(Role::edge)) {
+    for (const bool parted : {true, false}) {
+      cluster->sim().block(edge, leader, parted);
+      cluster->sim().block(leader, edge, parted);
+      expect_service_for(4s);
+    }
+  }
+  EXPECT_EQ(leader_of(Role::stage), leader);
+  EXPECT_EQ(lost_connections(), 0U);
+}
+
 // From 16 edges on, votes go through relays.
 TEST_P(Starved, AlsoWhereRelaysCarryTheVotes) {
   Shape shape = kSmallCluster;
