@@ -91,6 +91,7 @@ export const runChecks: Record<string, Check> = {
   resume: { ...continuity(({ resumed }) => resumed), exercised: playsSeasons },
 
   auto_size: {
+    exercised: (plan) => plan.viewers > plan.battles,
     run(history, expect) {
       const lowSince = new Map<number, number>();
       for (const { entry, content, inForce, before } of deliveries(history)) {

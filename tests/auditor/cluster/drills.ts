@@ -11,6 +11,8 @@ import { cellsOf, type Fleet } from "./fleet.ts";
 import { busiest, type Node } from "./node.ts";
 
 const VOTING_S = 5;
+/** Of one battle, so that it has every kind. */
+const FEWEST_VIEWERS = 3;
 const GRACE_MS = 5000;
 const SHORTEST_INTERRUPTION_MS = 5000;
 /** Long enough to tell a trouble that spreads from one that does not. */
@@ -42,7 +44,13 @@ class Scene {
         const [name, room] = [`${this.name}${number}`, freshId()];
         const contest = new Contest(session, name, room, VOTING_S, ending, false);
         await contest.create(mintAt);
-        const viewers = gather(session, name, room, Math.ceil(session.plan.viewers / battles), lagsMs);
+        const viewers = gather(
+          session,
+          name,
+          room,
+          Math.max(FEWEST_VIEWERS, Math.ceil(session.plan.viewers / battles)),
+          lagsMs,
+        );
         for (const viewer of viewers) viewer.watch(contest);
         return { contest, viewers };
       }),
