@@ -34,11 +34,39 @@ queue is about to drain. To be safe, it would have to send each segment at least
 then no viewer behind a standing queue of over 0.25 s could keep up. So the edge allows for 0.2 s and for the delays that it
 notices, and `docs/guarantees.md` states the rest as an assumption.
 
-## What the random faults excuse
+## What the checks may excuse
 
-In half of the seeds, `bar_fresh` was at first not judged for the 8 s in which links fail freely. That was laxer than the promise,
-and those were the only seeds with one-way links and split cells. It is now judged there as of each cut, which nearly doubled its
-checks. A story also makes each leader mute, deaf or both, toward its own cell and toward the other, with nothing excused.
+Two doctored records showed that the checks were lax: 100 of 100 votes answered `unknown_battle`, and 20 of 20 taps ignored, both passed.
+Each excuse had been added for a true reason and then covered too much. An outage excused every battle, a viewer who had once been behind
+was judged by the system's own `cut_ms`, and a slow viewer was excused for its whole life. `docs/load.md` lists what is left.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Who holds a bridge or a refused tap against the faults? | The viewer's process, as it happens. But parts hear of a fault 20 ms late, and on many machines not at all | The viewer files a plea, with times rounded to 20 ms so that a crowd shares entries. The merge judges the pleas |
+| When was an index cut? | The header's `cut_ms`, which a system could backdate. Or only the capture times in the frames, which are up to a segment early and missing in bridges | The header, clamped by the frames, the earlier cuts, the creation and the first arrival |
+| When does a slow link hold a segment up? | A model of the link's queue. I dropped it unbuilt, as TCP's zero-window probes would look like an idle link | From when a rung that does not fit is asked for, until one that fits arrives on time |
+| How long is the interruption when a minority fails? | As long as the nodes are down, which checks nothing after a `kill` | 2 s at most |
+
+The witness takes 0.28 µs a segment and 536 bytes without its meter's entries, with 45,000 viewers of one rendition on a shared machine. A
+generator core has 11 µs for each such segment.
+
+One wrong guess: I first ended a stall's excuse with its connection. A stalled viewer whose edge dies connects again and fills the new
+connection's buffer, so `peak-faults.toml` showed 40 breaks of `bitrate` that were the checker's.
+
+The random simulation now judges `bar_fresh` on arrival and the way back to live in every seed. It also keeps one node apart from some roles,
+interrupts viewers and whole roles for up to a minute, and votes in each countdown's last moment. While bridges were being built, that found:
+
+| Fault | Seeds |
+|---|---|
+| The answer to a superseded tap waited behind vote answers, so the client left a healthy edge | 25 of 3,000 |
+| After an outage, a tap's rendition was sent as a picture although its cut was 5 to 8 s old | 17 of 3,000 |
+| A run whose slot lay over 1.05 s after its cuts was bridged for ever, as each picture grew too old while it waited | 3 of 3,000 |
+| After a restart of under 1 s, a young cut counted as old and was bridged | 4 of 2,000 |
+| Timely votes were answered `closed` after all edges had been away, or because their resends used up the viewer's rate limit | 4 of 3,000 |
+
+Two things are not demanded of the seeds. With 250 ms segments at 10 kbit/s, a bridge of three hosts takes 29% of a segment's bytes, and a gap of 45 s
+was repaid 1.3 s too late. Such seeds get interruptions of up to 7 s. And a starved node need not keep a viewer's vote answers within 2 s where
+the bitrate cap alone holds them up longer: after a burst, or with 1 s segments.
 
 ## An edge that only its clients reach
 
@@ -84,4 +112,4 @@ None of the edge's options keeps every promise:
 | Catch up faster | The cap allows 8% at 500 ms and 3% at 1 s, and the player uses only 5% |
 | Draw a newer bar into an old segment | Copies of a segment would differ |
 
-So the run goes on, and the docs state the limit.
+So the run went on, and the docs stated the limit. Bridge segments have since removed it.

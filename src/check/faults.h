@@ -53,8 +53,6 @@ struct Fault {
   bool operator==(const Fault&) const = default;
 };
 
-using Outage = Fault;
-
 bool tally_is_out(const std::vector<Fault>& faults, WallMs at);
 
 }  // namespace duelcast::check

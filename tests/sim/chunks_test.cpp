@@ -27,12 +27,12 @@ class Chunks : public testing::TestWithParam<uint64_t>, protected Cluster {
 
   void lose_all_power() {
     for (const auto& [id, member] : sim().fleet().members()) crash(id, Crash::power);
-    recorder().begin_outage(check::Outage::Kind::role, now());
-    recorder().begin_outage(check::Outage::Kind::tally, now());
+    recorder().begin_outage(check::Fault::Kind::role, now());
+    recorder().begin_outage(check::Fault::Kind::tally, now());
     run_for(1s);
     for (const auto& [id, member] : sim().fleet().members()) restart(id);
-    recorder().end_outage(check::Outage::Kind::role, now());
-    recorder().end_outage(check::Outage::Kind::tally, now());
+    recorder().end_outage(check::Fault::Kind::role, now());
+    recorder().end_outage(check::Fault::Kind::tally, now());
   }
 };
 

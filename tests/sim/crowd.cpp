@@ -135,8 +135,9 @@ void Crowd::demand_service(Duration span) {
     }
     const bool answered = std::exchange(answers[&viewer], viewer.answers.size()) < viewer.answers.size();
     Time& since = owed_since.try_emplace(&viewer, now).first->second;
-    // With segments of 1 s, the cap of a low rung leaves answers only a few bytes a second.
-    if (answered || viewer.client().open_votes() == 0 || segment_ == 1s) since = now;
+    // The cap of a thin rung holds answers up after a burst, and with segments of 1 s at any time.
+    const size_t open = viewer.client().open_votes();
+    if (answered || open == 0 || open > 8 || segment_ == 1s) since = now;
     if (now - since > deadline::kSwitch + segment_)
       throw std::runtime_error("voting did not go on within 2 s");
   };

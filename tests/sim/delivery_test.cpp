@@ -458,7 +458,7 @@ TEST_F(Delivery, FieldCaseAStormMeetsAFrozenMixer) {
   for (const SimViewer* viewer : people) EXPECT_THAT(viewer->switches, ElementsAre(Code::ok));
   EXPECT_NEAR(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 10, 1);
 
-  cluster->recorder().begin_outage(check::Outage::Kind::role, cluster->now());
+  cluster->recorder().begin_outage(check::Fault::Kind::role, cluster->now());
   for (const NodeId id : cluster->with_role(Role::mixer)) cluster->pause(id);
   size_t messages = 0;
   cluster->sim().tap = [&](NodeId, NodeId to, const Bytes&) {

@@ -31,6 +31,7 @@ void LiveBattle::TearDown() {
   const check::Findings findings = cluster->finish();
   EXPECT_EQ(findings.scores.examples(), "") << cluster->story();
   EXPECT_EQ(findings.timings.broken_runs, 0) << cluster->story();
+  EXPECT_EQ(findings.way_back.example, "") << cluster->story();
   EXPECT_EQ(findings.votes_unanswered, 0);
   for (const check::Promise promise : check::kPromises) {
     if (promise == check::Promise::identical) continue;
@@ -96,7 +97,7 @@ std::vector<NodeId> LiveBattle::leader_first(Role role) {
 }
 
 void LiveBattle::set_outage(Role role, bool begins) {
-  const auto kind = role == Role::tally ? check::Outage::Kind::tally : check::Outage::Kind::role;
+  const auto kind = role == Role::tally ? check::Fault::Kind::tally : check::Fault::Kind::role;
   check::Recorder& recorder = cluster->recorder();
   begins ? recorder.begin_outage(kind, cluster->now()) : recorder.end_outage(kind, cluster->now());
 }

@@ -59,13 +59,13 @@ TEST_F(Story, AVoteInAStageOutageIsAnsweredOnlyOnceNoCutCanMissIt) {
   SimViewer& viewer = join(battle);
 
   for (const NodeId id : with_role(Role::stage)) pause(id);
-  recorder().begin_outage(check::Outage::Kind::role, now());
+  recorder().begin_outage(check::Fault::Kind::role, now());
   run_for(2s);
   const VoteId id = viewer.vote(1);
   run_for(4s);
   EXPECT_FALSE(viewer.answers.contains(id));
   for (const NodeId id : with_role(Role::stage)) pause(id, false);
-  recorder().end_outage(check::Outage::Kind::role, now());
+  recorder().end_outage(check::Fault::Kind::role, now());
 
   await("the answer", [&] { return viewer.answers.contains(id); });
   EXPECT_TRUE(viewer.answers.at(id).saved());

@@ -158,12 +158,12 @@ TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
 
 TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
   start(20, 12);
-  cluster->recorder().begin_outage(check::Outage::Kind::role, cluster->now());
+  cluster->recorder().begin_outage(check::Fault::Kind::role, cluster->now());
   for (const bool frozen : {true, false}) {
     for (const NodeId mixer : cluster->with_role(Role::mixer)) cluster->pause(mixer, frozen);
     cluster->run_for(800ms);
   }
-  cluster->recorder().end_outage(check::Outage::Kind::role, cluster->now());
+  cluster->recorder().end_outage(check::Fault::Kind::role, cluster->now());
   cluster->run_for(10s);
   EXPECT_LE(moves(), 5);
   EXPECT_EQ(total(Role::mixer, "mixer_battles"), 20);
@@ -172,12 +172,12 @@ TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
 
 TEST_P(LateUpstreams, AStageOutageWastesLittleAndLeavesEnoughForADeadMixer) {
   start(8, 12);
-  cluster->recorder().begin_outage(check::Outage::Kind::role, cluster->now());
+  cluster->recorder().begin_outage(check::Fault::Kind::role, cluster->now());
   for (const bool frozen : {true, false}) {
     for (const NodeId member : cluster->with_role(Role::stage)) cluster->pause(member, frozen);
     cluster->run_for(frozen ? 10s : 0s);
   }
-  cluster->recorder().end_outage(check::Outage::Kind::role, cluster->now());
+  cluster->recorder().end_outage(check::Fault::Kind::role, cluster->now());
   cluster->run_for(10s);
   EXPECT_LE(moves(), 5);
   cluster->cut(cluster->busiest(Role::mixer, battle));
