@@ -153,11 +153,14 @@ TEST_P(Starved, NothingIsPassedRoundWhenAWholeRoleGoesAndComesBack) {
         EXPECT_FALSE(cluster->sim().run_until([&] { return sum_of("starved", {stage, tally}) > 0; }, time));
       };
       for (const NodeId id : nodes) part(id, gone, true);
+      const bool stops_the_picture = (gone & (bit_of(stage) | bit_of(edge) | bit_of(mixer))) != 0;
+      if (stops_the_picture) set_outage(stage, true);
       stays_put(span);
       for (const NodeId id : nodes) {
         part(id, gone, false);
         stays_put(cluster->sim().between(0ms, 30ms));
       }
+      if (stops_the_picture) set_outage(stage, false);
       stays_put(4s);
       EXPECT_EQ(sum_of("log_handovers_total", {stage, tally}), handovers);
       EXPECT_EQ(lost_connections(), 0U);
