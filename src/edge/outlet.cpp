@@ -28,12 +28,16 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
   // A new connection gets all of a viewer's open votes at once. Closing it for that would only repeat them.
   if (!pacer_.started() && !is_lasting(answer) && answers_.size() >= kMaxAnswers / 2) return;
   const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);
-  if (waiting == answers_.end() || answers_.size() < kMergeFrom) {
+  if (waiting == answers_.end() || !backed_up()) {
+    // Only a viewer who is over its rate is closed for having too many. Others send the vote again.
+    if (answers_.size() >= kMaxAnswers && answer.verdict != Verdict::rate_limited) return;
     answers_.push_back({tag, answer});
   } else if (!waiting->answer.saved() && is_lasting(answer)) {
     waiting->answer = answer;
   }
 }
+
+bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }
 
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
 
@@ -68,19 +72,24 @@ Time Outlet::take(Time now, std::string& out) {
 
 size_t Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture) {
   const bool trailed = transit_.needs_trailers(segment.bytes.size());
+  // BBR takes seconds to raise a speed that it has settled on. And when it has to resend a segment's last
+  // packet, it can take that one packet a round trip for the path's speed. It must not start afresh in the
+  // middle of a repair, which would leave its window small.
+  if (pacer_.rising() || (trailed && !transit_.following()))
+    socket_.probe_speed(transit_.speed_to_try(segment.bytes.size()));
   const std::string trailer = trailed ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + segment.bytes.size() + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture);
   std::string frames;
   take(now, frames);
-  transit_.sent_messages(frames.size());
+  const size_t along = frames.size();
   frames += prefix;
   // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
   frames.insert(0, trailer);
   socket_.send(frames, &segment);
   for (int i = 0; trailed && i < kTrailers; ++i) socket_.send(trailer);
   last_beat_ = now;
-  return bytes;
+  return along + bytes;
 }
 
 void Outlet::hold(Time now) {

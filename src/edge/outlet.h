@@ -24,6 +24,8 @@ class Outlet {
   void hold(Time now);
   bool has_messages() const { return !messages_.empty(); }
   bool idle() const { return messages_.empty() && answers_.empty(); }
+  // Answers are waiting for room under the bitrate cap.
+  bool backed_up() const;
   // The viewer asks for more answers than its bitrate can carry.
   bool flooded() const;
   // Of the last segment or Hold.
@@ -37,7 +39,6 @@ class Outlet {
   // Sends `prefix` and the segment, with the small messages that may go along. Returns the bytes to tell
   // Transit of.
   size_t send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture);
-  void probe_speed() { socket_.probe_speed(); }
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
   Time flush(Time now);
   // Not paced, as it is the last.

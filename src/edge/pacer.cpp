@@ -56,7 +56,7 @@ void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
   const auto paid_at = [&](size_t bytes) {
     return as_if_sent + cost(bytes, rate() * std::ranges::max(sent_bits_per_s_));
   };
-  paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter);
+  paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter * 9 / 10);
   if (paid_at(messages) - deadline::kJitter <= paid_until_) return;
   const Duration deep = depth();
   slow_down(as_if_sent);
@@ -71,12 +71,15 @@ size_t Pacer::bytes_in(Duration span) const {
 double Pacer::burst_s() const { return kSegmentShare * segment_ms_ / 1000 + kMessageBurstS; }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
-double Pacer::rate() const {
-  const double most = (kCap * kWindowS - burst_s()) / (kWindowS + to_seconds(deadline::kJitter));
-  return slowed_ ? kSegmentShare + kSlowedShare * (most - kSegmentShare) : most;
+double Pacer::full_rate() const {
+  return (kCap * kWindowS - burst_s()) / (kWindowS + to_seconds(deadline::kJitter));
 }
 
-double Pacer::spare_rate() const { return 0.9 * (rate() - kSegmentShare); }
+double Pacer::rate() const {
+  return slowed_ ? kSegmentShare + kSlowedShare * (full_rate() - kSegmentShare) : full_rate();
+}
+
+double Pacer::spare_rate() const { return 0.9 * (full_rate() - kSegmentShare); }
 
 double Pacer::message_rate() const { return started_ ? spare_rate() : kOpeningShare; }
 

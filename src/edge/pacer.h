@@ -26,8 +26,8 @@ class Pacer {
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);
 
   bool started() const { return started_; }
-  // Whether a segment at this bitrate would be a step up from the last.
-  bool rises_to(uint32_t bits_per_s) const { return started_ && bits_per_s > sent_bits_per_s_[0]; }
+  // Whether the next segment's bitrate is above the last one's.
+  bool rising() const { return started_ && bits_per_s_ > sent_bits_per_s_[0]; }
   // The bytes of the rendition's bitrate in this time.
   size_t bytes_in(Duration span) const;
 
@@ -46,6 +46,7 @@ class Pacer {
 
  private:
   // As multiples of the bitrate: the first bucket's rate, what segments leave of it, and the second's rate.
+  double full_rate() const;
   double rate() const;
   double spare_rate() const;
   double message_rate() const;

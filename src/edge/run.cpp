@@ -226,7 +226,7 @@ Time Run::advance(Time now) {
 // comes first, so a player with little in its buffer would never switch, did it not wait a moment anyway, and
 // longer at the last chance.
 Time Run::wait_for_target(const delivery::Stored& old) const {
-  const bool last_chance = old.arrived + media().segment() + deadline::kJitter > tap_->refuse_at;
+  const bool last_chance = tap_ && old.arrived + media().segment() + deadline::kJitter > tap_->refuse_at;
   return std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
                   old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
 }
@@ -237,7 +237,8 @@ Time Run::try_picture(Time now, Index index) {
   const delivery::Stored* segment = current_.stream()->get(index);
   // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
   if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
-  return try_send(now, index, *segment, current_, tap_ ? std::max(slot_, wait_for_target(*segment)) : slot_);
+  return try_send(now, index, *segment, current_,
+                  tap_ || target_.stream() != nullptr ? std::max(slot_, wait_for_target(*segment)) : slot_);
 }
 
 Time Run::try_bridge(Time now, Index index) {
@@ -283,7 +284,6 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   }
   if (due = allowed_at(bytes); due > now) return next_send_ = due;
 
-  if (outlet_.pacer().rises_to(bits_per_s(from.layout()))) outlet_.probe_speed();
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
   if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout());

@@ -37,8 +37,8 @@ class Socket {
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
   virtual Flight flight() { return {unsent()}; }
-  // More bytes a second are to come, so the path's speed is to be found afresh.
-  virtual void probe_speed() {}
+  // Has TCP find the path's speed afresh, up to this.
+  virtual void probe_speed(uint64_t /*most_bytes_per_s*/) {}
   // Equal for clients behind one address.
   virtual uint8_t address_hash() const { return 0; }
   // Closes after what was sent. No more messages come, and the session is destroyed later.

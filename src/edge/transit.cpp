@@ -20,7 +20,7 @@ void Transit::sent_segment(Time now, size_t bytes) {
   resends_ = last_.resends;
   packets_ = last_.packets;
 
-  bytes += std::exchange(behind_, 0);
+  bytes += following() ? std::exchange(behind_, 0) : last_.unsent;
   if (flying_.size() == flying_.capacity()) {
     bytes += flying_.back().bytes;
     missing_ -= std::min(missing_, flying_.back().bytes);
@@ -46,7 +46,8 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
   if (!following()) return;
 
   size_t flying = flying_bytes();
-  pacer.arrived_late(acknowledged - round_trip() - usual_, repairing() ? missing_ : flying, flying);
+  pacer.arrived_late(acknowledged - round_trip() - usual_, (repairing() ? missing_ : flying) + behind_,
+                     flying + behind_);
 
   const size_t unacknowledged = flight.unsent - std::min<size_t>(flight.unsent, behind_);
   for (; following() && flying - flying_.front().bytes >= unacknowledged; flying_.erase(flying_.begin())) {

@@ -64,7 +64,7 @@ void Viewer::join(const protocol::Join& request) {
   if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
-  ++runs_;
+  if (++runs_ == 1 && request.next_index) votes_.resume(audience_.node().now());
   run_.emplace(audience_, outlet_, wake_, request, watched_);
   ask_stage(request.layout, [](Viewer& viewer, const Result<Battles::Held>& battle) {
     viewer.run_->open(battle, viewer.grant_);
@@ -93,7 +93,7 @@ void Viewer::vote(const protocol::CastVote& request) {
                    key](std::span<const VoteAnswer> answers) {
     Viewer* viewer = audience.find(number);
     if (viewer == nullptr || viewer->closed_) return;
-    viewer->votes_.note(audience.node().now(), key, answers[0]);
+    viewer->votes_.note(audience.node().now(), key, answers[0], viewer->outlet_.backed_up());
     viewer->answer_vote(tag, answers[0]);
   };
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);

@@ -21,19 +21,24 @@ class VoteAllowance {
     if (now > last_paid_ + deadline::kGrace && !paid_.empty()) paid_ = {};
     const auto found = paid_.find(vote);
     const bool paid = found != paid_.end();
-    if (!(paid ? resends_.take(now, kMaxPaid) : fresh_.take(now, per_s)))
+    if (!(paid || now < resumed_until_ ? resends_.take(now, kMaxPaid) : fresh_.take(now, per_s)))
       return VoteAnswer{Verdict::rate_limited};
     if (!paid) return std::nullopt;
     last_paid_ = now;
     return found->second.verdict == Verdict::retry ? std::nullopt : std::optional(found->second);
   }
 
-  // Takes the answer to a vote that was admitted.
-  void note(Time now, const Key& vote, VoteAnswer answer) {
-    if (answer.verdict == Verdict::retry) {
+  // A viewer who resumes brings the votes that an outage left open, and sends them at once.
+  void resume(Time now) { resumed_until_ = now + deadline::kTransit; }
+
+  // Takes the answer to a vote that was admitted. A vote whose answer must `wait` will be sent again too.
+  void note(Time now, const Key& vote, VoteAnswer answer, bool wait) {
+    if (answer.verdict == Verdict::retry || (wait && answer.saved())) {
       if (paid_.size() < kMaxPaid) paid_.try_emplace(vote, answer);
       last_paid_ = now;
-    } else if (!answer.saved() && answer.verdict != Verdict::closed) {
+    }
+    if (answer.verdict == Verdict::retry) return;
+    if (!answer.saved() && answer.verdict != Verdict::closed) {
       paid_.erase(vote);
     } else if (const auto found = paid_.find(vote); found != paid_.end()) {
       if (answer.verdict == Verdict::counted) answer.verdict = Verdict::already_counted;
@@ -51,6 +56,7 @@ class VoteAllowance {
   // decided.
   absl::flat_hash_map<Key, VoteAnswer> paid_;
   Time last_paid_;
+  Time resumed_until_;
 };
 
 }  // namespace duelcast

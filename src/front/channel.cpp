@@ -136,8 +136,9 @@ size_t Channel::unacknowledged() const {
   return tls_ ? tls_->plain_bytes(bytes) : bytes;
 }
 
-// BBR takes seconds to raise a speed that it has settled on, but starts afresh when it is chosen anew.
-void Channel::probe_speed() const {
+// BBR starts afresh when it is chosen anew.
+void Channel::probe_speed(uint64_t most_bytes_per_s) const {
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &most_bytes_per_s, sizeof most_bytes_per_s);
   std::array<char, 16> name{};
   socklen_t size = name.size();
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);

@@ -38,7 +38,7 @@ class Channel {
   // Bytes that the kernel holds and the client has not acknowledged, without TLS's own.
   size_t unacknowledged() const;
   Flight flight() const;
-  void probe_speed() const;
+  void probe_speed(uint64_t most_bytes_per_s) const;
   uint8_t address_hash() const;
 
  private:

@@ -45,7 +45,7 @@ class Connection : public Pollable {
   bool blocked() const { return backlog_ != nullptr; }
   size_t unacknowledged() const { return (backlog_ ? backlog_->bytes : 0) + channel_.unacknowledged(); }
   Flight flight() const;
-  void probe_speed() const { channel_.probe_speed(); }
+  void probe_speed(uint64_t most) const { channel_.probe_speed(most); }
   uint8_t address_hash() const { return channel_.address_hash(); }
 
   Poller& poller_;

@@ -60,7 +60,7 @@ class WebSocket final : public Connection, public Socket {
 
   size_t unsent() override { return unacknowledged(); }
   Flight flight() override { return Connection::flight(); }
-  void probe_speed() override { Connection::probe_speed(); }
+  void probe_speed(uint64_t most) override { Connection::probe_speed(most); }
   uint8_t address_hash() const override { return Connection::address_hash(); }
 
   void close() override {
