@@ -54,7 +54,9 @@ void Pacer::slow_down(Time from) {
 // room as a slower bucket saves in one.
 void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
   const auto paid_at = [&](size_t bytes) {
-    return as_if_sent + cost(bytes, rate() * std::ranges::max(sent_bits_per_s_));
+    const size_t newest = std::min<size_t>(bytes, last_bytes_);
+    return as_if_sent + cost(newest, rate() * sent_bits_per_s_[0]) +
+           cost(bytes - newest, rate() * std::ranges::max(sent_bits_per_s_));
   };
   paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter * 9 / 10);
   if (paid_at(messages) - deadline::kJitter <= paid_until_) return;
@@ -117,6 +119,7 @@ size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS 
 void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
   paid_until_ = std::max(owed_until(), now) + cost(bytes, rate() * bits_per_s_);
   sent_bits_per_s_ = {bits_per_s_, sent_bits_per_s_[0]};
+  last_bytes_ = bytes;
   if (picture) last_picture_ = now;
   least_bits_per_s_ = bits_per_s_;
   started_ = true;

@@ -63,6 +63,7 @@ class Pacer {
   uint32_t least_bits_per_s_;
   // Of the last two segments, the newest first.
   std::array<uint32_t, 2> sent_bits_per_s_{};
+  uint32_t last_bytes_ = 0;
   uint16_t segment_ms_ = 1000;
   bool started_ = false;
   // Whether a long window may begin with late bytes. The first bucket then drains more slowly, to pay for
