@@ -160,11 +160,15 @@ Flight Channel::flight() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 ? 0 : unacknowledged(),
+  const size_t unsent = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 ? 0 : unacknowledged();
+  // Packets may be small, so only those that are missing can be counted in full.
+  const size_t missing =
+      info.tcpi_notsent_bytes + size_t{info.tcpi_unacked - info.tcpi_sacked} * info.tcpi_snd_mss;
+  return {unsent,
           info.tcpi_total_retrans,
           Duration(info.tcpi_busy_time),
           Duration(info.tcpi_min_rtt),
-          size_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+          unsent - std::min(unsent, missing),
           info.tcpi_data_segs_out};
 }
 
