@@ -32,7 +32,7 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
     // Only a viewer who is over its rate is closed for having too many. Others send the vote again.
     if (answers_.size() >= kMaxAnswers && answer.verdict != Verdict::rate_limited) return;
     answers_.push_back({tag, answer});
-  } else if (!waiting->answer.saved() && is_lasting(answer)) {
+  } else if (!is_lasting(waiting->answer) && is_lasting(answer)) {
     waiting->answer = answer;
   }
 }

@@ -33,12 +33,13 @@ class VoteAllowance {
 
   // Takes the answer to a vote that was admitted. A vote whose answer must `wait` will be sent again too.
   void note(Time now, const Key& vote, VoteAnswer answer, bool wait) {
-    if (answer.verdict == Verdict::retry || (wait && answer.saved())) {
+    const bool decided = answer.saved() || answer.verdict == Verdict::closed;
+    if (answer.verdict == Verdict::retry || (wait && decided)) {
       if (paid_.size() < kMaxPaid) paid_.try_emplace(vote, answer);
       last_paid_ = now;
     }
     if (answer.verdict == Verdict::retry) return;
-    if (!answer.saved() && answer.verdict != Verdict::closed) {
+    if (!decided) {
       paid_.erase(vote);
     } else if (const auto found = paid_.find(vote); found != paid_.end()) {
       if (answer.verdict == Verdict::counted) answer.verdict = Verdict::already_counted;
