@@ -344,16 +344,18 @@ void Witness::on_bytes(Time now, size_t bytes) {
   }
   connection_.heard = now;
   recorder_.record().bytes_received += bytes;
-  unmetered_bytes_ += bytes;
+  unmetered_bytes_ = bytes;
   unread_ = recorder_.unread_for(now);
   if (packets_) std::ranges::copy(link_.path()->pieces(bytes), std::back_inserter(packets_->unmetered));
 }
 
 void Witness::meter() {
-  if (unmetered_bytes_ == 0 || !media_) return;
+  if (unmetered_bytes_ == 0) return;
   const uint32_t bytes = std::exchange(unmetered_bytes_, 0);
   const Rate rate = std::max(std::exchange(metered_rate_, rate_), rate_);
   const std::vector<Piece> pieces = packets_ ? std::exchange(packets_->unmetered, {}) : std::vector<Piece>();
+  // No bitrate is in force before a viewer's first join.
+  if (!media_) return;
   const bool waited = link_.backlog(connection_.heard - unread_);
   if (waited || unread_ > 0us) ++scores()[Promise::bitrate].excused;
   if (waited) return;

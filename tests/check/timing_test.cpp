@@ -86,6 +86,14 @@ TEST_F(Show, SegmentsThatTheClientReadLateStillCountForTheBitrate) {
   EXPECT_EQ(broken(), "bitrate");
 }
 
+TEST_F(Show, RefusalsBeforeTheFirstJoinDoNotCountAsOneBurst) {
+  check::Witness newcomer(recorder_);
+  for (int i = 0; i < 200; ++i) newcomer.on_bytes(now_ += 1s, 12);
+  join(newcomer);
+  deliver(newcomer, mix(cut(0)));
+  EXPECT_EQ(broken(), "");
+}
+
 TEST(Record, OfAnotherVersionIsRefused) {
   std::string bytes = check::encode_record({});
   ++bytes[0];

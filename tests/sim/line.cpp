@@ -51,10 +51,23 @@ void Pipe::count_wait() {
   waited_ += now - std::min(now, std::exchange(waiting_since_, unsent() > 0 ? now : kNever));
 }
 
+void Pipe::fill_receive_buffer() {
+  size_t bytes = 0;
+  for (Packet& packet : down_) {
+    bytes += packet.message.size();
+    if (packet.due > machines_.now() || bytes > kReceiveBuffer) return;
+    packet.buffered = true;
+  }
+}
+
 void Pipe::pump(Queue& queue) {
   count_wait();
-  if (&queue == &down_ && path_down()) ++resends_;
-  if (path_down() || (&queue == &down_ && line_.stalled && !client_gone_)) return pump_in(queue, kRetransmit);
+  const bool down = &queue == &down_;
+  const bool unread = down && line_.stalled && !client_gone_;
+  if (unread && !path_down()) fill_receive_buffer();
+  const bool lost = path_down() && !queue.front().buffered;
+  if (down && lost) ++resends_;
+  if (lost || unread) return pump_in(queue, kRetransmit);
   Packet packet = std::move(queue.front());
   queue.pop_front();
   count_wait();

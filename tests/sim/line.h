@@ -29,12 +29,15 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
     Time due;
     Signal signal;
     std::string message;
+    // It has reached a client that does not read, so the path no longer matters.
+    bool buffered = false;
   };
   using Queue = std::deque<Packet>;
 
   void push(Queue& queue, Signal signal, std::string_view message);
   void pump_in(Queue& queue, Duration delay);
   void pump(Queue& queue);
+  void fill_receive_buffer();
   bool path_down() const;
   // Call it whenever `unsent` may have changed.
   void count_wait();
