@@ -22,7 +22,10 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
  public:
   Process(Sim& sim, NodeId id) : sim_(sim), id_(id), node_(*this, sim.fleet_, id) {}
 
-  Time now() override { return sim_.now_; }
+  Time now() override {
+    stir();
+    return sim_.now_;
+  }
   WallMs wall_ms() override { return sim_.wall_ms() + sim_.wall_steps_[id_].count(); }
   uint64_t random() override { return sim_.rng_(); }
   bool healthy(NodeId peer) override { return links_[peer].healthy; }
@@ -39,6 +42,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     if (!alive_) return;
     if (sim_.tap) sim_.tap(id_, to, message);
     Link& link = use(to);
+    link.last_sent = now();
     if (!link.connection) link.connection = connect(to);
     link.connection->flying[id_].push_back(std::move(message));
     link.last_arrival = std::max(link.last_arrival, now() + sim_.latency(id_, to));
@@ -62,7 +66,13 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     });
   }
 
+  // Its timers may have changed.
+  void stir() {
+    if (!std::exchange(stirred_, true)) sim_.stirred_.push_back(id_);
+  }
+
   void set_paused(bool paused) {
+    stir();
     paused_ = paused;
     if (paused) return;
     for (auto& [peer, link] : links_) link.last_heard = now();
@@ -74,6 +84,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
   }
 
   void die(bool silently) {
+    stir();
     alive_ = false;
     silent_ = silently;
     deferred_.clear();
@@ -89,7 +100,9 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
 
   // Stands in for heartbeats and redialling, and delivers what a healed path held up.
   void probe() {
+    stir();
     for (auto& [peer, link] : links_) {
+      count_ping(peer, link);
       if (reaches(peer)) {
         link.last_heard = now();
         Process& other = *sim_.find(peer);
@@ -112,10 +125,19 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     size_t held_up = 0;
     Time last_used;
     Time last_heard;
+    Time last_sent;
     Time last_arrival;
   };
 
+  void count_ping(NodeId peer, Link& link) {
+    if (link.healthy && now() - link.last_used >= kInUse) return;
+    if (now() - link.last_sent < (link.connection ? 2 : 4) * kProbePeriod - 10ms || peer == id_) return;
+    link.last_sent = now();
+    sim_.tap_pings(id_, peer);
+  }
+
   void run(std::function<void()> action) {
+    stir();
     if (paused_) {
       deferred_.push_back(std::move(action));
     } else {
@@ -221,6 +243,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
   bool alive_ = true;
   bool silent_ = false;
   bool paused_ = false;
+  bool stirred_ = false;
   std::map<NodeId, Link> links_;
   std::array<Time, 3> workers_free_at_{};
   std::deque<std::function<void()>> deferred_;
@@ -249,6 +272,7 @@ void Sim::start(NodeId id, const Boot& boot) {
   invariant(!running(id), "a node is started while it is down");
   const auto process = processes_[id] = std::make_shared<Process>(*this, id);
   process->logic_ = boot(process->node_);
+  process->stir();
   on_fault(id);
 }
 
@@ -305,7 +329,13 @@ bool Sim::failing(NodeId id) const {
 
 Node& Sim::node(NodeId id) {
   invariant(running(id), "only a running node can be looked at");
+  find(id)->stir();
   return find(id)->node_;
+}
+
+size_t Sim::open_links(NodeId id) const {
+  return std::ranges::count_if(find(id)->links_,
+                               [id](const auto& link) { return link.first != id && link.second.connection; });
 }
 
 WallMs Sim::wall_ms() const { return 1'800'000'000'000 + now_.time_since_epoch() / 1ms; }
@@ -342,20 +372,33 @@ Sim::Process* Sim::find(NodeId id) const {
   return found == processes_.end() ? nullptr : found->second.get();
 }
 
+// Asking every node before each event would be too slow for a large fleet.
+void Sim::review_alarms() {
+  for (const NodeId id : stirred_) {
+    Process& process = *find(id);
+    process.stirred_ = false;
+    const Time due = process.alive_ && !process.paused_ ? process.node_.next_timer() : kNever;
+    const Time noted = std::exchange(alarm_of_[id], due);
+    if (noted == due) continue;
+    alarms_.erase({noted, id});
+    alarms_.emplace(due, id);
+  }
+  stirred_.clear();
+}
+
 // Does the earliest thing that is due by `limit`. Input goes before timers of the same moment.
 bool Sim::step(Time limit) {
+  review_alarms();
   Process* waking = nullptr;
   Time when = events_.front().when;
-  for (const auto& [id, process] : processes_) {
-    const Time due = std::max(process->node_.next_timer(), now_);
-    if (due < when && process->alive_ && !process->paused_) {
-      waking = process.get();
-      when = due;
-    }
+  if (!alarms_.empty() && std::max(alarms_.begin()->first, now_) < when) {
+    waking = find(alarms_.begin()->second);
+    when = std::max(alarms_.begin()->first, now_);
   }
   now_ = std::min(when, limit);
   if (when > limit) return false;
   if (waking != nullptr) {
+    waking->stir();
     waking->node_.run_timers();
   } else {
     std::pop_heap(events_.begin(), events_.end());

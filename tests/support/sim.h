@@ -41,6 +41,7 @@ class Sim {
   // It is down or paused, or one of its links is blocked.
   bool failing(NodeId id) const;
   Node& node(NodeId id);
+  size_t open_links(NodeId id) const;
   const Fleet& fleet() const { return *fleet_; }
   Time now() const { return now_; }
   // The true wall time, which no step moves.
@@ -60,6 +61,8 @@ class Sim {
   std::function<Duration(NodeId id, Workers workers)> work_time;
   // Sees each message as it is sent.
   std::function<void(NodeId from, NodeId to, const Bytes& message)> tap;
+  // Sees each ping, answer to a ping and dial of a failed link that the real links would send.
+  std::function<void(NodeId from, NodeId to)> tap_pings = [](NodeId, NodeId) {};
   // Hears of each node that a fault, or its end, has just touched.
   std::function<void(NodeId)> on_fault = [](NodeId) {};
 
@@ -75,6 +78,7 @@ class Sim {
   };
 
   Process* find(NodeId id) const;
+  void review_alarms();
   bool step(Time limit);
   void probe();
 
@@ -86,6 +90,10 @@ class Sim {
   std::set<std::pair<NodeId, NodeId>> blocked_;
   std::set<NodeId> isolated_;
   std::map<NodeId, std::chrono::milliseconds> wall_steps_;
+  // When each running node's next timer is due, and the nodes that have been at work since that was noted.
+  std::set<std::pair<Time, NodeId>> alarms_;
+  std::map<NodeId, Time> alarm_of_;
+  std::vector<NodeId> stirred_;
   std::map<NodeId, std::shared_ptr<Process>> processes_;
 };
 
