@@ -44,14 +44,37 @@ Epoch Leaders::epoch(CellNumber cell) {
 
 void Leaders::listen(std::function<void(CellNumber)> changed) { listeners_.push_back(std::move(changed)); }
 
+void Leaders::keep(std::vector<CellNumber> cells) {
+  kept_ = std::move(cells);
+  for (const CellNumber cell : kept_) watch(cell);
+}
+
 Leaders::Watch* Leaders::watch(CellNumber cell) {
-  if (const auto found = watches_.find(cell); found != watches_.end()) return &found->second;
-  const Cell* listed = node_.fleet().find_cell(cell);
-  if (listed == nullptr) return nullptr;
-  Watch& added = watches_[cell];
-  for (const NodeId id : listed->members) added.members[id];
-  subscribe(added);
-  return &added;
+  auto found = watches_.find(cell);
+  if (found == watches_.end()) {
+    const Cell* listed = node_.fleet().find_cell(cell);
+    if (listed == nullptr) return nullptr;
+    found = watches_.try_emplace(cell).first;
+    for (const NodeId id : listed->members) found->second.members[id];
+    subscribe(found->second);
+    renew_.set_by(node_.now() + LinkUse::kRenew);
+  }
+  found->second.asked = true;
+  return &found->second;
+}
+
+// The links of a dropped watch then close by themselves. A repeated one also finds a member that has
+// restarted unnoticed.
+void Leaders::renew() {
+  static_assert(2 * kAskEvery < LinkUse::kRenew);
+  for (const CellNumber cell : kept_) watch(cell);
+  std::erase_if(watches_, [](const auto& watched) { return !watched.second.asked; });
+  for (auto& [cell, watch] : watches_) {
+    watch.asked = false;
+    for (auto& [id, source] : watch.members) source.subscribed = false;
+    subscribe(watch);
+  }
+  if (!watches_.empty()) renew_.set_in(LinkUse::kRenew);
 }
 
 void Leaders::subscribe(Watch& watch) {

@@ -6,10 +6,14 @@
 
 namespace duelcast {
 
-// What one node knows of other cells: their epochs, and who leads each log. It starts to watch a cell at the
-// first question about it, and a new leader announces itself, so nobody polls. One for each node.
+// What one node knows of other cells: their epochs, and who leads each log. It watches a cell from the first
+// question about it until there has been none for a few seconds. A new leader announces itself to the
+// watchers, so nobody polls. One for each node.
 class Leaders : public Part {
  public:
+  // Whoever waits for news of a cell, or holds a subscription there, asks about it this often.
+  static constexpr Duration kAskEvery = 1s;
+
   explicit Leaders(Node& node);
 
   // NodeId::none if no leader is known or its link is unhealthy. The log's epoch is not compared.
@@ -18,6 +22,9 @@ class Leaders : public Part {
   NodeId reader(const LogId& log);
   // 0 until a member has told.
   Epoch epoch(CellNumber cell);
+  // These cells are watched without questions, so that their first use finds them known. It replaces the
+  // last.
+  void keep(std::vector<CellNumber> cells);
   // `changed` is called whenever one of the answers above may have changed for that cell.
   void listen(std::function<void(CellNumber)> changed);
 
@@ -35,16 +42,21 @@ class Leaders : public Part {
   };
   struct Watch {
     Epoch epoch = 0;
+    // Since the last renewal.
+    bool asked = false;
     std::map<NodeId, Source> members;
   };
 
   Watch* watch(CellNumber cell);
   void subscribe(Watch& watch);
+  void renew();
   // Runs `change` on what is known of a watched member, and tells the listeners.
   void update(NodeId member, const std::function<void(Source&)>& change);
 
   std::map<CellNumber, Watch> watches_;
   std::vector<std::function<void(CellNumber)>> listeners_;
+  std::vector<CellNumber> kept_;
+  Timer renew_{node_, [this] { renew(); }};
 };
 
 }  // namespace duelcast

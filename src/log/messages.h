@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/types.h"
+#include "node/link_use.h"
 #include "node/peer_clocks.h"
 
 namespace duelcast::raft {
@@ -114,13 +115,13 @@ struct IsEmpty {
   uint64_t round = 0;
 };
 
-// Lasts until the session ends.
+// Lasts until the session ends. A watcher repeats it to keep the session.
 struct WatchCell {
-  static constexpr uint16_t kType = 120;
+  static constexpr uint16_t kType = 120 | kNotice;
 };
 // Sent to a new watcher, and to all at each change.
 struct CellNews {
-  static constexpr uint16_t kType = 121;
+  static constexpr uint16_t kType = 121 | kNotice;
   Epoch epoch = 0;
   // For each log, the term in which the sender leads it, or 0.
   std::vector<Term> terms;

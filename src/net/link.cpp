@@ -5,13 +5,17 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "model/deadlines.h"
+
 namespace duelcast::net {
 namespace {
 
-constexpr Duration kInUse = 2s;
 // Each is a little under a multiple of the check period, so they come every 100 and 200 ms.
 constexpr Duration kPingAfter = 90ms;
 constexpr Duration kDialAfter = 190ms;
+// Everyone who ever tried a dead node goes on dialling it. That slows down once no run can be waiting for it.
+constexpr Duration kLongDown = deadline::kCutsKept;
+constexpr Duration kSlowDialAfter = 2s;
 
 // Leaves the choice of port to `connect`, which can reuse one port for many peers.
 using BindAddressOnly = asio::detail::socket_option::boolean<IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT>;
@@ -30,19 +34,16 @@ Link::~Link() {
   for (const DialPtr& dial : dials_) dial->stream->close();
 }
 
-bool Link::in_use(Time now) const { return now - last_used_ < kInUse; }
-
-void Link::use(Time now) {
-  if (!in_use(now)) {
-    if (healthy_) last_heard_ = now;
-    context_.watch();
-  }
-  last_used_ = now;
+void Link::wake(Time now) {
+  if (use_.in_use(now)) return;
+  if (healthy_) last_heard_ = now;
+  context_.watch();
 }
 
 bool Link::send(Bytes message) {
   const Time now = last_sent_ = context_.node.now();
-  use(now);
+  wake(now);
+  use_.sent(message, now);
   overflowed_ = overflowed_ || queued() + message.size() > kMaxQueued;
   if (!overflowed_ && channel_) {
     context_.sent_bytes += sizeof(uint32_t) + message.size();
@@ -66,8 +67,9 @@ void Link::flush() {
 }
 
 Time Link::check(Time now, Duration stalled) {
+  if (channel_ && healthy_ && use_.idle(now) && now >= use_.closes_at()) end_session("it is idle");
   const bool probing = !healthy_ && listed();
-  if (!probing && !in_use(now)) return kNever;
+  if (!probing && !use_.in_use(now)) return channel_ && healthy_ ? use_.closes_at() : kNever;
   last_heard_ = std::min(now, last_heard_ + stalled);
   if (channel_ && now - last_heard_ >= World::kLinkSilence && channel_->has_input()) last_heard_ = now;
 
@@ -99,12 +101,17 @@ void Link::signal(Channel::Signal signal, Time now) {
 void Link::on_input(size_t bytes, bool mid_message) {
   context_.received_bytes += bytes;
   last_heard_ = context_.node.now();
-  if (mid_message) use(last_heard_);
+  use_.heard();
+  if (mid_message) {
+    wake(last_heard_);
+    use_.busy(last_heard_);
+  }
   set_healthy(true);
 }
 
 void Link::on_message(const Bytes& message) {
-  use(last_heard_);
+  wake(last_heard_);
+  use_.received(message, last_heard_);
   try {
     context_.node.receive(peer_, message);
   } catch (const Refusal& refusal) {
@@ -114,14 +121,15 @@ void Link::on_message(const Bytes& message) {
 
 // While the link is in use here, this side's own pings are the answer.
 void Link::on_ping() {
-  if (!in_use(last_heard_)) signal(Channel::Signal::pong, last_heard_);
+  if (!use_.in_use(last_heard_)) signal(Channel::Signal::pong, last_heard_);
 }
 
 // A fresh dial finds a healed path sooner than TCP's backed-off retries. Earlier ones go on meanwhile, or a
 // path with a long round trip would never connect.
 void Link::dial_if_due(Time now) {
   drop_dials([now](const DialPtr& dial) { return now - dial->started >= World::kLinkReset; });
-  if (now - last_dial_ < kDialAfter || has_dial(Dial::Step::greeting)) return;
+  const bool long_down = !healthy_ && waiting_.empty() && now - failed_at_ > kLongDown;
+  if (now - last_dial_ < (long_down ? kSlowDialAfter : kDialAfter) || has_dial(Dial::Step::greeting)) return;
   const auto endpoint = context_.config.endpoints.find(peer_);
   if (endpoint == context_.config.endpoints.end()) return;
   last_dial_ = now;
@@ -203,20 +211,27 @@ void Link::attach(StreamPtr stream, std::string greeting) {
   context_.sent_bytes += std::exchange(waiting_bytes_, 0) + sizeof(uint32_t) * waiting_.size();
   for (Bytes& message : std::exchange(waiting_, {})) channel_->push(std::move(message));
   last_heard_ = last_sent_ = context_.node.now();
+  use_.opened(last_heard_);
+  context_.watch();
   channel_->start();
   channel_->flush();
   set_healthy(true);
 }
 
 void Link::end_session(const std::string& cause) {
-  log_trouble(cause);
+  const Time now = context_.node.now();
+  const bool idle = channel_ && healthy_ && use_.idle(now);
+  use_.heard();
   if (channel_) std::exchange(channel_, nullptr)->close();
   waiting_.clear();
   waiting_bytes_ = 0;
   overflowed_ = false;
+  if (idle) return context_.node.peer_reset(peer_);
+  log_trouble(cause);
   ++context_.resets;
   context_.watch();
   const bool was_healthy = std::exchange(healthy_, false);
+  if (was_healthy) failed_at_ = now;
   context_.node.peer_reset(peer_);
   if (was_healthy) context_.node.peer_health_changed(peer_);
 }
@@ -226,6 +241,8 @@ void Link::set_healthy(bool healthy) {
   if (healthy) {
     spdlog::info("the link to {} is up", name_in(context_.node.fleet(), peer_));
     trouble_.clear();
+  } else {
+    failed_at_ = context_.node.now();
   }
   context_.node.peer_health_changed(peer_);
 }

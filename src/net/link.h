@@ -4,6 +4,7 @@
 
 #include "net/channel.h"
 #include "net/handshake.h"
+#include "node/link_use.h"
 #include "node/node.h"
 
 namespace duelcast::net {
@@ -42,8 +43,8 @@ class Link : private Channel::Listener {
   // Only queues. True if the link has just come to need a `flush`.
   bool send(Bytes message);
   void flush();
-  // Pings, judges and dials. Returns when it wants the next call. `stalled` is time in which this process did
-  // not run, which is not held against the peer.
+  // Pings, judges, dials and closes. Returns when it wants the next call. `stalled` is time in which this
+  // process did not run, which is not held against the peer.
   Time check(Time now, Duration stalled);
   // Takes a connection on which the peer has proved itself, unless another wins. `sessions_at_hello` is
   // `sessions()` as of its hello.
@@ -70,8 +71,8 @@ class Link : private Channel::Listener {
   void on_ping() override;
   void on_broken(const std::string& cause) override { end_session(cause); }
 
-  bool in_use(Time now) const;
-  void use(Time now);
+  // Call it before anything that may put the link in use.
+  void wake(Time now);
   void signal(Channel::Signal signal, Time now);
   void dial_if_due(Time now);
   asio::awaitable<void> run_dial(DialPtr dial, Endpoint to);
@@ -94,10 +95,11 @@ class Link : private Channel::Listener {
   bool healthy_ = true;
   bool needs_flush_ = false;
   bool overflowed_ = false;
-  Time last_used_;
+  LinkUse use_;
   Time last_heard_;
   Time last_sent_;
   Time last_dial_;
+  Time failed_at_;
   // The last cause logged, so that a peer which stays down fills no log.
   std::string trouble_;
 };

@@ -36,7 +36,9 @@ Links::Links(asio::io_context& io, Node& node, LinkConfig config)
                node.metrics().counter("link_resets_total", "Sessions with other nodes that ended"),
                node.metrics().counter("link_pings_total", "Pings and their answers sent to other nodes"),
                [this] {
-                 if (!check_timer_.pending()) check_timer_.set(check_due_ = context_.node.now());
+                 const Time now = context_.node.now();
+                 if (!check_timer_.pending() || check_due_ > now + Link::kCheckPeriod)
+                   check_timer_.set(check_due_ = now);
                }},
       acceptor_(listen_on(io, context_.config.endpoints.at(node.id()))),
       check_timer_(node, [this] { check(); }),
@@ -109,7 +111,7 @@ void Links::flush() {
   unflushed_.clear();
 }
 
-// One timer serves all links, so their pings share a wake-up. It rests while none is in use or unhealthy.
+// One timer serves all links, so their pings share a wake-up. It rests while none is open or unhealthy.
 void Links::check() {
   const Time now = context_.node.now();
   const Duration late = now - check_due_;
@@ -117,7 +119,7 @@ void Links::check() {
   Time next = kNever;
   // NOLINTNEXTLINE(modernize-loop-convert): the deque can grow meanwhile.
   for (size_t i = 0; i < links_.size(); ++i) next = std::min(next, links_[i].check(now, stalled));
-  if (!check_timer_.pending()) check_timer_.set(check_due_ = next);
+  if (!check_timer_.pending() || next < check_due_) check_timer_.set(check_due_ = next);
 }
 
 asio::awaitable<void> Links::accept() {

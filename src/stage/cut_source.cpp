@@ -44,6 +44,8 @@ class CutSource::Followed {
 
   void resend(const LogId& shard) { for_route(battles_, shard, std::bind_front(&Followed::subscribe, this)); }
 
+  bool needs(const LogId& shard) const { return has_route(battles_, shard); }
+
   void receive(NodeId from, CutSent sent) {
     const Time cut_at = clocks_.place(from, sent.cut_at);
     const auto found = battles_.find(sent.battle);

@@ -116,9 +116,7 @@ bool Desk::crowded() const {
 void Desk::warn_edges() {
   timer_.set_in(kWarnEvery);
   if (!crowded()) return;
-  for (const NodeId edge : term_.node.fleet().with_role(Role::edge)) {
-    term_.services.clients.send(edge, Full{term_.shard});
-  }
+  for (const NodeId edge : callers_) term_.services.clients.send(edge, Full{term_.shard});
 }
 
 }  // namespace duelcast::stage

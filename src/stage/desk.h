@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "stage/term.h"
 
 namespace duelcast::stage {
@@ -16,6 +18,9 @@ class Desk : public Observer {
   void run(const BattleId& id, command::Command command, Answered answered);
   void list(NodeId from, const List& list);
   void add_chunk(const step::AddChunk& chunk);
+  // Only the edges that use the shard hear when it wants no new battles.
+  void add_caller(NodeId edge) { callers_.insert(edge); }
+  void forget(NodeId peer) { callers_.erase(peer); }
 
   void on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) override;
   void on_feed(const Feed& feed, uint64_t sequence, Code code) override;
@@ -30,6 +35,7 @@ class Desk : public Observer {
 
   Term& term_;
   absl::flat_hash_map<uint64_t, Answered> waiting_;
+  std::set<NodeId> callers_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.
   uint64_t turn_ = term_.state.books().last_serial;

@@ -62,6 +62,11 @@ void FeedHub::resend(const LogId& shard) {
   }
 }
 
+bool FeedHub::needs(const LogId& shard) const {
+  return std::ranges::any_of(
+      sessions, [&](const auto& entry) { return Routes::any_epoch(entry.second->battle().shard) == shard; });
+}
+
 void FeedHub::receive(const Answer& answer) {
   if (const auto found = sessions.find(answer.request); found != sessions.end())
     found->second->on_battle(answer);

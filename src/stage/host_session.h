@@ -18,6 +18,7 @@ class FeedHub {
   // Whether another member of the cell hears a leader that this edge does not.
   bool misses_leader(const LogId& shard) const;
   void resend(const LogId& shard);
+  bool needs(const LogId& shard) const;
   void receive(const Answer& answer);
   void receive(const FeedNews& news);
 

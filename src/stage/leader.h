@@ -23,9 +23,9 @@ class Leader {
   // Takes one item of a batch of requests. `replies` is the outbox for that kind of client.
   template <class Request, class Replies>
   void take(NodeId from, Request request, Outbox<Replies>& replies) {
-    if (callers_.insert({from, Replies::kType}).second) {
-      farewells_.emplace_back(
-          [from, &replies, shard = term_.shard] { replies.send(from, NotLeader{shard}); });
+    if (auto& farewell = callers_[{from, Replies::kType}]; !farewell) {
+      farewell = [from, &replies, shard = term_.shard] { replies.send(from, NotLeader{shard}); };
+      if (std::is_same_v<Replies, ClientReplies>) desk_.add_caller(from);
     }
     if constexpr (std::is_same_v<Request, Ask>) {
       desk_.run(request.battle, std::move(request.command),
@@ -44,10 +44,14 @@ class Leader {
   }
 
   void inquire(const BattleId& id) { audience_.inquire(id); }
-  void forget(NodeId peer) { audience_.forget(peer); }
+  void forget(NodeId peer) {
+    audience_.forget(peer);
+    desk_.forget(peer);
+    callers_.erase(callers_.lower_bound({peer, 0}), callers_.upper_bound({peer, UINT16_MAX}));
+  }
   // Has every client of this term ask again, which it would not do if this node were elected again.
   void resign() {
-    for (const auto& farewell : farewells_) farewell();
+    for (const auto& [caller, farewell] : callers_) farewell();
   }
 
  private:
@@ -60,8 +64,8 @@ class Leader {
   Desk desk_{term_};
   Audience audience_{term_, desk_, cuts_};
   std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &audience_};
-  std::set<std::pair<NodeId, uint16_t>> callers_;
-  std::vector<std::function<void()>> farewells_;
+  // By node and kind of client, until its session ends.
+  std::map<std::pair<NodeId, uint16_t>, std::function<void()>> callers_;
 };
 
 }  // namespace duelcast::stage

@@ -1,5 +1,7 @@
 #include "stage/routes.h"
 
+#include <set>
+
 namespace duelcast::stage {
 namespace {
 
@@ -8,10 +10,8 @@ constexpr Duration kRouteRetry = 50ms;
 
 }  // namespace
 
-Routes::Routes(Node& node, Leaders& leaders, Pick pick, Resend resend)
-    : Part(node), leaders_(leaders), pick_(pick), resend_(std::move(resend)), retry_(node, [this] {
-        for (const auto& [number, cell] : node_.fleet().cells()) review(number);
-      }) {
+Routes::Routes(Node& node, Leaders& leaders, Pick pick, Resend resend, Needs needs)
+    : Part(node), leaders_(leaders), pick_(pick), resend_(std::move(resend)), needs_(std::move(needs)) {
   leaders.listen([this](CellNumber cell) { review(cell); });
 }
 
@@ -24,6 +24,7 @@ NodeId Routes::leader(const LogId& shard) {
   if (!exists(shard)) return NodeId::none;
   const auto found = routes_.find(any_epoch(shard));
   if (found != routes_.end()) return found->second;
+  review_.set_by(node_.now() + Leaders::kAskEvery);
   return routes_[any_epoch(shard)] = (leaders_.*pick_)(shard);
 }
 
@@ -31,11 +32,19 @@ void Routes::on_not_leader(NodeId from, const LogId& shard) {
   const auto found = routes_.find(any_epoch(shard));
   if (found == routes_.end() || found->second != from) return;
   found->second = NodeId::none;
-  retry_.set_by(node_.now() + kRouteRetry);
+  review_.set_by(node_.now() + kRouteRetry);
 }
 
 void Routes::on_peer_reset(NodeId peer) {
   for (const auto& [shard, leader] : routes_) on_not_leader(peer, shard);
+}
+
+void Routes::review_all() {
+  absl::erase_if(routes_, [this](const auto& route) { return !needs_(route.first); });
+  std::set<CellNumber> cells;
+  for (const auto& [shard, leader] : routes_) cells.insert(shard.cell);
+  if (!cells.empty()) review_.set_in(Leaders::kAskEvery);
+  for (const CellNumber cell : cells) review(cell);
 }
 
 void Routes::review(CellNumber cell) {

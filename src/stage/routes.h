@@ -11,11 +11,13 @@ class Routes : public Part {
  public:
   // Gets a shard with epoch 0, which stands for all its epochs. It is never called from within `leader`.
   using Resend = std::function<void(const LogId& shard)>;
+  // Whether the client has a request or a subscription open at such a shard. Other routes are forgotten.
+  using Needs = std::function<bool(const LogId& shard)>;
 
   // Leaders::leader, or Leaders::reader for requests that any member can answer.
   using Pick = NodeId (Leaders::*)(const LogId&);
 
-  Routes(Node& node, Leaders& leaders, Pick pick, Resend resend);
+  Routes(Node& node, Leaders& leaders, Pick pick, Resend resend, Needs needs);
 
   static LogId any_epoch(const LogId& shard) { return {0, shard.cell, shard.log}; }
   // Whether the fleet has such a shard.
@@ -27,22 +29,27 @@ class Routes : public Part {
 
  private:
   void review(CellNumber cell);
+  void review_all();
 
   Leaders& leaders_;
   Pick pick_;
   Resend resend_;
+  Needs needs_;
   absl::btree_map<LogId, NodeId> routes_;
-  Timer retry_;
+  Timer review_{node_, [this] { review_all(); }};
 };
 
 // A client's link to all shards. `client.receive([from,] reply)` gets each reply, and `client.resend(shard)`
-// must repeat the requests that are still open there.
+// must repeat the requests that are still open there. `client.needs(shard)` tells whether there are any.
 template <class Requests, class Replies>
 class Channel {
  public:
   template <class Client>
   Channel(Node& node, Leaders& leaders, Client& client, Routes::Pick pick = &Leaders::leader)
-      : routes_(node, leaders, pick, [&client](const LogId& shard) { client.resend(shard); }), outbox_(node) {
+      : routes_(
+            node, leaders, pick, [&client](const LogId& shard) { client.resend(shard); },
+            [&client](const LogId& shard) { return client.needs(shard); }),
+        outbox_(node) {
     node.on<Replies>([this, &client](NodeId from, Replies replies) {
       const auto receive = [&]<class Item>(Item& item) {
         if constexpr (std::is_same_v<Item, NotLeader>) {
@@ -76,6 +83,12 @@ struct ByRoute {
   }
   bool operator()(const BattleId& a, const BattleId& b) const { return key(a) < key(b); }
 };
+
+// Whether a map ordered ByRoute has an entry of that route.
+bool has_route(const auto& map, const LogId& shard) {
+  const auto first = map.lower_bound(BattleId{shard, 0});
+  return first != map.end() && Routes::any_epoch(first->first.shard) == shard;
+}
 
 // Calls visit(battle, value) for the entries of a map ordered ByRoute that a resend is about.
 void for_route(auto& map, const LogId& shard, const auto& visit) {

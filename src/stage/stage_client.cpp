@@ -36,14 +36,17 @@ class StageClient::Calls {
   // The shards that take new battles. Asking also makes Leaders watch their cells.
   std::vector<LogId> open_shards() {
     std::vector<LogId> shards;
+    std::vector<CellNumber> cells;
     for (const auto& [number, cell] : node_.fleet().cells()) {
       if (cell.role != Role::stage || cell.draining) continue;
+      cells.push_back(number);
       const Epoch epoch = leaders_.epoch(number);
       for (LogId shard{epoch, number, 0}; epoch != 0 && shard.log < cell.logs; ++shard.log) {
         if (leaders_.leader(shard) != NodeId::none && full_until_[shard] <= node_.now())
           shards.push_back(shard);
       }
     }
+    leaders_.keep(cells);
     return shards;
   }
 
@@ -101,6 +104,11 @@ class StageClient::Calls {
       if (call.route == shard) call.send();
     }
     for_route(versions_, shard, [&](const BattleId& battle, uint64_t) { channel_.send(Watch{battle}); });
+  }
+
+  bool needs(const LogId& shard) const {
+    return has_route(versions_, shard) ||
+           std::ranges::any_of(calls_, [&](const auto& call) { return call.second.route == shard; });
   }
 
   void receive(Answer answer) {

@@ -7,7 +7,8 @@ namespace duelcast {
 LaneChoice::LaneChoice(Node& node, Leaders& leaders) : Part(node), leaders_(leaders) { watch_.set_soon(); }
 
 std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
-  const std::vector<const Cell*> cells = cells_for(shard, turn);
+  std::vector<const Cell*> cells = cells_for(shard, turn);
+  std::ranges::stable_partition(cells, [this](const Cell* cell) { return own_.contains(cell->number); });
   auto found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
   if (found == cells.end())
     found =
@@ -53,11 +54,13 @@ bool LaneChoice::works(const Cell& cell) {
 
 void LaneChoice::watch() {
   const Fleet& fleet = node_.fleet();
+  own_.clear();
   for (LogNumber shard = 0; shard < fleet.find_cell(node_.self().cell)->logs; ++shard) {
     for (uint64_t turn = 0; turn < 2 * fleet.cells().size(); ++turn) {
-      if (const auto cells = cells_for(shard, turn); !cells.empty()) leaders_.epoch(cells[0]->number);
+      if (const auto cells = cells_for(shard, turn); !cells.empty()) own_.insert(cells[0]->number);
     }
   }
+  leaders_.keep({own_.begin(), own_.end()});
 }
 
 }  // namespace duelcast

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "log/leaders.h"
 
 namespace duelcast {
@@ -27,6 +29,8 @@ class LaneChoice : public Part {
   void watch();
 
   Leaders& leaders_;
+  // The cells that come first for some battle. They also stand in for each other.
+  std::set<CellNumber> own_;
   Timer watch_{node_, [this] { watch(); }};
 };
 

@@ -37,8 +37,6 @@ void LaneWatcher::add(const Ballot& ballot, bool just_created) {
   for (const LogId& lane : ballot.lanes) {
     Dealings& dealings = cells_[lane.cell];
     if (dealings.pairs[{ballot.poll.shard, lane}]++ > 0) continue;
-    // So that its leader is known when the seal is due.
-    leaders_.leader(lane);
     if (just_created) heard_[lane] = node_.now();
     announce(dealings);
     flush_timer_.set_soon();
@@ -114,6 +112,8 @@ void LaneWatcher::flush() {
   for (auto& [number, dealings] : cells_) {
     const Cell* cell = node_.fleet().find_cell(number);
     if (cell == nullptr) continue;
+    // So that the members' sessions last, and the leaders are known when a seal is due.
+    leaders_.epoch(number);
     for (const NodeId member : cell->members) {
       if (node_.healthy(member) && dealings.told.insert(member).second) node_.send(member, dealings.watch());
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/answer_list.h"
+#include "node/link_use.h"
 #include "tally/lane_report.h"
 
 namespace duelcast::tally {
@@ -89,7 +90,7 @@ struct Orders {
 };
 // Every few seconds from a lane's leader to each shard that it keeps anything of. Orders say what may go.
 struct Holdings {
-  static constexpr uint16_t kType = 315;
+  static constexpr uint16_t kType = 315 | kNotice;
   Pair pair;
   uint64_t forgotten_below = 0;
   // The battles that have not expired.

@@ -20,7 +20,7 @@ TlsContext own_authority(const TempFolder& folder, const std::string& name) {
 }
 
 bool resting(LiveNode& node) {
-  return node.call([&] { return node.world.node().next_timer() == kNever; });
+  return node.call([&] { return node.world.node().next_timer() > node.world.now() + 1s; });
 }
 
 void expect_every_size_to_arrive(Pair& pair) {
@@ -144,6 +144,33 @@ TEST(Links, PingsStopOnALinkThatIsNoLongerInUse) {
   EXPECT_GT(pair.bo->metric("link_sent_bytes_total"), 0);
   EXPECT_EQ(pair.ana->metric("links_open"), 1);
   EXPECT_THAT(pair.ana->events(), IsEmpty());
+}
+
+struct Notice {
+  static constexpr uint16_t kType = 9001 | kNotice;
+};
+
+TEST(Links, ANoticeIsFollowedByPingsOnlyUntilThePeerIsHeard) {
+  Pair pair;
+  const auto notify = [&] { pair.ana->call([&] { pair.ana->world.node().send(kBo, Notice{}); }); };
+  notify();
+  ASSERT_TRUE(eventually([&] { return resting(*pair.ana) && pair.bo->metric("link_pings_total") > 0; }));
+  EXPECT_LT(pair.ana->metric("link_pings_total"), 10);
+  const auto frozen = pair.bo->freeze();
+  notify();
+  EXPECT_TRUE(pair.ana->finds_peer(false));
+}
+
+TEST(Links, AnIdleLinkClosesAndStaysHealthy) {
+  Pair pair;
+  pair.ana->say("hello");
+  ASSERT_TRUE(pair.bo->hears("hello"));
+  const int changes = pair.ana->health_changes() + pair.bo->health_changes();
+  ASSERT_TRUE(pair.ana->hears("reset") && pair.bo->hears("reset"));
+  EXPECT_EQ(pair.ana->metric("links_open") + pair.bo->metric("links_open"), 0);
+  EXPECT_EQ(pair.ana->health_changes() + pair.bo->health_changes(), changes);
+  pair.bo->say("again");
+  EXPECT_TRUE(pair.ana->hears("again"));
 }
 
 TEST(Links, AFullQueueEndsTheSessionAndTheNextOneWorks) {

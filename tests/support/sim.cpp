@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "node/link_use.h"
+
 namespace duelcast::test {
 namespace {
 
 constexpr Duration kProbePeriod = 50ms;
-constexpr Duration kInUse = 2s;
 
 // One connection. It is closed as soon as either side gives it up; the other side learns that later.
 struct Connection {
@@ -41,7 +42,8 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
   void send(NodeId to, Bytes message) override {
     if (!alive_) return;
     if (sim_.tap) sim_.tap(id_, to, message);
-    Link& link = use(to);
+    Link& link = wake(to);
+    link.use.sent(message, now());
     link.last_sent = now();
     if (!link.connection) link.connection = connect(to);
     link.connection->flying[id_].push_back(std::move(message));
@@ -102,14 +104,17 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
   void probe() {
     stir();
     for (auto& [peer, link] : links_) {
+      if (peer != id_ && link.healthy && link.use.idle(now()) && now() >= link.use.closes_at()) reset(peer);
+      if (link.healthy && !link.connection && !link.use.in_use(now())) continue;
       count_ping(peer, link);
       if (reaches(peer)) {
         link.last_heard = now();
         Process& other = *sim_.find(peer);
         if (link.connection && link.connection->closed) reset(peer);
+        link.use.heard();
         set_health(peer, true);
         for (; link.held_up > 0 && link.connection; --link.held_up) other.take(id_, link.connection);
-      } else if (now() - link.last_used < kInUse || !link.healthy) {
+      } else if (link.use.in_use(now()) || !link.healthy) {
         if (now() - link.last_heard > kLinkReset) reset(peer);
         if (now() - link.last_heard > kLinkSilence) set_health(peer, false);
       }
@@ -123,15 +128,15 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     std::shared_ptr<Connection> connection;
     bool healthy = true;
     size_t held_up = 0;
-    Time last_used;
+    LinkUse use;
     Time last_heard;
     Time last_sent;
     Time last_arrival;
   };
 
   void count_ping(NodeId peer, Link& link) {
-    if (link.healthy && now() - link.last_used >= kInUse) return;
-    if (now() - link.last_sent < (link.connection ? 2 : 4) * kProbePeriod - 10ms || peer == id_) return;
+    if (peer == id_ || (link.healthy && !link.use.in_use(now()))) return;
+    if (now() - link.last_sent < (link.connection ? 2 : 4) * kProbePeriod - 10ms) return;
     link.last_sent = now();
     sim_.tap_pings(id_, peer);
   }
@@ -145,10 +150,9 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     }
   }
 
-  Link& use(NodeId peer) {
+  Link& wake(NodeId peer) {
     Link& link = links_[peer];
-    if (now() - link.last_used >= kInUse && link.healthy) link.last_heard = now();
-    link.last_used = now();
+    if (!link.use.in_use(now()) && link.healthy) link.last_heard = now();
     return link;
   }
 
@@ -197,11 +201,14 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
         // The reset's handlers may have joined this connection already.
         links_[from].connection = connection;
       }
-      use(from).last_heard = now();
-      set_health(from, true);
       auto& flying = connection->flying[from];
       const Bytes message = std::move(flying.front());
       flying.pop_front();
+      Link& link = links_[from];
+      link.last_heard = now();
+      link.use.heard();
+      link.use.received(message, now());
+      set_health(from, true);
       node_.receive(from, message);
     });
   }
@@ -227,6 +234,8 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     if (!link.connection) return;
     close(peer, link, true);
     link.last_heard = now();
+    if (link.healthy && link.use.idle(now())) return node_.peer_reset(peer);
+    link.use.heard();
     const bool was_healthy = std::exchange(link.healthy, false);
     node_.peer_reset(peer);
     if (was_healthy) node_.peer_health_changed(peer);

@@ -1,0 +1,51 @@
+// When a link is watched for silence, and when it closes. The real links and the simulator's share it.
+#pragma once
+
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace duelcast {
+
+// A bit of a message's type. Other messages may be part of a stream that somebody waits for, so both sides
+// ping for a while after each. After a *notice*, only its sender does, and only until it hears the peer.
+inline constexpr uint16_t kNotice = 0x8000;
+
+class LinkUse {
+ public:
+  // Whoever relies on a session that may be quiet sends a notice this often.
+  static constexpr Duration kRenew = 3s;
+
+  void opened(Time now) { last_message_ = now; }
+  void sent(const Bytes& message, Time now) {
+    received(message, now);
+    awaiting_ = true;
+  }
+  void received(const Bytes& message, Time now) {
+    uint16_t type = 0;
+    if (message.size() >= sizeof type) std::memcpy(&type, message.data(), sizeof type);
+    last_message_ = now;
+    if ((type & kNotice) == 0) busy(now);
+  }
+  void busy(Time now) { last_message_ = last_busy_ = now; }
+  // Also call it when the session ends.
+  void heard() { awaiting_ = false; }
+
+  // Silence makes the link unhealthy only while this holds.
+  bool in_use(Time now) const { return awaiting_ || now - last_busy_ < kInUse; }
+  Time closes_at() const { return last_message_ + kClose; }
+  // A session that ends now says nothing of the peer's health, as the peer's clock may have closed it.
+  bool idle(Time now) const { return !awaiting_ && now >= closes_at() - kInUse; }
+
+ private:
+  static constexpr Duration kInUse = 2s;
+  static constexpr Duration kClose = 8s;
+  static_assert(2 * kRenew <= kClose - kInUse);
+
+  Time last_message_;
+  Time last_busy_;
+  bool awaiting_ = false;
+};
+
+}  // namespace duelcast
