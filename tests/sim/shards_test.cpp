@@ -79,7 +79,7 @@ TEST(Shards, TalkOnlyToTheLanesOfTheirOwnBattles) {
   std::set<CellNumber> talkers;
   cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
     const auto type = wire::decode<uint16_t>(message);
-    if (type < tally::Watch::kType || type > tally::Holdings::kType) return;
+    if (type != tally::Holdings::kType && (type < tally::Watch::kType || type > tally::Orders::kType)) return;
     talkers.insert({cluster.member(from).cell, cluster.member(to).cell});
   };
   cluster.gift(battle, 0, 5);
