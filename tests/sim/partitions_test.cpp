@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "model/deadlines.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
@@ -115,6 +116,8 @@ TEST_P(Partitions, ALongQueueThatClearsAtOnceBreaksNothingAndWasSentUnderTheBitr
   };
   for (const Duration delay : {200ms, 400ms, 600ms}) {
     viewer.line().latency = delay;
+    // A sudden delay beyond what the edge's terms allow for is an interruption, and the viewer may reconnect.
+    if (delay > deadline::kTransit) viewer.witness().set_stalled(cluster->now(), true);
     cluster->run_for(cluster->sim().between(500ms, 3s));
     viewer.line().latency = 5ms;
     for (const bool stalled : {true, false}) viewer.witness().set_stalled(cluster->now(), stalled);
