@@ -2,46 +2,57 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace duelcast::delivery {
 namespace {
 
-// A wider window spreads a dead node's work further, but gives every node more peers. A dead edge's viewers
-// come all at once, and cost a handshake each.
-constexpr size_t kEdgeWindow = 8;
-constexpr size_t kWindow = 4;
-constexpr size_t kDirectEdges = 2;
-constexpr size_t kWideEdges = 8;
-constexpr size_t kRelayChoices = 2;
-constexpr size_t kHomeMixers = 2;
-constexpr size_t kSpillMixers = kMostChoices - kRelayChoices - kWindow;
+// Of each kind: one to use, and one for when that fails.
+constexpr size_t kPair = 2;
+constexpr size_t kNearMixers = 8;
 
-uint64_t key_of(const BattleId& battle) { return mix64(battle.nonce, std::bit_cast<uint64_t>(battle.shard)); }
+// A relay elsewhere would only add a hop for the battle's first edges.
+bool asks_mixers(const Homes& homes, NodeId edge, Machine home, uint64_t nonce) {
+  const Machine own = homes.machine_of(edge);
+  if (homes.machines()[own].with_role(Role::relay).empty())
+    return std::ranges::count(homes.near(home, Role::edge, nonce, kPair), edge) > 0 || own == home;
+  return homes.around(home, Role::mixer, nonce, 1) == std::vector{own};
+}
+
+// A relay's parent in the tree, and the one before that. Both are nearer the home, so there is no cycle.
+std::vector<Machine> parents(const Homes& homes, Machine own, Machine home, uint64_t nonce) {
+  std::vector<Machine> order = homes.around(home, Role::relay, nonce, SIZE_MAX);
+  std::erase(order, home);
+  const size_t rank = std::ranges::find(order, own) - order.begin();
+  if (rank < Homes::kNeighbours || rank == order.size()) return {};
+  const size_t parent = rank / Homes::kNeighbours - 1;
+  return {order[parent], order[parent == 0 ? 1 : parent - 1]};
+}
 
 }  // namespace
 
-std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& battle, size_t count) {
-  return fleet.ring(role).near(place_of(battle), role == Role::edge ? kEdgeWindow : kWindow, key_of(battle),
-                               count);
-}
-
-std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition,
-                                     size_t width) {
-  const uint64_t key = mix64(key_of(rendition.battle), rendition.layout.number() + 1);
+std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition) {
+  const Homes& homes = fleet.homes();
+  const uint64_t nonce = rendition.battle.nonce;
+  const uint64_t key = mix64(nonce, rendition.layout.number() + 1);
+  const Machine home = homes.home_of(nonce);
+  const Machine own = homes.machine_of(self.id());
   std::vector<NodeId> choices;
   const auto add = [&](const std::vector<NodeId>& nodes) {
     for (const NodeId id : nodes) {
-      if (std::ranges::count(choices, id) == 0) choices.push_back(id);
+      if (choices.size() < kMostChoices && std::ranges::count(choices, id) == 0) choices.push_back(id);
     }
   };
-  if (self.role == Role::edge &&
-      (width >= kWideEdges ||
-       std::ranges::count(rank_for(fleet, Role::edge, rendition.battle, kDirectEdges), self.id()) == 0)) {
-    add(fleet.ring(Role::relay)
-            .near(fleet.ring(Role::edge).place_of(self.id()), kWindow, key, kRelayChoices));
+  if (self.role == Role::relay) {
+    for (const Machine parent : parents(homes, own, home, nonce))
+      add(homes.near(parent, Role::relay, key, 1));
+  } else if (!asks_mixers(homes, self.id(), home, nonce)) {
+    add(homes.apart(own, Role::relay, key, kPair));
   }
-  add(rank_for(fleet, Role::mixer, rendition.battle, kHomeMixers));
-  add(fleet.ring(Role::mixer).near(place_of(rendition.battle), kWindow, key, kWindow));
-  add(fleet.ring(Role::mixer).rank(key, kSpillMixers));
+  add(homes.near(home, Role::mixer, nonce, kPair));
+  add(homes.apart(home, Role::mixer, nonce, kPair));
+  add(homes.near(home, Role::mixer, key, kNearMixers));
+  add(homes.anywhere(Role::mixer, key, kMostChoices));
   return choices;
 }
 

@@ -1,24 +1,21 @@
-// Who does what for a battle. Every node works it out alone, from the fleet's rings.
+// The tree down which a rendition travels.
 #pragma once
 
 #include "model/layout.h"
-#include "node/fleet.h"
+#include "node/homes.h"
 
 namespace duelcast::delivery {
 
 inline constexpr size_t kMostChoices = 16;
 
-// A role's first `count` choices for a battle.
-std::vector<NodeId> rank_for(const Fleet& fleet, Role role, const BattleId& battle, size_t count);
-
 // Where an edge or relay gets a rendition, the best first.
 //
-// The battle's first two mixers come first, so that its chunks are fetched and decoded once. Then the order
-// differs by layout, so that a large battle spills evenly, first to its neighbours. The battle's first two
-// edges go straight to the mixers, unless its `width` in edges is so large that relays have most of its
-// renditions anyway. The others try relays near them first, so a mixer's fan-out does not grow with the
-// audience.
-std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition,
-                                     size_t width);
+// An edge away from the battle's home asks its own machine's relay, so that a machine fetches a rendition
+// once. The relays next to the home ask its mixers, and those further out ask a relay that is nearer. So no
+// machine sends a rendition to more than `Homes::kNeighbours` others, however wide the battle is.
+//
+// Of the mixers, the home's come first, so that the chunks are fetched and decoded once, and then the first
+// fallback home's. After that the order differs by layout, so that a large battle spills evenly.
+std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition);
 
 }  // namespace duelcast::delivery

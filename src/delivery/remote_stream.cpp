@@ -134,8 +134,8 @@ NodeId RemoteStream::best_choice() const {
 std::vector<NodeId> RemoteStream::unasked(bool beyond_choices) const {
   std::vector<NodeId> nodes = choices_;
   const auto add = [&](Role role, size_t most) {
-    std::ranges::copy_if(rank_for(node_.fleet(), role, rendition().battle, most), std::back_inserter(nodes),
-                         [&](NodeId id) { return !has(choices_, id); });
+    std::ranges::copy_if(node_.fleet().homes().ranked(rendition().battle, role, most),
+                         std::back_inserter(nodes), [&](NodeId id) { return !has(choices_, id); });
   };
   if (beyond_choices && node_.self().role == Role::edge) add(Role::relay, 2);
   if (beyond_choices) add(Role::mixer, SIZE_MAX);

@@ -13,11 +13,8 @@ void Subscriber::route() {
   });
 }
 
-Subscriber::Subscriber(Node& node, Width width)
-    : Part(node),
-      width_(std::move(width)),
-      upstreams_(node),
-      streams_(node, [this](const Rendition& rendition) {
+Subscriber::Subscriber(Node& node)
+    : Part(node), upstreams_(node), streams_(node, [this](const Rendition& rendition) {
         return std::make_unique<RemoteStream>(streams_, upstreams_, rendition, choices_for(rendition));
       }) {
   route<Subscribed>();
@@ -27,7 +24,7 @@ Subscriber::Subscriber(Node& node, Width width)
 }
 
 std::vector<NodeId> Subscriber::choices_for(const Rendition& rendition) const {
-  return upstream_choices(node_.fleet(), node_.self(), rendition, width_(rendition.battle));
+  return upstream_choices(node_.fleet(), node_.self(), rendition);
 }
 
 void Subscriber::on_peer_reset(NodeId peer) {

@@ -8,11 +8,7 @@ namespace duelcast::delivery {
 // Fills an edge's or a relay's streams from the tier above.
 class Subscriber : public Part {
  public:
-  // Over how many edges a battle is spread, as far as this node can tell.
-  using Width = std::function<size_t(const BattleId&)>;
-
-  explicit Subscriber(
-      Node& node, Width width = [](const BattleId& /*battle*/) { return 1; });
+  explicit Subscriber(Node& node);
 
   Streams& streams() { return streams_; }
 
@@ -24,7 +20,6 @@ class Subscriber : public Part {
   void route();
   std::vector<NodeId> choices_for(const Rendition& rendition) const;
 
-  Width width_;
   Upstreams upstreams_;
   Streams streams_;
 };

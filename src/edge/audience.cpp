@@ -71,8 +71,7 @@ Viewer* Audience::find(uint32_t number) const {
 }
 
 std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
-  std::vector<std::string> urls = directions_.edges_for(battle);
-  std::erase(urls, node_.self().url);
+  std::vector<std::string> urls = directions_.away_from_here(battle);
   urls.resize(std::min(urls.size(), kEdgesNamed));
   return urls;
 }

@@ -3,25 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
-#include "delivery/placement.h"
-
 namespace duelcast {
 namespace {
 
 // About how long a viewer stays.
 constexpr Duration kMemory = 180s;
-// A rush counts as the audience that it would bring in `kRushLasts`. Waiting to see that audience would pile
-// it on the battle's first edges, and its finale with it.
-constexpr Duration kRushMemory = 1s;
+// A rush counts as the audience that it would bring in this long. Waiting to see that audience would pile it
+// on the battle's home, and its finale with it.
 constexpr Duration kRushLasts = 30s;
+// In one second.
 constexpr double kAskersByChance = 2.5;
-// A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
-constexpr double kEdgeShare = 1.0 / 64;
-// An edge is crowded above this multiple of the mean load, plus a battle's share.
-constexpr double kCrowded = 1.05;
+// An edge above this load and its neighbours' mean is crowded. What is left is for a dead machine's viewers.
+constexpr double kCrowded = 0.8;
 constexpr size_t kChoices = 5;
-// A dead or crowded edge's viewers go to this many others, which keeps each within its slack for taking over.
-constexpr size_t kNeighbours = 16;
 constexpr size_t kMaxBattles = 200'000;
 
 }  // namespace
@@ -29,60 +23,87 @@ constexpr size_t kMaxBattles = 200'000;
 Directions::Directions(Node& node, std::function<double()> own_load)
     : node_(node), loads_(node, std::move(own_load)), sweep_(node, [this] { sweep(); }) {}
 
-Directions::Askers Directions::recent(const Askers& askers) const {
-  const double passed_s = to_seconds(node_.now() - askers.counted);
-  return {askers.count * std::exp(-passed_s / to_seconds(kMemory)),
-          askers.rush * std::exp(-passed_s / to_seconds(kRushMemory)), node_.now()};
-}
+std::vector<std::string> Directions::for_viewer(const BattleId& battle) {
+  const Askers askers = recent(battle);
+  const double here = std::max(askers.count, (askers.rush - kAskersByChance) * to_seconds(kRushLasts));
+  const auto edges = static_cast<double>(node_.fleet().with_role(Role::edge).size());
+  std::vector<NodeId> wide =
+      node_.fleet().homes().ranked(battle, Role::edge, edges_for_audience(here * edges, node_.settings()));
+  while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
 
-size_t Directions::width_of(const BattleId& battle) const {
-  const auto found = askers_.find(battle);
-  const size_t edges = node_.fleet().with_role(Role::edge).size();
-  const Askers askers = found == askers_.end() ? Askers() : recent(found->second);
-  // A few askers may all come from this edge's neighbourhood, so only many speak for the whole fleet.
-  const double audience =
-      std::max(askers.count * std::min(static_cast<double>(edges), askers.count),
-               (askers.rush - kAskersByChance) * static_cast<double>(edges * (kRushLasts / kRushMemory)));
-  return std::min(
-      edges, static_cast<size_t>(1 + audience / (kEdgeShare * std::max(node_.settings().edge_viewers, 1U))));
-}
-
-std::vector<std::string> Directions::edges_for(const BattleId& battle) {
-  const Fleet& fleet = node_.fleet();
-  const size_t edges = fleet.with_role(Role::edge).size();
   if (askers_.size() >= kMaxBattles) askers_.clear();
-  size_t width = width_of(battle);
-  Askers& askers = askers_[battle];
-  askers = recent(askers);
-  ++askers.count;
-  ++askers.rush;
+  askers_[battle] = {askers.count + 1, askers.rush + 1, askers.counted};
   sweep_.set_by(node_.now() + kMemory / 4);
 
-  std::vector<NodeId> ranked = delivery::rank_for(fleet, Role::edge, battle, edges);
-  // A wide battle that is on this edge is on its neighbours too, and they share its relays.
-  if (width > kNeighbours && std::ranges::count(std::span(ranked).first(width), node_.id()) != 0) {
-    const Ring& ring = fleet.ring(Role::edge);
-    ranked = ring.near(ring.place_of(node_.id()), 1, 0, edges);
-    width = kNeighbours + 1;
-  }
-  while (ranked.size() > 1 && fleet.find(ranked.back())->draining) ranked.pop_back();
-  const double crowded = kCrowded * loads_.mean() + kEdgeShare;
-  const auto others =
-      std::ranges::stable_partition(ranked, [&](NodeId edge) { return loads_.of(edge) <= crowded; });
-  std::ranges::stable_partition(others, [&](NodeId edge) { return std::isfinite(loads_.of(edge)); });
-  const size_t roomy = ranked.size() - others.size();
   // A client asks an edge that is near it, so it stays here if this edge is among the battle's.
-  const size_t own_place = std::ranges::find(ranked, node_.id()) - ranked.begin();
-  const bool stays = own_place < std::min(width, roomy);
-  // Each further choice comes from a set twice as wide.
-  const size_t widest = std::min(std::max(width, kNeighbours), roomy);
-  std::vector<std::string> urls;
-  for (size_t place = 0; place < std::min(kChoices, ranked.size()); ++place, width *= 2) {
-    width = std::min(width, widest);
-    const size_t drawn = width > place ? place + node_.world().random() % (width - place) : place;
-    std::swap(ranked[place], ranked[place == 0 && stays ? own_place : drawn]);
-    urls.push_back(fleet.find(ranked[place])->url);
+  const bool stays = std::ranges::count(wide, node_.id()) > 0 && loads_.of(node_.id()) <= crowded_above();
+  const NodeId edge = stays ? node_.id() : wide[node_.world().random() % wide.size()];
+  return urls_of(starting_at(edge, key_for(battle)));
+}
+
+std::vector<std::string> Directions::for_host(const BattleId& battle) const {
+  return urls_of(starting_at(node_.fleet().homes().ranked(battle, Role::edge, 1).front(), battle.nonce));
+}
+
+std::vector<std::string> Directions::away_from_here(const BattleId& battle) const {
+  return urls_of(fallbacks(node_.id(), key_for(battle)));
+}
+
+Machine Directions::home_after(const BattleId& battle) const {
+  const Homes& homes = node_.fleet().homes();
+  return homes.machine_of(starting_at(homes.ranked(battle, Role::edge, 1).front(), battle.nonce).front());
+}
+
+Directions::Askers Directions::recent(const BattleId& battle) const {
+  const auto found = askers_.find(battle);
+  if (found == askers_.end()) return {.counted = node_.now()};
+  const auto [count, rush, counted] = found->second;
+  const double passed_s = to_seconds(node_.now() - counted);
+  return {count * std::exp(-passed_s / to_seconds(kMemory)), rush * std::exp(-passed_s), node_.now()};
+}
+
+double Directions::crowded_above() const { return std::max(kCrowded, loads_.mean()); }
+
+// A battle's viewers share its fallbacks, unless they are too many for those. Then each has its own.
+uint64_t Directions::key_for(const BattleId& battle) const {
+  return edges_for_audience(recent(battle).count, node_.settings()) > 1 ? node_.world().random()
+                                                                        : battle.nonce;
+}
+
+// Those with room come first. Edges on the same machine are the last resort, as they fail with it.
+std::vector<NodeId> Directions::fallbacks(NodeId edge, uint64_t key) const {
+  const Homes& homes = node_.fleet().homes();
+  const Machine machine = homes.machine_of(edge);
+  std::vector<NodeId> edges = homes.apart(machine, Role::edge, key, 1 + Homes::kNeighbours);
+  std::erase_if(edges, [&](NodeId other) {
+    return other == edge || node_.fleet().find(other)->draining || !std::isfinite(loads_.of(other));
+  });
+  std::ranges::stable_sort(edges, {}, [&, most = crowded_above()](NodeId other) {
+    return std::pair(homes.machine_of(other) == machine, loads_.of(other) > most);
+  });
+  return edges;
+}
+
+// A crowded edge's place is taken by another on its machine, or else by a fallback.
+std::vector<NodeId> Directions::starting_at(NodeId edge, uint64_t key) const {
+  const auto has_room = [&, most = crowded_above()](NodeId other) { return loads_.of(other) <= most; };
+  if (!has_room(edge)) {
+    const Homes& homes = node_.fleet().homes();
+    const Machine machine = homes.machine_of(edge);
+    std::vector<NodeId> others =
+        homes.near(machine, Role::edge, key, homes.machines()[machine].with_role(Role::edge).size());
+    std::ranges::copy(fallbacks(edge, key), std::back_inserter(others));
+    if (const auto other = std::ranges::find_if(others, has_room); other != others.end()) edge = *other;
   }
+  std::vector<NodeId> edges = fallbacks(edge, key);
+  edges.insert(edges.begin(), edge);
+  return edges;
+}
+
+std::vector<std::string> Directions::urls_of(std::span<const NodeId> edges) const {
+  std::vector<std::string> urls;
+  for (const NodeId edge : edges.first(std::min(edges.size(), kChoices)))
+    urls.push_back(node_.fleet().find(edge)->url);
   return urls;
 }
 

@@ -1,23 +1,28 @@
 #pragma once
 
-#include "edge/load_board.h"
+#include "edge/edge_loads.h"
+#include "node/homes.h"
 
 namespace duelcast {
 
-// Tells clients which edges to connect to. A small battle stays on one edge, which keeps its renditions few,
-// and a large one widens with its audience.
+// Tells clients which edges to connect to. A small battle stays on one edge of its home, which keeps its
+// renditions few, and a large one widens with its audience, machine by machine.
 //
 // No edge knows a battle's audience. But clients ask edges at random, so each sees its share of the recent
-// askers, and scales that up. The answer is only a hint, so a rough estimate does no harm. Edges
-// that are fuller than the others, or have gone quiet, are passed over.
+// askers, and scales that up. The answer is only a hint, so a rough estimate does no harm. Edges that are
+// known to be crowded or out of reach are passed over.
 class Directions {
  public:
   Directions(Node& node, std::function<double()> own_load);
 
   const EdgeLoads& loads() const { return loads_; }
-  std::vector<std::string> edges_for(const BattleId& battle);
-  // Over how many edges the battle's audience should be spread.
-  size_t width_of(const BattleId& battle) const;
+  // One edge to use, and then edges on other machines for when that fails.
+  std::vector<std::string> for_viewer(const BattleId& battle);
+  std::vector<std::string> for_host(const BattleId& battle) const;
+  // Where a viewer can go on without this edge.
+  std::vector<std::string> away_from_here(const BattleId& battle) const;
+  // For a new battle: the home of the one before it, or its first fallback that has room.
+  Machine home_after(const BattleId& battle) const;
 
  private:
   struct Askers {
@@ -26,7 +31,12 @@ class Directions {
     double rush = 0;
     Time counted;
   };
-  Askers recent(const Askers& askers) const;
+  Askers recent(const BattleId& battle) const;
+  double crowded_above() const;
+  uint64_t key_for(const BattleId& battle) const;
+  std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;
+  std::vector<NodeId> starting_at(NodeId edge, uint64_t key) const;
+  std::vector<std::string> urls_of(std::span<const NodeId> edges) const;
   void sweep();
 
   Node& node_;

@@ -18,16 +18,19 @@ struct Edge::Parts {
     if (isolation.cut_off()) throw Refusal(Code::unavailable, Isolation::kCause);
   }
 
+  double load() const {
+    return audience.draining() || isolation.cut_off() ? EdgeLoads::kClosed : audience.load();
+  }
+
   Node& node;
   Leaders leaders{node};
   Battles battles{node, leaders};
   Voting voting{node, leaders, battles};
   BulkVotes bulk{node, voting, isolation};
   FeedForwarder feeds{node, leaders};
-  delivery::Subscriber subscriber{node,
-                                  [this](const BattleId& battle) { return directions.width_of(battle); }};
+  delivery::Subscriber subscriber{node};
   Fetches fetches{node, battles, subscriber.streams()};
-  Directions directions{node, [this] { return audience.load(); }};
+  Directions directions{node, [this] { return load(); }};
   Audience audience{node, battles, voting, subscriber.streams(), directions};
   Isolation isolation{node, [this] {
                         audience.dismiss(Code::unavailable);
@@ -63,7 +66,9 @@ void Edge::battle(const BattleId& id, const Grant* grant, Battles::Test test, Re
                       });
 }
 
-std::vector<std::string> Edge::find_edges(const BattleId& id) { return parts_->directions.edges_for(id); }
+std::vector<std::string> Edge::find_edges(const BattleId& id, bool for_host) {
+  return for_host ? parts_->directions.for_host(id) : parts_->directions.for_viewer(id);
+}
 
 void Edge::vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered) {
   parts_->voting.cast(

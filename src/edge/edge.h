@@ -28,7 +28,7 @@ class Edge {
   // are as of the last change of version. See Battles::get for `grant` and `test`.
   void battle(const BattleId& id, const Grant* grant, Battles::Test test, Reply<BattlePtr> reply);
   // The URLs of a few edges, the best first.
-  std::vector<std::string> find_edges(const BattleId& id);
+  std::vector<std::string> find_edges(const BattleId& id, bool for_host);
   void vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered);
 
   // Waits for an index that is about to be cut. Without an index it gives the newest segment, and keeps the

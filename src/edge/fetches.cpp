@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "delivery/placement.h"
+#include "node/homes.h"
 #include "protocol/frame.h"
 
 namespace duelcast {
@@ -98,8 +98,7 @@ void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, 
   const size_t mixers = node_.fleet().with_role(Role::mixer).size();
   if (mixer_rank >= mixers)
     return reply(Error{Code::not_found, fmt::format("the fleet has {} mixers", mixers)});
-  const NodeId mixer =
-      delivery::rank_for(node_.fleet(), Role::mixer, rendition.battle, mixer_rank + 1).back();
+  const NodeId mixer = node_.fleet().homes().ranked(rendition.battle, Role::mixer, mixer_rank + 1).back();
   begin(rendition, std::move(reply), [this, rendition, index, mixer](uint64_t number, Request& /*request*/) {
     node_.send(mixer, delivery::Audit{number, rendition, index});
   });

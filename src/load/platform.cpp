@@ -17,13 +17,6 @@ constexpr Duration kTokenSlack = 1h;
 std::string host_id(HostNumber host) { return fmt::format("host{}", host); }
 std::string room(Rank rank, HostNumber host) { return fmt::format("room{}-{}", rank, host); }
 
-std::vector<std::string> urls_around(const Fleet& fleet, Place place) {
-  std::vector<std::string> urls;
-  for (const NodeId edge : fleet.ring(Role::edge).near(place, 1, 0, SIZE_MAX))
-    urls.push_back(fleet.find(edge)->url);
-  return urls;
-}
-
 // The run cannot go on without these answers.
 const std::string& body_of(const Result<client::HttpAnswer>& answer, std::string_view task) {
   if (answer) return answer->body;
@@ -40,7 +33,7 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
       plan_(plan),
       share_(share),
       all_edges_(network.edges_of(fleet.edge_urls())),
-      api_(network, network.edges_of(urls_around(*fleet.fleet(), share.middle()))),
+      api_(network, network.edges_of(fleet.edge_urls())),
       ids_(fleet, key),
       created_(plan.size()) {}
 

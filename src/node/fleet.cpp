@@ -3,10 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/error.h"
-#include "base/hash.h"
+#include "node/homes.h"
 
 namespace duelcast {
 
@@ -31,7 +30,6 @@ Fleet::Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells,
                                                  other->second.name, member.name));
     }
     by_role_[static_cast<size_t>(member.role)].push_back(member.id());
-    rings_[static_cast<size_t>(member.role)].add(member.id(), member.draining);
     if (member.role != Role::stage && member.role != Role::tally) continue;
     const auto cell = cells_.find(member.cell);
     if (cell == cells_.end() || cell->second.role != member.role) {
@@ -47,6 +45,7 @@ Fleet::Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells,
     }
     std::ranges::sort(cell.members, {}, [this](NodeId id) { return find(id)->name; });
   }
+  homes_ = std::make_shared<Homes>(*this);
 }
 
 const Member* Fleet::find(NodeId id) const {
@@ -60,11 +59,10 @@ const Cell* Fleet::find_cell(CellNumber number) const {
 }
 
 std::vector<NodeId> Fleet::own_relays(NodeId edge) const {
-  constexpr size_t kMostInUse = 16;
-  const Ring& relays = ring(Role::relay);
-  const auto stretches = static_cast<double>(std::clamp<size_t>(relays.size(), 1, kMostInUse));
-  const Place middle = (std::floor(ring(Role::edge).place_of(edge) * stretches) + 0.5) / stretches;
-  return relays.near(middle, 1, 0, std::min<size_t>(3, relays.size()));
+  std::vector<NodeId> relays =
+      homes_->apart(homes_->machine_of(edge), Role::relay, static_cast<uint32_t>(edge), 3);
+  std::erase_if(relays, [this](NodeId relay) { return find(relay)->draining; });
+  return relays;
 }
 
 }  // namespace duelcast

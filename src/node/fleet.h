@@ -8,10 +8,16 @@
 #include <span>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/time.h"
-#include "node/ring.h"
+#include "model/ids.h"
 
 namespace duelcast {
+
+class Homes;
+
+// A hash of the node's name, so it survives edits of the fleet file. Never 0.
+enum class NodeId : uint32_t { none = 0 };
 
 NodeId node_id(std::string_view name);
 
@@ -28,6 +34,8 @@ struct Member {
   bool draining = false;
   // Edges only: where clients connect, such as "http://127.0.0.1:7000".
   std::string url;
+  // Nodes that name the same one fail together, and talk without a network. Empty for one of its own.
+  std::string machine;
 
   NodeId id() const { return node_id(name); }
 };
@@ -48,6 +56,7 @@ struct Settings {
   uint32_t edge_viewers = 18'000;
   uint32_t edge_mbit_per_s = 600;
   uint32_t mixer_threads = 1;
+  uint32_t mixer_mbit_per_s = 2000;
   uint32_t lanes_per_battle = 6;
   uint32_t tally_vote_ids = 120'000'000;
   Duration cut_window = 15s;
@@ -70,18 +79,17 @@ class Fleet {
   const absl::btree_map<NodeId, Member>& members() const { return members_; }
   const absl::btree_map<CellNumber, Cell>& cells() const { return cells_; }
   std::span<const NodeId> with_role(Role role) const { return by_role_[static_cast<size_t>(role)]; }
-  const Ring& ring(Role role) const { return rings_[static_cast<size_t>(role)]; }
+  const Homes& homes() const { return *homes_; }
   const Settings& settings() const { return settings_; }
 
-  // The relays that take an edge's votes and its load, the best first. However large the fleet, few relays
-  // are first for any edge, so that the tally hears from few.
+  // The relays that take an edge's votes, the best first.
   std::vector<NodeId> own_relays(NodeId edge) const;
 
  private:
   absl::btree_map<NodeId, Member> members_;
   absl::btree_map<CellNumber, Cell> cells_;
   std::array<std::vector<NodeId>, kRoles.size()> by_role_;
-  std::array<Ring, kRoles.size()> rings_;
+  std::shared_ptr<const Homes> homes_;
   Settings settings_;
 };
 

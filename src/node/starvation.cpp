@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "model/deadlines.h"
+#include "node/homes.h"
 
 namespace duelcast {
 namespace {
@@ -45,9 +46,9 @@ Starvation::Starvation(Node& node, std::function<void()> began) : Part(node), be
 void Starvation::choose_nodes() {
   const Fleet& fleet = node_.fleet();
   const Member& self = node_.self();
-  const Place place = fleet.ring(self.role).place_of(node_.id());
+  const Machine own = fleet.homes().machine_of(node_.id());
   const auto nearest = [&](Role role, size_t count) {
-    return fleet.ring(role).near(place, count, static_cast<uint32_t>(node_.id()), count);
+    return fleet.homes().apart(own, role, static_cast<uint32_t>(node_.id()), count);
   };
   for (Need& need : needs_) {
     need.witnesses.clear();

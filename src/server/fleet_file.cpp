@@ -38,7 +38,8 @@ Secrets Secrets::generate() { return {new_secret(), {{new_secret()}, {{"key1", n
 FleetPtr FleetFile::fleet() const {
   std::vector<Member> members;
   members.reserve(nodes.size());
-  for (const NodeEntry& node : nodes) members.push_back(node.member);
+  for (const NodeEntry& node : nodes)
+    members.emplace_back(node.member).machine = node.machine.empty() ? node.address : node.machine;
   return std::make_shared<Fleet>(members, cells, settings);
 }
 

@@ -25,6 +25,7 @@ inline constexpr std::array kSettingKeys = {
     setting_key<&Settings::edge_viewers>("edge_viewers", 1, 10'000'000),
     setting_key<&Settings::edge_mbit_per_s>("edge_mbit_per_s", 1, 1'000'000),
     setting_key<&Settings::mixer_threads>("mixer_threads", 1, 256),
+    setting_key<&Settings::mixer_mbit_per_s>("mixer_mbit_per_s", 1, 1'000'000),
     setting_key<&Settings::lanes_per_battle>("lanes_per_battle", 1, 64),
     setting_key<&Settings::tally_vote_ids>("tally_vote_ids", 1, UINT32_MAX),
     setting_key<&Settings::cut_window, std::chrono::seconds>("cut_window_s", 3, 600),

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/homes.h"
+
 namespace duelcast::stage {
 namespace {
 
@@ -46,8 +48,8 @@ Time Pulse::probe(const LogId& lane) {
 std::vector<NodeId> Pulse::some_edges() const {
   const Fleet& fleet = node_.fleet();
   std::vector<NodeId> edges =
-      fleet.ring(Role::edge)
-          .near(fleet.ring(Role::stage).place_of(node_.id()), 1, 0, fleet.with_role(Role::edge).size());
+      fleet.homes().apart(fleet.homes().machine_of(node_.id()), Role::edge, static_cast<uint32_t>(node_.id()),
+                          fleet.with_role(Role::edge).size());
   std::erase_if(edges, [this](NodeId edge) { return !node_.healthy(edge); });
   edges.resize(std::min(edges.size(), kEdgesProbed));
   return edges;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/leaders.h"
+#include "node/ring.h"
 #include "stage/commands.h"
 
 namespace duelcast {

@@ -1,45 +1,81 @@
 #include "edge/directions.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <ranges>
 
+#include "support/machines.h"
 #include "support/sim.h"
 
 namespace duelcast::test {
 namespace {
 
-struct ManyEdges : testing::Test {
-  ManyEdges() {
-    for (const NodeId id : sim.fleet().with_role(Role::relay)) sim.start<LoadBoard>(id);
+using testing::Contains;
+using testing::Each;
+using testing::Not;
+
+// An edge's URL is its name.
+struct Edges {
+  explicit Edges(size_t machines) : sim(fleet_of(machines_like(machines, {.edges = 4}))) {
     for (const NodeId id : sim.fleet().with_role(Role::edge)) {
       std::function<double()> load = [this, name = sim.fleet().find(id)->name] { return loads[name]; };
-      edges.push_back(&sim.start<Directions>(id, load));
+      all.push_back(by_name[sim.fleet().find(id)->name] = &sim.start<Directions>(id, load));
     }
   }
 
   // How many viewers each edge gets when each asks a random edge and takes its first choice.
-  std::map<std::string, size_t> place(size_t viewers) {
+  std::map<std::string, size_t> place(size_t viewers, Duration over = 0s) {
     std::map<std::string, size_t> placed;
-    for (size_t i = 0; i < viewers; ++i) ++placed[edges[sim.rng()() % edges.size()]->edges_for(battle)[0]];
+    const size_t steps = std::min<size_t>(viewers, 100);
+    for (size_t i = 0; i < viewers; ++i) {
+      if (i % (viewers / steps) == 0) sim.run_for(over / steps);
+      ++placed[all[sim.rng()() % all.size()]->for_viewer(battle)[0]];
+    }
     return placed;
   }
 
+  const Homes& homes() const { return sim.fleet().homes(); }
+  Machine machine_of(const std::string& url) const { return homes().machine_of(node_id(url)); }
+  Machine home() const { return homes().home_of(battle.nonce); }
+  std::string first_edge() const { return sim.fleet().find(homes().ranked(battle, Role::edge, 1)[0])->url; }
+  std::vector<std::string> edges_on(Machine machine) const {
+    std::vector<std::string> urls;
+    for (const NodeId id : homes().machines()[machine].with_role(Role::edge))
+      urls.push_back(sim.fleet().find(id)->url);
+    return urls;
+  }
+  Directions& neighbour() { return *by_name[edges_on(homes().neighbours(home(), Role::edge)[0])[0]]; }
+
   std::map<std::string, double> loads;
-  Sim sim{make_fleet({.edges = 40, .relays = 4})};
-  std::vector<Directions*> edges;
+  Sim sim;
+  std::vector<Directions*> all;
+  std::map<std::string, Directions*> by_name;
   BattleId battle{{1, 1, 0}, 77};
 };
 
+struct ManyEdges : testing::Test, Edges {
+  ManyEdges() : Edges(10) {}
+};
+
 // A hundred viewers within 3 s now and then look like the start of a rush.
-TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdges) {
+TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdgesOfItsHome) {
   int scattered = 0;
   for (battle.nonce = 0; battle.nonce < 100; ++battle.nonce) {
-    std::set<std::string> used;
-    for (int viewer = 0; viewer < 100; ++viewer, sim.run_for(30ms)) used.insert(place(1).begin()->first);
-    scattered += used.size() > 2 ? 1 : 0;
+    const auto placed = place(100, 3s);
+    const auto away = [&](const auto& entry) { return machine_of(entry.first) != home(); };
+    scattered += placed.size() > 2 || std::ranges::any_of(placed, away) ? 1 : 0;
   }
   EXPECT_LE(scattered, 10);
+}
+
+TEST_F(ManyEdges, AGrowingBattleFillsItsHomeAndThenItsNeighbours) {
+  std::map<Machine, size_t> viewers;
+  for (const auto& [edge, count] : place(2000, 100s)) viewers[machine_of(edge)] += count;
+  EXPECT_GT(viewers[home()], 1000);
+  size_t near = 0;
+  for (const Machine machine : homes().around(home(), Role::edge, battle.nonce, 3)) near += viewers[machine];
+  EXPECT_GT(near, 1900);
+  EXPECT_GT(near - viewers[home()], 100);
 }
 
 TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
@@ -48,74 +84,84 @@ TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
   for (const auto& [edge, viewers] : placed) EXPECT_NEAR(viewers, 5000, 1250) << edge;
 }
 
-TEST_F(ManyEdges, AViewerOfALargeBattleStaysAtTheEdgeThatItAsked) {
+TEST_F(ManyEdges, ALargeBattlesViewersStayWhereTheyAskAndItsHostsGoHome) {
   place(20'000);
-  EXPECT_EQ(edges[7]->edges_for(battle)[0], sim.fleet().find(sim.fleet().with_role(Role::edge)[7])->url);
+  for (const auto& [name, asked] : by_name) {
+    EXPECT_EQ(asked->for_viewer(battle)[0], name);
+    EXPECT_EQ(asked->for_host(battle)[0], first_edge());
+  }
 }
 
-TEST_F(ManyEdges, TheFallbacksOfOneEdgesViewersSpreadEvenlyOverItsSixteenNeighbours) {
+TEST_F(ManyEdges, ASmallBattlesClientsAreAllGivenItsFallbackHomesInOrder) {
+  for (Directions* asked : all) {
+    for (const auto& urls : {asked->for_viewer(battle), asked->for_host(battle)}) {
+      std::vector<Machine> machines;
+      for (const std::string& url : urls) machines.push_back(machine_of(url));
+      EXPECT_EQ(machines, homes().around(home(), Role::mixer, battle.nonce, 5));
+    }
+  }
+}
+
+TEST_F(ManyEdges, ALargeBattlesFallbacksSpreadEvenlyOverTheEdgesOfTheNeighbours) {
   place(20'000);
   std::map<std::string, int> named;
-  for (int viewer = 0; viewer < 2000; ++viewer) {
-    const auto urls = edges[7]->edges_for(battle);
+  for (int viewer = 0; viewer < 3000; ++viewer) {
+    const auto urls = by_name[first_edge()]->for_viewer(battle);
     for (const std::string& url : std::span(urls).subspan(1)) ++named[url];
   }
-  EXPECT_EQ(named.size(), 16);
-  for (const auto& [edge, times] : named) EXPECT_NEAR(times, 500, 100) << edge;
-}
-
-TEST_F(ManyEdges, EdgesOfDifferentRelaysKnowEachOthersLoadsAlsoAfterAnyRelayDies) {
-  for (const NodeId dead : sim.fleet().with_role(Role::relay)) {
-    sim.crash(dead);
-    loads.clear();
-    sim.run_for(4s);
-    const std::string home = edges[0]->edges_for(battle)[0];
-    loads[home] = 0.5;
-    sim.run_for(4s);
-    for (Directions* asked : edges) EXPECT_NE(asked->edges_for(battle)[0], home);
-    sim.start<LoadBoard>(dead);
+  EXPECT_EQ(named.size(), 24);
+  for (const auto& [edge, times] : named) {
+    EXPECT_NEAR(times, 500, 100) << edge;
+    EXPECT_THAT(homes().neighbours(home(), Role::edge), Contains(machine_of(edge)));
   }
 }
 
 TEST_F(ManyEdges, ACrowdedEdgeGetsNoNewViewersUntilTheOthersCatchUp) {
-  const std::string home = edges[0]->edges_for(battle)[0];
-  loads[home] = 0.5;
-  sim.run_for(3s);
-  EXPECT_FALSE(place(50).contains(home));
-  for (auto& [edge, load] : loads) load = 0.5;
-  sim.run_for(3s);
-  EXPECT_TRUE(place(50).contains(home));
+  loads[first_edge()] = 0.9;
+  sim.run_for(2s);
+  const std::string instead = neighbour().for_viewer(battle)[0];
+  EXPECT_NE(instead, first_edge());
+  EXPECT_EQ(machine_of(instead), home());
+  for (auto& [edge, load] : loads) load = 0.95;
+  loads[first_edge()] = 0.9;
+  sim.run_for(2s);
+  EXPECT_EQ(neighbour().for_viewer(battle)[0], first_edge());
 }
 
-TEST_F(ManyEdges, ADeadEdgeIsSoonLeftOut) {
-  const std::string home = edges[0]->edges_for(battle)[0];
-  Directions& asked = *edges[home == "edge0" ? 1 : 0];
-  sim.run_for(3s);
-  sim.crash(node_id(home));
-  sim.run_for(4s);
-  EXPECT_EQ(std::ranges::count(asked.edges_for(battle), home), 0);
+TEST_F(ManyEdges, TheNextBattleHasTheSameHomeWhileThatHasRoom) {
+  EXPECT_EQ(neighbour().home_after(battle), home());
+  for (const std::string& edge : edges_on(home())) loads[edge] = 0.9;
+  sim.run_for(2s);
+  EXPECT_EQ(neighbour().home_after(battle), homes().around(home(), Role::edge, battle.nonce, 2)[1]);
 }
 
-TEST_F(ManyEdges, TheFallbacksAreDifferentEdges) {
-  const auto urls = edges[0]->edges_for(battle);
-  EXPECT_EQ(std::set(urls.begin(), urls.end()).size(), 5);
+TEST_F(ManyEdges, TheNeighboursOfADeadMachineSoonLeaveItOut) {
+  sim.run_for(2s);
+  for (const std::string& edge : edges_on(home())) sim.crash(node_id(edge));
+  sim.run_for(2s);
+  for (const Machine machine : homes().neighbours(home(), Role::edge)) {
+    const auto urls = by_name[edges_on(machine)[0]]->for_viewer(battle);
+    EXPECT_THAT(urls, Each(Not(testing::AnyOfArray(edges_on(home())))));
+    EXPECT_EQ(machine_of(urls[0]), homes().around(home(), Role::edge, battle.nonce, 2)[1]);
+  }
+}
+
+TEST_F(ManyEdges, AnEdgeThatTakesNoClientsIsLeftOut) {
+  loads[first_edge()] = EdgeLoads::kClosed;
+  sim.run_for(2s);
+  EXPECT_THAT(neighbour().for_viewer(battle), Not(Contains(first_edge())));
+}
+
+TEST(OneMachine, ItsOtherEdgesAreTheFallbacks) {
+  Edges edges(1);
+  EXPECT_THAT(edges.all[0]->for_viewer(edges.battle), testing::UnorderedElementsAreArray(edges.edges_on(0)));
+  EXPECT_EQ(edges.all[0]->away_from_here(edges.battle).size(), 3);
 }
 
 // A finale lands on each edge in proportion to its part of that battle, whatever else it carries.
-TEST(HundredsOfEdges, ACrowdThatOutrunsTheLoadBoardLeavesNoEdgeWithMuchMoreThanItsPart) {
-  constexpr size_t kEdges = 128;
-  constexpr size_t kViewers = 137'500;
-  Sim sim{make_fleet({.edges = kEdges, .relays = 0})};
-  std::function<double()> no_load = [] { return 0.0; };
-  std::vector<Directions*> edges;
-  for (const NodeId id : sim.fleet().with_role(Role::edge))
-    edges.push_back(&sim.start<Directions>(id, no_load));
-  std::map<std::string, size_t> placed;
-  for (size_t viewer = 0; viewer < kViewers; ++viewer) {
-    if (viewer % 55 == 0) sim.run_for(10ms);
-    ++placed[edges[sim.rng()() % kEdges]->edges_for({{1, 1, 0}, 77})[0]];
-  }
-  EXPECT_LT(std::ranges::max(placed | std::views::values), 1.5 * kViewers / kEdges);
+TEST(HundredsOfEdges, ACrowdThatOutrunsTheLoadsLeavesNoEdgeWithMuchMoreThanItsPart) {
+  Edges edges(32);
+  EXPECT_LT(std::ranges::max(edges.place(137'500, 25s) | std::views::values), 1.5 * 137'500 / 128);
 }
 
 }  // namespace

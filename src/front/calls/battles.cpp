@@ -88,8 +88,9 @@ void run_with_next(const Call& call) {
 }
 
 void edges(const Call& call) {
-  call.if_allowed([&edge = call.edge, respond = call.respond, id = call.battle_id()] {
-    const std::vector<std::string> urls = edge.find_edges(id);
+  const bool for_host = call.claims && call.claims->role == TokenRole::host;
+  call.if_allowed([&edge = call.edge, respond = call.respond, id = call.battle_id(), for_host] {
+    const std::vector<std::string> urls = edge.find_edges(id, for_host);
     respond(HttpResponse::json(json::object{{"edges", json::array(urls.begin(), urls.end())}}));
   });
 }

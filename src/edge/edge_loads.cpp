@@ -1,0 +1,70 @@
+#include "edge/edge_loads.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "node/homes.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kPostEvery = 1s;
+
+struct PostLoad {
+  static constexpr uint16_t kType = 500;
+  // Empty if the edge takes no clients.
+  std::optional<uint16_t> permille;
+};
+
+}  // namespace
+
+EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
+    : Part(node), own_(std::move(own)), post_(node, [this] { post(); }) {
+  node.on<PostLoad>([this](NodeId from, PostLoad post) {
+    if (std::ranges::count(peers_, from) > 0)
+      loads_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
+  });
+  EdgeLoads::on_fleet_change();
+  post_.set_in(Duration(node.world().random() % kPostEvery.count()));
+}
+
+void EdgeLoads::on_fleet_change() {
+  const Homes& homes = node_.fleet().homes();
+  const Machine own = homes.machine_of(node_.id());
+  std::vector<Machine> machines = homes.neighbours(own, Role::edge);
+  machines.push_back(own);
+  peers_.clear();
+  for (const Machine machine : machines)
+    std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
+                             node_.id());
+  absl::erase_if(loads_, [this](const auto& entry) { return std::ranges::count(peers_, entry.first) == 0; });
+}
+
+double EdgeLoads::of(NodeId edge) const {
+  if (edge != node_.id() && !node_.healthy(edge)) return kClosed;
+  const auto found = loads_.find(edge);
+  return found == loads_.end() ? 0 : found->second;
+}
+
+double EdgeLoads::mean() const {
+  double sum = 0;
+  int open = 0;
+  for (const auto& [edge, load] : loads_) {
+    if (!std::isfinite(of(edge))) continue;
+    sum += load;
+    ++open;
+  }
+  return sum / std::max(open, 1);
+}
+
+void EdgeLoads::post() {
+  post_.set_in(kPostEvery);
+  const double load = loads_[node_.id()] = own_();
+  PostLoad post;
+  if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
+  for (const NodeId peer : peers_) {
+    if (node_.healthy(peer)) node_.send(peer, post);
+  }
+}
+
+}  // namespace duelcast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "node/node.h"
+
+namespace duelcast {
+
+// How full the edges on this machine and its neighbours are. Each tells the others once a second. It is only
+// a hint: nothing fails without it.
+class EdgeLoads : public Part {
+ public:
+  static constexpr double kClosed = std::numeric_limits<double>::infinity();
+
+  // `own` gives the share of this edge's limits that is in use, or kClosed if it takes no clients.
+  EdgeLoads(Node& node, std::function<double()> own);
+
+  // As last posted, also for this edge. It is 0 if nothing is known, and kClosed if the edge is out of reach.
+  double of(NodeId edge) const;
+  // Of those that take clients.
+  double mean() const;
+
+  void on_peer_reset(NodeId peer) override { loads_.erase(peer); }
+  void on_fleet_change() override;
+
+ private:
+  void post();
+
+  std::function<double()> own_;
+  std::vector<NodeId> peers_;
+  absl::btree_map<NodeId, double> loads_;
+  Timer post_;
+};
+
+}  // namespace duelcast
