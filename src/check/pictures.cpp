@@ -33,19 +33,6 @@ synthetic::HostChunk capture_chunk(const Media& media, HostNumber host, uint32_t
   return synthetic::make_chunk(media, host, first_frame, frames_in_chunk(media), seed);
 }
 
-void verify_bridge(Layout layout, const CutHeader& header, std::string_view tracks) {
-  const auto expected = synthetic::empty_frame({kGridFocus, layout.size}, header).tiles;
-  const size_t frames = synthetic::read_mixed_track(video_track(tracks), [&](synthetic::MixedFrame frame) {
-    for (synthetic::MixedTile& tile : frame.tiles) {
-      if (tile.state == TileState::blanked) tile.state = TileState::placeholder;
-    }
-    if (frame.layout != layout || frame.tiles != expected || !frame.payload.empty()) {
-      throw Refusal(Code::malformed, "the bridge does not show just the seated hosts and their points");
-    }
-  });
-  if (frames != 1) throw Refusal(Code::malformed, "the bridge is not one frame");
-}
-
 Pictures::Pictures(const Media& media, Layout layout, const CutHeader& header, std::string_view tracks) {
   for (auto& shown : seats_) shown.reserve(media.frames_in(header.index));
   synthetic::verify_mixed_track(media, layout, header, video_track(tracks), [&](const auto& frame) {

@@ -9,9 +9,6 @@ namespace duelcast::check {
 
 synthetic::HostChunk capture_chunk(const Media& media, HostNumber host, uint32_t first_frame, uint64_t seed);
 
-// Throws Refusal unless it is one frame with every seated host's points and no picture.
-void verify_bridge(Layout layout, const CutHeader& header, std::string_view tracks);
-
 // What a segment's tiles show.
 class Pictures {
  public:

@@ -162,9 +162,8 @@ void Recorder::verify(const BattleId& id, const Media& media, std::string_view s
     record_.scores.violate(Promise::identical, describe(id, header.index) + " has two different headers");
   }
   if (media.codec != CodecKind::synthetic) return;
-  if (layout.is_bridge()) return verify_bridge(layout, header, reader.rest());
   const Pictures pictures(media, layout, header, reader.rest());
-  if (pictures.digest() == index.pictures) return;
+  if (layout.is_bridge() || pictures.digest() == index.pictures) return;
   pictures.verify(media, mix64(key_, id.nonce));
   index.pictures = pictures.digest();
   index.live_frames = pictures.first_live_frames();

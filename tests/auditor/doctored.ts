@@ -206,7 +206,8 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   bridge_picture: {
     "a bridge with a host's picture": (record) =>
-      Object.assign(some(record.all("content").find(isBridge)).frames[0].tiles[0], { state: Tile.live }),
+      some(record.all("content").find(isBridge)).frames[0].tiles.push(record.all("content")[0].frames[0].tiles[0]),
+    "a bridge with another cut's checksum": (record) => some(record.all("content").find(isBridge)).cutChecksum++,
     "a bridge of a tenth of its rung": each("content", (content) => Object.assign(content, { bytes: 2000 }), isBridge),
   },
   bridge_identical: { "a mixer with another bridge": set("copy", { hash: "other" }, isBridge) },

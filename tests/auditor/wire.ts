@@ -128,9 +128,11 @@ function readFrame(reader: Reader) {
     source: `${reader.u32()}/${reader.u32()}`,
     points: reader.varint(),
   }));
-  const payloadBytes = reader.bytes().length;
+  const payload = reader.bytes();
+  // A bridge's payload is a checksum.
+  const seal = payload.length === 4 ? payload.readUInt32LE() : null;
   const checksum = crc32(reader.data.subarray(start, reader.at));
-  return { layout, tiles, payloadBytes, intact: checksum === reader.u32() };
+  return { layout, tiles, seal, intact: checksum === reader.u32() };
 }
 
 export function readCut(reader: Reader) {
@@ -151,11 +153,13 @@ export function readSegment(data: Buffer, codec: string) {
   const reader = new Reader(data);
   reader.u8();
   const layout = reader.layout();
+  const start = reader.at;
   const cut = readCut(reader);
+  const cutChecksum = crc32(data.subarray(start, reader.at));
   const tracks = reader.list(() => ({ kind: reader.u8(), data: reader.bytes() }));
   const video = new Reader(tracks.find((track) => track.kind === 0)?.data ?? Buffer.of(0));
   const frames = codec === "synthetic" ? video.list(() => readFrame(video)) : [];
-  return { layout, cut, frames, fragment: codec === "h264" ? video.data.toString("base64") : "" };
+  return { layout, cut, cutChecksum, frames, fragment: codec === "h264" ? video.data.toString("base64") : "" };
 }
 
 export type Segment = ReturnType<typeof readSegment>;

@@ -43,13 +43,7 @@ class Show : public testing::Test {
     return std::string(make_segment(*scene, cut, layout).view());
   }
 
-  static std::string bridge(const Cut& cut, Size size = kGrid.size) {
-    synthetic::MixedFrame frame = synthetic::empty_frame({kGridFocus, size}, cut.header);
-    frame.layout.focus = kBridgeFocus;
-    std::string track = wire::encode(uint64_t{1});
-    synthetic::append_mixed_frame(track, frame, 0, [](std::span<char>) {});
-    return wire::encode(Segment::kType, frame.layout, cut.header) + std::string(video_chunk(track).view());
-  }
+  static std::string bridge(const Cut& cut, Size size = kGrid.size) { return mix(cut, {kBridgeFocus, size}); }
 
   void deliver(check::Witness& witness, std::string_view bytes) const {
     const auto segment = wire::decode<Segment>(bytes.substr(1));

@@ -22,19 +22,40 @@ Cut crowded_cut(const Media& media) {
   return cut;
 }
 
-TEST(Bridge, TakesAtMostEightPercentOfEachDefaultRung) {
-  for (const Media& media : {Media{}, kVideo}) {
-    Cut cut = crowded_cut(media);
-    for (const Phase phase : {Phase::voting, Phase::result}) {
-      cut.header.phase = phase;
-      cut.header.flags = phase == Phase::voting ? CutHeader::kClockStopped : 0;
-      for (Size size = 0; size < kSizes; ++size) {
-        const size_t bytes = mix_afresh(cut, {kBridgeFocus, size}).size();
-        EXPECT_LE((bytes + protocol::frame_header_size(bytes)) * 8,
-                  0.08 * media.rung_bits_per_s[size % kRungs] * to_seconds(media.segment()));
-      }
+// The most that a bridge takes of its rung's bitrate x duration, at any size.
+double largest_share(const Media& media) {
+  Cut cut = crowded_cut(media);
+  double largest = 0;
+  for (const Phase phase : {Phase::voting, Phase::result}) {
+    cut.header.phase = phase;
+    cut.header.flags = phase == Phase::voting ? CutHeader::kClockStopped : 0;
+    for (Size size = 0; size < kSizes; ++size) {
+      const size_t bytes = mix_afresh(cut, {kBridgeFocus, size}).size();
+      const double bits = media.rung_bits_per_s[size % kRungs] * to_seconds(media.segment());
+      largest = std::max(largest, static_cast<double>(bytes + protocol::frame_header_size(bytes)) * 8 / bits);
     }
   }
+  return largest;
+}
+
+Media shortest_segments(CodecKind codec, uint32_t bits_per_s) {
+  Media media{.codec = codec, .segment_ms = 250, .fps = 4};
+  media.rung_bits_per_s.fill(bits_per_s);
+  return media;
+}
+
+// A share s repays an interruption of t in about t x s / (0.96 - s), and t / 10 is promised.
+TEST(Bridge, TakesAtMostEightPercentFrom300KbitUp) {
+  for (const Media& media : {Media{}, kVideo, shortest_segments(CodecKind::synthetic, 300'000),
+                             shortest_segments(CodecKind::h264, 300'000)}) {
+    EXPECT_LE(largest_share(media), 0.08);
+  }
+}
+
+// There t / 3 is promised.
+TEST(Bridge, TakesAtMost24PercentOfTheLowestRungs) {
+  EXPECT_LE(largest_share(shortest_segments(CodecKind::synthetic, 10'000)), 0.24);
+  EXPECT_LE(largest_share(shortest_segments(CodecKind::h264, 100'000)), 0.24);
 }
 
 TEST(Bridge, DependsOnNeitherChunksNorSimd) {
@@ -74,21 +95,22 @@ TEST(Bridge, FfmpegPlaysItBetweenRealSegments) {
             "0 7500 15000 22500 33750 45000 56250 67500 75000 82500\n");
 }
 
-TEST(Bridge, ASyntheticOneHasOneFrameOfPlaceholdersAndKeepsABlankedTile) {
+TEST(Bridge, ASyntheticOneIsOneFrameThatSealsTheHeader) {
   Cut cut = crowded_cut({});
-  cut.tiles[2].state = TileState::blanked;
-  cut.header.seating[4] = kNoHost;
   const Layout layout{kBridgeFocus, 2};
-  std::vector<std::pair<Seat, TileState>> tiles;
-  synthetic::verify_mixed_track(cut.media, layout, cut.header, video_of(mix_afresh(cut, layout)).view(),
-                                [&](const synthetic::MixedFrame& frame) {
-                                  for (const auto& tile : frame.tiles)
-                                    tiles.emplace_back(tile.seat, tile.state);
-                                });
-  using enum TileState;
-  EXPECT_EQ(tiles,
-            (decltype(tiles){
-                {0, placeholder}, {1, placeholder}, {2, blanked}, {3, placeholder}, {5, placeholder}}));
+  const Bytes track = video_of(mix_afresh(cut, layout));
+  const size_t frames = synthetic::read_mixed_track(track.view(), [&](const synthetic::MixedFrame& frame) {
+    EXPECT_EQ(frame.layout, layout);
+    EXPECT_TRUE(frame.tiles.empty());
+    EXPECT_EQ(wire::decode<uint32_t>(frame.payload), crc32(wire::encode(cut.header)));
+  });
+  EXPECT_EQ(frames, 1);
+  const auto verify = [&] {
+    synthetic::verify_mixed_track(cut.media, layout, cut.header, track.view(), [](const auto&) {});
+  };
+  EXPECT_NO_THROW(verify());
+  ++cut.header.counts[3];
+  EXPECT_THAT(verify, is_refused(Code::malformed, "header"));
 }
 
 }  // namespace

@@ -136,6 +136,8 @@ TEST(Synthetic, SettingsThatCannotBeKeptAreRefused) {
   const auto checking = [](Media media) { return [=] { find_codec(media)->check_media(media); }; };
   EXPECT_THAT(checking({.rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}}),
               is_refused(Code::malformed, "too low for 30 frames"));
+  EXPECT_THAT(checking({.segment_ms = 250, .fps = 4, .rung_bits_per_s = {9000, 9000, 9000, 9000}}),
+              is_refused(Code::malformed, "at least 10000 bit/s"));
   EXPECT_THAT(checking({.segment_ms = 100}), is_refused(Code::malformed, "segment_ms"));
   EXPECT_THAT(checking({.fps = 1}), is_refused(Code::malformed, "fps"));
   EXPECT_EQ(find_codec({.codec_version = 2}), nullptr);

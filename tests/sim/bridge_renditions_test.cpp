@@ -93,8 +93,7 @@ TEST_F(BridgeRenditions, ABridgeHasTheHeaderOfItsIndexAndNoVideo) {
     const Segment bridge = segment_in(take(edge, real.index, real.index + 1).at(0));
     EXPECT_EQ(bridge.layout, kBridge);
     EXPECT_EQ(bridge.header, real);
-    synthetic::verify_mixed_track(thin_battle().media, kBridge, real, bridge.tracks.at(0).data.view(),
-                                  [](const auto& frame) { EXPECT_EQ(frame.tiles.size(), 6); });
+    EXPECT_EQ(bridge.tracks.at(0).data.view(), synthetic::bridge_track(kBridge, real));
   }
 }
 

@@ -23,7 +23,6 @@ class Crowd {
   void stop() { stopped_ = true; }
 
   const BattleId& long_battle() const { return current_[0]; }
-  Duration segment() const { return segment_; }
 
  private:
   struct Watcher {

@@ -15,6 +15,7 @@ class Hosts : public LiveBattle {
     action();
     std::string states;
     for (const Segment& segment : std::span(segments).subspan(first)) {
+      if (segment.layout.is_bridge()) continue;
       const char state = "LHPB"[static_cast<size_t>(state_of_first_seat(segment))];
       if (!states.ends_with(state)) states += state;
     }

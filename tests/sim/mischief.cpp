@@ -194,11 +194,8 @@ void Mischief::starve_one() {
   }
 }
 
-// At 10 kbit/s a bridge takes 29% of a 250 ms segment's bytes, which is too much to repay a minute in a
-// third.
 Duration Mischief::any_interruption() {
-  const bool may_be_long = long_interruptions_ && crowd_.segment() >= 500ms;
-  return between(100ms, may_be_long && chance(3) ? deadline::kInterruption - 2s : 7s);
+  return between(100ms, long_interruptions_ && chance(3) ? deadline::kInterruption - 2s : 7s);
 }
 
 void Mischief::interrupt_clients() {

@@ -86,6 +86,16 @@ void draw_tile(const Picture& backdrop, const Cut& cut, const PlacedTile& placed
   if (seated) draw_text(with_margins(strip, text / 2), typeset(tile.name), {.height = text});
 }
 
+void draw_caption(const Picture& line, const Cut& cut, Seat seat, BridgeText shown) {
+  const int text = line.height();
+  const Dots number = shown.points ? points_of(cut.header, seat) : Dots();
+  const Pen pen{.height = text, .align = Align::right};
+  draw_text(line, number, pen);
+  const int name_width =
+      std::clamp(line.width() - pen.width_of(number) - text / 2, 0, shown.letters * text / 2);
+  draw_text(line.part({0, 0, name_width, text}), typeset(cut.tiles[seat].name), {.height = text});
+}
+
 }  // namespace
 
 Picture draw_backdrop(const Cut& cut, Size size, const std::vector<PlacedTile>& tiles) {
@@ -105,15 +115,9 @@ Picture draw_bridge(const Cut& cut, Size size, BridgeText shown) {
   picture.fill(kBlack);
   int rows = 0;
   const auto next_row = [&] { return picture.part({0, text * rows++, bounds.width, text}); };
-  draw_status(next_row(), cut, text);
+  if (shown.status) draw_status(next_row(), cut, text);
   for (const Seat seat : tile_seats(kBridgeFocus, cut.header.seating, cut.header.counts)) {
-    const Picture line = with_margins(next_row(), text / 2);
-    const Dots number = shown.points ? points_of(cut.header, seat) : Dots();
-    const Pen pen{.height = text, .align = Align::right};
-    draw_text(line, number, pen);
-    const int name_width =
-        std::clamp(line.width() - pen.width_of(number) - text / 2, 0, shown.letters * text / 2);
-    draw_text(line.part({0, 0, name_width, text}), typeset(cut.tiles[seat].name), {.height = text});
+    if (shown.letters > 0) draw_caption(with_margins(next_row(), text / 2), cut, seat, shown);
     draw_length(next_row(), cut.header, seat);
   }
   return picture;

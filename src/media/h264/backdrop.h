@@ -13,6 +13,7 @@ struct BridgeText {
   // Of the name, in the width of a Latin one.
   int letters = 0;
   bool points = false;
+  bool status = true;
 };
 Picture draw_bridge(const Cut& cut, Size size, BridgeText shown);
 

@@ -37,7 +37,17 @@ constexpr Step kLadder[] = {{Detail::moving, 26},
 
 // The coarsest at which text can still be read.
 constexpr int kBridgeQuantiser = 46;
-constexpr BridgeText kBridgeLadder[] = {{16, true}, {8, true}, {8, false}, {4, false}, {2, false}};
+
+struct BridgeStep {
+  BridgeText shown;
+  // Its usual bytes beside those of the other steps, by which hopeless ones are skipped.
+  size_t weight;
+};
+
+// The bars alone are small enough for the way back to live at any size, duration and bitrate.
+constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100}, {{8, true}, 74}, {{8, false}, 55},
+                                        {{4, false}, 42},  {{2, false}, 33}, {{0, false}, 23},
+                                        {{.status = false}, 0}};
 
 Encoding encoding_of(const Media& media, Size size) {
   const Rect bounds = picture_bounds(size);
@@ -75,8 +85,11 @@ class VideoScene final : public Scene {
     encoding.sharp_rows = 0;
     encoding.finest = kBridgeQuantiser;
     std::string fragment;
-    for (const BridgeText shown : kBridgeLadder) {
-      const auto still = [picture = draw_bridge(*cut_, size, shown)](size_t /*k*/) { return picture; };
+    size_t tried_weight = 0;
+    for (const BridgeStep step : kBridgeLadder) {
+      if (fragment.size() * step.weight > room * tried_weight) continue;
+      tried_weight = step.weight;
+      const auto still = [picture = draw_bridge(*cut_, size, step.shown)](size_t /*k*/) { return picture; };
       fragment =
           cmaf_fragment(cut_->media, cut_->header.index, encoding, encode(encoding, 2, INT_MAX, still));
       if (fragment.size() <= room) break;

@@ -9,6 +9,8 @@
 #include "media/synthetic/frames.h"
 #include "media/synthetic/work.h"
 #include "media/tracks.h"
+#include "model/segment.h"
+#include "protocol/frame.h"
 
 namespace duelcast::synthetic {
 namespace {
@@ -16,6 +18,8 @@ namespace {
 // For the estimates: what verifying and composing cost beside the configured work.
 constexpr Duration kFixedCost = 3us;
 constexpr size_t kBytesPerMicrosecond = 3000;
+// Of bitrate x duration. With larger bridges, the way back to live would take over a third of the gap.
+constexpr size_t kMostBridgePercent = 24;
 
 Duration configured_cost(const Media& media, Layout layout) {
   return Duration(uint64_t{media.mix_cpu_us} * media.segment_ms * media.rung_bits_per_s[layout.rung()] /
@@ -37,7 +41,7 @@ class SyntheticScene final : public Scene {
   explicit SyntheticScene(CutPtr cut) : cut_(std::move(cut)) {}
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
-    if (layout.is_bridge()) return {{TrackKind::video, bridge(layout)}};
+    if (layout.is_bridge()) return {{TrackKind::video, Bytes(bridge_track(layout, cut_->header))}};
     std::call_once(verified_, [this] { verify_chunks(); });
     spend_cpu(configured_cost(cut_->media, layout));
 
@@ -58,16 +62,6 @@ class SyntheticScene final : public Scene {
 
  private:
   using Payloads = boost::container::static_vector<std::string_view, kSeats>;
-
-  Bytes bridge(Layout layout) const {
-    MixedFrame frame = empty_frame(layout, cut_->header);
-    for (MixedTile& tile : frame.tiles) {
-      if (cut_->tiles[tile.seat].state == TileState::blanked) tile.state = TileState::blanked;
-    }
-    std::string track = wire::encode(uint64_t{1});
-    append_mixed_frame(track, frame, 0, [](std::span<char> /*payload*/) {});
-    return Bytes(std::move(track));
-  }
 
   void verify_chunks() {
     for (Seat seat = 0; seat < kSeats; ++seat) {
@@ -133,7 +127,8 @@ class SyntheticCodec final : public Codec {
   }
 
  private:
-  // The lowest rung must hold a segment's frames, for six hosts with billions of points in a long battle.
+  // The lowest rung must hold a segment's frames and have room to pass a gap with bridges, for six hosts with
+  // billions of points in a long battle.
   void check_rungs(const Media& media) const override {
     const CutHeader header{.index = 1U << 27U,
                            .cut_ms = 1ULL << 41U,
@@ -145,6 +140,14 @@ class SyntheticCodec final : public Codec {
     if (track_room(tracks_budget(media, {}, header)) < needed) {
       throw Refusal(Code::malformed, fmt::format("a rung of {} bit/s is too low for {} frames a second",
                                                  media.rung_bits_per_s[0], media.fps));
+    }
+    const std::vector<Track> tracks{{TrackKind::video, Bytes(bridge_track({}, header))}};
+    const size_t bridge = wire::encode(Segment::kType, Layout{}, header, tracks).size();
+    const size_t least_bits_per_s =
+        (bridge + protocol::frame_header_size(bridge)) * 800'000 / (kMostBridgePercent * media.segment_ms);
+    if (media.rung_bits_per_s[0] < least_bits_per_s) {
+      throw Refusal(Code::malformed, fmt::format("segments of {} ms need rungs of at least {} bit/s",
+                                                 media.segment_ms, least_bits_per_s));
     }
   }
 

@@ -122,21 +122,27 @@ size_t read_mixed_track(std::string_view track, FrameVisitor visit) {
 
 void verify_mixed_track(const Media& media, Layout layout, const CutHeader& header, std::string_view track,
                         FrameVisitor visit) {
+  if (layout.is_bridge())
+    return require(track == bridge_track(layout, header), "a bridge's frame does not belong to its header");
   const MixedFrame expected = empty_frame(layout, header);
   const size_t frames = read_mixed_track(track, [&](const MixedFrame& frame) {
     require(frame.layout == layout, "a frame has another layout than its segment");
     require(frame.tiles.size() == expected.tiles.size(), "a frame has the wrong number of tiles");
     for (size_t i = 0; i < frame.tiles.size(); ++i) verify_tile(frame.tiles[i], expected.tiles[i]);
-    require(!layout.is_bridge() ||
-                (frame.payload.empty() && std::ranges::none_of(frame.tiles, &MixedTile::has_picture)),
-            "a bridge shows a host's video");
     visit(frame);
   });
-  if (layout.is_bridge()) return require(frames == 1, "a bridge has the wrong number of frames");
   require(frames == media.frames_in(header.index) ||
               frames ==
                   frames_that_fit(media, header, expected, track_room(tracks_budget(media, layout, header))),
           "a segment has the wrong number of frames");
+}
+
+std::string bridge_track(Layout layout, const CutHeader& header) {
+  const std::string seal = wire::encode(crc32(wire::encode(header)));
+  std::string track = wire::encode(uint64_t{1});
+  append_mixed_frame(track, {.layout = layout}, seal.size(),
+                     [&](std::span<char> payload) { std::ranges::copy(seal, payload.begin()); });
+  return track;
 }
 
 MixedFrame empty_frame(Layout layout, const CutHeader& header) {

@@ -54,9 +54,13 @@ using FrameVisitor = absl::FunctionRef<void(const MixedFrame&)>;
 size_t read_mixed_track(std::string_view track, FrameVisitor visit);
 
 // The same, and also throws Refusal unless the frames agree with the segment: in their number, layout, seats,
-// hosts and points. Whether a tile shows a frame that its host sent is for `visit` to check.
+// hosts and points. Whether a tile shows a frame that its host sent is for `visit` to check. A bridge
+// has nothing to visit.
 void verify_mixed_track(const Media& media, Layout layout, const CutHeader& header, std::string_view track,
                         FrameVisitor visit);
+
+// One frame with no tiles. The vote bar is in the header, and the payload is that header's checksum.
+std::string bridge_track(Layout layout, const CutHeader& header);
 
 // A frame with the seats, hosts and points of that layout, and a placeholder in every tile.
 MixedFrame empty_frame(Layout layout, const CutHeader& header);

@@ -1,6 +1,6 @@
 import { type Check, drills, groupBy, type History, overlaps, type Span } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { isBridge, isTransient, Tile } from "../wire.ts";
+import { isBridge, isTransient } from "../wire.ts";
 import { deliveries } from "./runs.ts";
 
 const OLD_CUT_MS = 1000;
@@ -9,6 +9,7 @@ const WAKE_MS = 2000;
 const BRIDGE_SHARE = 0.08;
 /** On lower rungs, the codec may not allow that share, and the way back to live may be slower. */
 const FULL_RUNG_KBIT = 300;
+const THIN_BRIDGE_SHARE = 0.24;
 const BACK_MS = 2000;
 
 /** The faults of a viewer's edges while it used or tried them. */
@@ -60,13 +61,12 @@ export const bridgeChecks: Record<string, Check> = {
   bridge_picture: {
     run(history, expect) {
       for (const content of history.all("content").filter(isBridge)) {
-        const { battle, layout, cut, frames, bytes, at } = content;
+        const { battle, layout, cut, cutChecksum, frames, bytes, at } = content;
         const rate = history.bytesPerMs(content);
-        const small = rate * 8 < FULL_RUNG_KBIT || bytes <= BRIDGE_SHARE * rate * history.media(battle).segment_ms;
-        const empty = frames.every(
-          ({ tiles, payloadBytes }) => payloadBytes === 0 && tiles.every(({ state }) => state >= Tile.placeholder),
-        );
-        expect(small && empty, at, { battle, layout, cut, bytes, frames });
+        const share = rate * 8 < FULL_RUNG_KBIT ? THIN_BRIDGE_SHARE : BRIDGE_SHARE;
+        const small = bytes <= share * rate * history.media(battle).segment_ms;
+        const sealed = frames.every(({ tiles, seal }) => tiles.length === 0 && seal === cutChecksum);
+        expect(small && sealed, at, { battle, layout, cut, bytes, frames });
       }
     },
   },

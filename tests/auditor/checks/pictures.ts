@@ -13,6 +13,7 @@ export function frameCount(history: History, { battle, cut }: Content) {
 }
 
 function seatsInOrder({ layout, cut }: Content) {
+  if (isBridge({ layout })) return [];
   const occupied = [0, 1, 2, 3, 4, 5].filter((seat) => cut.seating[seat] !== NOBODY);
   const points = (seat: number) => cut.counts[cut.seating[seat]];
   const big =
