@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "model/deadlines.h"
+
 namespace duelcast {
 namespace {
 
+// No request waits for the stage much longer than a join or a tap can.
+using deadline::kTapAtEdge;
+
 constexpr Duration kSweepPeriod = 500ms;
-constexpr Duration kWait = 1500ms;
-constexpr Duration kKeep = 20s;
 constexpr Duration kAskEvery = 100ms;
 constexpr size_t kMaxWaiting = 200'000;
 // A room is in one battle at a time.
@@ -55,7 +58,7 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
   if (!entry) entry = std::make_shared<Entry>(*this, id);
   entry->last_used = now;
   entry->waiting.push_back({grant != nullptr ? std::optional(*grant) : std::nullopt, std::move(test),
-                            std::move(reply), now + kWait, entry->questions + 1});
+                            std::move(reply), now + kTapAtEdge, entry->questions + 1});
   ++waiting_;
   if (!entry->asking) entry->ask.set(std::max(now, entry->ask_from));
   sweep_.set_by(now + kSweepPeriod);
@@ -124,7 +127,7 @@ void Battles::sweep() {
   guesses_.clear();
   std::vector<BattleId> due;
   for (const auto& [id, entry] : entries_) {
-    const bool idle = entry.use_count() == 1 && now - entry->last_used > (entry->battle ? kKeep : kWait);
+    const bool idle = entry.use_count() == 1 && now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge);
     if (idle || !entry->waiting.empty()) due.push_back(id);
   }
   std::ranges::sort(due);

@@ -22,6 +22,9 @@ class Battles {
     return [layout](const Battle& battle) { return offers(battle, layout); };
   }
 
+  // A battle that nobody holds or finds for this long is no longer watched.
+  static constexpr Duration kKeep = 20s;
+
   Battles(Node& node, Leaders& leaders);
 
   StageClient& stage() { return stage_; }

@@ -5,8 +5,6 @@
 namespace duelcast {
 namespace {
 
-constexpr Duration kKeepRoutes = 3s;
-
 void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answered) {
   answered(std::vector<VoteAnswer>(count, {verdict}));
 }
@@ -59,7 +57,7 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
 void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered) {
   // So that no route moves meanwhile.
   routes_.reserve(routes_.size() + groups.size());
-  if (!forget_routes_.pending()) forget_routes_.set_in(kKeepRoutes);
+  if (!forget_routes_.pending()) forget_routes_.set_in(Battles::kKeep / 4);
   std::vector<VoteRouter::Run> runs;
   runs.reserve(groups.size());
   size_t place = 0;
