@@ -45,8 +45,8 @@ struct BridgeStep {
 };
 
 // The bars alone are small enough for the way back to live at any size, duration and bitrate.
-constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100}, {{8, true}, 74}, {{8, false}, 55},
-                                        {{4, false}, 42},  {{2, false}, 33}, {{0, false}, 23},
+constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74},  {{8, false}, 55},
+                                        {{4, false}, 42},      {{2, false}, 33}, {{0, false}, 23},
                                         {{.status = false}, 0}};
 
 Encoding encoding_of(const Media& media, Size size) {
