@@ -38,7 +38,7 @@ class Audience : public Part {
   delivery::Streams& streams;
   Counters counters;
 
-  const Pressure& pressure() const { return pressure_; }
+  Pressure& pressure() { return pressure_; }
   // Where a viewer of this battle can go on, without this edge.
   std::vector<std::string> other_edges(const BattleId& battle) const;
 

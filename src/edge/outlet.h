@@ -22,6 +22,12 @@ class Outlet {
   }
   void queue_answer(uint16_t tag, VoteAnswer answer);
   void hold(Time now);
+  // How long what is queued may wait for the next segment, which saves a system call and a packet. Answers
+  // wait as long as votes do.
+  Duration ride_along() const {
+    return has_messages() || backed_up() ? Beat::kMoment
+                                         : std::max<Duration>(Beat::kMoment, terms_.vote_gap_ms * 1ms);
+  }
   bool has_messages() const { return !messages_.empty(); }
   bool idle() const { return messages_.empty() && answers_.empty(); }
   // Answers are waiting for room under the bitrate cap.

@@ -6,7 +6,9 @@
 
 namespace duelcast {
 
-// An edge's one measure of having more work than its core can do: how late its timers have fired of late.
+// Whether an edge has more work than it can do. Its one measure for taking viewers is how late its timers
+// have fired. A network that is full leaves those on time, and shows as packets lost on all its connections
+// at once.
 class Pressure {
  public:
   // What the edge does about it. At the last step it also sends viewers away, if other edges have room.
@@ -23,6 +25,13 @@ class Pressure {
   Step step() const { return step_; }
   // The share of the last second or two in which the event loop was busy.
   double busy_share() const { return busy_share_; }
+  // Takes the share of a connection's packets that were lost, with each segment.
+  void note_loss(Time now, double share) {
+    loss_share_ += (share - loss_share_) / kSegmentsRemembered;
+    if (loss_share_ > kFullLossShare || step_ == refuse_resuming) overloaded_at_ = now;
+  }
+  // When it last needed viewers to send fewer packets.
+  Time overloaded_at() const { return overloaded_at_; }
   // It reads 0 while it is off.
   void set_on(bool on) {
     if (on == probe_.pending()) return;
@@ -39,6 +48,9 @@ class Pressure {
   static constexpr Duration kStep = 25ms;
   static constexpr int kProbesRemembered = 8;
   static constexpr int kBusyProbesRemembered = 60;
+  static constexpr double kSegmentsRemembered = 512;
+  // Well above what phones lose.
+  static constexpr double kFullLossShare = 0.04;
 
   void measure() {
     const Time now = node_.now();
@@ -61,6 +73,8 @@ class Pressure {
   Duration lateness_{};
   Step step_ = none;
   double busy_share_ = 0;
+  double loss_share_ = 0;
+  Time overloaded_at_;
   Duration was_busy_{};
   Time due_;
   Timer probe_;

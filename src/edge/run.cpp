@@ -35,6 +35,7 @@ Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& 
       joined_at_(audience.node().now()),
       next_(join.next_index),
       needed_at_(joined_at_ + kPlayerBuffer),
+      turn_(audience.node().world().random() | 0x20U),
       newcomer_(watching          ? Newcomer::staying
                 : join.next_index ? Newcomer::resuming
                                   : Newcomer::fresh) {}
@@ -272,8 +273,10 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   if (due = allowed_at(prefix.size() + segment.frame.bytes.size()); due > now) return next_send_ = due;
 
   outlet_.look(now);
-  const protocol::Terms terms =
-      terms_for(now, outlet_.transit(), audience_.pressure().step(), period, media().segment_budget(rung));
+  Pressure& pressure = audience_.pressure();
+  const bool pooled = now < pressure.overloaded_at() + kTroubleRemembered * turn_ / UINT8_MAX;
+  const protocol::Terms terms = terms_for(now, outlet_.transit(), period, media().segment_budget(rung),
+                                          pressure.step() != Pressure::none, pooled);
   const std::string restated = outlet_.restate(terms);
   prefix.insert(0, restated);
   const size_t bytes = prefix.size() + segment.frame.bytes.size();
@@ -284,6 +287,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   }
   if (due = allowed_at(bytes); due > now) return next_send_ = due;
 
+  pressure.note_loss(now, outlet_.transit().loss_share());
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
   if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout());

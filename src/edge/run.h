@@ -102,6 +102,8 @@ class Run {
   std::unique_ptr<AutoSize> auto_size_;
   uint8_t top_rung_ = 0;
   uint32_t carried_bits_per_s_ = 0;
+  // Its place among those who stop pooling their votes.
+  uint8_t turn_;
   Newcomer newcomer_;
   bool started_ = false;
   bool over_ = false;

@@ -10,13 +10,9 @@ namespace {
 
 using deadline::kJitter;
 
-// A path that loses more than one packet in so many is short of packets, not of signal.
-constexpr uint32_t kChokedFrom = 16;
-
 }  // namespace
 
 void Transit::sent_segment(Time now, size_t bytes) {
-  if ((last_.resends - resends_) * kChokedFrom > last_.packets - packets_) choked_at_ = now;
   resends_ = last_.resends;
   packets_ = last_.packets;
 
@@ -29,6 +25,16 @@ void Transit::sent_segment(Time now, size_t bytes) {
   flying_.push_back({now, static_cast<uint32_t>(bytes)});
   missing_ += bytes;
   looked_ = now;
+}
+
+double Transit::loss_share() const {
+  const uint32_t resends = last_.resends - resends_;
+  return resends == 0 ? 0 : static_cast<double>(resends) / std::max(last_.packets - packets_, resends);
+}
+
+bool Transit::repairing() const {
+  const Sent& oldest = flying_.front();
+  return oldest.bytes > kFirstFlightBytes && (last_.reordered > 0 || lost_at_ > oldest.at);
 }
 
 size_t Transit::flying_bytes() const {
@@ -46,8 +52,10 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
   if (!following()) return;
 
   size_t flying = flying_bytes();
-  pacer.arrived_late(acknowledged - round_trip() - usual_, (repairing() ? missing_ : flying) + behind_,
-                     flying + behind_);
+  // A viewer may wait before it acknowledges, which is in the usual delay, but does not after a loss.
+  const Duration unwaited = lost_at_ > flying_.front().at ? kJitter / 3 : 0us;
+  pacer.arrived_late(acknowledged - round_trip() - usual_ + unwaited,
+                     (repairing() ? missing_ : flying) + behind_, flying + behind_);
 
   const size_t unacknowledged = flight.unsent - std::min<size_t>(flight.unsent, behind_);
   for (; following() && flying - flying_.front().bytes >= unacknowledged; flying_.erase(flying_.begin())) {
@@ -55,7 +63,8 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
     flying -= last_bytes_ = sent.bytes;
     last_delay_ = std::max(acknowledged - sent.at - round_trip(), 0us);
     // A delay becomes usual only by degrees, and never through losses.
-    usual_ = std::min(last_delay_, usual_ + (lost_at_ > sent.at ? 0us : kJitter / 2));
+    const Duration most = lost_at_ == Time() ? std::max(kJitter, last_delay_ - usual_) / 2 : kJitter / 2;
+    usual_ = std::min(last_delay_, usual_ + (lost_at_ > sent.at ? 0us : most));
   }
   missing_ = unacknowledged - std::min(unacknowledged, flight.reordered);
   if (!following()) behind_ = 0;

@@ -35,9 +35,10 @@ class Transit {
   // first.
   std::optional<Duration> delay_of(size_t bytes) const;
   Duration round_trip() const { return last_.least_round_trip; }
-  // When a packet was last found lost, and when far more than a phone loses.
+  // When a packet was last found lost.
   Time lost_at() const { return lost_at_; }
-  Time choked_at() const { return choked_at_; }
+  // Of the packets since the last segment was sent.
+  double loss_share() const;
 
  private:
   struct Sent {
@@ -47,8 +48,8 @@ class Transit {
   };
 
   size_t flying_bytes() const;
-  // Whether the oldest segment in flight has met a loss, or may have.
-  bool repairing() const { return last_.reordered > 0 || lost_at_ > flying_.front().at; }
+  // Whether the oldest segment in flight has many packets, and waits for a few that were lost.
+  bool repairing() const;
 
   boost::container::static_vector<Sent, 4> flying_;
   // Bytes of the messages that have followed the newest.
@@ -65,7 +66,6 @@ class Transit {
   uint32_t resends_ = 0;
   uint32_t packets_ = 0;
   Time lost_at_;
-  Time choked_at_;
 };
 
 }  // namespace duelcast

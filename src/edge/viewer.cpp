@@ -130,8 +130,7 @@ void Viewer::step() {
   Time wake = run_ ? run_->step(now) : kNever;
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
-  // Small messages wait a moment for a segment, which saves a system call and a packet.
-  if (!outlet_.idle() && (!run_ || run_->next_send() > now + Beat::kMoment))
+  if (!outlet_.idle() && (!run_ || run_->next_send() > now + outlet_.ride_along()))
     wake = std::min(wake, outlet_.flush(now));
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;

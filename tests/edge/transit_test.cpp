@@ -25,8 +25,8 @@ class Path {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) step();
   }
   Duration behind() const { return now_ - slot_; }
-  protocol::Terms terms(Pressure::Step pressure = Pressure::none) const {
-    return terms_for(now_, transit, pressure, kPeriod, bytes_);
+  protocol::Terms terms(bool late = false, bool pooled = false) const {
+    return terms_for(now_, transit, kPeriod, bytes_, late, pooled);
   }
 
   // Beyond half a round trip. Messages stay in order.
@@ -117,14 +117,11 @@ TEST(Terms, ACleanPathBearsTheLeastSilenceOnceASegmentHasCrossedIt) {
   EXPECT_NEAR(path.terms().silence_ms, 1000, 5);
 }
 
-TEST(Terms, LossesLengthenTheSilenceAndManyPoolTheVotesUntilTheyStop) {
+TEST(Terms, LossesLengthenTheSilenceUntilTheyStop) {
   Path path(80ms);
   path.resends_of_each = 1;
   path.play(2s);
   EXPECT_EQ(path.terms(), (protocol::Terms{1380, 0}));
-  path.resends_of_each = 10;
-  path.play(2s);
-  EXPECT_EQ(path.terms(), (protocol::Terms{1380, 600}));
   path.resends_of_each = 0;
   path.play(6s);
   EXPECT_EQ(path.terms(), (protocol::Terms{800, 0}));
@@ -133,8 +130,8 @@ TEST(Terms, LossesLengthenTheSilenceAndManyPoolTheVotesUntilTheyStop) {
 TEST(Terms, AnEdgeUnderPressureAsksForPatienceAndThenForPooledVotes) {
   Path path(0ms);
   path.play(1s);
-  EXPECT_EQ(path.terms(Pressure::refuse_new), (protocol::Terms{1300, 0}));
-  EXPECT_EQ(path.terms(Pressure::refuse_resuming), (protocol::Terms{1300, 600}));
+  EXPECT_EQ(path.terms(/*late=*/true), (protocol::Terms{1300, 0}));
+  EXPECT_EQ(path.terms(/*late=*/false, /*pooled=*/true), (protocol::Terms{1300, 600}));
 }
 
 }  // namespace

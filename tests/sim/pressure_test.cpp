@@ -1,4 +1,4 @@
-// An edge whose loop runs late in a finale, on the whole simulated cluster.
+// An edge whose loop runs late or whose network is full in a finale, on the whole simulated cluster.
 #include <gmock/gmock.h>
 
 #include "sim/cluster.h"
@@ -19,6 +19,19 @@ class UnderPressure : public testing::Test {
     for (SimViewer* viewer : people) viewer->line().on_written = [this](size_t /*bytes*/) { ++writes; };
   }
 
+  void TearDown() override {
+    for (const SimViewer* viewer : people) EXPECT_EQ(viewer->lost_connections, 0);
+    const check::Findings findings = cluster.finish();
+    EXPECT_EQ(findings.scores.examples(), "");
+    EXPECT_EQ(findings.votes_unanswered, 0);
+  }
+
+  void lose_packets_of(size_t viewers) {
+    for (const bool lost : {true, false}) {
+      for (SimViewer* viewer : std::span(people).first(viewers)) viewer->line().offline = lost;
+      finale(lost ? 150ms : 900ms);
+    }
+  }
   // Each viewer votes five times a second.
   void finale(Duration span) {
     for (const Time end = cluster.now() + span; cluster.now() < end;
@@ -49,13 +62,17 @@ TEST_F(UnderPressure, ViewersPoolTheirVotesAndStayUntilItHasPassed) {
   writes_while_late_by(130ms);
   writes_while_late_by(130ms);
   EXPECT_LT(writes_while_late_by(130ms), 4.5);
-  writes_while_late_by(0ms);
+  finale(6s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
+}
 
-  for (const SimViewer* viewer : people) EXPECT_EQ(viewer->lost_connections, 0);
-  const check::Findings findings = cluster.finish();
-  EXPECT_EQ(findings.scores.examples(), "");
-  EXPECT_EQ(findings.votes_unanswered, 0);
+TEST_F(UnderPressure, PacketsLostOnManyConnectionsPoolTheVotesButAFewBadLinksDoNot) {
+  lose_packets_of(kViewers / 50);
+  EXPECT_GT(writes_while_late_by(0ms), 6);
+  lose_packets_of(kViewers / 2);
+  EXPECT_LT(writes_while_late_by(0ms), 4.5);
+  finale(6s);
+  EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
 }  // namespace

@@ -61,7 +61,8 @@ TEST_F(RealReaders, OneThatStopsAndOneAtHalfRateCostTheOtherNinetyEightNothing) 
   const client::Edges edges = gateway.find_edges(battle, token);
   std::deque<Reader> readers;
   for (size_t i = 0; i < 100; ++i) {
-    Reader& reader = readers.emplace_back(gateway, token, edges);
+    Reader& reader =
+        readers.emplace_back(gateway, tools::own_token(cluster->file().secrets.keys, battle), edges);
     if (i < 2) reader.socket.set_receive_buffer(64 << 10);
     // Two healthy viewers share the rendition of the two bad ones.
     reader.viewer.join(client::steady_now(), battle, i < 4 ? kThick : kThin, {});
@@ -80,23 +81,22 @@ TEST_F(RealReaders, OneThatStopsAndOneAtHalfRateCostTheOtherNinetyEightNothing) 
   ASSERT_TRUE(await([&] {
     in_kernel = std::max(in_kernel, longest_send_queue(cluster->file().node("edge0")));
     in_edge = std::max(in_edge, metric("edge0", "client_backlog_bytes"));
-    return !slow.run_ends.empty();
+    return readers[2].indexes.size() > 24;
   }));
   EXPECT_GT(in_kernel, 0);
   EXPECT_LT(in_kernel, kThickBytesPerS) << "a second of the stream";
   EXPECT_LT(in_edge, kThickBytesPerS);
-  EXPECT_TRUE(await([&] { return metric("edge0", "viewers") == 98; }));
+  EXPECT_GT(readers[2].indexes.back(), stopped.indexes.back() + 16)
+      << "it was held back with the stopped one";
 
+  // Both return to live, though their chunks are gone.
   stopped.socket.set_reading(true);
-  ASSERT_TRUE(await([&] { return !stopped.run_ends.empty(); }));
+  ASSERT_TRUE(await([&] { return stopped.indexes.back() + 3 >= readers[2].indexes.back(); }));
+  EXPECT_GT(metric("edge0", "bridges_sent_total"), 16);
+  EXPECT_GT(slow.indexes.back() + 12, readers[2].indexes.back());
   for (const Reader& reader : readers) {
     EXPECT_TRUE(reader.gapless());
-    if (&reader == &stopped || &reader == &slow) {
-      EXPECT_THAT(reader.run_ends, ElementsAre(Code::out_of_window));
-    } else {
-      EXPECT_THAT(reader.run_ends, ElementsAre());
-      EXPECT_GT(reader.indexes.back(), slow.indexes.back() + 8) << "it was held back with the slow one";
-    }
+    EXPECT_THAT(reader.run_ends, ElementsAre());
   }
 }
 
