@@ -94,10 +94,6 @@ struct JoinRefused {
   uint16_t request = 0;
   Code code = Code::ok;
 };
-// Comes with each segment while the edge wants the viewer's votes only just after a segment or a Hold.
-struct Busy {
-  static constexpr uint8_t kType = 26;
-};
 // With Code::ok, the next segment is the first in the new layout.
 struct Switched {
   static constexpr uint8_t kType = 22;
