@@ -59,6 +59,12 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
 
 StageClient& Edge::stage() { return parts_->battles.stage(); }
 
+void Edge::mint(const std::optional<BattleId>& after, Reply<BattleId> reply) {
+  const BattleId before = after.value_or(BattleId{{}, parts_->node.world().random()});
+  const auto home = parts_->directions.home_after(before);
+  stage().mint(parts_->node.fleet().homes().nonce_at(home, parts_->node.world().random()), std::move(reply));
+}
+
 void Edge::battle(const BattleId& id, const Grant* grant, Battles::Test test, Reply<BattlePtr> reply) {
   parts_->battles.get(id, grant, std::move(test),
                       [reply = std::move(reply)](const Result<Battles::Held>& copy) {

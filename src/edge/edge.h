@@ -13,6 +13,8 @@ class Edge {
     Bytes segment;
     // Who made this copy.
     NodeId mixer = NodeId::none;
+    // Earlier indexes of the rendition are known to be gone.
+    Index kept_from = 0;
   };
 
   explicit Edge(Node& node);
@@ -24,6 +26,8 @@ class Edge {
   std::unique_ptr<Session> open_bulk(Socket& socket);
 
   StageClient& stage();
+  // A fresh ID. A battle that comes `after` another gets the same home if that has room.
+  void mint(const std::optional<BattleId>& after, Reply<BattleId> reply);
   // This edge's copy of a battle, which may trail the stage by a moment. Its `newest` and running `points`
   // are as of the last change of version. See Battles::get for `grant` and `test`.
   void battle(const BattleId& id, const Grant* grant, Battles::Test test, Reply<BattlePtr> reply);

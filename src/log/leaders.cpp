@@ -7,7 +7,7 @@ namespace duelcast {
 Leaders::Leaders(Node& node) : Part(node) {
   node.on<raft::CellNews>([this](NodeId from, raft::CellNews news) {
     update(from, [&](Source& source) {
-      source = {true, news.epoch, std::move(news.terms), std::move(news.current)};
+      source = {true, news.epoch, std::move(news.terms), std::move(news.current), std::move(news.crowded)};
     });
   });
 }
@@ -37,6 +37,21 @@ NodeId Leaders::reader(const LogId& log) {
   return NodeId::none;
 }
 
+bool Leaders::has_room(const LogId& log) {
+  const NodeId id = leader(log);
+  if (id == NodeId::none) return false;
+  const std::vector<uint8_t>& crowded = watch(log.cell)->members.at(id).crowded;
+  return log.log >= crowded.size() || crowded[log.log] == 0;
+}
+
+bool Leaders::awaits_news(CellNumber cell) {
+  const Watch* watched = watch(cell);
+  return watched != nullptr && node_.now() - watched->began < World::kLinkSilence &&
+         std::ranges::any_of(watched->members, [this](const auto& member) {
+           return member.second.terms.empty() && node_.healthy(member.first);
+         });
+}
+
 Epoch Leaders::epoch(CellNumber cell) {
   const Watch* watched = watch(cell);
   return watched != nullptr ? watched->epoch : 0;
@@ -56,6 +71,7 @@ Leaders::Watch* Leaders::watch(CellNumber cell) {
     if (listed == nullptr) return nullptr;
     found = watches_.try_emplace(cell).first;
     for (const NodeId id : listed->members) found->second.members[id];
+    found->second.began = node_.now();
     subscribe(found->second);
     renew_.set_by(node_.now() + LinkUse::kRenew);
   }

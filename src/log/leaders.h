@@ -20,6 +20,10 @@ class Leaders : public Part {
   NodeId leader(const LogId& log);
   // Whom to ask for committed state: the leader, or else a healthy member that is current.
   NodeId reader(const LogId& log);
+  // Whether the log has a leader, which has not said that it is crowded.
+  bool has_room(const LogId& log);
+  // The watch is so new that a member's first word may still be on its way.
+  bool awaits_news(CellNumber cell);
   // 0 until a member has told.
   Epoch epoch(CellNumber cell);
   // These cells are watched without questions, so that their first use finds them known. It replaces the
@@ -39,9 +43,11 @@ class Leaders : public Part {
     // For each log, the term in which this member says it leads, or 0.
     std::vector<uint64_t> terms;
     std::vector<uint8_t> current;
+    std::vector<uint8_t> crowded;
   };
   struct Watch {
     Epoch epoch = 0;
+    Time began;
     // Since the last renewal.
     bool asked = false;
     std::map<NodeId, Source> members;

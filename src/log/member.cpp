@@ -15,7 +15,8 @@ CellMember::CellMember(Node& node, Disk& disk, Stored stored, const std::vector<
       wal_(node, disk, stored, [this] { work_.set_soon(); }),
       context_{node, disk, wal_, work_, node.world().random()},
       founding_(context_),
-      news_{0, std::vector<Term>(machines.size())} {
+      news_{0, std::vector<Term>(machines.size())},
+      crowded_(machines.size()) {
   for (const NodeId id : node.fleet().find_cell(stored.head.cell)->members) {
     if (id != node.id()) context_.peers.push_back({id, context_.peers.size(), node.fleet().find(id)->name});
   }
@@ -145,7 +146,7 @@ void CellMember::consider_snapshots() {
 }
 
 void CellMember::announce() {
-  CellNews news{started_ ? context_.epoch() : 0};
+  CellNews news{.epoch = started_ ? context_.epoch() : 0, .crowded = crowded_};
   news.terms.reserve(logs_.size());
   news.current.reserve(logs_.size());
   for (const Log& log : logs_) {

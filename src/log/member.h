@@ -17,6 +17,7 @@ class CellMember {
   Founding& founding() { return founding_; }
   std::deque<Log>& logs() { return logs_; }
   void on_peer_reset(NodeId id);
+  void set_crowded(LogNumber log, bool crowded) { crowded_[log] = crowded ? 1 : 0; }
 
  private:
   Peer* find_peer(NodeId id);
@@ -47,6 +48,7 @@ class CellMember {
   Time next_handover_;
   absl::btree_set<NodeId> watchers_;
   CellNews news_;
+  std::vector<uint8_t> crowded_;
 };
 
 }  // namespace duelcast::raft

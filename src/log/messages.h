@@ -127,6 +127,8 @@ struct CellNews {
   std::vector<Term> terms;
   // For each log, whether the sender is current: see Replica::current.
   std::vector<uint8_t> current;
+  // For each log that the sender leads, whether it wants no new work.
+  std::vector<uint8_t> crowded;
   bool operator==(const CellNews&) const = default;
 };
 

@@ -83,6 +83,8 @@ LogIndex Replica::propose(LogNumber log, Bytes entry) {
 
 size_t Replica::backlog(LogNumber log) const { return member_->logs()[log].backlog(); }
 
+void Replica::set_crowded(LogNumber log, bool crowded) { member_->set_crowded(log, crowded); }
+
 void Replica::found(Reply<Epoch> reply) { member_->founding().found(std::move(reply)); }
 
 std::vector<LogStatus> Replica::status() const {

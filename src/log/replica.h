@@ -83,6 +83,8 @@ class Replica : public Part {
   LogIndex propose(LogNumber log, Bytes entry);
   // Bytes proposed and not yet applied, for the machine to bound.
   size_t backlog(LogNumber log) const;
+  // Tells the cell's watchers that the log wants no new work: see Leaders::has_room.
+  void set_crowded(LogNumber log, bool crowded);
 
   // Founds the cell if every member answers that its disk is empty. Replies with the epoch once the cell is
   // founded, now or earlier, and otherwise with Code::unavailable and the reason, within about a second. It

@@ -46,17 +46,23 @@ Starvation::Starvation(Node& node, std::function<void()> began) : Part(node), be
 void Starvation::choose_nodes() {
   const Fleet& fleet = node_.fleet();
   const Member& self = node_.self();
-  const Machine own = fleet.homes().machine_of(node_.id());
+  const auto own = fleet.homes().machine_of(node_.id());
   const auto nearest = [&](Role role, size_t count) {
-    return fleet.homes().apart(own, role, static_cast<uint32_t>(node_.id()), count);
+    // Twice as many, since every other one may be on this machine.
+    std::vector<NodeId> nodes = fleet.homes().apart(own, role, static_cast<uint32_t>(node_.id()), 2 * count);
+    // A machine that is cut off still reaches its own nodes.
+    const auto local = [&](NodeId id) { return fleet.homes().machine_of(id) == own; };
+    if (!std::ranges::all_of(nodes, local)) std::erase_if(nodes, local);
+    std::erase(nodes, node_.id());
+    nodes.resize(std::min(nodes.size(), count));
+    return nodes;
   };
   for (Need& need : needs_) {
     need.witnesses.clear();
     for (const Role role : need.roles)
       std::ranges::copy(nearest(role, kWitnessesOfRole), std::back_inserter(need.witnesses));
   }
-  peers_ =
-      self.role == Role::edge ? nearest(Role::edge, kPeerEdges + 1) : fleet.find_cell(self.cell)->members;
+  peers_ = self.role == Role::edge ? nearest(Role::edge, kPeerEdges) : fleet.find_cell(self.cell)->members;
   std::erase(peers_, node_.id());
 }
 

@@ -11,7 +11,7 @@ constexpr size_t kMaxBattles = 4096;
 constexpr size_t kCreateBacklog = 8 << 20;
 constexpr size_t kChunkBacklog = 32 << 20;
 constexpr size_t kMaxWaiting = 16'384;
-constexpr Duration kWarnEvery = 1s;
+constexpr Duration kTellEvery = 1s;
 
 // Throws Refusal for a command that would change a stored battle.
 void check_on_stored(Battle battle, const command::Command& command) { amend(battle, command, 0); }
@@ -22,7 +22,7 @@ Desk::Desk(Term& term)
     : term_(term),
       refused_(
           term.node.metrics().counter("stage_overloaded_total", "Commands and chunks refused as overload")),
-      timer_(term.node, [this] { warn_edges(); }) {
+      timer_(term.node, [this] { tell_room(); }) {
   timer_.set_soon();
 }
 
@@ -113,10 +113,9 @@ bool Desk::crowded() const {
   return term_.state.battles().size() >= kMaxBattles * 3 / 4 || term_.backlog() >= kCreateBacklog * 3 / 4;
 }
 
-void Desk::warn_edges() {
-  timer_.set_in(kWarnEvery);
-  if (!crowded()) return;
-  for (const NodeId edge : callers_) term_.services.clients.send(edge, Full{term_.shard});
+void Desk::tell_room() {
+  timer_.set_in(kTellEvery);
+  term_.services.replica.set_crowded(term_.shard.log, crowded());
 }
 
 }  // namespace duelcast::stage

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "stage/term.h"
 
 namespace duelcast::stage {
@@ -18,9 +16,6 @@ class Desk : public Observer {
   void run(const BattleId& id, command::Command command, Answered answered);
   void list(NodeId from, const List& list);
   void add_chunk(const step::AddChunk& chunk);
-  // Only the edges that use the shard hear when it wants no new battles.
-  void add_caller(NodeId edge) { callers_.insert(edge); }
-  void forget(NodeId peer) { callers_.erase(peer); }
 
   void on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) override;
   void on_feed(const Feed& feed, uint64_t sequence, Code code) override;
@@ -31,11 +26,10 @@ class Desk : public Observer {
   void admit(step::Run& step, const BattleSpec& spec);
   void propose(step::Run step, Answered answered);
   bool crowded() const;
-  void warn_edges();
+  void tell_room();
 
   Term& term_;
   absl::flat_hash_map<uint64_t, Answered> waiting_;
-  std::set<NodeId> callers_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.
   uint64_t turn_ = term_.state.books().last_serial;

@@ -25,7 +25,6 @@ class Leader {
   void take(NodeId from, Request request, Outbox<Replies>& replies) {
     if (auto& farewell = callers_[{from, Replies::kType}]; !farewell) {
       farewell = [from, &replies, shard = term_.shard] { replies.send(from, NotLeader{shard}); };
-      if (std::is_same_v<Replies, ClientReplies>) desk_.add_caller(from);
     }
     if constexpr (std::is_same_v<Request, Ask>) {
       desk_.run(request.battle, std::move(request.command),
@@ -46,7 +45,6 @@ class Leader {
   void inquire(const BattleId& id) { audience_.inquire(id); }
   void forget(NodeId peer) {
     audience_.forget(peer);
-    desk_.forget(peer);
     callers_.erase(callers_.lower_bound({peer, 0}), callers_.upper_bound({peer, UINT16_MAX}));
   }
   // Has every client of this term ask again, which it would not do if this node were elected again.

@@ -47,12 +47,15 @@ Time Pulse::probe(const LogId& lane) {
 
 std::vector<NodeId> Pulse::some_edges() const {
   const Fleet& fleet = node_.fleet();
-  std::vector<NodeId> edges =
-      fleet.homes().apart(fleet.homes().machine_of(node_.id()), Role::edge, static_cast<uint32_t>(node_.id()),
-                          fleet.with_role(Role::edge).size());
-  std::erase_if(edges, [this](NodeId edge) { return !node_.healthy(edge); });
-  edges.resize(std::min(edges.size(), kEdgesProbed));
-  return edges;
+  const auto own = fleet.homes().machine_of(node_.id());
+  for (size_t count = kEdgesProbed;; count *= 2) {
+    std::vector<NodeId> edges =
+        fleet.homes().apart(own, Role::edge, static_cast<uint32_t>(node_.id()), count);
+    const bool all = edges.size() < count;
+    std::erase_if(edges, [this](NodeId edge) { return !node_.healthy(edge); });
+    edges.resize(std::min(edges.size(), kEdgesProbed));
+    if (all || edges.size() == kEdgesProbed) return edges;
+  }
 }
 
 }  // namespace duelcast::stage

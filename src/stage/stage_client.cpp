@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "stage/minter.h"
 #include "stage/routes.h"
 #include "stage/unlisted.h"
 #include "tally/probe.h"
@@ -17,37 +18,20 @@ constexpr Duration kWatchRetry = 100ms;
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
-// Longer than a full shard's interval between warnings.
-constexpr Duration kAvoidFull = 2500ms;
 
 }  // namespace
 
 class StageClient::Calls {
  public:
   Calls(Node& node, Leaders& leaders, Watcher watcher)
-      : node_(node), leaders_(leaders), watcher_(std::move(watcher)), channel_(node, leaders, *this) {
+      : minter(node, leaders, kDeadline),
+        node_(node),
+        watcher_(std::move(watcher)),
+        channel_(node, leaders, *this) {
     node.metrics().gauge("stage_calls_open", "Commands that wait for a stage",
                          [this] { return calls_.size(); });
     node.on<tally::Probe>(
         [&node](NodeId from, const tally::Probe& probe) { node.send(from, tally::Probed{probe}); });
-    later([this] { open_shards(); });
-  }
-
-  // The shards that take new battles. Asking also makes Leaders watch their cells.
-  std::vector<LogId> open_shards() {
-    std::vector<LogId> shards;
-    std::vector<CellNumber> cells;
-    for (const auto& [number, cell] : node_.fleet().cells()) {
-      if (cell.role != Role::stage || cell.draining) continue;
-      cells.push_back(number);
-      const Epoch epoch = leaders_.epoch(number);
-      for (LogId shard{epoch, number, 0}; epoch != 0 && shard.log < cell.logs; ++shard.log) {
-        if (leaders_.leader(shard) != NodeId::none && full_until_[shard] <= node_.now())
-          shards.push_back(shard);
-      }
-    }
-    leaders_.keep(cells);
-    return shards;
   }
 
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
@@ -134,7 +118,10 @@ class StageClient::Calls {
     watcher_(watched.id, share(*watched.battle));
   }
 
-  void receive(const Full& full) { full_until_[full.shard] = node_.now() + kAvoidFull; }
+  // Until messages.h drops it.
+  void receive(const Full& /*full*/) {}
+
+  Minter minter;
 
  private:
   using Battles = std::vector<BattlePtr>;
@@ -184,7 +171,6 @@ class StageClient::Calls {
   }
 
   Node& node_;
-  Leaders& leaders_;
   Watcher watcher_;
   Channel<ClientRequests, ClientReplies> channel_;
   // It starts at random, so that an answer for this node's previous life matches no call.
@@ -192,7 +178,6 @@ class StageClient::Calls {
   std::map<uint64_t, Call> calls_;
   // The watched battles, and the version that the watcher has.
   absl::btree_map<BattleId, uint64_t, ByRoute> versions_;
-  absl::flat_hash_map<LogId, Time> full_until_;
   std::vector<std::function<void()>> later_;
   Timer later_timer_{node_, [this] {
                        for (const auto& action : std::exchange(later_, {})) action();
@@ -200,14 +185,12 @@ class StageClient::Calls {
 };
 
 StageClient::StageClient(Node& node, Leaders& leaders, Watcher watcher)
-    : Part(node), calls_(std::make_unique<Calls>(node, leaders, std::move(watcher))) {}
+    : calls_(std::make_unique<Calls>(node, leaders, std::move(watcher))) {}
 
 StageClient::~StageClient() = default;
 
-std::optional<BattleId> StageClient::mint() {
-  const std::vector<LogId> shards = calls_->open_shards();
-  if (shards.empty()) return std::nullopt;
-  return battle_id_in(shards, node_.world().random());
+void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
+  calls_->minter.mint(nonce, std::move(reply));
 }
 
 void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
@@ -232,9 +215,5 @@ void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> repl
 void StageClient::watch(const BattleId& battle) { calls_->watch(battle); }
 
 void StageClient::unwatch(const BattleId& battle) { calls_->unwatch(battle); }
-
-void StageClient::on_fleet_change() {
-  calls_->later([this] { calls_->open_shards(); });
-}
 
 }  // namespace duelcast

@@ -1,14 +1,13 @@
 #pragma once
 
 #include "log/leaders.h"
-#include "node/ring.h"
 #include "stage/commands.h"
 
 namespace duelcast {
 
 // An edge's way to the stages. It follows leaders and repeats requests by itself. No callback runs before the
 // call that takes it has returned.
-class StageClient : public Part {
+class StageClient {
  public:
   struct Page {
     std::vector<BattlePtr> battles;
@@ -19,10 +18,10 @@ class StageClient : public Part {
   using Watcher = std::function<void(const BattleId&, const Result<BattlePtr>&)>;
 
   StageClient(Node& node, Leaders& leaders, Watcher watcher);
-  ~StageClient() override;
+  ~StageClient();
 
-  // A fresh ID on a healthy shard. Nothing is stored. An empty result means that no stage is known to work.
-  std::optional<BattleId> mint();
+  // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
+  void mint(uint64_t nonce, Reply<BattleId> reply);
   // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
   // The battles that have not ended.
@@ -30,8 +29,6 @@ class StageClient : public Part {
 
   void watch(const BattleId& battle);
   void unwatch(const BattleId& battle);
-
-  void on_fleet_change() override;
 
  private:
   class Calls;

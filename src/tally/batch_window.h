@@ -1,6 +1,6 @@
 // Gathers a batch for each lane and shard, and decides when they leave. A vote that finds the node idle
 // leaves in the same turn of the loop. The wait until the next flush grows with the votes in the last one, so
-// from a few thousand votes a second on, it stays at its longest and the batches grow instead.
+// from a dozen votes in the longest wait on, it stays at its longest and the batches grow instead.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -17,12 +17,8 @@ class BatchWindow {
  public:
   using Send = std::function<void(const tally::Pair& pair, Batch& batch)>;
 
-  // `longest` is asked at each flush.
-  BatchWindow(Node& node, std::function<Duration()> longest, Send send)
-      : node_(node),
-        longest_(std::move(longest)),
-        send_(std::move(send)),
-        timer_(node, [this] { flush(); }) {}
+  BatchWindow(Node& node, Duration longest, Send send)
+      : node_(node), longest_(longest), send_(std::move(send)), timer_(node, [this] { flush(); }) {}
 
   // The reference lasts until the next flush.
   Batch& batch_for(const tally::Pair& pair) {
@@ -43,7 +39,7 @@ class BatchWindow {
   }
 
  private:
-  static constexpr Duration kWaitPerVote = 400us;
+  static constexpr size_t kVotesForLongest = 12;
   // Waiting for more than this saves nothing.
   static constexpr size_t kFullBatchVotes = 2000;
 
@@ -54,14 +50,15 @@ class BatchWindow {
   };
 
   void flush() {
-    next_flush_ = node_.now() + std::min(longest_(), kWaitPerVote * static_cast<int64_t>(votes_));
+    next_flush_ = node_.now() + longest_ * static_cast<int64_t>(std::min(votes_, kVotesForLongest)) /
+                                    int64_t{kVotesForLongest};
     votes_ = 0;
     places_.clear();
     for (auto& [pair, batch] : std::exchange(batches_, {})) send_(pair, batch);
   }
 
   Node& node_;
-  std::function<Duration()> longest_;
+  Duration longest_;
   Send send_;
   std::deque<std::pair<tally::Pair, Batch>> batches_;
   boost::unordered_flat_map<tally::Pair, Batch*, PairHash> places_;

@@ -5,16 +5,15 @@ namespace {
 
 // Long enough for an election. It leaves an edge time to try the leader itself.
 constexpr Duration kPatience = 700ms;
-constexpr Duration kLongestWindow = 10ms;
+// A lane's leader hears from every machine of a battle's audience, and commits no more often than this.
+constexpr Duration kRelayWindow = 20ms;
 
 }  // namespace
 
 VoteMerger::VoteMerger(Node& node, Leaders& leaders)
     : Part(node),
       sender_(node, leaders, kPatience),
-      window_(
-          node, [] { return kLongestWindow; },
-          [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
+      window_(node, kRelayWindow, [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
   node.on<tally::Votes>([this](NodeId from, const tally::Votes& votes) { take(from, votes); });
   node.metrics().gauge("relay_waiting_votes", "Votes that wait for a lane.", [this] { return waiting_; });
 }

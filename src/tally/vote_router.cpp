@@ -6,16 +6,10 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kRouterPatience = 1s;
+constexpr Duration kEdgeWindow = 5ms;
 // A relay is worth its hop only for a small batch, and only where it has many edges to merge.
 constexpr size_t kRelayFromEdges = 16;
 constexpr size_t kRelayBelowVotes = 200;
-
-size_t edges_in(const Node& node) { return node.fleet().with_role(Role::edge).size(); }
-
-// The more edges there are, the more messages the tally gets for each window.
-Duration longest_window(const Node& node) {
-  return std::min<Duration>(25ms, 5ms + 50us * static_cast<int64_t>(edges_in(node)));
-}
 
 // Every release must pick the same lane, or a retry could count twice.
 size_t lane_of(const Ballot& ballot, const VoteId& id) {
@@ -32,12 +26,10 @@ VoteAnswer answer_at(std::span<const VoteAnswer> answers, size_t place) {
 VoteRouter::VoteRouter(Node& node, Leaders& leaders)
     : Part(node),
       sender_(node, leaders, kRouterPatience),
-      bulk_window_(
-          node, [&node] { return longest_window(node); },
-          [this](const tally::Pair& pair, BulkBatch& batch) { send(pair, batch); }),
-      lone_window_(
-          node, [&node] { return longest_window(node); },
-          [this](const tally::Pair& pair, LoneBatch& batch) { send(pair.lane, batch); }),
+      bulk_window_(node, kEdgeWindow,
+                   [this](const tally::Pair& pair, BulkBatch& batch) { send(pair, batch); }),
+      lone_window_(node, kEdgeWindow,
+                   [this](const tally::Pair& pair, LoneBatch& batch) { send(pair.lane, batch); }),
       refuse_timer_(node,
                     [this] {
                       for (const uint32_t call : std::exchange(refused_, {})) finish_call(call);
@@ -119,7 +111,8 @@ void VoteRouter::finish_call(uint32_t number) {
 }
 
 BatchSender::Way VoteRouter::way_for(size_t votes, BatchSender::Way otherwise) const {
-  return votes < kRelayBelowVotes && edges_in(node_) >= kRelayFromEdges ? BatchSender::Way::relay : otherwise;
+  const size_t edges = node_.fleet().with_role(Role::edge).size();
+  return votes < kRelayBelowVotes && edges >= kRelayFromEdges ? BatchSender::Way::relay : otherwise;
 }
 
 void VoteRouter::send(const tally::Pair& pair, BulkBatch& batch) {

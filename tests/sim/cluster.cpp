@@ -77,19 +77,20 @@ void Cluster::retry(Attempt attempt, std::shared_ptr<bool> done) {
 void Cluster::begin_create(const BattleSpec& spec, Created created) {
   ++open_calls_;
   retry([this, spec, created](Edge& edge, const std::shared_ptr<bool>& done) {
-    const auto id = edge.stage().mint();
-    if (!id || std::exchange(*done, true)) return;
-    --open_calls_;
-    note(fmt::format("the platform creates {}, with segments of {} ms", to_string(*id),
-                     spec.media.segment_ms));
-    recorder_.create(*id, spec, now());
-    recorder_.schedule_close(*id, now() + std::chrono::milliseconds(spec.voting_ms) + deadline::kGrace,
-                             check::Close::clock);
-    begin_command(*id, command::Create{spec}, [this, spec, created, id](const Result<BattlePtr>& battle) {
-      if (!battle) throw std::runtime_error("a battle was refused: " + battle.error().message);
-      battles_.push_back(*id);
-      for (const HostSpec& host : spec.hosts) add_host(*id, host.id);
-      created(*id);
+    edge.mint({}, [this, spec, created, done](const Result<BattleId>& id) {
+      if (!id || std::exchange(*done, true)) return;
+      --open_calls_;
+      note(fmt::format("the platform creates {}, with segments of {} ms", to_string(*id),
+                       spec.media.segment_ms));
+      recorder_.create(*id, spec, now());
+      recorder_.schedule_close(*id, now() + std::chrono::milliseconds(spec.voting_ms) + deadline::kGrace,
+                               check::Close::clock);
+      begin_command(*id, command::Create{spec}, [this, spec, created, id](const Result<BattlePtr>& battle) {
+        if (!battle) throw std::runtime_error("a battle was refused: " + battle.error().message);
+        battles_.push_back(*id);
+        for (const HostSpec& host : spec.hosts) add_host(*id, host.id);
+        created(*id);
+      });
     });
   });
 }

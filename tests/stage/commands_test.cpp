@@ -111,7 +111,7 @@ TEST_F(Commands, ALeaderThatIsCutOffFromItsCellCallsNoBattleUnknown) {
     if (member != old) sim.crash(member, true);
   }
   EXPECT_EQ(refusal(id, command::Read{}).code, Code::unavailable);
-  EXPECT_FALSE(edges[0]->client.mint());
+  EXPECT_FALSE(try_mint());
 }
 
 TEST_F(Commands, AFullShardRefusesNewBattlesAndMintingAvoidsIt) {

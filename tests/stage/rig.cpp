@@ -97,7 +97,18 @@ void StageTest::wait_for(const std::function<bool()>& condition, Duration limit,
   }
 }
 
-BattleId StageTest::mint() { return edges[0]->client.mint().value(); }
+Result<BattleId> StageTest::try_mint() {
+  std::optional<Result<BattleId>> result;
+  edges[0]->client.mint(sim.rng()(), [&](Result<BattleId> id) { result = std::move(id); });
+  wait_for([&] { return result.has_value(); });
+  return *result;
+}
+
+BattleId StageTest::mint() {
+  const Result<BattleId> id = try_mint();
+  if (!id) throw std::runtime_error(id.error().message);
+  return *id;
+}
 
 Result<BattlePtr> StageTest::run(const BattleId& id, command::Command command, size_t edge) {
   std::optional<Result<BattlePtr>> result;

@@ -96,6 +96,7 @@ class StageTest : public testing::Test {
   void wait_for(const std::function<bool()>& condition, Duration limit = 10s,
                 std::source_location where = std::source_location::current());
 
+  Result<BattleId> try_mint();
   BattleId mint();
   Result<BattlePtr> run(const BattleId& id, command::Command command, size_t edge = 0);
   // Throws if the command is refused.

@@ -10,6 +10,7 @@ FleetPtr make_fleet(const Shape& shape) {
       const std::string name = std::string(name_of(role)) + std::to_string(i);
       const auto cell = static_cast<CellNumber>(first_cell == 0 ? 0 : first_cell + i / shape.cell_size);
       members.push_back({name, role, cell, false, role == Role::edge ? name : ""});
+      if (shape.machines > 0) members.back().machine = "machine" + std::to_string(i * shape.machines / count);
       if (cell != 0 && i % shape.cell_size == 0) cells.push_back({cell, role, shape.logs});
     }
   };

@@ -108,6 +108,8 @@ struct Shape {
   size_t cell_size = 3;
   LogNumber logs = 2;
   Settings settings;
+  // Each role's nodes are spread evenly over so many machines. With 0, each node has its own.
+  size_t machines = 0;
 };
 FleetPtr make_fleet(const Shape& shape);
 

@@ -29,9 +29,14 @@ void run_plain(const Call& call, command::Command command) {
 const std::string& host_id(const Call& call) { return call.arguments.at(1); }
 
 void mint(const Call& call) {
-  const auto id = call.edge.stage().mint();
-  if (!id) throw Refusal(Code::unavailable, "no stage cell is known to be working");
-  call.respond(HttpResponse::json(json::object{{"id", to_string(*id)}}));
+  const json::value body = call.body();
+  const JsonReader reader(body);
+  reader.allow_only({"after"});
+  const auto after = reader.find("after");
+  call.edge.mint(after ? std::optional(after->parsed(parse_battle_id)) : std::nullopt,
+                 then<BattleId>(call.respond, [respond = call.respond](const BattleId& id) {
+                   respond(HttpResponse::json(json::object{{"id", to_string(id)}}));
+                 }));
 }
 
 std::optional<BattleId> next_in(const JsonReader& body) {
