@@ -34,9 +34,11 @@ TEST_F(Timeline, BattlesCreatedTogetherAreSpreadAndNoneClosesEarly) {
   std::map<WallMs, int> by_tenth;
   for (const auto& [id, seen] : mixers[0]->live) {
     ++by_tenth[seen[4].cut->header.cut_ms % 500 / 100];
-    const WallMs closed = must(id, command::Read{}).closed_ms;
-    EXPECT_GE(closed, asked + 7500);
-    EXPECT_LE(closed, asked + 7600);
+    const Battle battle = must(id, command::Read{});
+    const WallMs closed = battle.closed_ms;
+    EXPECT_LE(battle.created_ms, asked + 100);
+    EXPECT_GE(closed, battle.created_ms + 7500);
+    EXPECT_LE(closed, battle.created_ms + 7560);
     EXPECT_EQ(seen[1].cut->header.countdown + seen[1].cut->header.index, 5U);
     const auto zero = std::ranges::find_if(seen, [](auto& cut) { return cut.cut->header.countdown == 0; });
     EXPECT_GE(closed - zero->cut->header.cut_ms, 4950U);
