@@ -12,7 +12,7 @@ namespace {
 // A segment that comes this soon after its cut is on time. At 5%, a viewer who is just short of needing a
 // bridge takes kRepayment to get there.
 constexpr Duration kOnTime = 1s;
-constexpr Duration kRepayment = 20 * (deadline::kLivePicture - kOnTime);
+constexpr Duration kRepayment = 20 * (deadline::kOldestPicture - kOnTime);
 // A rung below this has longer for the way back to live.
 constexpr uint32_t kLowBitsPerS = 300'000;
 // A join that is given up sooner says nothing about the system.
@@ -124,7 +124,7 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
   check_switch(now, segment, showing.at);
 
   // Only the backlog of a viewer's own stall makes the player wait longer.
-  const Time shown = std::min(showing.at, now + deadline::kLivePicture + Player::kBuffer);
+  const Time shown = std::min(showing.at, now + deadline::kOldestPicture + Player::kBuffer);
   countdown_ends_ = held_up ? Time::min() : countdown_end(index.header, shown, media_->segment());
   if (now - recorder_.time(index.cut_by) <= deadline::kFreshBar) {
     check_way_back(now);

@@ -6,7 +6,7 @@ namespace duelcast::delivery {
 namespace {
 
 // Nobody asks for the picture of an older cut.
-using deadline::kLivePicture;
+using deadline::kOldestPicture;
 
 bool settles(const Cut& cut, Layout layout) { return layout.is_bridge() || cut.chunks != Chunks::left_out; }
 
@@ -25,7 +25,7 @@ CutCache::Followed& CutCache::follow(const BattleId& battle) {
   const auto [place, added] = battles_.try_emplace(battle);
   if (added) source_.follow(battle);
   place->second.last_used = node_.now();
-  sweep_.set_by(node_.now() + kLivePicture / 2);
+  sweep_.set_by(node_.now() + kOldestPicture / 2);
   return place->second;
 }
 
@@ -105,7 +105,7 @@ void CutCache::drop(BattleId battle, Code code) {
 }
 
 void CutCache::sweep() {
-  const Time old = node_.now() - kLivePicture;
+  const Time old = node_.now() - kOldestPicture;
   std::vector<BattleId> idle;
   for (auto& [battle, followed] : battles_) {
     if (followed.holders == 0 && followed.last_used < old) idle.push_back(battle);
@@ -114,7 +114,7 @@ void CutCache::sweep() {
     });
   }
   for (const BattleId& battle : idle) drop(battle, Code::timeout);
-  if (!battles_.empty()) sweep_.set_in(kLivePicture / 2);
+  if (!battles_.empty()) sweep_.set_in(kOldestPicture / 2);
 }
 
 }  // namespace duelcast::delivery

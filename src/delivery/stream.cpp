@@ -13,7 +13,7 @@ constexpr Index kKeptNewest = 4;
 // How long a fetched segment, or an unread stream, waits for another reader. Those who share a gap may cross
 // it at different times.
 Duration kept_idle(const Rendition& rendition) {
-  return rendition.layout.is_bridge() ? deadline::kInterruption : deadline::kLivePicture;
+  return rendition.layout.is_bridge() ? deadline::kInterruption : deadline::kOldestPicture;
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ const Stored* Stream::find(Index index) const {
 }
 
 bool Stream::current() const {
-  return unasked_from_ && (head_->last || node_.now() - head_->cut_at < deadline::kLivePicture);
+  return unasked_from_ && (head_->last || node_.now() - head_->cut_at < deadline::kOldestPicture);
 }
 
 Time Stream::cut_at(Index index) const {

@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "model/deadlines.h"
-#include "model/segment_share.h"
 
 namespace duelcast {
 namespace {
 
 constexpr double kCap = 1.1;
 constexpr double kWindowS = 10;
-// Messages and late bytes get only what lies above this, so that the rest is free to repay lag.
 constexpr double kSegmentShare = 0.95;
+constexpr double kCatchUp = 1.05;
 // In seconds of the bitrate. With the jitter, it must fit the 0.275 s that a short window is allowed.
 constexpr double kMessageBurstS = 0.07;
 // Of what segments leave over, a slowed bucket keeps this.
@@ -71,7 +70,7 @@ size_t Pacer::bytes_in(Duration span) const {
   return static_cast<size_t>(to_seconds(span) * bits_per_s_ / 8);
 }
 
-double Pacer::burst_s() const { return kSegmentPercent / 100.0 * segment_ms_ / 1000 + kMessageBurstS; }
+double Pacer::burst_s() const { return kSegmentShare * segment_ms_ / 1000 + kMessageBurstS; }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
 double Pacer::full_rate() const {
@@ -102,7 +101,8 @@ Time Pacer::owed_until() const {
 }
 
 Time Pacer::picture_time(size_t bytes) const {
-  return owed_until() + cost(bytes, rate() * bits_per_s_) - depth();
+  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(),
+                  last_picture_ + from_seconds(segment_ms_ / (1000 * kCatchUp)));
 }
 
 Time Pacer::message_time(size_t bytes) const {

@@ -1,6 +1,5 @@
 #include "media/tracks.h"
 
-#include "model/segment_share.h"
 #include "protocol/frame.h"
 
 namespace duelcast {
@@ -12,8 +11,7 @@ constexpr size_t kBridgePercent = 8;
 }  // namespace
 
 size_t segment_room(const Media& media, Layout layout) {
-  const size_t budget =
-      media.segment_budget(layout.rung()) * (layout.is_bridge() ? kBridgePercent : kSegmentPercent) / 95;
+  const size_t budget = media.segment_budget(layout.rung()) * (layout.is_bridge() ? kBridgePercent : 95) / 95;
   size_t room = budget;
   while (room > 0 && room + protocol::frame_header_size(room) > budget) --room;
   return room;

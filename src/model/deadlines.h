@@ -32,12 +32,12 @@ inline constexpr Duration kHoldAfter = 100ms;
 inline constexpr Duration kLeastSlack = 200ms;
 static_assert(kLongestSegment + kHoldAfter + kLeastSlack <= kLongestSilence);
 
-// A run whose cuts are older is behind. A cut has every vote that was acknowledged before it.
-inline constexpr Duration kLivePicture = 1500ms;
+// An index whose cut is older is sent as a bridge. A cut has every vote that was acknowledged before it.
+inline constexpr Duration kOldestPicture = 1500ms;
 // A bridge is only for a cut that is over a second old.
 inline constexpr Duration kYoungestBridge = 1050ms;
-static_assert(kYoungestBridge > 1s && kYoungestBridge < kLivePicture);
-static_assert(kLivePicture > kLongestSegment && kLivePicture + kLongestSegment + kTransit < kFreshBar);
+static_assert(kYoungestBridge > 1s && kYoungestBridge < kOldestPicture);
+static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
 // A second upstream is asked for a segment that is this late. A relay gets half as long again, and the second
 // then has that long to deliver before the player runs dry.
@@ -46,14 +46,12 @@ static_assert(kLateUpstream * 3 / 2 + kLateUpstream <= kPlayerBuffer);
 
 // Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
 inline constexpr Duration kCutsKept = 2 * kInterruption;
-// No picture is too old to send, so no bridge takes its place.
-inline constexpr Duration kOldestPicture = 2 * (Time() - kLongAgo);
 
 // Voting closes this long after the countdown shows zero: a viewer's lag and buffer, a silent edge and a
 // retry.
 inline constexpr Duration kGrace = 5s;
 inline constexpr Duration kVoteRetry = 1s;
-static_assert(kGrace >= kLivePicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
+static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
 // The clock of a battle that cannot take votes stops for at most this long in all.
 inline constexpr Duration kLongestStop = 60s;
 
