@@ -31,12 +31,3 @@ limit_packets() {
   nft "add rule ip router forward iif $1 limit name $1 drop"
   nft "add rule ip router forward oif $1 limit name $1 drop"
 }
-
-# cut_off add|del MACHINE...: drops their packets in silence, or no longer.
-cut_off() {
-  local machine
-  for machine in "${@:2}"; do
-    ip rule "$1" iif "$machine" blackhole
-    ip rule "$1" to "${address_of[$machine]}" blackhole
-  done
-}

@@ -16,6 +16,7 @@ struct Api::Call {
   client::HttpRequest request;
   Reply<client::HttpAnswer> reply;
   Code patient_with;
+  std::optional<client::EdgeNumber> first;
   int failures = 0;
 };
 
@@ -26,8 +27,9 @@ Api::Api(client::Network& network, client::Edges edges)
       avoided_until_(edges_->size()),
       random_(edges_->front()) {}
 
-void Api::call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with) {
-  attempt(std::make_shared<Call>(Call{std::move(request), std::move(reply), patient_with}));
+void Api::call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with,
+               std::optional<client::EdgeNumber> first) {
+  attempt(std::make_shared<Call>(Call{std::move(request), std::move(reply), patient_with, first}));
 }
 
 void Api::call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply) {
@@ -35,7 +37,8 @@ void Api::call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply
 }
 
 void Api::attempt(const std::shared_ptr<Call>& call) {
-  const client::EdgeNumber edge = pick();
+  const bool first_works = call->first && avoided_until_[*call->first] <= client::steady_now();
+  const client::EdgeNumber edge = first_works ? *call->first : pick();
   call->request.timeout = kPatience * (call->failures + 1);
   http_.send(edge, call->request, [this, call, edge](Result<client::HttpAnswer> answer) {
     const bool transient = !answer && is_transient(answer.error().code);

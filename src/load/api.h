@@ -12,8 +12,9 @@ class Api {
   // connections.
   Api(client::Network& network, client::Edges edges);
 
-  // It also goes on while the answer is `patient_with`.
-  void call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with = Code::ok);
+  // It also goes on while the answer is `patient_with`. It prefers the edge `first`, if that works.
+  void call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with = Code::ok,
+            std::optional<client::EdgeNumber> first = {});
   void call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply);
   // Unlike an Alarm, it cannot be cancelled.
   void after(Duration delay, std::function<void()> then);

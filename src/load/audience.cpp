@@ -10,7 +10,7 @@ Audience::Audience(Context& context, Share share, uint64_t key)
       random_(context.scenario.seed, share.part),
       tastes_(context.scenario.viewers),
       receptions_(context.record.taps),
-      bulk_(context.network, context.platform, share, context.scenario.votes.timeout,
+      bulk_(context.network, context.platform, context.scenario.votes.timeout,
             [this](Time now, const BulkVoter::Parcel& parcel, VoteAnswer answer) {
               context_.recorder.vote_answered(now, parcel.cast, answer, parcel.standing);
               answered(now, parcel, answer, {});
@@ -24,7 +24,7 @@ void Audience::perform(Time now, const Action& action) {
     case Action::Kind::arrive: {
       dismiss(now, action.slot);
       const auto viewer = viewers_[action.slot] = std::make_shared<ScriptedViewer>(*this, action);
-      return viewer->arrive(now < context_.zero ? now : context_.zero + action.at);
+      return viewer->arrive(now < context_.zero ? now : context_.zero + action.at, action.edge);
     }
     case Action::Kind::leave:
       return dismiss(now, action.slot);

@@ -125,13 +125,12 @@ class BulkVoter::Line final : public client::Client {
   uint32_t next_batch_ = 0;
 };
 
-BulkVoter::BulkVoter(client::Network& network, const Platform& platform, Share share, Duration timeout,
-                     Answered answered)
+BulkVoter::BulkVoter(client::Network& network, const Platform& platform, Duration timeout, Answered answered)
     : timeout_(timeout), answered_(std::move(answered)), alarm_(network, [this](Time now) { flush(now); }) {
-  const size_t edges = platform.all_edges()->size();
-  for (size_t line = 0; line < std::min(kLines, edges); ++line) {
+  const std::vector<client::EdgeNumber>& edges = *platform.near_edges();
+  for (size_t line = 0; line < std::min(kLines, edges.size()); ++line) {
     auto socket = std::make_unique<client::WebSocket>(network, "/v1/votes", platform.key());
-    lines_.push_back(std::make_unique<Line>(*this, std::move(socket), (share.part * kLines + line) % edges));
+    lines_.push_back(std::make_unique<Line>(*this, std::move(socket), edges[line]));
   }
 }
 

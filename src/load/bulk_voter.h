@@ -18,8 +18,7 @@ class BulkVoter {
   // With a verdict that is not worth retrying.
   using Answered = std::function<void(Time now, const Parcel& parcel, VoteAnswer answer)>;
 
-  BulkVoter(client::Network& network, const Platform& platform, Share share, Duration timeout,
-            Answered answered);
+  BulkVoter(client::Network& network, const Platform& platform, Duration timeout, Answered answered);
   ~BulkVoter();
 
   // Sends it with the next batch, and again after each timeout until it is answered.

@@ -22,7 +22,9 @@ struct Context {
   PartRecord& record;
   // Null unless the scenario gives the viewers a path.
   PhoneNetwork* phones;
-  // Unknown during the setup of a local run without timed battles.
+  // By edge: whether it is on another machine.
+  std::vector<bool> far_edges;
+  // Unknown until the part is prepared.
   Time zero = kNever;
 
   // 0 until time 0.

@@ -1,7 +1,5 @@
 #include "load/excuses.h"
 
-#include "load/battle_ids.h"
-
 namespace duelcast::load {
 
 using FaultKind = check::Fault::Kind;
@@ -28,12 +26,12 @@ std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>&
 }
 
 check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector<CellNumber> stage_cells,
-                      const std::vector<PlannedBattle>& plan, uint64_t key) {
+                      const std::vector<PlannedBattle>& plan, const std::vector<uint64_t>& nonces) {
   if (!ranks) return {};
   check::Scope scope{.all = false, .stage_cells = std::move(stage_cells)};
   const std::set<Rank> touched(ranks->begin(), ranks->end());
   for (BattleNumber battle = 0; battle < plan.size(); ++battle) {
-    if (touched.contains(plan[battle].rank)) scope.nonces.push_back(nonce_of(key, battle));
+    if (touched.contains(plan[battle].rank)) scope.nonces.push_back(nonces.at(battle));
   }
   std::ranges::sort(scope.nonces);
   return scope;
@@ -41,7 +39,7 @@ check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector
 
 void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
                 const std::vector<std::string>& edge_names, const std::vector<PlannedBattle>& plan,
-                uint64_t key, check::Record& record) {
+                const std::vector<uint64_t>& nonces, check::Record& record) {
   for (const Notice& notice : notices) {
     const auto* fault = std::get_if<Fault>(&notice);
     if (fault == nullptr) continue;
@@ -57,7 +55,7 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
     // The work of a node that stays down has gone to others, so it touches no battle for long.
     if (edges.size() < fault->nodes.size()) {
       record.faults.push_back(
-          {FaultKind::minority, from, until(from), scope_of(fault->ranks, fault->stage_cells, plan, key)});
+          {FaultKind::minority, from, until(from), scope_of(fault->ranks, fault->stage_cells, plan, nonces)});
     }
     record.faults.push_back({FaultKind::minority, from, until(check::kStillOpen), {.all = false}, edges});
   }

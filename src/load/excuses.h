@@ -15,13 +15,13 @@ using Loss = std::pair<check::Fault::Kind, CellNumber>;
 // What the loss of these nodes amounts to, beyond a minority.
 std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed);
 
-// The battles of these ranks and these stage cells, or all if no ranks are given. `key` is the run's.
+// The battles of these ranks and these stage cells, or all if no ranks are given. `nonces` are by battle.
 check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector<CellNumber> stage_cells,
-                      const std::vector<PlannedBattle>& plan, uint64_t key);
+                      const std::vector<PlannedBattle>& plan, const std::vector<uint64_t>& nonces);
 
 // Adds the failures of nodes to a merged record. The parts have recorded the outages.
 void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
                 const std::vector<std::string>& edge_names, const std::vector<PlannedBattle>& plan,
-                uint64_t key, check::Record& record);
+                const std::vector<uint64_t>& nonces, check::Record& record);
 
 }  // namespace duelcast::load

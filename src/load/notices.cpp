@@ -66,9 +66,12 @@ Notice from_json(const json::object& line) {
 
 }  // namespace
 
-void append_notice(const std::filesystem::path& file, const Notice& notice) {
-  // One write, so that a reader never meets half a line.
-  const std::string line = json_text(std::visit([](auto& kind) { return to_json(kind); }, notice)) + '\n';
+std::string line_of(const Notice& notice) {
+  return json_text(std::visit([](auto& kind) { return to_json(kind); }, notice)) + '\n';
+}
+
+// One write, so that a reader never meets half a line.
+void append_line(const std::filesystem::path& file, const std::string& line) {
   std::ofstream stream(file, std::ios::app);
   if (!(stream << line << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }

@@ -1,4 +1,4 @@
-// What the parts of a run and its merge are told while it goes on: a file with one JSON object on each line.
+// What befalls a run while it goes on. Its parts read it from a file with one JSON object on each line.
 #pragma once
 
 #include <fstream>
@@ -37,7 +37,8 @@ struct OutageChange {
 
 using Notice = std::variant<Start, Fault, OutageChange>;
 
-void append_notice(const std::filesystem::path& file, const Notice& notice);
+std::string line_of(const Notice& notice);
+void append_line(const std::filesystem::path& file, const std::string& line);
 
 class NoticeReader {
  public:

@@ -11,20 +11,24 @@ constexpr Duration kReadEvery = 500ms;
 
 }  // namespace
 
+Duration OwnedBattles::wait_for(BattleNumber timed) const {
+  return context_.zero + creation_of(context_.plan[timed], context_.scenario.media.segment()) -
+         client::steady_now();
+}
+
 void OwnedBattles::start(BattleNumber first) {
+  hosts_[first];
+  const Duration wait = context_.plan[first].timed ? wait_for(first) % context_.scenario.media.segment() : 0s;
+  context_.platform.api().after(wait, [this, first] { open(first); });
+}
+
+void OwnedBattles::plan_timed(BattleNumber first) {
   Platform& platform = context_.platform;
-  const Duration segment = context_.scenario.media.segment();
-  const auto wait_for = [&](BattleNumber battle) {
-    return context_.zero + creation_of(context_.plan[battle], segment) - client::steady_now();
-  };
   for (auto next = context_.plan[first].next; next; next = context_.plan[*next].next) {
     if (!context_.plan[*next].timed) continue;
     platform.api().after(wait_for(*next),
                          [&platform, battle = *next] { platform.when_created(battle, [] {}); });
   }
-  hosts_[first];
-  const Duration wait = context_.plan[first].timed ? wait_for(first) % segment : 0s;
-  platform.api().after(wait, [this, first] { open(first); });
 }
 
 void OwnedBattles::open(BattleNumber battle) {
@@ -70,7 +74,6 @@ void OwnedBattles::read_final(BattleNumber battle) {
     platform.api().after(kFinalPatience, [this, battle] { hosts_.erase(battle); });
     if (read.outcome == Outcome::lost) return context_.recorder.miss_final(platform.id(battle));
     std::vector<uint64_t> points;
-    points.reserve(read.points.size());
     points.reserve(read.points.size());
     for (const Points& host : read.points) points.push_back(host.total());
     context_.recorder.read_final(platform.id(battle), std::move(points), read.closed_ms);

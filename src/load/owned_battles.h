@@ -11,8 +11,10 @@ class OwnedBattles {
  public:
   explicit OwnedBattles(Context& context) : context_(context) {}
 
-  // Opens a rank's first battle, and sees to it that its timed ones are each created at the right moment.
+  // Opens a rank's first battle. A timed one needs time 0.
   void start(BattleNumber first);
+  // Sees to it that the rank's later timed battles are each created at the right moment.
+  void plan_timed(BattleNumber first);
   // Also opens the one that follows.
   void close(BattleNumber battle);
   void drop_host(BattleNumber battle, HostNumber host, Time until);
@@ -28,6 +30,7 @@ class OwnedBattles {
 
  private:
   void open(BattleNumber battle);
+  Duration wait_for(BattleNumber timed) const;
   void read_final(BattleNumber battle);
 
   Context& context_;

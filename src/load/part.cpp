@@ -45,8 +45,9 @@ std::pair<double, double> own_times() {
 }
 
 RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share share) {
-  RunIdentity run{
-      .scenario_hash = scenario.hash, .parts = share.parts, .segment_ms = scenario.media.segment_ms};
+  RunIdentity run{.scenario_hash = scenario.hash,
+                  .parts = share.territory.parts(),
+                  .segment_ms = scenario.media.segment_ms};
   for (const NodeEntry& node : fleet.nodes) {
     ++run.nodes[node.member.role];
     if (node.member.role == Role::edge) run.edge_names.push_back(node.member.name);
@@ -54,26 +55,37 @@ RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share 
   return run;
 }
 
+std::vector<bool> edges_away_from(const FleetFile& fleet, const std::string& machine) {
+  std::vector<bool> away;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (node.member.role == Role::edge) away.push_back(!machine.empty() && node.machine != machine);
+  }
+  return away;
+}
+
 class Part {
  public:
-  Part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options)
+  Part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options, PartBoard& board)
       : options_(options),
-        poll_every_(options.start_ms ? kFleetTick : kTick),
-        key_(run_key(scenario, options.start_ms)),
-        schedule_(scenario, options.share, key_),
+        board_(board),
+        poll_every_(options.machine.empty() ? kTick : kFleetTick),
+        key_(options.ids.key()),
+        schedule_(scenario, options.share),
         network_(io_, {options.ca, poll_every_}),
-        platform_(network_, fleet, scenario, schedule_.battles(), options.share, key_),
+        platform_(network_, fleet, scenario, schedule_.battles(), options.share, options.ids),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
         phones_(scenario.viewers.has_path()
                     ? std::make_unique<PhoneNetwork>(scenario.viewers, options.share.part)
                     : nullptr),
-        context_{scenario, schedule_.battles(), network_, platform_, recorder_, record_, phones_.get()},
+        context_{scenario,      schedule_.battles(),
+                 network_,      platform_,
+                 recorder_,     record_,
+                 phones_.get(), edges_away_from(fleet, options.machine)},
         battles_(context_),
         audience_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
-    record_.run.key = key_;
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };
@@ -86,12 +98,14 @@ class Part {
   }
 
   PartRecord play() {
-    const std::vector<Action> arrivals = schedule_.starting_viewers();
     read_ahead();
-    platform_.set_zero(context_.zero = options_.planned_zero);
-    if (options_.start_ms) take(Start{*options_.start_ms});
-    open_battles();
-    seat_viewers(arrivals);
+    const Time began = steady_now();
+    set_up_ranks(false);
+    board_.preparing_s = to_seconds(steady_now() - began);
+    board_.progress = Progress::prepared;
+    await_zero();
+    set_up_ranks(true);
+    board_.progress = Progress::seated;
     await_start();
     follow_schedule();
     wind_down();
@@ -125,33 +139,32 @@ class Part {
     run_until(std::max(2 * kTick, poll_every_), [&](Time now) {
       const size_t ready = advance(now);
       if (ready > std::exchange(best, std::max(best, ready))) deadline = now + kSetupPatience;
-      const bool too_late = options_.start_ms && recorder_.wall(now) >= *options_.start_ms;
-      if (ready < total && (too_late || now >= deadline)) {
-        throw std::runtime_error(
-            fmt::format("{}: {} of {} {}. Incidents: {}",
-                        too_late ? "time 0 came before the setup was done" : "the setup is stuck", ready,
-                        total, what, record_.incidents));
+      if (ready < total && now >= deadline) {
+        throw std::runtime_error(fmt::format("the setup is stuck: {} of {} {}. Incidents: {}", ready, total,
+                                             what, record_.incidents));
       }
       return ready >= total;
     });
   }
 
-  size_t own_share_of(size_t count) const {
-    return (count + options_.share.parts - 1 - options_.share.part) / options_.share.parts;
-  }
-  uint32_t own(size_t nth) const { return nth * options_.share.parts + options_.share.part; }
-
-  void open_battles() {
-    bool learnt = false;
-    platform_.learn_shards([&] { learnt = true; });
-    set_up("lists of stage cells are complete", 1, [&](Time) { return learnt; });
-    const size_t total = own_share_of(context_.scenario.battles.count);
+  // Those whose starting battle is timed, or the others.
+  void set_up_ranks(bool timed) {
+    std::vector<BattleNumber> own;
+    for (BattleNumber first = 0; first < context_.scenario.battles.count; ++first) {
+      if (!platform_.owns(first)) continue;
+      if (timed) battles_.plan_timed(first);
+      if (context_.plan[first].timed == timed) own.push_back(first);
+    }
     size_t opened = 0;
-    set_up("battles are fed", total, [&](Time) {
+    set_up("battles are fed", own.size(), [&](Time) {
       const size_t ready = opened - battles_.starting();
-      while (opened < std::min(total, ready + kBattlesAtOnce)) battles_.start(own(opened++));
+      while (opened < std::min(own.size(), ready + kBattlesAtOnce)) battles_.start(own[opened++]);
       return ready;
     });
+    std::vector<Action> arrivals;
+    std::ranges::copy_if(arrivals_, std::back_inserter(arrivals),
+                         [&](const Action& arrival) { return context_.plan[arrival.battle].timed == timed; });
+    if (!arrivals.empty()) seat_viewers(arrivals);
   }
 
   // Passing over the other parts' million taps would otherwise fall in the busiest second.
@@ -173,42 +186,38 @@ class Part {
 
   void seat_viewers(const std::vector<Action>& arrivals) {
     const size_t total = arrivals.size();
-    // With a start time, half of what is left, since hundreds of parts may be connecting at once.
-    const double spare_s = options_.start_ms ? (1.0 * *options_.start_ms - client::wall_now()) / 2000 : 0;
-    const double gap_s = std::ceil(std::max(static_cast<double>(total) / kJoinsPerSecond, spare_s)) *
-                         to_seconds(kShortestRamp) / total;
+    const size_t before = audience_.served();
+    const double gap_s =
+        std::ceil(static_cast<double>(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
     Time next = steady_now();
     size_t arrived = 0;
     set_up("viewers are watching", total, [&](Time now) {
       next = std::max(next, now - kReviewEvery);
-      for (; arrived < std::min(total, audience_.served() + kJoinsAtOnce) && next <= now;
+      for (; arrived < std::min(total, audience_.served() - before + kJoinsAtOnce) && next <= now;
            next += from_seconds(gap_s)) {
         audience_.perform(now, arrivals[arrived++]);
       }
-      return audience_.served();
+      return audience_.served() - before;
     });
   }
 
+  void await_zero() {
+    run_until(kTick, [&](Time) { return board_.zero_ms != 0; });
+    record_.run.start_ms = board_.zero_ms;
+    const Time now = steady_now();
+    context_.zero = now + 1ms * static_cast<int64_t>(record_.run.start_ms - recorder_.wall(now));
+    platform_.set_zero(context_.zero);
+  }
+
   void await_start() {
-    if (!options_.start_ms) options_.ready();
-    run_until(kTick, [&](Time now) {
-      for (const Notice& notice : notices_.read()) std::visit([&](auto& kind) { take(kind); }, notice);
-      return now >= context_.zero;
-    });
+    run_until(kTick, [&](Time now) { return now >= context_.zero; });
     // The promises hold during the setup too, but its waits are not the scenario's.
     recorder_.record().timings = {.broken_runs = recorder_.record().timings.broken_runs};
   }
 
-  void take(const Start& start) {
-    record_.run.start_ms = start.wall_ms;
-    const Time now = steady_now();
-    context_.zero =
-        now + std::chrono::milliseconds(static_cast<int64_t>(start.wall_ms - recorder_.wall(now)));
-    platform_.set_zero(context_.zero);
-  }
-  void take(const Fault& /*fault*/) {}
   void take(const OutageChange& change) {
-    const check::Scope battles = scope_of(change.ranks, change.stage_cells, context_.plan, key_);
+    const check::Scope battles =
+        scope_of(change.ranks, change.stage_cells, context_.plan, options_.ids.nonces());
     if (change.begins) return recorder_.begin_outage(change.kind, context_.zero + change.at, battles);
     recorder_.end_outage(change.kind, context_.zero + change.at, battles);
   }
@@ -216,7 +225,9 @@ class Part {
   void read_notices(Time now) {
     if (now < next_notices_) return;
     next_notices_ = now + kReviewEvery;
-    for (const Notice& notice : notices_.read()) std::visit([&](auto& kind) { take(kind); }, notice);
+    for (const Notice& notice : notices_.read()) {
+      if (const auto* change = std::get_if<OutageChange>(&notice)) take(*change);
+    }
   }
 
   void follow_schedule() {
@@ -229,7 +240,7 @@ class Part {
     run_until(poll_every_, [&](Time began) {
       read_notices(began);
       if (began >= next_sample) {
-        next_sample += sample_every * share.parts;
+        next_sample += sample_every * share.territory.parts();
         sample_mixers();
       }
       while (const std::optional<Action> action = next_action(began - context_.zero)) {
@@ -284,16 +295,18 @@ class Part {
   void prune_record() {
     auto& battles = recorder_.record().battles;
     for (BattleNumber number = 0; number < context_.plan.size(); ++number) {
-      if (!schedule_.territory().has_all(context_.plan[number].rank)) continue;
+      if (!options_.share.territory.unshared(context_.plan[number].rank)) continue;
       const auto battle = battles.find(platform_.id(number));
       if (battle != battles.end()) check::prune_unshared(battle->second);
     }
   }
 
   const PartOptions& options_;
+  PartBoard& board_;
   Duration poll_every_;
   uint64_t key_;
   Schedule schedule_;
+  std::vector<Action> arrivals_ = schedule_.starting_viewers();
   std::deque<Action> ahead_;
   boost::asio::io_context io_{1};
   client::Network network_;
@@ -311,8 +324,9 @@ class Part {
 
 }  // namespace
 
-PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options) {
-  return Part(scenario, fleet, options).play();
+PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
+                     PartBoard& board) {
+  return Part(scenario, fleet, options, board).play();
 }
 
 }  // namespace duelcast::load

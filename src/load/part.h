@@ -1,6 +1,9 @@
 // One process's share of a run. It needs no word from the other parts.
 #pragma once
 
+#include <atomic>
+
+#include "load/orders.h"
 #include "load/part_record.h"
 #include "load/platform.h"
 
@@ -8,22 +11,29 @@ namespace duelcast::load {
 
 struct PartOptions {
   Share share;
+  const BattleIds& ids;
+  // The machine that it runs on. Empty if all nodes run there too.
+  std::string machine;
   // Trusted for the edges' TLS.
   std::filesystem::path ca;
-  // Time 0. Without it, the part calls `ready` after its setup and waits for a Start among the notices.
-  std::optional<WallMs> start_ms;
-  std::function<void()> ready;
-  // When that Start will be, if battles are timed.
-  Time planned_zero = kNever;
   std::filesystem::path notices;
   // Added to this machine's clock, so that the parts' records can be compared.
   Duration clock_offset{};
 };
 
+// What a part and the process that started it tell each other. A part is prepared once the viewers of all
+// battles but the timed ones are watching. It then waits to be told time 0, and seats the rest.
+struct PartBoard {
+  std::atomic<Progress> progress = Progress::starting;
+  std::atomic<double> preparing_s = 0;
+  std::atomic<WallMs> zero_ms = 0;
+};
+
 // How far the clock of the fleet's first node is ahead of this machine's. Throws if it does not answer.
 Duration measure_clock_offset(const FleetFile& fleet);
 
-// Throws if the setup fails or is not finished by time 0.
-PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options);
+// Throws if the setup fails.
+PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
+                     PartBoard& board);
 
 }  // namespace duelcast::load

@@ -1,9 +1,6 @@
 #include "load/part_record.h"
 
-#include <fmt/format.h>
 #include <libdeflate.h>
-
-#include <sstream>
 
 #include "base/wire.h"
 #include "check/packing.h"
@@ -11,7 +8,7 @@
 namespace duelcast::load {
 namespace {
 
-constexpr std::string_view kFormat = "duelcast load record 3\n";
+constexpr std::string_view kFormat = "duelcast load record 4\n";
 constexpr int kEffort = 9;
 // No deflate stream grows by more.
 constexpr uint64_t kMostExpansion = 1032;
@@ -39,31 +36,21 @@ std::string expand(std::string_view bytes) {
 
 }  // namespace
 
-void PartRecord::save(const std::filesystem::path& file) const {
-  std::ofstream stream(file, std::ios::binary);
-  stream << kFormat
-         << compress(wire::encode(run, part, check::encode_record(record), taps, lateness, incidents, cpu_s,
-                                  starved_s, usage));
-  if (!stream.flush()) throw std::runtime_error("cannot write " + file.string());
+std::string PartRecord::pack() const {
+  return std::string(kFormat) + compress(wire::encode(run, part, check::encode_record(record), taps, lateness,
+                                                      incidents, cpu_s, starved_s, segments_across));
 }
 
-PartRecord PartRecord::load(const std::filesystem::path& file) {
-  const std::ifstream stream(file, std::ios::binary);
-  const std::string bytes = (std::ostringstream() << stream.rdbuf()).str();
-  try {
-    if (!stream) throw Refusal(Code::malformed, "it cannot be opened");
-    if (!bytes.starts_with(kFormat)) throw Refusal(Code::malformed, "it is no record of this version");
-    PartRecord loaded;
-    std::string_view record;
-    auto fields = std::tie(loaded.run, loaded.part, record, loaded.taps, loaded.lateness, loaded.incidents,
-                           loaded.cpu_s, loaded.starved_s, loaded.usage);
-    const std::string plain = expand(std::string_view(bytes).substr(kFormat.size()));
-    wire::Reader(std::string_view(plain)).get(fields);
-    loaded.record = check::decode_record(record);
-    return loaded;
-  } catch (const Refusal& refusal) {
-    throw Refusal(Code::malformed, fmt::format("cannot read {}: {}", file.string(), refusal.what()));
-  }
+PartRecord PartRecord::unpack(std::string_view bytes) {
+  if (!bytes.starts_with(kFormat)) throw Refusal(Code::malformed, "it is no record of this version");
+  PartRecord loaded;
+  std::string_view record;
+  auto fields = std::tie(loaded.run, loaded.part, record, loaded.taps, loaded.lateness, loaded.incidents,
+                         loaded.cpu_s, loaded.starved_s, loaded.segments_across);
+  const std::string plain = expand(bytes.substr(kFormat.size()));
+  wire::Reader(std::string_view(plain)).get(fields);
+  loaded.record = check::decode_record(record);
+  return loaded;
 }
 
 }  // namespace duelcast::load

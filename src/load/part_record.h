@@ -3,7 +3,7 @@
 
 #include "check/record.h"
 #include "load/tap_log.h"
-#include "load/usage.h"
+#include "node/fleet.h"
 
 namespace duelcast::load {
 
@@ -12,8 +12,6 @@ struct RunIdentity {
   // Of the scenario as scaled.
   uint64_t scenario_hash = 0;
   WallMs start_ms = 0;
-  // From which its battles' IDs come.
-  uint64_t key = 0;
   uint32_t parts = 1;
   uint16_t segment_ms = 500;
   // Of the whole fleet, edges in the order of their numbers.
@@ -38,12 +36,12 @@ struct PartRecord {
   // This process's own, from time 0 to the last close: running, and waiting for a core.
   double cpu_s = 0;
   double starved_s = 0;
-  // The first part watches the nodes of a run that is not local.
-  std::optional<FleetUsage> usage;
+  // Of the segments that its viewers received, those from the edges of other machines.
+  uint64_t segments_across = 0;
 
-  // Both throw.
-  void save(const std::filesystem::path& file) const;
-  static PartRecord load(const std::filesystem::path& file);
+  std::string pack() const;
+  // Throws Refusal.
+  static PartRecord unpack(std::string_view bytes);
 };
 
 }  // namespace duelcast::load

@@ -17,6 +17,11 @@ constexpr Duration kTokenSlack = 1h;
 std::string host_id(HostNumber host) { return fmt::format("host{}", host); }
 std::string room(Rank rank, HostNumber host) { return fmt::format("room{}-{}", rank, host); }
 
+client::Edges edges_near(Share share) {
+  const std::vector<uint16_t> numbers = share.territory.edges_near(share.part);
+  return std::make_shared<const std::vector<client::EdgeNumber>>(numbers.begin(), numbers.end());
+}
+
 // The run cannot go on without these answers.
 const std::string& body_of(const Result<client::HttpAnswer>& answer, std::string_view task) {
   if (answer) return answer->body;
@@ -26,26 +31,17 @@ const std::string& body_of(const Result<client::HttpAnswer>& answer, std::string
 }  // namespace
 
 Platform::Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
-                   const std::vector<PlannedBattle>& plan, Share share, uint64_t key)
+                   const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids)
     : network_(network),
       fleet_(fleet),
       scenario_(scenario),
       plan_(plan),
       share_(share),
       all_edges_(network.edges_of(fleet.edge_urls())),
-      api_(network, network.edges_of(fleet.edge_urls())),
-      ids_(fleet, key),
+      near_edges_(edges_near(share)),
+      api_(network, near_edges_),
+      ids_(ids),
       created_(plan.size()) {}
-
-void Platform::learn_shards(std::function<void()> then) {
-  if (ids_.complete()) return then();
-  api_.call({"POST", "/v1/battle-ids", key()}, [this, then](auto answer) {
-    const json::value minted = parse_json(body_of(answer, "mint a battle ID"));
-    const LogId shard = parse_battle_id(minted.at("id").as_string()).shard;
-    ids_.learn(shard.cell, shard.epoch);
-    learn_shards(then);
-  });
-}
 
 // A battle that a call will close must not close by itself first, however long the setup takes.
 BattleSpec Platform::spec(BattleNumber battle) const {
@@ -99,13 +95,13 @@ std::string Platform::host_token(BattleNumber battle, HostNumber host) const {
 }
 
 void Platform::find_edges(BattleNumber battle, const std::string& token,
-                          std::function<void(client::Edges)> then) {
+                          std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first) {
   client::HttpRequest call = request("GET", battle, "/edges");
   call.bearer = token;
   api_.call(std::move(call), [this, then = std::move(then)](auto answer) {
     const json::value found = parse_json(body_of(answer, "find an edge"));
     then(network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges"))));
-  });
+  }, Code::ok, first);
 }
 
 client::HttpRequest Platform::request(std::string method, BattleNumber battle, std::string_view rest) const {

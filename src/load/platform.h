@@ -13,14 +13,12 @@ class Platform {
   // A run's starting battles must be created no longer than this before time 0.
   static constexpr Duration kLongestSetup = 600s;
 
-  // Registers the fleet's edges with the network, in order. `key` tells this run's battles from another's.
+  // Registers the fleet's edges with the network, in order.
   Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
-           const std::vector<PlannedBattle>& plan, Share share, uint64_t key);
+           const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids);
 
-  // Mints IDs until it has seen the epoch of every stage cell.
-  void learn_shards(std::function<void()> then);
   BattleId id(BattleNumber battle) const { return ids_.of(battle); }
-  bool owns(BattleNumber battle) const { return share_.has(plan_[battle].rank - 1); }
+  bool owns(BattleNumber battle) const { return share_.owns(plan_[battle].rank); }
 
   // Time 0. Timed battles need it from the start.
   void set_zero(Time zero) { zero_ = zero; }
@@ -31,8 +29,12 @@ class Platform {
   // It opens all the battles of the rank, through the room of their first host.
   std::string viewer_token(Rank rank, uint64_t viewer) const;
   std::string host_token(BattleNumber battle, HostNumber host) const;
-  void find_edges(BattleNumber battle, const std::string& token, std::function<void(client::Edges)> then);
+  // It asks the edge `first` if that works, and otherwise one of the part's own.
+  void find_edges(BattleNumber battle, const std::string& token, std::function<void(client::Edges)> then,
+                  std::optional<client::EdgeNumber> first = {});
   const client::Edges& all_edges() const { return all_edges_; }
+  // The same, the part's own first.
+  const client::Edges& near_edges() const { return near_edges_; }
 
   // A request with the platform's key, for the battle's address and then `rest`.
   client::HttpRequest request(std::string method, BattleNumber battle, std::string_view rest = {}) const;
@@ -52,8 +54,9 @@ class Platform {
   const std::vector<PlannedBattle>& plan_;
   Share share_;
   client::Edges all_edges_;
+  client::Edges near_edges_;
   Api api_;
-  BattleIds ids_;
+  const BattleIds& ids_;
   Time zero_ = kNever;
   std::vector<bool> created_;
   std::map<BattleNumber, std::vector<std::function<void()>>> waiting_;

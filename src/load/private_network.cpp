@@ -32,22 +32,22 @@ void enter_namespace() {
   write_setting("/proc/self/gid_map", fmt::format("0 {} 1", group));
 }
 
-// Both nft and ip take a script on their standard input.
-void run_script(const std::string& command, const std::string& package, const std::string& script) {
-  const std::string program = command.substr(0, command.find(' '));
-  require(access(program.c_str(), X_OK) == 0, fmt::format("cannot run {} (install {})", program, package));
-  FILE* const input = popen(command.c_str(), "we");  // NOLINT(cert-env33-c)
-  require(input != nullptr, "cannot run " + program);
-  std::ignore = fputs(script.c_str(), input);
-  if (pclose(input) != 0) throw std::runtime_error(program + " refused to change the private network");
-}
-
 void run_ip(const std::string& script) { run_script("/sbin/ip -batch -", "iproute2", script); }
 
 // Set in the process that made the namespace, and so in those that it forks.
 bool in_private_network = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 }  // namespace
+
+void run_script(const std::string& command, const std::string& package, const std::string& script) {
+  const std::string program = command.substr(0, command.find(' '));
+  if (access(program.c_str(), X_OK) != 0)
+    throw std::runtime_error(fmt::format("cannot run {} (install {})", program, package));
+  FILE* const input = popen(command.c_str(), "we");  // NOLINT(cert-env33-c)
+  if (input == nullptr) throw std::system_error(errno, std::generic_category(), "cannot run " + program);
+  std::ignore = fputs(script.c_str(), input);
+  if (pclose(input) != 0) throw std::runtime_error(program + " refused to change the network");
+}
 
 PrivateNetwork::PrivateNetwork() {
   enter_namespace();
@@ -57,21 +57,6 @@ PrivateNetwork::PrivateNetwork() {
   // No connection starts with what an earlier one learnt about the path.
   write_setting("/proc/sys/net/ipv4/tcp_no_metrics_save", "1");
   write_setting("/proc/sys/net/ipv4/conf/all/rp_filter", "0");
-}
-
-// Dropping on input, and not on output, tells the sender nothing.
-void PrivateNetwork::cut(const std::set<Cut>& cuts) const {
-  std::string rules =
-      "add table ip duelcast\nadd chain ip duelcast cut { type filter hook input priority 0; }\n"
-      "flush chain ip duelcast cut\n";
-  for (const auto& [one, other] : cuts) {
-    const std::string others = other.empty() ? "0.0.0.0/0" : other;
-    rules += fmt::format(
-        "add rule ip duelcast cut ip saddr {0} ip daddr {1} drop\n"
-        "add rule ip duelcast cut ip saddr {1} ip daddr {0} drop\n",
-        one, others);
-  }
-  run_script("/usr/sbin/nft -f -", "nftables", rules);
 }
 
 // A tun device has no offloads unless it asks, so the kernel cuts each packet to size before it is read.

@@ -106,6 +106,7 @@ PartRecord merge(std::vector<PartRecord> parts) {
     std::ranges::copy(part.taps.receptions, std::back_inserter(all.taps.receptions));
     all.lateness.merge(part.lateness);
     for (const auto& [incident, count] : part.incidents) all.incidents[incident] += count;
+    all.segments_across += part.segments_across;
     all.cpu_s += part.cpu_s;
     all.starved_s += part.starved_s;
   }
@@ -115,15 +116,18 @@ PartRecord merge(std::vector<PartRecord> parts) {
 class Reporter {
  public:
   Reporter(const Scenario& scenario, Evidence evidence)
-      : scenario_(scenario), all_(merge(std::move(evidence.parts))), failures_(std::move(evidence.failures)) {
-    if (evidence.usage) all_.usage = evidence.usage;
+      : scenario_(scenario),
+        all_(merge(std::move(evidence.parts))),
+        usage_(std::move(evidence.usage)),
+        machines_(std::move(evidence.machines)),
+        failures_(std::move(evidence.failures)) {
     for (const Notice& notice : evidence.notices) {
       if (const auto* fault = std::get_if<Fault>(&notice)) faults_.push_back(*fault);
     }
     if (scenario.has_faults() && faults_.empty())
       failures_.emplace_back("no fault of the scenario was carried out");
     const std::vector<PlannedBattle> plan = plan_battles(scenario);
-    add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, all_.run.key, all_.record);
+    add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, evidence.nonces, all_.record);
     findings_ = check::judge(all_.record);
     group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan, findings_.timings);
   }
@@ -148,6 +152,7 @@ class Reporter {
     add_promises();
     add_switches();
     add_costs();
+    add_network();
     add_details();
     report_["failures"] = json::value_from(failures_);
     report_["passed"] = failures_.empty();
@@ -168,7 +173,7 @@ class Reporter {
     for (const auto& [at, group] : timings.fault_hit) hit = std::max(hit, p99(group.to_display));
     const double worst = std::max(
         {p99(timings.storm.to_display), p99(timings.cold.to_display), p99(timings.small.to_display)});
-    const double mixed = all_.usage ? all_.usage->segments_mixed : 0;
+    const double mixed = usage_.segments_mixed;
     if (mixed == 0) failures_.emplace_back("no mixer reported what it mixed");
 
     const Limits limits = limits_of(scenario_, !faults_.empty());
@@ -251,7 +256,7 @@ class Reporter {
   }
 
   void add_costs() {
-    const FleetUsage usage = all_.usage.value_or(FleetUsage{});
+    const FleetUsage& usage = usage_;
     double cpu_s = 0;
     for (const auto& [role, used] : usage.cpu_s) cpu_s += used;
     report_["cpu_s"] = by_role(usage.cpu_s);
@@ -266,6 +271,19 @@ class Reporter {
                            {"watched", findings_.segments_watched},
                            {"received", findings_.segments_received},
                            {"bridges", findings_.bridges_received}};
+  }
+
+  void add_network() {
+    report_["across_network_share"] = share(all_.segments_across, findings_.segments_received);
+    std::map<Role, double> links;
+    std::map<Role, double> pings;
+    for (const auto& [role, nodes] : all_.run.nodes) {
+      links[role] = usage_.links[role] / static_cast<double>(nodes);
+      pings[role] = usage_.pings[role] / static_cast<double>(nodes) / to_seconds(scenario_.duration);
+    }
+    report_["links_per_node"] = by_role(links);
+    report_["pings_per_node_per_s"] = by_role(pings);
+    if (!machines_.empty()) report_["machines"] = report_machines(machines_, scenario_.duration);
   }
 
   void add_details() {
@@ -300,6 +318,8 @@ class Reporter {
 
   const Scenario& scenario_;
   PartRecord all_;
+  FleetUsage usage_;
+  std::vector<MachineUsage> machines_;
   std::vector<std::string> failures_;
   std::vector<Fault> faults_;
   check::Findings findings_;

@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "load/machine_usage.h"
 #include "load/part_record.h"
 
 namespace duelcast::load {
@@ -10,10 +11,13 @@ namespace duelcast::load {
 struct Evidence {
   std::vector<PartRecord> parts;
   std::vector<Notice> notices;
-  // For a local run. Otherwise the first part has it.
-  std::optional<FleetUsage> usage;
+  FleetUsage usage;
+  // None for a local run.
+  std::vector<MachineUsage> machines;
   // What fails the run apart from the records, such as a fault that could not be carried out.
   std::vector<std::string> failures;
+  // By battle.
+  std::vector<uint64_t> nonces;
 };
 
 // Merges and judges. Throws Refusal unless the parts are all those of one run of this scenario.

@@ -56,7 +56,10 @@ struct Event {
   Disk disk = Disk::intact;
 
   bool is_fault() const { return kind >= Kind::kill; }
-  bool cuts_links() const { return kind >= Kind::cut; }
+  // A machine that crashes has lost its power, and so closes no connection.
+  bool drops_packets() const {
+    return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role == Role::machine);
+  }
   // Whether it is a fault that can hit nodes of this role.
   bool hits(duelcast::Role victim) const;
 };

@@ -19,10 +19,9 @@ constexpr uint32_t kLargestGift = 1000;
 
 }  // namespace
 
-Schedule::Schedule(const Scenario& scenario, Share share, uint64_t run_key)
+Schedule::Schedule(const Scenario& scenario, Share share)
     : scenario_(scenario),
       share_(share),
-      territory_(scenario, share, run_key),
       plan_(plan_battles(scenario)),
       by_close_(plan_.size()),
       battle_odds_(Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew)),
@@ -40,6 +39,7 @@ Schedule::Schedule(const Scenario& scenario, Share share, uint64_t run_key)
   for (const Event& event : scenario.events) slots += event.kind == Event::Kind::join ? event.count : 0;
   ranks_.resize(slots);
   own_.resize(slots);
+  edges_.resize(slots);
   while (slots_used_ < scenario.viewers.count) arrive(slots_used_++, {1, scenario.battles.count});
 
   for (uint32_t source = 0; source < kFirstEvent + scenario.events.size(); ++source) {
@@ -52,7 +52,9 @@ std::vector<Action> Schedule::starting_viewers() const {
   std::vector<Action> arrivals;
   const uint64_t key = mix64(scenario_.seed, kStartingStream);
   for (Slot slot = 0; slot < scenario_.viewers.count; ++slot) {
-    if (own_[slot]) arrivals.push_back({.slot = slot, .battle = battle_of(slot), .draw = mix64(key, slot)});
+    if (own_[slot])
+      arrivals.push_back(
+          {.edge = edges_[slot], .slot = slot, .battle = battle_of(slot), .draw = mix64(key, slot)});
   }
   return arrivals;
 }
@@ -78,7 +80,7 @@ std::optional<Action> Schedule::next(Duration until) {
 
 bool Schedule::is_own(const Action& action) const {
   const bool of_battle = action.kind == Action::Kind::close || action.kind == Action::Kind::drop_host;
-  if (of_battle) return share_.has(plan_[action.battle].rank - 1);
+  if (of_battle) return share_.owns(plan_[action.battle].rank);
   return action.kind == Action::Kind::leave || own_[action.slot];
 }
 
@@ -206,8 +208,10 @@ std::optional<Action> Schedule::churn() {
 Action Schedule::arrive(Slot slot, Ranks ranks) {
   ranks_[slot] = 1 + battle_odds_.draw(random_, ranks.first - 1, ranks.last);
   ++audiences_[ranks_[slot]];
-  own_[slot] = territory_.has(ranks_[slot], random_.next());
-  return {.kind = Action::Kind::arrive, .slot = slot, .battle = battle_of(slot)};
+  const auto [edge, part] = share_.territory.seat_of(battle_of(slot), random_.next());
+  own_[slot] = part == share_.part;
+  edges_[slot] = edge;
+  return {.kind = Action::Kind::arrive, .edge = edge, .slot = slot, .battle = battle_of(slot)};
 }
 
 Action Schedule::tap(Action::Kind kind, Slot slot) const {

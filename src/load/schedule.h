@@ -33,6 +33,8 @@ struct Action {
   // A vote's choice, or the leader.
   HostNumber host = 0;
   HostNumber rival = 1;
+  // The edge that an arriving viewer asks.
+  uint16_t edge = 0;
   Slot slot = 0;
   BattleNumber battle = 0;
   // The points of a vote that the platform sends as a gift, or 0.
@@ -49,11 +51,9 @@ struct Action {
 
 class Schedule {
  public:
-  // `run_key` decides only which part has which viewer.
-  explicit Schedule(const Scenario& scenario, Share share = {}, uint64_t run_key = 0);
+  Schedule(const Scenario& scenario, Share share);
 
   const std::vector<PlannedBattle>& battles() const { return plan_; }
-  const Territory& territory() const { return territory_; }
   // The arrivals of the part's viewers who are there at time 0. Call it before `next`.
   std::vector<Action> starting_viewers() const;
   // The part's next action, if it is due by `until`.
@@ -108,7 +108,6 @@ class Schedule {
 
   const Scenario& scenario_;
   Share share_;
-  Territory territory_;
   std::vector<PlannedBattle> plan_;
   std::vector<BattleNumber> by_close_;
   Odds battle_odds_;
@@ -119,8 +118,9 @@ class Schedule {
   std::priority_queue<Cursor> cursors_;
   // By slot, and 0 for an empty one.
   std::vector<Rank> ranks_;
-  // By slot: whether this part plays its latest viewer.
+  // By slot: whether this part plays its latest viewer, and that viewer's edge.
   std::vector<bool> own_;
+  std::vector<uint16_t> edges_;
   Slot slots_used_ = 0;
   // By rank.
   std::vector<uint32_t> audiences_;

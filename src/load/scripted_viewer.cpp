@@ -52,15 +52,15 @@ Layout ScriptedViewer::ask_for(Layout layout) {
   return layout;
 }
 
-void ScriptedViewer::arrive(Time scheduled) {
+void ScriptedViewer::arrive(Time scheduled, client::EdgeNumber edge) {
   wish_ = {scheduled};
   const auto found = [this, alive = weak_from_this()](client::Edges edges) {
     if (alive.expired()) return;
     viewer_.set_edges(std::move(edges));
     join();
   };
-  const auto find = [this, found, alive = weak_from_this()] {
-    if (!alive.expired()) context_.platform.find_edges(battle_, socket_.token(), found);
+  const auto find = [this, found, edge, alive = weak_from_this()] {
+    if (!alive.expired()) context_.platform.find_edges(battle_, socket_.token(), found, edge);
   };
   // The question costs a phone one round trip, on a connection that its app already has.
   context_.platform.when_created(battle_, [&context = context_, find] {
@@ -183,6 +183,7 @@ void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAn
 
 void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (!std::exchange(served_, true)) ++audience_.served_;
+  if (context_.far_edges[viewer_.edge()]) ++context_.record.segments_across;
   if (state_ == State::moving) return;
   wish_.reset();
   index_ = segment.index;

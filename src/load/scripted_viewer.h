@@ -13,7 +13,7 @@ class ScriptedViewer final : public client::ViewerListener,
   ScriptedViewer(Audience& audience, const Action& arrival);
 
   // Asks where to connect, and joins.
-  void arrive(Time scheduled);
+  void arrive(Time scheduled, client::EdgeNumber edge);
   // Its open votes go to the platform.
   void leave(Time now);
   void tap(Time now, const Action& action);

@@ -36,6 +36,8 @@ std::string summarize(const json::object& report) {
                  at("/scale"), at("/viewers"), at("/battles"), at("/votes_counted"), at("/media/profile"),
                  at("/media/mix_cpu_ms"));
   fmt::format_to(out, "Nodes: {}.\n", show_all(report.at("nodes")));
+  fmt::format_to(out, "Share of the viewers' segments that crossed a network: {}.\n",
+                 at("/across_network_share"));
   for (const json::value& fault : report.at("faults").as_array()) {
     fmt::format_to(out, "Fault at {} s: {}\n", show(fault.at("at_s")), show(fault.at("nodes")));
   }
@@ -62,6 +64,12 @@ std::string summarize(const json::object& report) {
   }
   fmt::format_to(out, "\nCPU seconds: {}. Viewers per core: {}.\n", show_all(report.at("cpu_s")),
                  at("/viewers_per_core"));
+  if (report.contains("machines")) {
+    fmt::format_to(out, "Links of a node: {}.\n", show_all(report.at("links_per_node")));
+    fmt::format_to(out, "Mean of {} machines: {}.\n", at("/machines/count"),
+                   show_all(root.at_pointer("/machines/mean")));
+    fmt::format_to(out, "Most on a machine: {}.\n", show_all(root.at_pointer("/machines/most")));
+  }
   fmt::format_to(out, "Generator: {} parts, {} CPU seconds, {} s waiting for a core, p99 lateness {} s.\n",
                  at("/generator/parts"), at("/generator/cpu_s"), at("/generator/waited_for_cpu_s"),
                  at("/generator/lateness/p99_s"));

@@ -1,57 +1,56 @@
-// Which part plays which viewer. A part has one stretch of the fleet's ring, so it talks to few edges, and
-// most battles are verified and recorded by one part alone.
+// Which part plays which viewer. Each viewer asks one of the edges over which its battle's audience will be
+// spread, and belongs to that edge's part. So a part talks to few edges, and most battles are verified and
+// recorded by one part alone.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include "load/battle_ids.h"
 #include "load/random.h"
-#include "load/scenario.h"
-#include "node/ring.h"
 
 namespace duelcast::load {
 
-// Which of a run's parts this is, from 0. It creates and feeds the battles of every `parts`-th rank.
-struct Share {
-  uint32_t part = 0;
-  uint32_t parts = 1;
-
-  bool has(uint32_t place) const { return place % parts == part; }
-  Place middle() const { return (part + 0.5) / parts; }
-};
-
-// A rank's viewers lie on an arc around its first battle's place, about as wide as the edges will spread
-// them. The ranks are cut into groups wherever an event's battles begin or end. Each group's expected
-// audience is cut into equal shares round the ring, so every event is spread evenly over the parts too.
 class Territory {
  public:
-  // `key` is the run's, as for BattleIds.
-  Territory(const Scenario& scenario, Share share, uint64_t key);
+  // Edges are numbered in the order of the fleet file, and the parts share them out in that order.
+  struct Seat {
+    uint16_t edge = 0;
+    uint32_t part = 0;
+  };
 
+  Territory(const Scenario& scenario, const std::vector<PlannedBattle>& plan, const FleetFile& fleet,
+            const BattleIds& ids, uint32_t parts);
+
+  uint32_t parts() const { return parts_; }
   // `draw` is the viewer's own random number.
-  bool has(Rank rank, uint64_t draw) const;
-  // Whether no other part can have a viewer of the rank.
-  bool has_all(Rank rank) const;
+  Seat seat_of(BattleNumber battle, uint64_t draw) const;
+  // The part that creates and feeds the rank's battles.
+  uint32_t owner_of(Rank rank) const { return owners_[rank - 1]; }
+  // Whether only that part can have viewers of the rank.
+  bool unshared(Rank rank) const { return unshared_[rank - 1]; }
+  // The edges' numbers, the part's own first and then by distance.
+  std::vector<uint16_t> edges_near(uint32_t part) const;
 
  private:
-  // It may end beyond 1, and then goes on from 0.
-  struct Arc {
-    Place from = 0;
-    double width = 0;
-    uint32_t group = 0;
-  };
-  // The share of a group's audience that lies before a place, and its density from there on.
-  struct Bend {
-    Place place = 0;
-    double before = 0;
-    double density = 0;
-  };
+  uint32_t part_at(uint16_t edge, double within) const;
 
-  void add_group(std::span<const double> shares, uint64_t key);
-  uint32_t part_at(uint32_t group, Place place) const;
-
-  Share share_;
+  FleetPtr fleet_;
+  uint32_t parts_;
+  std::vector<NodeId> edges_;
+  absl::flat_hash_map<NodeId, uint16_t> numbers_;
+  // By battle.
+  std::vector<std::vector<uint16_t>> spreads_;
   // By rank.
-  std::vector<Arc> arcs_;
-  // By group, and then by place.
-  std::vector<std::vector<Bend>> bends_;
+  std::vector<uint32_t> owners_;
+  std::vector<bool> unshared_;
+};
+
+// One of a run's parts, from 0.
+struct Share {
+  const Territory& territory;
+  uint32_t part = 0;
+
+  bool owns(Rank rank) const { return territory.owner_of(rank) == part; }
 };
 
 }  // namespace duelcast::load

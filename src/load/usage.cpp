@@ -11,7 +11,6 @@
 namespace duelcast::load {
 namespace {
 
-constexpr Duration kWatchEvery = 2s;
 constexpr const char* kCpu = "duelcast_cpu_seconds";
 constexpr const char* kMemory = "duelcast_resident_bytes";
 
@@ -31,6 +30,12 @@ double peak_rss_of(int pid) {
   return kibibytes * 1024;
 }
 
+std::vector<std::string> names_in(const FleetFile& fleet) {
+  std::vector<std::string> names(fleet.nodes.size());
+  std::ranges::transform(fleet.nodes, names.begin(), [](const NodeEntry& node) { return node.member.name; });
+  return names;
+}
+
 }  // namespace
 
 Reading parse_metrics(const std::string& text) {
@@ -45,9 +50,11 @@ Reading parse_metrics(const std::string& text) {
   return values;
 }
 
-UsageMeter::UsageMeter(const FleetFile& fleet, std::function<int(const std::string&)> pid_of)
-    : fleet_(fleet), pid_of_(std::move(pid_of)) {
-  for (const NodeEntry& node : fleet.nodes) names_.push_back(node.member.name);
+UsageMeter::UsageMeter(const FleetFile& fleet) : UsageMeter(fleet, names_in(fleet), {}) {}
+
+UsageMeter::UsageMeter(const FleetFile& fleet, std::vector<std::string> names,
+                       std::function<int(const std::string&)> pid_of)
+    : fleet_(fleet), pid_of_(std::move(pid_of)), names_(std::move(names)) {
   // What the nodes did before is not this run's.
   sample_all();
   usage_ = {};
@@ -73,6 +80,9 @@ void UsageMeter::add(const std::string& name, Reading reading) {
   const Role role = fleet_.node(name).member.role;
   if (running_) {
     usage_.cpu_s[role] += growth(kCpu);
+    usage_.pings[role] += growth("duelcast_link_pings_total");
+    usage_.links[role] +=
+        reading["duelcast_links_open"] - std::exchange(links_[name], reading["duelcast_links_open"]);
     usage_.link_bytes += growth("duelcast_link_sent_bytes_total");
     usage_.client_bytes += growth("duelcast_client_sent_bytes_total");
   }
@@ -86,23 +96,16 @@ void UsageMeter::add(const std::string& name, Reading reading) {
   last = std::move(reading);
 }
 
-UsageWatcher::UsageWatcher(const FleetFile& fleet, WallMs start_ms, Duration duration) : meter_(fleet) {
-  using Clock = std::chrono::system_clock;
-  const Clock::time_point zero{std::chrono::milliseconds(start_ms)};
-  thread_ = std::jthread([this, zero, end = zero + duration](const std::stop_token& stop) {
-    for (Clock::time_point next = zero; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
-      if (Clock::now() < next) continue;
-      meter_.sample_all();
-      meter_.set_running(next < end);
-      next = next < end ? std::min(next + kWatchEvery, end) : next + kWatchEvery;
-    }
-  });
-}
-
-FleetUsage UsageWatcher::finish() {
-  thread_ = {};
-  meter_.sample_all();
-  return meter_.usage();
+void FleetUsage::add(const FleetUsage& other) {
+  for (const auto by_role :
+       {&FleetUsage::cpu_s, &FleetUsage::pings, &FleetUsage::links, &FleetUsage::peak_rss_bytes}) {
+    for (const auto& [role, value] : other.*by_role) (this->*by_role)[role] += value;
+  }
+  link_bytes += other.link_bytes;
+  client_bytes += other.client_bytes;
+  segments_mixed += other.segments_mixed;
+  origin_requests += other.origin_requests;
+  origin_requests_peak_per_s = std::max(origin_requests_peak_per_s, other.origin_requests_peak_per_s);
 }
 
 }  // namespace duelcast::load

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <thread>
 
 #include "server/fleet_file.h"
 
@@ -15,6 +14,9 @@ Reading parse_metrics(const std::string& text);
 struct FleetUsage {
   // From time 0 to the last close.
   std::map<Role, double> cpu_s;
+  std::map<Role, double> pings;
+  // Open at the last close.
+  std::map<Role, double> links;
   double link_bytes = 0;
   double client_bytes = 0;
   // The rest includes the setup. Memory is the sum of the role's nodes' peaks.
@@ -22,13 +24,18 @@ struct FleetUsage {
   double segments_mixed = 0;
   double origin_requests = 0;
   double origin_requests_peak_per_s = 0;
+
+  void add(const FleetUsage& other);
 };
 
 // Adds up the nodes' counters across restarts.
 class UsageMeter {
  public:
-  // With `pid_of`, CPU and memory come from the kernel, and otherwise from the nodes' own metrics.
-  explicit UsageMeter(const FleetFile& fleet, std::function<int(const std::string&)> pid_of = {});
+  // Of all nodes.
+  explicit UsageMeter(const FleetFile& fleet);
+  // Where `pid_of` is not 0, CPU and memory come from the kernel, and otherwise from the nodes' own metrics.
+  UsageMeter(const FleetFile& fleet, std::vector<std::string> names,
+             std::function<int(const std::string&)> pid_of);
 
   // Adds what these nodes have done since their last sample. One that does not answer is skipped.
   void sample(const std::vector<std::string>& names);
@@ -48,19 +55,9 @@ class UsageMeter {
   std::vector<std::string> names_;
   std::map<std::string, Reading> last_;
   std::map<std::string, double> peak_rss_;
+  std::map<std::string, double> links_;
   FleetUsage usage_;
   bool running_ = false;
-};
-
-// Samples a fleet on other machines from a thread of its own, often enough that a restart loses little.
-class UsageWatcher {
- public:
-  UsageWatcher(const FleetFile& fleet, WallMs start_ms, Duration duration);
-  FleetUsage finish();
-
- private:
-  UsageMeter meter_;
-  std::jthread thread_;
 };
 
 }  // namespace duelcast::load

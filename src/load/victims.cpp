@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/value_to.hpp>
+#include <ranges>
+
 #include "front/battle_json.h"
 #include "net/http_call.h"
 
@@ -9,6 +12,8 @@ namespace duelcast::load {
 namespace {
 
 constexpr size_t kFewestMachines = 3;
+// They fit the body that an admin port takes.
+constexpr size_t kBattlesInACall = 1000;
 
 struct Candidate {
   uint64_t load = 0;
@@ -46,8 +51,14 @@ size_t share_of(size_t nodes, Event::Pick pick) {
   return pick == Event::Pick::one ? 1 : std::max<size_t>(1, (nodes - 1) / 2);
 }
 
-// The machines of a local run: as many as a cell has members, with each role's nodes dealt out in turn.
+// A local run names none. It has as many as a cell has members, with each role's nodes dealt out in turn.
 std::vector<std::vector<const Member*>> machines_of(const FleetFile& fleet) {
+  std::map<std::string, std::vector<const Member*>> named;
+  for (const NodeEntry& node : fleet.nodes) named[node.machine].push_back(&node.member);
+  if (!named.contains("")) {
+    const auto members = named | std::views::values;
+    return {members.begin(), members.end()};
+  }
   std::map<CellNumber, size_t> cell_sizes;
   size_t count = kFewestMachines;
   for (const NodeEntry& node : fleet.nodes) {
@@ -60,11 +71,11 @@ std::vector<std::vector<const Member*>> machines_of(const FleetFile& fleet) {
   return machines;
 }
 
-// The home of a battle is the machine whose stage node does the most for it.
+// The home of a battle is the machine whose mixers do the most for it.
 std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const FleetFile& fleet,
                                        const std::set<std::string>& failed, const Loads& loads) {
   struct Machine {
-    // On its stage nodes, and on all.
+    // On its mixers, and on all.
     std::pair<uint64_t, uint64_t> load;
     std::vector<std::string> healthy;
   };
@@ -72,11 +83,10 @@ std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const Flee
   for (const auto& members : machines_of(fleet)) {
     Machine machine;
     for (const Member* member : members) {
-      if (failed.contains(member->name)) continue;
       const uint64_t load = load_on(loads, member->name, ranks);
-      machine.load.first += member->role == Role::stage ? load : 0;
+      machine.load.first += member->role == Role::mixer ? load : 0;
       machine.load.second += load;
-      machine.healthy.push_back(member->name);
+      if (!failed.contains(member->name)) machine.healthy.push_back(member->name);
     }
     if (!machine.healthy.empty()) machines.push_back(std::move(machine));
   }
@@ -94,22 +104,24 @@ std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const Flee
 }  // namespace
 
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
-             const std::map<Rank, BattleId>& battles) {
+             std::span<const BattleId> battles) {
   std::vector<HttpCall> calls;
-  for (const auto& [rank, id] : battles) {
-    for (const std::string& name : names) {
-      calls.push_back({.url = fleet.node(name).admin_url() + "/status?battle=" + to_string(id), .limit = 1s});
+  for (size_t first = 0; first < battles.size(); first += kBattlesInACall) {
+    std::string body;
+    for (const BattleId& id : battles.subspan(first, std::min(kBattlesInACall, battles.size() - first))) {
+      body += to_string(id) + '\n';
     }
+    for (const std::string& name : names)
+      calls.push_back({fleet.node(name).admin_url() + "/loads", body, {}, 1s});
   }
   const std::vector<Result<HttpAnswer>> answers = call_http(calls);
   Loads loads;
-  auto answer = answers.begin();
-  for (const auto& [rank, id] : battles) {
-    for (const std::string& name : names) {
-      if (*answer && (*answer)->status == 200) {
-        loads[name][rank] = parse_json((*answer)->body).at("load").to_number<uint64_t>();
-      }
-      ++answer;
+  for (size_t call = 0; call < calls.size(); ++call) {
+    if (!answers[call] || answers[call]->status != 200) continue;
+    Rank rank = call / names.size() * kBattlesInACall;
+    for (const auto load : value_to<std::vector<uint64_t>>(parse_json(answers[call]->body))) {
+      ++rank;
+      if (load > 0) loads[names[call % names.size()]][rank] = load;
     }
   }
   return loads;

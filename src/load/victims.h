@@ -11,9 +11,9 @@ namespace duelcast::load {
 // How much of each rank's battle each node serves, by name.
 using Loads = std::map<std::string, std::map<Rank, uint64_t>>;
 
-// Asks these nodes about the battles of these ranks. One that does not answer serves none.
+// Asks these nodes about the battles, which are by rank. One that does not answer serves none.
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
-             const std::map<Rank, BattleId>& battles);
+             std::span<const BattleId> battles);
 
 // Among the healthy nodes that serve the ranks, or all the healthy ones of a role if none of them does.
 // Throws if the role has no healthy node.

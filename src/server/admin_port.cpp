@@ -5,6 +5,7 @@
 
 #include <ctime>
 #include <fstream>
+#include <sstream>
 
 #include "log/replica.h"
 #include "net/crypto.h"
@@ -91,11 +92,13 @@ void AdminPort::handle(const HttpRequest& request, const Respond& respond) {
                            : HttpResponse::text(fmt::format("{}\n", fmt::join(causes, "; ")), 503));
   } else if (reads && path == "/status") {
     respond(HttpResponse::json(status(request)));
+  } else if (request.method() == Verb::post && path == "/loads") {
+    respond(HttpResponse::json(loads(request.message.body())));
   } else if (request.method() == Verb::post && path == "/found") {
     found(request, respond);
   } else {
     throw Refusal(Code::not_found,
-                  "this port has GET /metrics, /healthz, /readyz and /status, and POST /found");
+                  "this port has GET /metrics, /healthz, /readyz and /status, and POST /loads and /found");
   }
 }
 
@@ -119,12 +122,24 @@ std::vector<std::string> AdminPort::waits() const {
   return causes;
 }
 
+uint64_t AdminPort::load_of(std::string_view battle) const {
+  const BattleId id = parse_battle_id(battle);
+  uint64_t load = 0;
+  for (const Part* part : node_.parts()) load += part->load_of(id);
+  return load;
+}
+
+json::array AdminPort::loads(const std::string& battles) const {
+  json::array loads;
+  std::istringstream words(battles);
+  for (std::string battle; words >> battle;) loads.emplace_back(load_of(battle));
+  return loads;
+}
+
 json::object AdminPort::status(const HttpRequest& request) const {
   uint64_t load = 0;
   for (const auto& parameter : request.url.params()) {
-    if (parameter.key != "battle") continue;
-    const BattleId battle = parse_battle_id(parameter.value);
-    for (const Part* part : node_.parts()) load += part->load_of(battle);
+    if (parameter.key == "battle") load += load_of(parameter.value);
   }
   json::array unreachable;
   for (const auto& [id, member] : node_.fleet().members()) {

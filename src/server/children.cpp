@@ -9,6 +9,8 @@
 
 #include <optional>
 
+#include "node/fleet.h"
+
 namespace duelcast {
 namespace {
 
@@ -20,12 +22,13 @@ std::filesystem::path created(const std::filesystem::path& folder) {
 }
 
 // Runs between fork and exec, so it allocates nothing.
-[[noreturn]] void become(const char* const* arguments, pid_t parent, int log) {
+[[noreturn]] void become(const char* const* arguments, pid_t parent, int log, gid_t group) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   // In a session of its own, a terminal's Ctrl-C reaches only the parent.
   setsid();
+  if (group != getgid() && setgid(group) != 0) _exit(kCannotRun);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
@@ -55,8 +58,9 @@ pid_t Children::spawn(const std::string& name) const {
       options_.binary.c_str(), "node",   name.c_str(),         "--fleet",
       options_.fleet.c_str(),  "--data", options_.data.c_str()};
   const pid_t parent = getpid();
+  const gid_t group = options_.own_groups ? static_cast<gid_t>(node_id(name)) : getgid();
   const pid_t pid = fork();
-  if (pid == 0) become(arguments.data(), parent, log ? log->descriptor() : STDERR_FILENO);
+  if (pid == 0) become(arguments.data(), parent, log ? log->descriptor() : STDERR_FILENO, group);
   if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + name);
   return pid;
 }

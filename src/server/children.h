@@ -20,6 +20,8 @@ class Children {
     std::filesystem::path data;
     // Each node logs to NAME.log in the data folder. Otherwise they share this process's standard error.
     bool log_files = false;
+    // Each node's group is its NodeId, by which a firewall can tell its sockets. That needs root.
+    bool own_groups = false;
   };
 
   explicit Children(Options options);

@@ -15,7 +15,22 @@ namespace {
 constexpr std::string_view kUnfounded = "unfounded";
 constexpr Duration kFoundingLimit = 60s;
 
-FleetFile new_fleet(const LocalCluster::Options& options) {
+std::string last_line(const std::filesystem::path& log) {
+  const std::string text(absl::StripTrailingAsciiWhitespace(read_whole_file(log)));
+  return text.substr(text.rfind('\n') + 1);
+}
+
+void throw_if_one_died(Children& children) {
+  for (const std::string& name : children.wanted()) {
+    if (children.pid(name) != 0) continue;
+    throw std::runtime_error(fmt::format("{} ended with status {}: {}", name, children.wait(name),
+                                         last_line(children.log_path(name))));
+  }
+}
+
+}  // namespace
+
+FleetFile LocalCluster::plan(const Options& options) {
   FleetFile file{.settings = options.settings,
                  .secrets = Secrets::generate(),
                  .client_tls = options.client_tls,
@@ -32,30 +47,19 @@ FleetFile new_fleet(const LocalCluster::Options& options) {
   return file;
 }
 
-std::string last_line(const std::filesystem::path& log) {
-  const std::string text(absl::StripTrailingAsciiWhitespace(read_whole_file(log)));
-  return text.substr(text.rfind('\n') + 1);
-}
-
-void throw_if_one_died(Children& children) {
-  for (const std::string& name : children.wanted()) {
-    if (children.pid(name) != 0) continue;
-    throw std::runtime_error(fmt::format("{} ended with status {}: {}", name, children.wait(name),
-                                         last_line(children.log_path(name))));
-  }
-}
-
-}  // namespace
-
 LocalCluster::LocalCluster(const Options& options)
     : folder_(absolute(options.folder)),
-      children_(std::make_unique<Children>(Children::Options{options.binary, fleet_path(), folder_, true})) {
+      fleet_path_(options.fleet.empty() ? folder_ / "fleet.toml" : absolute(options.fleet)),
+      children_(std::make_unique<Children>(
+          Children::Options{options.binary, fleet_path_, folder_, true, options.own_groups})) {
   if (!exists(fleet_path())) {
-    const FleetFile file = new_fleet(options);
+    const FleetFile file = plan(options);
     replace_file(folder_ / kUnfounded, "");
     file.save(fleet_path());
   }
   file_ = FleetFile::load(fleet_path());
+  for (const std::string& name : options.only) start(name);
+  if (!options.only.empty()) return;
   for (const NodeEntry& node : file_.nodes) children_->start(node.member.name);
   if (exists(folder_ / kUnfounded)) {
     std::vector<CellNumber> cells;
@@ -68,8 +72,6 @@ LocalCluster::LocalCluster(const Options& options)
 }
 
 LocalCluster::~LocalCluster() = default;
-
-std::filesystem::path LocalCluster::fleet_path() const { return folder_ / "fleet.toml"; }
 
 std::filesystem::path LocalCluster::data_folder(const std::string& name) const { return folder_ / name; }
 

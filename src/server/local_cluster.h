@@ -25,15 +25,25 @@ class LocalCluster {
     std::optional<Webhook> webhook;
     // TLS to clients and between nodes, with a self-signed certificate in the folder.
     bool own_tls = false;
+
+    // A fleet file in place of the folder's, and the nodes of it that run here.
+    std::filesystem::path fleet;
+    std::vector<std::string> only;
+    // As for Children.
+    bool own_groups = false;
   };
 
-  // Starts every node, founds the cells if the fleet is new, and returns once all are ready.
+  // The fleet that a folder with none would get.
+  static FleetFile plan(const Options& options);
+
+  // Starts every node, founds the cells if the fleet is new, and returns once all are ready. With `only`, it
+  // starts those and returns at once.
   explicit LocalCluster(const Options& options);
   // Kills the nodes. The folder stays.
   ~LocalCluster();
 
   const FleetFile& file() const { return file_; }
-  std::filesystem::path fleet_path() const;
+  const std::filesystem::path& fleet_path() const { return fleet_path_; }
   const std::string& address(const std::string& name) const { return file_.node(name).address; }
   // Exists only for stage and tally nodes. It may be copied, replaced or removed while the node is down.
   std::filesystem::path data_folder(const std::string& name) const;
@@ -59,6 +69,7 @@ class LocalCluster {
 
  private:
   std::filesystem::path folder_;
+  std::filesystem::path fleet_path_;
   FleetFile file_;
   std::unique_ptr<Children> children_;
 };

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include <boost/json.hpp>
+#include <numeric>
 
-#include "load/battle_ids.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -30,6 +30,8 @@ class Report : public testing::Test {
     }
     first().record.battles[{}].indexes[0].copies.push_back({});
     evidence_.usage = FleetUsage{.segments_mixed = 1};
+    evidence_.nonces.resize(plan_battles(scenario_).size());
+    std::iota(evidence_.nonces.begin(), evidence_.nonces.end(), 1);
   }
 
   PartRecord& first() { return evidence_.parts[0]; }
@@ -119,7 +121,7 @@ TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
   expect_failure("votes_unanswered");
   timings().final_on_screen.add(2100ms);
   expect_failure("final_p99_s");
-  evidence_.usage->segments_mixed = 2;
+  evidence_.usage.segments_mixed = 2;
   expect_failure("mixed_per_watched");
   second().record.battles[{}].pleas[{.kind = check::Plea::Kind::wait_for_picture, .until = 2020}] = 1;
   expect_failure("back_to_live_excess_s");
@@ -139,8 +141,8 @@ TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
   evidence_.notices = {Fault{10s, {"edge1"}, {}, {}, 12s}, Fault{30s, {"mixer0"}, {{2}}}};
   const auto violations = [&](BattleNumber battle, uint32_t edge, WallMs at) {
     second().record.battles.clear();
-    second().record.battles[{{}, nonce_of(0, battle)}].pleas[{check::Plea::Kind::bridge, at, at, edge,
-                                                              edge}] = 1;
+    second().record.battles[{{}, evidence_.nonces[battle]}].pleas[{check::Plea::Kind::bridge, at, at, edge,
+                                                                   edge}] = 1;
     return at_number("/promises/gapless/violations");
   };
   EXPECT_EQ(violations(0, 1, 16'000), 0);

@@ -6,7 +6,6 @@
 #include <boost/json.hpp>
 #include <future>
 
-#include "client/net/network.h"
 #include "scenarios.h"
 #include "server/files.h"
 #include "server/local_cluster.h"
@@ -34,7 +33,10 @@ class LoadRun : public testing::Test {
   }
 
   json::value expect_promises_kept(const std::string& options) {
-    const test::Ran ran = load(options + " --report report.json");
+    return expect_promises_kept(load(options + " --report report.json"));
+  }
+
+  json::value expect_promises_kept(const test::Ran& ran) {
     SCOPED_TRACE(ran.output);
     json::value report = json::parse(read_whole_file(folder_ / "report.json"));
     for (const auto& [promise, score] : report.at("promises").as_object()) {
@@ -121,19 +123,72 @@ INSTANTIATE_TEST_SUITE_P(Scenario, ShippedFaults,
                            return absl::StrReplaceAll(info.param, {{"-", "_"}});
                          });
 
-TEST_F(LoadRun, PartsThatNeverTalkMergeIntoOneReport) {
-  write_scenario(R"({kind = "end", at_s = 3})");
-  const LocalCluster cluster({.folder = folder_ / "cluster", .binary = DUELCAST_BINARY});
-  const auto play = [this, start = client::wall_now() + 12'000](int part) {
-    return load(
-        fmt::format("--fleet cluster/fleet.toml --part {0}/2 --start {1} --record {0}.record", part, start));
-  };
-  auto other = std::async(std::launch::async, play, 1);
-  for (const test::Ran& ran : {play(2), other.get()}) ASSERT_EQ(ran.status, 0) << ran.output;
+class FleetRun : public LoadRun {
+ protected:
+  static constexpr std::string_view kShape = "--edges 3 --relays 3 --mixers 3 --cell-size 3";
 
-  expect_promises_kept("--merge 1.record 2.record");
-  EXPECT_THAT(load("--merge 2.record").output, testing::HasSubstr("part 1 of 2 is missing"));
-  EXPECT_THAT(load("--merge test.toml").output, testing::HasSubstr("it is no record of this version"));
+  // Three machines, whose addresses are on loopback.
+  void write_fleet(const std::string& file) {
+    const test::Ran ran =
+        test::shell(fmt::format("'{0}' fleet '{1}' --machines a={2}.1,b={2}.2,c={2}.3 {3}", DUELCAST_BINARY,
+                                (folder_ / file).string(), network_, kShape));
+    ASSERT_EQ(ran.status, 0) << ran.output;
+  }
+  std::string first_machine() const { return FleetFile::load(folder_ / "fleet.toml").nodes.front().machine; }
+  std::future<test::Ran> start(const std::string& machine, const std::string& options) const {
+    return std::async(std::launch::async, [=, this] { return load("--machine " + machine + " " + options); });
+  }
+
+  std::string network_ = fmt::format("127.252.{}", getpid() % 256);
+};
+
+TEST_F(FleetRun, NamespacesRehearseALostMachineACutAndAHalfCut) {
+  if (geteuid() != 0) GTEST_SKIP() << "nodes that share an address are told apart only by root";
+  write_scenario(R"(
+    {kind = "restart", at_s = 0.5, battles = [1, 1], role = "machine", for_s = 1},
+    {kind = "apart", at_s = 3, role = "tally", from = ["tally"], for_s = 1.5},
+    {kind = "cut", at_s = 3, role = "edge", for_s = 2})");
+  const json::value report = expect_promises_kept(test::shell(fmt::format(
+      "unshare --net --pid --fork --kill-child --mount-proc {0}/bench/machines/play '{1}' '{2}' --machines 5 "
+      "'{2}/test.toml' --report '{2}/report.json'",
+      DUELCAST_SOURCE_DIR, DUELCAST_BINARY, folder_.path().string())));
+  EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 5);
+  EXPECT_EQ(report.at_pointer("/faults/1/nodes").as_array().size(), 2);
+  const std::string incidents = serialize(report.at("incidents"));
+  EXPECT_THAT(incidents, testing::HasSubstr("viewer lost its connection: the edge is silent"));
+  EXPECT_THAT(incidents, testing::Not(testing::HasSubstr("reset")));
+  EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
+  EXPECT_EQ(report.at_pointer("/machines/count"), 5);
+  for (const std::string key : {"links", "packets_per_s"}) {
+    EXPECT_GT(report.at_pointer("/machines/mean/" + key).to_number<double>(), 0) << key;
+  }
+}
+
+TEST_F(FleetRun, AnotherMachinePlaysAllViewersOfNodesThatAlreadyRun) {
+  write_scenario(R"({kind = "end", at_s = 3})");
+  write_fleet("fleet.toml");
+  std::ofstream(folder_ / "unfounded").flush();
+  const LocalCluster cluster({.folder = folder_.path(), .binary = DUELCAST_BINARY});
+  const std::string options = "--fleet fleet.toml --running --players d";
+  std::vector<std::future<test::Ran>> others;
+  for (const std::string machine : {"a", "b", "c", "d"}) {
+    if (machine != first_machine()) others.push_back(start(machine, options));
+  }
+  const json::value report = expect_promises_kept(options + " --machine " + first_machine());
+  EXPECT_EQ(report.at("across_network_share").to_number<double>(), 1);
+  for (auto& other : others) EXPECT_EQ(other.get().status, 0);
+}
+
+TEST_F(FleetRun, AMachineNeedsTheSecretAndTheSameRun) {
+  write_scenario("");
+  write_fleet("fleet.toml");
+  write_fleet("stranger.toml");
+  const std::string other = first_machine() == "a" ? "b" : "a";
+  auto first = start(first_machine(), "--fleet fleet.toml");
+  EXPECT_THAT(start(other, "--fleet stranger.toml").get().output, testing::HasSubstr("another secret"));
+  EXPECT_NE(start(other, "--fleet fleet.toml --scale 0.5").get().status, 0);
+  EXPECT_THAT(first.get().output, testing::HasSubstr("has another scenario"));
+  EXPECT_THAT(load("--fleet fleet.toml --machine z").output, testing::HasSubstr("nor --players has z"));
 }
 
 }  // namespace

@@ -5,8 +5,11 @@
 #include <map>
 #include <set>
 
+#include "load/roster.h"
 #include "load/tastes.h"
+#include "node/homes.h"
 #include "scenarios.h"
+#include "server/fleet_plan.h"
 
 namespace duelcast::load {
 namespace {
@@ -21,9 +24,33 @@ const std::string kQuiet = R"(
 )";
 const std::string kNoVotes = "votes = {per_s = 0}\n";
 
+// A scenario on machines of two edges each.
+struct Setting {
+  Setting(const Scenario& scenario, size_t edges, uint32_t parts)
+      : plan(plan_battles(scenario)),
+        fleet(fleet_of(edges)),
+        ids(*fleet.fleet(), plan, 1, {{1, 1}}),
+        territory(scenario, plan, fleet, ids, parts) {}
+
+  static FleetFile fleet_of(size_t edges) {
+    const size_t count = (edges + 1) / 2;
+    FleetFile fleet;
+    grow(fleet, {.edges = edges, .relays = count, .mixers = count, .cell_size = 1});
+    std::map<Role, size_t> dealt;
+    for (NodeEntry& node : fleet.nodes) node.machine = std::to_string(dealt[node.member.role]++ % count);
+    return fleet;
+  }
+
+  std::vector<PlannedBattle> plan;
+  FleetFile fleet;
+  BattleIds ids;
+  Territory territory;
+};
+
 std::vector<Action> actions_of(const Scenario& scenario, std::optional<Kind> kind = {}, Duration step = 100s,
-                               Share share = {}) {
-  Schedule schedule(scenario, share);
+                               uint32_t part = 0, uint32_t parts = 1) {
+  const Setting setting(scenario, 1, parts);
+  Schedule schedule(scenario, {setting.territory, part});
   std::vector<Action> actions;
   for (Duration until{}; until < scenario.duration + step; until += step) {
     while (const auto action = schedule.next(until)) {
@@ -53,16 +80,17 @@ TEST(Schedule, ItIsTheSameHoweverSlowlyItIsRead) {
   EXPECT_NEAR(std::ranges::count(actions, Kind::arrive, &Action::kind), 1333, 140);
 }
 
-TEST(Schedule, ThePartsShareItEvenlyAndLeaveNothingOut) {
+TEST(Schedule, ThePartsOfAnEdgeShareItEvenlyAndLeaveNothingOut) {
   constexpr uint32_t kParts = 7;
   const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.004);
   std::vector<Action> whole = actions_of(scenario);
+  const Setting setting(scenario, 1, kParts);
   std::vector<Action> shared;
   for (uint32_t part = 0; part < kParts; ++part) {
-    const std::vector<Action> own = actions_of(scenario, {}, 3ms, {part, kParts});
+    const std::vector<Action> own = actions_of(scenario, {}, 3ms, part, kParts);
     EXPECT_NEAR(std::ranges::count(own, Kind::vote_burst, &Action::kind), 120'000.0 / kParts, 2500);
     std::set<Slot> present;
-    for (const Action& arrival : Schedule(scenario, {part, kParts}).starting_viewers())
+    for (const Action& arrival : Schedule(scenario, {setting.territory, part}).starting_viewers())
       present.insert(arrival.slot);
     EXPECT_NEAR(present.size(), 32'000.0 / kParts, 300);
     for (const Action& action : own) {
@@ -76,20 +104,39 @@ TEST(Schedule, ThePartsShareItEvenlyAndLeaveNothingOut) {
   EXPECT_TRUE(shared == whole);
 }
 
-TEST(Territory, MostBattlesBelongToOnePartAloneButNoneThatAnEventNames) {
-  constexpr uint32_t kParts = 20;
+TEST(Territory, MostBattlesBelongToOnePartAtTheirHomeAndSoDoThoseThatFollow) {
   const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.02);
-  std::set<Rank> unshared;
-  for (uint32_t part = 0; part < kParts; ++part) {
-    const Territory territory(scenario, {part, kParts}, 1);
-    for (Rank rank = 1; rank <= scenario.battles.count; ++rank) {
-      if (!territory.has_all(rank)) continue;
-      unshared.insert(rank);
-      for (uint64_t draw = 0; draw < 100; ++draw) ASSERT_TRUE(territory.has(rank, draw));
-    }
+  const Setting setting(scenario, 20, 20);
+  const FleetPtr fleet = setting.fleet.fleet();
+  const std::vector<std::string> roster = plan_roster(scenario, setting.fleet, setting.ids, {});
+  size_t unshared = 0;
+  for (BattleNumber battle = 0; battle < setting.plan.size(); ++battle) {
+    const Rank rank = setting.plan[battle].rank;
+    const uint32_t owner = setting.territory.owner_of(rank);
+    ASSERT_EQ(roster[owner],
+              fleet->homes().machines()[fleet->homes().home_of(setting.ids.of(battle).nonce)].name);
+    if (!setting.territory.unshared(rank)) continue;
+    ++unshared;
+    for (uint64_t draw = 0; draw < 100; ++draw)
+      ASSERT_EQ(setting.territory.seat_of(battle, draw).part, owner);
   }
-  EXPECT_FALSE(unshared.contains(1));
-  EXPECT_GE(unshared.size(), scenario.battles.count / 2);
+  EXPECT_FALSE(setting.territory.unshared(1));
+  EXPECT_GE(unshared, setting.plan.size() / 2);
+}
+
+TEST(Roster, AMachineThatWillFailPlaysNothingAndAcrossNoMachinePlaysItsOwn) {
+  const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak-machines.toml", 0.002);
+  const Setting setting(scenario, 20, 20);
+  const std::vector<std::string> own = plan_roster(scenario_of(""), setting.fleet, setting.ids, {});
+  const std::vector<std::string> usual = plan_roster(scenario, setting.fleet, setting.ids, {});
+  const std::vector<std::string> across = plan_roster(scenario, setting.fleet, setting.ids, {.across = true});
+  const std::set doomed = {own[setting.territory.owner_of(1)], own[setting.territory.owner_of(2)]};
+  for (size_t part = 0; part < own.size(); ++part) {
+    EXPECT_FALSE(doomed.contains(usual[part]) || doomed.contains(across[part]));
+    EXPECT_EQ(usual[part] == own[part], !doomed.contains(own[part]));
+    EXPECT_NE(across[part], own[part]);
+    EXPECT_LE(std::ranges::count(across, across[part]), 3);
+  }
 }
 
 TEST(Schedule, InAStormNobodyTapsTwiceUntilEverybodyHas) {

@@ -23,8 +23,9 @@ class Victims : public testing::Test {
   }
 
   FleetFile fleet_;
-  Loads loads_ = {{"edge0", {{2, 99}}}, {"edge1", {{1, 5}}},  {"edge2", {{1, 9}}},  {"edge3", {{1, 1}}},
-                  {"tally1", {{1, 3}}}, {"tally5", {{1, 4}}}, {"stage2", {{1, 2}}}, {"relay1", {{1, 1}}}};
+  Loads loads_ = {{"edge0", {{2, 99}}}, {"edge1", {{1, 5}}},  {"edge2", {{1, 9}}},
+                  {"edge3", {{1, 1}}},  {"tally1", {{1, 3}}}, {"tally5", {{1, 4}}},
+                  {"stage2", {{1, 2}}}, {"mixer1", {{1, 1}}}, {"relay1", {{1, 1}}}};
 };
 
 TEST_F(Victims, TheBusiestHealthyNodesForThoseBattlesComeFirst) {
@@ -46,14 +47,21 @@ TEST_F(Victims, AReplicatedRoleIsPickedWithinEachCell) {
 
 TEST_F(Victims, AMachineHasOneMemberOfEachCellAndTheHomeComesFirst) {
   EXPECT_THAT(pick(Event::Role::machine, Event::Pick::one),
-              ElementsAre("edge2", "stage2", "tally2", "tally5"));
-  loads_["edge1"][1] = 1000;
-  EXPECT_THAT(pick(Event::Role::machine, Event::Pick::minority, {"edge2"}),
-              ElementsAre("stage2", "tally2", "tally5"));
+              ElementsAre("edge1", "relay1", "mixer1", "stage1", "tally1", "tally4"));
+  loads_["edge2"][1] = 1000;
+  EXPECT_THAT(pick(Event::Role::machine, Event::Pick::minority, {"mixer1"}),
+              ElementsAre("edge1", "relay1", "stage1", "tally1", "tally4"));
   EXPECT_THAT(pick(Event::Role::machine, Event::Pick::majority),
-              ElementsAre("edge2", "stage2", "tally2", "tally5", "edge1", "relay1", "mixer1", "stage1",
-                          "tally1", "tally4"));
+              ElementsAre("edge1", "relay1", "mixer1", "stage1", "tally1", "tally4", "edge2", "stage2",
+                          "tally2", "tally5"));
   EXPECT_EQ(pick(Event::Role::machine, Event::Pick::all).size(), fleet_.nodes.size());
+}
+
+TEST_F(Victims, AFleetsOwnMachinesAreTakenAsTheyAre) {
+  for (NodeEntry& node : fleet_.nodes)
+    node.machine = node.member.name.ends_with('1') ? "one" : node.member.name;
+  EXPECT_THAT(pick(Event::Role::machine, Event::Pick::one),
+              ElementsAre("edge1", "relay1", "mixer1", "stage1", "tally1"));
 }
 
 TEST_F(Victims, ARoleWithNoHealthyNodeCannotBeHit) {

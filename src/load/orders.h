@@ -1,0 +1,80 @@
+// The fixed steps of a run, which its first machine orders and every machine carries out. None names a
+// program or a path, and a machine acts only on nodes that its own fleet file gives it.
+#pragma once
+
+#include <variant>
+
+#include "load/firewall.h"
+#include "load/machine_usage.h"
+#include "load/victims.h"
+
+namespace duelcast::load {
+
+// How far a part has come.
+enum class Progress : uint8_t { starting, prepared, seated, finished };
+
+namespace order {
+
+// Also ends whatever an earlier attempt has left.
+struct StartNodes {};
+struct AwaitNodes {};
+struct StartParts {
+  uint64_t key = 0;
+  std::map<CellNumber, Epoch> epochs;
+};
+struct Look {};
+struct SetZero {
+  WallMs wall_ms = 0;
+};
+struct CopyDisks {};
+// A notice for the parts, as its line.
+struct Tell {
+  std::string line;
+};
+// Reads the counters of these nodes, which are about to fail.
+struct Sample {
+  std::vector<std::string> nodes;
+};
+// At time 0, and at the last close.
+struct Meter {
+  bool running = false;
+};
+// What the nodes of these roles do for the battles that are live at that time.
+struct Survey {
+  std::vector<Role> roles;
+  uint64_t at_ms = 0;
+};
+// The first two replace the earlier ones.
+struct Change {
+  std::vector<std::string> failed;
+  std::vector<Cut> cuts;
+  std::vector<std::string> pause;
+  std::vector<std::string> kill;
+  std::vector<std::string> resume;
+  std::map<std::string, Event::Disk> start;
+};
+struct Finish {};
+
+}  // namespace order
+
+using Order = std::variant<order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
+                           order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter,
+                           order::Survey, order::Change, order::Finish>;
+
+struct Answer {
+  // Why the order could not be carried out, or empty.
+  std::string error;
+
+  // To Look: the slowest part, and the longest that one took to be prepared.
+  Progress progress = Progress::finished;
+  double preparing_s = 0;
+  // To Survey.
+  Loads loads;
+  // To Finish. The records are as their files.
+  std::vector<std::string> records;
+  FleetUsage usage;
+  MachineUsage machine;
+  std::vector<std::string> failures;
+};
+
+}  // namespace duelcast::load

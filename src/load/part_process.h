@@ -1,0 +1,31 @@
+#pragma once
+
+#include <boost/interprocess/mapped_region.hpp>
+
+#include "load/part.h"
+
+namespace duelcast::load {
+
+// A part in a forked process, which dies with this one.
+class PartProcess {
+ public:
+  PartProcess(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
+              const std::filesystem::path& folder);
+  PartProcess(const PartProcess&) = delete;
+  PartProcess& operator=(const PartProcess&) = delete;
+  ~PartProcess();
+
+  PartBoard& board() { return *board_; }
+  // Throws if it has failed.
+  Progress progress();
+  // As its file, once it has finished.
+  std::string record() const;
+
+ private:
+  std::filesystem::path record_;
+  boost::interprocess::mapped_region shared_;
+  PartBoard* board_;
+  pid_t pid_;
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,20 @@
+// Which machine of a fleet run plays which part.
+#pragma once
+
+#include "load/territory.h"
+
+namespace duelcast::load {
+
+struct RosterOptions {
+  // No machine plays the viewers of its own edges.
+  bool across = false;
+  // Only these machines play, in turn. They need have no node.
+  std::vector<std::string> players;
+};
+
+// By part, of which there is one for each edge. A machine plays its own edges' viewers, unless the options
+// say otherwise or a fault of the scenario will take the whole machine.
+std::vector<std::string> plan_roster(const Scenario& scenario, const FleetFile& fleet, const BattleIds& ids,
+                                     const RosterOptions& options);
+
+}  // namespace duelcast::load

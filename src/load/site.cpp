@@ -1,0 +1,185 @@
+#include "load/site.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "base/wire.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+}  // namespace
+
+Site::Site(const Scenario& scenario, const RunOptions& options)
+    : scenario_(scenario), options_(options), plan_(plan_battles(scenario)), machine_usage_{options.machine} {
+  for (const NodeEntry& node : options.fleet.nodes) {
+    if (options.local() || node.machine == options.machine) nodes_.push_back(node.member.name);
+  }
+}
+
+uint64_t Site::digest() const {
+  std::string agreed = wire::encode(scenario_.hash, scenario_.media.segment_ms, options_.running,
+                                    options_.roster, std::string_view(DUELCAST_VERSION));
+  for (const NodeEntry& node : options_.fleet.nodes) {
+    agreed += wire::encode(node.member.name, node.member.cell, node.machine, node.address, node.link_port);
+  }
+  return std::hash<std::string>()(agreed);
+}
+
+Answer Site::obey(const Order& order) {
+  Answer answer;
+  std::visit([&](const auto& kind) { take(kind, answer); }, order);
+  return answer;
+}
+
+void Site::idle(Duration span) {
+  if (stop_.wait(std::max(span, Duration::zero()))) throw std::runtime_error("interrupted");
+  if (machine_meter_) machine_meter_->sample(machine_usage_.seconds);
+}
+
+void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
+  parts_.clear();
+  cluster_.reset();
+  firewall_.reset();
+  remove(notices());
+  if (options_.running || nodes_.empty()) return;
+  if (std::ranges::any_of(scenario_.events, &Event::drops_packets)) {
+    firewall_.emplace(options_.fleet, options_.machine);
+  }
+  for (const std::string& name : nodes_) remove_all(options_.folder / name);
+  cluster_.emplace(LocalCluster::Options{.folder = options_.folder,
+                                         .fleet = options_.fleet_path,
+                                         .only = nodes_,
+                                         .own_groups = firewall_ && !options_.local()});
+}
+
+void Site::take(const order::AwaitNodes& /*order*/, Answer& /*answer*/) {
+  if (cluster_) cluster_->wait_until_ready();
+  if (!options_.local()) clock_offset_ = measure_clock_offset(options_.fleet);
+  meter_.emplace(options_.fleet, nodes_,
+                 [this](const std::string& name) { return cluster_ ? cluster_->pid(name) : 0; });
+}
+
+void Site::take(const order::StartParts& order, Answer& /*answer*/) {
+  const FleetFile& fleet = options_.fleet;
+  ids_.emplace(*fleet.fleet(), plan_, order.key, order.epochs);
+  const std::vector<std::string> roster = options_.local()
+                                              ? std::vector<std::string>(options_.parts)
+                                              : plan_roster(scenario_, fleet, *ids_, options_.roster);
+  const Territory territory(scenario_, plan_, fleet, *ids_, roster.size());
+  replace_file(notices(), "");
+  for (uint32_t part = 0; part < roster.size(); ++part) {
+    if (roster[part] != options_.machine) continue;
+    parts_.emplace_back(scenario_, fleet,
+                        PartOptions{.share = {territory, part},
+                                    .ids = *ids_,
+                                    .machine = options_.machine,
+                                    .ca = options_.ca,
+                                    .notices = notices(),
+                                    .clock_offset = clock_offset_},
+                        options_.folder);
+  }
+}
+
+void Site::take(const order::Look& /*order*/, Answer& answer) {
+  for (PartProcess& part : parts_) {
+    answer.progress = std::min(answer.progress, part.progress());
+    answer.preparing_s = std::max<double>(answer.preparing_s, part.board().preparing_s);
+  }
+}
+
+void Site::take(const order::SetZero& order, Answer& /*answer*/) {
+  for (PartProcess& part : parts_) part.board().zero_ms = order.wall_ms;
+}
+
+void Site::take(const order::CopyDisks& /*order*/, Answer& /*answer*/) {
+  for (const std::string& name : nodes_) {
+    if (!exists(cluster_->data_folder(name))) continue;
+    cluster_->pause(name);
+    siginfo_t stopped{};
+    waitid(P_PID, cluster_->pid(name), &stopped, WSTOPPED | WEXITED | WNOWAIT);
+    remove_all(old_disk(name));
+    fs::copy(cluster_->data_folder(name), old_disk(name), fs::copy_options::recursive);
+    cluster_->pause(name, false);
+  }
+}
+
+void Site::take(const order::Tell& order, Answer& /*answer*/) { append_line(notices(), order.line); }
+
+void Site::take(const order::Sample& order, Answer& /*answer*/) { meter_->sample(own(order.nodes)); }
+
+void Site::take(const order::Meter& order, Answer& /*answer*/) {
+  meter_->sample(healthy());
+  meter_->set_running(order.running);
+  machine_meter_.reset();
+  if (order.running)
+    machine_meter_.emplace(nodes_.empty() ? "" : options_.fleet.node(nodes_.front()).address);
+}
+
+void Site::take(const order::Survey& order, Answer& answer) {
+  std::vector<std::string> names = healthy();
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::count(order.roles, options_.fleet.node(name).member.role) == 0;
+  });
+  std::vector<BattleId> battles;
+  for (Rank rank = 1; rank <= scenario_.battles.count; ++rank) {
+    battles.push_back(ids_->of(battle_at(plan_, rank, 1ms * order.at_ms)));
+  }
+  answer.loads = survey(options_.fleet, names, battles);
+}
+
+void Site::take(const order::Change& order, Answer& /*answer*/) {
+  failed_ = order.failed;
+  if (firewall_) firewall_->cut(order.cuts);
+  // Killing waits for each process in turn, so all are stopped first.
+  for (const std::string& name : own(order.pause)) cluster_->pause(name);
+  for (const std::string& name : own(order.kill)) cluster_->pause(name);
+  for (const std::string& name : own(order.kill)) {
+    cluster_->kill(name);
+    meter_->forget(name);
+  }
+  for (const auto& [name, disk] : order.start) {
+    if (!own({name}).empty()) replace_disk(name, disk);
+  }
+  for (const auto& [name, disk] : order.start) {
+    if (!own({name}).empty()) cluster_->start(name);
+  }
+  for (const std::string& name : own(order.resume)) cluster_->pause(name, false);
+}
+
+void Site::take(const order::Finish& /*order*/, Answer& answer) {
+  meter_->sample(healthy());
+  answer.usage = meter_->usage();
+  answer.machine = machine_usage_;
+  for (const auto& [role, links] : answer.usage.links) answer.machine.links += links;
+  for (const auto& [role, pings] : answer.usage.pings) answer.machine.pings += pings;
+  for (const std::string& name : healthy()) {
+    if (cluster_ && cluster_->pid(name) == 0)
+      answer.failures.push_back(name + " died by itself: --data keeps its log");
+  }
+  for (const PartProcess& part : parts_) answer.records.push_back(part.record());
+}
+
+std::vector<std::string> Site::own(std::vector<std::string> names) const {
+  std::erase_if(names, [this](const std::string& name) { return std::ranges::count(nodes_, name) == 0; });
+  return names;
+}
+
+std::vector<std::string> Site::healthy() const {
+  std::vector<std::string> names = nodes_;
+  std::erase_if(names, [this](const std::string& name) { return std::ranges::count(failed_, name) > 0; });
+  return names;
+}
+
+fs::path Site::old_disk(const std::string& name) const { return cluster_->data_folder(name) += ".old"; }
+
+void Site::replace_disk(const std::string& name, Event::Disk disk) {
+  const fs::path folder = cluster_->data_folder(name);
+  if (disk == Event::Disk::intact || !exists(folder)) return;
+  remove_all(folder);
+  if (disk == Event::Disk::old) fs::copy(old_disk(name), folder, fs::copy_options::recursive);
+}
+
+}  // namespace duelcast::load
