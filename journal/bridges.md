@@ -61,13 +61,13 @@ The top rung loses little because this footage fills only about half of it at th
 
 ### One still picture
 
-It would be simpler, and its cost would not grow with the gap. But the run would skip indexes, which `gapless` forbids, and a client of 0.1.0 takes a
-skipped index for a fault. Its bytes would also depend on where each viewer's gap began and ended, so it could not be shared or compared between mixers. It breaks a promise
+It would be simpler, and its cost would not grow with the gap. But the run would skip indexes, which `gapless` forbids, and which the protocol of 0.1.0 tells
+clients never happens. Its bytes would also depend on where each viewer's gap began and ended, so it could not be shared or compared between mixers. It breaks a promise
 by its definition, and no measurement could change that.
 
 ## The choice
 
-Bridges. A segment that takes a share s repays a gap of t in t x s / (1.03 - s), so a tenth of t needs s under 9%, which is no picture. Halving
+Bridges. A segment that takes a share s repays a gap of t in about t x s / (1.03 - s), so a tenth of t needs s under 9%, which is no picture. Halving
 every segment costs every viewer about 4.5 dB on the lower rungs all the time, and still breaks the fresh bar after 5 s. Bridges cost only the interrupted viewer, and only
 pictures that were too late to be live. Smaller segments do win at 2 s, where they lose nothing and bridges lose 1 s.
 
@@ -102,7 +102,7 @@ Each step of the H.264 ladder is an encode, of 2 to 35 ms on a shared machine. S
 | Only the current layout can be too old | After an outage, a tap was answered with a picture that was 3.7 s old | `58f88a0` |
 | Earlier cuts lie whole periods before the newest | A cut that an election had delayed was bridged at 922 ms | `1510dba` |
 | A cut from before a restart is old | After a power loss of under a second, it was not | `162f6d5` |
-| A cut is as old as it was when it was sent | One that had waited 5 s in a paused mixer's socket passed for new | [Ages start at the stage](cut-ages.md) |
+| A cut is as old as it was when it was sent | One that had waited 5 s in a paused mixer's socket passed for new | Ages start at the stage, `1c3e26b` |
 | Bridges can wait behind pictures | A mixer that was a third short of time finished each picture just too late and made no bridges, so viewers got 2% of the pictures | `8716d58` |
 
 ## Time constants
