@@ -44,7 +44,10 @@ void Api::attempt(const std::shared_ptr<Call>& call) {
     const bool transient = !answer && is_transient(answer.error().code);
     if (answer || (!transient && answer.error().code != call->patient_with))
       return call->reply(std::move(answer));
-    if (transient) avoided_until_[edge] = client::steady_now() + kAvoidFor;
+    if (transient) {
+      avoided_until_[edge] = client::steady_now() + kAvoidFor;
+      on_trouble(answer.error());
+    }
     after(kRest * call->failures, [this, call] { attempt(call); });
     call->failures = std::min(call->failures + 1, kMostGrowth);
   });

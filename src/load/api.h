@@ -19,6 +19,9 @@ class Api {
   // Unlike an Alarm, it cannot be cancelled.
   void after(Duration delay, std::function<void()> then);
 
+  // Hears of each transient refusal, and of each call that had no answer.
+  std::function<void(const Error&)> on_trouble = [](const Error&) {};
+
  private:
   struct Call;
 

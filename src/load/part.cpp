@@ -89,6 +89,9 @@ class Part {
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };
+    platform_.api().on_trouble = [this](const Error& error) {
+      context_.note(fmt::format("calls repeated after {}", name_of(error.code)));
+    };
     recorder_.unread_for = [this](Time now) {
       const Duration age = network_.input_age(now);
       if (age <= kOwnStall) return Duration::zero();
