@@ -12,16 +12,17 @@ constexpr size_t kPair = 2;
 constexpr size_t kNearMixers = 8;
 
 // A relay elsewhere would only add a hop for the battle's first edges.
-bool asks_mixers(const Homes& homes, NodeId edge, Machine home, uint64_t nonce) {
-  const Machine own = homes.machine_of(edge);
+bool asks_mixers(const Homes& homes, NodeId edge, MachineNumber home, uint64_t nonce) {
+  const MachineNumber own = homes.machine_of(edge);
   if (homes.machines()[own].with_role(Role::relay).empty())
     return std::ranges::count(homes.near(home, Role::edge, nonce, kPair), edge) > 0 || own == home;
   return homes.around(home, Role::mixer, nonce, 1) == std::vector{own};
 }
 
 // A relay's parent in the tree, and the one before that. Both are nearer the home, so there is no cycle.
-std::vector<Machine> parents(const Homes& homes, Machine own, Machine home, uint64_t nonce) {
-  std::vector<Machine> order = homes.around(home, Role::relay, nonce, SIZE_MAX);
+std::vector<MachineNumber> parents(const Homes& homes, MachineNumber own, MachineNumber home,
+                                   uint64_t nonce) {
+  std::vector<MachineNumber> order = homes.around(home, Role::relay, nonce, SIZE_MAX);
   std::erase(order, home);
   const size_t rank = std::ranges::find(order, own) - order.begin();
   if (rank < Homes::kNeighbours || rank == order.size()) return {};
@@ -35,8 +36,8 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
   const Homes& homes = fleet.homes();
   const uint64_t nonce = rendition.battle.nonce;
   const uint64_t key = mix64(nonce, rendition.layout.number() + 1);
-  const Machine home = homes.home_of(nonce);
-  const Machine own = homes.machine_of(self.id());
+  const MachineNumber home = homes.home_of(nonce);
+  const MachineNumber own = homes.machine_of(self.id());
   std::vector<NodeId> choices;
   const auto add = [&](const std::vector<NodeId>& nodes) {
     for (const NodeId id : nodes) {
@@ -44,7 +45,7 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
     }
   };
   if (self.role == Role::relay) {
-    for (const Machine parent : parents(homes, own, home, nonce))
+    for (const MachineNumber parent : parents(homes, own, home, nonce))
       add(homes.near(parent, Role::relay, key, 1));
   } else if (!asks_mixers(homes, self.id(), home, nonce)) {
     add(homes.apart(own, Role::relay, key, kPair));

@@ -49,7 +49,7 @@ std::vector<std::string> Directions::away_from_here(const BattleId& battle) cons
   return urls_of(fallbacks(node_.id(), key_for(battle)));
 }
 
-Machine Directions::home_after(const BattleId& battle) const {
+MachineNumber Directions::home_after(const BattleId& battle) const {
   const Homes& homes = node_.fleet().homes();
   return homes.machine_of(starting_at(homes.ranked(battle, Role::edge, 1).front(), battle.nonce).front());
 }
@@ -73,7 +73,7 @@ uint64_t Directions::key_for(const BattleId& battle) const {
 // Those with room come first. Edges on the same machine are the last resort, as they fail with it.
 std::vector<NodeId> Directions::fallbacks(NodeId edge, uint64_t key) const {
   const Homes& homes = node_.fleet().homes();
-  const Machine machine = homes.machine_of(edge);
+  const MachineNumber machine = homes.machine_of(edge);
   std::vector<NodeId> edges = homes.apart(machine, Role::edge, key, 1 + Homes::kNeighbours);
   std::erase_if(edges, [&](NodeId other) {
     return other == edge || node_.fleet().find(other)->draining || !std::isfinite(loads_.of(other));
@@ -89,7 +89,7 @@ std::vector<NodeId> Directions::starting_at(NodeId edge, uint64_t key) const {
   const auto has_room = [&, most = crowded_above()](NodeId other) { return loads_.of(other) <= most; };
   if (!has_room(edge)) {
     const Homes& homes = node_.fleet().homes();
-    const Machine machine = homes.machine_of(edge);
+    const MachineNumber machine = homes.machine_of(edge);
     std::vector<NodeId> others =
         homes.near(machine, Role::edge, key, homes.machines()[machine].with_role(Role::edge).size());
     std::ranges::copy(fallbacks(edge, key), std::back_inserter(others));

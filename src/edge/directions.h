@@ -22,7 +22,7 @@ class Directions {
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle) const;
   // For a new battle: the home of the one before it, or its first fallback that has room.
-  Machine home_after(const BattleId& battle) const;
+  MachineNumber home_after(const BattleId& battle) const;
 
  private:
   struct Askers {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "node/homes.h"
+#include "node/link_use.h"
 
 namespace duelcast {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration kPostEvery = 1s;
 
 struct PostLoad {
-  static constexpr uint16_t kType = 500;
+  static constexpr uint16_t kType = 500 | kNotice;
   // Empty if the edge takes no clients.
   std::optional<uint16_t> permille;
 };
@@ -30,11 +31,11 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
 
 void EdgeLoads::on_fleet_change() {
   const Homes& homes = node_.fleet().homes();
-  const Machine own = homes.machine_of(node_.id());
-  std::vector<Machine> machines = homes.neighbours(own, Role::edge);
+  const MachineNumber own = homes.machine_of(node_.id());
+  std::vector<MachineNumber> machines = homes.neighbours(own, Role::edge);
   machines.push_back(own);
   peers_.clear();
-  for (const Machine machine : machines)
+  for (const MachineNumber machine : machines)
     std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
                              node_.id());
   absl::erase_if(loads_, [this](const auto& entry) { return std::ranges::count(peers_, entry.first) == 0; });

@@ -47,7 +47,7 @@ Homes::Homes(const Fleet& fleet) {
     circle[{hash64(name), name}].push_back(&member);
   }
   for (const auto& [place, members] : circle) {
-    const Machine machine = machines_.size();
+    const MachineNumber machine = machines_.size();
     Site& site = machines_.emplace_back(Site{place.second});
     for (const Member* member : members) {
       const NodeId id = member->id();
@@ -66,14 +66,14 @@ Homes::Homes(const Fleet& fleet) {
   }
 }
 
-Machine Homes::home_of(uint64_t nonce) const {
+MachineNumber Homes::home_of(uint64_t nonce) const {
   if (edges_.empty()) return nonce % std::max<size_t>(machines_.size(), 1);
   std::pair best(UINT64_MAX, edges_.front());
   for (const NodeId edge : edges_) best = std::min(best, {score(nonce, edge), edge});
   return machine_of(best.second);
 }
 
-uint64_t Homes::nonce_at(Machine home, uint64_t seed) const {
+uint64_t Homes::nonce_at(MachineNumber home, uint64_t seed) const {
   std::vector<NodeId> own;
   std::ranges::copy_if(edges_, std::back_inserter(own),
                        [&](NodeId edge) { return machine_of(edge) == home; });
@@ -87,43 +87,44 @@ uint64_t Homes::nonce_at(Machine home, uint64_t seed) const {
 }
 
 // Without `machine` itself.
-std::vector<Machine> Homes::by_distance(Machine machine, Role role, size_t count) const {
-  const std::vector<Machine>& all = of(role).machines;
+std::vector<MachineNumber> Homes::by_distance(MachineNumber machine, Role role, size_t count) const {
+  const std::vector<MachineNumber>& all = of(role).machines;
   const size_t next = std::ranges::upper_bound(all, machine) - all.begin();
   const bool among = next > 0 && all[next - 1] == machine;
-  std::vector<Machine> others(std::min(count, all.size() - (among ? 1 : 0)));
+  std::vector<MachineNumber> others(std::min(count, all.size() - (among ? 1 : 0)));
   for (size_t step = 0; step < others.size(); ++step)
     others[step] = all[outwards(next, among && step % 2 == 1 ? step + 2 : step, all.size())];
   return others;
 }
 
-std::vector<Machine> Homes::neighbours(Machine machine, Role role) const {
+std::vector<MachineNumber> Homes::neighbours(MachineNumber machine, Role role) const {
   return by_distance(machine, role, kNeighbours);
 }
 
-std::vector<Machine> Homes::around(Machine machine, Role role, uint64_t key, size_t count) const {
-  std::vector<Machine> order = by_distance(machine, role, std::max(count, kNeighbours));
+std::vector<MachineNumber> Homes::around(MachineNumber machine, Role role, uint64_t key, size_t count) const {
+  std::vector<MachineNumber> order = by_distance(machine, role, std::max(count, kNeighbours));
   // By their edges where they have any, so that all roles agree, and a larger machine comes first more often.
-  std::ranges::sort(std::span(order).first(std::min(order.size(), kNeighbours)), {}, [&](Machine other) {
-    const Site& site = machines_[other];
-    return best_score(key, site.with_role(site.with_role(Role::edge).empty() ? role : Role::edge));
-  });
+  std::ranges::sort(
+      std::span(order).first(std::min(order.size(), kNeighbours)), {}, [&](MachineNumber other) {
+        const Site& site = machines_[other];
+        return best_score(key, site.with_role(site.with_role(Role::edge).empty() ? role : Role::edge));
+      });
   if (std::ranges::binary_search(of(role).machines, machine)) order.insert(order.begin(), machine);
   order.resize(std::min(order.size(), count));
   return order;
 }
 
-std::vector<NodeId> Homes::near(Machine machine, Role role, uint64_t key, size_t count) const {
+std::vector<NodeId> Homes::near(MachineNumber machine, Role role, uint64_t key, size_t count) const {
   std::vector<NodeId> nodes;
-  for (const Machine next : around(machine, role, key, count))
+  for (const MachineNumber next : around(machine, role, key, count))
     add_best(nodes, machines_[next].with_role(role), key, count);
   add_best(nodes, of(role).draining, key, count);
   return nodes;
 }
 
-std::vector<NodeId> Homes::apart(Machine machine, Role role, uint64_t key, size_t count) const {
+std::vector<NodeId> Homes::apart(MachineNumber machine, Role role, uint64_t key, size_t count) const {
   std::vector<NodeId> nodes;
-  for (const Machine next : around(machine, role, key, count))
+  for (const MachineNumber next : around(machine, role, key, count))
     add_best(nodes, machines_[next].with_role(role), key, nodes.size() + 1);
   if (nodes.size() == count) return nodes;
   const absl::flat_hash_set<NodeId> firsts(nodes.begin(), nodes.end());
@@ -139,10 +140,10 @@ std::vector<NodeId> Homes::anywhere(Role role, uint64_t key, size_t count) const
   return nodes;
 }
 
-std::vector<CellNumber> Homes::cells_near(Machine machine, Role role) const {
+std::vector<CellNumber> Homes::cells_near(MachineNumber machine, Role role) const {
   const std::vector<CellNumber>& cells = of(role).cells;
   // Stretches are counted in machines with edges, since only those are homes.
-  const std::vector<Machine>& homes = of(Role::edge).machines;
+  const std::vector<MachineNumber>& homes = of(Role::edge).machines;
   const size_t place = std::ranges::lower_bound(homes, machine) - homes.begin();
   const size_t own = place * cells.size() / std::max<size_t>(homes.size(), 1);
   std::vector<CellNumber> order;

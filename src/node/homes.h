@@ -12,7 +12,7 @@
 namespace duelcast {
 
 // A place on the circle. It lasts until the fleet changes.
-using Machine = size_t;
+using MachineNumber = size_t;
 
 // Over how many edges an audience is spread. The fleet may have fewer.
 size_t edges_for_audience(double viewers, const Settings& settings);
@@ -34,23 +34,23 @@ class Homes {
 
   std::span<const Site> machines() const { return machines_; }
   // Of a node of the fleet.
-  Machine machine_of(NodeId node) const { return machine_of_.at(node); }
+  MachineNumber machine_of(NodeId node) const { return machine_of_.at(node); }
 
   // The machine of the edge that wins the nonce by rendezvous hashing. So a machine's share of the battles is
   // its share of the edges, and adding or removing it moves no others.
-  Machine home_of(uint64_t nonce) const;
+  MachineNumber home_of(uint64_t nonce) const;
   // A nonce with that home, the same for the same seed. Any nonce, if the machine has no edge.
-  uint64_t nonce_at(Machine home, uint64_t seed) const;
+  uint64_t nonce_at(MachineNumber home, uint64_t seed) const;
 
   // The nearest other machines that have the role.
-  std::vector<Machine> neighbours(Machine machine, Role role) const;
+  std::vector<MachineNumber> neighbours(MachineNumber machine, Role role) const;
   // The first `count` machines that have the role: `machine` itself, its neighbours in an order that depends
   // on `key`, and then the others by distance.
-  std::vector<Machine> around(Machine machine, Role role, uint64_t key, size_t count) const;
+  std::vector<MachineNumber> around(MachineNumber machine, Role role, uint64_t key, size_t count) const;
   // The first `count` nodes on those machines, one machine after another. Draining nodes come last.
-  std::vector<NodeId> near(Machine machine, Role role, uint64_t key, size_t count) const;
+  std::vector<NodeId> near(MachineNumber machine, Role role, uint64_t key, size_t count) const;
   // The same, but with one node of every machine before the second of any, so that few fail together.
-  std::vector<NodeId> apart(Machine machine, Role role, uint64_t key, size_t count) const;
+  std::vector<NodeId> apart(MachineNumber machine, Role role, uint64_t key, size_t count) const;
   // A battle's nodes at its home, and then at its fallback homes.
   std::vector<NodeId> ranked(const BattleId& battle, Role role, size_t count) const {
     return near(home_of(battle.nonce), role, battle.nonce, count);
@@ -60,12 +60,12 @@ class Homes {
 
   // The role's cells, the machine's own first and the draining ones last. In the order of their numbers,
   // cells serve equal stretches of the circle, wherever their members run.
-  std::vector<CellNumber> cells_near(Machine machine, Role role) const;
+  std::vector<CellNumber> cells_near(MachineNumber machine, Role role) const;
 
  private:
   struct OfRole {
     // In the circle's order.
-    std::vector<Machine> machines;
+    std::vector<MachineNumber> machines;
     std::vector<NodeId> serving;
     std::vector<NodeId> draining;
     std::vector<CellNumber> cells;
@@ -73,10 +73,10 @@ class Homes {
   };
 
   const OfRole& of(Role role) const { return roles_[static_cast<size_t>(role)]; }
-  std::vector<Machine> by_distance(Machine machine, Role role, size_t count) const;
+  std::vector<MachineNumber> by_distance(MachineNumber machine, Role role, size_t count) const;
 
   std::vector<Site> machines_;
-  absl::flat_hash_map<NodeId, Machine> machine_of_;
+  absl::flat_hash_map<NodeId, MachineNumber> machine_of_;
   std::array<OfRole, kRoles.size()> roles_;
   // Draining ones too, so that their battles go to the same fallbacks as if they had died.
   std::vector<NodeId> edges_;

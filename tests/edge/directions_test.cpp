@@ -35,10 +35,10 @@ struct Edges {
   }
 
   const Homes& homes() const { return sim.fleet().homes(); }
-  Machine machine_of(const std::string& url) const { return homes().machine_of(node_id(url)); }
-  Machine home() const { return homes().home_of(battle.nonce); }
+  MachineNumber machine_of(const std::string& url) const { return homes().machine_of(node_id(url)); }
+  MachineNumber home() const { return homes().home_of(battle.nonce); }
   std::string first_edge() const { return sim.fleet().find(homes().ranked(battle, Role::edge, 1)[0])->url; }
-  std::vector<std::string> edges_on(Machine machine) const {
+  std::vector<std::string> edges_on(MachineNumber machine) const {
     std::vector<std::string> urls;
     for (const NodeId id : homes().machines()[machine].with_role(Role::edge))
       urls.push_back(sim.fleet().find(id)->url);
@@ -69,11 +69,12 @@ TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdgesOfItsHome) {
 }
 
 TEST_F(ManyEdges, AGrowingBattleFillsItsHomeAndThenItsNeighbours) {
-  std::map<Machine, size_t> viewers;
+  std::map<MachineNumber, size_t> viewers;
   for (const auto& [edge, count] : place(2000, 100s)) viewers[machine_of(edge)] += count;
   EXPECT_GT(viewers[home()], 1000);
   size_t near = 0;
-  for (const Machine machine : homes().around(home(), Role::edge, battle.nonce, 3)) near += viewers[machine];
+  for (const MachineNumber machine : homes().around(home(), Role::edge, battle.nonce, 3))
+    near += viewers[machine];
   EXPECT_GT(near, 1900);
   EXPECT_GT(near - viewers[home()], 100);
 }
@@ -95,7 +96,7 @@ TEST_F(ManyEdges, ALargeBattlesViewersStayWhereTheyAskAndItsHostsGoHome) {
 TEST_F(ManyEdges, ASmallBattlesClientsAreAllGivenItsFallbackHomesInOrder) {
   for (Directions* asked : all) {
     for (const auto& urls : {asked->for_viewer(battle), asked->for_host(battle)}) {
-      std::vector<Machine> machines;
+      std::vector<MachineNumber> machines;
       for (const std::string& url : urls) machines.push_back(machine_of(url));
       EXPECT_EQ(machines, homes().around(home(), Role::mixer, battle.nonce, 5));
     }
@@ -139,7 +140,7 @@ TEST_F(ManyEdges, TheNeighboursOfADeadMachineSoonLeaveItOut) {
   sim.run_for(2s);
   for (const std::string& edge : edges_on(home())) sim.crash(node_id(edge));
   sim.run_for(2s);
-  for (const Machine machine : homes().neighbours(home(), Role::edge)) {
+  for (const MachineNumber machine : homes().neighbours(home(), Role::edge)) {
     const auto urls = by_name[edges_on(machine)[0]]->for_viewer(battle);
     EXPECT_THAT(urls, Each(Not(testing::AnyOfArray(edges_on(home())))));
     EXPECT_EQ(machine_of(urls[0]), homes().around(home(), Role::edge, battle.nonce, 2)[1]);

@@ -38,8 +38,8 @@ TEST(Homes, EveryRoleHasTheSameHomeAndFallbacks) {
   const FleetPtr fleet = fleet_of(machines_like(40));
   for (uint64_t number = 0; number < 200; ++number) {
     const uint64_t nonce = battle(number).nonce;
-    const Machine home = fleet->homes().home_of(nonce);
-    const std::vector<Machine> order = fleet->homes().around(home, Role::edge, nonce, 40);
+    const MachineNumber home = fleet->homes().home_of(nonce);
+    const std::vector<MachineNumber> order = fleet->homes().around(home, Role::edge, nonce, 40);
     ASSERT_EQ(order[0], home);
     ASSERT_EQ(std::set(order.begin(), order.end()).size(), 40);
     ASSERT_EQ(fleet->homes().around(home, Role::mixer, nonce, 40), order);
@@ -84,13 +84,13 @@ TEST(Homes, AMachineThatOnlyMixesMovesAtMostTwiceWhatItTakes) {
 
 TEST(Homes, ADeadMachinesBattlesFallEvenlyOnItsNeighbours) {
   const FleetPtr fleet = fleet_of(machines_like(40));
-  std::map<Machine, int> heirs;
+  std::map<MachineNumber, int> heirs;
   for (uint64_t seed = 0; seed < 6000; ++seed) {
     const uint64_t nonce = fleet->homes().nonce_at(0, seed);
     ASSERT_EQ(fleet->homes().home_of(nonce), 0);
     ++heirs[fleet->homes().around(0, Role::edge, nonce, 2)[1]];
   }
-  for (const Machine machine : {37, 38, 39, 1, 2, 3}) EXPECT_NEAR(heirs[machine], 1000, 120);
+  for (const MachineNumber machine : {37, 38, 39, 1, 2, 3}) EXPECT_NEAR(heirs[machine], 1000, 120);
 }
 
 TEST(Homes, ARankingNamesEveryNodeOnceAndADrainingOneLast) {
