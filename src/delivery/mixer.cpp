@@ -22,6 +22,7 @@ class Mixer::MixedStream : public Stream {
   void advance() {
     const MixInput* latest = mixer_.cuts_.newest(rendition().battle);
     if (latest == nullptr || !admit(latest->cut->media)) return;
+    count_copies(readers());
     const CutPtr cut = latest->cut;
     const Index newest = cut->header.index;
     if (!head() || head()->newest < newest) {
@@ -60,6 +61,7 @@ class Mixer::MixedStream : public Stream {
     life_.reset();
     soon_.cancel();
     asked_.clear();
+    count_copies(0);
     if (admitted_) mixer_.budget_.remove(rendition(), *std::exchange(admitted_, std::nullopt));
     mixer_.cuts_.release(rendition().battle);
     auto& siblings = mixer_.started_[rendition().battle];
@@ -72,13 +74,23 @@ class Mixer::MixedStream : public Stream {
     soon_.set_soon();
   }
 
+  void count_copies(size_t copies) {
+    const int64_t more = static_cast<int64_t>(copies) - copies_;
+    if (!admitted_ || more == 0) return;
+    mixer_.budget_.add_copies(rendition(), *admitted_, more);
+    copies_ += more;
+  }
+
   // Bridges are few and cheap, and viewers who need them are running already.
   bool admit(const Media& media) {
     if (admitted_ || rendition().layout.is_bridge()) return true;
-    const double threads = node_.settings().mixer_threads / mixer_.queue_.slowdown();
-    if (!mixer_.budget_.admits(rendition(), media, demand(), threads)) {
+    // A cold battle's renditions are admitted faster than its cuts come.
+    for (MixedStream* sibling : mixer_.started_[rendition().battle])
+      sibling->count_copies(sibling->readers());
+    const MixBudget::Limits limits = mixer_.limits();
+    if (!mixer_.budget_.admits(rendition(), media, demand(), limits)) {
       ++mixer_.declined_;
-      const bool busy = mixer_.budget_.admits(rendition(), media, {demand().need, true}, threads);
+      const bool busy = mixer_.budget_.admits(rendition(), media, {demand().need, true}, limits);
       refuse(busy ? kBusy : Code::overloaded);
       return false;
     }
@@ -116,6 +128,7 @@ class Mixer::MixedStream : public Stream {
   Mixer& mixer_;
   std::shared_ptr<void> life_;
   std::optional<Media> admitted_;
+  int64_t copies_ = 0;
   bool cold_ = true;
   std::vector<Index> asked_;
   Timer soon_;
@@ -132,7 +145,8 @@ Mixer::Mixer(Node& node)
       bridged_(
           node.metrics().counter("bridges_mixed_total", "The bridges among the segments mixed for viewers")),
       audited_(node.metrics().counter(R"(segments_mixed_total{for="audit"})", "Segments mixed")),
-      declined_(node.metrics().counter("renditions_declined_total", "Renditions sent on for lack of CPU")),
+      declined_(node.metrics().counter("renditions_declined_total",
+                                       "Renditions sent on for lack of CPU or bitrate")),
       streams_(
           node,
           [this](const Rendition& rendition) { return std::make_unique<MixedStream>(*this, rendition); }),
@@ -144,6 +158,13 @@ Mixer::Mixer(Node& node)
   node.metrics().gauge(
       "mixer_load_share", "The share of the mixing threads that admitted renditions take",
       [this] { return budget_.load() * queue_.slowdown() / node_.settings().mixer_threads; });
+  node.metrics().gauge("mixer_bits_per_s",
+                       "The sum of the admitted renditions' bitrates, once for each subscriber",
+                       [this] { return budget_.bits_per_s(); });
+}
+
+MixBudget::Limits Mixer::limits() const {
+  return {node_.settings().mixer_threads / queue_.slowdown(), node_.settings().mixer_mbit_per_s * 1e6};
 }
 
 void Mixer::on_battle_moved(const BattleId& battle, Code code) {

@@ -17,6 +17,7 @@ class Mixer {
   void on_battle_moved(const BattleId& battle, Code code);
   void on_audit(NodeId from, const delivery::Audit& audit);
   void count_request();
+  delivery::MixBudget::Limits limits() const;
 
   Node& node_;
   Leaders leaders_;

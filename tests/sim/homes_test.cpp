@@ -1,0 +1,112 @@
+// A battle that is watched on every machine of a fleet which is wide enough for a tree of relays.
+#include "node/homes.h"
+
+#include "sim/live_battle.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Shape kHomes{
+    .edges = 20, .relays = 10, .mixers = 20, .stage_cells = 1, .tally_cells = 1, .machines = 10};
+
+class WideBattle : public LiveBattle {
+ protected:
+  const Homes& homes() { return cluster->sim().fleet().homes(); }
+  // The home has rank 0, and the relay of rank 1 feeds those from 7 on.
+  Homes::Site machine(size_t rank) {
+    return homes()
+        .machines()[homes().around(homes().home_of(battle.nonce), Role::edge, battle.nonce, 10)[rank]];
+  }
+  double sum(const Homes::Site& site, Role role, const std::string& name) {
+    double total = 0;
+    for (const NodeId id : site.with_role(role)) total += metric(id, name);
+    return total;
+  }
+  void cut_power(const Homes::Site& site) {
+    for (const auto& nodes : site.nodes) {
+      for (const NodeId id : nodes) cluster->crash(id, Crash::power);
+    }
+  }
+  // Every node takes the new fleet at a time of its own.
+  void change_fleet(const std::function<void(std::vector<Member>&)>& change) {
+    std::vector<Member> members;
+    std::vector<Cell> cells;
+    for (const auto& [id, member] : cluster->sim().fleet().members()) members.push_back(member);
+    for (const auto& [number, cell] : cluster->sim().fleet().cells()) cells.push_back(cell);
+    change(members);
+    const auto fleet = std::make_shared<const Fleet>(members, cells, cluster->sim().fleet().settings());
+    for (const Member& member : members) {
+      cluster->sim().after(cluster->sim().between(0s, 1s), member.id(),
+                           [=, this] { cluster->sim().node(member.id()).change_fleet(fleet); });
+    }
+  }
+};
+
+TEST_P(WideBattle, IsMixedAtItsHomeAndThenAtItsFirstFallback) {
+  start(kHomes);
+  for (size_t rank = 0; rank < 10; ++rank)
+    EXPECT_EQ(sum(machine(rank), Role::mixer, "subscriptions") > 0, rank == 0) << rank;
+  cut_power(machine(0));
+  cluster->run_for(4s);
+  expect_picture_for(3s);
+  for (size_t rank = 1; rank < 10; ++rank)
+    EXPECT_EQ(sum(machine(rank), Role::mixer, "subscriptions") > 0, rank == 1) << rank;
+  expect_exact_final();
+}
+
+TEST_P(WideBattle, KeepsItsPaceWhenARelayInsideTheTreeLosesPower) {
+  start(kHomes);
+  cluster->crash(machine(1).with_role(Role::relay)[0], Crash::power);
+  expect_picture_for(3s);
+  for (size_t rank = 0; rank < 10; ++rank)
+    EXPECT_EQ(sum(machine(rank), Role::edge, "segments_late_total"), 0);
+}
+
+TEST_P(WideBattle, BreaksNoRunWhenItsHomeIsDrained) {
+  start(kHomes);
+  change_fleet([home = machine(0).name](std::vector<Member>& members) {
+    for (Member& member : members) member.draining = member.machine == home;
+  });
+  expect_picture_for(7s);
+  EXPECT_EQ(sum(machine(0), Role::edge, "viewers"), 0);
+  EXPECT_EQ(sum(machine(0), Role::mixer, "subscriptions"), 0);
+  EXPECT_EQ(sum(machine(0), Role::relay, "subscriptions"), 0);
+}
+
+// Meanwhile two relays may each take the other for its parent.
+TEST_P(WideBattle, KeepsItsPictureWhileTheNodesDisagreeOnTheOrderOfTheMachines) {
+  start(kHomes);
+  for (int change = 0; change < 3; ++change) {
+    change_fleet([change](std::vector<Member>& members) {
+      for (Member& member : members) {
+        if (!member.machine.empty()) member.machine += std::to_string(change);
+      }
+    });
+    expect_picture_for(2s);
+  }
+}
+
+TEST_P(WideBattle, SpillsToOtherMixersBeforeOneSendsMoreThanItsBitrate) {
+  Shape shape = kHomes;
+  shape.settings.mixer_mbit_per_s = 1;
+  start(shape);
+  BattleSpec spec = thin_battle(4);
+  spec.media.rung_bits_per_s.fill(50'000);
+  const BattleId other = cluster->create(spec);
+  for (Focus focus = 0; focus < 4; ++focus) {
+    for (Size size = 0; size < kRungs; ++size) {
+      for (const size_t edge : {0, 2, 4}) cluster->join(other, {focus, size}, edge);
+    }
+  }
+  double total = 0;
+  for (const NodeId mixer : cluster->with_role(Role::mixer)) {
+    EXPECT_LE(metric(mixer, "mixer_bits_per_s"), 1e6);
+    total += metric(mixer, "mixer_bits_per_s");
+  }
+  EXPECT_GT(total, 1e6);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, WideBattle, story_seeds(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test
