@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
@@ -24,19 +25,34 @@ struct FleetOptions {
   std::vector<std::pair<std::string, std::string>> replace;
 };
 
-// "NAME=ADDRESS", or a name or address to look up.
+// "NAME=ADDRESS", or a name or address to look up. "@CORES" may follow, and gives 0 if it does not.
 FleetMachine parse_machine(const std::string& text) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  const std::vector<std::string> sized = absl::StrSplit(text, absl::MaxSplits('@', 1));
+  uint32_t cores = 0;
+  if (sized.size() > 1 && (!absl::SimpleAtoi(sized[1], &cores) || cores == 0))
+    throw Refusal(Code::malformed, fmt::format("machine \"{}\" needs a number of cores after the @", text));
+  const std::pair<std::string, std::string> parts = absl::StrSplit(sized[0], absl::MaxSplits('=', 1));
   const std::string& host = parts.second.empty() ? parts.first : parts.second;
   boost::asio::io_context io;
   boost::system::error_code error;
   const auto found = boost::asio::ip::tcp::resolver(io).resolve(host, "0", {}, error);
   if (error)
     throw Refusal(Code::malformed, fmt::format("cannot find machine \"{}\": {}", host, error.message()));
-  return {parts.first, found.begin()->endpoint().address().to_string()};
+  return {parts.first, found.begin()->endpoint().address().to_string(), cores};
 }
 
-// New nodes go on the machines that are named, or else on those that have a node which is not draining.
+// Those that have a node which is not draining. The file has no sizes, so they count as alike.
+std::vector<FleetMachine> machines_in(const FleetFile& file) {
+  std::vector<FleetMachine> machines;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.machine.empty() || node.member.draining) continue;
+    if (std::ranges::count(machines, node.machine, &FleetMachine::name) == 0)
+      machines.push_back({node.machine, node.address});
+  }
+  return machines;
+}
+
+// New nodes go on the machines that are named, or else on those of the file.
 std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetFile& file) {
   std::vector<std::string> names = options.machines;
   if (!options.machines_file.empty()) {
@@ -48,17 +64,24 @@ std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetF
   }
   std::vector<FleetMachine> machines;
   std::ranges::transform(names, std::back_inserter(machines), parse_machine);
-  if (!machines.empty()) return machines;
-  for (const NodeEntry& node : file.nodes) {
-    if (!node.machine.empty() && !node.member.draining) machines.push_back({node.machine, node.address});
-  }
+  if (machines.empty()) return machines_in(file);
+  const auto unsized = std::ranges::count(machines, 0U, &FleetMachine::cores);
+  if (unsized != 0 && unsized != std::ssize(machines))
+    throw Refusal(Code::malformed, "give the cores of every machine, or of none");
+  for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
   return machines;
 }
 
 // A count that is given wins over the estimate. With neither, an existing file keeps what it has.
-FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file) {
+FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file,
+                        std::vector<FleetMachine> machines) {
+  const uint32_t smallest = machines.empty() ? 1 : std::ranges::min(machines, {}, &FleetMachine::cores).cores;
+  for (const FleetMachine& old : machines_in(file)) {
+    if (std::ranges::count(machines, old.name, &FleetMachine::name) == 0)
+      machines.push_back({old.name, old.address, smallest});
+  }
   const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
-  const FleetShape estimated = shape_for(options.load, file.settings, options.shape);
+  const FleetShape estimated = shape_for(options.load, file.settings, machines, options.shape);
   FleetShape shape = options.shape;
   for (const auto& [flag, count] : {std::pair{"--edges", &FleetShape::edges},
                                     {"--relays", &FleetShape::relays},
@@ -88,13 +111,16 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   for (const auto& [old, fresh] : options.replace) replace_machine(file, old, parse_machine(fresh));
   for (const std::string& name : options.drain) set_draining(file, name, true);
   for (const std::string& name : options.undrain) set_draining(file, name, false);
+  const size_t edges_before = file.edge_urls().size();
   const size_t cells_before = file.cells.size();
   const std::vector<FleetMachine> machines = machines_for(options, file);
-  grow(file, wanted_shape(command, options, file));
+  grow(file, wanted_shape(command, options, file, machines));
   std::string new_cells;
   for (size_t i = cells_before; i < file.cells.size(); ++i)
     new_cells += fmt::format(" {}", file.cells[i].number);
   place_on_machines(file, machines);
+  if (file.edge_urls().size() > edges_before && command.count("--relays") == 0)
+    add_missing_relays(file, machines);
   for (const std::string& name : options.remove) remove_drained(file, name);
   file.save(options.path);
 
@@ -115,8 +141,9 @@ void add_fleet(CLI::App& app) {
   auto options = std::make_shared<FleetOptions>();
   command.add_option("file", options->path, "The fleet file")->required();
   command
-      .add_option("--machines", options->machines,
-                  "Where new nodes go: host names, addresses or NAME=ADDRESS")
+      .add_option(
+          "--machines", options->machines,
+          "Where new nodes go: host names, addresses or NAME=ADDRESS, each with @CORES if they differ")
       ->delimiter(',');
   command.add_option("--machines-file", options->machines_file, "The same, one a line");
   const auto add_load = [&](const std::string& name, double& value, const std::string& help) {

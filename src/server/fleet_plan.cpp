@@ -6,8 +6,11 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
+
+#include "node/homes.h"
 
 namespace duelcast {
 namespace {
@@ -18,7 +21,6 @@ constexpr uint16_t kFirstPort = 7000;
 // What one node or cell is planned to carry. docs/operations.md lists these.
 constexpr double kEdgeFill = 0.8;
 constexpr double kEdgeVotesPerS = 25'000;
-constexpr double kEdgesPerRelay = 8;
 constexpr double kNodeKbit = 400'000;
 constexpr double kRenditionsPerBattle = 20;
 constexpr double kMixerRenditions = 4000;
@@ -26,8 +28,31 @@ constexpr double kMixerCpuMsPerThread = 600;
 constexpr double kHostsPerBattle = 3.75;
 constexpr double kCellBattles = 2500;
 constexpr double kCellVotesPerS = 1'000'000;
+// So that a cell's links do not grow with the fleet.
+constexpr double kStageCellHomes = 8;
+constexpr double kTallyCellHomes = 16;
+// The part of a mixer's bitrate that counts each rendition once: it has room to spare up to 60%, and a
+// rendition goes to about three nodes.
+constexpr double kMixerFill = 0.2;
 
 size_t enough_for(std::initializer_list<double> needs) { return std::max(1.0, std::ceil(std::max(needs))); }
+
+// The worst case is the largest machine among the smallest.
+double edge_fill(std::span<const FleetMachine> machines) {
+  if (machines.size() < 2) return kEdgeFill;
+  std::vector<double> cores;
+  for (const FleetMachine& machine : machines) cores.push_back(machine.cores);
+  std::ranges::sort(cores);
+  const auto heirs = std::span(cores).first(std::min(cores.size() - 1, Homes::kNeighbours));
+  const double left = std::accumulate(heirs.begin(), heirs.end(), 0.0);
+  return std::min(kEdgeFill, left / (left + cores.back()));
+}
+
+size_t serving_on(const FleetFile& file, const FleetMachine& machine, Role role) {
+  return std::ranges::count_if(file.nodes, [&](const NodeEntry& node) {
+    return node.address == machine.address && node.member.role == role && !node.member.draining;
+  });
+}
 
 bool placed(const NodeEntry& node) { return node.link_port != 0; }
 
@@ -74,20 +99,24 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
 
 }  // namespace
 
-FleetShape shape_for(const WantedLoad& load, const Settings& settings, FleetShape shape) {
+FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
+                     FleetShape shape) {
+  const double fill = edge_fill(machines);
   const double renditions = std::min(load.viewers, load.battles * kRenditionsPerBattle);
   const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
-  shape.edges =
-      1 + enough_for({load.viewers / (kEdgeFill * settings.edge_viewers),
-                      load.viewers * load.viewer_kbit / (kEdgeFill * 1000 * settings.edge_mbit_per_s),
-                      load.votes_per_s / kEdgeVotesPerS});
-  shape.relays = 1 + enough_for({static_cast<double>(shape.edges) / kEdgesPerRelay});
+  shape.edges = 1 + enough_for({load.viewers / (fill * settings.edge_viewers),
+                                load.viewers * load.viewer_kbit / (fill * 1000 * settings.edge_mbit_per_s),
+                                load.votes_per_s / kEdgeVotesPerS});
+  const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
+  shape.relays = enough_for({2, homes});
   shape.mixers =
-      1 + enough_for({renditions / kMixerRenditions, renditions * load.viewer_kbit / kNodeKbit,
+      1 + enough_for({homes - 1, renditions / kMixerRenditions,
+                      renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
                       feeds_kbit / kNodeKbit,
                       renditions * load.mix_cpu_ms / (kMixerCpuMsPerThread * settings.mixer_threads)});
-  shape.stage_cells = enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit});
-  shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS});
+  shape.stage_cells =
+      enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
+  shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});
   return shape;
 }
 
@@ -101,7 +130,8 @@ void grow(FleetFile& file, const FleetShape& shape) {
 
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines) {
   struct Use {
-    size_t nodes = 0;
+    double nodes = 0;
+    std::map<Role, double> serving;
     std::set<CellNumber> cells;
     std::set<uint16_t> ports;
   };
@@ -109,6 +139,7 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
   const auto note = [&](const NodeEntry& node) {
     Use& use = by_address[node.address];
     ++use.nodes;
+    if (!node.member.draining) ++use.serving[node.member.role];
     if (node.member.cell != 0) use.cells.insert(node.member.cell);
     use.ports.insert({node.link_port, node.admin_port, node.client_port});
   };
@@ -118,8 +149,13 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
   for (NodeEntry& node : file.nodes) {
     if (placed(node)) continue;
     const auto best = std::ranges::min_element(machines, {}, [&](const FleetMachine& machine) {
-      const Use& use = by_address[machine.address];
-      return std::pair(use.cells.contains(node.member.cell), use.nodes);
+      Use& use = by_address[machine.address];
+      const Role role = node.member.role;
+      const double edges = use.serving[Role::edge];
+      const bool completes_a_home = (role == Role::relay || role == Role::mixer) && use.serving[role] == 0;
+      return std::tuple(use.cells.contains(node.member.cell), completes_a_home ? -edges : 0,
+                        node.member.cell == 0 ? (use.serving[role] + 0.5) / machine.cores : 0,
+                        (use.nodes + 0.5) / machine.cores);
     });
     if (best == machines.end()) throw Refusal(Code::malformed, "the fleet has no machines");
     if (by_address[best->address].cells.contains(node.member.cell)) {
@@ -131,6 +167,14 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     node.address = best->address;
     give_ports(file, node, [&](uint16_t port) { return !by_address[node.address].ports.contains(port); });
     note(node);
+  }
+}
+
+void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines) {
+  for (const FleetMachine& machine : machines) {
+    if (serving_on(file, machine, Role::edge) < 2 || serving_on(file, machine, Role::relay) > 0) continue;
+    add_nodes(file, Role::relay, 1);
+    place_on_machines(file, {machine});
   }
 }
 

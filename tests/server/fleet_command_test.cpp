@@ -1,6 +1,7 @@
 // `duelcast fleet` only writes a file, so these machines' addresses are never dialled.
 #include <gmock/gmock.h>
 
+#include "node/homes.h"
 #include "server/command.h"
 #include "server/files.h"
 #include "server/fleet_file.h"
@@ -60,7 +61,52 @@ TEST_F(FleetCommand, AWantedLoadSizesEveryRoleUnlessACountIsGiven) {
   EXPECT_GT(fleet->with_role(Role::edge).size() * fleet->settings().edge_viewers, 8'000'000);
   EXPECT_EQ(fleet->with_role(Role::relay).size(), 7);
   EXPECT_GT(fleet->with_role(Role::mixer).size(), 100);
-  EXPECT_EQ(fleet->with_role(Role::tally).size(), 15);
+  const size_t homes = fleet->with_role(Role::edge).size();
+  EXPECT_EQ(fleet->with_role(Role::tally).size(), 5 * ((homes + 15) / 16));
+  EXPECT_EQ(fleet->with_role(Role::stage).size(), 5 * ((homes + 7) / 8));
+}
+
+TEST_F(FleetCommand, EveryMachineWithEdgesIsAWholeHomeWhoseViewersFitOnItsNeighbours) {
+  for (const auto& [list, viewers] : std::initializer_list<std::pair<std::string, double>>{
+           {machines(1, 2), 1e5},
+           {machines(1, 3), 3e5},
+           {machines(1, 9), 1e3},
+           {machines(1, 250), 8e6},
+           {"--machines a=127.9.0.1@32,b=127.9.0.2@8,c=127.9.0.3@8,d=127.9.0.4@16 ", 2e5}}) {
+    remove(folder / "fleet.toml");
+    const FleetPtr fleet =
+        write(list + fmt::format("--cell-size 1 --viewer-kbit 20 --viewers {}", viewers)).fleet();
+    const Homes& homes = fleet->homes();
+    const double each = viewers / static_cast<double>(fleet->with_role(Role::edge).size());
+    const auto count = [&](MachineNumber machine, Role role) {
+      return homes.machines()[machine].with_role(role).size();
+    };
+    for (MachineNumber dead = 0; dead < homes.machines().size(); ++dead) {
+      if (count(dead, Role::edge) == 0) continue;
+      EXPECT_EQ(count(dead, Role::relay), 1) << list;
+      EXPECT_GE(count(dead, Role::mixer), 1) << list;
+      size_t heirs = 0;
+      for (const MachineNumber heir : homes.neighbours(dead, Role::edge)) heirs += count(heir, Role::edge);
+      EXPECT_LE(each * (heirs + count(dead, Role::edge)), heirs * fleet->settings().edge_viewers) << list;
+    }
+  }
+}
+
+TEST_F(FleetCommand, MachinesGetNodesByTheirCores) {
+  expect_refusal("--machines a=127.9.0.1@24,b=127.9.0.2", "the cores of every machine");
+  expect_refusal("--machines a=127.9.0.1@0", "needs a number of cores");
+  const FleetPtr fleet =
+      write("--machines a=127.9.0.1@24,b=127.9.0.2@8 --cell-size 1 --edges 12 --mixers 4").fleet();
+  for (const Homes::Site& site : fleet->homes().machines()) {
+    EXPECT_EQ(site.with_role(Role::edge).size(), site.name == "a" ? 9 : 3);
+    EXPECT_EQ(site.with_role(Role::mixer).size(), site.name == "a" ? 3 : 1);
+  }
+}
+
+TEST_F(FleetCommand, ANewMachineWithSeveralEdgesGetsARelay) {
+  write(machines(1, 5));
+  const FleetPtr fleet = write(machines(6, 6) + "--edges 5").fleet();
+  EXPECT_EQ(fleet->find(fleet->own_relays(node_id("edge4"))[0])->machine, "m6");
 }
 
 TEST_F(FleetCommand, GrowingKeepsWhatRunsAndUsesTheNewMachines) {
