@@ -1,5 +1,7 @@
 # Placing nodes and battles on a ring
 
+[Homes](homes.md) have since replaced the ring and the load board.
+
 ## The problem
 
 With rendezvous hashing over the whole fleet, every edge talked to every relay, most mixers and every shard. At scale 0.125 an

@@ -34,8 +34,9 @@ interface Round {
 const rounds = new Map<string, Round>();
 
 /** The IDs are chosen before they are used, so that a repeat makes no second battle and no second gift. */
-async function plan(number: number): Promise<Round> {
-  const { id } = await duelcast.call<{ id: string }>("POST", "battle-ids");
+async function plan(number: number, after?: string): Promise<Round> {
+  // With `after`, the battle is mixed on the machine to which its audience is connected already.
+  const { id } = await duelcast.call<{ id: string }>("POST", "battle-ids", { after });
   const round = { number, battle: id, gift: randomUUID() };
   rounds.set(id, round);
   return round;
@@ -51,7 +52,7 @@ async function start({ number, battle, gift }: Round) {
 async function follow(round: Round, result: Battle): Promise<Round> {
   const points = result.hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`);
   console.log(`Round ${round.number}: ${result.outcome === "exact" ? points.join(", ") : "no result"}`);
-  return plan(round.number + 1);
+  return plan(round.number + 1, round.battle);
 }
 
 /** Gives the answer's status. Duelcast posts a result again until it gets a 2xx, and may do so even after. */
