@@ -9,7 +9,7 @@ BattleIds::BattleIds(const Fleet& fleet, const std::vector<PlannedBattle>& plan,
     : key_(key), ids_(plan.size()) {
   const Homes& homes = fleet.homes();
   for (BattleNumber first = 0; first < plan.size() && plan[first].rank == first + 1; ++first) {
-    const Machine home = homes.home_of(mix64(key, first));
+    const MachineNumber home = homes.home_of(mix64(key, first));
     const Cell& cell = *fleet.find_cell(homes.cells_near(home, Role::stage).at(0));
     for (std::optional<BattleNumber> battle = first; battle; battle = plan[*battle].next) {
       const uint64_t nonce = battle == first ? mix64(key, first) : homes.nonce_at(home, mix64(key, *battle));

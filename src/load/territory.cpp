@@ -38,7 +38,7 @@ Territory::Seat Territory::seat_of(BattleNumber battle, uint64_t draw) const {
 
 std::vector<uint16_t> Territory::edges_near(uint32_t part) const {
   const Homes& homes = fleet_->homes();
-  const Machine machine = homes.machine_of(edges_[part * edges_.size() / parts_]);
+  const MachineNumber machine = homes.machine_of(edges_[part * edges_.size() / parts_]);
   std::vector<uint16_t> numbers;
   for (const NodeId edge : homes.near(machine, Role::edge, part, edges_.size()))
     numbers.push_back(numbers_.at(edge));
