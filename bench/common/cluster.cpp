@@ -16,10 +16,11 @@ std::filesystem::path binary() {
   return named != nullptr ? named : std::filesystem::canonical("/proc/self/exe").replace_filename("duelcast");
 }
 
-Cluster::Cluster(const FleetShape& shape, const Settings& settings)
+Cluster::Cluster(const FleetShape& shape, const Settings& settings, bool tls)
     : folder_(std::filesystem::absolute(fmt::format("cluster-{:x}", tools::random_number()))),
       nodes_(std::make_unique<LocalCluster>(LocalCluster::Options{
-          .folder = folder_, .binary = binary(), .shape = shape, .settings = settings})) {
+          .folder = folder_, .binary = binary(), .shape = shape, .settings = settings, .own_tls = tls})),
+      gateway_(tls ? file().client_tls->cert : "", 1000) {
   gateway_.set_edges(file().edge_urls());
 }
 

@@ -12,7 +12,7 @@ std::filesystem::path binary();
 class Cluster {
  public:
   // Runs in a new folder under the current one.
-  explicit Cluster(const FleetShape& shape, const Settings& settings = {});
+  explicit Cluster(const FleetShape& shape, const Settings& settings = {}, bool tls = false);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
   ~Cluster();
@@ -31,8 +31,8 @@ class Cluster {
 
  private:
   std::filesystem::path folder_;
-  tools::Gateway gateway_{{}, 1000};
   std::unique_ptr<LocalCluster> nodes_;
+  tools::Gateway gateway_;
 };
 
 }  // namespace duelcast::bench

@@ -78,15 +78,16 @@ void serve_bare(uint16_t port, const std::filesystem::path& folder, bool from_fi
   }
 }
 
-Cost measure_bare(const Media& media, bool from_files) {
-  const Recording recording(media, true);
+Cost measure_bare(const Case& setup, bool from_files) {
+  const Recording recording(setup.media, true);
   const uint16_t port = free_port();
   const Process server({"/proc/self/exe", "serve", std::to_string(port), recording.folder(),
                         from_files ? "sendfile" : "write"});
   wait_for_port(port);
   const auto talk = [](Layout layout) { return std::make_unique<Listening>(layout); };
-  return measure(server.pid(), {{asio::ip::address_v4::loopback(), port}, media, talk},
-                 [](Duration span) { std::this_thread::sleep_for(span); });
+  return measure({{server.pid(), {{asio::ip::address_v4::loopback(), port}, setup.media, talk}}},
+                 setup.viewers, [](Duration span) { std::this_thread::sleep_for(span); })
+      .at(0);
 }
 
 }  // namespace duelcast::bench

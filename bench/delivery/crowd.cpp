@@ -16,8 +16,8 @@
 namespace duelcast::bench {
 namespace {
 
-constexpr size_t kThreads = 4;
-constexpr Duration kArrival = 2s;
+constexpr size_t kThreads = 8;
+constexpr Duration kArrival = 3s;
 constexpr Duration kPollEvery = 2ms;
 
 void require(bool holds, const char* problem) {
@@ -70,7 +70,7 @@ class Crowd::Thread {
       }
       for (; !ticks_.empty() && ticks_.begin()->first <= now;) {
         auto tick = ticks_.extract(ticks_.begin());
-        tick.mapped()->talk->tick(*tick.mapped());
+        tick.mapped()->tick(crowd_.resting_);
         tick.key() += service_.media.segment();
         ticks_.insert(std::move(tick));
       }
@@ -83,11 +83,19 @@ class Crowd::Thread {
     Viewer(Thread& thread, Layout layout)
         : thread(thread),
           layout(layout),
-          stream({.endpoint = thread.service_.endpoint}, thread.no_tls_, {.spread = tools::random_number()}),
+          stream(thread.address_, *thread.tls_, {.spread = tools::random_number()}),
           talk(thread.service_.talk(layout)) {}
 
+    void tick(bool rests) {
+      if (std::exchange(resting, rests) && !rests) next.reset();
+      rests ? talk->rest(*this) : talk->tick(*this);
+    }
+    // Only a TLS handshake leaves anything unsent.
     void send(std::string_view bytes) override {
-      require(stream.write(bytes) == bytes.size(), "a viewer could not send");
+      unsent += bytes;
+      const std::optional<size_t> size = stream.write(unsent);
+      require(size.has_value(), "a viewer could not send");
+      unsent.erase(0, *size);
     }
     void got_segment(std::string_view segment) override {
       const Index index = thread.inspector_.inspect(layout, segment);
@@ -100,6 +108,8 @@ class Crowd::Thread {
     client::Stream stream;
     std::unique_ptr<Talk> talk;
     std::optional<Index> next;
+    std::string unsent;
+    bool resting = false;
   };
 
   void connect(Time now) {
@@ -115,9 +125,13 @@ class Crowd::Thread {
     const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
     for (int i = 0; i < count; ++i) {
       Viewer& viewer = *static_cast<Viewer*>(events[i].data.ptr);
-      const std::optional<size_t> size = viewer.stream.read(buffer_);
-      require(size.has_value(), "a viewer lost its connection");
-      viewer.talk->received(viewer, std::span(buffer_).first(*size));
+      for (bool more = true; more;) {
+        const std::optional<size_t> size = viewer.stream.read(buffer_);
+        require(size.has_value(), "a viewer lost its connection");
+        if (*size > 0) viewer.talk->received(viewer, std::span(buffer_).first(*size));
+        more = *size > 0 && viewer.stream.reads_in_records();
+      }
+      if (!viewer.unsent.empty()) viewer.send({});
     }
     return count == std::ssize(events);
   }
@@ -126,7 +140,10 @@ class Crowd::Thread {
   Service service_;
   std::vector<Layout> layouts_;
   Inspector inspector_;
-  boost::asio::ssl::context no_tls_{boost::asio::ssl::context::tls_client};
+  client::Address address_{.host = service_.endpoint.address().to_string(),
+                           .endpoint = service_.endpoint,
+                           .tls = !service_.certificate.empty()};
+  TlsContext tls_ = client_tls(service_.certificate);
   front::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::deque<Viewer> viewers_;
   std::multimap<Time, Viewer*> ticks_;

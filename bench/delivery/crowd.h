@@ -4,13 +4,13 @@
 
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
+#include <filesystem>
 #include <future>
 
 #include "model/media.h"
 
 namespace duelcast::bench {
 
-inline constexpr size_t kViewers = 10'000;
 inline constexpr size_t kRenditions = 50;
 
 // All on the top rung.
@@ -31,6 +31,8 @@ class Talk {
   virtual ~Talk() = default;
   // Once the connection is open, and then once in every segment duration.
   virtual void tick(Line& line) = 0;
+  // In place of the ticks while the crowd rests. The connection stays open.
+  virtual void rest(Line& /*line*/) {}
   virtual void received(Line& line, std::span<char> bytes) = 0;
 };
 
@@ -39,15 +41,19 @@ struct Service {
   Media media;
   // Any thread may call it.
   std::function<std::unique_ptr<Talk>(Layout)> talk;
+  // The server's, if it has TLS.
+  std::filesystem::path certificate;
 };
 
 // Checks that every viewer gets a gapless run of whole, valid segments in its layout.
 class Crowd {
  public:
-  // Connects over two seconds. Every rendition gets one viewer, and the rest are skewed.
+  // Connects over three seconds. Every rendition gets one viewer, and the rest are skewed.
   Crowd(const Service& service, size_t viewers);
   ~Crowd() { stopping_ = true; }
 
+  // Each viewer follows at its next tick.
+  void set_resting(bool resting) { resting_ = resting; }
   // Throws if a viewer has met a wrong answer.
   uint64_t segments();
 
@@ -55,6 +61,7 @@ class Crowd {
   class Thread;
 
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> resting_ = false;
   std::atomic<uint64_t> segments_ = 0;
   std::vector<std::future<void>> threads_;
 };

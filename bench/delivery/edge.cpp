@@ -17,14 +17,16 @@ class Watching : public Talk {
 
   void tick(Line& line) override {
     if (!request_.empty()) line.send(std::exchange(request_, {}));
+    if (!upgrade_ && !std::exchange(joined_, true)) say(line, join_);
+  }
+  void rest(Line& line) override {
+    if (std::exchange(joined_, false)) say(line, protocol::Leave{});
   }
 
   void received(Line& line, std::span<char> bytes) override {
     if (upgrade_) return open(line, bytes);
     while (const auto message = frames_.next(bytes, SIZE_MAX)) {
-      const auto type = static_cast<uint8_t>(message->payload.at(0));
-      if (type != protocol::Joined::kType && type != protocol::Hold::kType)
-        line.got_segment(message->payload);
+      if (message->payload.at(0) == Segment::kType) line.got_segment(message->payload);
     }
   }
 
@@ -34,14 +36,19 @@ class Watching : public Talk {
     if (!answer) return;
     if (answer->code != Code::ok) throw Refusal(answer->code, answer->message);
     upgrade_.reset();
+    tick(line);
+  }
+
+  static void say(Line& line, const auto& message) {
     std::string frame;
-    client::append_masked_frame(frame, Opcode::binary, protocol::encode(join_), tools::random_number());
+    client::append_masked_frame(frame, Opcode::binary, protocol::encode(message), tools::random_number());
     line.send(frame);
   }
 
   std::unique_ptr<client::Upgrade> upgrade_ = std::make_unique<client::Upgrade>(tools::random_number());
   std::string request_;
   protocol::Join join_;
+  bool joined_ = false;
   FrameReader frames_{FrameReader::From::server};
 };
 
@@ -57,9 +64,10 @@ std::string spec_of(const Media& media) {
 
 }  // namespace
 
-Cost measure_edge(const Media& media) {
+void with_edge(const Case& setup, const std::function<void(const Side&, const Pass&)>& use) {
+  const Media& media = setup.media;
   // The default limit is for a network of 1 Gbit/s.
-  Cluster cluster({.edges = 1, .relays = 1, .mixers = 1}, {.edge_mbit_per_s = 20'000});
+  Cluster cluster({.edges = 1, .relays = 1, .mixers = 1}, {.edge_mbit_per_s = 20'000}, setup.tls);
   const BattleId battle = cluster.create_battles(1, spec_of(media)).at(0);
   const Keys& keys = cluster.file().secrets.keys;
   std::deque<tools::Feeder> hosts;
@@ -68,10 +76,9 @@ Cost measure_edge(const Media& media) {
   }
   const auto edge = client::Address::resolve(cluster.file().edge_urls().at(0));
   const auto talk = [&](Layout layout) { return std::make_unique<Watching>(edge, keys, battle, layout); };
-  const Cost cost = measure(cluster.nodes().pid("edge0"), {edge.endpoint, media, talk},
-                            [&](Duration span) { cluster.gateway().run_until([] { return false; }, span); });
-  if (cost.delivered_share < 0.98) throw std::runtime_error("the edge fell behind");
-  return cost;
+  const std::filesystem::path certificate = setup.tls ? cluster.file().client_tls->cert : "";
+  use({cluster.nodes().pid("edge0"), {edge.endpoint, media, talk, certificate}},
+      [&](Duration span) { cluster.gateway().run_until([] { return false; }, span); });
 }
 
 }  // namespace duelcast::bench

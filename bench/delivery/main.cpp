@@ -1,41 +1,48 @@
-// usage: delivery_bench [edge-small] [nginx-small] [bare-small] [edge-large] [nginx-large] [bare-large]
+// usage: delivery_bench [small] [large] [tls] [bare-small] [bare-large]
 #include "common/finale.h"
 #include "sides.h"
 
 namespace duelcast::bench {
 namespace {
 
-void add_parts(Parts& parts, const std::string& size, const Media& media) {
-  const std::string ours = "cpu_us_" + size;
-  parts.emplace_back("edge-" + size, [=](Report& report) {
-    const Cost cost = measure_edge(media);
-    report[ours] = cost.cpu_us_per_segment;
-    report["bytes_per_viewer_" + size] = cost.bytes_per_viewer;
-    report["bytes_per_viewer"] = std::max(report["bytes_per_viewer"], cost.bytes_per_viewer);
+void compare(const std::string& name, const Case& setup, Report& report) {
+  std::vector<Cost> costs;
+  with_edge(setup, [&](const Side& edge, const Pass& pass) {
+    with_nginx(setup, [&](const Side& nginx) { costs = measure({edge, nginx}, setup.viewers, pass); });
   });
-  parts.emplace_back("nginx-" + size, [=](Report& report) {
-    const Cost cost = measure_nginx(media);
-    report["nginx_cpu_us_" + size] = cost.cpu_us_per_segment;
-    report["nginx_delivered_share_" + size] = cost.delivered_share;
-    if (report.contains(ours)) report["nginx_cpu_ratio_" + size] = cost.cpu_us_per_segment / report[ours];
-  });
-  parts.emplace_back("bare-" + size, [=](Report& report) {
-    double best = report["bare_write_cpu_us_" + size] = measure_bare(media, false).cpu_us_per_segment;
-    if (size == "large") {
-      best =
-          std::min(best, report["bare_sendfile_cpu_us_large"] = measure_bare(media, true).cpu_us_per_segment);
-    }
-    if (report.contains(ours)) report["over_bare_" + size] = report[ours] / best;
-  });
+  const Cost& ours = costs.at(0);
+  const Cost& theirs = costs.at(1);
+  if (ours.delivered_share < 0.98) throw std::runtime_error("the edge fell behind");
+  std::vector<double> ratios;
+  std::ranges::transform(theirs.cpu_us, ours.cpu_us, std::back_inserter(ratios), std::divides());
+  report["cpu_us_" + name] = median(ours.cpu_us);
+  report["nginx_cpu_us_" + name] = median(theirs.cpu_us);
+  report["nginx_delivered_share_" + name] = theirs.delivered_share;
+  report["nginx_cpu_ratio_" + name] = median(ratios);
+  report["bytes_per_viewer_" + name] = ours.bytes_per_viewer;
+  if (!setup.tls) report["bytes_per_viewer"] = std::max(report["bytes_per_viewer"], ours.bytes_per_viewer);
+}
+
+void add_floor(const std::string& name, const Case& setup, Report& report) {
+  double best = report["bare_write_cpu_us_" + name] = median(measure_bare(setup, false).cpu_us);
+  if (name == "large")
+    best = std::min(best, report["bare_sendfile_cpu_us_large"] = median(measure_bare(setup, true).cpu_us));
+  if (report.contains("cpu_us_" + name)) report["over_bare_" + name] = report["cpu_us_" + name] / best;
 }
 
 Report run(std::span<char* const> words) {
   if (words.size() == 4 && std::string_view(words[0]) == "serve") {
     serve_bare(std::stoi(words[1]), words[2], std::string_view(words[3]) == "sendfile");
   }
-  Parts parts;
-  add_parts(parts, "small", media_with(2'000));
-  add_parts(parts, "large", media_with(62'500));
+  const Case small{media_with(2'000)};
+  const Case large{media_with(62'500)};
+  // With more viewers, nginx needs more than its core.
+  const Case tls{large.media, 4'000, true};
+  const Parts parts = {{"small", std::bind_front(compare, "small", small)},
+                       {"bare-small", std::bind_front(add_floor, "small", small)},
+                       {"large", std::bind_front(compare, "large", large)},
+                       {"bare-large", std::bind_front(add_floor, "large", large)},
+                       {"tls", std::bind_front(compare, "tls", tls)}};
   return run_parts(parts, words);
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include <deque>
 #include <fstream>
 
 #include "client/net/network.h"
@@ -11,9 +12,11 @@
 namespace duelcast::bench {
 namespace {
 
-constexpr Duration kSettle = 3500ms;
-constexpr Duration kWindow = 2s;
-constexpr size_t kWindows = 3;
+constexpr Duration kArrive = 4500ms;
+// For a crowd to come back from its rest, and for another to go to it.
+constexpr Duration kChange = 1500ms;
+constexpr Duration kWindow = 1s;
+constexpr size_t kWindows = 7;
 
 double own_memory_of(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
@@ -45,31 +48,48 @@ void set_apart(pid_t server) {
 
 }  // namespace
 
-Cost measure(pid_t server, const Service& service, const std::function<void(Duration)>& pass) {
-  set_apart(server);
-  // These few fill the server's caches, which do not grow with the viewers.
-  const Crowd first(service, kRenditions);
-  pass(kSettle + 1s);
-  const double memory = own_memory_of(server);
-
-  Crowd crowd(service, kViewers);
-  pass(kSettle);
-  const auto start = std::pair(client::steady_now(), crowd.segments());
-  std::vector<double> costs;
-  for (size_t window = 0; window < kWindows; ++window) {
-    const double cpu_s = cpu_s_of(server);
-    const uint64_t segments = crowd.segments();
-    pass(kWindow);
-    // The first few viewers' segments cost as much as the others.
-    const double served =
-        static_cast<double>(crowd.segments() - segments) * (kViewers + kRenditions) / kViewers;
-    costs.push_back((cpu_s_of(server) - cpu_s) * 1e6 / served);
+std::vector<Cost> measure(const std::vector<Side>& sides, size_t viewers, const Pass& pass) {
+  std::vector<Cost> costs(sides.size());
+  for (const Side& side : sides) set_apart(side.server);
+  // These few never rest. They fill the first server's caches, which do not grow with the viewers.
+  Crowd first(sides[0].service, kRenditions);
+  pass(kArrive);
+  std::deque<Crowd> crowds;
+  for (size_t side = 0; side < sides.size(); ++side) {
+    if (side > 0) {
+      crowds.back().set_resting(true);
+      pass(kChange / 2);
+    }
+    const double memory = own_memory_of(sides[side].server);
+    crowds.emplace_back(sides[side].service, viewers);
+    pass(kArrive);
+    costs[side].bytes_per_viewer =
+        (own_memory_of(sides[side].server) - memory) / static_cast<double>(viewers);
   }
-  const double due =
-      kViewers * to_seconds(client::steady_now() - start.first) / to_seconds(service.media.segment());
-  const double share = static_cast<double>(crowd.segments() - start.second) / due;
-  fmt::print(stderr, "{:.1f} us a segment, {:.0f}% of those due\n", fmt::join(costs, ", "), 100 * share);
-  return {median(costs), (own_memory_of(server) - memory) / kViewers, share};
+
+  for (size_t window = 0; window < kWindows * sides.size(); ++window) {
+    const size_t side = window % sides.size();
+    for (size_t other = 0; other < sides.size(); ++other) crowds[other].set_resting(other != side);
+    if (sides.size() > 1) pass(kChange);
+    const auto served = [&] {
+      return static_cast<double>(crowds[side].segments() + (side == 0 ? first.segments() : 0));
+    };
+    const Time start = client::steady_now();
+    const double cpu_s = cpu_s_of(sides[side].server);
+    const double before = served();
+    pass(kWindow);
+    const double segments = served() - before;
+    costs[side].cpu_us.push_back((cpu_s_of(sides[side].server) - cpu_s) * 1e6 / segments);
+    const double due = static_cast<double>(viewers + (side == 0 ? kRenditions : 0)) *
+                       to_seconds(client::steady_now() - start) /
+                       to_seconds(sides[side].service.media.segment());
+    costs[side].delivered_share += segments / due / kWindows;
+  }
+  for (const Cost& cost : costs) {
+    fmt::print(stderr, "{:.1f} us a segment, {:.0f}% of those due\n", fmt::join(cost.cpu_us, ", "),
+               100 * cost.delivered_share);
+  }
+  return costs;
 }
 
 Media media_with(size_t segment_bytes) {

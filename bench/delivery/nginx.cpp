@@ -8,6 +8,7 @@
 #include "client/net/network.h"
 #include "common/process.h"
 #include "recording.h"
+#include "server/self_signed.h"
 #include "sides.h"
 
 namespace duelcast::bench {
@@ -36,16 +37,22 @@ http {{
   uwsgi_temp_path {folder}/temp;
   scgi_temp_path {folder}/temp;
   server {{
-    listen 127.0.0.1:{port} backlog=4096;
+    listen 127.0.0.1:{port} backlog=4096 {tls};
+    {certificate}
     root {folder};
     location ~ m4s$ {{ sendfile {sendfile}; }}
   }}
 }}
 )";
 
+// With these buffers, it reads a segment in one call and fills every record.
+constexpr auto kTlsConfig =
+    "ssl_certificate {}; ssl_certificate_key {}; ssl_protocols TLSv1.3; ssl_session_cache off; "
+    "output_buffers 1 64k;";
+
 class Pulling : public Talk {
  public:
-  Pulling(Layout layout, Index first) : layout_(layout), index_(first) {}
+  explicit Pulling(Layout layout) : layout_(layout) {}
 
   void tick(Line& line) override {
     if (due_++ == 0) get(line, Recording::playlist_name(layout_, index_));
@@ -76,7 +83,7 @@ class Pulling : public Talk {
   }
 
   Layout layout_;
-  Index index_;
+  Index index_ = 0;
   size_t due_ = 0;
   bool listed_ = false;
   std::optional<http::response_parser<http::string_body>> parser_;
@@ -84,20 +91,23 @@ class Pulling : public Talk {
 
 }  // namespace
 
-Cost measure_nginx(const Media& media) {
+void with_nginx(const Case& setup, const std::function<void(const Side&)>& use) {
+  const Media& media = setup.media;
   const Recording recording(media, false);
   const uint16_t port = free_port();
+  const bool tls = setup.tls;
+  TlsFiles files;
+  if (tls) files = write_self_signed(recording.folder(), {NodeEntry{.address = "127.0.0.1"}});
   const std::string config = recording.folder() / "nginx.conf";
   std::ofstream(config) << fmt::format(
       kConfig, fmt::arg("folder", recording.folder().string()), fmt::arg("port", port),
-      fmt::arg("sendfile", media.segment_budget(kRungs - 1) >= kSendfileFrom ? "on" : "off"));
+      fmt::arg("tls", tls ? "ssl" : ""),
+      fmt::arg("certificate", tls ? fmt::format(kTlsConfig, files.cert.string(), files.key.string()) : ""),
+      fmt::arg("sendfile", !tls && media.segment_budget(kRungs - 1) >= kSendfileFrom ? "on" : "off"));
   const Process nginx({"nginx", "-e", "stderr", "-c", config});
   wait_for_port(port);
-  const auto talk = [&, start = client::steady_now()](Layout layout) {
-    return std::make_unique<Pulling>(layout, (client::steady_now() - start) / media.segment());
-  };
-  return measure(nginx.pid(), {{boost::asio::ip::address_v4::loopback(), port}, media, talk},
-                 [](Duration span) { std::this_thread::sleep_for(span); });
+  const auto talk = [](Layout layout) { return std::make_unique<Pulling>(layout); };
+  use({nginx.pid(), {{boost::asio::ip::address_v4::loopback(), port}, media, talk, files.cert}});
 }
 
 }  // namespace duelcast::bench

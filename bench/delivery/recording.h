@@ -10,7 +10,7 @@ namespace duelcast::bench {
 class Recording {
  public:
   // Longer than a measurement.
-  static constexpr Index kLength = 48;
+  static constexpr Index kLength = 64;
 
   // With `framed`, each segment is in its WebSocket frame.
   Recording(const Media& media, bool framed);
