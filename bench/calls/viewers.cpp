@@ -87,7 +87,8 @@ void measure_joins(const Trial& trial) {
                 [&, rank, done](const std::string& body) {
                   const auto urls =
                       boost::json::value_to<std::vector<std::string>>(parse_json(body).at("edges"));
-                  joiners.emplace_back(network, network.edges_of(urls), battles[rank], tokens[rank], done);
+                  joiners.emplace_back(network, network.edges_of(urls), battles[rank],
+                                       tools::own_token(cluster.file().secrets.keys, battles[rank]), done);
                 });
   });
 }

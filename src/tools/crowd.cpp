@@ -17,14 +17,15 @@ Crowd::Voter::Voter(Gateway& gateway, const client::Edges& edges, const std::str
   socket.drive(viewer);
 }
 
-Crowd::Crowd(Gateway& gateway, const BattleId& battle, const std::string& token, size_t hosts)
+Crowd::Crowd(Gateway& gateway, const BattleId& battle, const Keys& keys, size_t hosts)
     : battle_(battle),
       hosts_(hosts),
       alarm_(gateway.network(), [this](Time now) { vote(now); }),
       random_(random_number()) {
-  const client::Edges edges = gateway.find_edges(battle, token);
+  const client::Edges edges = gateway.find_edges(battle, own_token(keys, battle));
   client::ViewerListener& listener = *this;
-  for (size_t i = 0; i < kVoters; ++i) voters_.emplace_back(gateway, edges, token, listener);
+  for (size_t i = 0; i < kVoters; ++i)
+    voters_.emplace_back(gateway, edges, own_token(keys, battle), listener);
   alarm_.set(client::steady_now());
 }
 

@@ -14,7 +14,7 @@ namespace duelcast::tools {
 class Crowd final : client::ViewerListener {
  public:
   // Votes until voting closes, and sends some votes twice.
-  Crowd(Gateway& gateway, const BattleId& battle, const std::string& token, size_t hosts);
+  Crowd(Gateway& gateway, const BattleId& battle, const Keys& keys, size_t hosts);
 
   // Voting has closed, and every vote has its answer.
   bool finished() const;

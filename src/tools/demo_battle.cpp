@@ -45,7 +45,7 @@ DemoBattle::DemoBattle(Gateway& gateway, Screen& screen, const Keys& keys, Codec
       spec_(demo_spec(codec, voting)),
       id_(create(gateway, platform_key_, spec_)),
       viewer_token_(own_token(keys, id_)),
-      crowd_(gateway, id_, viewer_token_, spec_.hosts.size()),
+      crowd_(gateway, id_, keys, spec_.hosts.size()),
       watcher_(gateway, screen, id_, viewer_token_, {kGridFocus, kSize}),
       tap_alarm_(gateway.network(), [this](Time now) { switch_layout(now); }) {
   for (const HostSpec& host : spec_.hosts) feeders_.emplace_back(gateway, id_, own_token(keys, id_, host.id));

@@ -18,9 +18,11 @@ uint64_t random_number() {
 }
 
 std::string own_token(const Keys& keys, const BattleId& battle, const std::string& host) {
+  // Viewers who share a token share its limits.
+  const std::string subject = host.empty() ? std::to_string(random_number()) : host;
   return sign_token(keys.tokens.at(0),
                     {.role = host.empty() ? TokenRole::viewer : TokenRole::host,
-                     .grant = {.battle = battle, .host = host},
+                     .grant = {.battle = battle, .host = subject},
                      .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
 }
 

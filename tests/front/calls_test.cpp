@@ -322,6 +322,31 @@ TEST_F(Door, AViewersTokenVotesNoFasterOverHttpThanOverAWebSocket) {
   EXPECT_EQ(ok("POST", votes, eager, vote_body(100, "bo")).at("verdict"), "counted");
 }
 
+TEST_F(Door, ATokenKeepsOnlyItsNewestSockets) {
+  const BattleId battle = id_of(create());
+  const std::string greedy = token({.room = "ana"});
+  const auto joins = [&](Peer& viewer) {
+    viewer.send(client_frame(protocol::encode(protocol::Join{1, battle})));
+    return next<protocol::Joined>(viewer).request == 1;
+  };
+  Peer other = open_socket("/v1/watch", token({.room = "bo"}));
+  std::deque<Peer> sockets;
+  const auto open_more = [&] { sockets.push_back(open_socket("/v1/watch", greedy)); };
+  for (size_t count = 0; count < 16; ++count) open_more();
+  // Sockets that their viewer has closed do not count.
+  for (int count = 0; count < 20; ++count) {
+    sockets.back().send(client_frame("", 0x88));
+    sockets.back().rest();
+    sockets.pop_back();
+    open_more();
+  }
+  EXPECT_TRUE(joins(sockets[0]));
+
+  open_more();
+  EXPECT_EQ(next<protocol::Goodbye>(sockets[0]).code, Code::superseded);
+  EXPECT_TRUE(joins(sockets[1]) && joins(sockets.back()) && joins(other));
+}
+
 TEST_F(Door, BrowsersOfOtherOriginsMayCall) {
   const Response response = client->call(request_text("OPTIONS", "/v1/battles/any/votes"));
   EXPECT_EQ(response.result_int(), 204);

@@ -10,8 +10,9 @@ void upgrade(const Call& call, OpenSession open_session) {
 }
 
 void watch(const Call& call) {
-  upgrade(call, [&edge = call.edge, grant = call.claims->grant](Socket& socket) {
-    return edge.open_viewer(socket, grant);
+  upgrade(call, [&edge = call.edge, &limits = call.limits, token = call.credential(),
+                 grant = call.claims->grant](Socket& socket) {
+    return limits.count_socket(token, socket, edge.open_viewer(socket, grant));
   });
 }
 

@@ -17,7 +17,7 @@ export type Schedule = { closeAt: number; goesOn(): boolean; contests: Contest[]
 export function gather(session: Session, name: string, room: string, count: number, lagsMs = [0]) {
   return Array.from({ length: count }, (_, number) => {
     const ownSeat = number % 2;
-    const token = session.token({ role: "viewer", room: `${room}-${ownSeat}` });
+    const token = session.token({ role: "viewer", room: `${room}-${ownSeat}`, sub: `${name}.${number}` });
     const old = number % 6 === 2;
     return new Viewer(session, `viewer ${name}.${number}`, token, {
       ownSeat,
