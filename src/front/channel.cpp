@@ -3,8 +3,6 @@
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <openssl/err.h>
-#include <openssl/ssl.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -12,34 +10,14 @@
 #include <algorithm>
 #include <array>
 
-#include "base/error.h"
 #include "base/hash.h"
+#include "net/tls_session.h"
 
 namespace duelcast::front {
 namespace {
 
 // No two writes share a packet, which the trailers of edge/outlet.cpp rely on.
 constexpr int kSendFlags = MSG_NOSIGNAL | MSG_EOR;
-
-// OpenSSL's socket, with those flags.
-const BIO_METHOD* socket_method() {
-  static const BIO_METHOD* const method = [] {
-    const BIO_METHOD* plain = BIO_s_socket();
-    BIO_METHOD* made = BIO_meth_new(BIO_TYPE_SOCKET, "client socket");
-    BIO_meth_set_create(made, BIO_meth_get_create(plain));
-    BIO_meth_set_destroy(made, BIO_meth_get_destroy(plain));
-    BIO_meth_set_ctrl(made, BIO_meth_get_ctrl(plain));
-    BIO_meth_set_read(made, BIO_meth_get_read(plain));
-    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
-      const auto sent = static_cast<int>(::send(BIO_get_fd(bio, nullptr), bytes, size, kSendFlags));
-      BIO_clear_retry_flags(bio);
-      if (sent < 0 && errno == EAGAIN) BIO_set_retry_write(bio);
-      return sent;
-    });
-    return made;
-  }();
-  return method;
-}
 
 ssize_t outcome(ssize_t result) {
   if (result > 0) return result;
@@ -51,73 +29,45 @@ iovec piece(std::string_view bytes) { return {const_cast<char*>(bytes.data()), b
 }  // namespace
 
 struct Channel::Tls {
-  // What the last `wire_bytes` carry. An edge compares this with what it sent, and would take TLS's 22 bytes
-  // on a 3-byte message for a viewer that is behind.
-  size_t plain_bytes(size_t wire_bytes) const {
-    size_t plain = 0;
-    for (const Record& record : recent) {
-      const size_t part = std::min<size_t>(wire_bytes, record.wire);
-      plain += std::min<size_t>(part, record.plain);
-      wire_bytes -= part;
-    }
-    return plain + wire_bytes;
-  }
-
-  void note_record(size_t plain) {
-    const uint64_t total = BIO_number_written(SSL_get_wbio(session.get()));
-    const uint64_t wire = std::min<uint64_t>(total - std::exchange(noted, total), 0xffff);
-    std::shift_right(recent.begin(), recent.end(), 1);
-    recent.front() = {static_cast<uint16_t>(plain), static_cast<uint16_t>(wire)};
-  }
-
-  struct Record {
-    uint16_t plain = 0;
-    uint16_t wire = 0;
-  };
-
-  std::unique_ptr<SSL, decltype(&SSL_free)> session;
-  // The newest first.
-  std::array<Record, 32> recent{};
-  uint64_t noted = 0;
+  net::TlsSession session;
+  std::string held;
 };
 
 Channel::Channel(Channel&&) noexcept = default;
 Channel::~Channel() = default;
 
 Channel::Channel(Descriptor socket, SSL_CTX* tls) : socket_(std::move(socket)) {
-  if (tls == nullptr) return;
-  tls_ = std::make_unique<Tls>(Tls{{SSL_new(tls), SSL_free}});
-  BIO* bio = BIO_new(socket_method());
-  invariant(tls_->session && bio != nullptr, "there is memory for a TLS connection");
-  BIO_set_fd(bio, socket_.get(), BIO_NOCLOSE);
-  SSL_set_bio(tls_->session.get(), bio, bio);
-  SSL_set_mode(tls_->session.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                                        SSL_MODE_RELEASE_BUFFERS);
-  SSL_set_accept_state(tls_->session.get());
+  if (tls != nullptr) tls_ = std::make_unique<Tls>(Tls{{tls, net::TlsSession::Side::server}});
 }
 
-ssize_t Channel::read(std::span<char> buffer) {
-  if (!tls_) return outcome(::recv(socket_.get(), buffer.data(), buffer.size(), 0));
-  ERR_clear_error();
-  return tls_outcome(SSL_read(tls_->session.get(), buffer.data(), static_cast<int>(buffer.size())));
-}
+bool Channel::handshaking() const { return tls_ && !tls_->session.established(); }
 
-bool Channel::read_needs_room() const { return tls_ && SSL_want_write(tls_->session.get()); }
+std::optional<std::span<char>> Channel::read(std::span<char> buffer) {
+  if (tls_ && tls_->session.error()) return std::nullopt;
+  const ssize_t size = outcome(::recv(socket_.get(), buffer.data(), buffer.size(), 0));
+  if (size == kEnded) return std::nullopt;
+  if (!tls_ || size == 0) return buffer.first(size);
+  const std::span<char> plain = tls_->session.open({buffer.data(), static_cast<size_t>(size)});
+  if (held() == 0 && tls_->session.has_output() && !send_or_hold(tls_->session.seal({}).wire))
+    return std::nullopt;
+  // The socket turns readable, so the next read tells of the end.
+  if (tls_->session.error()) ::shutdown(socket_.get(), SHUT_RD);
+  return plain;
+}
 
 ssize_t Channel::write(std::string_view first, std::string_view second) {
   if (first.empty()) std::swap(first, second);
   if (first.empty()) return 0;
-  if (tls_) {
-    const ssize_t written = write_tls(first);
-    if (written < std::ssize(first)) return written;
-    const ssize_t more = write_tls(second);
-    return more == kEnded ? kEnded : written + more;
-  }
-  if (second.empty()) return outcome(::send(socket_.get(), first.data(), first.size(), kSendFlags));
+  if (tls_) return write_tls(first, second);
+  if (second.empty()) return send(first);
   std::array pieces = {piece(first), piece(second)};
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   return outcome(::sendmsg(socket_.get(), &message, kSendFlags));
 }
+
+size_t Channel::held() const { return tls_ ? tls_->held.size() : 0; }
+
+bool Channel::flush() { return held() == 0 || send_or_hold(std::exchange(tls_->held, {})); }
 
 ssize_t Channel::write_file(int file, size_t size) {
   off_t offset = 0;
@@ -125,7 +75,10 @@ ssize_t Channel::write_file(int file, size_t size) {
 }
 
 void Channel::end_writing() {
-  if (tls_) SSL_shutdown(tls_->session.get());
+  if (tls_) {
+    tls_->session.close();
+    send(tls_->session.seal({}).wire);
+  }
   tls_.reset();
   ::shutdown(socket_.get(), SHUT_WR);
 }
@@ -133,7 +86,7 @@ void Channel::end_writing() {
 size_t Channel::unacknowledged() const {
   int bytes = 0;
   ::ioctl(socket_.get(), SIOCOUTQ, &bytes);
-  return tls_ ? tls_->plain_bytes(bytes) : bytes;
+  return tls_ ? tls_->session.plain_bytes(bytes + held()) : bytes;
 }
 
 // BBR starts afresh when it is chosen anew.
@@ -160,7 +113,8 @@ Flight Channel::flight() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  const size_t unsent = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 ? 0 : unacknowledged();
+  const size_t unsent =
+      info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 && held() == 0 ? 0 : unacknowledged();
   // Packets may be small, so only those that are missing can be counted in full.
   const size_t missing =
       info.tcpi_notsent_bytes + size_t{info.tcpi_unacked - info.tcpi_sacked} * info.tcpi_snd_mss;
@@ -172,25 +126,27 @@ Flight Channel::flight() const {
           info.tcpi_data_segs_out};
 }
 
-ssize_t Channel::tls_outcome(int result) const {
-  if (result > 0) return result;
-  const int error = SSL_get_error(tls_->session.get(), result);
-  return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE ? 0 : kEnded;
+ssize_t Channel::send(std::string_view bytes) const {
+  return outcome(::send(socket_.get(), bytes.data(), bytes.size(), kSendFlags));
 }
 
-ssize_t Channel::write_tls(std::string_view bytes) {
-  ssize_t written = 0;
-  while (written < std::ssize(bytes)) {
-    ERR_clear_error();
-    const std::string_view rest = bytes.substr(written);
-    const ssize_t more =
-        tls_outcome(SSL_write(tls_->session.get(), rest.data(), static_cast<int>(rest.size())));
-    if (more == kEnded) return kEnded;
-    if (more == 0) break;
-    tls_->note_record(more);
-    written += more;
+bool Channel::send_or_hold(std::string_view records) {
+  const ssize_t sent = send(records);
+  if (sent == kEnded) return false;
+  if (sent < std::ssize(records)) tls_->held = records.substr(sent);
+  return true;
+}
+
+ssize_t Channel::write_tls(std::string_view first, std::string_view second) {
+  size_t taken = 0;
+  while (held() == 0 && taken < first.size() + second.size()) {
+    const size_t of_first = std::min(taken, first.size());
+    const std::array pieces = {first.substr(of_first), second.substr(taken - of_first)};
+    const auto [wire, plain] = tls_->session.seal(std::span(pieces).first(second.empty() ? 1 : 2));
+    if (plain == 0 || !send_or_hold(wire)) return kEnded;
+    taken += plain;
   }
-  return written;
+  return static_cast<ssize_t>(taken);
 }
 
 }  // namespace duelcast::front

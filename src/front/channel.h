@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -11,8 +12,8 @@
 
 namespace duelcast::front {
 
-// A non-blocking byte stream to a client, plain or TLS. Reads and writes give the bytes moved, which is 0 if
-// they would block, or kEnded.
+// A non-blocking byte stream to a client, plain or TLS. Writes give the bytes taken, which is 0 if they would
+// block, or kEnded.
 class Channel {
  public:
   static constexpr ssize_t kEnded = -1;
@@ -25,17 +26,21 @@ class Channel {
   int descriptor() const { return socket_.get(); }
   bool plain() const { return !tls_; }
 
-  // The buffer must hold a whole TLS record (16 KB), so that nothing waits where epoll cannot see it.
-  ssize_t read(std::span<char> buffer);
-  // Whether the last read stopped because TLS could not write.
-  bool read_needs_room() const;
-  // After a short write, the next must start with the rest of the same piece.
+  bool handshaking() const;
+
+  // Gives what has arrived, in `buffer` or in one like it, or nothing once the stream has ended.
+  std::optional<std::span<char>> read(std::span<char> buffer);
+  // With TLS, it may take bytes that the socket has no room for, and so may a read.
   ssize_t write(std::string_view first, std::string_view second);
+  // How many such bytes there are. Until `flush` has sent them, writes take no more.
+  size_t held() const;
+  // False if the stream has ended.
+  bool flush();
   // Plain channels only.
   ssize_t write_file(int file, size_t size);
   // Ends the stream that the client reads. Later reads give undecrypted bytes, fit only to be dropped.
   void end_writing();
-  // Bytes that the kernel holds and the client has not acknowledged, without TLS's own.
+  // Bytes that were taken and that the client has not acknowledged, without TLS's own.
   size_t unacknowledged() const;
   Flight flight() const;
   void probe_speed(uint64_t most_bytes_per_s) const;
@@ -44,8 +49,9 @@ class Channel {
  private:
   struct Tls;
 
-  ssize_t tls_outcome(int result) const;
-  ssize_t write_tls(std::string_view bytes);
+  ssize_t send(std::string_view bytes) const;
+  bool send_or_hold(std::string_view records);
+  ssize_t write_tls(std::string_view first, std::string_view second);
 
   Descriptor socket_;
   std::unique_ptr<Tls> tls_;

@@ -9,7 +9,7 @@ constexpr Duration kLingerTime = 2s;
 }  // namespace
 
 Connection::Connection(Poller& poller, Channel channel) : poller_(poller), channel_(std::move(channel)) {
-  ++poller_.traffic().connections;
+  poller_.traffic().counted(++poller_.traffic().connections);
   update_watch();
 }
 
@@ -20,7 +20,7 @@ Flight Connection::flight() const {
 }
 
 Connection::~Connection() {
-  --poller_.traffic().connections;
+  poller_.traffic().counted(--poller_.traffic().connections);
   if (backlog_) poller_.traffic().backlog_bytes -= backlog_->bytes;
 }
 
@@ -63,7 +63,7 @@ void Connection::on_ready(uint32_t events) {
   if ((events & (EPOLLERR | EPOLLHUP)) != 0 && !reading()) return drop();
   const bool flushes = backlog_ && (events & EPOLLOUT) != 0;
   if (flushes) flush();
-  if (reading() && (!flushes || events != EPOLLOUT)) read();
+  if (reading() && (!flushes || events != EPOLLOUT)) on_readable();
   update_watch();
 }
 
@@ -78,12 +78,14 @@ bool Connection::reading() const {
 }
 
 void Connection::read() {
-  const ssize_t size = channel_.read(poller_.read_buffer());
-  if (size == Channel::kEnded) return open() ? on_end() : drop();
-  if (size > 0 && open()) on_bytes(poller_.read_buffer().first(size));
+  const auto bytes = channel_.read(poller_.read_buffer());
+  if (!bytes) return open() ? on_end() : drop();
+  if (channel_.held() > 0) block();
+  if (!bytes->empty() && open()) on_bytes(*bytes);
 }
 
 void Connection::flush() {
+  if (!channel_.flush()) return drop();
   for (auto& pieces = backlog_->pieces; !pieces.empty(); pieces.pop_front()) {
     Bytes& piece = pieces.front();
     const ssize_t written = channel_.write(piece.view(), {});
@@ -94,6 +96,7 @@ void Connection::flush() {
     piece = piece.slice(written);
     if (!piece.empty()) return;
   }
+  if (channel_.held() > 0) return;
   backlog_.reset();
   if (state_ == State::flushing) linger();
   poller_.revisit(*this);
@@ -102,6 +105,7 @@ void Connection::flush() {
 void Connection::queue_rest(ssize_t written, std::string_view head, const Bytes& body) {
   if (written == Channel::kEnded) return drop();
   poller_.traffic().sent_bytes += written;
+  if (channel_.held() > 0) block();
   if (static_cast<size_t>(written) == head.size() + body.size()) return;
 
   const size_t of_head = std::min<size_t>(written, head.size());
@@ -114,8 +118,13 @@ void Connection::queue_rest(ssize_t written, std::string_view head, const Bytes&
   update_watch();
 }
 
-void Connection::queue(Bytes piece) {
+void Connection::block() {
   if (!backlog_) backlog_ = std::make_unique<Backlog>();
+  update_watch();
+}
+
+void Connection::queue(Bytes piece) {
+  block();
   backlog_->bytes += piece.size();
   poller_.traffic().backlog_bytes += piece.size();
   backlog_->pieces.push_back(std::move(piece));
@@ -132,7 +141,7 @@ void Connection::update_watch() {
   if (state_ == State::gone) return;
   uint32_t events = EPOLLERR;
   if (reading()) events |= EPOLLIN;
-  if (backlog_ || (reading() && channel_.read_needs_room())) events |= EPOLLOUT;
+  if (backlog_) events |= EPOLLOUT;
   if (!poller_.watch(*this, channel_.descriptor(), events)) drop();
 }
 

@@ -9,7 +9,7 @@
 namespace duelcast::front {
 
 // What HTTP and WebSocket connections share: writing at once, a queue only while the socket is full, and a
-// close that loses nothing. No protected method calls a virtual one, or destroys the connection.
+// close that loses nothing. No protected method destroys the connection, and only `read` calls a virtual one.
 class Connection : public Pollable {
  public:
   // With this many writes queued, reading stops until all have left.
@@ -22,6 +22,7 @@ class Connection : public Pollable {
   ~Connection() override;
 
  protected:
+  virtual void on_readable() { read(); }
   virtual void on_bytes(std::span<char> bytes) = 0;
   // The client sends no more.
   virtual void on_end() { drop(); }
@@ -29,6 +30,8 @@ class Connection : public Pollable {
   virtual void on_progress() = 0;
   void on_deadline() override { drop(); }
 
+  // Calls on_bytes or on_end.
+  void read();
   // If the socket is full, `head` is copied and `body` is shared.
   void write(std::string_view head, const Bytes& body = {});
   // `file` holds the same bytes as `body`. Only while plain() and not blocked().
@@ -42,7 +45,10 @@ class Connection : public Pollable {
 
   bool open() const { return state_ == State::open; }
   bool plain() const { return channel_.plain(); }
+  bool handshaking() const { return open() && channel_.handshaking(); }
   bool blocked() const { return backlog_ != nullptr; }
+  // What this process keeps because the socket is full.
+  size_t queued() const { return backlog_ ? backlog_->bytes + channel_.held() : 0; }
   size_t unacknowledged() const { return (backlog_ ? backlog_->bytes : 0) + channel_.unacknowledged(); }
   Flight flight() const;
   void probe_speed(uint64_t most) const { channel_.probe_speed(most); }
@@ -63,8 +69,8 @@ class Connection : public Pollable {
   void on_ready(uint32_t events) final;
   bool on_revisit() final;
   bool reading() const;
-  void read();
   void flush();
+  void block();
   void queue_rest(ssize_t written, std::string_view head, const Bytes& body);
   void queue(Bytes piece);
   void linger();

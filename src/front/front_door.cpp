@@ -7,8 +7,10 @@ namespace {
 
 // No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
 // name in it for a page.
-HttpOptions for_clients(HttpOptions options, Metrics& metrics) {
+HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time) {
   options.metrics = &metrics;
+  // It fires behind every segment that is due, so handshakes get less of the loop as the viewers need more.
+  options.want_spare_time = [&spare_time] { spare_time.set_soon(); };
   options.headers += "Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\n";
   return options;
 }
@@ -19,7 +21,8 @@ struct FrontDoor::Parts {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
       : keys(std::move(options.keys)),
         limits(node),
-        server(io, for_clients(std::move(options.http), node.metrics()),
+        spare_time(node, [this] { server.shake_hands(); }),
+        server(io, for_clients(std::move(options.http), node.metrics(), spare_time),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
                  front::dispatch({edge, node, keys, files, limits, request, respond});
                }) {
@@ -30,6 +33,7 @@ struct FrontDoor::Parts {
   Keys keys;
   front::FrameFiles files;
   front::TokenLimits limits;
+  Timer spare_time;
   HttpServer server;
 };
 

@@ -12,6 +12,9 @@ namespace http = boost::beast::http;
 constexpr size_t kMaxHeaderBytes = 16 * 1024;
 // More pipelined requests than this wait for other clients' turns.
 constexpr size_t kRequestsPerTurn = 16;
+// About what OpenSSL keeps during a handshake, and what Beast adds to each header.
+constexpr size_t kHandshakeBytes = 48 * 1024;
+constexpr size_t kFieldBytes = 96;
 
 std::string head_of(const HttpResponse& response, bool keep_alive, std::string_view shared_headers) {
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
@@ -29,9 +32,23 @@ std::string head_of(const HttpResponse& response, bool keep_alive, std::string_v
 }  // namespace
 
 HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOptions& options,
-                               const HttpHandler& handler, Idle& idle)
-    : Connection(poller, std::move(channel)), options_(options), handler_(handler), idle_(idle) {
+                               const HttpHandler& handler, Lobby& lobby)
+    : Connection(poller, std::move(channel)), Guest(lobby), options_(options), handler_(handler) {
   poller_.set_deadline(*this, options_.request_time);
+}
+
+void HttpConnection::on_readable() {
+  if (!handshaking()) return read();
+  pause_reading(true);
+  wait_for_turn(greeted_);
+}
+
+void HttpConnection::shake_hands() {
+  if (!open()) return;
+  greeted_ = true;
+  pause_reading(false);
+  read();
+  if (open()) hold(kept_bytes());
 }
 
 void HttpConnection::on_bytes(std::span<char> bytes) {
@@ -46,7 +63,9 @@ void HttpConnection::on_end() {
 }
 
 void HttpConnection::on_progress() {
-  unlink();
+  if (handshaking()) return;
+  set_idle(false);
+  send_response();
   for (size_t served = 0; open() && !exchange_ && !blocked(); ++served) {
     if (upgrade_) return std::exchange(upgrade_, nullptr)(poller_, release(), std::move(input_));
     if (input_.empty() || !parse()) break;
@@ -57,9 +76,23 @@ void HttpConnection::on_progress() {
     }
   }
   if (input_.empty()) input_.shrink_to_fit();
-  if (!open()) return;
+  if (!open()) {
+    std::string().swap(input_);
+    parser_.reset();
+    return hold(queued());
+  }
   pause_reading(input_.size() > kMaxHeaderBytes);
-  if (used_ && input_.empty() && !parser_ && !exchange_ && !blocked()) idle_.push_back(*this);
+  if (used_ && input_.empty() && !parser_ && !exchange_ && !blocked()) set_idle(true);
+  hold(kept_bytes());
+}
+
+size_t HttpConnection::kept_bytes() const {
+  size_t bytes = (handshaking() ? kHandshakeBytes : 0) + (input_.empty() ? 0 : input_.capacity()) + queued();
+  if (!parser_) return bytes;
+  bytes += sizeof(Parser) + parser_->get().target().size() + parser_->get().body().capacity();
+  for (const auto& field : parser_->get())
+    bytes += kFieldBytes + field.name_string().size() + field.value().size();
+  return bytes;
 }
 
 void HttpConnection::on_deadline() {
@@ -101,6 +134,8 @@ bool HttpConnection::parse() {
 
 void HttpConnection::handle(const HttpRequest::Message& message) {
   poller_.set_deadline(*this, options_.idle_time);
+  // One that makes progress goes to the back of those who may be turned away.
+  hold(0);
   exchange_ =
       std::make_shared<Exchange>(Exchange{*this, message.keep_alive(), message.method() == http::verb::head});
   const Respond respond = [weak = std::weak_ptr(exchange_)](HttpResponse response) {
@@ -115,16 +150,24 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
     respond(HttpResponse::error(refusal.error()));
   }
   handling_ = false;
+  send_response();
 }
 
+// The caller may be the edge, with thousands more to answer, so a late response waits for its turn.
 void HttpConnection::respond(HttpResponse response) {
-  const Exchange exchange = *std::exchange(exchange_, nullptr);
-  const bool keep_alive = exchange.keep_alive && !response.closes;
-  write(head_of(response, keep_alive, options_.headers), exchange.head_only ? Bytes() : response.body);
+  if (exchange_->response) return;
+  exchange_->response = std::move(response);
+  if (!handling_) poller_.revisit(*this);
+}
+
+void HttpConnection::send_response() {
+  if (!exchange_ || !exchange_->response) return;
+  const std::shared_ptr<Exchange> exchange = std::exchange(exchange_, nullptr);
+  HttpResponse& response = *exchange->response;
+  const bool keep_alive = exchange->keep_alive && !response.closes;
+  write(head_of(response, keep_alive, options_.headers), exchange->head_only ? Bytes() : response.body);
   upgrade_ = std::move(response.upgrade);
   if (!keep_alive && !upgrade_) finish();
-  // The next request must not start inside the caller, which may be the edge.
-  if (!handling_) poller_.revisit(*this);
 }
 
 void HttpConnection::refuse(const Error& error) {

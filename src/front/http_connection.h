@@ -4,22 +4,16 @@
 
 #include "front/connection.h"
 #include "front/http_server.h"
+#include "front/lobby.h"
 
 namespace duelcast::front {
 
 // Reads requests, and has one answered at a time.
-class HttpConnection final
-    : public Connection,
-      public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class HttpConnection final : public Connection, private Lobby::Guest {
  public:
-  // Those between requests, the longest idle first.
-  using Idle = boost::intrusive::list<HttpConnection, boost::intrusive::constant_time_size<false>>;
-
-  // `options`, `handler` and `idle` outlive it.
+  // `options`, `handler` and `lobby` outlive it.
   HttpConnection(Poller& poller, Channel channel, const HttpOptions& options, const HttpHandler& handler,
-                 Idle& idle);
-
-  using Connection::drop;
+                 Lobby& lobby);
 
  private:
   using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
@@ -28,8 +22,12 @@ class HttpConnection final
     HttpConnection& connection;
     bool keep_alive = false;
     bool head_only = false;
+    std::optional<HttpResponse> response;
   };
 
+  void shake_hands() override;
+  void turn_away() override { drop(); }
+  void on_readable() override;
   void on_bytes(std::span<char> bytes) override;
   void on_end() override;
   void on_progress() override;
@@ -38,15 +36,17 @@ class HttpConnection final
   bool parse();
   void handle(const HttpRequest::Message& message);
   void respond(HttpResponse response);
+  void send_response();
+  size_t kept_bytes() const;
   void refuse(const Error& error);
 
   const HttpOptions& options_;
   const HttpHandler& handler_;
-  Idle& idle_;
   std::string input_;
   std::unique_ptr<Parser> parser_;
   std::shared_ptr<Exchange> exchange_;
   decltype(HttpResponse::upgrade) upgrade_;
+  bool greeted_ = false;
   bool used_ = false;
   bool handling_ = false;
 };

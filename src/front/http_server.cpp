@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <boost/asio/post.hpp>
+
 #include "front/http_connection.h"
 #include "net/tls.h"
 
@@ -103,8 +105,14 @@ struct HttpServer::Parts {
         handler(std::move(handler)),
         metrics(options.metrics != nullptr ? *options.metrics : unread_metrics),
         refused(metrics.counter("client_connections_refused_total", "Connections turned away at the limit.")),
+        io(io),
+        lobby(std::make_shared<Lobby>(metrics, options.max_unfinished_bytes, [this] { want_turn(); })),
         poller(io, metrics) {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
+    if (options.count_connections)
+      poller.traffic().counted = [this](size_t open) {
+        options.count_connections(open, options.max_connections);
+      };
     refusal_options.request_time = kRefusalTime;
     if (options.tls) tls = load_tls(*options.tls);
     tcp::acceptor acceptor = listen_on(io, options.listen);
@@ -113,16 +121,21 @@ struct HttpServer::Parts {
                           [this](Descriptor socket) { accept(std::move(socket)); });
   }
 
+  void want_turn() {
+    if (options.want_spare_time) return options.want_spare_time();
+    boost::asio::post(io, [weak = std::weak_ptr(lobby)] {
+      if (const auto alive = weak.lock()) alive->take_turn();
+    });
+  }
+
   void accept(Descriptor socket) {
     const size_t connections = poller.traffic().connections;
-    const bool at_limit = connections >= options.max_connections;
-    const bool full = at_limit && idle.empty();
     // Browsers keep a connection open after asking where to connect. It must not cost a viewer its place.
-    if (at_limit && !full) idle.pop_front_and_dispose([](HttpConnection* oldest) { oldest->drop(); });
+    const bool full = connections >= options.max_connections && !lobby->make_room();
     if (full) ++refused;
     if (full && connections >= options.max_connections + kMaxRefusing) return;
     poller.make<HttpConnection>(Channel(std::move(socket), tls ? tls->native_handle() : nullptr),
-                                full ? refusal_options : options, full ? refuse : handler, idle);
+                                full ? refusal_options : options, full ? refuse : handler, *lobby);
   }  // The poller owns it.
 
   HttpOptions options;
@@ -138,7 +151,8 @@ struct HttpServer::Parts {
   Metrics unread_metrics;
   Metrics& metrics;
   uint64_t& refused;
-  HttpConnection::Idle idle;
+  boost::asio::io_context& io;
+  std::shared_ptr<Lobby> lobby;
   Poller poller;
 };
 
@@ -148,6 +162,8 @@ HttpServer::HttpServer(boost::asio::io_context& io, HttpOptions options, HttpHan
 HttpServer::~HttpServer() = default;
 
 tcp::endpoint HttpServer::endpoint() const { return parts_->options.listen; }
+
+void HttpServer::shake_hands() { parts_->lobby->take_turn(); }
 
 void HttpServer::set_tls(const Certificate& certificate) { parts_->tls = load_tls(certificate); }
 

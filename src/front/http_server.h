@@ -74,6 +74,8 @@ struct HttpOptions {
   // 0 is as many as the descriptor limit allows.
   size_t max_connections = 0;
   size_t max_body_bytes = 64 * 1024;
+  // For all unfinished handshakes, requests and responses. Past it, the oldest one's connection is dropped.
+  size_t max_unfinished_bytes = 64 * 1024 * 1024;
   // From a connection's start, or a later request's first byte, to the request's last byte.
   Duration request_time = 10s;
   Duration idle_time = 75s;
@@ -81,6 +83,11 @@ struct HttpOptions {
   std::string headers;
   // Gets the client_* metrics, if set.
   Metrics* metrics = nullptr;
+  // Asks for a call of HttpServer::shake_hands, once more urgent work is done. Without it, the call is
+  // posted.
+  std::function<void()> want_spare_time;
+  // Hears how many connections are open, and how many may be.
+  std::function<void(size_t open, size_t most)> count_connections;
 };
 
 class HttpServer {
@@ -93,6 +100,8 @@ class HttpServer {
   boost::asio::ip::tcp::endpoint endpoint() const;
   // For new connections. If it throws, the old certificate stays.
   void set_tls(const Certificate& certificate);
+  // Works on TLS handshakes for a moment, and closes the connections that have waited too long for one.
+  void shake_hands();
 
  private:
   struct Parts;

@@ -9,8 +9,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// The longest that sockets hold the loop, and so the most that a rush of handshakes delays a due segment.
-constexpr Duration kTurn = 1ms;
 constexpr Duration kSweepPeriod = 200ms;
 
 }  // namespace
@@ -31,7 +29,7 @@ Poller::Poller(boost::asio::io_context& io, Metrics& metrics)
                 [this] { return traffic_.connections; });
   metrics.gauge("client_backlog_bytes", "Bytes queued for clients whose sockets are full.",
                 [this] { return traffic_.backlog_bytes; });
-  // Neither sendfile nor OpenSSL can pass MSG_NOSIGNAL.
+  // sendfile cannot pass MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
   epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, callback(&Poller::poll));
 }
@@ -94,16 +92,23 @@ void Poller::sweep_later() {
 }
 
 void Poller::sweep() {
-  sweeping_ = false;
   const auto now = Clock::now();
   std::vector<Pollable*> due;
-  timed_.remove_and_dispose_if([now](const Pollable& pollable) { return pollable.deadline_ <= now; },
-                               [&due](Pollable* pollable) { due.push_back(pollable); });
-  for (Pollable* pollable : due) pollable->on_deadline();
+  for (Pollable& pollable : timed_) {
+    if (pollable.deadline_ <= now) due.push_back(&pollable);
+  }
+  const auto end = Clock::now() + kTurn;
+  for (Pollable* pollable : due) {
+    if (Clock::now() >= end) return boost::asio::post(epoll_.get_executor(), callback(&Poller::sweep));
+    clear_deadline(*pollable);
+    pollable->on_deadline();
+  }
+  sweeping_ = false;
   if (!timed_.empty()) sweep_later();
 }
 
 void Poller::settle() {
+  const auto end = Clock::now() + kTurn;
   List<&Pollable::owned_> batch;
   batch.swap(unsettled_);
   while (!batch.empty()) {
@@ -111,7 +116,11 @@ void Poller::settle() {
     batch.pop_front();
     settled_.push_back(pollable);
     if (!pollable.on_revisit()) delete &pollable;
+    if (Clock::now() >= end) break;
   }
+  if (!batch.empty() && unsettled_.empty())
+    boost::asio::post(epoll_.get_executor(), callback(&Poller::settle));
+  unsettled_.splice(unsettled_.begin(), batch);
 }
 
 }  // namespace duelcast::front

@@ -48,24 +48,45 @@ void Channel::seal_tail() {
 void Channel::flush() {
   while (queued_ > 0 && !writing_) {
     seal_tail();
+    if (stream_->tls && !first_encrypted_) {
+      if (encrypt()) continue;
+      return;
+    }
     boost::container::static_vector<asio::const_buffer, kMaxPieces> buffers;
-    for (size_t i = 0; i < std::min(kMaxPieces, pieces_.size()); ++i) {
+    for (size_t i = 0; i < std::min(first_encrypted_ ? 1 : kMaxPieces, pieces_.size()); ++i) {
       buffers.emplace_back(pieces_[i].data(), pieces_[i].size());
     }
     // Writing at once spares the loop a turn for the completion. A failure recurs in the write below.
-    if (ErrorCode error; !stream_->tls) {
-      written(stream_->socket.write_some(buffers, error));
-      if (!error) continue;
-    }
+    ErrorCode unwritten;
+    written(stream_->socket.write_some(buffers, unwritten));
+    if (!unwritten) continue;
     writing_ = true;
-    stream_->async_write_some(buffers, [this, self = shared_from_this()](ErrorCode error, size_t bytes) {
-      if (!stream_->is_open()) return;
-      if (error) return listener_.on_broken(error.message());
-      writing_ = false;
-      written(bytes);
-      flush();
-    });
+    stream_->socket.async_write_some(buffers,
+                                     [this, self = shared_from_this()](ErrorCode error, size_t bytes) {
+                                       if (!stream_->is_open()) return;
+                                       if (error) return listener_.on_broken(error.message());
+                                       writing_ = false;
+                                       written(bytes);
+                                       flush();
+                                     });
   }
+}
+
+// Sends the first pieces as one batch of records. It fails only on a session that the reading side gives up.
+bool Channel::encrypt() {
+  boost::container::static_vector<std::string_view, kMaxPieces> plain;
+  for (size_t i = 0; i < std::min(kMaxPieces, pieces_.size()); ++i) plain.push_back(pieces_[i].view());
+  const TlsSession::Sealed sealed = stream_->tls->seal({plain.data(), plain.size()});
+  written(sealed.plain);
+  ErrorCode recurs;
+  const std::string_view rest =
+      sealed.wire.substr(stream_->socket.write_some(asio::buffer(sealed.wire), recurs));
+  if (!rest.empty()) {
+    pieces_.push_front(Bytes::copy(rest));
+    queued_ += rest.size();
+    first_encrypted_ = true;
+  }
+  return sealed.plain > 0;
 }
 
 void Channel::written(size_t bytes) {
@@ -73,6 +94,7 @@ void Channel::written(size_t bytes) {
   while (bytes > 0 && bytes >= pieces_.front().size()) {
     bytes -= pieces_.front().size();
     pieces_.pop_front();
+    first_encrypted_ = false;
   }
   if (bytes > 0) pieces_.front() = pieces_.front().slice(bytes);
 }

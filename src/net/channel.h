@@ -43,6 +43,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   void push_header(uint32_t header);
   void seal_tail();
+  bool encrypt();
   void written(size_t bytes);
   void read();
   void received(size_t bytes);
@@ -56,6 +57,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::deque<Bytes> pieces_;
   std::string tail_;
   size_t queued_;
+  // With TLS, the first piece may be records that the socket had no room for.
+  bool first_encrypted_ = false;
   bool writing_ = false;
 
   // Each message gets a buffer of its own size, so keeping one pins no other.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/asio/read.hpp>
+#include <boost/asio/ssl/error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 
@@ -28,11 +29,14 @@ asio::awaitable<void> send(Stream& stream, std::string bytes) {
   co_await asio::async_write(stream, asio::buffer(bytes), asio::use_awaitable);
 }
 
-asio::awaitable<void> prepare(Stream& stream, asio::ssl::stream_base::handshake_type side) {
+asio::awaitable<void> prepare(Stream& stream, TlsSession::Side side) {
   stream.socket.set_option(asio::ip::tcp::no_delay(true));
-  if (!stream.tls) co_return;
+  // Packets from an address to itself never leave the machine.
+  const bool one_machine =
+      stream.socket.local_endpoint().address() == stream.socket.remote_endpoint().address();
+  if (!stream.context || one_machine) co_return;
   try {
-    co_await stream.tls->async_handshake(side, asio::use_awaitable);
+    co_await stream.start_tls(*stream.context, side);
   } catch (const boost::system::system_error& failure) {
     if (failure.code().category() != asio::error::get_ssl_category()) throw;
     throw Refusal(Code::unauthorized, "TLS failed: " + failure.code().message());
@@ -51,7 +55,7 @@ void check_proof(std::string_view shown, std::string_view wanted) {
 }  // namespace
 
 asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, NodeId self, NodeId peer) {
-  co_await prepare(stream, asio::ssl::stream_base::client);
+  co_await prepare(stream, TlsSession::Side::client);
   const std::string hello =
       std::string(kMagic) + wire::encode(kVersion, self, peer) + random_bytes(kNonceBytes);
   co_await send(stream, hello);
@@ -68,7 +72,7 @@ asio::awaitable<bool> send_proof(Stream& stream, std::string proof) {
 }
 
 asio::awaitable<Hello> read_hello(Stream& stream, NodeId self) {
-  co_await prepare(stream, asio::ssl::stream_base::server);
+  co_await prepare(stream, TlsSession::Side::server);
   Hello hello;
   hello.bytes = co_await receive(stream, kHelloBytes);
   wire::Reader reader(hello.bytes);

@@ -12,9 +12,7 @@ asio::awaitable<void> HttpConnection::open(const std::vector<Endpoint>& endpoint
   co_await asio::async_connect(stream_.socket, endpoints, asio::use_awaitable);
   stream_.socket.set_option(asio::ip::tcp::no_delay(true));
   if (tls == nullptr) co_return;
-  stream_.tls.emplace(stream_.socket, *tls);
-  expect_host(stream_.tls->native_handle(), host);
-  co_await stream_.tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
+  co_await stream_.start_tls(*tls, TlsSession::Side::client, host);
 }
 
 asio::awaitable<Response> HttpConnection::exchange(const Request& request, size_t most_body_bytes) {

@@ -1,6 +1,7 @@
 #include "net/tls.h"
 
 #include <fmt/format.h>
+#include <openssl/err.h>
 
 #include <boost/asio/ip/address.hpp>
 
@@ -14,6 +15,9 @@ namespace ssl = boost::asio::ssl;
 TlsContext make_context() {
   auto context = std::make_shared<ssl::context>(ssl::context::tls);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  // A client offers a key for the first, and P-384 costs both ends ten times as much. An OpenSSL that lacks
+  // one of these keeps its own list.
+  if (SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256:P-384:P-521") != 1) ERR_clear_error();
   return context;
 }
 

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <thread>
+
 #include "front/peer.h"
 #include "node/metrics.h"
 
@@ -175,6 +178,87 @@ TEST_P(Http, AClientThatReadsNothingHoldsOneResponse) {
   EXPECT_LE(metrics.value("client_backlog_bytes"), big.size());
   for (int count = 0; count < 5; ++count) EXPECT_EQ(peer.response().body().size(), big.size());
   EXPECT_EQ(metrics.value("client_backlog_bytes"), 0);
+}
+
+TEST_P(Http, UnfinishedRequestsShareOneBoundAndTheOldestMakeRoom) {
+  constexpr size_t kBound = 1 << 20;
+  start({.max_unfinished_bytes = kBound});
+  Peer idle = connect();
+  idle.call(request_text("GET", "/"));
+  std::string small_headers = "POST / HTTP/1.1\r\nContent-Length: 1\r\n";
+  for (int count = 0; count < 2000; ++count) small_headers += "a: b\r\n";
+  const std::string whole = request_text("POST", "/", "", std::string(60'000, 'x'));
+  for (const std::string& unfinished : {small_headers + "\r\n", whole.substr(0, whole.size() - 1)}) {
+    std::deque<Peer> peers;
+    for (int count = 0; count < 40; ++count) {
+      peers.emplace_back(connect()).send(unfinished);
+      idle.call(request_text("GET", "/"));
+      ASSERT_LE(metrics.value("client_unfinished_bytes"), kBound);
+    }
+    EXPECT_EQ(peers.front().rest(), "");
+    EXPECT_EQ(peers.back().call("x").result_int(), 200);
+  }
+  wait_for_connections(1);
+  EXPECT_EQ(metrics.value("client_unfinished_bytes"), 0);
+}
+
+TEST_P(Http, ResponsesThatAreNeverReadFallUnderTheSameBound) {
+  start({.max_unfinished_bytes = 3 * big.size()});
+  std::deque<Peer> peers;
+  for (int count = 0; count < 10; ++count)
+    peers.emplace_back(connect()).send(request_text("GET", "/big") + request_text("GET", "/big"));
+  loop.until([&] { return metrics.value("client_unfinished_dropped_total") >= 5; });
+  EXPECT_LE(metrics.value("client_unfinished_bytes"), 3 * big.size());
+  EXPECT_EQ(connect().call(request_text("GET", "/big")).body().size(), big.size());
+}
+
+TEST(Listening, ManySlowAnswersLeaveTheLoopToOthersInBetween) {
+  Loop loop;
+  std::vector<Respond> waiting;
+  size_t handled = 0;
+  const HttpServer server(loop.io, {}, [&](const HttpRequest& request, const Respond& respond) {
+    if (request.path() == "/later") return waiting.push_back(respond);
+    std::this_thread::sleep_for(2ms);
+    ++handled;
+    respond({});
+  });
+  std::deque<Peer> peers;
+  for (int count = 0; count < 10; ++count) {
+    peers.emplace_back(loop, server.endpoint())
+        .send(request_text("GET", "/later") + request_text("GET", "/") + request_text("GET", "/"));
+  }
+  loop.until([&] { return waiting.size() == peers.size(); });
+  for (const Respond& respond : waiting) respond({});
+  for (size_t before = 0; handled < 2 * peers.size(); before = handled) {
+    loop.io.run_one();
+    ASSERT_LE(handled - before, 2);
+  }
+}
+
+TEST(Tls, HandshakesWaitForSpareTimeAndThoseThatWaitTooLongAreRefused) {
+  Loop loop;
+  const TestCertificate certificate;
+  Metrics metrics;
+  bool wanted = false;
+  HttpServer server(
+      loop.io, {.tls = certificate.files(), .metrics = &metrics, .want_spare_time = [&] { wanted = true; }},
+      [](const HttpRequest&, const Respond& respond) { respond(HttpResponse::text("ok")); });
+  const auto spare_time = [&] {
+    if (std::exchange(wanted, false)) server.shake_hands();
+  };
+  loop.tick = spare_time;
+  Peer running(loop, server.endpoint(), true);
+  EXPECT_EQ(running.call(request_text("GET", "/")).body(), "ok");
+
+  loop.tick = [] {};
+  Peer late(loop, server.endpoint(), true);
+  loop.until([&] { return late.offer("GET") == 0 && wanted; });
+  EXPECT_EQ(running.call(request_text("GET", "/")).body(), "ok");
+  std::this_thread::sleep_for(600ms);
+  loop.tick = spare_time;
+  EXPECT_EQ(late.rest(), "");
+  EXPECT_EQ(metrics.value("client_handshakes_refused_total"), 1);
+  EXPECT_EQ(Peer(loop, server.endpoint(), true).call(request_text("GET", "/")).body(), "ok");
 }
 
 TEST(Tls, ANewCertificateServesNewConnectionsAndABadOneChangesNothing) {

@@ -1,0 +1,79 @@
+#include "front/lobby.h"
+
+#include <utility>
+
+#include "front/poller.h"
+
+namespace duelcast::front {
+namespace {
+
+// Well within a client's patience, so that no handshake is made for one that has given up.
+constexpr Duration kLongestWait = 500ms;
+
+}  // namespace
+
+void Lobby::Guest::wait_for_turn(bool begun) {
+  if (waiting_.is_linked()) return;
+  since_ = std::chrono::steady_clock::now();
+  if (lobby_.begun_.empty() && lobby_.fresh_.empty()) lobby_.want_turn_();
+  (begun ? lobby_.begun_ : lobby_.fresh_).push_back(*this);
+}
+
+void Lobby::Guest::hold(size_t bytes) {
+  lobby_.bytes_ += bytes - std::exchange(bytes_, bytes);
+  if (bytes == 0) return holding_.unlink();
+  if (!holding_.is_linked()) lobby_.holding_.push_back(*this);
+  while (lobby_.bytes_ > lobby_.most_bytes_) {
+    ++lobby_.displaced_;
+    Lobby::turn_away(lobby_.holding_.front());
+  }
+}
+
+void Lobby::Guest::set_idle(bool idle) {
+  waiting_.unlink();
+  if (idle) lobby_.idle_.push_back(*this);
+}
+
+void Lobby::Guest::leave() {
+  lobby_.bytes_ -= std::exchange(bytes_, 0);
+  holding_.unlink();
+  waiting_.unlink();
+}
+
+Lobby::Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_turn)
+    : most_bytes_(most_bytes),
+      want_turn_(std::move(want_turn)),
+      refused_handshakes_(metrics.counter("client_handshakes_refused_total",
+                                          "TLS connections closed because no time was left for them.")),
+      displaced_(metrics.counter("client_unfinished_dropped_total",
+                                 "Connections closed to make room for other unfinished requests.")) {
+  metrics.gauge("client_unfinished_bytes", "Memory for unfinished handshakes, requests and responses.",
+                [this] { return bytes_; });
+}
+
+void Lobby::take_turn() {
+  const auto start = std::chrono::steady_clock::now();
+  for (auto* line : {&begun_, &fresh_}) {
+    for (; !line->empty() && start - line->front().since_ > kLongestWait; ++refused_handshakes_)
+      turn_away(line->front());
+  }
+  while (!begun_.empty() || !fresh_.empty()) {
+    Guest& next = (begun_.empty() ? fresh_ : begun_).front();
+    next.waiting_.unlink();
+    next.shake_hands();
+    if (std::chrono::steady_clock::now() - start >= Poller::kTurn) return want_turn_();
+  }
+}
+
+bool Lobby::make_room() {
+  if (idle_.empty()) return false;
+  turn_away(idle_.front());
+  return true;
+}
+
+void Lobby::turn_away(Guest& guest) {
+  guest.leave();
+  guest.turn_away();
+}
+
+}  // namespace duelcast::front
