@@ -40,7 +40,7 @@ class Probe : client::ViewerListener {
 };
 
 void probe(Report& report, const std::string& prefix, const Play& play) {
-  tools::Gateway gateway;
+  tools::Gateway gateway(play.fleet().client_tls ? play.fleet().client_tls->cert : "");
   gateway.set_edges(play.fleet().edge_urls());
   const auto list =
       gateway.call({.target = "/v1/battles", .bearer = play.fleet().secrets.keys.platform.at(0)});
@@ -56,9 +56,10 @@ void probe(Report& report, const std::string& prefix, const Play& play) {
 }
 
 // The edges' limits are then far more than they can carry.
-void put_edges_on_one_core(const FleetFile& fleet) {
+void put_edges_on_one_core(const FleetFile& fleet, const std::deque<Process>& rivals) {
   cpu_set_t core{};
   CPU_SET(sched_getcpu(), &core);
+  for (const Process& rival : rivals) sched_setaffinity(rival.pid(), sizeof core, &core);
   for (const NodeEntry& node : fleet.nodes) {
     if (node.member.role != Role::edge) continue;
     const Result<HttpAnswer> status = ask_nodes(fleet, {node.member.name}, "/status").at(0);
@@ -72,7 +73,11 @@ void put_edges_on_one_core(const FleetFile& fleet) {
 void measure(Report& report, const std::string& name, const std::vector<std::string>& options) {
   const std::string prefix = name + "_";
   Play play(read_scenario_file("bench/overload/" + name + ".toml"), options);
-  if (name == "cpu") put_edges_on_one_core(play.fleet());
+  // Each has its own session, as a node has, because Linux may share a core among sessions.
+  std::deque<Process> rivals;
+  while (name == "handshakes" && rivals.size() < 4)
+    rivals.emplace_back(std::vector<std::string>{"setsid", "sh", "-c", "while :; do :; done"});
+  if (name == "cpu" || name == "handshakes") put_edges_on_one_core(play.fleet(), rivals);
   auto before = std::async([&] { return play.usage_between(0s, 4s); });
   auto during = std::async([&] { return play.usage_between(kFrom, kTo); });
   if (name != "layouts") probe(report, prefix, play);
@@ -106,6 +111,10 @@ int main(int argc, char** argv) {
                        {"cpu",
                         [](Report& report) {
                           measure(report, "cpu", {"--edges", "6", "--parts", "6"});
+                        }},
+                       {"handshakes",
+                        [](Report& report) {
+                          measure(report, "handshakes", {"--edges", "1", "--parts", "6", "--tls"});
                         }},
                        {"bytes",
                         [](Report& report) {

@@ -57,7 +57,7 @@ std::unique_ptr<Session> TokenLimits::count_socket(std::string_view token, Socke
   const uint64_t key = key_of(token);
   auto& sockets = sockets_[key];
   sockets.push_back(&socket);
-  for (; sockets.size() > 16; sockets.erase(sockets.begin())) {
+  for (; sockets.size() > node_.settings().viewer_sockets; sockets.erase(sockets.begin())) {
     sockets.front()->send(
         protocol::framed(protocol::Goodbye{Code::superseded, "this token has too many newer connections"}));
     sockets.front()->close();

@@ -332,7 +332,7 @@ TEST_F(Door, ATokenKeepsOnlyItsNewestSockets) {
   Peer other = open_socket("/v1/watch", token({.room = "bo"}));
   std::deque<Peer> sockets;
   const auto open_more = [&] { sockets.push_back(open_socket("/v1/watch", greedy)); };
-  for (size_t count = 0; count < 16; ++count) open_more();
+  for (size_t count = 0; count < Settings().viewer_sockets; ++count) open_more();
   // Sockets that their viewer has closed do not count.
   for (int count = 0; count < 20; ++count) {
     sockets.back().send(client_frame("", 0x88));
