@@ -9,7 +9,7 @@ constexpr Duration kLingerTime = 2s;
 }  // namespace
 
 Connection::Connection(Poller& poller, Channel channel) : poller_(poller), channel_(std::move(channel)) {
-  poller_.traffic().counted(++poller_.traffic().connections);
+  ++poller_.traffic().connections;
   update_watch();
 }
 
@@ -20,7 +20,7 @@ Flight Connection::flight() const {
 }
 
 Connection::~Connection() {
-  poller_.traffic().counted(--poller_.traffic().connections);
+  --poller_.traffic().connections;
   if (backlog_) poller_.traffic().backlog_bytes -= backlog_->bytes;
 }
 

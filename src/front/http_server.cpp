@@ -109,10 +109,6 @@ struct HttpServer::Parts {
         lobby(std::make_shared<Lobby>(metrics, options.max_unfinished_bytes, [this] { want_turn(); })),
         poller(io, metrics) {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
-    if (options.count_connections)
-      poller.traffic().counted = [this](size_t open) {
-        options.count_connections(open, options.max_connections);
-      };
     refusal_options.request_time = kRefusalTime;
     if (options.tls) tls = load_tls(*options.tls);
     tcp::acceptor acceptor = listen_on(io, options.listen);

@@ -86,8 +86,6 @@ struct HttpOptions {
   // Asks for a call of HttpServer::shake_hands, once more urgent work is done. Without it, the call is
   // posted.
   std::function<void()> want_spare_time;
-  // Hears how many connections are open, and how many may be.
-  std::function<void(size_t open, size_t most)> count_connections;
 };
 
 class HttpServer {

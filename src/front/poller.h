@@ -45,8 +45,6 @@ class Poller {
     uint64_t& dropped_readers;
     size_t connections = 0;
     size_t backlog_bytes = 0;
-    // Hears each change of `connections`.
-    std::function<void(size_t)> counted = [](size_t) {};
   };
 
   // The longest that sockets hold the loop at a time, and so the most that a rush of them delays a due

@@ -64,6 +64,7 @@ struct Settings {
   Duration keep_results = std::chrono::days(30);
   uint32_t viewer_switches_per_s = 20;
   uint32_t viewer_votes_per_s = 30;
+  uint32_t viewer_sockets = 16;
   // The least that a log grows between snapshots. Its files and its tail in memory scale with it.
   uint32_t log_snapshot_bytes = 16U << 20U;
 };
