@@ -14,7 +14,7 @@ namespace duelcast::net {
 namespace {
 
 constexpr std::string_view kMagic = "DUEL";
-constexpr uint16_t kVersion = 1;
+constexpr uint16_t kVersion = 2;
 constexpr size_t kNonceBytes = 16;
 constexpr size_t kProofBytes = 32;
 constexpr size_t kHelloBytes = kMagic.size() + sizeof kVersion + 2 * sizeof(NodeId) + kNonceBytes;
