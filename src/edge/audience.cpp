@@ -10,7 +10,7 @@ namespace {
 constexpr double kTakeoverSlack = 1.08;
 // A loop that is this busy counts as full, so a slow machine is sent fewer viewers.
 constexpr double kFullBusyShare = 0.7;
-// An edge with fewer runs is not late because of them.
+// An edge with fewer runs and connections is not late because of them.
 constexpr int64_t kFewRuns = 250;
 // An edge that is far fuller than the others sends a share of its viewers away at each probe.
 constexpr double kShedAboveMean = 1.3;
@@ -53,7 +53,8 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Strea
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, joins are refused",
                        [this] { return to_seconds(pressure_.lateness()); });
-  node.metrics().gauge("edge_load_share", "The share in use of the nearest limit: viewers, bitrate or CPU",
+  node.metrics().gauge("edge_load_share",
+                       "The share in use of the nearest limit: viewers, bitrate, connections or CPU",
                        [this] { return load(); });
   node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
                        [this] { return bits_per_s_; });
@@ -90,13 +91,19 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
 double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
-                   pressure_.busy_share() / kFullBusyShare});
+                   connection_share_, pressure_.busy_share() / kFullBusyShare});
 }
 
 void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;
-  pressure_.set_on(runs_ >= kFewRuns);
+  pressure_.set_on(std::max(runs_, connections_) >= kFewRuns);
+}
+
+void Audience::count_connections(size_t in_use, size_t most) {
+  connections_ = static_cast<int64_t>(in_use);
+  connection_share_ = static_cast<double>(in_use) / static_cast<double>(most);
+  carry(0, 0);
 }
 
 void Audience::on_drain() {

@@ -51,9 +51,11 @@ class Audience : public Part {
   // go a little over the limits, which is the slack for taking over from a dead edge. An edge under pressure
   // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
-  // The share in use of the nearest limit: viewers, bitrate or CPU.
+  // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
   void carry(int runs, int64_t bits_per_s);
+  // See Edge::count_connections.
+  void count_connections(size_t in_use, size_t most);
 
   // Sends every viewer to another edge at once.
   void dismiss(Code code);
@@ -73,6 +75,8 @@ class Audience : public Part {
   uint32_t next_number_ = 0;
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;
+  int64_t connections_ = 0;
+  double connection_share_ = 0;
   Directions& directions_;
   Pressure pressure_{node_, [this] { shed_if_behind(); }};
   bool stopping_ = false;

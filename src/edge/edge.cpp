@@ -57,6 +57,8 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
   return parts_->bulk.open(socket);
 }
 
+void Edge::count_connections(size_t in_use, size_t most) { parts_->audience.count_connections(in_use, most); }
+
 StageClient& Edge::stage() { return parts_->battles.stage(); }
 
 void Edge::mint(const std::optional<BattleId>& after, Reply<BattleId> reply) {

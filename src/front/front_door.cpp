@@ -5,6 +5,8 @@
 namespace duelcast {
 namespace {
 
+constexpr Duration kCountPeriod = 500ms;
+
 // No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
 // name in it for a page.
 HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time) {
@@ -25,7 +27,12 @@ struct FrontDoor::Parts {
         server(io, for_clients(std::move(options.http), node.metrics(), spare_time),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
                  front::dispatch({edge, node, keys, files, limits, request, respond});
-               }) {
+               }),
+        count(node, [this, &edge] {
+          edge.count_connections(server.connections_in_use(), server.max_connections());
+          count.set_in(kCountPeriod);
+        }) {
+    count.set_in(kCountPeriod);
     node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
                          [this] { return files.open_files(); });
   }
@@ -35,6 +42,7 @@ struct FrontDoor::Parts {
   front::TokenLimits limits;
   Timer spare_time;
   HttpServer server;
+  Timer count;
 };
 
 FrontDoor::FrontDoor(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)

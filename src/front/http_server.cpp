@@ -159,6 +159,12 @@ HttpServer::~HttpServer() = default;
 
 tcp::endpoint HttpServer::endpoint() const { return parts_->options.listen; }
 
+size_t HttpServer::connections_in_use() const {
+  return parts_->poller.traffic().connections - parts_->lobby->idle();
+}
+
+size_t HttpServer::max_connections() const { return parts_->options.max_connections; }
+
 void HttpServer::shake_hands() { parts_->lobby->take_turn(); }
 
 void HttpServer::set_tls(const Certificate& certificate) { parts_->tls = load_tls(certificate); }

@@ -96,6 +96,9 @@ class HttpServer {
   ~HttpServer();
 
   boost::asio::ip::tcp::endpoint endpoint() const;
+  // Without the HTTP connections that are between requests.
+  size_t connections_in_use() const;
+  size_t max_connections() const;
   // For new connections. If it throws, the old certificate stays.
   void set_tls(const Certificate& certificate);
   // Works on TLS handshakes for a moment, and closes the connections that have waited too long for one.

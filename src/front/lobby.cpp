@@ -31,13 +31,16 @@ void Lobby::Guest::hold(size_t bytes) {
 
 void Lobby::Guest::set_idle(bool idle) {
   waiting_.unlink();
-  if (idle) lobby_.idle_.push_back(*this);
+  if (std::exchange(idle_, idle)) --lobby_.idle_count_;
+  if (!idle) return;
+  ++lobby_.idle_count_;
+  lobby_.idle_.push_back(*this);
 }
 
 void Lobby::Guest::leave() {
   lobby_.bytes_ -= std::exchange(bytes_, 0);
   holding_.unlink();
-  waiting_.unlink();
+  set_idle(false);
 }
 
 Lobby::Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_turn)

@@ -42,6 +42,7 @@ class Lobby {
     Hook holding_;
     std::chrono::steady_clock::time_point since_;
     size_t bytes_ = 0;
+    bool idle_ = false;
   };
 
   // `want_turn` asks for a call of `take_turn`.
@@ -51,6 +52,7 @@ class Lobby {
   void take_turn();
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
+  size_t idle() const { return idle_count_; }
 
  private:
   template <Guest::Hook Guest::*kHook>
@@ -64,6 +66,7 @@ class Lobby {
   uint64_t& refused_handshakes_;
   uint64_t& displaced_;
   size_t bytes_ = 0;
+  size_t idle_count_ = 0;
   // Each has the longest there first.
   List<&Guest::waiting_> idle_;
   List<&Guest::waiting_> fresh_;

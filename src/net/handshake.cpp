@@ -14,10 +14,9 @@ namespace duelcast::net {
 namespace {
 
 constexpr std::string_view kMagic = "DUEL";
-constexpr uint16_t kVersion = 2;
 constexpr size_t kNonceBytes = 16;
 constexpr size_t kProofBytes = 32;
-constexpr size_t kHelloBytes = kMagic.size() + sizeof kVersion + 2 * sizeof(NodeId) + kNonceBytes;
+constexpr size_t kHelloBytes = kMagic.size() + sizeof kLinkVersion + 2 * sizeof(NodeId) + kNonceBytes;
 
 asio::awaitable<std::string> receive(Stream& stream, size_t size) {
   std::string bytes(size, 0);
@@ -57,7 +56,7 @@ void check_proof(std::string_view shown, std::string_view wanted) {
 asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, NodeId self, NodeId peer) {
   co_await prepare(stream, TlsSession::Side::client);
   const std::string hello =
-      std::string(kMagic) + wire::encode(kVersion, self, peer) + random_bytes(kNonceBytes);
+      std::string(kMagic) + wire::encode(kLinkVersion, self, peer) + random_bytes(kNonceBytes);
   co_await send(stream, hello);
   const std::string answer = co_await receive(stream, kNonceBytes + kProofBytes);
   const std::string transcript = hello + answer.substr(0, kNonceBytes);
@@ -79,8 +78,8 @@ asio::awaitable<Hello> read_hello(Stream& stream, NodeId self) {
   if (reader.take(kMagic.size()) != kMagic) {
     throw Refusal(Code::malformed, "it is not a Duelcast node, or it uses TLS and this node does not");
   }
-  if (const auto version = reader.get<uint16_t>(); version != kVersion) {
-    throw Refusal(Code::unsupported, fmt::format("its link version is {}, not {}", version, kVersion));
+  if (const auto version = reader.get<uint16_t>(); version != kLinkVersion) {
+    throw Refusal(Code::unsupported, fmt::format("its link version is {}, not {}", version, kLinkVersion));
   }
   reader.get(hello.peer);
   if (reader.get<NodeId>() != self) throw Refusal(Code::not_found, "it expects another node at this address");

@@ -347,6 +347,20 @@ TEST_F(Door, ATokenKeepsOnlyItsNewestSockets) {
   EXPECT_TRUE(joins(sockets[1]) && joins(sockets.back()) && joins(other));
 }
 
+TEST_F(Door, UnfinishedRequestsCountInTheEdgesLoadAndIdleConnectionsDoNot) {
+  const auto load_after = [&](Peer& peer, const std::string& bytes) {
+    peer.send(bytes);
+    for (int turn = 0; turn < 20; ++turn) loop.turn();
+    sim.run_for(1s);
+    return sim.node(node_id("edge0")).metrics().value("edge_load_share");
+  };
+  const double one = load_after(*client, "GET /player/ HTTP/1.1\r\n");
+  Peer second(loop, door->endpoint());
+  EXPECT_GT(one, 0);
+  EXPECT_DOUBLE_EQ(load_after(second, "OPTIONS / HTTP/1.1\r\n"), 2 * one);
+  EXPECT_DOUBLE_EQ(load_after(second, "\r\n"), one);
+}
+
 TEST_F(Door, BrowsersOfOtherOriginsMayCall) {
   const Response response = client->call(request_text("OPTIONS", "/v1/battles/any/votes"));
   EXPECT_EQ(response.result_int(), 204);

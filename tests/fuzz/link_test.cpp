@@ -65,7 +65,7 @@ class LinkFuzz : public testing::Test, public Channel::Listener {
 };
 
 TEST_F(LinkFuzz, NobodyWithoutTheSecretIsLetInOrBelieved) {
-  const std::string hello = "DUEL" + wire::encode(uint16_t{1}, kPeer, kSelf) + std::string(16, 'n');
+  const std::string hello = "DUEL" + wire::encode(net::kLinkVersion, kPeer, kSelf) + std::string(16, 'n');
   fuzz({hello + std::string(32, 'p')}, 2000, [&](const std::string& input) {
     EXPECT_THROW(finish(net::send_hello(*stream_with(input), "secret", kSelf, kPeer)), Refusal);
     const net::StreamPtr stream = stream_with(input);

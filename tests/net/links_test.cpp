@@ -3,6 +3,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
+#include "net/handshake.h"
 #include "net/live_node.h"
 
 namespace duelcast::test {
@@ -253,8 +254,9 @@ TEST(Links, AWrongProofOrAStrayClientDisplacesNobody) {
   const auto hello = [](uint16_t version) {
     return "DUEL" + wire::encode(version, kAna, kBo) + std::string(16, 'n');
   };
-  for (const std::string& bytes : {hello(1) + std::string(32, 'p'), hello(2),
-                                   std::string("GET /metrics HTTP/1.1\r\nHost: example\r\n\r\n")}) {
+  for (const std::string& bytes :
+       {hello(net::kLinkVersion) + std::string(32, 'p'), hello(net::kLinkVersion + 1),
+        std::string("GET /metrics HTTP/1.1\r\nHost: example\r\n\r\n")}) {
     net::asio::io_context io;
     net::asio::ip::tcp::socket socket(io);
     socket.connect(pair.config.endpoints[kBo]);
