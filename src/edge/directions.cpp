@@ -21,22 +21,29 @@ constexpr size_t kMaxBattles = 200'000;
 }  // namespace
 
 Directions::Directions(Node& node, std::function<double()> own_load)
-    : node_(node), loads_(node, std::move(own_load)), sweep_(node, [this] { sweep(); }) {}
+    : node_(node),
+      loads_(node, std::move(own_load), [this] { return faded(all_askers_).count; }),
+      sweep_(node, [this] { sweep(); }) {}
 
 std::vector<std::string> Directions::for_viewer(const BattleId& battle) {
   const Askers askers = recent(battle);
   const double here = std::max(askers.count, (askers.rush - kAskersByChance) * to_seconds(kRushLasts));
   const auto edges = static_cast<double>(node_.fleet().with_role(Role::edge).size());
-  std::vector<NodeId> wide =
-      node_.fleet().homes().ranked(battle, Role::edge, edges_for_audience(here * edges, node_.settings()));
+  const std::optional<double> share = loads_.outsize_share();
+  std::vector<NodeId> wide = node_.fleet().homes().ranked(
+      battle, Role::edge, edges_for_audience(share ? here / *share : here * edges, node_.settings()));
   while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
 
   if (askers_.size() >= kMaxBattles) askers_.clear();
   askers_[battle] = {askers.count + 1, askers.rush + 1, askers.counted};
+  all_askers_ = faded(all_askers_);
+  ++all_askers_.count;
   sweep_.set_by(node_.now() + kMemory / 4);
 
-  // A client asks an edge that is near it, so it stays here if this edge is among the battle's.
-  const bool stays = std::ranges::count(wide, node_.id()) > 0 && loads_.of(node_.id()) <= crowded_above();
+  // A client asks an edge that is near it, so it stays here if this edge is among the battle's. An edge that
+  // everybody asks would fill first that way.
+  const bool stays =
+      !share && std::ranges::count(wide, node_.id()) > 0 && loads_.of(node_.id()) <= crowded_above();
   const NodeId edge = stays ? node_.id() : wide[node_.world().random() % wide.size()];
   return urls_of(starting_at(edge, key_for(battle)));
 }
@@ -54,12 +61,15 @@ MachineNumber Directions::home_after(const BattleId& battle) const {
   return homes.machine_of(starting_at(homes.ranked(battle, Role::edge, 1).front(), battle.nonce).front());
 }
 
-Directions::Askers Directions::recent(const BattleId& battle) const {
-  const auto found = askers_.find(battle);
-  if (found == askers_.end()) return {.counted = node_.now()};
-  const auto [count, rush, counted] = found->second;
+Directions::Askers Directions::faded(const Askers& askers) const {
+  const auto [count, rush, counted] = askers;
   const double passed_s = to_seconds(node_.now() - counted);
   return {count * std::exp(-passed_s / to_seconds(kMemory)), rush * std::exp(-passed_s), node_.now()};
+}
+
+Directions::Askers Directions::recent(const BattleId& battle) const {
+  const auto found = askers_.find(battle);
+  return faded(found == askers_.end() ? Askers() : found->second);
 }
 
 double Directions::crowded_above() const { return std::max(kCrowded, loads_.mean()); }

@@ -31,6 +31,7 @@ class Directions {
     double rush = 0;
     Time counted;
   };
+  Askers faded(const Askers& askers) const;
   Askers recent(const BattleId& battle) const;
   double crowded_above() const;
   uint64_t key_for(const BattleId& battle) const;
@@ -42,6 +43,7 @@ class Directions {
   Node& node_;
   EdgeLoads loads_;
   absl::flat_hash_map<BattleId, Askers> askers_;
+  Askers all_askers_;
   Timer sweep_;
 };
 

@@ -85,6 +85,22 @@ TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyOverEveryEdge) {
   for (const auto& [edge, viewers] : placed) EXPECT_NEAR(viewers, 5000, 1250) << edge;
 }
 
+TEST_F(ManyEdges, ALargeBattleSpreadsEvenlyAlsoIfItsClientsAskOnlyAFewEdges) {
+  all.resize(4);
+  place(20'000, 10s);
+  ++battle.nonce;
+  const auto placed = place(80'000, 20s);
+  ASSERT_EQ(placed.size(), 40);
+  for (const auto& [edge, viewers] : placed) EXPECT_NEAR(viewers, 2000, 200) << edge;
+}
+
+TEST_F(ManyEdges, SmallBattlesStayAtHomeAlsoIfTheirClientsAllAskOneEdge) {
+  all.resize(1);
+  place(20'000, 10s);
+  for (battle.nonce = 0; battle.nonce < 10; ++battle.nonce)
+    EXPECT_THAT(place(50, 25s), testing::ElementsAre(testing::Key(first_edge())));
+}
+
 TEST_F(ManyEdges, ALargeBattlesViewersStayWhereTheyAskAndItsHostsGoHome) {
   place(20'000);
   for (const auto& [name, asked] : by_name) {
