@@ -121,7 +121,7 @@ struct WatchCell {
 };
 // Sent to a new watcher, and to all at each change.
 struct CellNews {
-  static constexpr uint16_t kType = 121 | kNotice;
+  static constexpr uint16_t kType = 121 | kReply;
   Epoch epoch = 0;
   // For each log, the term in which the sender leads it, or 0.
   std::vector<Term> terms;

@@ -43,7 +43,7 @@ void Link::wake(Time now) {
 bool Link::send(Bytes message) {
   const Time now = last_sent_ = context_.node.now();
   wake(now);
-  use_.sent(message, now);
+  use_.sent(message, now, connected());
   overflowed_ = overflowed_ || queued() + message.size() > kMaxQueued;
   if (!overflowed_ && channel_) {
     context_.sent_bytes += sizeof(uint32_t) + message.size();

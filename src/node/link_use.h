@@ -8,9 +8,11 @@
 
 namespace duelcast {
 
-// A bit of a message's type. Other messages may be part of a stream that somebody waits for, so both sides
-// ping for a while after each. After a *notice*, only its sender does, and only until it hears the peer.
+// Bits of a message's type. A plain message may be part of a stream that somebody waits for, so both sides
+// ping for a while after it. After a *notice*, only its sender does, and only until it hears the peer.
 inline constexpr uint16_t kNotice = 0x8000;
+// A *reply* causes no pings and keeps no link open. It is for a peer that keeps the session with notices.
+inline constexpr uint16_t kReply = 0x4000;
 
 class LinkUse {
  public:
@@ -18,15 +20,16 @@ class LinkUse {
   static constexpr Duration kRenew = 3s;
 
   void opened(Time now) { last_message_ = now; }
-  void sent(const Bytes& message, Time now) {
+  void sent(const Bytes& message, Time now, bool connected) {
+    if (connected && (type_of(message) & kReply) != 0) return;
     received(message, now);
+    last_message_ = now;
     awaiting_ = true;
   }
   void received(const Bytes& message, Time now) {
-    uint16_t type = 0;
-    if (message.size() >= sizeof type) std::memcpy(&type, message.data(), sizeof type);
-    last_message_ = now;
-    if ((type & kNotice) == 0) busy(now);
+    const uint16_t type = type_of(message);
+    if ((type & kReply) == 0) last_message_ = now;
+    if ((type & (kReply | kNotice)) == 0) last_busy_ = now;
   }
   void busy(Time now) { last_message_ = last_busy_ = now; }
   // Also call it when the session ends.
@@ -42,6 +45,12 @@ class LinkUse {
   static constexpr Duration kInUse = 2s;
   static constexpr Duration kClose = 8s;
   static_assert(2 * kRenew <= kClose - kInUse);
+
+  static uint16_t type_of(const Bytes& message) {
+    uint16_t type = 0;
+    if (message.size() >= sizeof type) std::memcpy(&type, message.data(), sizeof type);
+    return type;
+  }
 
   Time last_message_;
   Time last_busy_;

@@ -17,8 +17,12 @@ class BatchWindow {
  public:
   using Send = std::function<void(const tally::Pair& pair, Batch& batch)>;
 
-  BatchWindow(Node& node, Duration longest, Send send)
-      : node_(node), longest_(longest), send_(std::move(send)), timer_(node, [this] { flush(); }) {}
+  // `longest` is asked at each flush.
+  BatchWindow(Node& node, std::function<Duration()> longest, Send send)
+      : node_(node),
+        longest_(std::move(longest)),
+        send_(std::move(send)),
+        timer_(node, [this] { flush(); }) {}
 
   // The reference lasts until the next flush.
   Batch& batch_for(const tally::Pair& pair) {
@@ -50,7 +54,7 @@ class BatchWindow {
   };
 
   void flush() {
-    next_flush_ = node_.now() + longest_ * static_cast<int64_t>(std::min(votes_, kVotesForLongest)) /
+    next_flush_ = node_.now() + longest_() * static_cast<int64_t>(std::min(votes_, kVotesForLongest)) /
                                     int64_t{kVotesForLongest};
     votes_ = 0;
     places_.clear();
@@ -58,7 +62,7 @@ class BatchWindow {
   }
 
   Node& node_;
-  Duration longest_;
+  std::function<Duration()> longest_;
   Send send_;
   std::deque<std::pair<tally::Pair, Batch>> batches_;
   boost::unordered_flat_map<tally::Pair, Batch*, PairHash> places_;

@@ -3,17 +3,16 @@
 namespace duelcast {
 namespace {
 
-// Long enough for an election. It leaves an edge time to try the leader itself.
-constexpr Duration kPatience = 700ms;
-// A lane's leader hears from every machine of a battle's audience, and commits no more often than this.
-constexpr Duration kRelayWindow = 20ms;
+constexpr Duration kLongestWindow = 10ms;
 
 }  // namespace
 
 VoteMerger::VoteMerger(Node& node, Leaders& leaders)
     : Part(node),
-      sender_(node, leaders, kPatience),
-      window_(node, kRelayWindow, [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
+      sender_(node, leaders),
+      window_(
+          node, [] { return kLongestWindow; },
+          [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
   node.on<tally::Votes>([this](NodeId from, const tally::Votes& votes) { take(from, votes); });
   node.metrics().gauge("relay_waiting_votes", "Votes that wait for a lane.", [this] { return waiting_; });
 }
@@ -27,19 +26,21 @@ void VoteMerger::take(NodeId from, const tally::Votes& votes) {
   batch.bytes.append(votes.batch.view());
   batch.votes += count;
   batch.shares.push_back({from, votes.request, count});
+  const Member* sender = node_.fleet().find(from);
+  if (sender == nullptr || sender->role != Role::edge) batch.way = BatchSender::Way::hub;
   waiting_ += count;
   window_.added(count);
 }
 
 void VoteMerger::send(const LogId& lane, Batch& batch) {
-  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, BatchSender::Way::direct,
+  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, batch.way,
                [this, shares = std::move(batch.shares)](auto answers) { settle(shares, answers); });
 }
 
 void VoteMerger::settle(std::span<const Share> shares, std::span<const VoteAnswer> answers) {
   for (const Share& share : shares) {
     const auto own = answers.first(std::min(share.votes, answers.size()));
-    node_.send(share.edge, tally::Answers{share.request, {own.begin(), own.end()}});
+    node_.send(share.sender, tally::Answers{share.request, {own.begin(), own.end()}});
     answers = answers.subspan(own.size());
     waiting_ -= share.votes;
   }

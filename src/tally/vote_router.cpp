@@ -5,8 +5,6 @@
 namespace duelcast {
 namespace {
 
-constexpr Duration kRouterPatience = 1s;
-constexpr Duration kEdgeWindow = 5ms;
 // A relay is worth its hop only for a small batch, and only where it has many edges to merge.
 constexpr size_t kRelayFromEdges = 16;
 constexpr size_t kRelayBelowVotes = 200;
@@ -25,11 +23,13 @@ VoteAnswer answer_at(std::span<const VoteAnswer> answers, size_t place) {
 
 VoteRouter::VoteRouter(Node& node, Leaders& leaders)
     : Part(node),
-      sender_(node, leaders, kRouterPatience),
-      bulk_window_(node, kEdgeWindow,
-                   [this](const tally::Pair& pair, BulkBatch& batch) { send(pair, batch); }),
-      lone_window_(node, kEdgeWindow,
-                   [this](const tally::Pair& pair, LoneBatch& batch) { send(pair.lane, batch); }),
+      sender_(node, leaders),
+      bulk_window_(
+          node, [this] { return longest_window(); },
+          [this](const tally::Pair& pair, BulkBatch& batch) { send(pair, batch); }),
+      lone_window_(
+          node, [this] { return longest_window(); },
+          [this](const tally::Pair& pair, LoneBatch& batch) { send(pair.lane, batch); }),
       refuse_timer_(node,
                     [this] {
                       for (const uint32_t call : std::exchange(refused_, {})) finish_call(call);
@@ -108,6 +108,12 @@ void VoteRouter::finish_call(uint32_t number) {
   calls_[number].answers.clear();
   free_calls_.push_back(number);
   call.answered(call.answers);
+}
+
+// Without a relay, the more edges there are, the more messages the tally gets for each window.
+Duration VoteRouter::longest_window() {
+  const size_t edges = sender_.relay() != NodeId::none ? 0 : node_.fleet().with_role(Role::edge).size();
+  return std::min<Duration>(25ms, 5ms + 50us * static_cast<int64_t>(edges));
 }
 
 BatchSender::Way VoteRouter::way_for(size_t votes, BatchSender::Way otherwise) const {

@@ -63,6 +63,7 @@ class VoteRouter : public Part {
   void finish_call(uint32_t number);
   void refuse(size_t votes, Answered answered);
   void add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first);
+  Duration longest_window();
   BatchSender::Way way_for(size_t votes, BatchSender::Way otherwise) const;
   void send(const tally::Pair& pair, BulkBatch& batch);
   void send(const LogId& lane, LoneBatch& batch);
@@ -83,7 +84,7 @@ class VoteRouter : public Part {
   uint64_t& shed_;
 };
 
-// A relay's part in voting: it merges the batches of many edges.
+// A relay's part in voting: it merges the batches of its edges and, as a hub, those of other relays.
 class VoteMerger : public Part {
  public:
   static constexpr size_t kMaxWaitingVotes = 1'000'000;
@@ -94,7 +95,7 @@ class VoteMerger : public Part {
 
  private:
   struct Share {
-    NodeId edge;
+    NodeId sender;
     uint64_t request;
     size_t votes;
   };
@@ -102,6 +103,7 @@ class VoteMerger : public Part {
     std::string bytes;
     size_t votes = 0;
     std::vector<Share> shares;
+    BatchSender::Way way = BatchSender::Way::relay;
   };
 
   void take(NodeId from, const tally::Votes& votes);

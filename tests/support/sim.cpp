@@ -43,7 +43,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     if (!alive_) return;
     if (sim_.tap) sim_.tap(id_, to, message);
     Link& link = wake(to);
-    link.use.sent(message, now());
+    link.use.sent(message, now(), link.connection != nullptr);
     link.last_sent = now();
     if (!link.connection) link.connection = connect(to);
     link.connection->flying[id_].push_back(std::move(message));
@@ -200,6 +200,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
         reset(from);
         // The reset's handlers may have joined this connection already.
         links_[from].connection = connection;
+        links_[from].use.opened(now());
       }
       auto& flying = connection->flying[from];
       const Bytes message = std::move(flying.front());

@@ -206,9 +206,12 @@ TEST(Faults, AnEmptyFollowerCatchesUpFromASnapshotUnderLoad) {
 }
 
 TEST(Faults, RandomCutsAndPausesOfEveryRoleLeaveTheFinalExact) {
-  for (uint64_t seed = 0; seed < 10; ++seed) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
-    VoteRig rig({.edges = 16, .relays = 2, .tally_cells = 2, .settings = {.log_snapshot_bytes = 5000}}, seed);
+    // With so many relays, votes also pass hubs.
+    const size_t relays = seed < 10 ? 2 : 17;
+    VoteRig rig({.edges = 16, .relays = relays, .tally_cells = 2, .settings = {.log_snapshot_bytes = 5000}},
+                seed);
     Sim& sim = rig.sim;
     const auto any_node = [&] {
       const auto nodes = sim.fleet().with_role(

@@ -87,6 +87,55 @@ TEST(Routing, ARelayThatCannotReachTheTallyIsLeftAlone) {
   EXPECT_EQ((*batches)[Role::relay], 0);
 }
 
+// 48 machines, each with an edge and a relay, which makes three hubs.
+class Hubs : public testing::Test {
+ protected:
+  static constexpr size_t kMachines = 48;
+
+  // Each edge casts a vote, once. Gives the nodes that the tally heard from.
+  std::set<NodeId> vote_everywhere() {
+    std::set<NodeId> senders;
+    rig.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
+      if (wire::decode<uint16_t>(message) == tally::Votes::kType && rig.sim.fleet().find(to)->cell != 0)
+        senders.insert(from);
+    };
+    std::vector<std::shared_ptr<std::vector<VoteAnswer>>> all;
+    for (size_t edge = 0; edge < kMachines; ++edge) all.push_back(rig.cast(many_votes(next_id++, 1), edge));
+    for (const auto& answers : all) EXPECT_TRUE(rig.await(answers).saved());
+    rig.sim.tap = nullptr;
+    return senders;
+  }
+
+  VoteRig rig{{.edges = kMachines, .relays = kMachines, .machines = kMachines}};
+  uint64_t next_id = 0;
+};
+
+TEST_F(Hubs, TheTallyHearsFromOneRelayInSixteen) { EXPECT_EQ(vote_everywhere().size(), 3); }
+
+TEST_F(Hubs, ADeadOneAndOneThatCannotReachTheTallyAreReplaced) {
+  const std::set<NodeId> hubs = vote_everywhere();
+  rig.sim.crash(*hubs.begin(), true);
+  for (const NodeId member : rig.members()) rig.sim.block(*hubs.rbegin(), member, true);
+  vote_everywhere();
+  const Time start = rig.sim.now();
+  EXPECT_LE(vote_everywhere().size(), 4);
+  EXPECT_LT(rig.sim.now() - start, 150ms);
+}
+
+TEST_F(Hubs, AnOutageOfTheTallyLeavesTheVotesWayAsItWas) {
+  const std::set<NodeId> hubs = vote_everywhere();
+  for (const NodeId member : rig.members()) rig.sim.pause(member, true);
+  for (size_t i = 0; i < 4 * kMachines; ++i) {
+    rig.cast(many_votes(next_id++, 1), i % kMachines);
+    rig.sim.run_for(20ms);
+  }
+  // Until no batch is under way.
+  rig.sim.run_for(2s);
+  for (const NodeId member : rig.members()) rig.sim.pause(member, false);
+  rig.sim.run_for(1s);
+  EXPECT_EQ(vote_everywhere(), hubs);
+}
+
 TEST(Routing, OneCastOutlivesABrokenLinkAndADeadLeader) {
   VoteRig rig({.logs = 1});
   rig.vote(0, 0);
