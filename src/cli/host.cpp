@@ -25,9 +25,9 @@ void host(const HostOptions& options) {
     std::fflush(stdout);
     gateway->run_until([&] { return feeder.end().has_value(); });
     if (feeder.end()->code != Code::ended) throw Refusal(feeder.end()->code, feeder.end()->message);
-    fmt::print("The battle has ended. {} chunks were saved.\n", feeder.saved_chunks());
+    fmt::print("The battle has ended. {} chunks were taken.\n", feeder.saved_chunks());
   } catch (const tools::Interrupted&) {
-    fmt::print("Stopped. {} chunks were saved.\n", feeder.saved_chunks());
+    fmt::print("Stopped. {} chunks were taken.\n", feeder.saved_chunks());
   }
 }
 

@@ -90,6 +90,8 @@ class Stream {
   // Why segments are not coming, or Code::ok. After a transient code the stream tries again while it is read.
   Code refusal() const { return refusal_; }
   Code refusal(Index index) const;
+  // The source has refused the index before this one as gone, and is not asked for earlier ones.
+  Index window_from() const { return window_from_; }
 
  protected:
   // The source's side. These three must not call the ones below before they return.

@@ -31,6 +31,8 @@ class Fetches::Request : public delivery::Reader {
 
   Reply<Edge::Fetched> reply;
   std::optional<Index> index;
+  // It takes the newest segment that can be had.
+  bool any_index = false;
 
  private:
   Index oldest_wanted() const override { return index.value_or(delivery::kNoIndex); }
@@ -38,9 +40,10 @@ class Fetches::Request : public delivery::Reader {
   void look() {
     if (delivery::Stream* source = stream()) {
       if (!index && source->current()) index = source->head()->newest;
+      if (any_index && index && *index < source->window_from()) index.reset();
       if (const delivery::Stored* segment = index ? source->get(*index) : nullptr) {
-        return owner_.finish(number_,
-                             Edge::Fetched{protocol::frame_payload(segment->frame.bytes), segment->mixer});
+        return owner_.finish(number_, Edge::Fetched{protocol::frame_payload(segment->frame.bytes),
+                                                    segment->mixer, source->window_from()});
       }
       const Code code = index ? source->refusal(*index) : source->refusal();
       if (code != Code::ok) return owner_.finish(number_, no_segment(code));
@@ -85,6 +88,7 @@ void Fetches::fetch(const Rendition& rendition, std::optional<Index> index, Repl
     // The stream need not bring its newest segment for a request that names another.
     const delivery::Demand demand{delivery::Need::joining, false, index ? delivery::kNoIndex : 0};
     request.index = index;
+    request.any_index = !index;
     request.open(streams_, rendition, demand);
     request.on_change();
     if (index) return;

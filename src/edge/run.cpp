@@ -166,8 +166,8 @@ Code Run::obstacle(Index index) const {
   if (battle().taken_down) return Code::taken_down;
   const delivery::Stream& pictures = *current_.stream();
   const Code picture_refusal = pictures.refusal(index);
-  // Where its chunks are gone, its cut may not be.
-  if (next_ && picture_refusal == Code::out_of_window && bridge_.stream() == nullptr) return Code::ok;
+  // Where its chunks are gone, its cut may not be. A run that may begin anywhere waits for the next.
+  if (picture_refusal == Code::out_of_window && bridge_.stream() == nullptr) return Code::ok;
   const bool bridging =
       bridge_.stream() != nullptr && (picture_refusal == Code::ok || is_transient(picture_refusal) ||
                                       picture_refusal == Code::out_of_window);

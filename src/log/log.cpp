@@ -1,5 +1,7 @@
 #include "log/log.h"
 
+#include "log/preference.h"
+
 namespace duelcast::raft {
 namespace {
 
@@ -14,15 +16,6 @@ constexpr size_t kLongestPutOff = 16;
 constexpr size_t kMaxTailBytes = 64U << 20U;
 // Beyond this much more, a follower that is too slow starts again from a snapshot.
 constexpr size_t kMaxBytesKeptForFollowers = 256U << 20U;
-
-// First choices go round the members, and the logs of a missing member go round the others.
-std::vector<NodeId> preference_for(const Cell& cell, LogNumber log) {
-  std::vector<NodeId> order = cell.members;
-  const size_t size = order.size();
-  std::ranges::rotate(order, order.begin() + (log + cell.number) % size);
-  if (size > 1) std::rotate(order.begin() + 1, order.begin() + 1 + log / size % (size - 1), order.end());
-  return order;
-}
 
 }  // namespace
 

@@ -10,8 +10,8 @@ constexpr uint8_t kReelsFormat = 128 + 1;
 
 }  // namespace
 
-CutServer::CutServer(Services& services, Node& node, const ShardState& state)
-    : services_(services), node_(node), state_(state) {}
+CutServer::CutServer(Services& services, Node& node, LogNumber log, const ShardState& state)
+    : services_(services), node_(node), log_(log), state_(state) {}
 
 void CutServer::on_change(const Staged& staged) {
   if (!staged.battle.taken_down) return;
@@ -45,6 +45,12 @@ void CutServer::catch_up_all() {
   for (const auto& [id, timed] : reels_) catch_up(id);
 }
 
+void CutServer::resume() {
+  for (const BattleId& id : std::exchange(stalled_, {})) {
+    if (reels_.contains(id)) catch_up(id);
+  }
+}
+
 void CutServer::catch_up(const BattleId& id) {
   const auto found = followers_.find(id);
   if (found == followers_.end()) return;
@@ -74,20 +80,17 @@ void CutServer::take(NodeId from, const Fetch& fetch) {
   if (followed == followers_.end() || !followed->second.contains(from)) return;
   const auto timed = reels_.find(fetch.battle);
   const Reel* reel = timed != reels_.end() && !hold_.pending() ? &timed->second.reel : nullptr;
+  Follower& follower = followed->second.at(from);
   if (reel == nullptr || fetch.index > reel->newest) {
     if (reel != nullptr && reel->over) {
       return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
     }
-    Follower& follower = followed->second.at(from);
     if (fetch.index < follower.next || reel == nullptr) follower.early.push_back(fetch);
     return;
   }
   std::optional<Cut> cut = find(fetch.battle, *reel, fetch.index);
   if (!cut) return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
-  if (!fetch.chunks && cut->chunks == Chunks::included) {
-    cut->chunks = Chunks::left_out;
-    for (Tile& tile : cut->tiles) tile.chunk = {};
-  }
+  if (fetch.chunks && !add_chunks(fetch.battle, *cut)) return follower.early.push_back(fetch);
   send(from, fetch.battle, 0, std::move(*cut));
 }
 
@@ -149,19 +152,50 @@ std::optional<Cut> CutServer::find(const BattleId& id, const Reel& reel, Index i
   if (const Staged* staged = state_.find(id)) {
     const Timeline& timeline = staged->timeline;
     if (const auto kept = timeline.cuts.find(index); kept != timeline.cuts.end())
-      return timeline.expand(staged->battle, kept->second);
+      return Timeline::expand(staged->battle, kept->second);
   }
   return reel.find(index);
 }
 
-void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
-  const auto& [reel, cut_at] = reels_.at(id);
-  const Index index = cut.header.index;
-  const Time time = index + cut_at.size() > reel.newest ? cut_at[index % cut_at.size()] : kLongAgo;
-  services_.mixers.send(to, CutSent{id, subscription, std::move(cut), Aged::of(time, node_.now())});
+bool CutServer::add_chunks(const BattleId& id, Cut& cut) {
+  using enum ChunkStore::Whereabouts;
+  if (cut.chunks == Chunks::gone) return true;
+  const Staged& staged = *state_.find(id);
+  const KeptCut& kept = staged.timeline.cuts.at(cut.header.index);
+  auto worst = here;
+  for (const ChunkNumber chunk : kept.chunks) {
+    if (chunk != 0) worst = std::max(worst, services_.chunks.seek(log_, staged, chunk));
+  }
+  if (worst == here) {
+    cut.chunks = Chunks::included;
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if (const Digest* digest = staged.timeline.digest(kept.chunks[seat]))
+        cut.tiles[seat].chunk = *services_.chunks.find(*digest);
+    }
+    return true;
+  }
+  if (worst == lost) {
+    cut.chunks = Chunks::gone;
+    // It will be bridged, so it must first be old enough for that.
+    const Time old = time_of(id, cut.header.index) + deadline::kYoungestBridge;
+    if (node_.now() >= old) return true;
+    resume_.set_by(old);
+  }
+  stalled_.insert(id);
+  return false;
 }
 
-// Cuts whose chunks are gone are passed over, apart from the newest.
+Time CutServer::time_of(const BattleId& id, Index index) const {
+  const auto& [reel, cut_at] = reels_.at(id);
+  return index + cut_at.size() > reel.newest ? cut_at[index % cut_at.size()] : kLongAgo;
+}
+
+void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
+  const Aged cut_at = Aged::of(time_of(id, cut.header.index), node_.now());
+  services_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at});
+}
+
+// Cuts that have left the window are passed over, apart from the newest.
 void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
   if (hold_.pending()) return;
   const Reel& reel = reels_.at(id).reel;
@@ -170,12 +204,13 @@ void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
   const Index oldest = whole ? staged->timeline.cuts.begin()->first : reel.newest;
   for (Index index = std::max(oldest, follower.next.value_or(reel.newest)); index <= reel.newest; ++index) {
     Cut cut = find(id, reel, index).value();
+    if (!add_chunks(id, cut)) return;
     for (Tile& tile : cut.tiles) {
       if (follower.primed && follower.next == index && tile.state == TileState::held) tile.chunk = {};
     }
+    follower.primed = cut.chunks == Chunks::included;
     send(to, id, follower.subscription, std::move(cut));
     follower.next = index + 1;
-    follower.primed = true;
   }
 }
 

@@ -9,9 +9,10 @@
 namespace duelcast::stage {
 
 // Gives mixers one shard's committed cuts. Every member has one, so a mixer needs no link to the leader.
+// A member fetches the chunks that it lacks from the others.
 class CutServer : public Observer {
  public:
-  CutServer(Services& services, Node& node, const ShardState& state);
+  CutServer(Services& services, Node& node, LogNumber log, const ShardState& state);
 
   // When the entry that is applied next was proposed.
   void set_time(Time proposed) { proposed_ = proposed; }
@@ -22,6 +23,8 @@ class CutServer : public Observer {
   void take(NodeId from, const Unfollow& unfollow);
   void take(NodeId from, const Fetch& fetch);
   void forget(NodeId peer);
+  // Goes on with the cuts that waited for chunks.
+  void resume();
 
   // Whether mixers wait for a battle that is not here. This member may only be behind, so they are refused on
   // the leader's word alone.
@@ -47,13 +50,17 @@ class CutServer : public Observer {
   struct Follower {
     uint64_t subscription = 0;
     std::optional<Index> next;
-    // Whether it has the cut before `next` from this subscription.
+    // Whether it has the chunks of the cut before `next` from this subscription.
     bool primed = false;
     // Fetches that must wait, as for a cut that it had from a member that was ahead of this one.
     std::vector<Fetch> early;
   };
 
+  // Its chunks are left out, or gone once it has left the window.
   std::optional<Cut> find(const BattleId& id, const Reel& reel, Index index) const;
+  // Makes chunks that were left out included or gone. False if the cut must wait.
+  bool add_chunks(const BattleId& id, Cut& cut);
+  Time time_of(const BattleId& id, Index index) const;
   void send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut);
   void send_cuts(const BattleId& id, NodeId to, Follower& follower);
   void add(const Battle& battle, const KeptCut& kept, Time time);
@@ -65,10 +72,14 @@ class CutServer : public Observer {
 
   Services& services_;
   Node& node_;
+  LogNumber log_;
   const ShardState& state_;
   Time proposed_;
   std::map<BattleId, Timed> reels_;
   std::map<BattleId, std::map<NodeId, Follower>> followers_;
+  // The battles with a cut that waits in `add_chunks`.
+  std::set<BattleId> stalled_;
+  Timer resume_{node_, [this] { resume(); }};
   // Ended battles, with the times at which their reels go.
   std::deque<std::pair<Time, BattleId>> ended_;
   // Nothing is sent while it is pending.

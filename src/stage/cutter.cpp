@@ -83,9 +83,25 @@ void Cutter::try_close(const Staged& staged, Clock& clock) {
 }
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
+  if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
   const bool stale = scorer_.stale(staged.battle);
   clock.interrupted |= stale || !term_.services.pulse.any_edge();
   term_.propose(step::MakeCut{staged.serial(), stale, pick_skips(staged, clock), clock.interrupted});
+}
+
+bool Cutter::secure_chunks(const Staged& staged) {
+  using enum ChunkStore::Whereabouts;
+  bool secure = true;
+  const auto check = [&](ChunkNumber chunk) {
+    const auto whereabouts = term_.services.chunks.seek(term_.shard.log, staged, chunk);
+    if (whereabouts == lost) term_.propose(step::LoseChunk{staged.serial(), chunk});
+    secure &= whereabouts != sought;
+  };
+  for (const SeatQueue& queue : staged.timeline.seats) {
+    std::ranges::for_each(queue.waiting, check);
+    if (queue.shown != 0) check(queue.shown);
+  }
+  return secure;
 }
 
 uint8_t Cutter::pick_skips(const Staged& staged, Clock& clock) const {

@@ -9,6 +9,8 @@ namespace duelcast::stage {
 // A battle has a slot in every period. A late cut is made at once, and the slots that it overran stay empty,
 // so the cadence neither drifts nor builds a backlog, and the timeline never runs ahead of real time.
 //
+// A cut names only chunks that the leader holds. A new leader first looks for those that it lacks.
+//
 // A cut stops the countdown if the battle cannot take votes, or if anything has broken the grace since the
 // last cut, a change of leader included. The close comes once the grace has run unbroken, and Pulse has proof
 // up to its end.
@@ -36,6 +38,8 @@ class Cutter : public Observer {
 
   void schedule(const Staged& staged, Clock& clock);
   void propose_cut(const Staged& staged, Clock& clock);
+  // Drops the lost chunks among those that the next cut could name. False while one is still sought.
+  bool secure_chunks(const Staged& staged);
   void try_close(const Staged& staged, Clock& clock);
   uint8_t pick_skips(const Staged& staged, Clock& clock) const;
 

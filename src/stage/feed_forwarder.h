@@ -9,7 +9,7 @@ namespace stage {
 class FeedHub;
 }
 
-// An edge's side of the hosts' connections. It keeps each chunk until the stage has committed it.
+// An edge's side of the hosts' connections. It keeps each chunk until the stage has taken it.
 class FeedForwarder : public Part {
  public:
   FeedForwarder(Node& node, Leaders& leaders);

@@ -20,8 +20,18 @@ struct Finalize {
   bool notify = false;
 };
 
+// Entries and snapshots held the chunks themselves.
 using Step = std::variant<step::Run, step::OpenFeed, step::AddChunk, MakeCut, step::Count, step::CloseVoting,
                           Finalize, step::Notified, step::Settle, step::Retire>;
+
+struct Timeline {
+  uint32_t window = 1;
+  std::array<SeatQueue, kSeats> seats;
+  std::map<Index, KeptCut> cuts;
+  ChunkNumber last_chunk = 0;
+  // In a snapshot these are empty, and the bytes follow as pieces.
+  std::map<ChunkNumber, Bytes> chunks;
+};
 
 struct BattleState {
   Battle battle;

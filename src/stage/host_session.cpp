@@ -40,7 +40,7 @@ FeedHub::FeedHub(Node& own_node, Leaders& own_leaders)
     : node(own_node),
       leaders(own_leaders),
       channel(node, leaders, *this),
-      chunks_saved(node.metrics().counter("chunks_saved_total", "Hosts' chunks that a stage has committed")),
+      chunks_saved(node.metrics().counter("chunks_saved_total", "Hosts' chunks that a stage has taken")),
       chunks_refused(node.metrics().counter("chunks_refused_total", "Hosts' chunks that were refused")),
       chunks_superseded(
           node.metrics().counter("chunks_superseded_total", "Chunks that newer ones overtook")) {

@@ -131,6 +131,27 @@ struct ResultPage {
   std::vector<StoredResult> results;
 };
 
+struct CopyChunk {
+  // The sender's own name for the copy.
+  uint64_t number = 0;
+  Digest digest;
+  Bytes chunk;
+};
+struct ChunkHeld {
+  uint64_t number = 0;
+};
+struct AskChunk {
+  Digest digest;
+};
+struct ChunkAnswered {
+  Digest digest;
+  // Empty if the sender lacks it.
+  Bytes chunk;
+};
+
+using ChunkCopies = Batch<240, CopyChunk, ChunkHeld>;
+using ChunkSearches = Batch<241, AskChunk, ChunkAnswered>;
+
 inline const LogId& shard_of(const auto& request) { return request.battle.shard; }
 inline const LogId& shard_of(const step::AddChunk& request) { return request.source.battle.shard; }
 

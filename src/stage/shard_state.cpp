@@ -1,7 +1,6 @@
 #include "stage/shard_state.h"
 
 #include "base/wire.h"
-#include "stage/format1.h"
 #include "stage/rules.h"
 
 namespace duelcast::stage {
@@ -16,19 +15,6 @@ uint8_t read_format(wire::Reader& reader) {
   const auto format = reader.get<uint8_t>();
   invariant(format >= 1 && format <= kFormat, "the stage's log is in a format that this build reads");
   return format;
-}
-
-BattleState read_battle(wire::Reader& reader, uint8_t format) {
-  if (format == kFormat) return reader.get<BattleState>();
-  auto old = reader.get<format1::BattleState>();
-  auto unheard = old.battle.outcome == Outcome::pending ? old.battle.ballot.lanes : std::vector<LogId>();
-  return {.battle = std::move(old.battle),
-          .timeline = std::move(old.timeline),
-          .maxima = std::move(old.maxima),
-          .result_cuts = old.result_cuts,
-          .ending = old.ending,
-          .sequence = old.sequence,
-          .unheard = std::move(unheard)};
 }
 
 }  // namespace
@@ -60,13 +46,21 @@ class ShardState::Applier {
     if (open(step)) tell(&Observer::on_feed, step.feed, 0, Code::ok);
   }
 
-  void operator()(const step::AddChunk& step) {
+  void operator()(const step::TakeChunk& step) {
     Staged* staged = open(step.source);
     if (staged == nullptr) return;
     const Seat seat = *staged->battle.hosts[step.source.host].seat;
-    staged->timeline.add_chunk(seat, step.sequence, step.chunk);
+    staged->timeline.add_chunk(seat, step.sequence, step.digest);
     tell(&Observer::on_chunk, *staged, seat);
     tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
+  }
+
+  void operator()(const step::AddChunk& step) {
+    (*this)(step::TakeChunk{step.source, step.sequence, shard_.set_aside(step.chunk)});
+  }
+
+  void operator()(const step::LoseChunk& step) {
+    if (Staged* staged = find(step.serial)) staged->timeline.lose(step.chunk);
   }
 
   void operator()(const step::MakeCut& step) {
@@ -274,19 +268,10 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
   }
 }
 
-// The first piece has everything but the chunks' bytes. Each chunk follows as a piece that shares its buffer.
-std::vector<Bytes> ShardState::snapshot() {
-  std::vector<Bytes> pieces(1);
-  std::string head = wire::encode(kFormat, books_);
-  for (auto& [serial, staged] : battles_) {
-    auto& chunks = staged.timeline.chunks;
-    size_t next = pieces.size();
-    for (auto& [number, chunk] : chunks) pieces.push_back(std::exchange(chunk, {}));
-    wire::Writer(head).put<BattleState>(staged);
-    for (auto& [number, chunk] : chunks) chunk = pieces[next++];
-  }
-  pieces[0] = Bytes(std::move(head));
-  return pieces;
+std::vector<Bytes> ShardState::snapshot() const {
+  std::string piece = wire::encode(kFormat, books_);
+  for (const auto& [serial, staged] : battles_) wire::Writer(piece).put<BattleState>(staged);
+  return {Bytes(std::move(piece))};
 }
 
 Outline ShardState::outline() {
@@ -317,14 +302,38 @@ Outline ShardState::outline() {
 }
 
 void ShardState::restore(std::vector<Bytes> pieces, Time now) {
-  *this = {};
+  *this = ShardState(found_);
   wire::Reader reader(pieces.at(0).view());
   const uint8_t format = read_format(reader);
   reader.get(books_);
-  for (size_t next = 1; !reader.rest().empty();) {
-    Staged& staged = add(read_battle(reader, format), now);
-    for (auto& [number, chunk] : staged.timeline.chunks) chunk = std::move(pieces.at(next++));
+  for (std::span<Bytes> chunks = std::span(pieces).subspan(1); !reader.rest().empty();) {
+    add(format == 1 ? upgrade(reader.get<format1::BattleState>(), chunks) : reader.get<BattleState>(), now);
   }
+}
+
+// Takes the battle's chunks from the front of `chunks`.
+BattleState ShardState::upgrade(format1::BattleState old, std::span<Bytes>& chunks) const {
+  Timeline timeline{old.timeline.window, old.timeline.seats, std::move(old.timeline.cuts),
+                    old.timeline.last_chunk};
+  for (const auto& [number, empty] : old.timeline.chunks) {
+    invariant(!chunks.empty(), "a snapshot of format 1 has a piece for each chunk");
+    timeline.chunks.emplace(number, set_aside(std::move(chunks.front())));
+    chunks = chunks.subspan(1);
+  }
+  auto unheard = old.battle.outcome == Outcome::pending ? old.battle.ballot.lanes : std::vector<LogId>();
+  return {.battle = std::move(old.battle),
+          .timeline = std::move(timeline),
+          .maxima = std::move(old.maxima),
+          .result_cuts = old.result_cuts,
+          .ending = old.ending,
+          .sequence = old.sequence,
+          .unheard = std::move(unheard)};
+}
+
+Digest ShardState::set_aside(Bytes chunk) const {
+  const Digest digest = Digest::of(chunk, 0);
+  found_(digest, std::move(chunk));
+  return digest;
 }
 
 const Staged* ShardState::find(const BattleId& id) const { return look_up(by_id_, id); }

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "log/replica.h"
 #include "stage/battle_state.h"
+#include "stage/format1.h"
 #include "tally/lane_report.h"
 
 namespace duelcast::stage {
@@ -18,7 +19,7 @@ struct Staged : BattleState {
   Time final_at;
 };
 
-// Hears what committed steps did. Only a leader has any.
+// Hears what committed steps did. Most are a leader's duties.
 class Observer {
  public:
   virtual ~Observer() = default;
@@ -35,7 +36,7 @@ class Observer {
   // Too many finals wait for the platform, so this one will never be announced.
   virtual void on_given_up(const BattleId& /*battle*/) {}
   virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}
-  // A feed is open and has saved its chunks up to `sequence`, or with any other code than ok it is over.
+  // A feed is open and has had its chunks taken up to `sequence`, or with any other code than ok it is over.
   virtual void on_feed(const Feed& /*feed*/, uint64_t /*sequence*/, Code /*code*/) {}
 };
 
@@ -56,9 +57,13 @@ class ShardState {
   // Beyond this many, the oldest final is no longer announced.
   static constexpr size_t kMaxUnnotified = 100'000;
 
+  // `found` gets the chunks that entries and snapshots of format 1 hold.
+  using Found = std::function<void(const Digest&, Bytes)>;
+  explicit ShardState(Found found = [](const Digest&, const Bytes&) {}) : found_(std::move(found)) {}
+
   void apply(const Bytes& entry, Time now, std::span<Observer* const> observers);
-  std::vector<Bytes> snapshot();
-  // Without the cuts and chunks, which are in the log already. It is ripe once they have left the window.
+  std::vector<Bytes> snapshot() const;
+  // Without the cuts and digests, which are in the log already. It is ripe once they have left the window.
   Outline outline();
   void restore(std::vector<Bytes> pieces, Time now);
 
@@ -74,7 +79,10 @@ class ShardState {
   class Applier;
 
   Staged& add(BattleState state, Time now);
+  BattleState upgrade(format1::BattleState old, std::span<Bytes>& chunks) const;
+  Digest set_aside(Bytes chunk) const;
 
+  Found found_;
   ShardBooks books_;
   // By serial.
   std::map<uint64_t, Staged> battles_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "stage/chunk_share.h"
 #include "stage/leader.h"
 
 namespace duelcast {
@@ -11,15 +12,22 @@ namespace {
 // One shard on one node.
 class Shard : public Machine {
  public:
-  Shard(Services& services, Node& node, LogNumber log)
-      : services_(services), log_(log), cuts_(services, node, state_) {}
+  // `services` and `replica` are not made yet.
+  Shard(Services& services, Node& node, const Replica& replica, ChunkStore& chunks, LogNumber log)
+      : services_(services),
+        log_(log),
+        state_(std::bind_front(&ChunkStore::hold, &chunks)),
+        share_(node, replica, chunks, log, state_),
+        cuts_(services, node, log, state_) {}
 
   const ShardState& state() const { return state_; }
   // Null unless this node leads.
   Leader* leader() const { return leader_.get(); }
   CutServer& cuts() { return cuts_; }
+  ChunkShare& share() { return share_; }
+  const ChunkShare& share() const { return share_; }
   void stop() {
-    observers_.resize(1);
+    observers_.resize(2);
     leader_.reset();
   }
 
@@ -42,6 +50,7 @@ class Shard : public Machine {
   void restore(std::vector<Bytes> pieces) override {
     cuts_.take_from(pieces);
     state_.restore(std::move(pieces), services_.node.now());
+    share_.review();
     cuts_.on_restored();
   }
   void on_lead() override {
@@ -57,10 +66,11 @@ class Shard : public Machine {
   Services& services_;
   LogNumber log_;
   ShardState state_;
+  ChunkShare share_;
   CutServer cuts_;
   std::unique_ptr<Leader> leader_;
-  // The cut server, and then the leader's duties.
-  std::vector<Observer*> observers_{&cuts_};
+  // Every member's two, and then the leader's duties.
+  std::vector<Observer*> observers_{&share_, &cuts_};
 };
 
 }  // namespace
@@ -72,13 +82,18 @@ class Stage::Parts : public Part {
  public:
   Parts(Node& node, Disk& disk, ResultStore& results, Notifier notifier)
       : Part(node),
+        chunks_(
+            node, [this] { on_searches_ended(); },
+            [this] {
+              for (Shard& shard : shards_) shard.share().review();
+            }),
         shards_(make_shards()),
         leaders_(node),
         lanes_(node, leaders_),
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
         archive_(node, results, replica_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
-        services_{node, replica_, leaders_, lanes_, archive_, std::move(notifier)} {
+        services_{node, replica_, leaders_, lanes_, archive_, chunks_, std::move(notifier)} {
     serve<ClientRequests>(services_.clients);
     serve<CutRequests>(services_.mixers);
     serve<FeedRequests>(services_.feeds);
@@ -101,6 +116,12 @@ class Stage::Parts : public Part {
     }
   }
 
+  std::string waiting_for() const override {
+    size_t missing = 0;
+    for (const Shard& shard : shards_) missing += shard.share().missing();
+    return missing > 0 ? "its share of the hosts' chunks from the other members" : "";
+  }
+
   uint64_t load_of(const BattleId& battle) const override {
     if (battle.shard.log >= shards_.size() || battle.shard != replica_.id(battle.shard.log)) return 0;
     return leader_of(battle.shard) != nullptr ? 2 : 1;
@@ -110,8 +131,14 @@ class Stage::Parts : public Part {
   std::deque<Shard> make_shards() {
     std::deque<Shard> shards;
     const LogNumber logs = node_.fleet().find_cell(node_.self().cell)->logs;
-    for (LogNumber log = 0; log < logs; ++log) shards.emplace_back(services_, node_, log);
+    for (LogNumber log = 0; log < logs; ++log) shards.emplace_back(services_, node_, replica_, chunks_, log);
     return shards;
+  }
+
+  // Cuts that mixers wait for come before any member's share.
+  void on_searches_ended() {
+    for (Shard& shard : shards_) shard.cuts().resume();
+    for (Shard& shard : shards_) shard.share().fill();
   }
 
   template <class T>
@@ -162,6 +189,7 @@ class Stage::Parts : public Part {
     });
   }
 
+  ChunkStore chunks_;
   std::deque<Shard> shards_;
   Leaders leaders_;
   LaneWatcher lanes_;

@@ -31,10 +31,22 @@ struct OpenFeed {
   HostNumber host = 0;
   Feed feed;
 };
+// As an edge sends it. The log gets a TakeChunk in its place.
 struct AddChunk {
   OpenFeed source;
   uint64_t sequence = 0;
   Bytes chunk;
+};
+// A majority of the members has the chunk in memory.
+struct TakeChunk {
+  OpenFeed source;
+  uint64_t sequence = 0;
+  Digest digest;
+};
+// No member has the chunk any more, so no further cut may name it.
+struct LoseChunk {
+  uint64_t serial = 0;
+  ChunkNumber chunk = 0;
 };
 struct MakeCut {
   uint64_t serial = 0;
@@ -72,7 +84,8 @@ struct Retire {
 
 }  // namespace step
 
-using Step = std::variant<step::Run, step::OpenFeed, step::AddChunk, step::MakeCut, step::Count,
-                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire>;
+using Step =
+    std::variant<step::Run, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count, step::CloseVoting,
+                 step::Finalize, step::Notified, step::Settle, step::Retire, step::LoseChunk>;
 
 }  // namespace duelcast::stage

@@ -25,6 +25,12 @@ void Term::propose_later(const Step& step, Duration tick) {
   flush_.set_by(entry_.size() < kLargeEntryBytes ? tick_from(node.now(), tick) : node.now());
 }
 
+void Term::propose_later(const step::AddChunk& chunk) {
+  const step::TakeChunk take{chunk.source, chunk.sequence,
+                             Digest::of(chunk.chunk, mix64(chunk.source.feed.id, chunk.sequence))};
+  services.copier.copy(shard.log, take.digest, chunk.chunk, guard([this, take] { propose_later(take); }));
+}
+
 void Term::flush() {
   services.replica.propose(shard.log, Bytes(wire::encode(kFormat, node.world().wall_ms()) + entry_));
   entry_.clear();

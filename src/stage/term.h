@@ -1,6 +1,7 @@
 #pragma once
 
 #include "stage/archive.h"
+#include "stage/chunk_copier.h"
 #include "stage/outbox.h"
 #include "stage/pulse.h"
 #include "stage/stage.h"
@@ -16,7 +17,9 @@ struct Services {
   Leaders& leaders;
   LaneWatcher& lanes;
   Archive& archive;
+  ChunkStore& chunks;
   Notifier notifier;
+  ChunkCopier copier{node, replica, chunks};
   LaneChoice choice{node, leaders};
   Pulse pulse{node, leaders};
   Outbox<ClientReplies> clients{node};
@@ -39,8 +42,12 @@ class Term {
   void propose(const Step& step);
   // The step can wait for the next tick.
   void propose_later(const Step& step, Duration tick = kTick);
-  // Bytes that are not applied yet.
-  size_t backlog() const { return services.replica.backlog(shard.log) + entry_.size(); }
+  // The chunk's digest is proposed once a majority holds the chunk.
+  void propose_later(const step::AddChunk& chunk);
+  // Bytes that are not copied or not applied yet.
+  size_t backlog() const {
+    return services.replica.backlog(shard.log) + entry_.size() + services.copier.backlog();
+  }
 
   // Wraps a callback so that it does nothing once the term is over.
   auto guard(auto callback) const {

@@ -13,13 +13,25 @@ ChunkNumber take_oldest(SeatQueue& queue) {
 
 }  // namespace
 
-void Timeline::add_chunk(Seat seat, uint64_t sequence, Bytes chunk) {
+const Digest* Timeline::digest(ChunkNumber chunk) const {
+  const auto found = chunks.find(chunk);
+  return found != chunks.end() ? &found->second : nullptr;
+}
+
+void Timeline::add_chunk(Seat seat, uint64_t sequence, const Digest& digest) {
   SeatQueue& queue = seats[seat];
   if (sequence <= queue.sequence) return;
   queue.sequence = sequence;
   skip(seat);
   queue.waiting.push_back(++last_chunk);
-  chunks.emplace(last_chunk, std::move(chunk));
+  chunks.emplace(last_chunk, digest);
+}
+
+void Timeline::lose(ChunkNumber chunk) {
+  for (SeatQueue& queue : seats) {
+    if (std::erase(queue.waiting, chunk) > 0) chunks.erase(chunk);
+    if (queue.shown == chunk) queue.shown = 0;
+  }
 }
 
 void Timeline::skip(Seat seat) {
@@ -52,18 +64,11 @@ bool Timeline::keeps_any_up_to(Index index, ChunkNumber chunk) const {
          (!chunks.empty() && chunks.begin()->first <= chunk);
 }
 
-Cut Timeline::expand(const Battle& battle, const KeptCut& kept) const {
-  Cut cut{battle.spec.media, kept.header};
+Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
+  Cut cut{.media = battle.spec.media, .header = kept.header, .chunks = Chunks::left_out};
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const HostNumber host = kept.header.seating[seat];
-    if (host == kNoHost) continue;
-    Tile& tile = cut.tiles[seat] = {kept.states[seat], battle.hosts[host].spec.name};
-    if (const auto chunk = chunks.find(kept.chunks[seat]); chunk != chunks.end()) {
-      tile.chunk = chunk->second;
-    } else if (kept.chunks[seat] != 0) {
-      // The cell has lost committed entries, as one of a single member does when its disk is damaged.
-      tile.state = TileState::placeholder;
-    }
+    if (host != kNoHost) cut.tiles[seat] = {kept.states[seat], battle.hosts[host].spec.name};
   }
   return cut;
 }

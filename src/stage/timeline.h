@@ -1,4 +1,5 @@
-// One battle's replicated picture: the hosts' queues, the kept cuts and the chunks that either names.
+// One battle's replicated picture: the hosts' queues, the kept cuts and the digests of the chunks that either
+// names.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -7,6 +8,7 @@
 
 #include "model/cut.h"
 #include "node/fleet.h"
+#include "stage/digest.h"
 
 namespace duelcast::stage {
 
@@ -47,19 +49,21 @@ struct Timeline {
   std::array<SeatQueue, kSeats> seats;
   std::map<Index, KeptCut> cuts;
   ChunkNumber last_chunk = 0;
-  // These are slices of log entries. All chunks of an entry are dropped within seconds of each other, so
-  // pinning the entry costs little, and saves a copy.
-  absl::btree_map<ChunkNumber, Bytes> chunks;
+  absl::btree_map<ChunkNumber, Digest> chunks;
 
-  void add_chunk(Seat seat, uint64_t sequence, Bytes chunk);
+  // Null for a chunk that nothing names, or that a cell of one member has lost with a damaged disk.
+  const Digest* digest(ChunkNumber chunk) const;
+  void add_chunk(Seat seat, uint64_t sequence, const Digest& digest);
+  // Keeps it out of further cuts.
+  void lose(ChunkNumber chunk);
   // Drops the older of two waiting chunks.
   void skip(Seat seat);
   void vacate(Seat seat);
   // Completes the header's seating and takes a chunk for each seated host.
   void cut(const Battle& battle, CutHeader header);
   bool keeps_any_up_to(Index index, ChunkNumber chunk) const;
-  // The cut as mixers get it.
-  Cut expand(const Battle& battle, const KeptCut& kept) const;
+  // The cut as mixers get it, with its chunks left out.
+  static Cut expand(const Battle& battle, const KeptCut& kept);
 
  private:
   TileState advance(SeatQueue& queue, const Host& host, const Media& media);

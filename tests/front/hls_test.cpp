@@ -5,7 +5,11 @@
 #include <future>
 
 #include "front/door.h"
+#include "media/h264/chunk.h"
+#include "media/h264/test_picture.h"
 #include "model/segment.h"
+#include "protocol/messages.h"
+#include "stage/stage.h"
 
 namespace duelcast::test {
 namespace {
@@ -64,6 +68,28 @@ TEST_F(Hls, ThePlaylistEndsWithTheBattle) {
   const std::string last = serialize(ok("GET", battle).at("newest_index")) + ".m4s";
   EXPECT_THAT(playlist, testing::EndsWith(last + "\n#EXT-X-ENDLIST\n"));
   EXPECT_EQ(call("GET", folder + last, "").result_int(), 200);
+}
+
+TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
+  Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
+  host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
+  ASSERT_EQ(host.message().payload.at(0), protocol::Terms::kType);
+  const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
+  host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
+  // The cell's only member restarts while the chunk is the host's last picture.
+  const auto newest = [&] { return ok("GET", battle).at("newest_index").as_int64(); };
+  for (const int64_t sent = newest(); newest() < sent + 2;) sim.run_for(100ms);
+  const int64_t lost = newest();
+  const NodeId stage = node_id("stage0");
+  sim.crash(stage);
+  sim.start<Stage>(stage, disks[stage], results);
+  sim.run_for(3s);
+
+  const std::string folder = signed_folder(viewer);
+  EXPECT_THAT(refusal("GET", fmt::format("{}{}.m4s", folder, lost), ""), StartsWith("410 out_of_window"));
+  EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
+              HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n#EXTINF", lost)));
+  EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, newest()), "").result_int(), 200);
 }
 
 TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {

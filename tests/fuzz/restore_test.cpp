@@ -71,7 +71,7 @@ TEST(Fuzz, ShardSnapshots) {
   ShardState shard;
   for (const Step& step :
        {Step{step::Run{.battle = id, .command = command::Create{spec}, .window = 4}},
-        Step{step::AddChunk{{id, 0, {.ticket = 1}}, 1, Bytes("chunk")}}, Step{step::MakeCut{1}}}) {
+        Step{step::TakeChunk{{id, 0, {.ticket = 1}}, 1, {1, 2}}}, Step{step::MakeCut{1}}}) {
     shard.apply(Bytes(wire::encode(kFormat, WallMs{9}, step)), {}, {});
   }
   fuzz_snapshots(shard.snapshot(), [](const std::vector<Bytes>& pieces) {

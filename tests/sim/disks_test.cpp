@@ -125,7 +125,7 @@ TEST_P(Disks, AStageCellThatReturnsEmptyWaitsAndNeverRestartsItsBattles) {
   start_over();
 }
 
-TEST_P(Disks, EveryNodeLosesPowerInAFinaleAndTheSameSegmentsAndAnExactFinalFollow) {
+TEST_P(Disks, EveryNodeLosesPowerInAFinaleAndTheSameCutsAndAnExactFinalFollow) {
   vote_gap = 15ms;
   for (const Duration since_close : {-300ms, 2ms, 5ms, 20ms, 400ms}) {
     if (cluster) TearDown();
@@ -145,13 +145,15 @@ TEST_P(Disks, EveryNodeLosesPowerInAFinaleAndTheSameSegmentsAndAnExactFinalFollo
     for (const auto& [id, member] : cluster->sim().fleet().members()) cluster->restart(id);
 
     cluster->await("the result on screen", [&] { return on_screen().phase == Phase::result; });
+    // The picture is lost with the chunks, but its cut is not.
     std::optional<Segment> remade;
-    cluster->edge(node_id("edge0"))->edge.audit({battle, seen.layout}, seen.header.index, 0, [&](auto copy) {
+    const Rendition bridge{battle, {kBridgeFocus, seen.layout.size}};
+    cluster->edge(node_id("edge0"))->edge.audit(bridge, seen.header.index, 0, [&](auto copy) {
       ASSERT_TRUE(copy) << copy.error().message;
       remade = wire::decode<Segment>(copy->segment.view().substr(1));
     });
-    cluster->await("the segment made again", [&] { return remade.has_value(); });
-    EXPECT_EQ(wire::encode(*remade), wire::encode(seen));
+    cluster->await("the bridge", [&] { return remade.has_value(); });
+    EXPECT_EQ(remade->header, seen.header);
     cluster->await("the host", [&] { return cluster->host(battle, "host0").chunks_saved > chunks + 1; });
     expect_exact_final();
     EXPECT_EQ(on_screen().counts, saved_points());

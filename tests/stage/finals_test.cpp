@@ -167,7 +167,7 @@ TEST_F(Finals, NeedNoTallyAndLeaveOutAVoteThatOnlyTheTallyHas) {
   EXPECT_THAT(must(id, command::Read{}).points, ElementsAre(Points{40, 0}, Points{}));
 }
 
-TEST_F(Finals, PowerFailsEverywhereAndTheKeptCutsAreTheSame) {
+TEST_F(Finals, PowerFailsEverywhereAndTheKeptCutsAreTheSameApartFromTheirChunks) {
   const BattleId id = create();
   stream(connect(id, "host0"));
   vote(id, 1, 11);
@@ -183,7 +183,9 @@ TEST_F(Finals, PowerFailsEverywhereAndTheKeptCutsAreTheSame) {
   wait_for([&] { return cuts(id).size() > shown + 4; });
   EXPECT_GE(mixers[1]->fetched.size(), shown - 1);
   for (const CutPtr& cut : mixers[1]->fetched) {
-    EXPECT_EQ(wire::encode(*cut), wire::encode(*cuts(id)[cut->header.index].cut));
+    Cut expected = *cuts(id)[cut->header.index].cut;
+    if (!std::exchange(expected.tiles[0].chunk, {}).empty()) expected.chunks = Chunks::gone;
+    EXPECT_EQ(wire::encode(*cut), wire::encode(expected));
   }
   EXPECT_EQ(newest(id).tiles[0].state, TileState::live);
   must(id, command::Close{});

@@ -28,7 +28,8 @@ class Format1 : public testing::Test {
   }
 
   static constexpr BattleId kId{{1, 1, 0}, 1};
-  ShardState shard;
+  std::map<Digest, Bytes> found;
+  ShardState shard{[this](const Digest& digest, Bytes chunk) { found[digest] = std::move(chunk); }};
   WallMs wall_ms = 0;
 };
 
@@ -52,6 +53,19 @@ TEST_F(Format1, ARunningBattleGoesOnWithTheFairClock) {
 
   shard.restore(shard.snapshot(), {});
   EXPECT_EQ(staged().voting_left(), 6s);
+}
+
+TEST_F(Format1, ChunksInEntriesAndSnapshotsAreHandedOverUnderOneDigest) {
+  const Bytes chunk("a chunk");
+  apply(1, format1::Step{step::AddChunk{{kId, 0, {.ticket = 1}}, 1, chunk}});
+  const Digest digest = staged().timeline.chunks.at(1);
+  EXPECT_EQ(found.at(digest), chunk);
+
+  found.clear();
+  const format1::BattleState old{staged().battle, {99, staged().timeline.seats, {}, 1, {{1, Bytes()}}}};
+  shard.restore({Bytes(wire::encode(uint8_t{1}, shard.books(), old)), chunk}, {});
+  EXPECT_EQ(staged().timeline.chunks.at(1), digest);
+  EXPECT_EQ(found.at(digest), chunk);
 }
 
 }  // namespace

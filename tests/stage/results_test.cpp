@@ -171,24 +171,24 @@ TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
   EXPECT_THROW(ResultStore(folder / "missing/results"), std::runtime_error);
 }
 
-TEST(Snapshot, SharesItsChunksAndHoldsOnlyThoseOfTheWindow) {
+TEST(Snapshot, HoldsOnlyTheDigestsOfTheWindow) {
   using namespace stage;
   const BattleId id{{1, 1, 0}, 1};
   const auto apply = [](ShardState& state, const Step& step) {
     state.apply(Bytes(wire::encode(kFormat, WallMs{9}, step)), {}, {});
   };
   const auto advance = [&](ShardState& state, uint64_t sequence) {
-    apply(state, step::AddChunk{{id, 0, {.ticket = 1}}, sequence, Bytes(std::to_string(sequence))});
+    apply(state, step::TakeChunk{{id, 0, {.ticket = 1}}, sequence, {0, sequence}});
     apply(state, step::MakeCut{1});
   };
   ShardState state;
   apply(state, step::Run{.battle = id, .command = command::Create{small_spec()}, .window = 4});
   for (uint64_t sequence = 1; sequence <= 20; ++sequence) advance(state, sequence);
-  const std::vector<Bytes> pieces = state.snapshot();
-  ASSERT_EQ(pieces.size(), 5U);
-  EXPECT_EQ(pieces[1].data(), state.find(id)->timeline.chunks.begin()->second.data());
   ShardState restored;
-  restored.restore(pieces, {});
+  restored.restore(state.snapshot(), {});
+  const auto& chunks = restored.find(id)->timeline.chunks;
+  ASSERT_EQ(chunks.size(), 4U);
+  EXPECT_EQ(chunks.begin()->second.hash, 17U);
   for (const uint64_t sequence : {20, 21}) {
     advance(state, sequence);
     advance(restored, sequence);

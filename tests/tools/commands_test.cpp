@@ -52,7 +52,7 @@ TEST_F(Commands, AViewerSeesAHostSwitchesAndVotesByKeyAndGetsTheResult) {
   EXPECT_EQ(host.get().status, 0);
   EXPECT_THAT(output_of("viewer"), HasSubstr("Vote for Bo: counted"));
   EXPECT_THAT(output_of("viewer"), HasSubstr("Winner: Ana[2J | Bo 1 (no video) | Ana[2J 1,500"));
-  EXPECT_THAT(output_of("host"), ContainsRegex("ended. [1-9][0-9]* chunks were saved"));
+  EXPECT_THAT(output_of("host"), ContainsRegex("ended. [1-9][0-9]* chunks were taken"));
 }
 
 TEST_F(Commands, AHostsVideoFileFillsItsTile) {

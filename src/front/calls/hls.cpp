@@ -39,7 +39,8 @@ void with_rendition(const Call& call, Next next) {
 }
 
 // HLS keeps a segment available for a playlist's length after it leaves the list, so that is half the window.
-HttpResponse media_playlist(const Media& media, Duration window, Index newest, bool ended) {
+HttpResponse media_playlist(const Media& media, Duration window, Index newest, bool ended,
+                            Index kept_from = 0) {
   const Index count = std::max<int64_t>(window / 2 / media.segment() - 1, 1);
   const Index first = newest + 1 - std::min(count, newest + 1);
   std::string text = fmt::format(
@@ -47,6 +48,7 @@ HttpResponse media_playlist(const Media& media, Duration window, Index newest, b
       "#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-MAP:URI=\"init.mp4\"\n",
       first);
   for (Index index = first; index <= newest; ++index) {
+    if (index < kept_from) text += "#EXT-X-GAP\n";
     text += fmt::format("#EXTINF:{:.3f},\n{}.m4s\n", to_seconds(media.segment()), index);
   }
   if (ended) text += "#EXT-X-ENDLIST\n";
@@ -78,7 +80,8 @@ void playlist(const Call& call) {
     }
     edge.fetch(rendition, std::nullopt, then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
                  const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
-                 respond(media_playlist(media, window, header.index, header.has(CutHeader::kLast)));
+                 respond(media_playlist(media, window, header.index, header.has(CutHeader::kLast),
+                                        fetched.kept_from));
                }));
   });
 }
