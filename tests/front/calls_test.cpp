@@ -78,6 +78,13 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   }
 }
 
+TEST_F(Door, AnIdIsMintedAfterAnotherOnlyIfThatIsAnId) {
+  const json::value first = ok("POST", "/v1/battle-ids").at("id");
+  EXPECT_NE(ok("POST", "/v1/battle-ids", kKey, R"({"after": )" + serialize(first) + "}").at("id"), first);
+  for (const char* body : {R"({"after": "soon"})", R"({"after": 1})", R"({"before": null})"})
+    EXPECT_THAT(refusal("POST", "/v1/battle-ids", kKey, body), testing::HasSubstr("malformed"));
+}
+
 TEST_F(Door, TheNextBattleIsNamedAtAnyTimeBeforeTheEnd) {
   const auto next = [](const json::value& id) { return R"("next": )" + serialize(id); };
   const json::value first = ok("POST", "/v1/battle-ids").at("id");
