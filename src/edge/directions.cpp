@@ -28,10 +28,11 @@ Directions::Directions(Node& node, std::function<double()> own_load)
 std::vector<std::string> Directions::for_viewer(const BattleId& battle) {
   const Askers askers = recent(battle);
   const double here = std::max(askers.count, (askers.rush - kAskersByChance) * to_seconds(kRushLasts));
-  const auto edges = static_cast<double>(node_.fleet().with_role(Role::edge).size());
+  const size_t edges = node_.fleet().with_role(Role::edge).size();
   const std::optional<double> share = loads_.outsize_share();
-  std::vector<NodeId> wide = node_.fleet().homes().ranked(
-      battle, Role::edge, edges_for_audience(share ? here / *share : here * edges, node_.settings()));
+  const size_t width =
+      edges_for_audience(share ? here / *share : here * static_cast<double>(edges), node_.settings());
+  std::vector<NodeId> wide = node_.fleet().homes().ranked(battle, Role::edge, width);
   while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
 
   if (askers_.size() >= kMaxBattles) askers_.clear();
@@ -44,7 +45,10 @@ std::vector<std::string> Directions::for_viewer(const BattleId& battle) {
   // everybody asks would fill first that way.
   const bool stays =
       !share && std::ranges::count(wide, node_.id()) > 0 && loads_.of(node_.id()) <= crowded_above();
-  const NodeId edge = stays ? node_.id() : wide[node_.world().random() % wide.size()];
+  const auto draw = [&] { return node_.world().random() % wide.size(); };
+  // A growing battle's first edges have had all its earlier viewers, so its later ones are favoured.
+  const bool everywhere = width >= edges;
+  const NodeId edge = stays ? node_.id() : wide[everywhere ? draw() : std::max(draw(), draw())];
   return urls_of(starting_at(edge, key_for(battle)));
 }
 
