@@ -7,7 +7,6 @@
 #include "base/error.h"
 #include "front/tokens.h"
 #include "node/fleet.h"
-#include "node/ring.h"
 
 namespace duelcast {
 
