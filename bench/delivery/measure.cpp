@@ -16,7 +16,7 @@ constexpr Duration kArrive = 4500ms;
 // For a crowd to come back from its rest, and for another to go to it.
 constexpr Duration kChange = 1500ms;
 constexpr Duration kWindow = 1s;
-constexpr size_t kWindows = 7;
+constexpr size_t kWindows = 5;
 
 double own_memory_of(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));

@@ -40,7 +40,7 @@ class Probe : client::ViewerListener {
 };
 
 void probe(Report& report, const std::string& prefix, const Play& play) {
-  tools::Gateway gateway(play.fleet().client_tls ? play.fleet().client_tls->cert : "");
+  tools::Gateway gateway;
   gateway.set_edges(play.fleet().edge_urls());
   const auto list =
       gateway.call({.target = "/v1/battles", .bearer = play.fleet().secrets.keys.platform.at(0)});
@@ -56,10 +56,9 @@ void probe(Report& report, const std::string& prefix, const Play& play) {
 }
 
 // The edges' limits are then far more than they can carry.
-void put_edges_on_one_core(const FleetFile& fleet, const std::deque<Process>& rivals) {
+void put_edges_on_one_core(const FleetFile& fleet) {
   cpu_set_t core{};
   CPU_SET(sched_getcpu(), &core);
-  for (const Process& rival : rivals) sched_setaffinity(rival.pid(), sizeof core, &core);
   for (const NodeEntry& node : fleet.nodes) {
     if (node.member.role != Role::edge) continue;
     const Result<HttpAnswer> status = ask_nodes(fleet, {node.member.name}, "/status").at(0);
@@ -73,14 +72,11 @@ void put_edges_on_one_core(const FleetFile& fleet, const std::deque<Process>& ri
 void measure(Report& report, const std::string& name, const std::vector<std::string>& options) {
   const std::string prefix = name + "_";
   Play play(read_scenario_file("bench/overload/" + name + ".toml"), options);
-  // Each has its own session, as a node has, because Linux may share a core among sessions.
-  std::deque<Process> rivals;
-  while (name == "handshakes" && rivals.size() < 4)
-    rivals.emplace_back(std::vector<std::string>{"setsid", "sh", "-c", "while :; do :; done"});
-  if (name == "cpu" || name == "handshakes") put_edges_on_one_core(play.fleet(), rivals);
+  if (name == "cpu") put_edges_on_one_core(play.fleet());
   auto before = std::async([&] { return play.usage_between(0s, 4s); });
   auto during = std::async([&] { return play.usage_between(kFrom, kTo); });
-  if (name != "layouts") probe(report, prefix, play);
+  // A lone edge's probe has no other to turn to.
+  if (name != "layouts" && name != "handshakes") probe(report, prefix, play);
   report[prefix + "mbit_per_s_before"] = before.get().client_bytes * 8e-6 / 4;
   const load::FleetUsage usage = during.get();
   report[prefix + "mbit_per_s"] = usage.client_bytes * 8e-6 / to_seconds(kTo - kFrom);
@@ -104,24 +100,25 @@ void measure(Report& report, const std::string& name, const std::vector<std::str
 
 int main(int argc, char** argv) {
   using namespace duelcast::bench;
-  const Parts parts = {{"viewers",
-                        [](Report& report) {
-                          measure(report, "viewers", {"--edges", "2", "--parts", "6"});
-                        }},
-                       {"cpu",
-                        [](Report& report) {
-                          measure(report, "cpu", {"--edges", "6", "--parts", "6"});
-                        }},
-                       {"handshakes",
-                        [](Report& report) {
-                          measure(report, "handshakes", {"--edges", "1", "--parts", "6", "--tls"});
-                        }},
-                       {"bytes",
-                        [](Report& report) {
-                          measure(report, "bytes", {"--edges", "2"});
-                        }},
-                       {"layouts", [](Report& report) {
-                          measure(report, "layouts", {"--mixers", "4"});
-                        }}};
+  const Parts parts = {
+      {"viewers",
+       [](Report& report) {
+         measure(report, "viewers", {"--edges", "2", "--parts", "6"});
+       }},
+      {"cpu",
+       [](Report& report) {
+         measure(report, "cpu", {"--edges", "6", "--parts", "6"});
+       }},
+      {"handshakes",
+       [](Report& report) {
+         measure(report, "handshakes", {"--edges", "1", "--parts", "6", "--tls", "--segment-ms", "250"});
+       }},
+      {"bytes",
+       [](Report& report) {
+         measure(report, "bytes", {"--edges", "2"});
+       }},
+      {"layouts", [](Report& report) {
+         measure(report, "layouts", {"--mixers", "4"});
+       }}};
   return run_main([&] { return run_parts(parts, {argv + 1, argv + argc}); });
 }

@@ -40,12 +40,15 @@ HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOption
 void HttpConnection::on_readable() {
   if (!handshaking()) return read();
   pause_reading(true);
-  wait_for_turn(greeted_);
+  wait_for_turn();
 }
 
-void HttpConnection::shake_hands() {
+void HttpConnection::take_turn(bool late) {
   if (!open()) return;
-  greeted_ = true;
+  if (late) {
+    lobby_.count_refusal();
+    return drop();
+  }
   pause_reading(false);
   read();
   if (open()) hold(kept_bytes());

@@ -25,7 +25,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
     std::optional<HttpResponse> response;
   };
 
-  void shake_hands() override;
+  void take_turn(bool late) override;
   void turn_away() override { drop(); }
   void on_readable() override;
   void on_bytes(std::span<char> bytes) override;
@@ -46,7 +46,6 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   std::unique_ptr<Parser> parser_;
   std::shared_ptr<Exchange> exchange_;
   decltype(HttpResponse::upgrade) upgrade_;
-  bool greeted_ = false;
   bool used_ = false;
   bool handling_ = false;
 };

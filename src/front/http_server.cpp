@@ -1,13 +1,11 @@
 #include "front/http_server.h"
 
-#include <fmt/format.h>
-#include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
 
 #include "front/http_connection.h"
+#include "front/listener.h"
 #include "net/tls.h"
 
 namespace duelcast {
@@ -16,46 +14,15 @@ namespace {
 using boost::asio::ip::tcp;
 using namespace front;
 
-constexpr size_t kAcceptsPerTurn = 32;
 // Past the limit, this many connections at once are kept long enough to be told so. The rest are just closed.
 constexpr size_t kMaxRefusing = 64;
 constexpr Duration kRefusalTime = 1s;
-// Bounds the kernel's memory for a client that does not read, and leaves a fast link its full window.
-constexpr int kMaxUnsentKernelBytes = 256 * 1024;
-// The kernel drops a client that takes no bytes for this long.
-constexpr int kMaxStallMs = 120'000;
 
 // Leaves room for links, files and FrameFiles.
 size_t connections_that_fit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur - std::min<size_t>(1200, limit.rlim_cur / 2);
-}
-
-// Accepted sockets inherit the options.
-tcp::acceptor listen_on(boost::asio::io_context& io, const tcp::endpoint& endpoint) {
-  try {
-    tcp::acceptor acceptor(io, endpoint);
-    acceptor.non_blocking(true);
-    for (const auto& [option, value] : {std::pair{TCP_NODELAY, 1},
-                                        {TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes},
-                                        {TCP_USER_TIMEOUT, kMaxStallMs}}) {
-      ::setsockopt(acceptor.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
-    }
-    // Others take each lost packet for congestion, which stalls a phone.
-    if (::setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) {
-      spdlog::warn(
-          "viewers on lossy links will stall more often, as BBR cannot be had: load the kernel module "
-          "tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control");
-    }
-    ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    // The kernel lowers it to its own limit.
-    acceptor.listen(65535);
-    return acceptor;
-  } catch (const boost::system::system_error& error) {
-    throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", endpoint.address().to_string(),
-                                         endpoint.port(), error.code().message()));
-  }
 }
 
 // Clients resume with tickets, so the server keeps nothing for those that have left.
@@ -65,37 +32,6 @@ TlsContext load_tls(const Certificate& certificate) {
   SSL_CTX_set_num_tickets(context->native_handle(), 1);
   return context;
 }
-
-class Listener final : public Pollable {
- public:
-  Listener(Poller& poller, Descriptor socket, std::function<void(Descriptor)> accepted)
-      : poller_(poller), socket_(std::move(socket)), accepted_(std::move(accepted)) {
-    on_deadline();
-  }
-
-  void on_ready(uint32_t /*events*/) override {
-    for (size_t count = 0; count < kAcceptsPerTurn; ++count) {
-      Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (!client) return errno == EAGAIN || errno == ECONNABORTED ? void() : rest();
-      accepted_(std::move(client));
-    }
-  }
-
-  void on_deadline() override {
-    if (!poller_.watch(*this, socket_.get(), EPOLLIN)) rest();
-  }
-
- private:
-  // Out of descriptors or memory, the socket stays ready and would spin the loop.
-  void rest() {
-    poller_.watch(*this, socket_.get(), 0);
-    poller_.set_deadline(*this, 100ms);
-  }
-
-  Poller& poller_;
-  Descriptor socket_;
-  std::function<void(Descriptor)> accepted_;
-};
 
 }  // namespace
 
@@ -111,16 +47,14 @@ struct HttpServer::Parts {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
     refusal_options.request_time = kRefusalTime;
     if (options.tls) tls = load_tls(*options.tls);
-    tcp::acceptor acceptor = listen_on(io, options.listen);
-    options.listen = acceptor.local_endpoint();
-    poller.make<Listener>(Descriptor(acceptor.release()),
+    poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
                           [this](Descriptor socket) { accept(std::move(socket)); });
   }
 
   void want_turn() {
     if (options.want_spare_time) return options.want_spare_time();
     boost::asio::post(io, [weak = std::weak_ptr(lobby)] {
-      if (const auto alive = weak.lock()) alive->take_turn();
+      if (const auto alive = weak.lock()) alive->serve();
     });
   }
 
@@ -165,7 +99,7 @@ size_t HttpServer::connections_in_use() const {
 
 size_t HttpServer::max_connections() const { return parts_->options.max_connections; }
 
-void HttpServer::shake_hands() { parts_->lobby->take_turn(); }
+void HttpServer::shake_hands() { parts_->lobby->serve(); }
 
 void HttpServer::set_tls(const Certificate& certificate) { parts_->tls = load_tls(certificate); }
 

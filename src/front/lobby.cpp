@@ -5,18 +5,12 @@
 #include "front/poller.h"
 
 namespace duelcast::front {
-namespace {
 
-// Well within a client's patience, so that no handshake is made for one that has given up.
-constexpr Duration kLongestWait = 500ms;
-
-}  // namespace
-
-void Lobby::Guest::wait_for_turn(bool begun) {
+void Lobby::Guest::wait_for_turn() {
   if (waiting_.is_linked()) return;
   since_ = std::chrono::steady_clock::now();
-  if (lobby_.begun_.empty() && lobby_.fresh_.empty()) lobby_.want_turn_();
-  (begun ? lobby_.begun_ : lobby_.fresh_).push_back(*this);
+  if (lobby_.line_.empty()) lobby_.want_turn_();
+  lobby_.line_.push_back(*this);
 }
 
 void Lobby::Guest::hold(size_t bytes) {
@@ -54,16 +48,12 @@ Lobby::Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_tur
                 [this] { return bytes_; });
 }
 
-void Lobby::take_turn() {
+void Lobby::serve() {
   const auto start = std::chrono::steady_clock::now();
-  for (auto* line : {&begun_, &fresh_}) {
-    for (; !line->empty() && start - line->front().since_ > kLongestWait; ++refused_handshakes_)
-      turn_away(line->front());
-  }
-  while (!begun_.empty() || !fresh_.empty()) {
-    Guest& next = (begun_.empty() ? fresh_ : begun_).front();
+  while (!line_.empty()) {
+    Guest& next = line_.front();
     next.waiting_.unlink();
-    next.shake_hands();
+    next.take_turn(start - next.since_ > kLongestWait);
     if (std::chrono::steady_clock::now() - start >= Poller::kTurn) return want_turn_();
   }
 }

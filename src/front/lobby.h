@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 
+#include "base/time.h"
 #include "node/metrics.h"
 
 namespace duelcast::front {
@@ -20,23 +21,26 @@ class Lobby {
     virtual ~Guest() { leave(); }
 
    protected:
-    virtual void shake_hands() = 0;
-    virtual void turn_away() = 0;
+    // `late` if it has waited too long for a handshake.
+    virtual void take_turn(bool late) = 0;
+    // Only for one that is idle or holds memory.
+    virtual void turn_away() {}
 
-    // Has `shake_hands` or `turn_away` called later. Those who have `begun` go first.
-    void wait_for_turn(bool begun);
+    // Has `take_turn` called later.
+    void wait_for_turn();
     // It keeps this much for a handshake, a request or a response that is unfinished. Any guest may be turned
     // away before this returns.
     void hold(size_t bytes);
     void set_idle(bool idle);
     void leave();
 
+    Lobby& lobby_;
+
    private:
     friend class Lobby;
     using Hook =
         boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-    Lobby& lobby_;
     // Among the idle, or among those who wait for a turn.
     Hook waiting_;
     Hook holding_;
@@ -45,11 +49,15 @@ class Lobby {
     bool idle_ = false;
   };
 
-  // `want_turn` asks for a call of `take_turn`.
+  // Well within a client's patience, so that no handshake is made for one that has given up.
+  static constexpr Duration kLongestWait = 1s;
+
+  // `want_turn` asks for a call of `serve`.
   Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_turn);
 
   // Works on handshakes for a moment.
-  void take_turn();
+  void serve();
+  void count_refusal() { ++refused_handshakes_; }
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
   size_t idle() const { return idle_count_; }
@@ -69,8 +77,7 @@ class Lobby {
   size_t idle_count_ = 0;
   // Each has the longest there first.
   List<&Guest::waiting_> idle_;
-  List<&Guest::waiting_> fresh_;
-  List<&Guest::waiting_> begun_;
+  List<&Guest::waiting_> line_;
   List<&Guest::holding_> holding_;
 };
 
