@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <boost/json/value.hpp>
+#include <thread>
 
 #include "common/process.h"
 #include "load/usage.h"
