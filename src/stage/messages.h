@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "node/link_use.h"
 #include "node/peer_clocks.h"
 #include "stage/results.h"
 #include "stage/steps.h"
@@ -55,13 +56,10 @@ struct Watched {
   BattleId id;
   std::optional<Battle> battle;
 };
-// Repeated while the shard wants no new battles.
-struct Full {
-  LogId shard;
-};
 
-using ClientRequests = Batch<200, Ask, List, Watch, Unwatch>;
-using ClientReplies = Batch<201, NotLeader, Answer, Listed, Watched, Full>;
+// Nobody waits for a stream of these: if the leader fails, the next one announces itself.
+using ClientRequests = Batch<200 | kNotice, Ask, List, Watch, Unwatch>;
+using ClientReplies = Batch<201 | kReply, NotLeader, Answer, Listed, Watched>;
 
 // CutSource.
 

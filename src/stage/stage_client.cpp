@@ -118,9 +118,6 @@ class StageClient::Calls {
     watcher_(watched.id, share(*watched.battle));
   }
 
-  // Until messages.h drops it.
-  void receive(const Full& /*full*/) {}
-
   Minter minter;
 
  private:

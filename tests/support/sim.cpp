@@ -106,12 +106,13 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     for (auto& [peer, link] : links_) {
       if (peer != id_ && link.healthy && link.use.idle(now()) && now() >= link.use.closes_at()) reset(peer);
       if (link.healthy && !link.connection && !link.use.in_use(now())) continue;
-      count_ping(peer, link);
+      const bool pinged = ping_if_due(peer, link);
       if (reaches(peer)) {
         link.last_heard = now();
         Process& other = *sim_.find(peer);
         if (link.connection && link.connection->closed) reset(peer);
-        link.use.heard();
+        if (pinged && link.connection && !other.links_[id_].use.in_use(now())) sim_.tap_pings(peer, id_);
+        if (pinged || peer == id_) link.use.heard();
         set_health(peer, true);
         for (; link.held_up > 0 && link.connection; --link.held_up) other.take(id_, link.connection);
       } else if (link.use.in_use(now()) || !link.healthy) {
@@ -134,11 +135,12 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     Time last_arrival;
   };
 
-  void count_ping(NodeId peer, Link& link) {
-    if (peer == id_ || (link.healthy && !link.use.in_use(now()))) return;
-    if (now() - link.last_sent < (link.connection ? 2 : 4) * kProbePeriod - 10ms) return;
+  bool ping_if_due(NodeId peer, Link& link) {
+    if (peer == id_ || (link.healthy && !link.use.in_use(now()))) return false;
+    if (now() - link.last_sent < (link.connection ? 2 : 4) * kProbePeriod - 10ms) return false;
     link.last_sent = now();
     sim_.tap_pings(id_, peer);
+    return true;
   }
 
   void run(std::function<void()> action) {
