@@ -146,8 +146,8 @@ std::vector<CellNumber> Homes::cells_near(MachineNumber machine, Role role) cons
   const std::vector<MachineNumber>& homes = of(Role::edge).machines;
   const size_t place = std::ranges::lower_bound(homes, machine) - homes.begin();
   const size_t own = place * cells.size() / std::max<size_t>(homes.size(), 1);
-  std::vector<CellNumber> order;
-  for (size_t step = 0; step < cells.size(); ++step) order.push_back(cells[(own + step) % cells.size()]);
+  std::vector<CellNumber> order(cells.size());
+  for (size_t step = 0; step < cells.size(); ++step) order[step] = cells[(own + step) % cells.size()];
   std::ranges::copy(of(role).draining_cells, std::back_inserter(order));
   return order;
 }

@@ -113,6 +113,7 @@ TEST_F(ManyEdges, ASmallBattlesClientsAreAllGivenItsFallbackHomesInOrder) {
   for (Directions* asked : all) {
     for (const auto& urls : {asked->for_viewer(battle), asked->for_host(battle)}) {
       std::vector<MachineNumber> machines;
+      machines.reserve(urls.size());
       for (const std::string& url : urls) machines.push_back(machine_of(url));
       EXPECT_EQ(machines, homes().around(home(), Role::mixer, battle.nonce, 5));
     }
