@@ -274,9 +274,11 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
 
   outlet_.look(now);
   Pressure& pressure = audience_.pressure();
-  const bool pooled = now < pressure.overloaded_at() + kTroubleRemembered * turn_ / UINT8_MAX;
+  // Viewers stop pooling their votes one after another, lest the overload return.
+  const Duration since = now - pressure.overloaded_at();
   const protocol::Terms terms = terms_for(now, outlet_.transit(), period, media().segment_budget(rung),
-                                          pressure.step() != Pressure::none, pooled);
+                                          pressure.step() != Pressure::none || since < kTroubleRemembered,
+                                          since < kTroubleRemembered * turn_ / UINT8_MAX);
   const std::string restated = outlet_.restate(terms);
   prefix.insert(0, restated);
   const size_t bytes = prefix.size() + segment.frame.bytes.size();

@@ -9,12 +9,9 @@
 
 namespace duelcast {
 
-// Trouble counts for this long. Viewers stop pooling their votes at times spread over it, lest it all return.
-inline constexpr Duration kTroubleRemembered = 5s;
-
 // For a run whose segments have so many bytes. The shorter the silence, the sooner a viewer leaves a dead
-// edge, so it is long only where a live one may need it. A lone vote takes four packets and a segment two, so
-// votes are `pooled` where packets or CPU run short.
+// edge, so it is long only where a live one may be `late`. A lone vote takes four packets and a segment two,
+// so votes are `pooled` where packets or CPU run short.
 inline protocol::Terms terms_for(Time now, const Transit& transit, Duration period, size_t bytes, bool late,
                                  bool pooled) {
   const Duration hold_after = period + deadline::kHoldAfter;
@@ -22,7 +19,7 @@ inline protocol::Terms terms_for(Time now, const Transit& transit, Duration peri
   const int round_trips =
       1 + (delay ? 0 : static_cast<int>(std::bit_width(bytes / Transit::kFirstFlightBytes)));
   const Duration longest = deadline::kLongestSilence + round_trips * transit.round_trip();
-  const bool calm = delay && !late && !pooled && now > transit.lost_at() + kTroubleRemembered;
+  const bool calm = delay && !late && now > transit.lost_at() + kTroubleRemembered;
   const Duration silence =
       calm ? std::min(longest, hold_after + std::max(deadline::kLeastSlack, 2 * *delay)) : longest;
   return {static_cast<uint16_t>(std::min<int64_t>(silence / 1ms, UINT16_MAX)),

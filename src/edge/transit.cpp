@@ -32,6 +32,11 @@ double Transit::loss_share() const {
   return resends == 0 ? 0 : static_cast<double>(resends) / std::max(last_.packets - packets_, resends);
 }
 
+// TCP holds packets back for a while after a loss. Large segments may never be free of losses for that long.
+bool Transit::disturbed(const Sent& sent) const {
+  return lost_at_ > sent.at - (sent.bytes > kFirstFlightBytes ? 0us : kTroubleRemembered);
+}
+
 bool Transit::repairing() const {
   const Sent& oldest = flying_.front();
   return oldest.bytes > kFirstFlightBytes && (last_.reordered > 0 || lost_at_ > oldest.at);
@@ -53,7 +58,7 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
 
   size_t flying = flying_bytes();
   // A viewer may wait before it acknowledges, which is in the usual delay, but does not after a loss.
-  const Duration unwaited = lost_at_ > flying_.front().at ? kJitter / 3 : 0us;
+  const Duration unwaited = disturbed(flying_.front()) ? kJitter / 3 : 0us;
   pacer.arrived_late(acknowledged - round_trip() - usual_ + unwaited,
                      (repairing() ? missing_ : flying) + behind_, flying + behind_);
 
@@ -64,7 +69,7 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
     last_delay_ = std::max(acknowledged - sent.at - round_trip(), 0us);
     // A delay becomes usual only by degrees, and never through losses.
     const Duration most = lost_at_ == Time() ? std::max(kJitter, last_delay_ - usual_) / 2 : kJitter / 2;
-    usual_ = std::min(last_delay_, usual_ + (lost_at_ > sent.at ? 0us : most));
+    usual_ = std::min(last_delay_, usual_ + (disturbed(sent) ? 0us : most));
   }
   missing_ = unacknowledged - std::min(unacknowledged, flight.reordered);
   if (!following()) behind_ = 0;

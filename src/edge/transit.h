@@ -7,6 +7,9 @@
 
 namespace duelcast {
 
+// Lost packets and overload count for this long.
+inline constexpr Duration kTroubleRemembered = 5s;
+
 // Follows a viewer's segments until its machine has acknowledged them. It charges late ones to the pacer, and
 // learns what the path carries.
 //
@@ -48,6 +51,8 @@ class Transit {
   };
 
   size_t flying_bytes() const;
+  // Whether a loss may have delayed it.
+  bool disturbed(const Sent& sent) const;
   // Whether the oldest segment in flight has many packets, and waits for a few that were lost.
   bool repairing() const;
 

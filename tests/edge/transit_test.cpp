@@ -131,7 +131,7 @@ TEST(Terms, AnEdgeUnderPressureAsksForPatienceAndThenForPooledVotes) {
   Path path(0ms);
   path.play(1s);
   EXPECT_EQ(path.terms(/*late=*/true), (protocol::Terms{1300, 0}));
-  EXPECT_EQ(path.terms(/*late=*/false, /*pooled=*/true), (protocol::Terms{1300, 600}));
+  EXPECT_EQ(path.terms(/*late=*/true, /*pooled=*/true), (protocol::Terms{1300, 600}));
 }
 
 }  // namespace
