@@ -72,11 +72,11 @@ Time Outlet::take(Time now, std::string& out) {
 
 size_t Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture) {
   const bool trailed = transit_.needs_trailers(segment.bytes.size());
-  // BBR takes seconds to raise a speed that it has settled on. And when it has to resend a segment's last
-  // packet, it can take that one packet a round trip for the path's speed. It must not start afresh in the
-  // middle of a repair, which would leave its window small.
-  if (pacer_.rising() || (trailed && !transit_.following()))
-    socket_.probe_speed(transit_.speed_to_try(segment.bytes.size()));
+  // A BBR that has settled takes seconds to raise its speed. It can take one resent packet for the path's
+  // speed, and it stops a connection that is never idle for a round trip every 10 s.
+  if (pacer_.rising() || trailed || transit_.following()) {
+    if (const auto speed = transit_.speed_to_try(segment.bytes.size())) socket_.probe_speed(*speed);
+  }
   const std::string trailer = trailed ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + segment.bytes.size() + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture);

@@ -26,6 +26,8 @@ struct Flight {
   // Of `unsent`, what has arrived behind a lost packet.
   size_t reordered = 0;
   uint32_t packets = 0;
+  // TCP is in the middle of resending.
+  bool recovering = false;
 };
 
 // A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.

@@ -82,6 +82,15 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   return !overdue || (repairing() && missing_ <= pacer.bytes_in(kJitter));
 }
 
+// Half as much again as the path is known to carry, so that no queue on it overflows. A segment that follows
+// another in flight takes long enough that they cannot arrive together. In the middle of a repair, a fresh
+// start would keep the repair's small window.
+std::optional<uint64_t> Transit::speed_to_try(size_t bytes) const {
+  if (bytes <= kFirstFlightBytes || last_.recovering) return std::nullopt;
+  const Duration least = std::max(usual_ * 2 / 3, following() ? kJitter : 0us);
+  return least > 0us ? 1s * bytes / least : UINT64_MAX;
+}
+
 std::optional<Duration> Transit::delay_of(size_t bytes) const {
   if (last_bytes_ == 0) return std::nullopt;
   return (last_delay_ + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;

@@ -32,8 +32,8 @@ class Transit {
 
   // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
   bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
-  // In bytes a second: half as much again as the path is known to carry, so that no queue on it overflows.
-  uint64_t speed_to_try(size_t bytes) const { return usual_ > 0us ? 1500ms * bytes / usual_ : UINT64_MAX; }
+  // In bytes a second. Empty if TCP is to be left alone.
+  std::optional<uint64_t> speed_to_try(size_t bytes) const;
   // How long so many bytes would take at the pace of the last segment, round trip aside. Empty before the
   // first.
   std::optional<Duration> delay_of(size_t bytes) const;

@@ -123,7 +123,8 @@ Flight Channel::flight() const {
           Duration(info.tcpi_busy_time),
           Duration(info.tcpi_min_rtt),
           unsent - std::min(unsent, missing),
-          info.tcpi_data_segs_out};
+          info.tcpi_data_segs_out,
+          info.tcpi_ca_state != TCP_CA_Open};
 }
 
 ssize_t Channel::send(std::string_view bytes) const {
