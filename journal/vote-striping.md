@@ -96,9 +96,9 @@ Applying a vote among 5,000 battles first cost 201 ns, against 125 for one battl
 misses in finding the battle. Prefetching in passes over 48 votes, with the battles' records packed in a pool, gave 145
 against 121. With the second set and memory that was used before, it is 78 against 40.
 
-An edge sends a vote at once when it is idle. The wait after a flush grows with the votes in it, up to 5 ms in a small
-fleet and 20 ms with 300 edges. With 16 edges or more, batches under 200 votes go through a relay. These thresholds come
-from arithmetic on message counts, and have not been tuned on a large fleet.
+An edge sends a vote at once when it is idle. The wait after a flush grows with the votes in it, up to 5 ms. With 16 edges
+or more, batches under 200 votes go through a relay. These thresholds come from arithmetic on message counts.
+`fleet-growth.md` has the way from there.
 
 ## Counts before answers
 

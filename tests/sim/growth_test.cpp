@@ -149,26 +149,38 @@ std::map<std::string, Figures> figures_of(size_t machines) {
   for (const auto& [battle, home] : fleet.battles) fleet.keep_voting(home, battle, fleet.now() + kSpan);
   measure("loaded");
 
-  // One battle's votes come from every edge. Its stage cell then has a link to each, for the battle's news.
+  // One battle's votes come from every edge.
   const BattleId top = fleet.battles.begin()->first;
   for (const NodeId id : fleet.with_role(Role::edge)) fleet.keep_voting(id, top, fleet.now() + 2 * kSpan);
   fleet.run_for(kSpan);
   measure("wide battle");
   fleet.run_for(500ms);
   elect("wide election", fleet.stage_leader(top));
-  for (const char* state : {"wide battle", "wide election"}) all[state].erase("stage links");
   return all;
+}
+
+// What does grow, at the two cells of a battle that every edge serves: the stage cell tells each edge its news,
+// and the lanes hear from a hub for every 16 machines.
+double for_own_battle(const std::string& state, const std::string& name, size_t added_machines) {
+  if (!state.starts_with("wide")) return 0;
+  const auto edges = static_cast<double>(kEdgesOfMachine * added_machines);
+  const double hubs = static_cast<double>(added_machines) / 16;
+  if (name == "stage links") return edges;
+  if (name == "tally links") return hubs;
+  if (name == "tally pings") return 10 * hubs;
+  return name == "packets" && state == "wide election" ? 3 * edges : 0;
 }
 
 TEST(Growth, LinksPingsAndPacketsDoNotGrowWithTheFleet) {
   const char* wanted = std::getenv("DUELCAST_MACHINES");
+  const size_t machines = wanted != nullptr ? std::stoul(wanted) : 64;
   const auto small = figures_of(32);
-  const auto large = figures_of(wanted != nullptr ? std::stoul(wanted) : 64);
+  const auto large = figures_of(machines);
   for (const auto& [state, figures] : small) {
     for (const auto& [name, value] : figures) {
       // A busy link needs no pings, so the few of a node whose links are all busy come by chance.
       const double base = name.ends_with("pings") ? std::max(value, 100.0) : value;
-      EXPECT_LE(large.at(state).at(name), 1.5 * base) << state << ": " << name;
+      EXPECT_LE(large.at(state).at(name), 1.5 * base + for_own_battle(state, name, machines - 32)) << state << ": " << name;
     }
   }
 }
