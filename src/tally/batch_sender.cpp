@@ -14,13 +14,23 @@ constexpr Duration kPatience = 1s;
 // Each is long enough for most elections, and leaves the hop before it time to try the leader itself.
 constexpr Duration kRelaySeeks = 700ms;
 constexpr Duration kHubSeeks = 450ms;
-// So a hub and a lane's leader each hear from about 16 nodes, even for a battle that spans 256 machines.
+// A lane's leader hears from at most so many relays directly, and from one hub for each stretch of the rest.
+constexpr size_t kDirectRelays = 40;
 constexpr size_t kMachinesOfHub = 16;
 constexpr size_t kHubChoices = 3;
 
+// A home's battles use its first two tally cells: see LaneChoice.
+bool goes_direct(const Fleet& fleet, NodeId relay, CellNumber cell) {
+  const size_t relays = fleet.with_role(Role::relay).size();
+  const std::vector<CellNumber> cells =
+      fleet.homes().cells_near(fleet.homes().machine_of(relay), Role::tally);
+  const bool own = std::ranges::find(cells, cell) - cells.begin() < 2;
+  return relays <= kDirectRelays || (own && 2 * relays <= kDirectRelays * cells.size());
+}
+
 // The cells have different hubs in each stretch of the circle.
 std::vector<NodeId> hubs_of(const Fleet& fleet, NodeId relay, CellNumber cell) {
-  if (fleet.with_role(Role::relay).size() <= kMachinesOfHub) return {};
+  if (goes_direct(fleet, relay, cell)) return {};
   const size_t machines = fleet.homes().machines().size();
   const size_t stretches = (machines + kMachinesOfHub - 1) / kMachinesOfHub;
   const size_t stretch = fleet.homes().machine_of(relay) * stretches / machines;

@@ -16,7 +16,7 @@ class BatchSender : public Part {
   BatchSender(Node& node, Leaders& leaders);
 
   // `relay` tries a relay first, and after any trouble there goes to the leader itself. An edge's is on its
-  // own machine, and a relay's is the *hub* that takes its stretch of the fleet's votes for that tally cell.
+  // own machine, and a relay's is the *hub* that takes its stretch's votes for a far tally cell.
   // `hub` is the last hop. With `direct` and `bulk`, an edge tries a relay only while the leader may be out
   // of its reach. `bulk` is as in Votes.
   enum class Way : uint8_t { direct, relay, hub, bulk };

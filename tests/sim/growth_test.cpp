@@ -159,16 +159,15 @@ std::map<std::string, Figures> figures_of(size_t machines) {
   return all;
 }
 
-// What does grow, at the two cells of a battle that every edge serves: the stage cell tells each edge its news,
-// and the lanes hear from a hub for every 16 machines.
+// What a battle that every edge serves adds. Its stage cell tells each edge its news. Some relays are its
+// hubs, with 16 more links in a fleet of any size that needs them.
 double for_own_battle(const std::string& state, const std::string& name, size_t added_machines) {
   if (!state.starts_with("wide")) return 0;
   const auto edges = static_cast<double>(kEdgesOfMachine * added_machines);
-  const double hubs = static_cast<double>(added_machines) / 16;
   if (name == "stage links") return edges;
-  if (name == "tally links") return hubs;
-  if (name == "tally pings") return 10 * hubs;
-  return name == "packets" && state == "wide election" ? 3 * edges : 0;
+  if (name == "relay links") return 16;
+  if (name == "relay pings") return 160;
+  return state == "wide election" && name == "packets" ? 3 * edges : 0;
 }
 
 TEST(Growth, LinksPingsAndPacketsDoNotGrowWithTheFleet) {
@@ -180,7 +179,8 @@ TEST(Growth, LinksPingsAndPacketsDoNotGrowWithTheFleet) {
     for (const auto& [name, value] : figures) {
       // A busy link needs no pings, so the few of a node whose links are all busy come by chance.
       const double base = name.ends_with("pings") ? std::max(value, 100.0) : value;
-      EXPECT_LE(large.at(state).at(name), 1.5 * base + for_own_battle(state, name, machines - 32)) << state << ": " << name;
+      EXPECT_LE(large.at(state).at(name), 1.5 * base + for_own_battle(state, name, machines - 32))
+          << state << ": " << name;
     }
   }
 }

@@ -209,7 +209,7 @@ TEST(Faults, RandomCutsAndPausesOfEveryRoleLeaveTheFinalExact) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
     // With so many relays, votes also pass hubs.
-    const size_t relays = seed < 10 ? 2 : 17;
+    const size_t relays = seed < 10 ? 2 : 41;
     VoteRig rig({.edges = 16, .relays = relays, .tally_cells = 2, .settings = {.log_snapshot_bytes = 5000}},
                 seed);
     Sim& sim = rig.sim;
