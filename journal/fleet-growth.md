@@ -16,13 +16,13 @@ acknowledgements and handshakes are left out. Each figure is of the worst node o
 | Idle: packets a second | 835 | 2,065 | 1,486 | 1,574 |
 | A stage node freezes: pings a second of a stage node | 1,073 | 7,365 | 152 | 180 |
 | The same: packets a second | 2,781 | 17,257 | 1,527 | 1,640 |
-| Loaded: links of an edge, a relay, a stage node, a tally node | 25, 30, 154, 41 | 167, 79, 1,034, 100 | 38, 28, 60, 27 | 39, 32, 69, 33 |
-| Loaded: packets a second | 5,820 | 17,540 | 8,817 | 10,512 |
-| One battle on every edge: links of a stage node, a tally node | | | 155, 27 | 1,032, 45 |
-| The same: packets a second, and pings of a tally node | | | 7,522, 110 | 8,246, 170 |
-| Its stage leader freezes, with no votes: packets a second | | | 3,061 | 6,036 |
+| Loaded: links of an edge, a relay, a stage node, a tally node | 25, 30, 154, 41 | 167, 79, 1,034, 100 | 38, 22, 60, 54 | 39, 22, 69, 59 |
+| Loaded: packets a second | 5,820 | 17,540 | 6,199 | 6,884 |
+| One battle on every edge: links of a relay, a stage node, a tally node | | | 22, 155, 56 | 41, 1,032, 73 |
+| The same: packets a second | | | 5,752 | 7,897 |
+| Its stage leader freezes, with no votes: packets a second | | | 3,682 | 6,029 |
 
-"Before" is a18f549, with the ring, and with 1 and 4 tally cells. "After" is 5b42f49, with homes, and with 2 and 16 tally cells. So the columns differ by more
+"Before" is a18f549, with the ring, and with 1 and 4 tally cells. "After" is e5aee10, with homes, and with 2 and 16 tally cells. So the columns differ by more
 than this page's changes: 27 of an edge's links now carry the edges' loads. The small fleet pays more than it did.
 
 ## The causes
@@ -34,7 +34,7 @@ than this page's changes: 27 of an edge's links now carry the edges' loads. The 
 | Any message set off 2 s of pings both ways, so one piece of news to 1,000 watchers cost 40,000 packets | Notices and replies, below |
 | A crowded shard warned every edge each second, and a resigning leader told everyone who had ever called | Its room is part of its cell's news. Callers are forgotten with their sessions |
 | Four tally cells each served half of the fleet | One tally cell for 16 machines |
-| All votes went through 16 relays | Each machine's own relay, and then a hub |
+| All votes went through 16 relays | Each machine's own relay, and a hub on the way to a far cell |
 
 ## Pings
 
@@ -57,15 +57,20 @@ A session holds subscriptions that may be quiet for minutes. These ways were con
 | End the session, and let whoever needs it renew | Chosen. Each quiet subscription already comes with a watch of its cell, so one renewal keeps them all |
 
 Both ends have the same clock for it, so there is no goodbye. A session that ends after 6 s without a message leaves the peer healthy. If a message crosses
-the close, its sender sees an ordinary reset. The renewal also mended a fault: a watcher with a quiet link did not notice that a whole cell had lost power and returned.
+the close, its sender sees an ordinary reset. The renewal also closes a gap: a watcher with a quiet link could not notice that a whole cell had lost power and returned.
 
 ## Votes of a wide battle
 
-With a relay on each machine, the lanes of the top battle would hear from 250 relays up to 100 times a second. Each stretch of 16 machines now has one
-*hub* for each tally cell, so a hub and a lane's leader each hear from about 16 nodes. The hop costs up to 10 ms. Vote answers have a p99 of 59 ms in the simulator at both sizes.
+With a relay on each machine, the lanes of the top battle would hear from 250 relays up to 100 times a second. So each stretch of 16 machines has one
+*hub* for each tally cell, which merges its votes. The hop costs up to 10 ms. Both ways of using hubs were built:
 
-The version without hubs is 02a39a3. It took 8,084 packets a second on the loaded 250 machines, against 10,512 now, although it also had 1,700 or so more for the edges' loads. So ordinary
-battles would be cheaper without them. All votes take hubs nevertheless, since nothing says beforehand which battle will be wide, and a fleet of 32 then rehearses the same way as one of 250.
+| On 250 machines | Packets a second, ordinary battles | The same, one battle on every edge | Links of a tally node then | Vote answers p99, ms |
+|---|---|---|---|---|
+| All votes take a hub (5b42f49) | 10,512 | 8,246 | 45 | 59, 59 |
+| Only those for a far cell do (e5aee10) | 6,884 | 7,897 | 73 | 52, 59 |
+
+**The second is chosen.** It is cheaper, and a hub's death touches no ordinary battle. Its price is that fleets of up to 40 relays use no hubs, so only the simulator
+rehearses them at that size. These runs have 160 votes a second on a machine and no cost of CPU, so they do not show the answers' delay in a finale.
 
 An edge used to shun a relay that gave a batch back, and send the batch to the leader itself. By arithmetic, a tally outage of 2 s would then have turned 1,000 edges
 on five leaders just as they returned. A relay is now shunned only once its batch has been decided without it, and a batch that a slow leader holds is not sent twice.
@@ -74,6 +79,7 @@ on five leaders just as they returned. A relay is now shunned only once its batc
 
 Each edge that serves a battle watches its stage cell, so the members of the top battle's cell have a link to every edge. A quiet link costs two packets in 3 s, and an election a few
 more. Passing watches through hubs would end that. It was not built, since it puts a second copy between an edge and the only node that may say no.
+A hub has about 16 more links than other relays, in a fleet of any size.
 
 A platform that sends every battle's calls and gifts to any edge makes every edge a client of every cell, for about half a minute after each.
 
