@@ -14,13 +14,14 @@ void OwnLink::set_stalled(Time now, bool stalled) {
   if (stalled == (stall_ended_ == kNever)) return;
   stall_ended_ = stalled ? kNever : now;
   buffered_ = buffered_ || stalled;
+  if (stalled && bytes_per_s_ != 0) overrun_until_ = kNever;
 }
 
 void OwnLink::carry(Time now, uint32_t bits_per_s, bool on_time) {
   if (bytes_per_s_ == 0) return;
   if (8.0 * bytes_per_s_ < 1.1 * bits_per_s) {
     overrun_until_ = kNever;
-  } else if (on_time) {
+  } else if (on_time && stall_ended_ != kNever) {
     overrun_until_ = std::min(overrun_until_, now);
   }
 }

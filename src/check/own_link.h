@@ -13,8 +13,8 @@ class OwnLink {
   void set_path(const Path* path) { path_ = path; }
   // What waited in the old connection is gone, but a stall that goes on fills the next one.
   void lose_connection() { buffered_ = stall_ended_ == kNever; }
-  // A slow link is overrun from when a rung that it cannot carry is asked for, until a segment of one that it
-  // can comes on time.
+  // A slow link is overrun from when a rung that it cannot carry is asked for or it stalls, until a segment
+  // of one that it can comes on time.
   void carry(Time now, uint32_t bits_per_s, bool on_time);
 
   const Path* path() const { return path_; }

@@ -4,6 +4,7 @@ namespace duelcast::load {
 namespace {
 
 constexpr Duration kStepDownEvery = 2s;
+constexpr uint32_t kSegmentsBuffered = 4;
 
 }  // namespace
 
@@ -14,10 +15,12 @@ BadLink::BadLink(Context& context, client::WebSocket& socket, client::Viewer& vi
       witness_(witness),
       alarm_(context.network, [this](Time now) { on_alarm(now); }) {}
 
-// The buffer holds about one segment, so that the edge feels the link.
+// The buffer is small, so that the edge feels the link. With room for only one segment, the kernel would
+// close the window and hold a viewer back even while it keeps up.
 void BadLink::impair(uint32_t bits_per_s) {
   witness_.set_impaired();
-  socket_.set_receive_buffer(std::max<uint32_t>(bits_per_s / 8 * context_.scenario.media.segment() / 1s, 1));
+  socket_.set_receive_buffer(
+      std::max<uint32_t>(kSegmentsBuffered * bits_per_s / 8 * context_.scenario.media.segment() / 1s, 1));
 }
 
 void BadLink::make_slow(uint32_t bits_per_s) {
@@ -27,8 +30,7 @@ void BadLink::make_slow(uint32_t bits_per_s) {
 }
 
 void BadLink::make_stalling(uint32_t bits_per_s, Duration phase) {
-  // With room for only one segment, a real network's round trips hold a viewer back even while it reads.
-  impair(4 * bits_per_s);
+  impair(bits_per_s);
   stall_phase_ = phase;
 }
 

@@ -58,11 +58,8 @@ TEST(Fuzz, LoadRecords) {
                           .incidents = {{"lost", 3}}};
   sample.record.battles[{}].indexes[0].copies.push_back({});
   sample.lateness.add(5us);
-  sample.usage.emplace();
-  const TempFolder folder;
-  sample.save(folder / "sample");
-  fuzz({read_whole_file(folder / "sample")}, 2000, [&](const std::string& input) {
-    EXPECT_EQ(load::PartRecord::load(file_with(input, folder)).incidents, sample.incidents);
+  fuzz({sample.pack()}, 2000, [&](const std::string& input) {
+    EXPECT_EQ(load::PartRecord::unpack(input).incidents, sample.incidents);
   });
   // The file's checksum keeps mutants from this part.
   fuzz({check::encode_record(sample.record)}, 10'000, [&](const std::string& input) {
@@ -76,7 +73,7 @@ TEST(Fuzz, FaultNotices) {
   const TempFolder folder;
   for (const load::Notice& notice : std::vector<load::Notice>{
            load::Start{5}, load::Fault{2s, {"mixer0"}, {{1, 2}}}, load::OutageChange{3s}}) {
-    load::append_notice(folder / "sample", notice);
+    load::append_line(folder / "sample", load::line_of(notice));
   }
   fuzz({read_whole_file(folder / "sample")}, 5000, [&](const std::string& input) {
     EXPECT_LE(load::NoticeReader(file_with(input, folder)).read().size(),
