@@ -100,6 +100,7 @@ class Hubs : public testing::Test {
         senders.insert(from);
     };
     std::vector<std::shared_ptr<std::vector<VoteAnswer>>> all;
+    all.reserve(kMachines);
     for (size_t edge = 0; edge < kMachines; ++edge) all.push_back(rig.cast(many_votes(next_id++, 1), edge));
     for (const auto& answers : all) EXPECT_TRUE(rig.await(answers).saved());
     rig.sim.tap = nullptr;
