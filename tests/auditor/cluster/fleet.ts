@@ -51,6 +51,10 @@ export class Fleet {
   /** Runs `duelcast fleet`, and gives the nodes that it added. No node sees the edit before `copyTo`. */
   async edit(...options: unknown[]) {
     await run(binary, ["fleet", this.path, ...options.map(String)]);
+    return this.#read();
+  }
+
+  #read() {
     const before = this.nodes;
     this.nodes = readFleet(this.path).node.map((entry) => {
       const known = before.find(({ name }) => name === entry.name);
@@ -60,7 +64,7 @@ export class Fleet {
   }
 
   /** Brings the file up to these totals. */
-  add({ edges, relays, mixers, cells }: Size) {
+  async add({ edges, relays, mixers, cells }: Size) {
     const { cellSize } = this;
     const missing = edges + relays + mixers + 2 * cells * cellSize - this.nodes.length;
     const options = {
@@ -74,7 +78,17 @@ export class Fleet {
       shards: cellSize,
       lanes: cellSize,
     };
-    return this.edit(...Object.entries(options).flatMap(([name, value]) => [`--${name}`, value]));
+    await run(binary, [
+      "fleet",
+      this.path,
+      ...Object.entries(options).flatMap(([name, value]) => [`--${name}`, `${value}`]),
+    ]);
+    // The planner puts relays and mixers beside edges, but the firewall tells nodes apart by their addresses.
+    const file = readFleet(this.path);
+    const added = file.node.filter((entry) => !this.nodes.some(({ name }) => name === entry.name));
+    for (const [place, entry] of added.entries()) [entry.machine, entry.address] = options.machines[place].split("=");
+    writeFileSync(this.path, stringify(file));
+    return this.#read();
   }
 
   /** Gives the nodes the file one by one over `ms`, and starts those that are not running. */
