@@ -15,10 +15,7 @@ Scorer::Scorer(Term& term)
 
 Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
 
-bool Scorer::stale(const Battle& battle) const {
-  return !std::ranges::all_of(battle.ballot.lanes,
-                              [&](const LogId& lane) { return term_.services.lanes.fresh(lane); });
-}
+bool Scorer::stale(const Battle& battle) const { return !term_.services.lanes.fresh(battle.ballot); }
 
 std::string Scorer::blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const {
   std::string reports;

@@ -36,8 +36,9 @@ void LaneWatcher::unwatch(const LogId& shard) {
 void LaneWatcher::add(const Ballot& ballot, bool just_created) {
   for (const LogId& lane : ballot.lanes) {
     Dealings& dealings = cells_[lane.cell];
-    if (dealings.pairs[{ballot.poll.shard, lane}]++ > 0) continue;
-    if (just_created) heard_[lane] = node_.now();
+    Dealings::Use& use = dealings.pairs[{ballot.poll.shard, lane}];
+    if (use.battles++ > 0) continue;
+    if (just_created) use.begun = node_.now();
     announce(dealings);
     flush_timer_.set_soon();
   }
@@ -47,7 +48,7 @@ void LaneWatcher::remove(const Ballot& ballot) {
   for (const LogId& lane : ballot.lanes) {
     Dealings& dealings = cells_.at(lane.cell);
     const tally::Pair pair{ballot.poll.shard, lane};
-    if (--dealings.pairs.at(pair) > 0) continue;
+    if (--dealings.pairs.at(pair).battles > 0) continue;
     dealings.pairs.erase(pair);
     announce(dealings);
   }
@@ -55,7 +56,7 @@ void LaneWatcher::remove(const Ballot& ballot) {
 
 tally::Watch LaneWatcher::Dealings::watch() const {
   tally::Watch watch;
-  for (const auto& [pair, battles] : pairs) watch.pairs.push_back(pair);
+  for (const auto& [pair, use] : pairs) watch.pairs.push_back(pair);
   return watch;
 }
 
@@ -64,11 +65,17 @@ void LaneWatcher::announce(const Dealings& dealings) {
   for (const NodeId member : dealings.told) node_.send(member, dealings.watch());
 }
 
-bool LaneWatcher::fresh(const LogId& lane) const { return heard_within(lane, kFreshFor); }
+bool LaneWatcher::fresh(const Ballot& ballot) const {
+  return std::ranges::all_of(ballot.lanes, [&](const LogId& lane) {
+    return heard_within({ballot.poll.shard, lane}, kFreshFor);
+  });
+}
 
-bool LaneWatcher::heard_within(const LogId& lane, Duration span) const {
-  const auto heard = heard_.find(lane);
-  return heard != heard_.end() && node_.now() - heard->second < span;
+bool LaneWatcher::heard_within(const tally::Pair& pair, Duration span) const {
+  const Time since = node_.now() - span;
+  const auto heard = heard_.find(pair.lane);
+  return (heard != heard_.end() && heard->second > since) ||
+         cells_.at(pair.lane.cell).pairs.at(pair).begun > since;
 }
 
 void LaneWatcher::seal(const LogId& lane, const Standing& standing) {
@@ -128,8 +135,8 @@ void LaneWatcher::flush() {
 void LaneWatcher::recount_silent_lanes() {
   for (const auto& [cell, dealings] : cells_) {
     absl::btree_set<LogId> silent;
-    for (const auto& [pair, battles] : dealings.pairs) {
-      if (!heard_within(pair.lane, World::kLinkSilence)) silent.insert(pair.lane);
+    for (const auto& [pair, use] : dealings.pairs) {
+      if (!heard_within(pair, World::kLinkSilence)) silent.insert(pair.lane);
     }
     if (silent.empty()) continue;
     for (const NodeId member : dealings.told) {

@@ -29,11 +29,12 @@ class LaneWatcher : public Part {
   void watch(const LogId& shard, Listener& listener);
   void unwatch(const LogId& shard);
   // While a battle is added, its lanes give all their counts of its shard, and then each change. The lanes of
-  // one that is `just_created` are fresh until they have had time to answer.
+  // one that is `just_created`, if its shard used none of them, are fresh for that shard until they can
+  // answer.
   void add(const Ballot& ballot, bool just_created);
   void remove(const Ballot& ballot);
-  // Whether a watched lane has a leader that was heard lately, so that its reports are current.
-  bool fresh(const LogId& lane) const;
+  // Whether each lane of an added battle has a leader that was heard lately, so that its reports are current.
+  bool fresh(const Ballot& ballot) const;
 
   // Best effort: a lane that misses it is told when it next reports the battle.
   void seal(const LogId& lane, const Standing& standing);
@@ -45,15 +46,19 @@ class LaneWatcher : public Part {
  private:
   // With one tally cell.
   struct Dealings {
-    // The number of battles of each pair.
-    absl::btree_map<tally::Pair, size_t> pairs;
+    struct Use {
+      size_t battles = 0;
+      // When a new battle began it.
+      Time begun = Time::min();
+    };
+    absl::btree_map<tally::Pair, Use> pairs;
     // The members whose current session has been sent the pairs.
     absl::btree_set<NodeId> told;
 
     tally::Watch watch() const;
   };
 
-  bool heard_within(const LogId& lane, Duration span) const;
+  bool heard_within(const tally::Pair& pair, Duration span) const;
   void take(NodeId from, const tally::Counts& counts);
   void take(NodeId from, const tally::Holdings& holdings);
   void confirm();

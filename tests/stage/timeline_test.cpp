@@ -139,5 +139,18 @@ TEST_F(Timeline, WithoutATallyMajorityThePictureGoesOnAndSaysStale) {
   EXPECT_THAT(wait_for_final(id).points, ElementsAre(Points{7, 0}, Points{}));
 }
 
+TEST_F(Timeline, NeitherANewLeaderNorANewBattleMakesAStaleBarLookFresh) {
+  const BattleId id = create();
+  sim.run_for(1s);
+  for (const NodeId member : sim.fleet().with_role(Role::tally)) sim.isolate(member, true);
+  sim.run_for(2s);
+  const size_t before = cuts(id).size();
+  kill_leader(id);
+  for (int battle = 0; battle < 30; ++battle, sim.run_for(200ms)) create();
+  ASSERT_GT(cuts(id).size(), before + 8);
+  for (const auto& [when, cut, cut_at] : std::span(cuts(id)).subspan(before))
+    EXPECT_EQ(cut->header.flags, CutHeader::kStale | CutHeader::kClockStopped) << cut->header.index;
+}
+
 }  // namespace
 }  // namespace duelcast::test

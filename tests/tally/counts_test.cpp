@@ -4,6 +4,11 @@
 namespace duelcast::test {
 namespace {
 
+Ballot first_lane_of(Ballot ballot) {
+  ballot.lanes.resize(1);
+  return ballot;
+}
+
 TEST(Counts, ReachTheStageBeforeAnyVoterHearsOfThemEvenOverASlowerLink) {
   VoteRig rig;
   rig.sim.latency = [](NodeId, NodeId to) { return to == nth(Role::stage, 0) ? 60ms : 1ms; };
@@ -92,7 +97,7 @@ TEST(Counts, AnIdleLaneStaysFreshAndOneWithoutAMajorityDoesNot) {
   EXPECT_FALSE(rig.sim.run_until([&] { return !rig.all_fresh(); }, 5s));
   const NodeId leader = rig.lane_leader();
   for (const NodeId id : rig.members()) rig.sim.isolate(id, id != leader);
-  EXPECT_TRUE(rig.sim.run_until([&] { return !rig.watcher->fresh(rig.ballot.lanes[0]); }, 1200ms));
+  EXPECT_TRUE(rig.sim.run_until([&] { return !rig.watcher->fresh(first_lane_of(rig.ballot)); }, 1200ms));
   rig.sim.run_for(3s);
   for (const NodeId id : rig.members()) rig.sim.isolate(id, false);
   EXPECT_TRUE(rig.sim.run_until([&] { return rig.all_fresh(); }, 1s));
@@ -131,7 +136,7 @@ TEST(Lanes, OfARefoundedCellAreLostAndTakeNoVotes) {
   boot_cell<Tally>(rig.sim, VoteRig::kCell, rig.disks);
   rig.sim.run_for(1s);
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::expired);
-  EXPECT_FALSE(rig.watcher->fresh(rig.ballot.lanes[0]));
+  EXPECT_FALSE(rig.watcher->fresh(first_lane_of(rig.ballot)));
   EXPECT_THAT(rig.lost_lanes, testing::UnorderedElementsAreArray(rig.ballot.lanes));
 }
 

@@ -140,8 +140,6 @@ uint64_t VoteRig::bar() const {
   return points;
 }
 
-bool VoteRig::all_fresh() const {
-  return std::ranges::all_of(ballot.lanes, [this](const LogId& lane) { return watcher->fresh(lane); });
-}
+bool VoteRig::all_fresh() const { return watcher->fresh(ballot); }
 
 }  // namespace duelcast::test
