@@ -21,15 +21,15 @@ class VoteAllowance {
     if (now > last_paid_ + deadline::kGrace && !paid_.empty()) paid_ = {};
     const auto found = paid_.find(vote);
     const bool paid = found != paid_.end();
-    if (!(paid || now < resumed_until_ ? resends_.take(now, kMaxPaid) : fresh_.take(now, per_s)))
+    if (!(paid ? resends_.take(now, kMaxPaid) : take_brought(now) || fresh_.take(now, per_s)))
       return VoteAnswer{Verdict::rate_limited};
     if (!paid) return std::nullopt;
     last_paid_ = now;
     return found->second.verdict == Verdict::retry ? std::nullopt : std::optional(found->second);
   }
 
-  // A viewer who resumes brings the votes that an outage left open, and sends them at once.
-  void resume(Time now) { resumed_until_ = now + deadline::kTransit; }
+  // A viewer who resumes brings the votes that an outage left open. They may take all the grace to arrive.
+  void resume(Time now) { resumed_until_ = now + deadline::kGrace; }
 
   // Takes the answer to a vote that was admitted. A vote whose answer must `wait` will be sent again too.
   void note(Time now, const Key& vote, VoteAnswer answer, bool wait) {
@@ -51,6 +51,8 @@ class VoteAllowance {
   // Over a minute of votes at the default rate. A client sends each again once a second.
   static constexpr uint32_t kMaxPaid = 2048;
 
+  bool take_brought(Time now) { return now < resumed_until_ && brought_++ < kMaxPaid; }
+
   Allowance fresh_;
   Allowance resends_;
   // With what a resend is told. Answers share the bitrate cap, so resends go on for a while after they are
@@ -58,6 +60,7 @@ class VoteAllowance {
   absl::flat_hash_map<Key, VoteAnswer> paid_;
   Time last_paid_;
   Time resumed_until_;
+  uint32_t brought_ = 0;
 };
 
 }  // namespace duelcast

@@ -202,6 +202,23 @@ TEST_P(FairClose, ForAllTheVotesThatWereTappedDuringALongStop) {
   contest.judge();
 }
 
+TEST_P(FairClose, AlsoIfTheirViewerChangesItsEdgeAsTheStopEnds) {
+  for (const Duration loss : {47s, 48s, 49s, 50s, 51s}) {
+    SCOPED_TRACE(fmt::format("its edge is lost after {} s", loss / 1s));
+    Contest contest(GetParam(), 0s);
+    Cluster& cluster = contest.cluster;
+    contest.run_to(kVoting - 2s);
+    const auto end = without_all(Role::tally)(contest);
+    cluster.sim().after(50s, end);
+    cluster.run_for(loss + cluster.sim().between(0ms, 1s));
+    const SimViewer& viewer = *contest.viewers[0];
+    EXPECT_GT(viewer.client().open_votes(), loss < 50s ? 200 : 0);
+    cluster.crash(node_id(fmt::format("edge{}", viewer.client().edge())), Crash::power);
+    contest.judge();
+    EXPECT_GT(viewer.lost_connections, 0);
+  }
+}
+
 TEST_P(FairClose, ThroughARestartOfTheWholeCluster) {
   expect_fair_through([](Contest& contest) {
     std::vector<NodeId> all;
