@@ -73,7 +73,7 @@ TEST(Pacer, AResumedConnectionWaitsOutItsLastSegmentAndABurstOfMessages) {
   const Time last{1h};
   pacer.resume(last);
   EXPECT_GE(pacer.picture_time(593), last + 555ms);
-  EXPECT_LE(pacer.picture_time(593), last + 565ms);
+  EXPECT_LE(pacer.picture_time(593), last + 560ms);
 }
 
 }  // namespace

@@ -44,6 +44,17 @@ class Lag : public testing::TestWithParam<uint16_t> {
   SimViewer* viewer = nullptr;
 };
 
+TEST_P(Lag, TenSilentEdgesWithNoPictureBetweenThemBreakNothing) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    start(seed);
+    for (int i = 0; i < 10; ++i) lose_edge();
+    cluster->run_for(10s);
+    const check::Findings findings = cluster->finish();
+    EXPECT_EQ(findings.scores.examples(), "") << cluster->story();
+    EXPECT_EQ(findings.timings.broken_runs, 0);
+  }
+}
+
 TEST_P(Lag, TenSilentEdgesInARowLeaveTheBarFreshAndTheViewerCatchesUp) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     start(seed);

@@ -114,6 +114,11 @@ TEST_P(Partitions, ALongQueueThatClearsAtOnceBreaksNothingAndWasSentUnderTheBitr
   viewer.line().on_written = [&](size_t bytes) {
     EXPECT_EQ(meter.add(cluster->now(), bytes, Layout{}.rung(), media), std::nullopt);
   };
+  // The witness excuses a stalled viewer's late bar, so that is checked here.
+  viewer.after_segment = [&] {
+    const Segment& last = viewer.segments.back();
+    EXPECT_TRUE(last.layout.is_bridge() || cluster->sim().wall_ms() < last.header.cut_ms + 3000);
+  };
   for (const Duration delay : {200ms, 400ms, 600ms}) {
     viewer.line().latency = delay;
     // A sudden delay beyond what the edge's terms allow for is an interruption, and the viewer may reconnect.
@@ -124,6 +129,7 @@ TEST_P(Partitions, ALongQueueThatClearsAtOnceBreaksNothingAndWasSentUnderTheBitr
     cluster->run_for(10s);
   }
   viewer.line().on_written = {};
+  viewer.after_segment = {};
 }
 
 TEST_P(Partitions, ANewConnectionGetsItsFirstSegmentAtOnce) {

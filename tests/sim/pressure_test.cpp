@@ -61,16 +61,16 @@ TEST_F(UnderPressure, ViewersPoolTheirVotesAndStayUntilItHasPassed) {
   EXPECT_GT(writes_while_late_by(0ms), 6);
   writes_while_late_by(130ms);
   writes_while_late_by(130ms);
-  EXPECT_LT(writes_while_late_by(130ms), 4.5);
+  EXPECT_LT(writes_while_late_by(130ms), 2.7);
   finale(6s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
 TEST_F(UnderPressure, PacketsLostOnManyConnectionsPoolTheVotesButAFewBadLinksDoNot) {
-  lose_packets_of(kViewers / 50);
+  lose_packets_of(kViewers / 30);
   EXPECT_GT(writes_while_late_by(0ms), 6);
   lose_packets_of(kViewers / 2);
-  EXPECT_LT(writes_while_late_by(0ms), 4.5);
+  EXPECT_LT(writes_while_late_by(0ms), 2.7);
   finale(6s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
