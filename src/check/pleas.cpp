@@ -13,14 +13,15 @@ constexpr Duration kWayBack = 2s;
 
 bool touched(const Fault& fault, const BattleId& battle, const Plea& plea) {
   if (!fault.overlaps(plea.from, plea.until)) return false;
-  if (plea.kind == Plea::Kind::tap_given_up) return fault.took(plea.edge);
+  if (plea.kind == Plea::Kind::tap_given_up) return fault.took(plea.edge) && plea.from <= fault.until;
+  // A picture needs no tally.
+  if (fault.kind == Fault::Kind::tally || fault.kind == Fault::Kind::lanes) return false;
   return fault.battles.holds(battle) || fault.took(plea.edge) || fault.took(plea.lost_edge);
 }
 
-// A picture needs no tally, and must go on within 2 s of a minority's failure however long that lasts.
+// A picture must go on within 2 s of a minority's failure however long that lasts.
 WallMs end_of_interruption(const Fault& fault, const Plea& wait) {
   if (fault.kind == Fault::Kind::role) return fault.until;
-  if (fault.is_outage()) return 0;
   return std::min(fault.until, std::max(fault.from, wait.from) + to_ms(deadline::kSwitch));
 }
 

@@ -111,12 +111,11 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
 
 void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord& index) {
   const Time cut = now - age_;
-  const bool held_up = age_ > kOnTime && link_.held_up(cut, now);
-  if (held_up || recorder_.tally_is_out(now)) {
-    ++scores()[Promise::bar_fresh].excused;
-  } else {
-    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now));
-  }
+  const bool held_up = age_ > kOnTime && link_.backlog(now) && link_.down_since(cut);
+  const bool from_cut = held_up || recorder_.tally_is_out(now);
+  const Duration lost = age_ > kOnTime && link_.path() != nullptr ? link_.path()->held_twice(cut, now) : 0us;
+  if (from_cut || lost > 0us) ++scores()[Promise::bar_fresh].excused;
+  if (!from_cut) index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost));
   const Player::Showing showing = player_.play(now, media_->segment());
   time_segment(now, showing, index);
   time_join(now, Code::ok);
@@ -325,15 +324,15 @@ void Witness::on_vote(Time now, const client::Cast& cast) {
   timely_.open = timely;
 }
 
-Standing Witness::standing(Time now, const client::Cast& cast) const {
+Standing Witness::standing(const client::Cast& cast) const {
   const Time tapped = cast.first_sent;
   return {.timed = !impaired_ && !link_.down_since(tapped),
           .timely = cast.battle.nonce == timely_.battle && timely_.from <= tapped && tapped <= timely_.until,
-          .link_failed = link_.interrupted_until(tapped, now) > tapped};
+          .link_failed = link_.down_since(tapped)};
 }
 
 void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
-  recorder_.vote_answered(now, cast, answer, standing(now, cast));
+  recorder_.vote_answered(now, cast, answer, standing(cast));
 }
 
 // A message is metered once it has been handled, because a segment may change the rate in force.

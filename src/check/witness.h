@@ -32,7 +32,7 @@ class Witness final : public client::ViewerListener {
   void skip(Time now, Promise promise, Time waiting_since);
 
   // For a vote that goes on without this viewer.
-  Standing standing(Time now, const client::Cast& cast) const;
+  Standing standing(const client::Cast& cast) const;
   // When the countdown on its screen reaches zero: kNever while that stands still.
   Time countdown_ends() const { return countdown_ends_; }
   // How long after its cut the last segment came, less the least such time in this run.

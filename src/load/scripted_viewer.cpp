@@ -154,7 +154,7 @@ bool ScriptedViewer::resend(Time now, const client::Cast& cast) {
 }
 
 BulkVoter::Parcel ScriptedViewer::parcel_of(const client::Cast& cast) const {
-  return {cast, witness_.standing(client::steady_now(), cast), viewer_.edge()};
+  return {cast, witness_.standing(cast), viewer_.edge()};
 }
 
 bool ScriptedViewer::take_resend(Time now, const client::Cast& cast) {

@@ -36,6 +36,7 @@ const RUNS: Record<string, [string, ...string[]]> = {
     "starved",
     "authority",
   ],
+  "links that lose a quarter of their packets": [`--seed 8 ${DRILL} live-lossy`],
   "a slow stage cell": [`--seed 7 --cells 3 ${DRILL} apart-slow-stage`, "apart"],
 };
 

@@ -126,6 +126,12 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   timely_votes: {
     "a vote in the last second that is closed": answerWith("closed", ({ countdownMs = 0 }) => countdownMs % 1000 > 0),
+    "the same, in a battle that is ended later": (record) => {
+      answerWith("closed", ({ countdownMs = 0 }) => countdownMs % 1000 > 0)(record);
+      const at = record.entries[record.entries.length - 1].at;
+      for (const battle of record.battles.keys())
+        record.entries.push({ kind: "ending", at, battle, how: "end", next: null });
+    },
   },
   late_votes: {
     "a vote after the close that counts": answerWith("counted", ({ answer }) => answer?.verdict === "closed"),
@@ -245,6 +251,14 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   switch: {
     "a switch that takes over 2 s": shift("tap", -2000),
+    "one that takes 3 s after the viewer's own stall": each(
+      "tap",
+      (tap, record) => {
+        tap.at -= 3001;
+        record.entries.push({ kind: "trouble", client: tap.client, how: "stalled", from: tap.at, at: tap.at + 1 });
+      },
+      (tap) => tap.tap % 50 === 1,
+    ),
     "taps that a healthy edge ignores": each("switched", (answer) =>
       Object.assign(answer, { kind: "gaveUp", link: undefined }),
     ),

@@ -150,7 +150,7 @@ export class History {
 
   ownTrouble(client: string, from: number, to: number): false | Excuse {
     const trouble = this.troublesOf(client).find((span) => overlaps(span, from, to));
-    return !!trouble && (trouble.how === "dark" ? "the viewer's own link" : "the viewer's own stall");
+    return !!trouble && (trouble.how === "stalled" ? "the viewer's own stall" : "the viewer's own link");
   }
 
   /** Whether an outage that stops the picture overlaps the span. */

@@ -69,7 +69,7 @@ type Fields = {
   fault: { node: string; action: string };
   healed: { node: string };
   /** From `from` until now, a viewer's own link dropped every packet, or the viewer read nothing. */
-  trouble: { client: string; how: "dark" | "stalled"; from: number };
+  trouble: { client: string; how: "dark" | "lossy" | "stalled"; from: number };
   ready: { node: string; ready: boolean };
   crashed: { node: string; cause: string };
   /**

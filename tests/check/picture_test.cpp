@@ -78,6 +78,16 @@ TEST_F(Show, ATapThatAHealthyEdgeIgnoresFails) {
   EXPECT_EQ(findings().scores[check::Promise::switching].excused, 1);
 }
 
+TEST_F(Show, AnEdgeThatHasRecoveredMayIgnoreNoTap) {
+  fail_edge(0, 1s);
+  play(4);
+  const client::Tap ignored = tap(kBig);
+  play(3);
+  witness_.on_connection_lost(now_ += 400ms, {});
+  witness_.on_switched(now_, ignored, Code::timeout);
+  EXPECT_EQ(broken(), "switch");
+}
+
 TEST_F(Show, AnEdgeMayRefuseATapInTime) {
   play(1);
   const client::Tap refused = tap(kBig);
@@ -160,6 +170,33 @@ TEST_F(Show, OnALossyPathOnlyBytesDroppedTwiceExcuseATap) {
     witness_.on_switched(now_, late, Code::overloaded);
     EXPECT_EQ(recorder_.record().scores[check::Promise::switching].violations, held == 0ms ? 1 : 0);
   }
+}
+
+TEST_F(Show, BytesDroppedTwiceExcuseALateBarOnlyForAsLongAsTheyWereMissing) {
+  LossyPath path(now_);
+  witness_.set_path(&path, 0ms);
+  play(1);
+  vote(0);
+  const std::string late = mix(cut(next_));
+  now_ += 4s;
+  for (const Duration held : {1500ms, 500ms}) {
+    path.held = held;
+    join(witness_);
+    deliver(witness_, late);
+    EXPECT_EQ(findings().scores[check::Promise::bar_fresh].violations > 0, held < 1s);
+  }
+}
+
+TEST_F(Show, BytesDroppedTwiceExcuseNoTimelyVote) {
+  LossyPath path(now_);
+  path.held = 600ms;
+  witness_.set_path(&path, 0ms);
+  countdown_ = 4;
+  recorder_.schedule_close(kBattle, now_ + 7s, check::Close::clock);
+  play(1);
+  const client::Cast cast = send_vote(0);
+  witness_.on_vote_answered(now_ += 8s, cast, {Verdict::closed});
+  EXPECT_EQ(broken(), "votes");
 }
 
 TEST_F(Show, AYesFollowedByTheOldLayoutFails) {

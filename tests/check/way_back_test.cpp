@@ -31,6 +31,13 @@ TEST_F(WayBack, ABridgeWithNoFaultFails) {
   EXPECT_EQ(broken(), "gapless");
 }
 
+TEST_F(WayBack, ATallyOutageExplainsNoBridge) {
+  play(1);
+  recorder_.begin_outage(check::Fault::Kind::tally, now_);
+  bridge_over(500ms);
+  EXPECT_EQ(broken(), "gapless");
+}
+
 TEST_F(WayBack, ABridgeLongAfterTheViewersOwnTroubleFails) {
   play(1);
   go_dark(100ms);

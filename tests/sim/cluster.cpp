@@ -36,8 +36,9 @@ Cluster::Cluster(const Shape& shape, uint64_t seed)
   sim().on_fault = [this](NodeId id) { record_fault(id); };
 }
 
-// An edge touches its own viewers. Any other node may touch every battle.
+// An edge touches its own viewers, and a tally node no picture. Any other node may touch every battle.
 void Cluster::record_fault(NodeId id) {
+  if (member(id).role == Role::tally) return;
   std::vector<check::Fault>& faults = recorder_.record().faults;
   const WallMs at = recorder_.wall(now());
   const auto [open, added] = open_faults_.try_emplace(id, faults.size());

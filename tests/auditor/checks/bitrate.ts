@@ -1,10 +1,12 @@
-import type { Check, History } from "../history.ts";
+import { type Check, type History, overlaps } from "../history.ts";
 import type { Entry } from "../record.ts";
 
 const LONG_MS = 10_000;
 const JITTER_MS = 250;
 /** A viewer has read what waited for it this long after a stall. */
 const DRAIN_MS = 100;
+/** A viewer leaves a connection on which TCP holds its bytes back for longer. */
+const HELD_MS = 1400;
 
 /** `rate` is the highest in force on either side of the message, in bytes a millisecond. */
 type Message = { at: number; earliest: number; bytes: number; rate: number };
@@ -25,7 +27,7 @@ function messagesOf(history: History, entries: Entry[]) {
 }
 
 /** The first window from this message on that holds too much. A window over 20 s is made of shorter ones. */
-function excess(messages: Message[], start: number, from: number) {
+function excess(messages: Message[], start: number, from: number, shortOnes = true) {
   let [bytes, rate, largest] = [0, 0, 0];
   for (let end = start; end < messages.length && messages[end].at - from < 2.1 * LONG_MS; end++) {
     const ms = messages[end].at - from;
@@ -33,7 +35,7 @@ function excess(messages: Message[], start: number, from: number) {
     rate = Math.max(rate, messages[end].rate);
     largest = Math.max(largest, messages[end].bytes);
     const fillsLong = (messages[end + 1]?.at ?? Infinity) - from > LONG_MS;
-    const short = ms < LONG_MS ? 1.1 * rate * (ms + JITTER_MS) + largest : Infinity;
+    const short = shortOnes && ms < LONG_MS ? 1.1 * rate * (ms + JITTER_MS) + largest : Infinity;
     const limit = Math.min(short, fillsLong ? 1.1 * rate * Math.max(ms, LONG_MS) : Infinity);
     if (bytes > limit) return { ms, bytes, limit, kbit: rate * 8 };
   }
@@ -45,12 +47,17 @@ export const bitrateChecks: Record<string, Check> = {
       for (const [client, entries] of history.viewers) {
         const messages = messagesOf(history, entries);
         const stalls = history.troublesOf(client).filter(({ how }) => how === "stalled");
+        // The auditor does not see packets arrive, which is when the short windows count them on a lossy path.
+        const losses = history.troublesOf(client).filter(({ how }) => how === "lossy");
         for (const [start, { at, earliest }] of messages.entries()) {
           const window = excess(messages, start, at);
           const stall = stalls.find(({ to }) => at >= to && at < to + DRAIN_MS);
           expect(
             !window ||
               (!excess(messages, start, earliest) && "the auditor's own stall") ||
+              (losses.some((loss) => overlaps(loss, at - HELD_MS, at)) &&
+                !excess(messages, start, earliest, false) &&
+                "the viewer's own link") ||
               (!!stall && !excess(messages, start, stall.from) && "the viewer's own stall"),
             at,
             { client, window },

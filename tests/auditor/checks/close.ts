@@ -32,10 +32,10 @@ export const closeChecks: Record<string, Check> = {
   timely_votes: {
     exercised: (plan) => plan.drills.some((name) => name.startsWith("close") && name !== "close-by-call"),
     run(history, expect) {
-      const untimed = calledOff(history);
       for (const { first, saved } of votesOf(history)) {
-        if (!first.countdownMs || untimed.has(first.battle)) continue;
         const endAt = first.answer?.at ?? Infinity;
+        const called = history.all("ending").some(({ battle, at }) => battle === first.battle && at <= endAt);
+        if (!first.countdownMs || called) continue;
         expect(!!saved || history.ownTrouble(first.via, first.at, endAt), first.at, first);
       }
     },

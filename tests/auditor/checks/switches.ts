@@ -52,7 +52,9 @@ export const switchChecks: Record<string, Check> = {
           if (tap.kind !== "tap") continue;
           const { end, sent } = outcome(history, tap, entries.slice(place + 1));
           const inTime =
-            !!end && (history.within(tap.at, end.at, SWITCH_MS) || history.ownTrouble(tap.client, tap.at, end.at));
+            !!end &&
+            (history.within(tap.at, end.at, SWITCH_MS) ||
+              history.ownTrouble(tap.client, end.at - SWITCH_MS - history.stalledMs(tap.at, end.at), end.at));
           expect(inTime && end?.kind === "gaveUp" ? mayGiveUp(history, tap, end.at, sent) : inTime, tap.at, {
             tap,
             sent,

@@ -106,14 +106,15 @@ const closeInTallyOutage: Drill = (scene) =>
 
 /** Each viewer has an interruption of its own length. */
 const ownInterruptions =
-  (how: "dark" | "stalled"): Drill =>
+  (how: "dark" | "lossy" | "stalled"): Drill =>
   (scene) =>
     scene.play({}, async (_, viewers) => {
       const { session, fleet, random, outageMs } = scene;
-      const darken = async ({ habits: { address = "" } }: Viewer, ms: number) => {
-        await fleet.network.cut("cut", address);
+      const fault = how === "dark" ? "cut" : "loss";
+      const harmLink = async ({ habits: { address = "" } }: Viewer, ms: number) => {
+        await fleet.network.cut(fault, address);
         await sleep(ms);
-        await fleet.network.heal("cut", address);
+        await fleet.network.heal(fault, address);
       };
       const shortestMs = Math.min(SHORTEST_INTERRUPTION_MS, outageMs);
       await Promise.all(
@@ -122,7 +123,7 @@ const ownInterruptions =
           await sleep(place * 50);
           await until(() => viewer.watching);
           const from = now();
-          await (how === "dark" ? darken(viewer, ms) : viewer.stall(ms));
+          await (how === "stalled" ? viewer.stall(ms) : harmLink(viewer, ms));
           session.record.add("trouble", { client: viewer.client, how, from });
         }),
       );
@@ -253,6 +254,7 @@ export const DRILLS: Record<string, Drill> = {
   ]),
   "close-by-call": closeInTallyOutage,
   "live-dark": ownInterruptions("dark"),
+  "live-lossy": ownInterruptions("lossy"),
   "live-stalled": ownInterruptions("stalled"),
   ...named(["edge", "relay", "mixer", "stage", "all"], (role) => [`live-${role}`, interruption(role)]),
   ...named(

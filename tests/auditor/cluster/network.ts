@@ -32,7 +32,8 @@ export const phoneAddress = (number: number) =>
   `127.${1 + (Math.floor(number / 62_500) % 250)}.${Math.floor(number / 250) % 250}.${1 + (number % 250)}`;
 
 /** Each is a set in the firewall. An isolated node keeps its clients, and a pair is written "A . B". */
-export type LinkFault = "cut" | "isolate" | "pairs";
+export type LinkFault = "cut" | "isolate" | "pairs" | "loss";
+const SOME_PACKETS = "numgen random mod 100 < 25";
 
 export class Network {
   static async open() {
@@ -41,9 +42,10 @@ export class Network {
     // Dropping on input gives the sender no error.
     await run("nft", [
       `table ip auditor { set cut { type ipv4_addr; }; set isolate { type ipv4_addr; };
-      set pairs { type ipv4_addr . ipv4_addr; };
+      set pairs { type ipv4_addr . ipv4_addr; }; set loss { type ipv4_addr; };
       chain input { type filter hook input priority 0; ip saddr @cut drop; ip daddr @cut drop;
       ip saddr @isolate ip daddr ${NODES} drop; ip daddr @isolate ip saddr ${NODES} drop;
+      ip saddr @loss ${SOME_PACKETS} drop; ip daddr @loss ${SOME_PACKETS} drop;
       ip saddr . ip daddr @pairs drop; ip daddr . ip saddr @pairs drop; }; }`,
     ]);
     return new Network();
