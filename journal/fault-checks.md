@@ -68,6 +68,24 @@ Two things are not demanded of the seeds. With 250 ms segments at 10 kbit/s, a b
 was repaid 1.3 s too late. Such seeds get interruptions of up to 7 s. And a starved node need not keep a viewer's vote answers within 2 s where
 the bitrate cap alone holds them up longer: after a burst, or with 1 s segments.
 
+## A review of the tests that bridges and the fair close replaced
+
+A model that had written none of those changes read the changed tests against `39e465f`, and both sets of checks against the promises.
+
+| Finding | Outcome |
+|---|---|
+| The jam tests allowed 4.5 pooled writes a second where the old allowed 2.7, and had fewer bad links. The lag test waited for a picture between lost edges. The long queue's test excused the bar. The pacer's window had doubled | All four are as strict as before, and the system passed them unchanged |
+| The tally's test allows 20 waiting votes, not 15 | Accepted: 20 wait at times with no fault, on 4 of 20 seeds |
+| A held-up segment and the next may be 30 ms apart, not 100 | Accepted: they are 50 ms apart, and 100 was only the old pacer's margin over the cap |
+| A tally outage explained bridges. An edge could ignore taps for 5 s after its recovery. Bytes dropped twice excused a lost vote, and a bar however late. The auditor skipped the timely votes of a battle that was ended later, and any tap that met a stall | Each is narrowed, with a doctored record |
+| The auditor had lost its only packet loss | The `live-lossy` drill |
+| One cut in a tally outage had neither flag. It looked like the new leader's doing, but a new battle marked its lanes as heard for every shard of the node | That now holds only for its own shard |
+| A resuming viewer's open votes had 300 ms to arrive, in which about 4,700 could pass | It may bring 2,048 within the grace |
+
+Two tolerances remain that the promises do not name. A vote counts as late only 100 ms after `closed_ms`, for the machines' clocks. And an outage of all relays
+or mixers counts towards the minute that excuses a timely vote, as the record does not say which role was lost. All seven planted bugs were caught with 300 seeds,
+the restarted node's vote by one seed only.
+
 ## An edge that only its clients reach
 
 Every test cut an edge off from its clients and from the fleet together. With only the fleet gone, it sent Hold for as long as

@@ -30,12 +30,12 @@ bool OwnLink::backlog(Time now) const {
   return overrun_until_ >= now || (buffered_ && stall_ended_ >= now - kAfterStall);
 }
 
-bool OwnLink::held_up(Time cut, Time now) const {
-  return (backlog(now) && down_since(cut)) || (path_ != nullptr && path_->held_twice(cut, now) > 0us);
+Duration OwnLink::held_twice(Time from, Time now) const {
+  return path_ == nullptr ? 0us : path_->held_twice(from, now);
 }
 
 Time OwnLink::interrupted_until(Time from, Time now) const {
-  const Duration lost = path_ == nullptr ? 0us : path_->held_twice(from, now);
+  const Duration lost = held_twice(from, now);
   return std::min(std::max({from, stall_ended_, overrun_until_}), now - lost) + lost;
 }
 

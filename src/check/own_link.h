@@ -22,7 +22,9 @@ class OwnLink {
   // Whether bytes that are read now may have waited in the receive buffer.
   bool backlog(Time now) const;
   // Whether it kept a segment of this age from arriving sooner.
-  bool held_up(Time cut, Time now) const;
+  bool held_up(Time cut, Time now) const { return backlog(now) && down_since(cut); }
+  // For how much of the span bytes that the path dropped twice were missing.
+  Duration held_twice(Time from, Time now) const;
   // When its last interruption in the span ended, or `from` if it had none.
   Time interrupted_until(Time from, Time now) const;
   // Whether it was stalled or overrun at any time from then on.

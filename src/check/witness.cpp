@@ -111,9 +111,9 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
 
 void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord& index) {
   const Time cut = now - age_;
-  const bool held_up = age_ > kOnTime && link_.backlog(now) && link_.down_since(cut);
+  const bool held_up = age_ > kOnTime && link_.held_up(cut, now);
   const bool from_cut = held_up || recorder_.tally_is_out(now);
-  const Duration lost = age_ > kOnTime && link_.path() != nullptr ? link_.path()->held_twice(cut, now) : 0us;
+  const Duration lost = age_ > kOnTime ? link_.held_twice(cut, now) : 0us;
   if (from_cut || lost > 0us) ++scores()[Promise::bar_fresh].excused;
   if (!from_cut) index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost));
   const Player::Showing showing = player_.play(now, media_->segment());
