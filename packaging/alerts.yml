@@ -34,7 +34,11 @@ groups:
         expr: sum(rate(duelcast_segments_late_total[5m])) > 0.01 * sum(rate(duelcast_segments_sent_total[5m]))
       - alert: SwitchesRefused
         expr: sum(rate(duelcast_switches_total{outcome="refused"}[5m])) > 0.01 * sum(rate(duelcast_switches_total[5m]))
-        annotations: {summary: "Add mixers if duelcast_mixer_load_share is high."}
+        annotations: {summary: "Add mixers if duelcast_renditions_refused_total grows."}
+      - alert: MixersShort
+        expr: sum(duelcast_mixer_limited_battles) > 0 or sum(rate(duelcast_renditions_refused_total[5m])) > 0
+        for: 5m
+        annotations: {summary: "Viewers get smaller pictures than they ask for, or none. Add mixers."}
       - alert: JoinsRefused
         expr: sum(rate(duelcast_joins_total{outcome="refused"}[5m])) > 0.05 * sum(rate(duelcast_joins_total[5m]))
       - alert: VotesShed

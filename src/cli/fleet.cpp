@@ -5,6 +5,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <cmath>
 
 #include "cli/options.h"
 #include "server/files.h"
@@ -13,12 +14,16 @@
 namespace duelcast {
 namespace {
 
+// A mixer's threads share the decoding of a battle, so a few large mixers do better than many small ones.
+constexpr double kMostMixerThreads = 8;
+
 struct FleetOptions {
   std::filesystem::path path;
   std::vector<std::string> machines;
   std::filesystem::path machines_file;
   FleetShape shape{.cell_size = 5, .shards = 5, .lanes = 5};
   WantedLoad load;
+  std::string codec;
   std::vector<std::string> drain;
   std::vector<std::string> undrain;
   std::vector<std::string> remove;
@@ -114,6 +119,11 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   const size_t edges_before = file.edge_urls().size();
   const size_t cells_before = file.cells.size();
   const std::vector<FleetMachine> machines = machines_for(options, file);
+  const double threads = std::ceil(mixing_threads(options.load));
+  if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
+    file.settings.mixer_threads = static_cast<uint32_t>(
+        std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));
+  }
   grow(file, wanted_shape(command, options, file, machines));
   std::string new_cells;
   for (size_t i = cells_before; i < file.cells.size(); ++i)
@@ -125,6 +135,10 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   file.save(options.path);
 
   print_summary(file, options.path);
+  if (threads > 0 && options.load.codec == CodecKind::h264) {
+    fmt::print("H.264 at that load needs {} mixing threads, each with a core. The fleet has {}.\n", threads,
+               file.fleet()->with_role(Role::mixer).size() * file.settings.mixer_threads);
+  }
   for (const FleetMachine& machine : machines) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
@@ -157,7 +171,10 @@ void add_fleet(CLI::App& app) {
   add_load("--votes-per-s", options->load.votes_per_s, "Votes a second at the peak");
   add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
   add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
-  add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one rendition");
+  add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one synthetic rendition");
+  command.add_option("--codec", options->codec, "The battles' codec: h264, or synthetic with --mix-cpu-ms")
+      ->check(CLI::IsMember({"h264", "synthetic"}))
+      ->group("Wanted load");
   add_shape_options(command, options->shape);
   const auto add_edit = [&](const std::string& name, auto& value, const std::string& help) {
     return command.add_option(name, value, help)->group("Changes");
@@ -167,7 +184,11 @@ void add_fleet(CLI::App& app) {
   add_edit("--undrain", options->undrain, "The same, taking work again")->delimiter(',');
   add_edit("--remove", options->remove, "The same, once drained and idle")->delimiter(',');
   add_edit("--replace", options->replace, "OLD NEW: moves a dead machine's nodes to a new one");
-  command.callback([&command, options] { write_fleet(command, *options); });
+  command.callback([&command, options] {
+    if (options->codec.empty() ? command.count("--mix-cpu-ms") > 0 : options->codec == "synthetic")
+      options->load.codec = CodecKind::synthetic;
+    write_fleet(command, *options);
+  });
 }
 
 }  // namespace duelcast

@@ -38,6 +38,8 @@ std::string notes_on(const json::object& report) {
     if (!text.empty()) notes.push_back(fmt::format("{}{}", lead, text));
   };
   add("", joined(report.at("waiting_for")));
+  if (const json::value* lacks = report.if_contains("mixers_short"); lacks != nullptr && lacks->as_bool())
+    notes.emplace_back("the mixers are short: automatic sizes shrink, and layouts may be refused");
   add("cannot reach ", joined(report.at("unreachable")));
   add("refused the fleet file: ", json::value_to<std::string>(report.at("fleet_file_error")));
   return fmt::to_string(fmt::join(notes, "; "));

@@ -46,6 +46,8 @@ void Host::received(Time now, uint8_t type, std::string_view message) {
     listener_.on_feed_started(now, feed);
   } else if (type == protocol::ChunkAnswer::kType) {
     listener_.on_chunk_answered(now, wire::decode<protocol::ChunkAnswer>(message.substr(1)));
+  } else if (type == protocol::FeedSize::kType) {
+    listener_.on_feed_size(now, wire::decode<protocol::FeedSize>(message.substr(1)));
   }
 }
 

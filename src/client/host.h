@@ -13,6 +13,8 @@ class HostListener {
   // On every connection.
   virtual void on_feed_started(Time /*now*/, const protocol::FeedStarted& /*feed*/) {}
   virtual void on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& /*answer*/) {}
+  // It holds until the next one, or until on_feed_started.
+  virtual void on_feed_size(Time /*now*/, const protocol::FeedSize& /*size*/) {}
   // The host goes on at another edge.
   virtual void on_connection_lost(Time /*now*/, const Error& /*error*/) {}
   // The feed is over: the battle ended, the host was displaced or lost its seat, or its token is bad.

@@ -60,8 +60,13 @@ void CutCache::Waiter::give(const MixInput& input) const {
 
 MixInput CutCache::input_of(Kept& kept) {
   auto scene = kept.scene.lock();
-  if (!scene) kept.scene = scene = find_codec(kept.cut->media)->open(kept.cut);
-  return {kept.cut, scene, kept.cut_at};
+  if (!scene) {
+    const Codec& codec = *find_codec(kept.cut->media);
+    kept.scene = scene = codec.open(kept.cut);
+    kept.decoding = codec.decode_cost(*kept.cut);
+    kept.charged = std::make_shared<bool>();
+  }
+  return {kept.cut, scene, kept.cut_at, kept.decoding, kept.charged};
 }
 
 void CutCache::refuse(Followed& followed, Index index, Code code) {

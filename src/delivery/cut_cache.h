@@ -19,6 +19,7 @@ class CutCache : private CutSource::Listener {
   // A battle is followed while it is held or waited for, and a moment longer.
   void hold(const BattleId& battle);
   void release(const BattleId& battle);
+  void use_rung(const BattleId& battle, uint8_t rung) { source_.use_rung(battle, rung); }
   // Null until the first has come.
   const MixInput* newest(const BattleId& battle) const;
   // Calls back once, at once if the cut is here. A bridge's may lack its chunks.
@@ -30,6 +31,9 @@ class CutCache : private CutSource::Listener {
     std::weak_ptr<Scene> scene;
     Time arrived;
     Time cut_at;
+    // As in MixInput.
+    Duration decoding{};
+    std::shared_ptr<bool> charged;
   };
   struct Waiter {
     Layout layout;

@@ -7,8 +7,30 @@
 
 namespace duelcast::delivery {
 
-// Why a rendition is wanted. A full mixer favours the later ones.
-enum class Need : uint8_t { switching, joining, running };
+// Why a rendition is wanted. A full mixer favours the later ones. `enlarging` is for an automatic size that
+// could do with a smaller one.
+enum class Need : uint8_t { enlarging, switching, joining, running };
+
+// Who reads a rendition.
+struct Interest {
+  // Right to within a factor of two at each tier. Fetches over HTTP are no viewers.
+  uint32_t viewers = 0;
+  // Some reader cannot be moved to a smaller size.
+  bool fixed = true;
+  // Every reader is about to leave for another layout, so segments are made only when they are fetched.
+  bool resting = false;
+
+  bool operator==(const Interest&) const = default;
+};
+
+// The sizes that automatic viewers of a battle may have.
+struct SizeLimit {
+  uint8_t top_rung = kRungs - 1;
+  // A bit for each size in which the same focus is mixed anyway.
+  uint8_t shared = 0;
+
+  bool allows(Size size) const { return size % kRungs <= top_rung || (shared >> size & 1U) != 0; }
+};
 
 struct Demand {
   Need need = Need::switching;
@@ -16,6 +38,7 @@ struct Demand {
   bool insist = false;
   // The first index of use, which saves mixing the newest segment for a viewer who has had it.
   Index from = 0;
+  Interest interest;
 };
 
 // A mixer's refusal of a rendition that it would take if that insisted. With no room at all, it says
@@ -50,8 +73,15 @@ struct Poll {
   Index index = 0;
 };
 
-// Segments from `from` on will come unasked. None do on standby or for bridges: this is repeated with each
-// cut.
+// Sent at most once a period, unless `resting` changes.
+struct Interested {
+  static constexpr uint16_t kType = 405;
+  Rendition rendition;
+  Interest interest;
+};
+
+// Segments from `from` on will come unasked. None do on standby, at rest or for bridges: this is repeated
+// with each cut.
 struct Subscribed {
   static constexpr uint16_t kType = 410;
   Rendition rendition;
@@ -70,6 +100,7 @@ struct Deliver {
   bool last = false;
   NodeId mixer = NodeId::none;
   Aged cut;
+  SizeLimit sizes;
   // With its WebSocket framing, so that no later tier copies it.
   Bytes frame;
 };

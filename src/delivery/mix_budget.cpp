@@ -1,5 +1,8 @@
 #include "delivery/mix_budget.h"
 
+#include <bitset>
+#include <cmath>
+
 #include "media/codec.h"
 #include "model/deadlines.h"
 
@@ -8,60 +11,95 @@ namespace {
 
 // Queueing and sending a segment, whatever its codec.
 constexpr Duration kOverhead = 20us;
-constexpr double kSpareShare = 0.6;
-// By Need.
-constexpr std::array kInsistedShare = {0.8, 0.85, 0.95};
+
+double insisted_share(Need need) {
+  constexpr std::array kByNeed = {0.7, 0.8, 0.85, 0.95};
+  return kByNeed[std::min(static_cast<size_t>(need), kByNeed.size() - 1)];
+}
+
+int64_t per_second(const Media& media, Duration cost) { return cost.count() * 1000 / media.segment_ms; }
 
 }  // namespace
+
+double MixCost::share_of(MixLimits limits) const {
+  return std::max(static_cast<double>(cpu_us) / 1e6 / limits.threads,
+                  static_cast<double>(bits) / limits.bits_per_s);
+}
+
+MixCost MixBudget::Account::cost_at(size_t rung) const {
+  MixCost sum{uses.empty() ? 0 : per_second(media, decoding)};
+  std::bitset<kFocuses * kSizes> mixed;
+  for (const auto& [held, use] : uses) {
+    Layout layout = held;
+    if (!use.interest.fixed) layout.size -= layout.rung() - std::min(layout.rung(), rung);
+    sum.bits += use.copies * media.rung_bits_per_s[layout.rung()];
+    if (!mixed[layout.number()]) sum.cpu_us += per_second(media, cost_of(media, layout));
+    mixed[layout.number()] = true;
+  }
+  return sum;
+}
 
 Duration MixBudget::cost_of(const Media& media, Layout layout) {
   return find_codec(media)->mix_cost(media, layout) + kOverhead;
 }
 
-bool MixBudget::admits(const Rendition& rendition, const Media& media, Demand demand, Limits limits) const {
-  const auto found = battles_.find(rendition.battle);
-  const bool first = found == battles_.end();
-  const Duration decoding = find_codec(media)->decode_cost(media);
-  const Duration added = cost_of(media, rendition.layout) + (first ? decoding : 0us);
+// The layouts that an audience asks for grow about as its square root.
+bool MixBudget::is_fair(Need need, double viewers, double own, double used) {
+  return own <= std::sqrt(1 + viewers) * (insisted_share(need) - used);
+}
+
+bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration decoding, Demand demand,
+                       MixLimits limits) const {
+  static const Account none;
+  const auto found = accounts_.find(rendition.battle);
+  const bool first = found == accounts_.end();
+  const Account& account = first ? none : found->second;
+  const size_t rung = rendition.layout.rung();
+  const bool enlarging = demand.need == Need::enlarging;
+  if (enlarging && rung > account.top_rung) return false;
+
   // It will go to as many nodes as the battle's other renditions do.
-  const double copies =
-      first ? 1 : static_cast<double>(found->second.copies) / static_cast<double>(found->second.renditions);
-  const double share =
-      std::max((load() + to_seconds(added) / to_seconds(media.segment())) / limits.threads,
-               (static_cast<double>(bits_per_s_) + copies * media.rung_bits_per_s[rendition.layout.rung()]) /
-                   limits.bits_per_s);
-  if (demand.insist) {
-    // An idle mixer takes anything, or a costly rendition could never be watched.
-    return battles_.empty() || share <= kInsistedShare[std::min<size_t>(static_cast<size_t>(demand.need), 2)];
+  int64_t copies = first ? 1 : 0;
+  for (const auto& [layout, use] : account.uses) copies += use.copies;
+  const MixCost added{per_second(media, cost_of(media, rendition.layout) + (first ? decoding : 0us)),
+                      copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
+  const MixCost own = account.cost + added;
+  const double used = (total_ + added).share_of(limits);
+  if (!demand.insist) {
+    // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
+    // burst's first segment to its last, that one must not be late.
+    const Duration burst = Duration(own.cpu_us * media.segment_ms / 1000) - account.decoding;
+    return used <= kSpareShare && (first || burst <= deadline::kLateUpstream * limits.threads);
   }
-  // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
-  // burst's first segment to its last, that one must not be late.
-  return share <= kSpareShare &&
-         (first || found->second.burst - decoding + added <= deadline::kLateUpstream * limits.threads);
+  // An idle mixer takes anything, or a costly rendition could never be watched. What can shrink can be taken
+  // back.
+  if (accounts_.empty() || (!demand.interest.fixed && used <= kSpareShare)) return true;
+  if (demand.need == Need::running || (first && !enlarging)) return used <= insisted_share(demand.need);
+  return is_fair(demand.need, account.viewers + demand.interest.viewers, own.share_of(limits), used);
 }
 
-void MixBudget::add(const Rendition& rendition, const Media& media) {
-  Share& share = battles_[rendition.battle];
-  if (share.renditions++ == 0) change(share, media, find_codec(media)->decode_cost(media), 1);
-  change(share, media, cost_of(media, rendition.layout), 1);
+void MixBudget::set(const Rendition& rendition, const Media& media, Duration decoding, Use use) {
+  Account& account = accounts_[rendition.battle];
+  const auto [place, added] = account.uses.try_emplace(rendition.layout, use);
+  if (!added && place->second == use && account.decoding == decoding) return;
+  place->second = use;
+  account.media = media;
+  account.decoding = decoding;
+  settle(account);
 }
 
-void MixBudget::remove(const Rendition& rendition, const Media& media) {
-  Share& share = battles_[rendition.battle];
-  change(share, media, cost_of(media, rendition.layout), -1);
-  if (--share.renditions > 0) return;
-  change(share, media, find_codec(media)->decode_cost(media), -1);
-  battles_.erase(rendition.battle);
+void MixBudget::remove(const Rendition& rendition) {
+  Account& account = accounts_.at(rendition.battle);
+  account.uses.erase(rendition.layout);
+  settle(account);
+  if (account.uses.empty()) accounts_.erase(rendition.battle);
 }
 
-void MixBudget::add_copies(const Rendition& rendition, const Media& media, int64_t copies) {
-  battles_.at(rendition.battle).copies += copies;
-  bits_per_s_ += copies * media.rung_bits_per_s[rendition.layout.rung()];
-}
-
-void MixBudget::change(Share& share, const Media& media, Duration cost, int sign) {
-  share.burst += sign * cost;
-  load_us_ += sign * (cost.count() * 1000 / media.segment_ms);
+void MixBudget::settle(Account& account) {
+  const MixCost before = std::exchange(account.cost, account.cost_at(kRungs - 1));
+  total_ = total_ + account.cost - before;
+  account.viewers = 0;
+  for (const auto& [layout, use] : account.uses) account.viewers += use.interest.viewers;
 }
 
 }  // namespace duelcast::delivery

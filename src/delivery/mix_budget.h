@@ -1,10 +1,27 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "delivery/messages.h"
 
 namespace duelcast::delivery {
+
+struct MixLimits {
+  // Over their measured slowdown.
+  double threads = 0;
+  double bits_per_s = 0;
+};
+
+// Of each second.
+struct MixCost {
+  int64_t cpu_us = 0;
+  int64_t bits = 0;
+
+  MixCost operator+(MixCost other) const { return {cpu_us + other.cpu_us, bits + other.bits}; }
+  MixCost operator-(MixCost other) const { return {cpu_us - other.cpu_us, bits - other.bits}; }
+  // Of the nearer limit.
+  double share_of(MixLimits limits) const;
+};
 
 // Decides which renditions a mixer takes on, from the CPU that they cost and the bytes that it sends.
 //
@@ -12,36 +29,55 @@ namespace duelcast::delivery {
 // which all fall due at the same moment, stay a short burst. Beyond that a rendition should try other mixers.
 // One that insists gets a larger share, and a running one the largest, which is the slack for taking over
 // from a dead mixer.
+//
+// A battle that insists may have only a multiple of the room that is left, which grows with its audience. So
+// busy battles end up with shares in that proportion, and there is room for one that has yet to come.
 class MixBudget {
  public:
-  static Duration cost_of(const Media& media, Layout layout);
+  // Up to this share, any battle may have the room.
+  static constexpr double kSpareShare = 0.6;
 
-  struct Limits {
-    // Over their measured slowdown.
-    double threads = 0;
-    double bits_per_s = 0;
+  struct Use {
+    // The nodes that it is sent to.
+    int64_t copies = 1;
+    Interest interest;
+
+    bool operator==(const Use&) const = default;
+  };
+  // What one battle has of this mixer.
+  struct Account {
+    Media media;
+    Duration decoding{};
+    absl::btree_map<Layout, Use> uses;
+    MixCost cost;
+    double viewers = 0;
+    // For automatic sizes. SizeLimits sets both.
+    uint8_t top_rung = kRungs - 1;
+    Time held_until;
+
+    // Once the viewers who can have moved down to that rung.
+    MixCost cost_at(size_t rung) const;
   };
 
-  bool admits(const Rendition& rendition, const Media& media, Demand demand, Limits limits) const;
-  void add(const Rendition& rendition, const Media& media);
-  void remove(const Rendition& rendition, const Media& media);
-  // An admitted rendition is sent to this many more nodes, or fewer.
-  void add_copies(const Rendition& rendition, const Media& media, int64_t copies);
-  int64_t bits_per_s() const { return bits_per_s_; }
-  // The CPU seconds a second that the admitted renditions are estimated to take.
-  double load() const { return static_cast<double>(load_us_) / 1e6; }
+  static Duration cost_of(const Media& media, Layout layout);
+  // Whether a battle may have its `own` share of a mixer of which `used` is taken in all.
+  static bool is_fair(Need need, double viewers, double own, double used);
+
+  // `decoding` is the cost of the battle's newest cut.
+  bool admits(const Rendition& rendition, const Media& media, Duration decoding, Demand demand,
+              MixLimits limits) const;
+  // Adds a rendition, or brings its figures up to date.
+  void set(const Rendition& rendition, const Media& media, Duration decoding, Use use);
+  void remove(const Rendition& rendition);
+
+  MixCost total() const { return total_; }
+  absl::btree_map<BattleId, Account>& accounts() { return accounts_; }
 
  private:
-  struct Share {
-    int64_t renditions = 0;
-    int64_t copies = 0;
-    Duration burst{};
-  };
-  void change(Share& share, const Media& media, Duration cost, int sign);
+  void settle(Account& account);
 
-  absl::flat_hash_map<BattleId, Share> battles_;
-  int64_t load_us_ = 0;
-  int64_t bits_per_s_ = 0;
+  absl::btree_map<BattleId, Account> accounts_;
+  MixCost total_;
 };
 
 }  // namespace duelcast::delivery

@@ -77,7 +77,10 @@ void MixQueue::dispatch() {
     node_.world().work(Workers::mixing, mix, [this, batch, began = node_.now()] {
       --running_;
       Duration estimated{};
-      for (const Job& job : batch->jobs) estimated += job.cost;
+      for (const Job& job : batch->jobs) {
+        const bool decoded = !job.layout.is_bridge() && !std::exchange(*job.input.charged, true);
+        estimated += job.cost + (decoded ? job.input.decoding : 0us);
+      }
       measure(estimated, node_.now() - began);
       dispatch();
       for (size_t i = 0; i < batch->jobs.size(); ++i) batch->jobs[i].done(batch->frames[i]);

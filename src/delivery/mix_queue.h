@@ -12,6 +12,9 @@ struct MixInput {
   CutPtr cut;
   std::shared_ptr<Scene> scene;
   Time cut_at;
+  // An estimate, and whether a job has been charged with it.
+  Duration decoding{};
+  std::shared_ptr<bool> charged;
 };
 
 // Runs a mixer's jobs on its worker threads, the most urgent first. Admission bounds its length.

@@ -21,8 +21,7 @@ class Mixer::MixedStream : public Stream {
   // Catches up with the battle's newest cut and with the fetches. The first cut tells what the stream costs.
   void advance() {
     const MixInput* latest = mixer_.cuts_.newest(rendition().battle);
-    if (latest == nullptr || !admit(latest->cut->media)) return;
-    count_copies(readers());
+    if (latest == nullptr || !admit(*latest)) return;
     const CutPtr cut = latest->cut;
     const Index newest = cut->header.index;
     if (!head() || head()->newest < newest) {
@@ -61,8 +60,7 @@ class Mixer::MixedStream : public Stream {
     life_.reset();
     soon_.cancel();
     asked_.clear();
-    count_copies(0);
-    if (admitted_) mixer_.budget_.remove(rendition(), *std::exchange(admitted_, std::nullopt));
+    if (std::exchange(admitted_, false)) mixer_.budget_.remove(rendition());
     mixer_.cuts_.release(rendition().battle);
     auto& siblings = mixer_.started_[rendition().battle];
     std::erase(siblings, this);
@@ -74,29 +72,39 @@ class Mixer::MixedStream : public Stream {
     soon_.set_soon();
   }
 
-  void count_copies(size_t copies) {
-    const int64_t more = static_cast<int64_t>(copies) - copies_;
-    if (!admitted_ || more == 0) return;
-    mixer_.budget_.add_copies(rendition(), *admitted_, more);
-    copies_ += more;
+  // Bridges are few and cheap, and viewers who need them are running already.
+  bool admit(const MixInput& latest) {
+    if (rendition().layout.is_bridge()) return true;
+    const Media& media = latest.cut->media;
+    if (!admitted_) {
+      // A cold battle's renditions are admitted faster than its cuts come.
+      for (MixedStream* sibling : mixer_.started_[rendition().battle]) {
+        if (sibling->admitted_) sibling->account(latest);
+      }
+      const auto fits = [&](Demand asked) {
+        return mixer_.budget_.admits(rendition(), media, latest.decoding, asked, mixer_.limits());
+      };
+      Demand asked = demand();
+      if (asked.insist) mixer_.size_limits_.note_shortage();
+      if (!fits(asked)) {
+        ++mixer_.declined_;
+        const bool insisted = std::exchange(asked.insist, true);
+        // A larger size is to insist even in vain, since it may be due room that others have.
+        const bool enlarging = asked.need == Need::enlarging;
+        if (enlarging && insisted) mixer_.size_limits_.note_too_large(rendition());
+        refuse(!insisted && (enlarging || fits(asked)) ? kBusy : Code::overloaded);
+        return false;
+      }
+    }
+    admitted_ = true;
+    account(latest);
+    mixer_.cuts_.use_rung(rendition().battle, mixer_.size_limits_.useful_rung(rendition().battle));
+    return true;
   }
 
-  // Bridges are few and cheap, and viewers who need them are running already.
-  bool admit(const Media& media) {
-    if (admitted_ || rendition().layout.is_bridge()) return true;
-    // A cold battle's renditions are admitted faster than its cuts come.
-    for (MixedStream* sibling : mixer_.started_[rendition().battle])
-      sibling->count_copies(sibling->readers());
-    const MixBudget::Limits limits = mixer_.limits();
-    if (!mixer_.budget_.admits(rendition(), media, demand(), limits)) {
-      ++mixer_.declined_;
-      const bool busy = mixer_.budget_.admits(rendition(), media, {demand().need, true}, limits);
-      refuse(busy ? kBusy : Code::overloaded);
-      return false;
-    }
-    mixer_.budget_.add(rendition(), media);
-    admitted_ = media;
-    return true;
+  void account(const MixInput& latest) {
+    mixer_.budget_.set(rendition(), latest.cut->media, latest.decoding,
+                       {static_cast<int64_t>(readers()), interest()});
   }
 
   void mix(const MixInput& input) {
@@ -119,7 +127,9 @@ class Mixer::MixedStream : public Stream {
                        last = input.cut->header.has(CutHeader::kLast), cut_at = input.cut_at](Bytes frame) {
       ++mixer.mixed_;
       if (layout.is_bridge()) ++mixer.bridged_;
-      if (!life.expired()) store(index, {{std::move(frame)}, node_.id(), last, node_.now(), cut_at});
+      if (life.expired()) return;
+      const SizeLimit sizes = admitted_ ? mixer.size_limits_.of(rendition()) : SizeLimit{};
+      store(index, {{std::move(frame)}, node_.id(), last, node_.now(), cut_at, sizes});
     };
     mixer_.queue_.push(urgency,
                        {input, layout, MixBudget::cost_of(input.cut->media, layout), still_wanted, done});
@@ -127,8 +137,7 @@ class Mixer::MixedStream : public Stream {
 
   Mixer& mixer_;
   std::shared_ptr<void> life_;
-  std::optional<Media> admitted_;
-  int64_t copies_ = 0;
+  bool admitted_ = false;
   bool cold_ = true;
   std::vector<Index> asked_;
   Timer soon_;
@@ -157,13 +166,13 @@ Mixer::Mixer(Node& node)
                        [this] { return peak_requests_; });
   node.metrics().gauge(
       "mixer_load_share", "The share of the mixing threads that admitted renditions take",
-      [this] { return budget_.load() * queue_.slowdown() / node_.settings().mixer_threads; });
+      [this] { return static_cast<double>(budget_.total().cpu_us) / 1e6 / limits().threads; });
   node.metrics().gauge("mixer_bits_per_s",
                        "The sum of the admitted renditions' bitrates, once for each subscriber",
-                       [this] { return budget_.bits_per_s(); });
+                       [this] { return budget_.total().bits; });
 }
 
-MixBudget::Limits Mixer::limits() const {
+MixLimits Mixer::limits() const {
   return {node_.settings().mixer_threads / queue_.slowdown(), node_.settings().mixer_mbit_per_s * 1e6};
 }
 

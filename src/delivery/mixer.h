@@ -3,6 +3,7 @@
 #include "delivery/cut_cache.h"
 #include "delivery/mix_budget.h"
 #include "delivery/publisher.h"
+#include "delivery/size_limits.h"
 
 namespace duelcast {
 
@@ -17,13 +18,14 @@ class Mixer {
   void on_battle_moved(const BattleId& battle, Code code);
   void on_audit(NodeId from, const delivery::Audit& audit);
   void count_request();
-  delivery::MixBudget::Limits limits() const;
+  delivery::MixLimits limits() const;
 
   Node& node_;
   Leaders leaders_;
   delivery::CutCache cuts_;
   delivery::MixQueue queue_;
   delivery::MixBudget budget_;
+  delivery::SizeLimits size_limits_{node_, budget_, [this] { return limits(); }};
   // Each battle's started streams, the oldest first, so that their order within a burst is steady.
   absl::flat_hash_map<BattleId, std::vector<MixedStream*>> started_;
   size_t audits_ = 0;

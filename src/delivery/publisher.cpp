@@ -47,7 +47,7 @@ class Publisher::Subscription : public Reader, public Due {
     if (!confirmed_ && !source.current()) return;
     if (!source.head()) return;
     const Index newest = source.head()->newest;
-    if (heads_only_) {
+    if (heads_only_ || interest().resting) {
       if (!confirmed_ || next_ <= newest) confirm(source, newest + 1);
     } else if (!confirmed_) {
       confirm(source, next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1);
@@ -113,6 +113,10 @@ Publisher::Publisher(Node& node, Streams& streams, std::function<void()> request
     if (found != subscriptions_.end() && found->second->brings(poll.index))
       node_.send(from, Coming{poll.rendition});
   });
+  node.on<Interested>([this](NodeId from, const Interested& message) {
+    const auto found = subscriptions_.find(Key{from, message.rendition});
+    if (found != subscriptions_.end()) found->second->set_interest(message.interest);
+  });
   node.on<Ping>([this](NodeId from, Ping /*ping*/) { node_.send(from, Pong{}); });
   node.on<Unsubscribe>([this](NodeId from, const Unsubscribe& message) {
     subscriptions_.erase(Key{from, message.rendition});
@@ -158,7 +162,7 @@ const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const 
   if (packed_.empty() || packed_for_ != std::pair(rendition, index)) {
     packed_for_ = {rendition, index};
     packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer,
-                           Aged::of(segment.cut_at, node_.now()), segment.frame.bytes});
+                           Aged::of(segment.cut_at, node_.now()), segment.sizes, segment.frame.bytes});
   }
   return packed_;
 }

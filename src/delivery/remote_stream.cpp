@@ -45,6 +45,17 @@ void RemoteStream::fetch(Index index) {
   if (!deadline_.pending()) expect(node_.now() + head()->period());
 }
 
+void RemoteStream::tell_interest() {
+  const Interest now = interest();
+  Interest& told = demand_.interest;
+  const bool alike =
+      now.viewers == told.viewers || (now.viewers < 2 * told.viewers && told.viewers < 2 * now.viewers);
+  if (upstream_ == NodeId::none || readers() == 0 ||
+      (alike && now.fixed == told.fixed && now.resting == told.resting))
+    return;
+  node_.send(upstream_, Interested{rendition(), told = now});
+}
+
 bool RemoteStream::coming(Index index) const { return find(index) != nullptr || promised(); }
 
 void RemoteStream::handle(NodeId from, const Subscribed& message) {
@@ -53,7 +64,7 @@ void RemoteStream::handle(NodeId from, const Subscribed& message) {
   if (from == second_) {
     hear_second(head);
   } else if (from == upstream_ && (!message.heads_only || rendition().layout.is_bridge())) {
-    demand_ = {Need::running, false, message.from};
+    demand_ = {Need::running, false, message.from, demand_.interest};
     accepted(head, message.from);
     on_progress(head.cut_at + (message.from > head.newest ? head.period() : 0us));
   }
@@ -65,7 +76,8 @@ void RemoteStream::handle(NodeId from, const Deliver& message) {
   const Time cut_at = upstreams_.clocks.place(from, message.cut);
   // A first segment may be most of a period old, so it does not show when the next is due.
   const bool in_step = sourced() && (message.index > head()->newest || head()->last);
-  store(message.index, {{message.frame}, message.mixer, message.last, node_.now(), cut_at});
+  store(message.index, {{message.frame}, message.mixer, message.last, node_.now(), cut_at, message.sizes});
+  tell_interest();
   if (sourced() && (awaited || head()->last))
     on_progress((in_step ? node_.now() : cut_at) + head()->period());
 }
@@ -163,7 +175,9 @@ void RemoteStream::subscribe(NodeId& slot, NodeId peer) {
   if (peer == NodeId::none) return;
   if (!has(walk_.asked, peer)) walk_.asked.push_back(peer);
   if (late_) late_->second_has = kNever;
-  node_.send(peer, Subscribe{rendition(), {demand_.need, walk_.insists, demand_.from}, peer == second_});
+  if (peer == upstream_) demand_.interest = interest();
+  node_.send(
+      peer, Subscribe{rendition(), {demand_.need, walk_.insists, demand_.from, interest()}, peer == second_});
 }
 
 void RemoteStream::unsubscribe(NodeId& slot) {

@@ -51,6 +51,8 @@ class RemoteStream : public Stream {
   void start(Demand demand) override;
   void stop() override;
   void fetch(Index index) override;
+  void on_rest_changed() override { tell_interest(); }
+  void tell_interest();
 
   bool late() const { return late_.has_value(); }
   bool promised() const;
@@ -76,7 +78,7 @@ class RemoteStream : public Stream {
 
   Upstreams& upstreams_;
   std::vector<NodeId> choices_;
-  // Its `from` is the awaited index.
+  // Its `from` is the awaited index, and its `interest` what the upstream was last told.
   Demand demand_;
   Walk walk_;
   NodeId upstream_ = NodeId::none;

@@ -27,6 +27,13 @@ void Reader::open(Streams& streams, const Rendition& rendition, Demand demand) {
   stream_->add(*this);
 }
 
+void Reader::set_interest(Interest interest) {
+  if (interest == demand_.interest) return;
+  stream_->count(std::exchange(demand_.interest, interest), -1);
+  stream_->count(interest, 1);
+  stream_->note_rest();
+}
+
 void Reader::close() {
   if (stream_ != nullptr) std::exchange(stream_, nullptr)->remove(*this);
 }
@@ -85,6 +92,8 @@ void Stream::interrupted() {
 
 void Stream::refused(Code code, Duration remember) {
   halt();
+  // The answer to a weaker demand does not hold for a reader that has come since.
+  if (code == Code::overloaded && demand().need > started_for_) return begin();
   refusal_ = code;
   refused_until_ = node_.now() + remember;
   timer_.set_in(remember);
@@ -114,8 +123,21 @@ void Stream::out_of_window(Index index) {
 
 size_t Stream::siblings() const { return streams_.streams_.size(); }
 
+Interest Stream::interest() const { return {static_cast<uint32_t>(viewers_), fixed_readers_ > 0, resting_}; }
+
+void Stream::count(Interest interest, int sign) {
+  viewers_ += sign * int64_t{interest.viewers};
+  fixed_readers_ += interest.fixed ? sign : 0;
+  awake_readers_ += interest.resting ? 0 : sign;
+}
+
+void Stream::note_rest() {
+  if (!readers_.empty() && std::exchange(resting_, awake_readers_ == 0) != (awake_readers_ == 0))
+    on_rest_changed();
+}
+
 Demand Stream::demand() const {
-  Demand strongest{.from = kNoIndex};
+  Demand strongest{.need = Need::enlarging, .from = kNoIndex, .interest = interest()};
   for (const Reader& reader : readers_) {
     strongest.need = std::max(strongest.need, reader.demand_.need);
     strongest.insist |= reader.demand_.insist;
@@ -126,6 +148,8 @@ Demand Stream::demand() const {
 
 void Stream::add(Reader& reader) {
   readers_.push_back(reader);
+  count(reader.interest(), 1);
+  note_rest();
   if (started_) return;
   if (node_.now() >= refused_until_ || reader.demand_.need > started_for_) {
     refusal_ = Code::ok;
@@ -139,6 +163,8 @@ void Stream::add(Reader& reader) {
 // segment that waited in a burst came late, so the next cut may be well under a period away.
 void Stream::remove(Reader& reader) {
   readers_.erase(readers_.iterator_to(reader));
+  count(reader.interest(), -1);
+  note_rest();
   if (!readers_.empty() || !started_) return;
   timer_.set(head_ ? head_moved_ + head_->period() / 2 : node_.now());
 }

@@ -39,6 +39,7 @@ struct Stored {
   Time arrived;
   // When its cut was committed, on this node's clock.
   Time cut_at;
+  SizeLimit sizes;
 };
 
 // While a reader is open, its rendition is mixed.
@@ -53,6 +54,9 @@ class Reader : public boost::intrusive::list_base_hook<> {
   void open(Streams& streams, const Rendition& rendition, Demand demand);
   void close();
   Stream* stream() const { return stream_; }
+  const Interest& interest() const { return demand_.interest; }
+  // It must be open.
+  void set_interest(Interest interest);
 
  protected:
   // A segment, the head or a refusal has come. It may close or destroy this reader, but no other.
@@ -75,6 +79,8 @@ class Stream {
 
   const Rendition& rendition() const { return rendition_; }
   size_t readers() const { return readers_.size(); }
+  // Of all its readers together.
+  Interest interest() const;
   // Empty until the source has accepted the stream.
   const std::optional<Head>& head() const { return head_; }
   // Whether a source stands behind the head, and that is the last or young enough to show.
@@ -94,10 +100,11 @@ class Stream {
   Index window_from() const { return window_from_; }
 
  protected:
-  // The source's side. These three must not call the ones below before they return.
+  // The source's side. These four must not call the ones below before they return.
   virtual void start(Demand demand) = 0;
   virtual void stop() = 0;
   virtual void fetch(Index index) = 0;
+  virtual void on_rest_changed() {}
 
   // The source brings every index from `from` on unasked.
   void accepted(Head head, Index from);
@@ -125,6 +132,8 @@ class Stream {
 
   void add(Reader& reader);
   void remove(Reader& reader);
+  void count(Interest interest, int sign);
+  void note_rest();
   void begin();
   void halt();
   void on_timer();
@@ -135,6 +144,10 @@ class Stream {
   Streams& streams_;
   Rendition rendition_;
   boost::intrusive::list<Reader> readers_;
+  int64_t viewers_ = 0;
+  int fixed_readers_ = 0;
+  int awake_readers_ = 0;
+  bool resting_ = false;
   boost::container::flat_map<Index, Stored> segments_;
   absl::btree_set<Index> fetching_;
   std::optional<Head> head_;

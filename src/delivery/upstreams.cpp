@@ -14,7 +14,10 @@ Upstreams::Upstreams(Node& node)
     : Part(node),
       moves(node.metrics().counter("upstream_moves_total", "Subscriptions moved off a late or failed node")),
       second_asks(node.metrics().counter("upstream_second_asks_total",
-                                         "Times that a late rendition was also asked of a second node")) {
+                                         "Times that a late rendition was also asked of a second node")),
+      refused_(node.metrics().counter("renditions_refused_total", "Renditions for which no mixer had room")) {
+  node.metrics().gauge("mixer_short", "1 if a rendition has of late found no mixer with room",
+                       [this] { return refused_ > 0 && node_.now() < last_full_ + 5 * kSettle ? 1 : 0; });
   node.on<Pong>([this](NodeId from, Pong /*pong*/) {
     Contact& contact = contacts_[from];
     const Time pinged = std::exchange(contact.pinged, kNever);
@@ -43,6 +46,7 @@ bool Upstreams::may_ask(Reason reason, size_t streams) {
 
 // The longer the mixers have been full, the less likely a retry is to find room.
 Duration Upstreams::note_all_full() {
+  ++refused_;
   const Time now = node_.now();
   if (now - std::exchange(last_full_, now) > 2 * kSettle) full_since_ = now;
   return std::clamp((now - full_since_) / 2, kRetry, kSettle);

@@ -48,6 +48,7 @@ class Upstreams : public Part {
   Time repaid_at_;
   Time full_since_;
   Time last_full_;
+  uint64_t& refused_;
 };
 
 }  // namespace duelcast::delivery

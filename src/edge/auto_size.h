@@ -3,16 +3,25 @@
 #include <algorithm>
 
 #include "model/deadlines.h"
+#include "model/layout.h"
 
 namespace duelcast {
 
 // Tells when a viewer on the automatic size should go down a rung, from how long its path holds segments up,
-// and when it may try a higher one again.
+// and when it may try a higher one again, after that or after the mixers have refused one.
 class AutoSize {
  public:
   // `held_up` is how long the next segment has waited for the path so far.
   bool wants_lower(Duration held_up) const { return strain_ + held_up > deadline::kPlayerBuffer; }
-  bool may_rise(Time now) const { return now >= rise_from_; }
+  // The highest rung that is worth a try.
+  size_t reach(Time now) const {
+    return now < rise_from_ ? 0 : now < refused_until_ ? refused_ - 1 : kRungs - 1;
+  }
+
+  void refused(Time now, size_t rung) {
+    refused_ = rung;
+    refused_until_ = now + kRest * 4;
+  }
 
   // The strain is the lag that the path has caused, of which each period repays 5%.
   void sent(Duration held_up, Duration period) { strain_ = std::max(strain_ + held_up - period / 20, 0us); }
@@ -32,6 +41,8 @@ class AutoSize {
   Duration strain_{};
   Time rise_from_;
   int failures_ = 0;
+  size_t refused_ = 0;
+  Time refused_until_;
 };
 
 }  // namespace duelcast

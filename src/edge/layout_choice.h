@@ -1,6 +1,7 @@
 // Turns what a viewer asks for into a layout that its battle offers.
 #pragma once
 
+#include "delivery/messages.h"
 #include "edge/session.h"
 #include "protocol/messages.h"
 
@@ -8,16 +9,25 @@ namespace duelcast {
 
 inline bool is_auto(Layout layout) { return (layout.size & protocol::kAutoSize) != 0; }
 
-// An automatic size becomes the best allowed rung up to `top_rung`, or else the lowest above it.
-inline Layout resolve_size(const Battle& battle, Layout asked, size_t top_rung) {
+// An automatic size becomes the best rung up to `top_rung` that the battle and the mixers allow, or else the
+// battle's lowest.
+inline Layout resolve_size(const Battle& battle, Layout asked, size_t top_rung,
+                           delivery::SizeLimit limit = {}) {
   if (!is_auto(asked)) return asked;
   asked.size &= ~protocol::kAutoSize;
   const size_t lowest = asked.size - asked.rung();
   const size_t top = lowest + std::min(asked.rung(), top_rung);
   for (size_t size = lowest, found = 0; size < std::min(lowest + kRungs, kSizes); ++size) {
-    if ((battle.spec.sizes >> size & 1U) != 0 && (found++ == 0 || size <= top)) asked.size = size;
+    if ((battle.spec.sizes >> size & 1U) != 0 && (found++ == 0 || (size <= top && limit.allows(size))))
+      asked.size = size;
   }
   return asked;
+}
+
+// The same focus and orientation at the battle's lowest rung.
+inline Layout smallest_like(const Battle& battle, Layout layout) {
+  layout.size |= protocol::kAutoSize;
+  return resolve_size(battle, layout, 0);
 }
 
 // Whether a battle has had every seat that a focus names. Only that can change while it runs.

@@ -60,8 +60,8 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (const Code code = admit(layout); code != Code::ok) return end(code);
 
   audience_.carry(1, 0);
-  follow(layout);
   set_sizing(join_.layout);
+  follow(layout, can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment) {
     outlet_.pacer().resume(joined_at_ - join_.last_segment_age_ms * 1ms);
   }
@@ -76,9 +76,13 @@ Code Run::admit(Layout layout) const {
   return audience_.has_room(1, bits_per_s(layout), newcomer_) ? Code::ok : Code::overloaded;
 }
 
-void Run::follow(Layout layout) {
+bool Run::can_shrink(Layout layout, bool automatic) const {
+  return automatic && layout != smallest_like(battle(), layout);
+}
+
+void Run::follow(Layout layout, Need need) {
   current_.open(audience_.streams, {join_.battle, layout},
-                {next_ ? Need::running : Need::joining, false, next_.value_or(0)});
+                {need, false, next_.value_or(0), {1, !can_shrink(layout, auto_size_ != nullptr)}});
   outlet_.pacer().set_rendition(media(), layout.rung());
   audience_.carry(0, int64_t{bits_per_s(layout)} - std::exchange(carried_bits_per_s_, bits_per_s(layout)));
 }
@@ -104,11 +108,12 @@ void Run::vouch_for_tap(uint16_t number, Code code) {
 }
 
 // Starts on a layout to change to, unless the edge has no bandwidth for it.
-bool Run::aim_at(Layout layout) {
+bool Run::aim_at(Layout layout, Need need) {
   const uint32_t bits = bits_per_s(layout);
   if (bits > carried_bits_per_s_ && !audience_.has_room(0, bits - carried_bits_per_s_, Newcomer::fresh))
     return false;
-  target_.open(audience_.streams, {join_.battle, layout}, {Need::switching, false, next_.value_or(0)});
+  target_.open(audience_.streams, {join_.battle, layout},
+               {need, false, next_.value_or(0), {1, !can_shrink(layout, !tap_ || is_auto(tap_->layout))}});
   return true;
 }
 
@@ -117,14 +122,29 @@ void Run::settle_target(Time now) {
   if (tap_ && now >= tap_->refuse_at) return answer_tap(Code::timeout);
   if (tap_ && tap_->vouched && target_.stream() == nullptr) {
     // A change of focus keeps the rung that the automatic size has found.
-    const Layout layout = resolve_size(battle(), tap_->layout, current_.layout().rung());
+    const Layout layout = resolve_size(battle(), tap_->layout, tap_->smallest ? 0 : current_.layout().rung(),
+                                       {size_limit_.top_rung});
     if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
-    if (!aim_at(layout)) return answer_tap(Code::overloaded);
+    if (!aim_at(layout, Need::switching)) return answer_tap(Code::overloaded);
   }
   if (target_.stream() == nullptr) return;
+  const Code code = target_.stream()->refusal();
+  if (code == Code::overloaded && tap_ && !target_.interest().fixed) {
+    tap_->smallest = true;
+    target_.close();
+    return settle_target(now);
+  }
+  if (code == Code::overloaded && !tap_ && target_.layout().rung() > current_.layout().rung())
+    auto_size_->refused(now, target_.layout().rung());
   // With no upstream in reach, the tap stays open. If the edge proves to be starved, it goes with the viewer.
-  if (const Code code = target_.stream()->refusal(); code != Code::ok && code != Code::unavailable)
-    return answer_tap(code == Code::taken_down ? Code::ended : code);
+  if (code != Code::ok && code != Code::unavailable)
+    answer_tap(code == Code::taken_down ? Code::ended : code);
+}
+
+// Once a mixer has taken the target on, the old layout is made again only if the target's segment is late.
+Time Run::rests_until() const {
+  const bool leaving = started_ && target_.stream() != nullptr && target_.stream()->current();
+  return leaving ? needed_at_ - kPlayerBuffer + deadline::kLateUpstream : Time();
 }
 
 void Run::answer_tap(Code code) {
@@ -148,17 +168,22 @@ void Run::step_down(Time now) {
   if (tap_ || target_.stream() != nullptr || current_.layout().rung() == 0) return;
   const Layout asked{current_.layout().focus,
                      static_cast<Size>(current_.layout().size | protocol::kAutoSize)};
-  const Layout lower = resolve_size(battle(), asked, std::min(asked.rung() - 1, rung_that_fits()));
+  const Layout lower =
+      resolve_size(battle(), asked, std::min(asked.rung() - 1, rung_that_fits()), size_limit_);
   auto_size_->stepped_down(now);
-  if (lower != current_.layout()) aim_at(lower);
+  if (lower != current_.layout()) aim_at(lower, Need::switching);
 }
 
-void Run::step_up(Time now) {
+// Moves to the best size that the path carries and the mixers allow.
+void Run::resize(Time now) {
   const Layout layout = current_.layout();
-  if (tap_ || target_.stream() != nullptr || layout.rung() >= top_rung_ || !auto_size_->may_rise(now)) return;
+  const bool allowed = size_limit_.allows(layout.size);
+  if (tap_ || target_.stream() != nullptr || (allowed && layout.rung() >= top_rung_)) return;
   const auto top = static_cast<Size>((layout.size - layout.rung() + top_rung_) | protocol::kAutoSize);
-  const Layout higher = resolve_size(battle(), {layout.focus, top}, rung_that_fits());
-  if (higher.size > layout.size) aim_at(higher);
+  const size_t reach = std::max(layout.rung(), std::min(auto_size_->reach(now), rung_that_fits()));
+  const Layout best = resolve_size(battle(), {layout.focus, top}, reach, size_limit_);
+  // A move down frees more than it takes, so it may use the mixers' last room.
+  if (best != layout) aim_at(best, best.size > layout.size ? Need::enlarging : Need::running);
 }
 
 // Why the run cannot go on at this index, or Code::ok. A begun run waits out transient trouble.
@@ -200,6 +225,9 @@ Time Run::step(Time now) {
     if (outlet_.transit().overlapping()) outlet_.look(now);
     do wake = advance(now);
     while (wake == now && !over_);
+    const Time rest = rests_until();
+    current_.set_interest({1, !can_shrink(current_.layout(), auto_size_ != nullptr), now < rest});
+    if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
   if (!started_ && now >= joined_at_ + deadline::kTapAtEdge) end(Code::timeout);
@@ -211,6 +239,11 @@ Time Run::step(Time now) {
 
 // Sends one segment and returns `now`, or returns when to try again. That is kNever to wait for news.
 Time Run::advance(Time now) {
+  if (current_.stream()->refusal() == Code::overloaded &&
+      can_shrink(current_.layout(), auto_size_ != nullptr)) {
+    bridge_.close();
+    follow(smallest_like(battle(), current_.layout()), need_to_go_on());
+  }
   const auto& head = current_.stream()->head();
   const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
   if (const Code code = obstacle(index); code != Code::ok) {
@@ -235,7 +268,8 @@ Time Run::wait_for_target(const delivery::Stored& old) const {
 Time Run::try_picture(Time now, Index index) {
   if (const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr)
     return try_send(now, index, *wanted, target_, slot_);
-  const delivery::Stored* segment = current_.stream()->get(index);
+  const delivery::Stored* segment =
+      now < rests_until() ? current_.stream()->find(index) : current_.stream()->get(index);
   // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
   if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
   return try_send(now, index, *segment, current_,
@@ -292,7 +326,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   pressure.note_loss(now, outlet_.transit().loss_share());
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
-  if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout());
+  if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
   if (!restated.empty()) outlet_.stated(terms);
   const size_t written = outlet_.send_segment(now, prefix, segment.frame, picture);
   outlet_.transit().sent_segment(audience_.node().now(), written);
@@ -310,6 +344,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   // After a bridge the slot must not lie ahead, or each picture could grow too old while it waits for it.
   if (picture || slot_ + period <= now) slot_ += period;
   const bool last = segment.last;
+  if (picture) size_limit_ = segment.sizes;
   if (picture) sent_picture(now, &from == &target_);
   if (last) end(Code::ended);
   return now;
@@ -335,7 +370,7 @@ void Run::sent_picture(Time now, bool switching) {
   const Duration held_up = now - std::min(now, std::exchange(held_up_since_, kNever));
   if (!auto_size_) return;
   auto_size_->sent(switching ? 0us : held_up, period);
-  step_up(now);
+  resize(now);
 }
 
 void Run::end(Code code, bool by_viewer) {

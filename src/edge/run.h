@@ -56,20 +56,25 @@ class Run {
     Time made;
     Time refuse_at;
     bool vouched = false;
+    // The mixers have refused a larger automatic size.
+    bool smallest = false;
   };
 
   const Battle& battle() const { return *battle_->battle; }
   const Media& media() const { return battle().spec.media; }
   uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
   Code admit(Layout layout) const;
-  void follow(Layout layout);
+  void follow(Layout layout, delivery::Need need);
+  delivery::Need need_to_go_on() const { return next_ ? delivery::Need::running : delivery::Need::joining; }
+  bool can_shrink(Layout layout, bool automatic) const;
+  Time rests_until() const;
   void set_sizing(Layout asked);
-  bool aim_at(Layout layout);
+  bool aim_at(Layout layout, delivery::Need need);
   void settle_target(Time now);
   void answer_tap(Code code);
   size_t rung_that_fits() const;
   void step_down(Time now);
-  void step_up(Time now);
+  void resize(Time now);
   Code obstacle(Index index) const;
   Time too_old_at(Index index) const;
   Time advance(Time now);
@@ -101,6 +106,8 @@ class Run {
   // Set for the automatic size.
   std::unique_ptr<AutoSize> auto_size_;
   uint8_t top_rung_ = 0;
+  // As of the last picture.
+  delivery::SizeLimit size_limit_;
   uint32_t carried_bits_per_s_ = 0;
   // Its place among those who stop pooling their votes.
   uint8_t turn_;

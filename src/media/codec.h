@@ -27,8 +27,8 @@ class Codec {
   virtual std::shared_ptr<Scene> open(CutPtr cut) const = 0;
   // What a player needs before the segments of a size. Empty for the synthetic codec.
   virtual Bytes init_segment(const Media& media, Size size) const = 0;
-  // Estimates of the CPU for one index, for admission: once for a battle, and for each of its layouts.
-  virtual Duration decode_cost(const Media& media) const = 0;
+  // Estimates of the CPU for one index, for admission: once for a cut, and for each of its layouts.
+  virtual Duration decode_cost(const Cut& cut) const = 0;
   virtual Duration mix_cost(const Media& media, Layout layout) const = 0;
 
  private:

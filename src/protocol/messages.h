@@ -141,6 +141,16 @@ struct ChunkAnswer {
   Code code = Code::ok;
   std::string message;
 };
+// The largest picture that is of use now, either way up, and a bitrate that is enough for it. A feed starts
+// with no such limit.
+struct FeedSize {
+  static constexpr uint8_t kType = 36;
+  uint16_t short_side = 0;
+  uint16_t long_side = 0;
+  uint32_t bits_per_s = 0;
+
+  bool operator==(const FeedSize&) const = default;
+};
 
 // Between a platform's back end and an edge.
 

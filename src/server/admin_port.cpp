@@ -157,6 +157,7 @@ json::object AdminPort::status(const HttpRequest& request) const {
                          {"waiting_for", json::array(causes.begin(), causes.end())},
                          {"unreachable", unreachable},
                          {"fleet_file_error", fleet_trouble_},
+                         {"mixers_short", node_.metrics().value("mixer_short") > 0},
                          {"load", load},
                          {"cores", cores_},
                          {"resident_bytes", resident_bytes()}};

@@ -10,6 +10,8 @@
 #include <random>
 #include <set>
 
+#include "delivery/mix_budget.h"
+#include "media/codec.h"
 #include "node/homes.h"
 
 namespace duelcast {
@@ -24,7 +26,6 @@ constexpr double kEdgeVotesPerS = 25'000;
 constexpr double kNodeKbit = 400'000;
 constexpr double kRenditionsPerBattle = 20;
 constexpr double kMixerRenditions = 4000;
-constexpr double kMixerCpuMsPerThread = 600;
 constexpr double kHostsPerBattle = 3.75;
 constexpr double kCellBattles = 2500;
 constexpr double kCellVotesPerS = 1'000'000;
@@ -34,6 +35,10 @@ constexpr double kTallyCellHomes = 16;
 // The part of a mixer's bitrate that counts each rendition once: it has room to spare up to 60%, and a
 // rendition goes to about three nodes.
 constexpr double kMixerFill = 0.2;
+
+double renditions_of(const WantedLoad& load) {
+  return std::min(load.viewers, load.battles * kRenditionsPerBattle);
+}
 
 size_t enough_for(std::initializer_list<double> needs) { return std::max(1.0, std::ceil(std::max(needs))); }
 
@@ -99,10 +104,28 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
 
 }  // namespace
 
+double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s) {
+  const Codec& codec = *find_codec(media);
+  Size size = 0;
+  while (size + 1U < kRungs && media.rung_bits_per_s[size] < bits_per_s) ++size;
+  const Cut one_host{media, {.seating = {0, kNoHost, kNoHost, kNoHost, kNoHost, kNoHost}}};
+  return (battles * kHostsPerBattle * to_seconds(codec.decode_cost(one_host)) +
+          renditions * to_seconds(codec.mix_cost(media, {kGridFocus, size}))) /
+         to_seconds(media.segment());
+}
+
+double mixing_threads(const WantedLoad& load) {
+  const double cores =
+      load.codec == CodecKind::synthetic
+          ? renditions_of(load) * load.mix_cpu_ms / 1000
+          : mixing_cores({.codec = load.codec}, load.battles, renditions_of(load), load.viewer_kbit * 1000);
+  return cores / delivery::MixBudget::kSpareShare;
+}
+
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
                      FleetShape shape) {
   const double fill = edge_fill(machines);
-  const double renditions = std::min(load.viewers, load.battles * kRenditionsPerBattle);
+  const double renditions = renditions_of(load);
   const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
   shape.edges = 1 + enough_for({load.viewers / (fill * settings.edge_viewers),
                                 load.viewers * load.viewer_kbit / (fill * 1000 * settings.edge_mbit_per_s),
@@ -112,8 +135,7 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   shape.mixers =
       1 + enough_for({homes - 1, renditions / kMixerRenditions,
                       renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
-                      feeds_kbit / kNodeKbit,
-                      renditions * load.mix_cpu_ms / (kMixerCpuMsPerThread * settings.mixer_threads)});
+                      feeds_kbit / kNodeKbit, mixing_threads(load) / settings.mixer_threads});
   shape.stage_cells =
       enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
   shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});

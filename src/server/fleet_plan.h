@@ -1,6 +1,7 @@
 // Deciding which nodes a fleet has, and where they run.
 #pragma once
 
+#include "model/media.h"
 #include "server/fleet_file.h"
 
 namespace duelcast {
@@ -26,9 +27,16 @@ struct WantedLoad {
   // The mean of what viewers receive, and what a host sends.
   double viewer_kbit = 1200;
   double feed_kbit = 2500;
-  // For one second of one rendition.
+  CodecKind codec = CodecKind::h264;
+  // Synthetic only: for one second of one rendition.
   double mix_cpu_ms = 0.2;
 };
+
+// By the codec's own estimates, which admission uses too. Each rendition has the lowest rung that reaches
+// `bits_per_s`.
+double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s);
+// The mixing threads that a load needs in all, with every viewer at the size that it asks for.
+double mixing_threads(const WantedLoad& load);
 
 struct FleetMachine {
   std::string name;

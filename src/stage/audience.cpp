@@ -46,6 +46,11 @@ void Audience::on_change(const Staged& staged) {
   });
 }
 
+void Audience::on_chunk(const Staged& staged, Seat seat) {
+  const Feed& feed = staged.timeline.seats[seat].feed;
+  term_.services.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id)});
+}
+
 void Audience::resolve(const BattleId& id) {
   if (!subscribers_.contains(id)) return;
   const uint64_t read = subscribers_[id].read = ++last_read_;

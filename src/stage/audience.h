@@ -19,6 +19,8 @@ class Audience : public Observer {
   void forget(NodeId peer);
 
   void on_change(const Staged& staged) override;
+  // Tells the host how large a picture the mixers use.
+  void on_chunk(const Staged& staged, Seat seat) override;
 
  private:
   struct Subscribers {

@@ -94,6 +94,19 @@ void CutServer::take(NodeId from, const Fetch& fetch) {
   send(from, fetch.battle, 0, std::move(*cut));
 }
 
+void CutServer::take(NodeId from, const UseRung& use) {
+  const auto found = followers_.find(use.battle);
+  if (found != followers_.end() && found->second.contains(from)) found->second.at(from).rung = use.rung;
+}
+
+uint8_t CutServer::useful_rung(const BattleId& id) const {
+  std::optional<uint8_t> highest;
+  if (const auto found = followers_.find(id); found != followers_.end()) {
+    for (const auto& [mixer, follower] : found->second) highest = std::max(highest, follower.rung);
+  }
+  return highest.value_or(kRungs - 1);
+}
+
 void CutServer::forget(NodeId peer) {
   for (auto& [id, followers] : followers_) followers.erase(peer);
   std::erase_if(followers_, [](const auto& entry) { return entry.second.empty(); });

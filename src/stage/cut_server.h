@@ -22,7 +22,10 @@ class CutServer : public Observer {
   void take(NodeId from, const Follow& follow);
   void take(NodeId from, const Unfollow& unfollow);
   void take(NodeId from, const Fetch& fetch);
+  void take(NodeId from, const UseRung& use);
   void forget(NodeId peer);
+  // The highest that a mixer has named, or else the top.
+  uint8_t useful_rung(const BattleId& id) const;
   // Goes on with the cuts that waited for chunks.
   void resume();
 
@@ -54,6 +57,7 @@ class CutServer : public Observer {
     bool primed = false;
     // Fetches that must wait, as for a cut that it had from a member that was ahead of this one.
     std::vector<Fetch> early;
+    std::optional<uint8_t> rung;
   };
 
   // Its chunks are left out, or gone once it has left the window.

@@ -38,6 +38,12 @@ class CutSource::Followed {
     if (following.fetches.emplace(index, chunks).second) channel_.send(Fetch{battle, index, chunks});
   }
 
+  void use_rung(const BattleId& battle, uint8_t rung) {
+    const auto found = battles_.find(battle);
+    if (found != battles_.end() && std::exchange(found->second.rung, rung) != rung)
+      channel_.send(UseRung{battle, rung});
+  }
+
   void unfollow(const BattleId& battle) {
     if (const auto entry = battles_.extract(battle)) channel_.send(entry.mapped().member, Unfollow{battle});
   }
@@ -78,6 +84,7 @@ class CutSource::Followed {
     NodeId member = NodeId::none;
     uint64_t subscription = 0;
     std::optional<Index> next;
+    std::optional<uint8_t> rung;
     // The last cut has come.
     bool over = false;
     // Those of the newest cut, for its held tiles in the next.
@@ -96,6 +103,7 @@ class CutSource::Followed {
     if (former != following.member) channel_.send(former, Unfollow{battle});
     following.subscription = ++last_subscription_;
     channel_.send(Follow{battle, following.subscription, following.next});
+    if (following.rung) channel_.send(UseRung{battle, *following.rung});
     send_fetches(battle, following);
   }
 
@@ -143,6 +151,8 @@ void CutSource::follow(const BattleId& battle) { followed_->follow(battle); }
 void CutSource::fetch(const BattleId& battle, Index index, bool chunks) {
   followed_->fetch(battle, index, chunks);
 }
+
+void CutSource::use_rung(const BattleId& battle, uint8_t rung) { followed_->use_rung(battle, rung); }
 
 void CutSource::unfollow(const BattleId& battle) { followed_->unfollow(battle); }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "media/codec.h"
+#include "media/feed_size.h"
 #include "model/deadlines.h"
 #include "protocol/frame.h"
 #include "stage/unlisted.h"
@@ -74,6 +75,10 @@ void FeedHub::receive(const Answer& answer) {
 
 void FeedHub::receive(const FeedNews& news) {
   if (const auto found = sessions.find(news.feed); found != sessions.end()) found->second->on_news(news);
+}
+
+void FeedHub::receive(const FeedRung& news) {
+  if (const auto found = sessions.find(news.feed); found != sessions.end()) found->second->on_rung(news.rung);
 }
 
 HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
@@ -151,6 +156,10 @@ void HostSession::on_news(const FeedNews& news) {
   ++(saved ? hub_.chunks_saved : hub_.chunks_refused);
   say(protocol::ChunkAnswer{found->number, news.code, saved ? "" : "the battle's stage is overloaded"});
   unsaved_.erase(found);
+}
+
+void HostSession::on_rung(size_t rung) {
+  if (feeding() && rung < kRungs && std::exchange(rung_, rung) != rung) say(feed_size_for(media_, rung));
 }
 
 void HostSession::end(Code code, const std::string& message, const std::vector<std::string>& edges) {

@@ -21,6 +21,7 @@ class FeedHub {
   bool needs(const LogId& shard) const;
   void receive(const Answer& answer);
   void receive(const FeedNews& news);
+  void receive(const FeedRung& news);
 
   Node& node;
   Leaders& leaders;
@@ -47,6 +48,7 @@ class HostSession : public Session {
   void resend();
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
+  void on_rung(size_t rung);
   void end(Code code, const std::string& message, const std::vector<std::string>& edges = {});
 
  private:
@@ -72,6 +74,8 @@ class HostSession : public Session {
   State state_ = State::idle;
   step::OpenFeed source_;
   Media media_;
+  // What the host was last told to send for.
+  size_t rung_ = kRungs - 1;
   std::deque<Unsaved> unsaved_;
   uint64_t last_sequence_ = 0;
   // The chunks so far are paid for until then, at twice the rate that the battle needs.

@@ -78,6 +78,11 @@ struct Fetch {
   Index index = 0;
   bool chunks = true;
 };
+// The highest rung that a follower needs hosts' pictures for. Until it says so, it needs none.
+struct UseRung {
+  BattleId battle;
+  uint8_t rung = 0;
+};
 struct CutSent {
   BattleId battle;
   // 0 for a fetch.
@@ -92,7 +97,7 @@ struct CutRefused {
   Code code = Code::ok;
 };
 
-using CutRequests = Batch<210, Follow, Unfollow, Fetch>;
+using CutRequests = Batch<210, Follow, Unfollow, Fetch, UseRung>;
 using CutReplies = Batch<211, NotLeader, CutSent, CutRefused>;
 
 // FeedForwarder. A feed reads the battle, which gives it a ticket, and then opens under that ticket. So an
@@ -105,8 +110,14 @@ struct FeedNews {
   Code code = Code::ok;
 };
 
+// Comes with the news of each chunk.
+struct FeedRung {
+  uint64_t feed = 0;
+  uint8_t rung = 0;
+};
+
 using FeedRequests = Batch<220, Ask, step::OpenFeed, step::AddChunk>;
-using FeedReplies = Batch<221, NotLeader, Answer, FeedNews>;
+using FeedReplies = Batch<221, NotLeader, Answer, FeedNews, FeedRung>;
 
 // Between the members of a cell.
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "media/h264/chunk.h"
+#include "media/feed_size.h"
 #include "media/h264/test_picture.h"
 #include "media/synthetic/frames.h"
 
@@ -19,6 +19,7 @@ Feeder::Feeder(Gateway& gateway, const BattleId& battle, const std::string& toke
 }
 
 void Feeder::on_feed_started(Time now, const protocol::FeedStarted& feed) {
+  size_ = feed_size_for(feed.media);
   if (feed_) return;
   if (video_ && feed.media.codec != CodecKind::h264) {
     host_.close();
@@ -48,7 +49,8 @@ void Feeder::on_stopped(Time /*now*/, const Error& error) {
 }
 
 void Feeder::prepare_next() {
-  next_ = std::async(std::launch::async, [this, index = index_] { return make_chunk(index); });
+  next_ = std::async(std::launch::async,
+                     [this, index = index_, size = size_] { return make_chunk(index, size); });
   alarm_.set(start_ + feed_->media.segment() * static_cast<int64_t>(index_));
 }
 
@@ -61,18 +63,18 @@ void Feeder::send_due(Time now) {
   prepare_next();
 }
 
-Bytes Feeder::make_chunk(Index index) {
+Bytes Feeder::make_chunk(Index index, protocol::FeedSize size) {
   const Media& media = feed_->media;
   const uint64_t first = media.first_frame(index);
   if (media.codec == CodecKind::synthetic) {
     return synthetic::make_chunk(media, feed_->host, first, media.frames_in(index), random_number()).chunk;
   }
-  if (video_) return h264::make_chunk(media, video_->clip(media, index));
+  if (video_) return chunk_within(media, size, video_->clip(media, index));
   h264::Clip clip;
   for (size_t k = 0; k < media.frames_in(index); ++k) {
     clip.push_back(h264::test_picture(360, 640, feed_->host, first + k));
   }
-  return h264::make_chunk(media, clip);
+  return chunk_within(media, size, std::move(clip));
 }
 
 }  // namespace duelcast::tools

@@ -24,18 +24,20 @@ class Feeder final : client::HostListener {
  private:
   void on_feed_started(Time now, const protocol::FeedStarted& feed) override;
   void on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) override;
+  void on_feed_size(Time /*now*/, const protocol::FeedSize& size) override { size_ = size; }
   void on_connection_lost(Time now, const Error& error) override;
   void on_stopped(Time now, const Error& error) override;
 
   void prepare_next();
   void send_due(Time now);
-  Bytes make_chunk(Index index);
+  Bytes make_chunk(Index index, protocol::FeedSize size);
 
   std::unique_ptr<VideoFile> video_;
   client::WebSocket socket_;
   client::Host host_;
   client::Alarm alarm_;
   std::optional<protocol::FeedStarted> feed_;
+  protocol::FeedSize size_;
   std::optional<Error> end_;
   uint64_t saved_chunks_ = 0;
   Time start_;

@@ -59,13 +59,13 @@ TEST(Fuzz, TallyMessages) {
 
 TEST(Fuzz, DeliveryMessages) {
   using namespace delivery;
-  fuzz_each<Subscribe, Unsubscribe, Fetch, delivery::Poll, Subscribed, Deliver, Coming, Refuse, Audit, Audited>();
+  fuzz_each<Subscribe, Unsubscribe, Fetch, delivery::Poll, Interested, Subscribed, Deliver, Coming, Refuse,
+            Audit, Audited>();
 }
 
 TEST(Fuzz, VoteBatches) {
   BatchWriter writer;
-  for (uint32_t vote = 0; vote < 6; ++vote)
-    writer.add({{1, 1, 2}, vote / 2}, {{vote, 1}, 3, vote % 2});
+  for (uint32_t vote = 0; vote < 6; ++vote) writer.add({{1, 1, 2}, vote / 2}, {{vote, 1}, 3, vote % 2});
   fuzz({std::string(writer.take().view())}, 20'000,
        [](const std::string& input) { EXPECT_LE(summarize(input).votes * 17, input.size()); });
 }

@@ -56,7 +56,7 @@ TEST_F(FleetCommand, TooFewMachinesAreRefused) { expect_refusal(machines(1, 4), 
 TEST_F(FleetCommand, AWantedLoadSizesEveryRoleUnlessACountIsGiven) {
   const FleetPtr fleet = write(machines(1, 1000) +
                                "--viewers 8e6 --battles 40000 --votes-per-s 3e6 "
-                               "--viewer-kbit 20 --feed-kbit 40 --relays 7")
+                               "--viewer-kbit 20 --feed-kbit 40 --codec synthetic --relays 7")
                              .fleet();
   EXPECT_GT(fleet->with_role(Role::edge).size() * fleet->settings().edge_viewers, 8'000'000);
   EXPECT_EQ(fleet->with_role(Role::relay).size(), 7);
@@ -64,6 +64,19 @@ TEST_F(FleetCommand, AWantedLoadSizesEveryRoleUnlessACountIsGiven) {
   const size_t homes = fleet->with_role(Role::edge).size();
   EXPECT_EQ(fleet->with_role(Role::tally).size(), 5 * ((homes + 15) / 16));
   EXPECT_EQ(fleet->with_role(Role::stage).size(), 5 * ((homes + 7) / 8));
+}
+
+TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
+  const auto threads = [&](const std::string& codec) {
+    remove(folder / "fleet.toml");
+    const FleetPtr fleet = write(machines(1, 6) + "--viewers 1000 --battles 20 " + codec).fleet();
+    return fleet->with_role(Role::mixer).size() * fleet->settings().mixer_threads;
+  };
+  // A battle takes a fifth of a core to decode, and a sixth for each of its 20 layouts.
+  EXPECT_GT(threads(""), 20 * (0.2 + 20.0 / 6) / 0.6);
+  EXPECT_LT(threads("--viewer-kbit 300"), threads("") / 2);
+  EXPECT_LT(threads("--codec synthetic"), 10);
+  EXPECT_LT(threads("--mix-cpu-ms 1"), 10);
 }
 
 TEST_F(FleetCommand, EveryMachineWithEdgesIsAWholeHomeWhoseViewersFitOnItsNeighbours) {

@@ -379,11 +379,12 @@ TEST_F(Delivery, FieldCaseMixersAreFull) {
 
   std::multiset<Code> answers;
   for (const SimViewer* viewer : people) answers.insert(viewer->switches.begin(), viewer->switches.end());
-  EXPECT_EQ(answers.count(Code::ok), 3);
-  EXPECT_EQ(answers.count(Code::overloaded), 8);
+  // A fourth rendition would take the room that so small an audience leaves to other battles.
+  EXPECT_EQ(answers.count(Code::ok), 2);
+  EXPECT_EQ(answers.count(Code::overloaded), 9);
   EXPECT_EQ(growth(Role::edge, "segments_late_total", [&] { cluster->run_for(3s); }), 0);
-  EXPECT_EQ(total(Role::mixer, "renditions"), 4);
-  EXPECT_LE(total(Role::mixer, "mix_queue_jobs"), 4);
+  EXPECT_EQ(total(Role::mixer, "renditions"), 3);
+  EXPECT_LE(total(Role::mixer, "mix_queue_jobs"), 3);
 }
 
 TEST_F(Delivery, ABattleThatOutgrowsOneMixerSpillsToTheOthers) {

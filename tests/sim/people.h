@@ -69,11 +69,13 @@ class SimHost final : private client::HostListener {
   Line& line() { return line_; }
 
   size_t chunks_saved = 0;
+  std::vector<protocol::FeedSize> sizes;
   std::optional<Error> stopped;
 
  private:
   void on_feed_started(Time now, const protocol::FeedStarted& feed) override;
   void on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) override;
+  void on_feed_size(Time /*now*/, const protocol::FeedSize& size) override { sizes.push_back(size); }
   void on_stopped(Time /*now*/, const Error& error) override;
   void send_chunk();
 

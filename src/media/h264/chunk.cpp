@@ -69,14 +69,19 @@ void check_units(const std::vector<std::string_view>& frames) {
   }
 }
 
-void check_format(std::string_view first_frame) {
-  const auto parser = av::own(av_parser_init(AV_CODEC_ID_H264));
+av::Ptr<AVCodecParserContext> parse_headers(std::string_view first_frame) {
+  auto parser = av::own(av_parser_init(AV_CODEC_ID_H264));
   parser->flags |= PARSER_FLAG_COMPLETE_FRAMES;
   const auto packet = padded_packet(first_frame);
   uint8_t* parsed = nullptr;
   int parsed_size = 0;
   av_parser_parse2(parser.get(), quiet_context().get(), &parsed, &parsed_size, packet->data, packet->size, 0,
                    0, 0);
+  return parser;
+}
+
+void check_format(std::string_view first_frame) {
+  const auto parser = parse_headers(first_frame);
   require(parser->width > 0, "the chunk's SPS, PPS or first slice header is damaged");
   if (std::min(parser->width, parser->height) < kMinSide ||
       std::max(parser->coded_width, parser->coded_height) > kMaxSide ||
@@ -124,6 +129,17 @@ Bytes make_chunk(const Media& media, const Clip& pictures) {
     if (chunk.size() <= media.max_chunk_bytes()) break;
   }
   return chunk;
+}
+
+size_t pixels_in(std::string_view chunk) {
+  try {
+    const auto frames = wire::decode<std::vector<std::string_view>>(video_track(chunk));
+    if (frames.empty()) return 0;
+    const auto parser = parse_headers(frames[0]);
+    return frames.size() * parser->width * parser->height;
+  } catch (const Refusal&) {
+    return 0;
+  }
 }
 
 std::vector<std::string_view> read_frames(const Media& media, std::string_view track) {

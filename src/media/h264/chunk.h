@@ -9,6 +9,9 @@ namespace duelcast::h264 {
 // Pictures of one size, encoded as a chunk of about the top rung's bytes at most.
 Bytes make_chunk(const Media& media, const Clip& pictures);
 
+// In all its frames, by its headers. 0 if those are damaged.
+size_t pixels_in(std::string_view chunk);
+
 // The frames of a track. Throws Refusal if its headers break the format's rules or limits. It decodes no
 // video.
 std::vector<std::string_view> read_frames(const Media& media, std::string_view track);

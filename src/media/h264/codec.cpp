@@ -16,8 +16,9 @@ namespace {
 // The last step of the ladder fits this with room to spare, at any size, duration and frame rate.
 constexpr uint32_t kMinBitsPerS = 100'000;
 
-// For admission, as measured by bench/video. Decoding is for four hosts at 720x1280.
-constexpr Duration kDecodeFrameCost = 7ms;
+// For admission, as measured by bench/video.
+constexpr int kDecodedPixelsPerMicrosecond = 750;
+constexpr int kDecodedBytesPerMicrosecond = 16;
 constexpr Duration kBridgeCost = 6ms;
 constexpr int kMixedPixelsPerMicrosecond = 90;
 
@@ -70,6 +71,7 @@ class VideoScene final : public Scene {
   std::vector<Track> mix(Layout layout, size_t budget) override {
     const size_t room = track_room(budget);
     if (layout.is_bridge()) return {{TrackKind::video, Bytes(make_bridge(layout.size, room))}};
+    store_.share_decoding();
     for (const Step step : kLadder) {
       std::string fragment = make_fragment(layout, step, room);
       if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}};
@@ -142,7 +144,21 @@ class VideoCodec final : public Codec {
   Bytes init_segment(const Media& media, Size size) const override {
     return Bytes(cmaf_init(encoding_of(media, size)));
   }
-  Duration decode_cost(const Media& media) const override { return kDecodeFrameCost * media.frames_in(0); }
+  // A seated host with no chunk is about to send one.
+  Duration decode_cost(const Cut& cut) const override {
+    const Media& media = cut.media;
+    const Rect largest = picture_bounds(kRungs - 1);
+    Duration cost{};
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if (cut.header.seating[seat] == kNoHost || cut.tiles[seat].state == TileState::blanked) continue;
+      const Bytes& chunk = cut.tiles[seat].chunk;
+      const size_t pixels =
+          chunk.empty() ? media.frames_in(0) * largest.width * largest.height : pixels_in(chunk.view());
+      const size_t bytes = chunk.empty() ? media.segment_budget(kRungs - 1) : chunk.size();
+      cost += Duration(pixels / kDecodedPixelsPerMicrosecond + bytes / kDecodedBytesPerMicrosecond);
+    }
+    return cost;
+  }
   Duration mix_cost(const Media& media, Layout layout) const override {
     const Rect bounds = picture_bounds(layout.size);
     if (layout.is_bridge()) return kBridgeCost;

@@ -22,6 +22,10 @@ void add_with_halves(std::vector<Clip>& levels, Picture picture) {
 
 }  // namespace
 
+void TileStore::share_decoding() {
+  for (size_t seat = next_seat_++; seat < kSeats; seat = next_seat_++) source_for(seat, {});
+}
+
 const Clip& TileStore::source_for(Seat seat, Rect rect) {
   Source& source = sources_[seat];
   std::call_once(source.made, [&] { source.levels = decode(seat); });

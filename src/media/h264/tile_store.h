@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -13,6 +14,8 @@ class TileStore {
  public:
   explicit TileStore(const Cut& cut) : cut_(cut) {}
 
+  // Decodes the seats that no other thread has begun, so that threads do not all wait for the same one.
+  void share_decoding();
   // Halved as often as it stays as large as `rect`. Empty if the seat shows no picture.
   const Clip& source_for(Seat seat, Rect rect);
   // At the size of `rect`.
@@ -33,6 +36,7 @@ class TileStore {
 
   const Cut& cut_;
   std::array<Source, kSeats> sources_;
+  std::atomic<size_t> next_seat_ = 0;
   std::mutex mutex_;
   // By seat, width and height.
   std::map<std::array<int, 3>, Scaled> scaled_;

@@ -117,8 +117,8 @@ class SyntheticCodec final : public Codec {
     return std::make_shared<SyntheticScene>(std::move(cut));
   }
   Bytes init_segment(const Media& /*media*/, Size /*size*/) const override { return {}; }
-  Duration decode_cost(const Media& media) const override {
-    return kFixedCost + Duration(media.segment_budget(kRungs - 1) / kBytesPerMicrosecond);
+  Duration decode_cost(const Cut& cut) const override {
+    return kFixedCost + Duration(cut.media.segment_budget(kRungs - 1) / kBytesPerMicrosecond);
   }
   Duration mix_cost(const Media& media, Layout layout) const override {
     if (layout.is_bridge()) return kFixedCost;
