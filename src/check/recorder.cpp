@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "check/footage.h"
 #include "check/pictures.h"
 
 namespace duelcast::check {
@@ -46,7 +47,10 @@ Time Recorder::time(WallMs wall) const {
   return origin_ + std::chrono::milliseconds(static_cast<int64_t>(wall - origin_ms_));
 }
 
-Bytes Recorder::capture(const BattleId& battle, HostNumber host, const Media& media, Time captured) const {
+Bytes Recorder::capture(const BattleId& battle, HostNumber host, const Media& media, Time captured,
+                        std::optional<protocol::FeedSize> size) const {
+  if (media.codec == CodecKind::h264)
+    return Footage::of(media).chunk(host, wall(captured) / media.segment_ms, size);
   return capture_chunk(media, host, wall(captured), mix64(key_, battle.nonce)).chunk;
 }
 
@@ -161,7 +165,7 @@ void Recorder::verify(const BattleId& id, const Media& media, std::string_view s
   if (header != index.header) {
     record_.scores.violate(Promise::identical, describe(id, header.index) + " has two different headers");
   }
-  if (media.codec != CodecKind::synthetic) return;
+  if (media.codec == CodecKind::h264) return verify_footage(media, layout, header, reader.rest());
   const Pictures pictures(media, layout, header, reader.rest());
   if (layout.is_bridge() || pictures.digest() == index.pictures) return;
   pictures.verify(media, mix64(key_, id.nonce));

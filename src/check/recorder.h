@@ -24,10 +24,11 @@ class Recorder {
   // `now` and `now_ms` are one moment on both clocks. `key` is the same for all recorders of a run.
   Recorder(Time now, WallMs now_ms, uint64_t key);
 
-  // The synthetic chunk whose first frame a host captured at `captured`, one segment duration before it can
-  // be sent. Its frame numbers are capture times and its payloads come from the key, so any recorder can tell
-  // a host's frames and their age with no list of what was sent.
-  Bytes capture(const BattleId& battle, HostNumber host, const Media& media, Time captured) const;
+  // The chunk whose first frame a host captured at `captured`, one segment duration before it can be sent.
+  // If it is synthetic, its frame numbers are capture times and its payloads come from the key, so any
+  // recorder can tell a host's frames and their age with no list of what was sent. H.264 keeps to `size`.
+  Bytes capture(const BattleId& battle, HostNumber host, const Media& media, Time captured,
+                std::optional<protocol::FeedSize> size = {}) const;
 
   // Call it just before the battle is first asked for.
   void create(const BattleId& battle, const BattleSpec& spec, Time now);

@@ -65,8 +65,10 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
   for (CLI::Option* option : command.parse_order()) option->run_callback();
   load::RunOptions& run = options.run;
   run.fleet_path = run.folder / "fleet.toml";
-  LocalCluster::plan({.folder = run.folder, .shape = options.sizing.shape, .own_tls = options.tls})
-      .save(run.fleet_path);
+  FleetFile planned =
+      LocalCluster::plan({.folder = run.folder, .shape = options.sizing.shape, .own_tls = options.tls});
+  planned.settings.mixer_threads = options.sizing.mixer_threads;
+  planned.save(run.fleet_path);
   run.fleet = FleetFile::load(run.fleet_path);
   run.parts = options.sizing.parts;
   if (options.tls) run.ca = run.fleet.client_tls->cert;

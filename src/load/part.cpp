@@ -5,6 +5,7 @@
 #include <ctime>
 #include <deque>
 
+#include "check/footage.h"
 #include "check/packing.h"
 #include "load/audience.h"
 #include "load/excuses.h"
@@ -102,6 +103,7 @@ class Part {
 
   PartRecord play() {
     read_ahead();
+    if (context_.scenario.media.codec == CodecKind::h264) check::Footage::of(context_.scenario.media);
     const Time began = steady_now();
     set_up_ranks(false);
     board_.preparing_s = to_seconds(steady_now() - began);

@@ -180,7 +180,9 @@ class Reporter {
     add_limited("tap_to_display_p99_s", worst, limits.tap);
     add_limited("fault_hit_tap_to_display_p99_s", hit, limits.fault_hit_tap);
     add_limited("join_p99_s", std::max(p99(timings.join), p99(timings.join_after_end)), limits.join);
-    add_limited("camera_to_screen_p99_s", p99(timings.camera_to_screen), limits.camera);
+    // Looped footage does not tell when a frame was captured.
+    if (scenario_.media.codec == CodecKind::synthetic)
+      add_limited("camera_to_screen_p99_s", p99(timings.camera_to_screen), limits.camera);
     add_limited("stall_share", timings.stall_share(), limits.stall_share);
     add_limited("broken_runs", timings.broken_runs, 0);
     add_limited("vote_ack_p99_s", p99(timings.vote_ack), limits.vote);
@@ -299,6 +301,7 @@ class Reporter {
     report_["duration_s"] = to_seconds(scenario_.duration);
     report_["media"] = {{"profile", scenario_.profile},
                         {"rungs_bits_per_s", json::value_from(media.rung_bits_per_s)},
+                        {"codec", media.codec == CodecKind::h264 ? "h264" : "synthetic"},
                         {"mix_cpu_ms", media.mix_cpu_us / 1000.0},
                         {"segment_ms", all_.run.segment_ms}};
     report_["nodes"] = by_role(all_.run.nodes);

@@ -58,12 +58,16 @@ void read_media(TomlReader& table, Scenario& scenario) {
     media = {};
   }
   media.mix_cpu_us = std::lround(1000 * table.number("mix_cpu_ms", 0, 1000, 0.2));
-  if (!table.has("rungs_kbit")) return;
-  std::ranges::transform(table.numbers("rungs_kbit", kRungs, 0, 1e6), media.rung_bits_per_s.begin(),
-                         [](double kbit) { return std::lround(kbit * 1000); });
+  media.codec = choice<CodecKind>(table, "codec", std::array{"synthetic", "h264"});
+  if (table.has("rungs_kbit")) {
+    std::ranges::transform(table.numbers("rungs_kbit", kRungs, 0, 1e6), media.rung_bits_per_s.begin(),
+                           [](double kbit) { return std::lround(kbit * 1000); });
+  }
+  if (media.codec == CodecKind::h264) media.mix_cpu_us = 0;
   try {
     find_codec(media)->check_media(media);
   } catch (const Refusal& refusal) {
+    if (!table.has("rungs_kbit")) table.refuse("codec", "needs the full profile, or higher rungs_kbit");
     table.refuse("rungs_kbit", fmt::format("cannot be carried: {}", refusal.what()));
   }
 }

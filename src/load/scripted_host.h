@@ -18,6 +18,8 @@ class ScriptedHost final : public client::HostListener, public std::enable_share
   bool has_fed() const { return has_fed_; }
 
  private:
+  void on_feed_started(Time /*now*/, const protocol::FeedStarted& /*feed*/) override { size_.reset(); }
+  void on_feed_size(Time /*now*/, const protocol::FeedSize& size) override { size_ = size; }
   void on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) override;
   void on_connection_lost(Time now, const Error& error) override;
   void on_stopped(Time now, const Error& error) override;
@@ -34,6 +36,7 @@ class ScriptedHost final : public client::HostListener, public std::enable_share
   client::WebSocket socket_;
   client::Host host_;
   client::Alarm alarm_;
+  std::optional<protocol::FeedSize> size_;
   // Of the next chunk's first frame.
   Time captured_;
   Time send_at_;

@@ -20,6 +20,8 @@ constexpr double kEasyVotesPerS = 1e6;
 // A rendition's cost apart from the scenario's mixing, in cores: for itself, and for each bit a second.
 constexpr double kRenditionCores = 1e-4;
 constexpr double kBitCores = 2e-10;
+// They share the decoding of a battle, and shorten its burst.
+constexpr uint32_t kVideoMixerThreads = 4;
 // The pace of a part's setup.
 constexpr double kOpenedPerS = 50;
 constexpr double kSeatedPerS = 2'000;
@@ -64,7 +66,10 @@ Demand demand_of(const Scenario& scenario) {
     renditions += -layouts * std::expm1(-demand.viewers * odds.share(place) / layouts);
   }
   const double mixing = scenario.media.mix_cpu_us * 1e-6 * demand.mean_bits_per_s / rungs.back();
-  demand.mixing_cores = renditions * (mixing + kRenditionCores + kBitCores * demand.mean_bits_per_s);
+  demand.mixing_cores =
+      scenario.media.codec == CodecKind::h264
+          ? mixing_cores(scenario.media, scenario.battles.count, renditions, demand.mean_bits_per_s)
+          : renditions * (mixing + kRenditionCores + kBitCores * demand.mean_bits_per_s);
   return demand;
 }
 
@@ -108,7 +113,9 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   FleetShape& shape = sizing.shape;
   shape.edges = count(std::max(full, 2.0) + spare_edges, easy, cores / 2.5);
   shape.relays = count(fewest(Role::relay), shape.edges / 6.0, cores / 8.0);
-  shape.mixers = count(fewest(Role::mixer), demand.mixing_cores / kEasyCores, cores);
+  sizing.mixer_threads = scenario.media.codec == CodecKind::h264 ? kVideoMixerThreads : 1;
+  shape.mixers = count(fewest(Role::mixer), demand.mixing_cores / kEasyCores / sizing.mixer_threads,
+                       1.0 * cores / sizing.mixer_threads);
   shape.stage_cells = count(
       std::max(1.0, scenario.battles.count / 8000.0),
       std::max(feed_bits_per_s / kEasyFeedBitsPerS, scenario.battles.count / kEasyBattles), cores / 8.0);

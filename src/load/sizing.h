@@ -7,6 +7,7 @@ namespace duelcast::load {
 
 struct Sizing {
   FleetShape shape;
+  uint32_t mixer_threads = 1;
   size_t parts = 1;
 };
 

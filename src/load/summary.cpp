@@ -32,9 +32,9 @@ std::string summarize(const json::object& report) {
   std::string text;
   const auto out = std::back_inserter(text);
 
-  fmt::format_to(out, "Scale {}: {} viewers, {} battles, {} votes counted. Media {}, mix_cpu_ms {}.\n",
+  fmt::format_to(out, "Scale {}: {} viewers, {} battles, {} votes counted. Media {}, {}, mix_cpu_ms {}.\n",
                  at("/scale"), at("/viewers"), at("/battles"), at("/votes_counted"), at("/media/profile"),
-                 at("/media/mix_cpu_ms"));
+                 at("/media/codec"), at("/media/mix_cpu_ms"));
   fmt::format_to(out, "Nodes: {}.\n", show_all(report.at("nodes")));
   fmt::format_to(out, "Share of the viewers' segments that crossed a network: {}.\n",
                  at("/across_network_share"));

@@ -65,6 +65,17 @@ TEST_F(LoadRun, EveryEventOfHostsAndViewersKeepsThePromisesOverTls) {
   EXPECT_GT(report.at_pointer("/switches/storm/count").as_int64(), 0);
 }
 
+TEST_F(LoadRun, RealVideoKeepsThePromises) {
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 8
+    media = {codec = "h264", rungs_kbit = [100, 200, 300, 400]}
+    battles = {count = 1, top_hosts = 2}
+    viewers = {count = 6, switches_per_s = 1, focus_skew = 4, size_skew = 20, slow_share = 0, stall_share = 0}
+    votes = {per_s = 30}
+  )";
+  EXPECT_EQ(expect_promises_kept("--local").at_pointer("/media/codec"), "h264");
+}
+
 TEST_F(LoadRun, EveryKindOfFaultKeepsThePromises) {
   write_scenario(R"(
     {kind = "kill", at_s = 1, role = "mixer"}, {kind = "restart", at_s = 1, role = "tally", for_s = 1, disk = "old"},

@@ -63,6 +63,8 @@ TEST(Scenario, ABadFileIsRefusedWithItsLineAndKey) {
       {"[media]\nprofile = 'fat'", "media.profile must be one of thin, full"},
       {"[media]\nrungs_kbit = [10, 20]", "media.rungs_kbit must be a list of 4 numbers"},
       {"[media]\nrungs_kbit = [40, 30, 20, 10]", "from the lowest to the highest"},
+      {"[media]\ncodec = 'vp9'", "media.codec must be one of synthetic, h264"},
+      {"[media]\ncodec = 'h264'", "media.codec needs the full profile"},
       {"[battles]\nhost_mix = [0, 0, 0, 0, 0]", "battles.host_mix needs a weight above 0"},
       {"[battles]\ntop_hosts = 1", "battles.top_hosts must be 0, or from 2 to 6"},
       {"[[event]]\nkind = 'flip'", "event.at_s is missing"},

@@ -7,7 +7,6 @@
 namespace duelcast::h264 {
 namespace {
 
-constexpr int kTicksPerMs = 90;
 // Without frag_discont, a fresh muxer would start every fragment at time 0.
 constexpr const char* kOptions =
     "movflags=cmaf+frag_custom+empty_moov+default_base_moof+frag_discont+skip_trailer:use_editlist=0:"

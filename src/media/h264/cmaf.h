@@ -6,6 +6,8 @@
 
 namespace duelcast::h264 {
 
+inline constexpr int kTicksPerMs = 90;
+
 // About what the boxes add to a fragment's frames.
 constexpr size_t fragment_overhead(size_t frames) { return 120 + 8 * frames; }
 
