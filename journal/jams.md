@@ -83,3 +83,18 @@ The generator does not know that those last links are bad, so it excuses no late
 - That a gradual response is the safe one. A jam feeds itself, and the gradual one came too late.
 - That answers were the load to shed. They are two of a vote's four packets.
 - That four quick attempts could not hurt. Their first form capped the deadline at 0.8 s, which a review showed to lock out a slow link.
+
+## After bridges
+
+Busy, the jam signs and the clients' leniency were replaced by Terms. These are single runs of `bench/run machines` at 27,000 packets, on a shared machine. The strict
+checks count a bridge as a break of `gapless` there, as they cannot see that the viewer's packets were dropped.
+
+| Who pools votes, and when | Tap to display p99 | Stalls | Lost connections | Bridges |
+|---|---|---|---|---|
+| Each connection, after its own losses | Infinite | 2.2% | 17,972 | 8,977 |
+| All, when the edge loses 4% of its packets. The generator ran 4 s late | Infinite | 2.6% | 6,946 | 4,590 |
+| That, and answers wait for a segment too (chosen) | 1.09 s | 0.17% | 719 | 27 |
+
+We had hoped that reacting on each connection, as TCP does, would need no measure of the whole edge. It came too late, as the gradual response had before.
+A few breaks of `bitrate` stayed, all with two segments 0.18 s apart. A lost acknowledgement had become part of the viewer's usual delay, and was then
+subtracted from a real loss. A small segment that met a loss is now charged its whole delay.

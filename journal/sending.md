@@ -13,7 +13,7 @@ display p99 of 1.57 s, 2.9% stalls and 228 late bars.
 - **Late bytes are charged when they are acknowledged,** in two ways. Short windows have room for 0.2 s of jitter and no more. For a long window, the bucket
   drains more slowly for 10 s, which pays for about 0.7 s of lateness without holding the next segment back.
 - **Three small packets follow each large segment on a lossy path,** so that TCP repairs a lost tail in one round trip.
-- **BBR starts afresh** before such a segment, and before a step up in size, limited to 1.5 times the speed that the path has shown.
+- **BBR starts afresh** before such a segment, before one that overlaps another, and before a step up in size, limited to 1.5 times the speed that the path has shown.
 
 An exact log of the last 10 s would use the cap fully, but a resumed connection knows only the age of its last segment. It would have had to assume the
 worst history, and wait 0.7 s longer after every fault. A bucket that is always as slow as the slowed one leaves 1 s segments no room at all. Neither was built.
@@ -41,6 +41,10 @@ The broken switches were all on connections that had dropped to one packet a rou
 same start each time: the last packet of a segment was lost. Its resend was then alone in flight and did not count as limited by the application, so we
 take it that BBR read it as the path's speed. In its start-up phase BBR never lowers its speed, hence the fresh starts. One in the middle of a repair kept the
 repair's small window, which is the fifth row.
+
+A connection that is never idle has another fault: every 10 s BBR sends almost nothing for a round trip, to measure it. At 200 ms on a link of 1.4 times the
+bitrate, without loss, that stalled 1.8% of the time, and at 600 ms it stalled 16%. A fresh start before each segment that overlaps another, unless TCP is
+repairing, gave 0.01% and 3.3%. What is left at 600 ms is slow start, which takes 2 s for a first segment of the top rung. The lowest rung has no stall there.
 
 Fresh starts make the connection less polite than plain BBR. It still sends no more than its bitrate plus 10%, with a second in flight at most.
 

@@ -57,10 +57,12 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
   if (!following()) return;
 
   size_t flying = flying_bytes();
-  // A viewer may wait before it acknowledges, which is in the usual delay, but does not after a loss.
-  const Duration unwaited = disturbed(flying_.front()) ? kJitter / 3 : 0us;
-  pacer.arrived_late(acknowledged - round_trip() - usual_ + unwaited,
-                     (repairing() ? missing_ : flying) + behind_, flying + behind_);
+  // Late and lost acknowledgements are in the usual delay too, and a small segment's may be nothing else.
+  const Sent& oldest = flying_.front();
+  Duration usual = disturbed(oldest) ? usual_ - kJitter / 3 : usual_;
+  if (oldest.bytes <= kFirstFlightBytes && lost_at_ > oldest.at) usual = 0us;
+  pacer.arrived_late(acknowledged - round_trip() - usual, (repairing() ? missing_ : flying) + behind_,
+                     flying + behind_);
 
   const size_t unacknowledged = flight.unsent - std::min<size_t>(flight.unsent, behind_);
   for (; following() && flying - flying_.front().bytes >= unacknowledged; flying_.erase(flying_.begin())) {
