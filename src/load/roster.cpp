@@ -38,7 +38,7 @@ std::vector<std::string> plan_roster(const Scenario& scenario, const FleetFile& 
   std::vector<std::string> roster(owners.size());
   std::map<std::string, size_t> parts;
   for (size_t part = 0; part < owners.size(); ++part) {
-    const bool stays = !options.across && options.players.empty() && !doomed.contains(owners[part]);
+    const bool stays = !options.across && !doomed.contains(owners[part]);
     if (stays) ++parts[roster[part] = owners[part]];
   }
   // The others go to the machine that plays the fewest.

@@ -8,7 +8,7 @@ namespace duelcast::load {
 struct RosterOptions {
   // No machine plays the viewers of its own edges.
   bool across = false;
-  // Only these machines play, in turn. They need have no node.
+  // These play the viewers that their own machine does not. They need have no node. Without any, all help.
   std::vector<std::string> players;
 };
 
