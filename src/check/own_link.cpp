@@ -5,7 +5,7 @@
 namespace duelcast::check {
 namespace {
 
-// The time to read what waited in the receive buffer, and in the edge's, during a stall.
+// The time to read what waited in the receive buffer, and in the edge's, during a stall or an overrun.
 constexpr Duration kAfterStall = 1s;
 
 }  // namespace
@@ -27,7 +27,7 @@ void OwnLink::carry(Time now, uint32_t bits_per_s, bool on_time) {
 }
 
 bool OwnLink::backlog(Time now) const {
-  return overrun_until_ >= now || (buffered_ && stall_ended_ >= now - kAfterStall);
+  return std::max(overrun_until_, buffered_ ? stall_ended_ : Time::min()) >= now - kAfterStall;
 }
 
 Duration OwnLink::held_twice(Time from, Time now) const {

@@ -129,7 +129,8 @@ CLI::Option* add_fleet_options(CLI::App& command, load::RunOptions& run) {
   command.add_option("--port", run.port, "Where the first node's machine waits for the others")
       ->capture_default_str();
   command.add_flag("--across", run.roster.across, "No machine plays the viewers of its own edges");
-  command.add_option("--players", run.roster.players, "Only these machines play the viewers")->delimiter(',');
+  command.add_option("--players", run.roster.players, "The machines that play others' viewers")
+      ->delimiter(',');
   command.add_flag("--running", run.running, "The nodes already run, and are left alone");
   command.add_option("--ca", run.ca, "The authority of the edges' certificates");
   for (CLI::Option* option : command.get_options() | std::views::drop(earlier)) option->needs(machine);

@@ -10,6 +10,7 @@
 #include "load/audience.h"
 #include "load/excuses.h"
 #include "load/owned_battles.h"
+#include "load/sizing.h"
 
 namespace duelcast::load {
 namespace {
@@ -25,7 +26,6 @@ constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kLongestTurn = 2ms;
 // The setup takes this long at least, which spreads the viewers' send phases evenly.
 constexpr Duration kShortestRamp = 1s;
-constexpr size_t kJoinsPerSecond = 4000;
 constexpr size_t kActionsAhead = 1'000'000;
 constexpr size_t kJoinsAtOnce = 500;
 constexpr size_t kBattlesAtOnce = 100;
@@ -192,8 +192,8 @@ class Part {
   void seat_viewers(const std::vector<Action>& arrivals) {
     const size_t total = arrivals.size();
     const size_t before = audience_.served();
-    const double gap_s =
-        std::ceil(static_cast<double>(total) / kJoinsPerSecond) * to_seconds(kShortestRamp) / total;
+    const size_t pace = joins_per_second(options_.machine.empty());
+    const double gap_s = std::ceil(static_cast<double>(total) / pace) * to_seconds(kShortestRamp) / total;
     Time next = steady_now();
     size_t arrived = 0;
     set_up("viewers are watching", total, [&](Time now) {

@@ -82,7 +82,7 @@ class Conductor {
     for (; (parts = look()).progress < Progress::prepared; site_.idle(kRest)) {
     }
     const size_t count = options_.local() ? options_.parts : options_.fleet.edge_urls().size();
-    const std::optional<Duration> least = setup_time(scenario_, count);
+    const std::optional<Duration> least = setup_time(scenario_, count, options_.local());
     if (!least) {
       faults_.copy_disks();
       fix_zero(kLeadIn);

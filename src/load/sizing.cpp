@@ -24,7 +24,6 @@ constexpr double kBitCores = 2e-10;
 constexpr uint32_t kVideoMixerThreads = 4;
 // The pace of a part's setup.
 constexpr double kOpenedPerS = 50;
-constexpr double kSeatedPerS = 2'000;
 constexpr Duration kShortestPhase = 1500ms;
 constexpr int kRoundTripsToJoin = 10;
 
@@ -127,7 +126,7 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   return sizing;
 }
 
-std::optional<Duration> setup_time(const Scenario& scenario, size_t parts) {
+std::optional<Duration> setup_time(const Scenario& scenario, size_t parts, bool local) {
   std::optional<Duration> earliest;
   for (const PlannedBattle& battle : plan_battles(scenario)) {
     if (battle.timed)
@@ -135,7 +134,8 @@ std::optional<Duration> setup_time(const Scenario& scenario, size_t parts) {
   }
   if (!earliest) return std::nullopt;
   const Duration opening = kShortestPhase + from_seconds(scenario.battles.count / kOpenedPerS / parts);
-  const Duration seating = kShortestPhase + from_seconds(scenario.viewers.count / kSeatedPerS / parts) +
+  const Duration seating = kShortestPhase +
+                           from_seconds(2.0 * scenario.viewers.count / joins_per_second(local) / parts) +
                            kRoundTripsToJoin * scenario.viewers.round_trip;
   return opening + std::max(seating, -*earliest);
 }

@@ -15,9 +15,12 @@ struct Sizing {
 // useful.
 Sizing size_for(const Scenario& scenario, size_t cores);
 
-// How long the parts of a local run should need to open the battles and seat the viewers, and at least how
+// A part's pace in the setup. On a fleet, a join also takes a dozen packets of some machine's link.
+constexpr size_t joins_per_second(bool local) { return local ? 4000 : 1000; }
+
+// How long the parts of a run should need to open the battles and seat the viewers, and at least how
 // long before time 0 a timed battle must be created. Empty if no battle is timed, as time 0 can then wait for
 // them.
-std::optional<Duration> setup_time(const Scenario& scenario, size_t parts);
+std::optional<Duration> setup_time(const Scenario& scenario, size_t parts, bool local);
 
 }  // namespace duelcast::load

@@ -180,7 +180,7 @@ TEST_F(FleetRun, AnotherMachinePlaysAllViewersOfNodesThatAlreadyRun) {
   write_fleet("fleet.toml");
   std::ofstream(folder_ / "unfounded").flush();
   const LocalCluster cluster({.folder = folder_.path(), .binary = DUELCAST_BINARY});
-  const std::string options = "--fleet fleet.toml --running --players d";
+  const std::string options = "--fleet fleet.toml --running --across --players d";
   std::vector<std::future<test::Ran>> others;
   for (const std::string machine : {"a", "b", "c", "d"}) {
     if (machine != first_machine()) others.push_back(start(machine, options));
