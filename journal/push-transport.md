@@ -32,7 +32,7 @@ One WebSocket for each viewer, with HLS beside it for stock players. Beast parse
 - **A frame of 24 KB or more moves to a memory file at its twelfth send**, so small audiences never pay for one. At most 256 are
   open. A new one closes those older than 1.1 s, since caches keep frames for 15 s and would otherwise use up the descriptors.
 - **Sockets get the loop for about 1 ms at a time**, so a rush of handshakes cannot hold up due segments.
-- **TLS is OpenSSL on the descriptor**, under the same connection code. It gives up `sendfile`. Its cost is not measured here.
+- **TLS runs under the same connection code.** It gives up `sendfile`, and [has its own entry](tls.md).
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 #include "crowd.h"
 
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <deque>
 
@@ -158,8 +159,11 @@ Crowd::Crowd(const Service& service, size_t viewers) {
     layouts[i % kThreads].push_back(layout_of(i < kRenditions ? i : odds.draw(random)));
   }
   for (const std::vector<Layout>& share : layouts) {
-    threads_.push_back(
-        std::async(std::launch::async, [this, service, share] { Thread(*this, service, share).run(); }));
+    threads_.push_back(std::async(std::launch::async, [this, service, share] {
+      // Two crowds have more sockets than one table of descriptors may hold.
+      close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE);
+      Thread(*this, service, share).run();
+    }));
   }
 }
 

@@ -36,8 +36,8 @@ Report run(std::span<char* const> words) {
   }
   const Case small{media_with(2'000)};
   const Case large{media_with(62'500)};
-  // With more viewers, nginx needs more than its core.
-  const Case tls{large.media, 4'000, true};
+  // With more viewers, nginx needs more than a slow core.
+  const Case tls{large.media, 2'000, true};
   const Parts parts = {{"small", std::bind_front(compare, "small", small)},
                        {"bare-small", std::bind_front(add_floor, "small", small)},
                        {"large", std::bind_front(compare, "large", large)},

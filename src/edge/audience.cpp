@@ -10,6 +10,10 @@ namespace {
 constexpr double kTakeoverSlack = 1.08;
 // A loop that is this busy counts as full, so a slow machine is sent fewer viewers.
 constexpr double kFullBusyShare = 0.7;
+// Handshakes give way to viewers, so a rush of them fills the core to the brim before anything is late. While
+// they take over the first share, the other work may grow to the second.
+constexpr double kRushShare = 0.02;
+constexpr double kBusyShareInRush = 0.8;
 // An edge with fewer runs and connections is not late because of them.
 constexpr int64_t kFewRuns = 250;
 // An edge that is far fuller than the others sends a share of its viewers away at each probe.
@@ -82,6 +86,9 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
   if (runs > 0 && who != Newcomer::staying &&
       pressure_.step() >= (watching ? Pressure::refuse_resuming : Pressure::refuse_new))
     return false;
+  if (runs > 0 && !watching && handshake_share_ > kRushShare &&
+      pressure_.busy_share() - handshake_share_ > kBusyShareInRush)
+    return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&
@@ -100,7 +107,8 @@ void Audience::carry(int runs, int64_t bits_per_s) {
   pressure_.set_on(std::max(runs_, connections_) >= kFewRuns);
 }
 
-void Audience::count_connections(size_t in_use, size_t most) {
+void Audience::count_connections(size_t in_use, size_t most, double handshake_share) {
+  handshake_share_ = handshake_share;
   connections_ = static_cast<int64_t>(in_use);
   connection_share_ = static_cast<double>(in_use) / static_cast<double>(most);
   carry(0, 0);

@@ -55,7 +55,7 @@ class Audience : public Part {
   double load() const;
   void carry(int runs, int64_t bits_per_s);
   // See Edge::count_connections.
-  void count_connections(size_t in_use, size_t most);
+  void count_connections(size_t in_use, size_t most, double handshake_share);
 
   // Sends every viewer to another edge at once.
   void dismiss(Code code);
@@ -77,6 +77,7 @@ class Audience : public Part {
   int64_t bits_per_s_ = 0;
   int64_t connections_ = 0;
   double connection_share_ = 0;
+  double handshake_share_ = 0;
   Directions& directions_;
   Pressure pressure_{node_, [this] { shed_if_behind(); }};
   bool stopping_ = false;

@@ -57,7 +57,9 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
   return parts_->bulk.open(socket);
 }
 
-void Edge::count_connections(size_t in_use, size_t most) { parts_->audience.count_connections(in_use, most); }
+void Edge::count_connections(size_t in_use, size_t most, double handshake_share) {
+  parts_->audience.count_connections(in_use, most, handshake_share);
+}
 
 StageClient& Edge::stage() { return parts_->battles.stage(); }
 

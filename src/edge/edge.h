@@ -24,8 +24,9 @@ class Edge {
   std::unique_ptr<Session> open_viewer(Socket& socket, Grant grant);
   std::unique_ptr<Session> open_host(Socket& socket, Grant grant);
   std::unique_ptr<Session> open_bulk(Socket& socket);
-  // For its load: the connections that a new one could not displace, and how many there may be.
-  void count_connections(size_t in_use, size_t most);
+  // For its load: the connections that a new one could not displace, and how many there may be. TLS
+  // handshakes have taken that share of the loop's time since the last call.
+  void count_connections(size_t in_use, size_t most, double handshake_share);
 
   StageClient& stage();
   // A fresh ID. A battle that comes `after` another gets the same home if that has room.

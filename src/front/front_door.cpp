@@ -23,13 +23,19 @@ struct FrontDoor::Parts {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
       : keys(std::move(options.keys)),
         limits(node),
-        spare_time(node, [this] { server.shake_hands(); }),
+        spare_time(node,
+                   [this, &node] {
+                     const Time start = node.now();
+                     server.shake_hands();
+                     shaking += node.now() - start;
+                   }),
         server(io, for_clients(std::move(options.http), node.metrics(), spare_time),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
                  front::dispatch({edge, node, keys, files, limits, request, respond});
                }),
         count(node, [this, &edge] {
-          edge.count_connections(server.connections_in_use(), server.max_connections());
+          edge.count_connections(server.connections_in_use(), server.max_connections(),
+                                 to_seconds(std::exchange(shaking, 0us)) / to_seconds(kCountPeriod));
           count.set_in(kCountPeriod);
         }) {
     count.set_in(kCountPeriod);
@@ -40,6 +46,8 @@ struct FrontDoor::Parts {
   Keys keys;
   front::FrameFiles files;
   front::TokenLimits limits;
+  // Since the last count.
+  Duration shaking{};
   Timer spare_time;
   HttpServer server;
   Timer count;

@@ -334,6 +334,24 @@ TEST_F(Delivery, AnEdgeShedsNobodyToADrainingOne) {
   EXPECT_EQ(shed_by_overloaded(serving), 0);
 }
 
+TEST_F(Delivery, InARushOfHandshakesAnEdgeFillsUpButLeavesItsViewersRoom) {
+  start({.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(300);
+  const NodeId edge = node_id("edge0");
+  // The loop never rests, and handshakes take what the viewers leave.
+  const auto admits_with = [&](double handshake_share) {
+    cluster->edge(edge)->edge.count_connections(300, 20'000, handshake_share);
+    for (int turn = 0; turn < 200; ++turn, cluster->run_for(25ms)) cluster->sim().node(edge).add_busy(25ms);
+    return growth(Role::edge, R"(joins_total{outcome="joined"})", [&] {
+             cluster->add_viewer().join(battle, {});
+             cluster->run_for(100ms);
+           }) > 0;
+  };
+  EXPECT_TRUE(admits_with(0.3));
+  EXPECT_FALSE(admits_with(0.05));
+  EXPECT_TRUE(admits_with(0.3));
+}
+
 // The living relay's segments all come at one moment of each period, and the pings to the dead ones after it.
 TEST_F(Delivery, AnEdgeThatStillHearsOneRelayLeavesThreeDeadOnes) {
   start({.edges = 3, .relays = 4, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
