@@ -8,6 +8,11 @@
 namespace duelcast::client {
 namespace {
 
+// Linux tries every even port before any odd one, so that connecting takes milliseconds once half are in use.
+// From 6.8 it does not for a socket with a range of its own. The machine's range still bounds that one.
+constexpr int kLocalPortRange = 51;
+constexpr int kAllPorts = static_cast<int>(0xffff'0001);
+
 // 127.255.0.1 and the addresses after it.
 constexpr uint32_t kFirstSource = 0x7fff0001;
 constexpr uint32_t kSources = 250;
@@ -30,6 +35,7 @@ Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tu
   if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "cannot open a socket");
   set_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (tuning.receive_buffer != 0) set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, tuning.receive_buffer);
+  set_option(descriptor_, IPPROTO_IP, kLocalPortRange, kAllPorts);
   const auto ip = address.endpoint.address();
   if (tuning.source != 0) {
     bind_source(descriptor_, tuning.source);
