@@ -15,29 +15,37 @@ constexpr int64_t kFewestViewers = 20;
 constexpr Duration kArrival = 12s;
 constexpr Duration kLength = 20s;
 
-// The peak's audiences, cut down to so many battles: the same skew, smallest audience and taps for each
-// viewer.
+// The peak's battles are split by rank into so many equal groups, and the middle one of each is played.
 toml::table peak_with(int64_t battles, double auto_share) {
   toml::table scenario = read_scenario_file("scenarios/peak.toml");
   toml::table& viewers = *scenario["viewers"].as_table();
   const double skew = *viewers["battle_skew"].value<double>();
-  const auto over_smallest = [&](double count) {
+  const double all_viewers = *viewers["count"].value<double>();
+  const int64_t ranks = *scenario["battles"]["count"].value<int64_t>();
+  const auto weight = [&](int64_t rank) { return std::pow(static_cast<double>(rank), -skew); };
+  const auto weight_up_to = [&](int64_t last) {
     double sum = 0;
-    for (int64_t rank = 1; rank <= std::llround(count); ++rank)
-      sum += std::pow(count / static_cast<double>(rank), skew);
+    for (int64_t rank = 1; rank <= last; ++rank) sum += weight(rank);
     return sum;
   };
-  const double scale = over_smallest(static_cast<double>(battles)) /
-                       over_smallest(*scenario["battles"]["count"].value<double>());
   // Most join during the run, as a setup with a refused viewer would never end.
-  const int64_t audience = std::llround(*viewers["count"].value<double>() * scale);
+  toml::array joins;
+  double audiences = 0;
+  for (int64_t rank = 1; rank <= battles; ++rank) {
+    const double audience =
+        all_viewers * weight(ranks * (2 * rank - 1) / (2 * battles)) / weight_up_to(ranks);
+    const double seated = kFewestViewers * weight(rank) / weight_up_to(battles);
+    audiences += audience;
+    joins.push_back(toml::table{{"kind", "join"},
+                                {"at_s", 0},
+                                {"battles", toml::array{rank, rank}},
+                                {"count", std::max<int64_t>(std::llround(audience - seated), 1)},
+                                {"over_s", kArrival / 1s}});
+  }
+  scenario.insert_or_assign("event", std::move(joins));
   viewers.insert_or_assign("count", kFewestViewers);
-  scenario.insert_or_assign(
-      "event", toml::array{toml::table{{"kind", "join"},
-                                       {"at_s", 0},
-                                       {"count", std::max<int64_t>(audience - kFewestViewers, 1)},
-                                       {"over_s", kArrival / 1s}}});
-  viewers.insert_or_assign("switches_per_s", *viewers["switches_per_s"].value<double>() * scale);
+  viewers.insert_or_assign("switches_per_s",
+                           *viewers["switches_per_s"].value<double>() * audiences / all_viewers);
   viewers.insert_or_assign("auto_share", auto_share);
   scenario.insert_or_assign("duration_s", kLength / 1s);
   scenario.insert_or_assign("media", toml::table{{"profile", "full"}, {"codec", "h264"}});
@@ -72,15 +80,22 @@ void find_most(Report& report, const std::string& prefix, double auto_share, int
   int64_t too_many = 0;
   for (int64_t battles = first; too_many == 0 || too_many - most > std::max<int64_t>(most / 8, 1);
        battles = too_many == 0 ? most + (most + 1) / 2 : (most + too_many) / 2) {
-    Play play(peak_with(battles, auto_share), {"--mixers", "2"});
+    Play play(peak_with(battles, auto_share), {"--mixers", "3"});
     play.sleep_until(kLength - 1s);
     const double refused = refusals(play.fleet());
-    play.finish();
-    const double cores = play["/cpu_s/mixer"] / play["/duration_s"];
-    fmt::print(stderr, "{}battles {}: {} refused, {:.2f} cores\n", prefix, battles, refused, cores);
-    (refused > 0 ? too_many : most) = battles;
-    if (refused > 0) continue;
-    report[prefix + "mixer_cores"] = cores;
+    bool kept_promises = true;
+    try {
+      play.finish();
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "{}\n", error.what());
+      kept_promises = false;
+    }
+    report["runs_that_broke_a_promise"] += kept_promises ? 0 : 1;
+    fmt::print(stderr, "{}battles {}: {} refused\n", prefix, battles, refused);
+    (refused > 0 || !kept_promises ? too_many : most) = battles;
+    if (most != battles) continue;
+    report[prefix + "mixer_cores_a_battle"] =
+        play["/cpu_s/mixer"] / play["/duration_s"] / static_cast<double>(battles);
     report[prefix + "stall_share"] = play["/stall_share"];
     if (auto_share > 0) report["auto_bitrate_share"] = play["/auto_bitrate_share"];
   }
@@ -88,8 +103,8 @@ void find_most(Report& report, const std::string& prefix, double auto_share, int
 }
 
 void measure_sizes(Report& report) {
-  find_most(report, "fixed_", 0, 2);
-  find_most(report, "auto_", 1, 8);
+  find_most(report, "fixed_", 0, 3);
+  find_most(report, "auto_", 1, 12);
   report["shared_sizes_ratio"] = report["auto_battles"] / report["fixed_battles"];
 }
 

@@ -30,6 +30,7 @@ MixCost MixBudget::Account::cost_at(size_t rung) const {
   MixCost sum{uses.empty() ? 0 : per_second(media, decoding)};
   std::bitset<kFocuses * kSizes> mixed;
   for (const auto& [held, use] : uses) {
+    if (use.interest.resting) continue;
     Layout layout = held;
     if (!use.interest.fixed) layout.size -= layout.rung() - std::min(layout.rung(), rung);
     sum.bits += use.copies * media.rung_bits_per_s[layout.rung()];
@@ -57,6 +58,15 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   const size_t rung = rendition.layout.rung();
   const bool enlarging = demand.need == Need::enlarging;
   if (enlarging && rung > account.top_rung) return false;
+
+  // Viewers who move down free more than they take, however full the mixer is.
+  for (Layout larger = rendition.layout; demand.need == Need::running && larger.rung() < kRungs - 1;) {
+    ++larger.size;
+    const auto use = account.uses.find(larger);
+    if (use != account.uses.end() && !use->second.interest.fixed && rung <= account.top_rung &&
+        larger.rung() > account.top_rung)
+      return true;
+  }
 
   // It will go to as many nodes as the battle's other renditions do.
   int64_t copies = first ? 1 : 0;

@@ -72,6 +72,11 @@ class Mixer::MixedStream : public Stream {
     soon_.set_soon();
   }
 
+  void on_rest_changed() override {
+    if (const MixInput* latest = mixer_.cuts_.newest(rendition().battle); latest != nullptr && admitted_)
+      account(*latest);
+  }
+
   // Bridges are few and cheap, and viewers who need them are running already.
   bool admit(const MixInput& latest) {
     if (rendition().layout.is_bridge()) return true;

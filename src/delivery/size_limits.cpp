@@ -77,8 +77,10 @@ SizeLimit SizeLimits::of(const Rendition& rendition) const {
 
 uint8_t SizeLimits::useful_rung(const BattleId& battle) const {
   const Account& account = budget_.accounts().at(battle);
-  return account.top_rung == kRungs - 1 ? account.top_rung
-                                        : std::max(account.top_rung, highest_rung(account, true));
+  size_t rung = account.top_rung;
+  for (const auto& [layout, use] : account.uses)
+    rung = std::max(rung, use.interest.fixed ? layout.rung() : 0);
+  return rung;
 }
 
 void SizeLimits::on_tick() {
