@@ -56,5 +56,4 @@ placement. They had shared the machine at load average 100. On 32 idle cores nea
 ## What is left
 
 With 400 viewers, 1.035 segments are mixed for each one watched, against 1.041 before these changes and a goal of 1.03.
-A viewer who is alone on a layout wastes one segment with each switch: the old layout must be mixed until the new one is in
-hand, or a refusal would leave a gap.
+A viewer who was alone on a layout wasted one segment with each switch. [Sharing short mixers](fair-mixing.md) has since cut that, and changed admission.
