@@ -37,6 +37,18 @@ The first version had 4,000 viewers over TLS. On an idle VM with a slow host, ng
 `39e465f` took 72.3, 76.5 and 80.8 µs for a segment, with ratios of 1.86, 1.99 and 1.70. `3bd2022` took 63.0 and 62.7 µs, with 2.02 and 2.35, and its third run
 ended when an arriving viewer lost its connection, probably by waiting too long for a handshake.
 
+With 2,000 viewers, three runs of each commit on a shared machine gave these ratios. The target was that they repeat within 15%. From the lowest to the highest, the newer
+commit's differ by 16%, 7% and 19%, though each is within 12% of its median.
+
+| Ratio | `39e465f` | `3bd2022` with the admission rule of `e61b734` |
+|---|---|---|
+| 2 KB | 2.08, 2.47, 2.13 | 2.20, 2.32, 2.01 |
+| 62.5 KB | 1.92, 1.69, 1.88 | 1.75, 1.79, 1.87 |
+| 62.5 KB over TLS | 1.85, 1.53, 1.32 | 1.79, 1.90, 2.12 |
+
+So the plain ratios are unchanged, and miss their targets of 2.5 and 2. With 2 KB segments the kernel has 82% of the edge's time: 56% in sends, 10% in
+`epoll_wait` and 9% in the `TCP_INFO` call before each segment. Duelcast's own code has 15%.
+
 ## A rush of handshakes
 
 `bench/overload/handshakes.toml` sends 34,000 joins in 10 s to one edge that has 2,000 viewers and carries about 9,000. Each row is one run.
@@ -48,20 +60,24 @@ ended when an arriving viewer lost its connection, probably by waiting too long 
 | Accepting also waits its turn, and the kernel queues 2,048 (`3bd2022`) | Shared | 8,663 | 0.031 | 0.61 s |
 | The same | Idle | 9,208 | 0.0023 | 0.34 s |
 | The same, and joins are refused once the other work takes 80% of the loop | Shared | 10,223 | 0.0006 | 0.49 s |
+| The same (`e61b734`) | Shared | Not recorded | Under 0.0001 | 0.43 s |
 
 The wrong guess was that closing a connection is cheap enough to do for everybody. A refused client is back within a second, so the edge closed 15,000
 connections a second and had time for only 150 joins. One that the kernel ignores costs the process nothing, and turns to another edge after 0.4 s anyway.
 The price is that a lone edge does not answer such clients at all.
 
-Handshakes that give way to viewers make nothing late, so lateness alone admitted viewers until the core had no margin. That is why the last row is needed.
+Handshakes that give way to viewers make nothing late, so lateness alone admitted viewers until the core had no margin. That is why joins stop at 80%.
+The votes still miss their 0.25 s. The figure includes viewers who vote while they wait to join, but that cause was not checked.
 
 With four busy loops on the edge's core, the second design admitted almost nobody: the edge always had work, so it was always late. The later designs were not run that way.
 
 ## Other floods
 
 - **Unfinished requests, handshakes and unread responses** share one budget of memory, and the oldest go first. A limit on their number would have to assume the
-  worst size for each. The kernel's buffers are left out, as an honest reader of a large segment fills them too.
+  worst size for each. The kernel's buffers are left out, as an honest reader of a large segment fills them too. With 8,000 unfinished requests of 75 KB, the
+  edge held 678 MB at `39e465f`, and holds 114 MB.
 - **Two steps of the loop** had no time limit: the connections that were due a revisit, and those whose deadline had passed. Both now yield after
-  1 ms, and a late response is written in such a turn and not inside the edge's call.
+  1 ms, and a late response is written in such a turn and not inside the edge's call. A stop of 0.9 s had been seen with 2,000 sockets that pipeline fetches and never read.
+  The same flood for a player's file stopped neither commit for over 10 ms, so only a test with a slow handler shows the cure.
 - **A token's sockets** are limited by closing the oldest. Refusing the newest would let sockets on a lost network lock their viewer out. The code is a lasting one,
   or viewers who share a token would displace each other for ever.
