@@ -142,8 +142,8 @@ export class Screen {
   /** @param {number} start Of the run, or of the first segment after bridges. */
   #goOnFrom(start) {
     // After a suspension the video's clock may be there already, while its decoder still waits before the gap.
-    this.video.currentTime = Math.max(this.video.currentTime, start);
-    if (!this.#started) this.video.play().catch(() => {});
+    if (this.#started) this.video.currentTime = Math.max(this.video.currentTime, start);
+    else this.video.play().catch(() => {});
     this.#started = true;
   }
 }
