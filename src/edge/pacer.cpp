@@ -66,6 +66,12 @@ void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
   paid_until_ = std::max(paid_until_, paid_at(messages) - room);
 }
 
+void Pacer::space_from(Time as_if_sent, size_t since) {
+  last_picture_ = std::max(last_picture_, as_if_sent + spacing() * static_cast<int64_t>(since));
+}
+
+Duration Pacer::spacing() const { return from_seconds(segment_ms_ / (1000 * kCatchUp)); }
+
 size_t Pacer::bytes_in(Duration span) const {
   return static_cast<size_t>(to_seconds(span) * bits_per_s_ / 8);
 }
@@ -101,8 +107,7 @@ Time Pacer::owed_until() const {
 }
 
 Time Pacer::picture_time(size_t bytes) const {
-  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(),
-                  last_picture_ + from_seconds(segment_ms_ / (1000 * kCatchUp)));
+  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(), last_picture_ + spacing());
 }
 
 Time Pacer::message_time(size_t bytes) const {

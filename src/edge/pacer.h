@@ -24,6 +24,8 @@ class Pacer {
   // The network may have held up the newest bytes, so that they arrived as if sent at this time. So many came
   // in `packets`, and completed messages of so many: a packet that was lost holds up all that follow it.
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);
+  // A picture arrived as if sent at this time, and so many have been sent since. The next keeps its distance.
+  void space_from(Time as_if_sent, size_t since);
 
   bool started() const { return started_; }
   // Whether the next segment's bitrate is above the last one's.
@@ -52,6 +54,7 @@ class Pacer {
   double message_rate() const;
   // In seconds of the bitrate.
   double burst_s() const;
+  Duration spacing() const;
   Duration depth() const;
   Duration message_depth() const;
   // The first bucket as a segment finds it, with all that an earlier connection may have left in it.

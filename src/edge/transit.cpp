@@ -69,6 +69,11 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
     const Sent& sent = flying_.front();
     flying -= last_bytes_ = sent.bytes;
     last_delay_ = std::max(acknowledged - sent.at - round_trip(), 0us);
+    // After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch,
+    // so they wait here. On a long path, acknowledgements tell less exactly whether it stalled.
+    if (const Duration stall = last_delay_ - usual_;
+        stall > deadline::kPlayerBuffer + round_trip() && lost_at_ > sent.at)
+      pacer.space_from(sent.at + stall - deadline::kPlayerBuffer / 2 - round_trip() / 2, flying_.size() - 1);
     // A delay becomes usual only by degrees, and never through losses.
     const Duration most = lost_at_ == Time() ? std::max(kJitter, last_delay_ - usual_) / 2 : kJitter / 2;
     usual_ = std::min(last_delay_, usual_ + (disturbed(sent) ? 0us : most));
