@@ -87,6 +87,9 @@ class Part {
         audience_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
+    for (size_t edge = 0; edge < context_.far_edges.size(); ++edge) {
+      if (!context_.far_edges[edge]) network_.set_own(edge);
+    }
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };

@@ -16,6 +16,8 @@ struct Address {
   std::string authority;
   boost::asio::ip::tcp::endpoint endpoint;
   bool tls = false;
+  // It is on this machine, so connections to it come from many loopback addresses and never run out of ports.
+  bool own = false;
 
   // Takes an http or https address. Blocks to resolve a name, and throws Refusal.
   static Address resolve(const std::string& url);

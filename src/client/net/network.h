@@ -66,6 +66,8 @@ class Network {
   EdgeNumber number_of(const std::string& url);
   Edges edges_of(std::span<const std::string> urls);
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
+  // Says that the edge is on this machine.
+  void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
 
   // The longest that input which is read now can have waited in its socket.
   Duration input_age(Time now) const { return now - read_until_; }

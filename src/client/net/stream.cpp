@@ -23,7 +23,6 @@ void set_option(int descriptor, int level, int name, int value) {
 
 void bind_source(int descriptor, uint32_t address) {
   const boost::asio::ip::tcp::endpoint source(boost::asio::ip::address_v4(address), 0);
-  set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   std::ignore = bind(descriptor, source.data(), source.size());
 }
 
@@ -39,7 +38,8 @@ Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tu
   const auto ip = address.endpoint.address();
   if (tuning.source != 0) {
     bind_source(descriptor_, tuning.source);
-  } else if (ip.is_v4() && ip.is_loopback()) {
+  } else if (ip.is_v4() && (address.own || ip.is_loopback())) {
+    set_option(descriptor_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     bind_source(descriptor_, kFirstSource + tuning.spread % kSources);
   }
   // A failure shows in the first write.
