@@ -35,6 +35,12 @@ tap to display p99 and the stall share. The first row's checks did not yet count
 The timer's packet was itself acknowledged late, which raised the usual delay that set the timer. Packets that follow at once need `MSG_EOR`, or the kernel
 adds them to the segment's last.
 
+## The slowest taps
+
+A storm of 90 taps is judged by its slowest, so we listed the slowest of 3,600. Some had waited behind the pictures that pile up in a player after a stall. The edge now
+keeps those back. Doing so after every delay over 0.3 s gave 1.24 s at 80 ms, but 1.8% stalls at 200 ms, where acknowledgements overstate delays. With a round trip
+more, it gave 1.28 s and 0.5%, and 1.64 s and 1.2%. The others fitted the tap's own packet being lost, so on a lossy path a second packet now follows it. That left 3 and 1 of 3,600 taps over their limits, where there had been 5 and 10.
+
 ## BBR's collapse
 
 The broken switches were all on connections that had dropped to one packet a round trip, for seconds. A log of every packet on the phones' links showed the

@@ -45,6 +45,9 @@ bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
   const Tap tap{next_tap_++, layout, now, intent};
   taps_.push_back(tap);
   send(protocol::Switch{tap.number, layout, 0});
+  // Such terms mean a lossy path, where TCP resends a lost tap far sooner if another packet follows it.
+  if (terms().silence_ms * 1ms > deadline::kLongestSilence && terms().vote_gap_ms == 0)
+    send(protocol::CastVotes{});
   tell(&ViewerListener::on_tap, now, tap);
   return true;
 }

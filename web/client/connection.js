@@ -60,6 +60,11 @@ export class Connection {
     this.#socket?.send(message);
   }
 
+  /** The terms are those of a path that loses packets, and not of an edge that is short of them. */
+  get lossy() {
+    return this.terms.silenceMs > FIRST_TERMS.silenceMs && this.terms.voteGapMs === 0;
+  }
+
   /** Starts the silence rule afresh. */
   expect() {
     clearTimeout(this.#silence);

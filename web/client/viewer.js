@@ -3,7 +3,7 @@ import { Connection } from "./connection.js";
 import { Countdown } from "./countdown.js";
 import { Edges } from "./edges.js";
 import { OWN_ROOM } from "./layouts.js";
-import { encodeJoin, encodeLeave, encodeSwitch, encodeVotes, isTransient } from "./messages.js";
+import { encodeJoin, encodeLeave, encodeSwitch, encodeVotes, isTransient, NO_VOTES } from "./messages.js";
 import { toHex } from "./wire.js";
 
 export { Refusal } from "./dialer.js";
@@ -139,6 +139,8 @@ export class Viewer {
       const number = this.#nextNumber();
       this.#taps.push({ number, layout, at: performance.now(), resolve });
       this.#connection.send(encodeSwitch(number, layout, 0));
+      // TCP resends a lost tap far sooner if another packet follows it.
+      if (this.#connection.lossy) this.#connection.send(NO_VOTES);
       this.#runDeadlines();
     });
   }
