@@ -35,20 +35,24 @@ cuts from another member, its viewers may get an enlarged picture.
 - **Decoding was counted twice**, in the estimate and again as a slowdown, and a mixer's threads all waited for the same host's chunk. Two mixers of four threads reported 0.68
   with a third of their CPU in use. Jobs are now charged with the decoding, and threads share it by seat.
 - **Shrinking needed room.** With 12 battles on two mixers, one run sent 9% bridges, and another refused four joins or taps in its first seconds. A move down
-  is now always admitted where the larger size is mixed, a rendition at rest no longer counts, and hosts are told before the last viewer has moved. An earlier run with 8
-  battles sent one bridge that no fault explained, 1.6 s after the start. None of the eight runs since has broken a promise, but they had three mixers.
+  is now always admitted where the larger size is mixed, a rendition at rest no longer counts, and hosts are told before the last viewer has moved. Neither has recurred, but later runs had three mixers.
+- **Not solved: a lone bridge.** Two runs with automatic sizes, one of them after these fixes, each sent one bridge that the checks could not explain. No timed viewer
+  stalled in either, which points to one of the scenario's slow readers, whose size was moved while its link had a backlog. That is a guess.
 
 ## Figures
 
-The machine had 32 cores and was shared, at a load average of 25 to 40. Admission goes by the wall time of jobs, so noise can move the counts of battles.
+The machine had 32 cores and was shared, at a load average of 10 to 40. Admission goes by the wall time of jobs, so noise can move the counts of battles.
 
-| `bench/run sharing` | Fixed sizes | Automatic sizes |
+| `bench/run sharing`, on three mixers of four threads | First run | Second run |
 |---|---|---|
-| Most battles with no refusal, on three mixers of four threads | 2 (3 had 15 refusals) | 14 (15 had 123) |
-| Mixer CPU for each battle, in cores, with the 12 s in which viewers arrive | 1.92 | 0.56 |
-| Share of the bitrate asked for | 1 | 0.29 |
+| Most battles with fixed sizes | 2 (3 had 15 refusals) | 3 (4 had 30) |
+| Most battles with automatic sizes | 14 (15 had 123) | 11 (12 had no refusal, but that bridge) |
+| `shared_sizes_ratio` | 7 | 3.7 |
+| Mixer CPU for each battle, in cores, fixed and automatic, with the 12 s in which viewers arrive | 1.92 and 0.56 | 2.34 and 0.70 |
+| Share of the bitrate asked for, with automatic sizes | 0.29 | 0.34 |
 
-`shared_sizes_ratio` was 7 in that one run. Whole battles are a coarse measure: the truth lies between 4.7 and 7.5. By CPU it is 3.4, but the two fixed battles have the smaller mean audience.
+Three fixed battles are right at the limit, so whole battles are a coarse measure, and 14 over 3 gives 4.7. The ratio of CPU, which noise moves less, was 3.4 and 3.3. It is lower
+because automatic sizes grow into whatever room there is. The reserve that the share rule keeps also applies to the fixed side, which flatters the ratio by an unmeasured amount.
 
 The first version of the benchmark gave battle k of n the audience of the peak's rank k/n, the smallest of its group. That favours the side with fewer battles, whose mean audience was
 half the other's. On two mixers, and before the last fix above, it carried 3 battles with fixed sizes, and 8 but not 12 with automatic ones. It now takes the middle of each group.
@@ -56,5 +60,5 @@ half the other's. On two mixers, and before the last fix above, it carried 3 bat
 ## The segment that a tap wasted
 
 A viewer who was alone on a layout had the old one mixed until the new one was in hand. Now the old one rests once a mixer has accepted the new, and is fetched only if that
-is 120 ms late. In the simulator, 36 taps wasted 36 segments before and waste under 18 now. `mixed_per_watched`, a count, was 1.055 with a tap every 3 s. What is left are taps that come after the
+is 120 ms late. In the simulator, 36 taps wasted 36 segments before and waste under 18 now. `mixed_per_watched`, a count, was 1.055 and 1.039 with a tap every 3 s. What is left are taps that come after the
 old segment was made and before it is sent. Sending that one would save the work, but put the switch off by a segment.
