@@ -122,7 +122,7 @@ void RemoteStream::hear_second(const Head& offered) {
   if (!sourced() || (late_ ? offered.last : offered.newest >= head()->newest)) return take_second();
   if (!late_ || offered.newest < demand_.from) return;
   // After an outage further up, both get the cut at about the same time, however old it is.
-  const bool had_it = node_.now() < late_->asked_second + Upstreams::kLook;
+  const bool had_it = late_->asked_second != kNever && node_.now() < late_->asked_second + Upstreams::kLook;
   const Time cut_at = offered.newest > demand_.from ? kLongAgo : offered.cut_at;
   late_->second_has = std::min(late_->second_has, had_it ? cut_at : node_.now());
   if (second_is_ahead()) take_second();

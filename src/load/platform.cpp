@@ -98,10 +98,13 @@ void Platform::find_edges(BattleNumber battle, const std::string& token,
                           std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first) {
   client::HttpRequest call = request("GET", battle, "/edges");
   call.bearer = token;
-  api_.call(std::move(call), [this, then = std::move(then)](auto answer) {
-    const json::value found = parse_json(body_of(answer, "find an edge"));
-    then(network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges"))));
-  }, Code::ok, first);
+  api_.call(
+      std::move(call),
+      [this, then = std::move(then)](auto answer) {
+        const json::value found = parse_json(body_of(answer, "find an edge"));
+        then(network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges"))));
+      },
+      Code::ok, first);
 }
 
 client::HttpRequest Platform::request(std::string method, BattleNumber battle, std::string_view rest) const {

@@ -65,6 +65,7 @@ class Conductor {
     const FleetFile& fleet = options_.fleet;
     crew_.ask(order::StartNodes{});
     std::vector<CellNumber> cells;
+    cells.reserve(fleet.cells.size());
     for (const Cell& cell : fleet.cells) cells.push_back(cell.number);
     if (!options_.running) found_cells(fleet, cells, kFoundingLimit, [this] { site_.idle(); });
     crew_.ask(order::AwaitNodes{});
