@@ -98,12 +98,15 @@ TEST_P(WideBattle, SpillsToOtherMixersBeforeOneSendsMoreThanItsBitrate) {
       for (const size_t edge : {0, 2, 4}) cluster->join(other, {focus, size}, edge);
     }
   }
+  double total = 0;
   double declined = 0;
   for (const NodeId mixer : cluster->with_role(Role::mixer)) {
     EXPECT_LE(metric(mixer, "mixer_bits_per_s"), 1e6);
+    total += metric(mixer, "mixer_bits_per_s");
     declined += metric(mixer, "renditions_declined_total");
   }
   EXPECT_GT(declined, 0);
+  EXPECT_GT(total, 1e6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, WideBattle, story_seeds(), testing::PrintToStringParamName());
