@@ -92,7 +92,8 @@ class Chunks : public testing::TestWithParam<uint64_t>, protected Cluster {
 
 TEST_P(Chunks, OutlastTheLossOfAnyMinority) {
   start();
-  const Segments before = mix_from(newest() - 10);
+  // From near the window's far end.
+  const Segments before = mix_from(newest() - std::min<Index>(newest(), 20));
   // The leader is always among them.
   std::shuffle(members.begin() + 1, members.end(), sim().rng());
   for (size_t i = 0; i < minority(); ++i) crash(members[i], Crash::power);

@@ -36,6 +36,7 @@ TEST_F(Timeline, BattlesCreatedTogetherAreSpreadAndNoneClosesEarly) {
     ++by_tenth[seen[4].cut->header.cut_ms % 500 / 100];
     const Battle battle = must(id, command::Read{});
     const WallMs closed = battle.closed_ms;
+    EXPECT_GE(battle.created_ms, asked);
     EXPECT_LE(battle.created_ms, asked + 100);
     EXPECT_GE(closed, battle.created_ms + 7500);
     EXPECT_LE(closed, battle.created_ms + 7560);
