@@ -16,6 +16,8 @@ constexpr Duration kLongestRest = 1s;
 constexpr Duration kLongestRestIfFull = 8s;
 // A dead edge and a long path look alike, so an attempt is not dropped after this. Another edge races it.
 constexpr Duration kHeadStart = 400ms;
+// So many start that far apart. Where packets are short, a lost SYN is resent only after 1 s.
+constexpr size_t kRacers = 4;
 // Enough for a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
 constexpr Duration kAttemptLife = 4s;
 
@@ -59,7 +61,7 @@ void Client::add_attempt(Time now) {
 void Client::connect(Time now, EdgeNumber edge) {
   edge_ = edge;
   attempts_.push_back({edge, now});
-  next_attempt_ = now + std::max(std::min(kHeadStart * std::ssize(attempts_), kLongestRest), rest_);
+  next_attempt_ = now + std::max(attempts_.size() < kRacers ? kHeadStart : kLongestRest, rest_);
   transport_.connect(edge);
 }
 

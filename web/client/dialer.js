@@ -5,6 +5,7 @@ const FIRST_REST_MS = 30;
 const LONGEST_REST_MS = 1000;
 const LONGEST_REST_IF_FULL_MS = 8000;
 const HEAD_START_MS = 400;
+const RACERS = 4;
 const ATTEMPT_LIFE_MS = 4000;
 
 /** An edge's no, with a code from docs/protocol.md. */
@@ -105,7 +106,7 @@ export class Dialer {
     const control = new AbortController();
     this.#last = edge;
     this.#attempts.set(edge, { began: performance.now(), control });
-    this.#addAttemptIn(Math.max(Math.min(HEAD_START_MS * this.#attempts.size, LONGEST_REST_MS), this.#restMs));
+    this.#addAttemptIn(Math.max(this.#attempts.size < RACERS ? HEAD_START_MS : LONGEST_REST_MS, this.#restMs));
     const [outcome] = await Promise.allSettled([this.#caller.attempt(edge, control.signal)]);
     if (control.signal.aborted) return;
     this.#attempts.delete(edge);
