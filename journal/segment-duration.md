@@ -8,7 +8,25 @@ every viewer one send. A battle can have 250 to 1000 ms. The question was the de
 ## What was measured
 
 `duelcast load scenarios/peak.toml --local --segment-ms N`, at `23ccee1`, once for each length and profile.
-[The performance page](../docs/performance.md#segment-duration) has the table.
+
+```sh
+build/duelcast load scenarios/peak.toml --local --scale 0.002 --segment-ms 250
+build/duelcast load full.toml --local --scale 0.0005 --edges 14 --segment-ms 250
+```
+
+The two commands ran side by side on an otherwise idle 32-core AMD EPYC VM, once for each length, with `mix_cpu_ms = 0.2`.
+Thin media had 16,000 viewers and full media 4,000. Waits are p99, in seconds. No promise broke, and no viewer stalled.
+
+| | Thin, 250 ms | 500 ms | 1000 ms | Full, 250 ms | 500 ms | 1000 ms |
+|---|---|---|---|---|---|---|
+| Tap to display | 0.55 | 0.79 | 1.29 | 0.55 | 0.80 | 1.29 |
+| Join | 0.25 | 0.50 | 1.01 | 0.24 | 0.48 | 0.98 |
+| Camera to screen | 1.25 | 1.79 | 3.29 | 1.40 | 1.78 | 3.19 |
+| Close to the final | 0.82 | 1.31 | 2.28 | 0.80 | 1.25 | 2.23 |
+| Edges' CPU, s | 90 | 61 | 41 | 55 | 49 | 40 |
+| Stages' CPU, s | 17 | 15 | 13 | 23 | 24 | 23 |
+| Viewers for each core | 6,031 | 7,680 | 9,628 | 2,127 | 2,237 | 2,526 |
+| The service bar | passed | passed | missed | passed | passed | missed |
 
 - The waits follow the length exactly. Tap to display is one segment plus the player's 300 ms: 0.55, 0.79 and 1.29 s.
 - 1000 ms misses the service bar on tap to display, camera to screen and the final, and on thin media on joins too. No

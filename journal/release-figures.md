@@ -1,0 +1,35 @@
+# Figures beside release 0.1.0
+
+After the rewrite of delivery, placement and the close, the benchmarks ran in turn with `39e465f` on an idle 32-core EPYC VM, three times each. Each commit had its own
+generator and checks. `docs/performance.md` at `39e465f` has all of that release's runs, failed ones too.
+
+| Figure | `39e465f` | Newer | Commit |
+|---|---|---|---|
+| Votes a second, millions | 8.93, 8.10, 8.52 | 9.07, 7.63, 8.28 | `b05db9b` |
+| CPU ns a vote, flat out | 456, 463, 437 | 422, 512, 462 | `b05db9b` |
+| `redis_cpu_ratio` | Not run | 8.80, 7.38, 8.59 | `b05db9b` |
+| CPU ns a vote over 5,000 battles | 1,191, 1,430, 1,238 | 1,277, 1,547, 1,339 | `b05db9b` |
+| The same over one battle's | 1.84, 1.86, 1.69 | 1.96, 1.89, 1.62 | `b05db9b` |
+| Viewers per core with full media, TLS and cells of 5 | 750, 774, 802 | 1,203, 1,283, 1,272 | `e61b734` |
+| Tap to display on bad links in those runs, p50, s | 1.52, 1.52, 1.52 | 2.25, 2.33, 2.25 | `e61b734` |
+| Storm: tap to display, p99, s | 0.795, 0.799, 0.807 | 0.811, 0.795, 0.795 | `dea6e2f` |
+| Storm: requests to mixers | 296, 293, 295 | 897, 954, 949 | `dea6e2f` |
+| Storm: `origin_growth` | 1.00, 0.99, 1.00 | 1.07, 1.15, 1.14 | `dea6e2f` |
+
+## Votes
+
+A vote costs what it did. The Redis ratio passes 8 because Redis was slower on this host than in the earlier run, and not because we gained. In a profile on a shared
+VM, the kernel's clearing of pages had 38% of the samples and `LaneState::count` 19%, mostly waiting for a bucket.
+
+Over 5,000 battles a vote costs 8% more than it did, at the edges and the stage. That profile is flat: `LaneState::count` has 19%, clearing pages 12%, and no other function
+of ours has 2%. We saw no small change that would reach 1.5, and built none. `vote-striping.md` has the two large ones that remain.
+
+## What got worse
+
+- **The storm's mixers get three times the requests**, and use 1.0 CPU seconds in place of 0.46. That fits each of the three relays asking a mixer itself, but we did not
+  check it. The first run failed because its generator fell behind.
+- **The peak on thin media at scale 0.03** failed three times of three at `dea6e2f`, with the generator 2.1, 0.6 and 2.1 s late. It had passed once before release 0.1.0, on another
+  host. In these runs the VM waited 77 to 190 s for its host's CPUs, and `39e465f` did not run beside them, so they do not show which is to blame.
+- **Taps on bad links** wait longer, and 32 to 40% are refused, against 17 to 27%. The generator's slow viewers changed too.
+- **`bench/run overload`**, once at `e61b734` on a shared VM with a load average of 8 to 23: `viewers` stalled for 3.1% of the time and broke `gapless` 2,608 times. Release 0.1.0 had
+  kept the bar there in one run of two. In `cpu`, a part of the generator ran out of descriptors. Neither cause was traced.
