@@ -1,0 +1,77 @@
+# Fleet runs
+
+## The problem
+
+A run on many machines needed a script outside the project, a guessed start time, faults caused and described by hand, and records gathered
+afterwards. A missed start lost the run. `docs/load.md` describes the command that replaced this, and `docs/scaling.md` has the current figures.
+
+## Decisions
+
+| Question | Chosen | Rejected, without being built |
+|---|---|---|
+| Who decides | One machine gives fixed orders, and a local run is the same code with no other machine | Every machine following the scenario alone: victims depend on all nodes' loads |
+| Timed battles at time 0 | Seat the others first with no deadline, then fix time 0 from how long that took, and start again if it is missed. That still estimates | Closing them by a call, which would time a tenth of the battles and not half. A lobby battle for each, which doubles the setup |
+| Cutting one of the nodes that share an address | Each node has a group of its own, and nftables notes the connections that it makes | An address for each node, which the rented network does not route |
+| Whom a fault touched | Each machine asks its nodes about all battles, 1,000 in a call | One call for each node and battle: a million at the peak, for only the top 1,000 ranks |
+
+## Every run
+
+VMs of 8 cores, as `docs/scaling.md` describes. "Faults" is the scenario's `-machines` file. A number after + is machines that only played viewers.
+
+| Machines | Scenario and scale | Result |
+|---|---|---|
+| 8 | Peak 0.031 | Failed: `bitrate` 449, `gapless` 384, `bar_fresh` 182, `switch` 2, and the way back to live |
+| 8 | Faults 0.025 | The setup was late, and then stuck |
+| 8 | The same | Failed: `bitrate` 336, `bar_fresh` 176, `gapless` 18, `switch` 4, and the way back to live |
+| 8 | Peak 0.031, traced | Failed as the first. All but 89 bridges were on bad links. **Fix 1** |
+| 8 | Peak 0.031, traced | Passed |
+| 8 | Faults 0.025 | The setup was late, and then stuck, with 1.8 million packets dropped so far on one machine's link |
+| 8 + 2 | Faults 0.025 | Failed: `gapless` 13, in the setup where the report gives a time |
+| 8 + 2 | Top battle, faults, 0.12 | Passed |
+| 32 | Peak 0.125 | Failed: `bitrate` once, on a bad link |
+| 32 + 2 | Top battle, faults, 0.6 | Passed, on the second attempt at the setup. **Fix 2** |
+| 8 + 2 | Faults 0.025 | Passed |
+| 24 | Faults 0.02, across | Passed |
+| 32 + 2 | Faults 0.119 | Failed: `bitrate` 2,534, `gapless` 2,134, `switch` 93, and the way back to live by 14 s. The timed examples lie in the setup. **Fix 3** |
+| 32 + 2 | Faults 0.119 | Passed |
+| 32 | Peak 0.125, straight after it | A part ran out of descriptors. **Fix 4** |
+| 32 | Peak 0.125 | Passed |
+| 32 + 2 | Faults 0.119, `03883a3` as are the next eight | Passed |
+| 250 | Peak 1 | A part ran out of descriptors in the setup |
+| 96 | Peak 0.384 | The same, after the finale |
+| 62 | Peak 0.248 | Passed |
+| 58 + 2 | Top battle, faults, 1 | Passed |
+| 32 | Faults 0.03, across | Stopped, unfinished, 70 s after its last close |
+| 62 + 2 | Faults 0.242 | A part ran out of descriptors in the setup |
+| 32 | Faults 0.025, across | Passed |
+| 32 | `peak-steady.toml` 0.125 | Passed, but packets rose from 22,700 to 39,600 a second |
+| 62 + 2 | Faults 0.242, `402a4bc`, 12 stage cells | No verdict: its machines were given up by mistake 35 s after the last close. At 55 s two healthy machines had lost all their viewers |
+
+1. A slow viewer's buffer held one segment, so the kernel closed its window while its link had room: 26,246 times on one machine, against 3,055 with four
+   segments. A viewer that was slow and also stalled was excused for only 1 s. Both changed the generator and its checks, and not the system. The 89
+   bridges of healthy viewers went too, which is not explained, and a second try on one machine did not reproduce them.
+2. A fleet's parts seat 1,000 viewers a second and not 4,000. A slow viewer's backlog is excused for 1 s after its overrun. That this was the cause of the
+   one `bitrate` break is a guess.
+3. With over half of the local ports in use, `connect` took 0.36 ms, and 0.035 ms with a port range of the socket's own. The generator's CPU fell by a quarter.
+4. Connections to a machine's own edges came from one address, and closed ones kept their ports for a minute. They now come from 250. The first two stuck
+   setups also followed another run at once, so they may have had this cause. Running out of descriptors came back at 62 machines and more, so it had another too.
+
+| Core-hours | For |
+|---|---|
+| 24 | 8 machines |
+| 82 | 34 machines |
+| 111 | Starting 218 more |
+| 156 | The whole peak, of which half was copying the program |
+| 122 | The next four runs, side by side |
+| 116 | The last four runs |
+| 611 | In all |
+
+## What is open
+
+- **The breakdowns.** On 250 machines the first to fall silent for good was m247, the home of one of the two largest battles, which had no cell member. Far edges had
+  links straight to its mixers. An edge that finds a segment late asks a second upstream, and the home's mixers are next in its list after two relays. So a
+  thousand edges may turn to one link at once. On 62 and 96 machines the first were machines with a stage node. Neither guess was tested.
+- **The rig magnifies a fault.** A machine's viewers who leave for other machines all cross its own link, and never come back. A part cannot hold
+  two sockets for each of 10,000 viewers, and the run then ends with no report, and so with no packet counts.
+- **CPU.** An experiment on `39e465f` carried 18,000 viewers a core, and these runs 12,000 to 13,800. Edges and mixers each cost about 1.3 times as much.
+  The two were not run on the same machines, so slower processors and slower code are not told apart.
