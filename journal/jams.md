@@ -98,3 +98,9 @@ checks count a bridge as a break of `gapless` there, as they cannot see that the
 We had hoped that reacting on each connection, as TCP does, would need no measure of the whole edge. It came too late, as the gradual response had before.
 A few breaks of `bitrate` stayed, all with two segments 0.18 s apart. A lost acknowledgement had become part of the viewer's usual delay, and was then
 subtracted from a real loss. A small segment that met a loss is now charged its whole delay.
+
+With an edge cut off in the storm and another across the close, at 30,000 packets, `switch` then broke 4 times on the dead edge's neighbours. Homes give an edge six
+of those, where the ring gave sixteen. A wide battle's viewers now fall back on any of its edges, and pooling lasts at least 5 s. We tried the two only together.
+
+Before that we spent six runs on a wrong rig. Without `--across`, the dead edge's viewers were played on its own machine, and all their handshakes went through its one
+limited link. Hundreds of taps were refused whatever we changed. Four attempts 0.4 s apart date from those runs, and stayed.

@@ -49,7 +49,24 @@ std::vector<std::string> Directions::for_viewer(const BattleId& battle) {
   // A growing battle's first edges have had all its earlier viewers, so its later ones are favoured.
   const bool everywhere = width >= edges;
   const NodeId edge = stays ? node_.id() : wide[everywhere ? draw() : std::max(draw(), draw())];
-  return urls_of(starting_at(edge, key_for(battle)));
+  std::vector<NodeId> choices = starting_at(edge, key_for(battle));
+  choices.resize(std::min(choices.size(), kChoices));
+  scatter_fallbacks(choices, wide);
+  return urls_of(choices);
+}
+
+// A machine's share of a finale would flood its few neighbours. A battle that reaches beyond them is on its
+// other edges already, so its viewers fall back on any of those.
+void Directions::scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber first = homes.machine_of(choices.front());
+  if (wide.size() <= (1 + Homes::kNeighbours) * homes.machines()[first].with_role(Role::edge).size()) return;
+  for (size_t place = 1; place < choices.size(); ++place) {
+    const NodeId drawn = wide[node_.world().random() % wide.size()];
+    if (homes.machine_of(drawn) != first && std::ranges::count(choices, drawn) == 0 &&
+        loads_.of(drawn) <= crowded_above())
+      choices[place] = drawn;
+  }
 }
 
 std::vector<std::string> Directions::for_host(const BattleId& battle) const {

@@ -36,6 +36,7 @@ class Directions {
   double crowded_above() const;
   uint64_t key_for(const BattleId& battle) const;
   std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;
+  void scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const;
   std::vector<NodeId> starting_at(NodeId edge, uint64_t key) const;
   std::vector<std::string> urls_of(std::span<const NodeId> edges) const;
   void sweep();

@@ -35,7 +35,7 @@ Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& 
       joined_at_(audience.node().now()),
       next_(join.next_index),
       needed_at_(joined_at_ + kPlayerBuffer),
-      turn_(audience.node().world().random() | 0x20U),
+      turn_(audience.node().world().random()),
       newcomer_(watching          ? Newcomer::staying
                 : join.next_index ? Newcomer::resuming
                                   : Newcomer::fresh) {}
@@ -308,11 +308,11 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
 
   outlet_.look(now);
   Pressure& pressure = audience_.pressure();
-  // Viewers stop pooling their votes one after another, lest the overload return.
+  // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
   const Duration since = now - pressure.overloaded_at();
   const protocol::Terms terms = terms_for(now, outlet_.transit(), period, media().segment_budget(rung),
-                                          pressure.step() != Pressure::none || since < kTroubleRemembered,
-                                          since < kTroubleRemembered * turn_ / UINT8_MAX);
+                                          pressure.step() != Pressure::none || since < 2 * kTroubleRemembered,
+                                          since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX);
   const std::string restated = outlet_.restate(terms);
   prefix.insert(0, restated);
   const size_t bytes = prefix.size() + segment.frame.bytes.size();

@@ -120,18 +120,20 @@ TEST_F(ManyEdges, ASmallBattlesClientsAreAllGivenItsFallbackHomesInOrder) {
   }
 }
 
-TEST_F(ManyEdges, ALargeBattlesFallbacksSpreadEvenlyOverTheEdgesOfTheNeighbours) {
+TEST_F(ManyEdges, ALargeBattlesFallbacksSpreadBeyondTheNeighboursAndAvoidTheFirstMachine) {
   place(20'000);
   std::map<std::string, int> named;
   for (int viewer = 0; viewer < 3000; ++viewer) {
     const auto urls = by_name[first_edge()]->for_viewer(battle);
-    for (const std::string& url : std::span(urls).subspan(1)) ++named[url];
+    EXPECT_EQ(std::set(urls.begin(), urls.end()).size(), 5);
+    for (const std::string& url : std::span(urls).subspan(1)) {
+      EXPECT_NE(machine_of(url), machine_of(urls[0]));
+      ++named[url];
+    }
   }
-  EXPECT_EQ(named.size(), 24);
-  for (const auto& [edge, times] : named) {
-    EXPECT_NEAR(times, 500, 100) << edge;
-    EXPECT_THAT(homes().neighbours(home(), Role::edge), Contains(machine_of(edge)));
-  }
+  // The 24 edges of the neighbours alone would get 500 each.
+  EXPECT_GT(named.size(), 24);
+  for (const auto& [edge, times] : named) EXPECT_LT(times, 450) << edge;
 }
 
 TEST_F(ManyEdges, ACrowdedEdgeGetsNoNewViewersUntilTheOthersCatchUp) {

@@ -62,7 +62,7 @@ TEST_F(UnderPressure, ViewersPoolTheirVotesAndStayUntilItHasPassed) {
   writes_while_late_by(130ms);
   writes_while_late_by(130ms);
   EXPECT_LT(writes_while_late_by(130ms), 2.7);
-  finale(6s);
+  finale(11s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
@@ -71,7 +71,7 @@ TEST_F(UnderPressure, PacketsLostOnManyConnectionsPoolTheVotesButAFewBadLinksDoN
   EXPECT_GT(writes_while_late_by(0ms), 6);
   lose_packets_of(kViewers / 2);
   EXPECT_LT(writes_while_late_by(0ms), 2.7);
-  finale(6s);
+  finale(11s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
