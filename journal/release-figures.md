@@ -12,6 +12,8 @@ generator and checks. `docs/performance.md` at `39e465f` has all of that release
 | The same over one battle's | 1.84, 1.86, 1.69 | 1.96, 1.89, 1.62 | `b05db9b` |
 | Viewers per core with full media, TLS and cells of 5 | 750, 774, 802 | 1,203, 1,283, 1,272 | `e61b734` |
 | Tap to display on bad links in those runs, p50, s | 1.52, 1.52, 1.52 | 2.25, 2.33, 2.25 | `e61b734` |
+| Viewers per core on thin media at scale 0.02, all passed | 12,805, in one run | 12,786, 13,101, 13,563 | `402a4bc` |
+| The stage's CPU seconds in those runs | 35 | 50, 50, 49 | `402a4bc` |
 | Storm: tap to display, p99, s | 0.795, 0.799, 0.807 | 0.811, 0.795, 0.795 | `dea6e2f` |
 | Storm: requests to mixers | 296, 293, 295 | 897, 954, 949 | `dea6e2f` |
 | Storm: `origin_growth` | 1.00, 0.99, 1.00 | 1.07, 1.15, 1.14 | `dea6e2f` |
@@ -29,7 +31,7 @@ of ours has 2%. We saw no small change that would reach 1.5, and built none. `vo
 - **The storm's mixers get three times the requests**, and use 1.0 CPU seconds in place of 0.46. That fits each of the three relays asking a mixer itself, but we did not
   check it. The first run failed because its generator fell behind.
 - **The peak on thin media at scale 0.03** failed three times of three at `dea6e2f`, with the generator 2.1, 0.6 and 2.1 s late. It had passed once before release 0.1.0, on another
-  host. In these runs the VM waited 77 to 190 s for its host's CPUs, and `39e465f` did not run beside them, so they do not show which is to blame.
+  host. In these runs the VM waited 77 to 190 s for its host's CPUs, and `39e465f` did not run beside them, so they do not show which is to blame. At 0.02 the two cost the same in all.
 - **Taps on bad links** wait longer, and 32 to 40% are refused, against 17 to 27%. The generator's slow viewers changed too.
 - **`bench/run overload`**, once at `e61b734` on a shared VM with a load average of 8 to 23: `viewers` stalled for 3.1% of the time and broke `gapless` 2,608 times. Release 0.1.0 had
   kept the bar there in one run of two. In `cpu`, a part of the generator ran out of descriptors. Neither cause was traced.
