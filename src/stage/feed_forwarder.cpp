@@ -17,6 +17,10 @@ void FeedForwarder::dismiss(Code code, const std::string& message, const std::ve
   for (const auto& [id, session] : hub_->sessions) session->end(code, message, edges);
 }
 
+void FeedForwarder::on_fleet_change() {
+  if (node_.self().draining) dismiss(Code::draining, "this edge is draining: use another");
+}
+
 uint64_t FeedForwarder::load_of(const BattleId& battle) const {
   return std::ranges::count_if(hub_->sessions, [&](const auto& entry) {
     return entry.second->feeding() && entry.second->battle() == battle;

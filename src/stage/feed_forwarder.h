@@ -21,6 +21,7 @@ class FeedForwarder : public Part {
   // Sends the hosts to other edges, and names these.
   void dismiss(Code code, const std::string& message, const std::vector<std::string>& edges = {});
   void on_drain() override { dismiss(Code::draining, "this edge is shutting down"); }
+  void on_fleet_change() override;
   // The battle's feeds.
   uint64_t load_of(const BattleId& battle) const override;
 

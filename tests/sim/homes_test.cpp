@@ -73,6 +73,19 @@ TEST_P(WideBattle, BreaksNoRunWhenItsHomeIsDrained) {
   EXPECT_EQ(sum(machine(0), Role::relay, "subscriptions"), 0);
 }
 
+TEST_P(WideBattle, ItsHostsLeaveEveryEdgeThatIsDrained) {
+  start(kHomes);
+  const auto feeds = [&](NodeId edge) { return cluster->sim().node(edge).metrics().value("feeds"); };
+  std::vector<NodeId> edges = cluster->with_role(Role::edge);
+  std::erase_if(edges, [&](NodeId edge) { return feeds(edge) == 0; });
+  ASSERT_FALSE(edges.empty());
+  change_fleet([&](std::vector<Member>& members) {
+    for (Member& member : members) member.draining = std::ranges::count(edges, member.id()) > 0;
+  });
+  expect_picture_for(4s);
+  for (const NodeId edge : edges) EXPECT_EQ(feeds(edge), 0);
+}
+
 // Meanwhile two relays may each take the other for its parent.
 TEST_P(WideBattle, KeepsItsPictureWhileTheNodesDisagreeOnTheOrderOfTheMachines) {
   start(kHomes);
