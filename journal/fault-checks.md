@@ -86,6 +86,31 @@ Two tolerances remain that the promises do not name. A vote counts as late only 
 or mixers counts towards the minute that excuses a timely vote, as the record does not say which role was lost. All seven planted bugs were caught with 300 seeds,
 the restarted node's vote by one seed only.
 
+## An audit of the release
+
+A model that had written none of the code ran the auditor on fresh seeds, on a shared machine. This is a model-made review.
+
+| Commit | Runs | Result |
+|---|---|---|
+| `402a4bc` | 17: every drill with cells of 3 and 5, random faults and fleet changes with both cell sizes and both codecs, a wide fleet, and three drills with a minute's interruption | 16 passed. Fleet changes with H.264, seed 520787813, failed `progress` |
+| `f70be49` | 3: random faults twice, and fleet changes | Passed |
+| `c482a9d` | 5: random faults and fleet changes with each codec, and the drills in which edges fail | Passed |
+
+The failure was real, and 0.1.0 has the same gap: `--drain` sent an edge's viewers away but not its hosts, so it was idle only when their battles ended.
+The runs that passed had waited 25 to 40 s, of the 40 s allowed. With the fix, a drain took 1 to 5 s in four runs, one of them on the failed seed.
+
+It also read the tests that had changed since the last review.
+
+| Change | Verdict |
+|---|---|
+| Slow viewers' receive buffer went from one segment to four after `peak.toml` failed | Accepted. The old buffer broke `gapless` 26, 40 and 40 times in three runs, and the new never. In the run that was traced, all 40 were slow viewers. In another, the kernel closed a window 19,069 times against 1,937. The load is lighter, but edges still feel the links: slow viewers had 785 stretches of bridges against 1,638. Bridges to healthy viewers, seen once on many machines, did not recur |
+| A slow viewer that stalls is excused until a picture comes on time | Too lax, and not narrowed: only the system can end that excuse |
+| After a total power loss, tests demand the same cuts and bridges, not the same pictures | Accepted, as chunks are now kept in memory. The test of a lost minority again reaches back 20 indexes |
+| The test of a spilling battle only counted declined renditions | It again demands that other mixers took them |
+| A close is timed from the battle's own creation | Accepted, and that time is now bounded from below too |
+| Only a dead edge's neighbours must leave it out. Pooled votes may last 11 s, not 6. Full mixers grant two taps, not three | Each is looser, and follows a deliberate change of design |
+| The growth test lets a wide battle add stage links, election packets and 16 relay links | Accepted. With 128 machines against 32, a relay had exactly 16 more |
+
 ## An edge that only its clients reach
 
 Every test cut an edge off from its clients and from the fleet together. With only the fleet gone, it sent Hold for as long as
