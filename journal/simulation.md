@@ -96,3 +96,9 @@ restart a mixer's late answer to a `?mixer=N` fetch was taken for a new request,
 Seed 3021451 at commit ccf0072 broke `bitrate`, once in 300,000 seeds. A viewer came back from an outage with many open votes, and
 got 288 bytes of answers unpaced while its Join waited for the battle, and so for its bitrate. Holding back the answers that settle
 no vote fixed only that seed. `opening-bytes.md` has the general fix.
+
+## An open seed
+
+Seeds 1,000,001 to 1,020,000 passed at `402a4bc`. Of 2,000,001 to 2,020,000 at `dec0d6a`, seed 2,014,743 breaks `switch`. A viewer that has just stalled leaves its edge
+for silence, a moment before all mixers fail. Every edge then refuses its Join, its tap stays open, and it refuses the tap itself at 1.9 s. Two things are not yet settled:
+why no Hold came after the stall, perhaps as the late bytes had filled the pacer, and whether an edge that refuses a Join should thereby refuse the tap.
