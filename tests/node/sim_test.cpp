@@ -77,5 +77,34 @@ TEST_F(TwoNodes, APausedNodeFiresItsTimersOnWaking) {
   EXPECT_EQ(fired, 1);
 }
 
+TEST_F(TwoNodes, APausedVmDoesNotCountThePause) {
+  int fired = 0;
+  Timer timer(sim.node(a), [&] { ++fired; });
+  timer.set_in(10ms);
+  sim.pause_vm(a, true);
+  sim.run_for(1s);
+  sim.pause_vm(a, false);
+  EXPECT_EQ(sim.node(a).now(), sim.now() - 1s);
+  EXPECT_EQ(sim.node(a).world().wall_ms(), sim.wall_ms());
+  sim.run_for(9ms);
+  EXPECT_EQ(fired, 0);
+  sim.run_for(1ms);
+  EXPECT_EQ(fired, 1);
+}
+
+TEST_F(TwoNodes, ASlewMovesBothClocksAndTheTimers) {
+  const Time start = sim.now();
+  Time fired;
+  Timer timer(sim.node(a), [&] { fired = sim.now(); });
+  timer.set_in(13s);
+  sim.slew_clock(a, 2s, 12);
+  sim.slew_clock(b, -2s, 12);
+  sim.run_for(30s);
+  EXPECT_EQ(fired, start + 12s);
+  EXPECT_EQ(sim.node(a).now(), sim.now() + 2s);
+  EXPECT_EQ(sim.node(b).now(), sim.now() - 2s);
+  EXPECT_EQ(sim.node(b).world().wall_ms(), sim.wall_ms() - 2000);
+}
+
 }  // namespace
 }  // namespace duelcast::test

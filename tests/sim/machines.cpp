@@ -30,6 +30,16 @@ std::vector<NodeId> Machines::with_role(Role role) const {
   return {ids.begin(), ids.end()};
 }
 
+std::vector<NodeId> Machines::beside(NodeId id) const {
+  const std::string& machine = member(id).machine;
+  if (machine.empty()) return {id};
+  std::vector<NodeId> nodes;
+  for (const auto& [other, listed] : sim_.fleet().members()) {
+    if (listed.machine == machine) nodes.push_back(other);
+  }
+  return nodes;
+}
+
 void Machines::start(NodeId id) {
   sim_.start(id, [this, id](Node& node) -> std::shared_ptr<void> {
     Storage& storage = storage_[id];
@@ -86,6 +96,16 @@ void Machines::drain(NodeId id) {
 void Machines::pause(NodeId id, bool paused) {
   note(member(id).name + (paused ? " is paused" : " goes on"));
   sim_.pause(id, paused);
+}
+
+void Machines::pause_vm(NodeId id, bool paused) {
+  note("the VM of " + member(id).name + (paused ? " is paused" : " goes on"));
+  for (const NodeId node : beside(id)) sim_.pause_vm(node, paused);
+}
+
+void Machines::slew_clock(NodeId id, Duration by, int one_in) {
+  note(fmt::format("the clock of {} is slewed by {:+} ms, at 1 in {}", member(id).name, by / 1ms, one_in));
+  for (const NodeId node : beside(id)) sim_.slew_clock(node, by, one_in);
 }
 
 void Machines::cut(NodeId id, bool cut) {

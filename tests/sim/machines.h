@@ -36,6 +36,8 @@ class Machines {
   Time now() const { return sim_.now(); }
   Duration age() const { return now() - began_; }
   std::vector<NodeId> with_role(Role role) const;
+  // Those on its machine, itself too.
+  std::vector<NodeId> beside(NodeId id) const;
   const Member& member(NodeId id) const { return *sim_.fleet().find(id); }
 
   void crash(NodeId id, Crash how = Crash::kill);
@@ -43,6 +45,9 @@ class Machines {
   // As on SIGTERM: it hands over what it can.
   void drain(NodeId id);
   void pause(NodeId id, bool paused = true);
+  // These two befall every node of its machine. See Sim.
+  void pause_vm(NodeId id, bool paused = true);
+  void slew_clock(NodeId id, Duration by, int one_in = 12);
   // No traffic passes to or from it, that of clients included.
   void cut(NodeId id, bool cut = true);
   // Keeps the node's disk as it is now, for DiskState::old. At first that is just after the founding.

@@ -21,13 +21,13 @@ struct Connection {
 // One life of one node.
 class Sim::Process : public World, public std::enable_shared_from_this<Process> {
  public:
-  Process(Sim& sim, NodeId id) : sim_(sim), id_(id), node_(*this, sim.fleet_, id) {}
+  Process(Sim& sim, NodeId id) : sim_(sim), id_(id), clock_(sim.clocks_[id]), node_(*this, sim.fleet_, id) {}
 
   Time now() override {
     stir();
-    return sim_.now_;
+    return clock_.monotonic(sim_.now_);
   }
-  WallMs wall_ms() override { return sim_.wall_ms() + sim_.wall_steps_[id_].count(); }
+  WallMs wall_ms() override { return sim_.wall_ms() + clock_.wall_error(sim_.now_) / 1ms; }
   uint64_t random() override { return sim_.rng_(); }
   bool healthy(NodeId peer) override { return links_[peer].healthy; }
 
@@ -47,19 +47,19 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     link.last_sent = now();
     if (!link.connection) link.connection = connect(to);
     link.connection->flying[id_].push_back(std::move(message));
-    link.last_arrival = std::max(link.last_arrival, now() + sim_.latency(id_, to));
-    sim_.after(link.last_arrival - now(), [&sim = sim_, from = id_, to, connection = link.connection] {
+    link.last_arrival = std::max(link.last_arrival, sim_.now_ + sim_.latency(id_, to));
+    sim_.after(link.last_arrival - sim_.now_, [&sim = sim_, from = id_, to, connection = link.connection] {
       arrive(sim, from, to, connection);
     });
   }
 
   void work(Workers workers, std::function<void()> job, std::function<void()> done) override {
     Time& free_at = workers_free_at_[static_cast<size_t>(workers)];
-    const Time start = std::max(free_at, now());
+    const Time start = std::max(free_at, sim_.now_);
     free_at = start + sim_.work_time(id_, workers);
     // A crash can fall between a job and its completion.
-    later(start + (free_at - start) / 2 - now(), std::move(job));
-    later(free_at - now(), std::move(done));
+    later(start + (free_at - start) / 2 - sim_.now_, std::move(job));
+    later(free_at - sim_.now_, std::move(done));
   }
 
   void later(Duration delay, std::function<void()> action) {
@@ -77,6 +77,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     stir();
     paused_ = paused;
     if (paused) return;
+    clock_.resume(sim_.now_);
     for (auto& [peer, link] : links_) link.last_heard = now();
     while (!paused_ && alive_ && !deferred_.empty()) {
       const auto action = std::move(deferred_.front());
@@ -89,6 +90,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
     stir();
     alive_ = false;
     silent_ = silently;
+    clock_.resume(sim_.now_);
     deferred_.clear();
     for (auto& [peer, link] : links_) {
       if (link.connection) close(peer, link, !silently);
@@ -250,6 +252,7 @@ class Sim::Process : public World, public std::enable_shared_from_this<Process> 
 
   Sim& sim_;
   NodeId id_;
+  SimClock& clock_;
   Node node_;
   std::shared_ptr<void> logic_;
   bool alive_ = true;
@@ -298,6 +301,11 @@ void Sim::pause(NodeId id, bool paused) {
   on_fault(id);
 }
 
+void Sim::pause_vm(NodeId id, bool paused) {
+  if (paused && running(id)) clocks_[id].stop(now_);
+  pause(id, paused);
+}
+
 void Sim::block(NodeId from, NodeId to, bool blocked) {
   if (blocked) {
     blocked_.emplace(from, to);
@@ -321,7 +329,13 @@ void Sim::break_session(NodeId a, NodeId b) {
   for (const NodeId id : {a, b}) on_fault(id);
 }
 
-void Sim::step_wall_clock(NodeId id, std::chrono::milliseconds step) { wall_steps_[id] += step; }
+void Sim::step_wall_clock(NodeId id, std::chrono::milliseconds step) { clocks_[id].step_wall(step); }
+
+void Sim::slew_clock(NodeId id, Duration by, int one_in) {
+  invariant(one_in >= 2, "a slewed clock runs at half speed or more");
+  clocks_[id].slew(now_, by, one_in);
+  if (running(id)) find(id)->stir();
+}
 
 void Sim::change_fleet(FleetPtr fleet) {
   fleet_ = std::move(fleet);
@@ -389,7 +403,7 @@ void Sim::review_alarms() {
   for (const NodeId id : stirred_) {
     Process& process = *find(id);
     process.stirred_ = false;
-    const Time due = process.alive_ && !process.paused_ ? process.node_.next_timer() : kNever;
+    const Time due = process.alive_ && !process.paused_ ? process.clock_.when(process.node_.next_timer(), now_) : kNever;
     const Time noted = std::exchange(alarm_of_[id], due);
     if (noted == due) continue;
     alarms_.erase({noted, id});

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "node/node.h"
+#include "support/sim_clock.h"
 
 namespace duelcast::test {
 
@@ -28,12 +29,16 @@ class Sim {
   // Drops the node's memory and unfinished jobs. Peers see a reset, or only silence if `silently`.
   void crash(NodeId id, bool silently = false);
   void pause(NodeId id, bool paused);
+  // As `pause`, but the node's monotonic clock does not count the time.
+  void pause_vm(NodeId id, bool paused);
   // One direction. Held-up messages arrive after the healing, unless their session has ended by then.
   void block(NodeId from, NodeId to, bool blocked);
   // Both directions, to and from every other node.
   void isolate(NodeId id, bool isolated);
   void break_session(NodeId a, NodeId b);
   void step_wall_clock(NodeId id, std::chrono::milliseconds step);
+  // Both its clocks run fast by one part in `one_in` until they have gained `by`, or slow if that is negative.
+  void slew_clock(NodeId id, Duration by, int one_in = 12);
   void change_fleet(FleetPtr fleet);
 
   bool running(NodeId id) const;
@@ -43,6 +48,7 @@ class Sim {
   Node& node(NodeId id);
   size_t open_links(NodeId id) const;
   const Fleet& fleet() const { return *fleet_; }
+  // The true time. A node's own may differ once its clock was slewed or its VM paused.
   Time now() const { return now_; }
   // The true wall time, which no step moves.
   WallMs wall_ms() const;
@@ -89,7 +95,7 @@ class Sim {
   std::vector<Event> events_;
   std::set<std::pair<NodeId, NodeId>> blocked_;
   std::set<NodeId> isolated_;
-  std::map<NodeId, std::chrono::milliseconds> wall_steps_;
+  std::map<NodeId, SimClock> clocks_;
   // When each running node's next timer is due, and the nodes that have been at work since that was noted.
   std::set<std::pair<Time, NodeId>> alarms_;
   std::map<NodeId, Time> alarm_of_;

@@ -1,0 +1,58 @@
+// A simulated node's clocks, in terms of the true time.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.h"
+
+namespace duelcast::test {
+
+// Each call takes the true time, which never goes back.
+class SimClock {
+ public:
+  Time monotonic(Time now) const { return std::min(now, stopped_at_) - stood_ + slewed(now); }
+  Duration wall_error(Time now) const { return stepped_ + slewed(now); }
+
+  // The first true time at which the monotonic clock shows `reading` or more.
+  Time when(Time reading, Time now) const {
+    if (reading == kNever || stopped_at_ != kNever) return kNever;
+    if (slew_ == 0us) return reading + stood_ - slewed_;
+    Time early = now;
+    Time late = now + 2 * std::max(reading - monotonic(now), 0us) + 2us;
+    while (early < late) {
+      const Time middle = early + (late - early) / 2;
+      monotonic(middle) < reading ? early = middle + 1us : late = middle;
+    }
+    return early;
+  }
+
+  void step_wall(Duration step) { stepped_ += step; }
+  // It replaces what is left of an earlier slew.
+  void slew(Time now, Duration by, int one_in) {
+    slewed_ = slewed(now);
+    slew_ = by;
+    one_in_ = one_in;
+    slew_began_ = std::min(now, stopped_at_) - stood_;
+  }
+  // Only the monotonic clock misses the time between.
+  void stop(Time now) { stopped_at_ = std::min(stopped_at_, now); }
+  void resume(Time now) { stood_ += now - std::min(now, std::exchange(stopped_at_, kNever)); }
+
+ private:
+  Duration slewed(Time now) const {
+    const Duration most = (std::min(now, stopped_at_) - stood_ - slew_began_) / one_in_;
+    return slewed_ + std::clamp(slew_, -most, most);
+  }
+
+  Duration stepped_{};
+  Duration stood_{};
+  Time stopped_at_ = kNever;
+  // By the slews before the last.
+  Duration slewed_{};
+  Duration slew_{};
+  int one_in_ = 1;
+  Time slew_began_;
+};
+
+}  // namespace duelcast::test
