@@ -1,12 +1,13 @@
 #include "stage/cut_server.h"
 
+#include "frozen/thaw.h"
 #include "model/deadlines.h"
 
 namespace duelcast::stage {
 namespace {
 
 // Opens the reels' piece. A snapshot without one begins with `kFormat`, which is below 128.
-constexpr uint8_t kReelsFormat = 128 + 1;
+constexpr uint8_t kReelsFormat = 128 + kFormat;
 
 }  // namespace
 
@@ -139,11 +140,13 @@ void CutServer::take_from(std::vector<Bytes>& pieces) {
   reels_.clear();
   ended_.clear();
   wire::Reader reader(pieces.at(0).view());
-  if (reader.get<uint8_t>() != kReelsFormat) return;
+  const auto format = reader.get<uint8_t>();
+  const bool old = format == frozen::format2::kReels;
+  if (!old && format != kReelsFormat) return;
   while (!reader.rest().empty()) {
-    const auto id = reader.get<BattleId>();
+    const auto id = old ? frozen::thaw(reader.get<frozen::format1::BattleId>()) : reader.get<BattleId>();
     Reel& reel = reels_[id].reel;
-    reader.get(reel);
+    reel = old ? frozen::thaw(reader.get<frozen::format2::Reel>()) : reader.get<Reel>();
     if (reel.over) keep_a_while(id);
     hold_until_old(reel.find(reel.newest).value().header.cut_ms);
   }

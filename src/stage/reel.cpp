@@ -8,11 +8,6 @@ namespace {
 
 constexpr Index kPageCuts = 16;
 
-struct BareCut {
-  CutHeader header;
-  std::array<TileState, kSeats> states{};
-};
-
 }  // namespace
 
 void Reel::add(const Battle& battle, const KeptCut& kept) {
@@ -21,7 +16,7 @@ void Reel::add(const Battle& battle, const KeptCut& kept) {
   newest = kept.header.index;
   over = kept.header.has(CutHeader::kLast);
   std::string& page = pages[newest - newest % kPageCuts];
-  wire::Writer(page).put(std::tie(kept.header, kept.states));
+  wire::Writer(page).put(BareCut{kept.header, kept.states});
   if ((newest + 1) % kPageCuts == 0) page.shrink_to_fit();
   const Index cuts = deadline::kCutsKept / media.segment();
   while (pages.begin()->first + kPageCuts + cuts <= newest) pages.erase(pages.begin());

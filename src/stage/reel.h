@@ -6,6 +6,11 @@
 
 namespace duelcast::stage {
 
+struct BareCut {
+  CutHeader header;
+  std::array<TileState, kSeats> states{};
+};
+
 // One battle's cuts of the last `deadline::kCutsKept`, without their chunks. They are kept encoded, in 28 to
 // 50 bytes each, and outlive the rest of the battle's state.
 struct Reel {

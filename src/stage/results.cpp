@@ -5,12 +5,17 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "frozen/thaw.h"
 
 namespace duelcast {
 namespace {
 
-// Covers the tables and the encoding of Battle.
-constexpr uint64_t kStoreFormat = 1;
+// Covers the tables and the encoding of Battle. Rows of format 1 stay as they are, so each later one says its
+// own.
+constexpr uint8_t kStoreFormat = 2;
+// A row of format 1 begins with its battle's epoch, which is never 0.
+using RowHead = std::pair<Epoch, uint8_t>;
+constexpr RowHead kRowHead{0, kStoreFormat};
 
 constexpr const char* kSchema = R"(
   PRAGMA journal_mode = WAL;
@@ -81,7 +86,9 @@ class Query {
 // From a row that starts with a battle and its checksum. SQLite itself would not notice a flipped bit.
 Battle checked_battle(Query& row) {
   if (hash64(row.bytes(0)) != row.number(1)) throw std::runtime_error("a stored result is damaged");
-  return wire::decode<Battle>(row.bytes(0));
+  wire::Reader reader(row.bytes(0));
+  if (reader.get<RowHead>() == kRowHead) return reader.get<Battle>();
+  return frozen::thaw(wire::decode<frozen::format1::Battle>(row.bytes(0)));
 }
 
 uint64_t format_of(sqlite3* database) {
@@ -132,9 +139,12 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
   try {
     Query insert(database, "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)");
     for (const auto& [sequence, battle, kept_from] : results) {
-      insert.run_with(battle.id, shard, sequence, kept_from, battle, hash64(wire::encode(battle)));
+      const auto row = std::tie(kRowHead, battle);
+      insert.run_with(battle.id, shard, sequence, kept_from, row, hash64(wire::encode(row)));
     }
     Query(database, "REPLACE INTO marks VALUES (?, ?)", shard, mark).step();
+    if (format_of(database) != kStoreFormat)
+      execute(database, absl::StrCat("PRAGMA user_version = ", kStoreFormat));
     execute(database, "COMMIT");
   } catch (const std::runtime_error&) {
     // After some failures SQLite has rolled back by itself, so this may fail too.

@@ -1,6 +1,7 @@
 #include "stage/shard_state.h"
 
 #include "base/wire.h"
+#include "frozen/thaw.h"
 #include "stage/rules.h"
 
 namespace duelcast::stage {
@@ -29,6 +30,8 @@ class ShardState::Applier {
         wall_ms_(wall_ms),
         now_(now),
         observers_(observers) {}
+
+  void operator()(const Step& step) { std::visit(*this, step); }
 
   void operator()(const step::Run& step) {
     Result<const Battle*> result;
@@ -76,10 +79,6 @@ class ShardState::Applier {
     if (staged->battle.version != version) changed(*staged);
   }
 
-  void operator()(const format1::MakeCut& step) {
-    (*this)(step::MakeCut{step.serial, step.stale, step.skips});
-  }
-
   // In passes, so that the cache misses of thousands of battles overlap.
   void operator()(const step::Count& step) {
     std::vector<Staged*> battles;
@@ -123,7 +122,7 @@ class ShardState::Applier {
     changed(*staged);
   }
 
-  void operator()(const format1::Finalize& step) {
+  void operator()(const step::FinalizeSealed& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
     staged->lost = step.lost;
@@ -264,7 +263,11 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
   const uint8_t format = read_format(reader);
   Applier applier(*this, format, reader.get<WallMs>(), now, observers);
   while (!reader.rest().empty()) {
-    format == 1 ? std::visit(applier, reader.get<format1::Step>()) : std::visit(applier, reader.get<Step>());
+    if (format == 1) {
+      std::visit(applier, frozen::thaw(reader.get<frozen::format1::Step>()));
+    } else {
+      applier(format == 2 ? frozen::thaw(reader.get<frozen::format2::Step>()) : reader.get<Step>());
+    }
   }
 }
 
@@ -305,29 +308,20 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   *this = ShardState(found_);
   wire::Reader reader(pieces.at(0).view());
   const uint8_t format = read_format(reader);
-  reader.get(books_);
-  for (std::span<Bytes> chunks = std::span(pieces).subspan(1); !reader.rest().empty();) {
-    add(format == 1 ? upgrade(reader.get<format1::BattleState>(), chunks) : reader.get<BattleState>(), now);
+  books_ = format <= 2 ? frozen::thaw(reader.get<frozen::format1::ShardBooks>()) : reader.get<ShardBooks>();
+  size_t next = 1;
+  const auto next_chunk = [&] {
+    invariant(next < pieces.size(), "a snapshot of format 1 has a piece for each chunk");
+    return set_aside(std::move(pieces[next++]));
+  };
+  while (!reader.rest().empty()) {
+    if (format == 1) {
+      add(frozen::thaw(reader.get<frozen::format1::BattleState>(), next_chunk), now);
+    } else {
+      add(format == 2 ? frozen::thaw(reader.get<frozen::format2::BattleState>()) : reader.get<BattleState>(),
+          now);
+    }
   }
-}
-
-// Takes the battle's chunks from the front of `chunks`.
-BattleState ShardState::upgrade(format1::BattleState old, std::span<Bytes>& chunks) const {
-  Timeline timeline{old.timeline.window, old.timeline.seats, std::move(old.timeline.cuts),
-                    old.timeline.last_chunk};
-  for (const auto& [number, empty] : old.timeline.chunks) {
-    invariant(!chunks.empty(), "a snapshot of format 1 has a piece for each chunk");
-    timeline.chunks.emplace(number, set_aside(std::move(chunks.front())));
-    chunks = chunks.subspan(1);
-  }
-  auto unheard = old.battle.outcome == Outcome::pending ? old.battle.ballot.lanes : std::vector<LogId>();
-  return {.battle = std::move(old.battle),
-          .timeline = std::move(timeline),
-          .maxima = std::move(old.maxima),
-          .result_cuts = old.result_cuts,
-          .ending = old.ending,
-          .sequence = old.sequence,
-          .unheard = std::move(unheard)};
 }
 
 Digest ShardState::set_aside(Bytes chunk) const {

@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "log/replica.h"
 #include "stage/battle_state.h"
-#include "stage/format1.h"
 #include "tally/lane_report.h"
 
 namespace duelcast::stage {
@@ -79,7 +78,6 @@ class ShardState {
   class Applier;
 
   Staged& add(BattleState state, Time now);
-  BattleState upgrade(format1::BattleState old, std::span<Bytes>& chunks) const;
   Digest set_aside(Bytes chunk) const;
 
   Found found_;

@@ -6,8 +6,8 @@
 
 namespace duelcast::stage {
 
-// Of entries and snapshots. See format1.h for the earlier one, which is still read.
-inline constexpr uint8_t kFormat = 2;
+// Of entries and snapshots. Earlier formats are in src/frozen, and are still read.
+inline constexpr uint8_t kFormat = 3;
 
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;
@@ -68,6 +68,13 @@ struct CloseVoting {
 // Publishes the counts that the close has frozen.
 struct Finalize {
   uint64_t serial = 0;
+  bool notify = false;
+};
+// Only from format 1, where the final was what the lanes had when they were sealed.
+struct FinalizeSealed {
+  uint64_t serial = 0;
+  LanePoints sealed;
+  bool lost = false;
   bool notify = false;
 };
 struct Notified {

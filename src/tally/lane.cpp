@@ -1,5 +1,6 @@
 #include "tally/lane.h"
 
+#include "frozen/thaw.h"
 #include "tally/count_reporter.h"
 #include "tally/tally.h"
 #include "tally/vote_batch.h"
@@ -9,25 +10,11 @@ namespace {
 
 constexpr Duration kStuckAfter = 500ms;
 
-// An entry is this version, a head, and then one vote batch to its end. The votes are applied first.
-constexpr uint8_t kEntryVersion = 2;
-struct EntryHead {
-  // The leader had no room for more IDs. It is in the entry so that all replicas decide alike.
-  bool full = false;
-  LaneOrders orders;
-};
-
-EntryHead read_head(wire::Reader& reader) {
-  const auto version = reader.get<uint8_t>();
-  invariant(version == 1 || version == kEntryVersion, "this release can read the lane's log");
-  if (version == kEntryVersion) return reader.get<EntryHead>();
-  EntryHead head{reader.get<bool>()};
-  for (const Poll& poll : reader.get<std::vector<Poll>>()) {
-    head.orders.seal.push_back({poll, LaneState::kWhereItStands});
-  }
-  reader.get(head.orders.expire);
-  reader.get(head.orders.forget_below);
-  return head;
+tally::EntryHead read_head(uint8_t format, wire::Reader& reader) {
+  if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
+  if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
+  invariant(format == tally::kFormat, "this release can read the lane's log");
+  return reader.get<tally::EntryHead>();
 }
 
 }  // namespace
@@ -97,7 +84,8 @@ void Lane::answer_probes() {
 
 void Lane::propose() {
   if (senders_.empty() && orders_.empty() && probes_.empty()) return;
-  std::string entry = wire::encode(kEntryVersion, EntryHead{tally_.full(), std::exchange(orders_, {})});
+  std::string entry =
+      wire::encode(tally::kFormat, tally::EntryHead{tally_.full(), std::exchange(orders_, {})});
   entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
   for (const Sender& sender : senders_) entry.append(sender.batch.view());
   const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
@@ -107,9 +95,10 @@ void Lane::propose() {
 
 void Lane::apply(LogIndex index, const Bytes& entry) {
   wire::Reader reader(entry);
-  const EntryHead head = read_head(reader);
+  const auto format = reader.get<uint8_t>();
+  const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
-  state_.count(reader.rest(), head.full, answers_);
+  state_.count(format <= 2 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.full, answers_);
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "frozen/thaw.h"
 #include "tally/vote_batch.h"
 
 namespace duelcast {
@@ -150,7 +151,7 @@ void LaneState::obey(const LaneOrders& orders) {
 
 void LaneState::seal(Box& box, uint64_t position) {
   box.status = Status::sealed;
-  if (position == kWhereItStands) return;
+  if (position == tally::kWhereItStands) return;
   uint64_t own = box.position();
   box.ids.drop_newest([&](const IdSet::Counted& newest) {
     if (own <= position || newest.points == 0) return false;
@@ -235,30 +236,19 @@ bool LaneState::holds(const LogId& shard) const {
   return first != boxes_.end() && first->first.shard == shard;
 }
 
-// A snapshot's first piece. The others are the ID records of these battles, in order.
-struct LaneState::Saved {
-  static constexpr uint8_t kVersion = 2;
-  struct Battle {
-    Poll poll;
-    Status status = Status::open;
-    std::vector<Points> points;
-    uint64_t pieces = 0;
-  };
-  absl::btree_map<LogId, uint64_t> marks;
-  std::vector<Battle> battles;
-};
-
 std::vector<Bytes> LaneState::snapshot() {
   finish_restoring();
   std::vector<Bytes> pieces(1);
-  Saved saved{marks_};
+  tally::SavedLane saved{marks_};
   for (const auto& [poll, box] : boxes_) {
     const size_t before = pieces.size();
     box.ids.share_records(pieces);
-    saved.battles.push_back(
-        {poll, box.status, {box.points.begin(), box.points.end()}, pieces.size() - before});
+    saved.battles.push_back({poll,
+                             static_cast<uint8_t>(box.status),
+                             {box.points.begin(), box.points.end()},
+                             pieces.size() - before});
   }
-  pieces[0] = Bytes(wire::encode(Saved::kVersion, saved));
+  pieces[0] = Bytes(wire::encode(tally::kFormat, saved));
   return pieces;
 }
 
@@ -271,12 +261,13 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   ids_ = 0;
   wire::Reader reader(pieces.at(0));
   const auto version = reader.get<uint8_t>();
-  invariant(version == 1 || version == Saved::kVersion, "this release can read the lane's snapshot");
-  auto saved = reader.get<Saved>();
+  invariant(version >= 1 && version <= tally::kFormat, "this release can read the lane's snapshot");
+  auto saved =
+      version <= 2 ? frozen::thaw(reader.get<frozen::format1::SavedLane>()) : reader.get<tally::SavedLane>();
   size_t next = 1;
-  for (const Saved::Battle& battle : saved.battles) {
+  for (const tally::SavedLane::Box& battle : saved.battles) {
     Box& box = *box_for(battle.poll);
-    box.status = battle.status;
+    box.status = Status{battle.status};
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

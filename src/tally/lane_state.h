@@ -19,9 +19,6 @@ class LaneState {
  public:
   using Visit = std::function<void(const LogId& shard, const LaneReport& report)>;
 
-  // The position of a seal in format 1, where the stage took whatever the lane then had.
-  static constexpr uint64_t kWhereItStands = UINT64_MAX;
-
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
 
@@ -80,7 +77,6 @@ class LaneState {
     uint32_t unknown;
   };
   struct Step;
-  struct Saved;
 
   // Makes the box if need be. Null if the battle is forgotten.
   Box* box_for(const Poll& poll);

@@ -1,4 +1,4 @@
-#include "stage/format1.h"
+#include "frozen/format1.h"
 
 #include <gmock/gmock.h>
 
@@ -7,14 +7,14 @@
 namespace duelcast::stage {
 namespace {
 
+namespace format1 = frozen::format1;
 using testing::ElementsAre;
 
 // A battle of 3 s that was created in format 1.
 class Format1 : public testing::Test {
  protected:
   Format1() {
-    const BattleSpec spec{.hosts = {{"ana", "Ana", "r1"}, {"bo", "Bo", "r2"}}, .voting_ms = 3000};
-    apply(1, format1::Step{step::Run{.battle = kId, .command = command::Create{spec}, .window = 99}});
+    apply(1, format1::Step{format1::Run{.battle = kOldId, .command = format1::Create{spec}, .window = 99}});
   }
 
   void apply(uint8_t format, const auto& step) {
@@ -28,6 +28,13 @@ class Format1 : public testing::Test {
   }
 
   static constexpr BattleId kId{{1, 1, 0}, 1};
+  static constexpr format1::BattleId kOldId{{1, 1, 0}, 1};
+  const format1::BattleSpec spec{.hosts = {{"ana", "Ana", "r1"}, {"bo", "Bo", "r2"}},
+                                 .media = {0, 1, 500, 30, {300'000, 600'000, 1'200'000, 2'500'000}},
+                                 .voting_ms = 3000,
+                                 .result_ms = 10'000,
+                                 .focuses = 1,
+                                 .sizes = 1};
   std::map<Digest, Bytes> found;
   ShardState shard{[this](const Digest& digest, Bytes chunk) { found[digest] = std::move(chunk); }};
   WallMs wall_ms = 0;
@@ -57,13 +64,13 @@ TEST_F(Format1, ARunningBattleGoesOnWithTheFairClock) {
 
 TEST_F(Format1, ChunksInEntriesAndSnapshotsAreHandedOverUnderOneDigest) {
   const Bytes chunk("a chunk");
-  apply(1, format1::Step{step::AddChunk{{kId, 0, {.ticket = 1}}, 1, chunk}});
+  apply(1, format1::Step{format1::AddChunk{{kOldId, 0, {.ticket = 1}}, 1, chunk}});
   const Digest digest = staged().timeline.chunks.at(1);
   EXPECT_EQ(found.at(digest), chunk);
 
   found.clear();
-  const format1::BattleState old{staged().battle, {99, staged().timeline.seats, {}, 1, {{1, Bytes()}}}};
-  shard.restore({Bytes(wire::encode(uint8_t{1}, shard.books(), old)), chunk}, {});
+  const format1::BattleState old{{.id = kOldId, .spec = spec}, {99, {}, {}, 1, {{1, Bytes()}}}};
+  shard.restore({Bytes(wire::encode(uint8_t{1}, format1::ShardBooks{}, old)), chunk}, {});
   EXPECT_EQ(staged().timeline.chunks.at(1), digest);
   EXPECT_EQ(found.at(digest), chunk);
 }

@@ -1,0 +1,35 @@
+// What a lane's log and snapshots hold. Earlier formats are in src/frozen.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "tally/lane_report.h"
+
+namespace duelcast::tally {
+
+inline constexpr uint8_t kFormat = 3;
+
+// The position of a seal in format 1, where the stage took whatever the lane then had.
+inline constexpr uint64_t kWhereItStands = UINT64_MAX;
+
+// An entry is the format, this head, and then one vote batch to its end. The votes are applied first.
+struct EntryHead {
+  // The leader had no room for more IDs. It is in the entry so that all replicas decide alike.
+  bool full = false;
+  LaneOrders orders;
+};
+
+// A snapshot's first piece is the format and this. The others are the ID records of these battles, in order.
+// All formats read those with IdSet::insert_records, so a record may gain tag bits but not change.
+struct SavedLane {
+  struct Box {
+    Poll poll;
+    uint8_t status = 0;
+    std::vector<Points> points;
+    uint64_t pieces = 0;
+  };
+  absl::btree_map<LogId, uint64_t> marks;
+  std::vector<Box> battles;
+};
+
+}  // namespace duelcast::tally
