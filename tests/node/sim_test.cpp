@@ -3,10 +3,14 @@
 
 #include <gmock/gmock.h>
 
+#include "support/sim_tcp.h"
+
 namespace duelcast::test {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::Not;
 
 struct Note {
   static constexpr uint16_t kType = 1;
@@ -104,6 +108,60 @@ TEST_F(TwoNodes, ASlewMovesBothClocksAndTheTimers) {
   EXPECT_EQ(sim.node(a).now(), sim.now() + 2s);
   EXPECT_EQ(sim.node(b).now(), sim.now() - 2s);
   EXPECT_EQ(sim.node(b).world().wall_ms(), sim.wall_ms() - 2000);
+}
+
+TEST_F(TwoNodes, WhatWasSentInABlackoutArrivesAtTheNextResend) {
+  say("one");
+  sim.run_for(10ms);
+  sim.network().blackout = true;
+  say("two");
+  sim.run_for(1s);
+  sim.network().blackout = false;
+  say("three");
+  sim.run_for(390ms);
+  EXPECT_THAT(at_b.lines, Not(Contains("two")));
+  sim.run_for(20ms);
+  EXPECT_THAT(at_b.lines, ElementsAre("one", "down", "up", "two", "three"));
+}
+
+TEST_F(TwoNodes, ALagDelaysEachPacketOfADial) {
+  sim.network().lag = 20ms;
+  say("one");
+  sim.run_for(139ms);
+  EXPECT_THAT(at_b.lines, ElementsAre());
+  sim.run_for(3ms);
+  say("two");
+  sim.run_for(19ms);
+  EXPECT_THAT(at_b.lines, ElementsAre("one"));
+  sim.run_for(3s);
+  EXPECT_THAT(at_b.lines, ElementsAre("one", "two"));
+  EXPECT_THAT(at_a.lines, ElementsAre());
+}
+
+TEST_F(TwoNodes, ALostSynIsResentAfterASecond) {
+  const auto tcp = std::make_shared<SimTcp>(sim.network(), nullptr, sim.network().machine_of(a));
+  sim.network().blackout = true;
+  tcp->dial(tcp, Traffic::client_dials, 2);
+  sim.network().blackout = false;
+  sim.run_for(999ms);
+  EXPECT_FALSE(tcp->open());
+  sim.run_for(1ms);
+  EXPECT_TRUE(tcp->open());
+  EXPECT_EQ(sim.network().packets()[Traffic::client_dials], 3);
+}
+
+TEST_F(TwoNodes, AFullLinkQueuesOrDrops) {
+  SimNetwork& network = sim.network();
+  const auto offer = [&] { return network.carry(nullptr, network.machine_of(a), Traffic::client_messages); };
+  network.budget = {.packets_per_s = 100, .queue = 1s};
+  for (int i = 0; i <= 100; ++i) EXPECT_EQ(offer(), i * 10ms);
+  EXPECT_EQ(offer(), std::nullopt);
+  sim.run_for(2s);
+  network.budget.queue = 0s;
+  for (int i = 0; i <= 10; ++i) EXPECT_EQ(offer(), 0ms);
+  EXPECT_EQ(offer(), std::nullopt);
+  EXPECT_EQ(network.packets().total(), 114);
+  EXPECT_EQ(network.packets().dropped, 2);
 }
 
 }  // namespace

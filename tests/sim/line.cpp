@@ -25,7 +25,18 @@ std::string_view take_frame(wire::Reader& frames) {
 }  // namespace
 
 Pipe::Pipe(Line& line, client::EdgeNumber edge)
-    : line_(line), machines_(line.machines_), number_(edge), edge_(edge_node(edge)) {}
+    : line_(line),
+      machines_(line.machines_),
+      number_(edge),
+      edge_(edge_node(edge)),
+      tcp_(machines_.sim().network(), nullptr, machines_.sim().network().machine_of(edge_)) {}
+
+// The request and its answer follow the SYN and its answer.
+void Pipe::to_edge(Signal signal, std::string_view message) {
+  if (signal == Signal::open) tcp_.dial(shared_from_this(), Traffic::client_dials, 2);
+  if (signal == Signal::close && !tcp_.open()) return tcp_.abandon(SimTcp::dialler);
+  push(up_, signal, message);
+}
 
 void Pipe::push(Queue& queue, Signal signal, std::string_view message) {
   Duration delay = machines_.sim().between(line_.latency, line_.latency * 5 / 4);
@@ -34,8 +45,14 @@ void Pipe::push(Queue& queue, Signal signal, std::string_view message) {
     sent_until_ = std::max(sent_until_, machines_.now()) + sending;
     delay += sent_until_ - machines_.now();
   }
-  queue.push_back({machines_.now() + delay, signal, std::string(message)});
-  if (queue.size() == 1) pump_in(queue, delay);
+  queue.push_back({kNever, signal, std::string(message)});
+  static constexpr std::array kTraffic = {Traffic::client_dials, Traffic::client_messages,
+                                          Traffic::client_closes};
+  tcp_.send(&queue == &up_ ? SimTcp::dialler : SimTcp::listener, kTraffic[static_cast<size_t>(signal)],
+            message.size(), [this, &queue, delay] {
+              queue[queue.passed].due = machines_.now() + delay;
+              if (++queue.passed == 1) pump_in(queue, delay);
+            });
   least_latency_ = std::min(least_latency_, line_.latency);
   count_wait();
 }
@@ -71,7 +88,7 @@ void Pipe::pump(Queue& queue) {
   Packet packet = std::move(queue.front());
   queue.pop_front();
   count_wait();
-  if (!queue.empty()) pump_in(queue, queue.front().due - machines_.now());
+  if (--queue.passed > 0) pump_in(queue, queue.front().due - machines_.now());
   if (&queue == &up_) {
     reach_edge(std::move(packet));
   } else if (!client_gone_) {
@@ -124,7 +141,7 @@ size_t Pipe::unsent() {
 
 Flight Pipe::flight() {
   count_wait();
-  return {unsent(), resends_, waited_, least_latency_};
+  return {unsent(), resends_ + tcp_.resends(SimTcp::listener), waited_, least_latency_};
 }
 
 void Pipe::close() {

@@ -3,6 +3,7 @@
 
 #include "client/client.h"
 #include "sim/machines.h"
+#include "support/sim_tcp.h"
 
 namespace duelcast::test {
 
@@ -15,7 +16,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
 
   Pipe(Line& line, client::EdgeNumber edge);
 
-  void to_edge(Signal signal, std::string_view message = {}) { push(up_, signal, message); }
+  void to_edge(Signal signal, std::string_view message = {});
   void lose_client() { client_gone_ = true; }
   void lose_edge();
 
@@ -26,13 +27,17 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
 
  private:
   struct Packet {
+    // kNever while the network holds it up.
     Time due;
     Signal signal;
     std::string message;
     // It has reached a client that does not read, so the path no longer matters.
     bool buffered = false;
   };
-  using Queue = std::deque<Packet>;
+  struct Queue : std::deque<Packet> {
+    // So many, from the front, have a time when they are due.
+    size_t passed = 0;
+  };
 
   void push(Queue& queue, Signal signal, std::string_view message);
   void pump_in(Queue& queue, Duration delay);
@@ -49,6 +54,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   Machines& machines_;
   client::EdgeNumber number_;
   NodeId edge_;
+  SimTcp tcp_;
   std::unique_ptr<Session> session_;
   Queue up_;
   Queue down_;

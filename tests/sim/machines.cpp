@@ -118,6 +118,16 @@ void Machines::cut(NodeId id, bool cut) {
   sim_.isolate(id, cut);
 }
 
+void Machines::blackout(bool on) {
+  note(on ? "a blackout begins" : "the blackout ends");
+  sim_.network().blackout = on;
+}
+
+void Machines::lag(Duration delay) {
+  note(delay > 0us ? fmt::format("a lag of {} ms begins", delay / 1ms) : "the lag ends");
+  sim_.network().lag = delay;
+}
+
 void Machines::back_up(NodeId id) {
   const Storage& storage = storage_.at(id);
   backups_[id].disk = storage.disk;

@@ -50,6 +50,10 @@ class Machines {
   void slew_clock(NodeId id, Duration by, int one_in = 12);
   // No traffic passes to or from it, that of clients included.
   void cut(NodeId id, bool cut = true);
+  // No packet passes between machines, or between an edge and its clients.
+  void blackout(bool on = true);
+  // Every packet between machines takes that much longer, until the next call.
+  void lag(Duration delay);
   // Keeps the node's disk as it is now, for DiskState::old. At first that is just after the founding.
   void back_up(NodeId id);
   SimDisk& disk(NodeId id) { return storage_.at(id).disk; }

@@ -8,8 +8,11 @@
 
 #include "node/node.h"
 #include "support/sim_clock.h"
+#include "support/sim_network.h"
 
 namespace duelcast::test {
+
+class SimProcess;
 
 class Sim {
  public:
@@ -37,7 +40,8 @@ class Sim {
   void isolate(NodeId id, bool isolated);
   void break_session(NodeId a, NodeId b);
   void step_wall_clock(NodeId id, std::chrono::milliseconds step);
-  // Both its clocks run fast by one part in `one_in` until they have gained `by`, or slow if that is negative.
+  // Both its clocks run fast by one part in `one_in` until they have gained `by`, or slow if that is
+  // negative.
   void slew_clock(NodeId id, Duration by, int one_in = 12);
   void change_fleet(FleetPtr fleet);
 
@@ -47,6 +51,10 @@ class Sim {
   bool failing(NodeId id) const;
   Node& node(NodeId id);
   size_t open_links(NodeId id) const;
+  // Summed over the nodes.
+  size_t open_links() const;
+  // Blackouts, lags, links that fill, and the counts of packets.
+  SimNetwork& network() { return network_; }
   const Fleet& fleet() const { return *fleet_; }
   // The true time. A node's own may differ once its clock was slewed or its VM paused.
   Time now() const { return now_; }
@@ -73,7 +81,9 @@ class Sim {
   std::function<void(NodeId)> on_fault = [](NodeId) {};
 
  private:
-  class Process;
+  friend class SimLinks;
+  friend class SimProcess;
+
   struct Event {
     Time when;
     uint64_t order;
@@ -83,14 +93,16 @@ class Sim {
     }
   };
 
-  Process* find(NodeId id) const;
+  SimProcess* find(NodeId id) const;
+  bool open_path(NodeId from, NodeId to) const;
   void review_alarms();
   bool step(Time limit);
-  void probe();
+  void check_links();
 
   FleetPtr fleet_;
   std::mt19937_64 rng_;
   Time now_{1h};
+  SimNetwork network_{*this};
   uint64_t next_order_ = 0;
   std::vector<Event> events_;
   std::set<std::pair<NodeId, NodeId>> blocked_;
@@ -100,7 +112,7 @@ class Sim {
   std::set<std::pair<Time, NodeId>> alarms_;
   std::map<NodeId, Time> alarm_of_;
   std::vector<NodeId> stirred_;
-  std::map<NodeId, std::shared_ptr<Process>> processes_;
+  std::map<NodeId, std::shared_ptr<SimProcess>> processes_;
 };
 
 // Nodes are named "edge0", "relay0", "mixer0", "stage0", "tally0" and so on, cell after cell. Stage cells are

@@ -1,0 +1,57 @@
+#include "support/sim_network.h"
+
+#include "support/sim.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Duration kPolicerBurst = 100ms;
+
+}  // namespace
+
+std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic traffic, size_t packets) {
+  if (from == to) return 0us;
+  std::optional<Duration> delay;
+  if (!blackout) delay = from == nullptr || to == nullptr ? client_lag : lag;
+  for (Machine* machine : {from, to}) {
+    if (machine == nullptr || !delay) continue;
+    const auto wait = pass_link(*machine, packets);
+    delay = wait ? std::optional(*delay + *wait) : std::nullopt;
+  }
+  for (Machine* machine : {from, to}) {
+    if (machine == nullptr) continue;
+    // TCP sends no more of a long message once its first packet is lost.
+    machine->packets.by_traffic[static_cast<size_t>(traffic)] += delay ? packets : 1;
+    if (!delay) ++machine->packets.dropped;
+  }
+  return delay;
+}
+
+std::optional<Duration> SimNetwork::pass_link(Machine& machine, size_t packets) {
+  if (budget.packets_per_s == 0) return 0us;
+  const bool policed = budget.queue == 0us;
+  const Duration behind = std::max(machine.free_at - sim_.now(), 0us);
+  if (behind > (policed ? kPolicerBurst : budget.queue)) return std::nullopt;
+  machine.free_at = sim_.now() + behind + from_seconds(static_cast<double>(packets) / budget.packets_per_s);
+  return policed ? 0us : behind;
+}
+
+SimNetwork::Machine* SimNetwork::machine_of(NodeId node) {
+  Machine*& machine = machine_of_[node];
+  if (machine != nullptr) return machine;
+  const Member* member = sim_.fleet().find(node);
+  const std::string name = member == nullptr ? "" : member->machine.empty() ? member->name : member->machine;
+  const auto known = std::ranges::find(machines_, name, &Machine::name);
+  return machine = known != machines_.end() ? &*known : &machines_.emplace_back(Machine{name});
+}
+
+PacketCounts SimNetwork::packets() const {
+  PacketCounts sum;
+  for (const Machine& machine : machines_) {
+    std::ranges::transform(sum.by_traffic, machine.packets.by_traffic, sum.by_traffic.begin(), std::plus());
+    sum.dropped += machine.packets.dropped;
+  }
+  return sum;
+}
+
+}  // namespace duelcast::test

@@ -1,0 +1,81 @@
+// What befalls a simulated packet between two machines, or between a machine and a client: blackouts, lags
+// and links that fill. It counts them all. The time on the wire is not its business.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <numeric>
+#include <optional>
+
+#include "node/fleet.h"
+
+namespace duelcast::test {
+
+class Sim;
+
+// `dials` and `client_dials` are the packets that set connections up.
+enum class Traffic : uint8_t { messages, pings, dials, closes, client_messages, client_dials, client_closes };
+inline constexpr std::array kTrafficNames = {"messages",        "pings",        "dials",        "closes",
+                                             "client messages", "client dials", "client closes"};
+
+// Those that were offered to a machine's link, both ways together. Acknowledgements are left out.
+struct PacketCounts {
+  std::array<uint64_t, kTrafficNames.size()> by_traffic{};
+  // Of those.
+  uint64_t dropped = 0;
+
+  uint64_t operator[](Traffic traffic) const { return by_traffic[static_cast<size_t>(traffic)]; }
+  uint64_t total() const { return std::reduce(by_traffic.begin(), by_traffic.end()); }
+};
+
+// What each machine's link can carry, both ways together.
+struct LinkBudget {
+  // 0 is no limit.
+  double packets_per_s = 0;
+  // A packet that would wait longer is dropped. With 0, a policer drops what is over a burst of 0.1 s.
+  Duration queue = 1s;
+};
+
+class SimNetwork {
+ public:
+  struct Machine {
+    std::string name;
+    PacketCounts packets;
+    // When its link will have caught up.
+    Time free_at;
+  };
+
+  explicit SimNetwork(Sim& sim) : sim_(sim) {}
+
+  // How much longer than usual the packets take, or nothing if they are lost. Null stands for a client.
+  std::optional<Duration> carry(Machine* from, Machine* to, Traffic traffic, size_t packets = 1);
+  // Whether every packet between the two passes at once.
+  bool clear(const Machine* a, const Machine* b) const {
+    return a == b || (!blackout && lag == 0us && budget.packets_per_s == 0);
+  }
+
+  Machine* machine_of(NodeId node);
+  // Those whose nodes have run or been dialled.
+  const std::deque<Machine>& machines() const { return machines_; }
+  // Summed over the machines.
+  PacketCounts packets() const;
+  Sim& sim() const { return sim_; }
+
+  bool blackout = false;
+  // Each way between machines, and between a machine and its clients.
+  Duration lag{};
+  Duration client_lag{};
+  LinkBudget budget;
+  // TCP's back-off goes no further.
+  Duration longest_resend = 120s;
+
+ private:
+  std::optional<Duration> pass_link(Machine& machine, size_t packets);
+
+  Sim& sim_;
+  std::deque<Machine> machines_;
+  absl::flat_hash_map<NodeId, Machine*> machine_of_;
+};
+
+}  // namespace duelcast::test

@@ -1,0 +1,56 @@
+// One life of one simulated node. Only the simulator's own files include this.
+#pragma once
+
+#include "support/sim.h"
+#include "support/sim_links.h"
+
+namespace duelcast::test {
+
+class SimProcess : public World, public std::enable_shared_from_this<SimProcess> {
+ public:
+  SimProcess(Sim& sim, NodeId id)
+      : sim_(sim), id_(id), clock_(sim.clocks_[id]), links_(sim, *this, id), node_(*this, sim.fleet_, id) {}
+
+  Time now() override;
+  WallMs wall_ms() override { return sim_.wall_ms() + clock_.wall_error(sim_.now()) / 1ms; }
+  uint64_t random() override { return sim_.rng()(); }
+  bool healthy(NodeId peer) override { return links_.healthy(peer); }
+  size_t queued(NodeId to) override { return links_.queued(to); }
+  void send(NodeId to, Bytes message) override;
+  void work(Workers workers, std::function<void()> job, std::function<void()> done) override;
+
+  // Runs the action at once, or when the node is no longer paused.
+  void run(std::function<void()> action);
+  // The same after a delay, unless the node has died by then.
+  void later(Duration delay, std::function<void()> action);
+
+  Node& node() { return node_; }
+  SimLinks& links() { return links_; }
+  bool alive() const { return alive_; }
+  bool paused() const { return paused_; }
+  // It died, and nothing answers in its place.
+  bool vanished() const { return !alive_ && silent_; }
+
+ private:
+  friend class Sim;
+
+  // Its timers may have changed.
+  void stir();
+  void set_paused(bool paused);
+  void die(bool silently);
+
+  Sim& sim_;
+  NodeId id_;
+  SimClock& clock_;
+  bool alive_ = true;
+  bool silent_ = false;
+  bool paused_ = false;
+  bool stirred_ = false;
+  SimLinks links_;
+  Node node_;
+  std::shared_ptr<void> logic_;
+  std::array<Time, 3> workers_free_at_{};
+  std::deque<std::function<void()>> deferred_;
+};
+
+}  // namespace duelcast::test
