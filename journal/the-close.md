@@ -49,6 +49,10 @@ A lane's old snapshot has no points, so a seal could not be placed among its IDs
 vote. Instead such a battle takes one more report from each lane, even after its close, which puts the position past all old records. A battle that was
 closing at the upgrade thus ends as 0.1.0 would have ended it. `tests/fixtures/closing` is one, with a gift that only the tally knew.
 
+That was wrong: the lane stayed open until its report, so a vote first sent after the close could be in it. Counting only what the lane had in format 1 would
+have needed a second count in each report, and a lane still on 0.1.0 can take late votes too. So an open lane is now sealed at the frozen count, like any other. The price is
+`expired` for that lane's IDs in one case: its old snapshot holds votes that the stage never confirmed, for a host with gifts, and the close comes before its first report.
+
 A repeat of such an ID is told that its points are unknown, unless its host had no gift in that lane.
 
 ## The model, and planted bugs

@@ -24,8 +24,8 @@ struct BattleState {
   Index resumed = 0;
   // A lane has lost votes.
   bool lost = false;
-  // The lanes that have not reported since the battle ran in format 1, whose IDs they cannot drop. The close
-  // leaves each open for one report.
+  // The lanes that have not reported since the battle ran in format 1. The final waits for them, since one
+  // that format 1 has sealed counts whole.
   std::vector<LogId> unheard;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }

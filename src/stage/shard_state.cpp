@@ -170,12 +170,21 @@ class ShardState::Applier {
   // votes.
   void take(Staged& staged, const LogId& lane, std::vector<Points>& maxima, const LaneReport& report,
             LaneOrders& orders) {
+    // A lane that format 1 left open may have taken votes since the close. Format 2 still counted those.
+    if (format_ >= 3 && staged.battle.phase != Phase::voting && report.state == LaneReport::State::open) {
+      decline(&staged, lane, report.serial, orders);
+      return hear(staged, lane);
+    }
     const bool rose = raise(maxima, report.points);
     if (format_ == 1) return;
     const uint64_t position = position_of(maxima);
     const bool behind = position_of(report.points) < position;
     if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
     if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
+    hear(staged, lane);
+  }
+
+  void hear(Staged& staged, const LogId& lane) {
     if (std::erase(staged.unheard, lane) > 0 && staged.unheard.empty()) changed(staged);
   }
 

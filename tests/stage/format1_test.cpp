@@ -1,7 +1,6 @@
-#include "frozen/format1.h"
-
 #include <gmock/gmock.h>
 
+#include "frozen/format2.h"
 #include "stage/shard_state.h"
 
 namespace duelcast::stage {
@@ -14,11 +13,34 @@ using testing::ElementsAre;
 class Format1 : public testing::Test {
  protected:
   Format1() {
-    apply(1, format1::Step{format1::Run{.battle = kOldId, .command = format1::Create{spec}, .window = 99}});
+    apply(1, format1::Step{format1::Run{
+                 .battle = kOldId, .command = format1::Create{spec}, .lanes = {{7, 101, 0}}, .window = 99}});
   }
 
   void apply(uint8_t format, const auto& step) {
     shard.apply(Bytes(wire::encode(format, ++wall_ms, step)), {}, {});
+  }
+  // Gives the positions at which the lane is told to seal.
+  std::vector<uint64_t> report(uint8_t format, const auto& step) {
+    struct : Observer {
+      void on_counted(const LaneOrders& orders) override {
+        for (const Standing& seal : orders.seal) seals.push_back(seal.position);
+      }
+      std::vector<uint64_t> seals;
+    } lane;
+    shard.apply(Bytes(wire::encode(format, ++wall_ms, step)), {}, std::array<Observer*, 1>{&lane});
+    return lane.seals;
+  }
+  static Step count(LaneReport::State state, uint64_t free) {
+    return step::Count{{7, 101, 0}, Bytes(wire::encode(LaneReport{1, state, {{free, 0}}}))};
+  }
+  static format1::Count old_count(uint64_t free) {
+    return {{7, 101, 0}, Bytes(wire::encode(format1::LaneReport{1, 0, {{free, 0}}}))};
+  }
+  uint64_t final_points() {
+    EXPECT_THAT(staged().unheard, testing::IsEmpty());
+    apply(kFormat, Step{step::Finalize{1}});
+    return staged().battle.points.at(0).free;
   }
   const Staged& staged() const { return *shard.find(kId); }
   std::vector<uint64_t> countdowns() const {
@@ -60,6 +82,33 @@ TEST_F(Format1, ARunningBattleGoesOnWithTheFairClock) {
 
   shard.restore(shard.snapshot(), {});
   EXPECT_EQ(staged().voting_left(), 6s);
+}
+
+TEST_F(Format1, ALaneThatIsStillOpenAddsNothingAfterACloseFromBeforeTheUpgrade) {
+  apply(1, format1::Step{old_count(3)});
+  apply(1, format1::Step{format1::CloseVoting{1}});
+  EXPECT_THAT(report(kFormat, count(LaneReport::State::open, 5)), ElementsAre(3));
+  EXPECT_EQ(final_points(), 3);
+}
+
+TEST_F(Format1, ALaneThatIsStillOpenAddsNothingAfterACloseJustAfterTheUpgrade) {
+  apply(1, format1::Step{old_count(3)});
+  apply(kFormat, Step{step::CloseVoting{1}});
+  EXPECT_THAT(report(kFormat, count(LaneReport::State::open, 5)), ElementsAre(3));
+  EXPECT_EQ(final_points(), 3);
+}
+
+TEST_F(Format1, ALaneThatWasSealedBeforeTheUpgradeCountsWhole) {
+  apply(1, format1::Step{old_count(3)});
+  apply(1, format1::Step{format1::CloseVoting{1}});
+  apply(kFormat, count(LaneReport::State::sealed, 5));
+  EXPECT_EQ(final_points(), 5);
+}
+
+TEST_F(Format1, AReportThatFormat2TookAfterTheCloseStaysInTheFinal) {
+  apply(1, format1::Step{format1::CloseVoting{1}});
+  apply(2, frozen::format2::Step{old_count(5)});
+  EXPECT_EQ(final_points(), 5);
 }
 
 TEST_F(Format1, ChunksInEntriesAndSnapshotsAreHandedOverUnderOneDigest) {
