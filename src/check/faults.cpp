@@ -13,8 +13,19 @@ bool Fault::took(uint32_t edge) const { return std::ranges::count(edges, edge) >
 
 bool tally_is_out(const std::vector<Fault>& faults, WallMs at) {
   return std::ranges::any_of(faults, [at](const Fault& fault) {
-    return fault.kind == Fault::Kind::tally && fault.from <= at && at < fault.until;
+    const bool out = fault.kind == Fault::Kind::tally || fault.kind == Fault::Kind::blackout;
+    return out && fault.from <= at && at < fault.until;
   });
+}
+
+WallMs timed_from(const std::vector<Fault>& faults, const BattleId& battle, WallMs from, WallMs until) {
+  for (const Fault& fault : faults) {
+    const bool left_out = fault.is_outage() || fault.kind == Fault::Kind::lag;
+    if (left_out && fault.overlaps(from, until) && fault.battles.holds(battle)) {
+      from = fault.until + to_ms(kAfterFault) + 1;
+    }
+  }
+  return from;
 }
 
 }  // namespace duelcast::check

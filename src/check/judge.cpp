@@ -13,8 +13,6 @@ constexpr WallMs kFreshMs = to_ms(deadline::kFreshBar);
 constexpr WallMs kEver = kStillOpen;
 // Only an index that is older may be bridged.
 constexpr WallMs kYoungestBridgeMs = 1000;
-// What the clocks of a run's machines may differ by.
-constexpr WallMs kSkewMs = 100;
 
 using Counts = std::vector<uint64_t>;
 
@@ -68,7 +66,6 @@ class BattleJudge {
       previous = &index;
     }
     judge_samples();
-    judge_pleas(id_, battle_.pleas, faults_, scores_, findings_.way_back);
     time_final();
   }
 
@@ -137,7 +134,7 @@ class BattleJudge {
       const WallMs answered = (key / 256 + 1) * Series::kStepMs;
       if (battle_.called_close != 0 && battle_.called_close < answered) continue;
       if (key % 256 != 0 || voting_out_before(answered) > to_ms(deadline::kLongestStop)) {
-        scores_[Promise::votes].excused += votes;
+        scores_.excuse(Promise::votes, key % 256 != 0 ? Excuse::own_link : Excuse::late_close, votes);
         continue;
       }
       scores_.violate(
@@ -274,16 +271,15 @@ class BattleJudge {
   void time_final() {
     WallMs close = scheduled_close();
     if (close == 0) return;
-    const auto between = [](WallMs from, WallMs to) {
-      return std::chrono::milliseconds(to - std::min(from, to));
-    };
     const WallMs came = std::min({battle_.stated_close, closed_by(), latest_close(close)});
     if (came > close) {
       findings_.timings.close_delay.add(between(close, came));
       close = came;
     }
     for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
-      findings_.timings.final_on_screen.add(between(close, (key / 256 + 1) * Series::kStepMs), viewers);
+      const WallMs shown = (key / 256 + 1) * Series::kStepMs;
+      const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown);
+      if (from <= shown) findings_.timings.final_on_screen.add(between(from, shown), viewers);
     }
   }
 
@@ -307,7 +303,13 @@ Findings judge(const Record& record) {
                     .segments_received = record.segments_received,
                     .bridges_received = record.bridges_received,
                     .bytes_received = record.bytes_received};
-  for (const auto& [id, battle] : record.battles) BattleJudge(record, id, findings).judge();
+  PleaJudge pleas(record.faults, findings.scores);
+  for (const auto& [id, battle] : record.battles) {
+    BattleJudge(record, id, findings).judge();
+    pleas.hear(id, battle.pleas);
+  }
+  const Totals runs(record.runs);
+  findings.way_back = pleas.way_back([&](WallMs at) { return runs.at_least(0, at) - runs.at_least(1, at); });
   return findings;
 }
 

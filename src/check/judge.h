@@ -14,7 +14,7 @@ struct Findings {
   uint64_t segments_received = 0;
   uint64_t bridges_received = 0;
   uint64_t bytes_received = 0;
-  WayBack way_back;
+  Excess way_back;
 };
 
 // Adds the checks that need everybody's record, so merge them all first.

@@ -4,67 +4,98 @@
 
 #include <algorithm>
 
-#include "model/deadlines.h"
-
 namespace duelcast::check {
 namespace {
 
-constexpr Duration kWayBack = 2s;
+using Cause = Fault::Kind;
 
 bool touched(const Fault& fault, const BattleId& battle, const Plea& plea) {
   if (!fault.overlaps(plea.from, plea.until)) return false;
   if (plea.kind == Plea::Kind::tap_given_up) return fault.took(plea.edge) && plea.from <= fault.until;
   // A picture needs no tally.
-  if (fault.kind == Fault::Kind::tally || fault.kind == Fault::Kind::lanes) return false;
+  if (fault.kind == Cause::tally || fault.kind == Cause::lanes || fault.kind == Cause::spell) return false;
+  // A lag explains bridges, but earns no time.
+  if (fault.kind == Cause::lag && plea.kind != Plea::Kind::bridge) return false;
   return fault.battles.holds(battle) || fault.took(plea.edge) || fault.took(plea.lost_edge);
 }
 
-// A picture must go on within 2 s of a minority's failure however long that lasts.
 WallMs end_of_interruption(const Fault& fault, const Plea& wait) {
-  if (fault.kind == Fault::Kind::role) return fault.until;
-  return std::min(fault.until, std::max(fault.from, wait.from) + to_ms(deadline::kSwitch));
-}
-
-void judge_wait(const BattleId& battle, const Plea& wait, std::span<const Fault> faults, WayBack& worst) {
-  WallMs end = wait.from + wait.own_ms;
-  for (const Fault& fault : faults) {
-    if (touched(fault, battle, wait)) end = std::max(end, end_of_interruption(fault, wait));
-  }
-  end = std::min(end, wait.until);
-  if (wait.excess(end) <= worst.excess) return;
-  worst = {wait.excess(end),
-           fmt::format("a viewer of {} on edge {} had no live picture for {} ms until {} ms, and was "
-                       "interrupted for the first {} ms",
-                       to_string(battle), wait.edge, wait.until - wait.from, wait.until, end - wait.from)};
+  if (fault.is_outage()) return std::min(fault.until, wait.until);
+  return std::min({fault.until, wait.until, std::max(fault.from, wait.from) + to_ms(kMinorityInterrupts)});
 }
 
 }  // namespace
 
-Duration Plea::excess(WallMs end) const {
-  const WallMs allowed = end + 5 * WallMs{round_trip_ms} + (end - from) / (low_rung ? 3 : 10);
-  return std::chrono::milliseconds(static_cast<int64_t>(until - allowed)) - kWayBack;
+Duration way_back_limit(Duration interruption, Duration round_trip, bool low_rung) {
+  return 2s + 5 * round_trip + interruption / (low_rung ? 3 : 10);
 }
 
-void judge_pleas(const BattleId& battle, const Pleas& pleas, std::span<const Fault> faults, Scores& scores,
-                 WayBack& worst) {
+Duration Plea::excess(WallMs end) const {
+  return between(end, until) - way_back_limit(between(from, end), 1ms * round_trip_ms, low_rung);
+}
+
+void PleaJudge::hear(const BattleId& battle, const Pleas& pleas) {
   for (const auto& entry : pleas) {
     const Plea& plea = entry.first;
     const uint64_t viewers = entry.second;
     if (plea.kind == Plea::Kind::wait_for_picture) {
-      judge_wait(battle, plea, faults, worst);
+      judge_wait(battle, plea, viewers);
       continue;
     }
     const bool bridge = plea.kind == Plea::Kind::bridge;
-    if (std::ranges::any_of(faults, [&](const Fault& fault) { return touched(fault, battle, plea); })) {
-      if (!bridge) scores[Promise::switching].excused += viewers;
+    const Promise promise = bridge ? Promise::gapless : Promise::switching;
+    if (std::ranges::any_of(faults_, [&](const Fault& fault) { return touched(fault, battle, plea); })) {
+      scores_.excuse(promise, Excuse::fault, viewers);
       continue;
     }
-    scores.violate(
-        bridge ? Promise::gapless : Promise::switching,
+    scores_.violate(
+        promise,
         fmt::format("a viewer of {} on edge {} {} at {} ms, and no fault had touched it", to_string(battle),
                     plea.edge, bridge ? "was sent a bridge" : "had to refuse a tap itself", plea.until),
         viewers);
   }
+}
+
+void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t viewers) {
+  WallMs end = wait.from + wait.own_ms;
+  const Fault* blackout = nullptr;
+  for (const Fault& fault : faults_) {
+    if (!touched(fault, battle, wait)) continue;
+    end = std::max(end, end_of_interruption(fault, wait));
+    if (fault.kind == Cause::blackout && (blackout == nullptr || fault.from > blackout->from))
+      blackout = &fault;
+  }
+  const Duration excess = wait.excess(end);
+  if (excess <= 0us) return;
+  std::string example = fmt::format(
+      "a viewer of {} on edge {} had no live picture for {} ms until {} ms, and was interrupted for the "
+      "first {} ms",
+      to_string(battle), wait.edge, wait.until - wait.from, wait.until, end - wait.from);
+  if (blackout == nullptr) return worst_.keep_worst({excess, std::move(example)});
+
+  // A wait that begins after the blackout has only what is left of the extra time.
+  Plea whole = wait;
+  whole.from = std::min(wait.from, blackout->from);
+  const Duration beyond = whole.excess(wait.from <= blackout->until ? end : blackout->until);
+  if (beyond <= kCrowdExtra) return;
+  stragglers_[blackout->from].push_back({{std::min(excess, beyond - kCrowdExtra), std::move(example)},
+                                         std::min(excess, beyond - kStragglerExtra),
+                                         viewers});
+}
+
+Excess PleaJudge::way_back(const std::function<uint64_t(WallMs)>& watching) {
+  for (auto& [blackout, groups] : stragglers_) {
+    std::ranges::sort(groups, std::greater(), [](const Stragglers& group) { return group.as_crowd.excess; });
+    const uint64_t all = watching(blackout);
+    uint64_t late = 0;
+    for (const auto& [as_crowd, as_stragglers, viewers] : groups) {
+      late += viewers;
+      worst_.keep_worst({late <= all / 100 ? as_stragglers : as_crowd.excess,
+                         fmt::format("{}, and {} of {} viewers were as late after that blackout",
+                                     as_crowd.example, late, all)});
+    }
+  }
+  return worst_;
 }
 
 }  // namespace duelcast::check

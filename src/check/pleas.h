@@ -2,13 +2,21 @@
 // never, so it files a plea, and the judge holds that against the faults of the whole run.
 #pragma once
 
+#include <functional>
 #include <map>
-#include <span>
 
 #include "check/faults.h"
 #include "check/promises.h"
 
 namespace duelcast::check {
+
+// Everybody comes back from a blackout at once, so 99% of the viewers have the first beyond the usual limit,
+// and the others the second.
+inline constexpr Duration kCrowdExtra = 2s;
+inline constexpr Duration kStragglerExtra = 7s;
+
+// How soon after an interruption a live picture must arrive.
+Duration way_back_limit(Duration interruption, Duration round_trip, bool low_rung);
 
 struct Plea {
   enum class Kind : uint8_t {
@@ -41,13 +49,39 @@ struct Plea {
 // How many viewers filed each.
 using Pleas = std::map<Plea, uint64_t>;
 
-// The worst way back to live.
-struct WayBack {
+// The most by which a limit was missed.
+struct Excess {
   Duration excess{};
   std::string example;
+
+  void keep_worst(Excess other) {
+    if (other.excess > excess) *this = std::move(other);
+  }
 };
 
-void judge_pleas(const BattleId& battle, const Pleas& pleas, std::span<const Fault> faults, Scores& scores,
-                 WayBack& worst);
+class PleaJudge {
+ public:
+  PleaJudge(const std::vector<Fault>& faults, Scores& scores) : faults_(faults), scores_(scores) {}
+
+  void hear(const BattleId& battle, const Pleas& pleas);
+  // The worst way back to live, once all are heard. `watching` gives the number of viewers at a time.
+  Excess way_back(const std::function<uint64_t(WallMs)>& watching);
+
+ private:
+  // Viewers who took longer after a blackout than the crowd may.
+  struct Stragglers {
+    Excess as_crowd;
+    Duration as_stragglers;
+    uint64_t viewers;
+  };
+
+  void judge_wait(const BattleId& battle, const Plea& wait, uint64_t viewers);
+
+  const std::vector<Fault>& faults_;
+  Scores& scores_;
+  Excess worst_;
+  // By the blackout's start.
+  std::map<WallMs, std::vector<Stragglers>> stragglers_;
+};
 
 }  // namespace duelcast::check

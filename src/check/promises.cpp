@@ -21,12 +21,19 @@ void Scores::violate(Promise promise, std::string example, uint64_t times) {
   if (score.examples.size() < kExamples) score.examples.push_back(std::move(example));
 }
 
+void Scores::excuse(Promise promise, Excuse cause, uint64_t times) {
+  (*this)[promise].excused += times;
+  (*this)[promise].excuses[static_cast<size_t>(cause)] += times;
+}
+
 void Scores::merge(const Scores& other) {
   for (const Promise promise : kPromises) {
     Score& score = (*this)[promise];
     score.checked += other[promise].checked;
     score.violations += other[promise].violations;
-    score.excused += other[promise].excused;
+    for (size_t cause = 0; cause < score.excuses.size(); ++cause) {
+      excuse(promise, static_cast<Excuse>(cause), other[promise].excuses[cause]);
+    }
     for (const std::string& example : other[promise].examples) {
       if (score.examples.size() < kExamples) score.examples.push_back(example);
     }

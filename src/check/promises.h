@@ -15,11 +15,27 @@ inline constexpr std::array kPromises = {Promise::votes,   Promise::bar_monotoni
 // Its key in the report.
 std::string_view name_of(Promise promise);
 
+// Every cause for which a check may be left out or eased.
+enum class Excuse : uint8_t {
+  // The viewer stalled, was off the network, or had a link too slow for its rung.
+  own_link,
+  lost_packets,
+  read_late,
+  fault,
+  tally_out,
+  blackout,
+  late_close,
+};
+// Their keys in the report.
+inline constexpr auto kExcuseNames = std::to_array<std::string_view>(
+    {"own_link", "lost_packets", "read_late", "fault", "tally_out", "blackout", "late_close"});
+
 struct Score {
   uint64_t checked = 0;
   uint64_t violations = 0;
-  // Checks that were left out or eased, for a cause that the promise names.
+  // In all, and by Excuse.
   uint64_t excused = 0;
+  std::array<uint64_t, kExcuseNames.size()> excuses{};
   // The first few violations, in words.
   std::vector<std::string> examples;
 };
@@ -39,6 +55,7 @@ struct Scores {
     }
   }
   void violate(Promise promise, std::string example, uint64_t times = 1);
+  void excuse(Promise promise, Excuse cause, uint64_t times = 1);
   void merge(const Scores& other);
 
   uint64_t violations() const;

@@ -75,6 +75,7 @@ void Record::merge(const Record& other) {
   for (const Fault& fault : other.faults) {
     if (std::ranges::find(faults, fault) == faults.end()) faults.push_back(fault);
   }
+  runs.merge(other.runs);
   votes_sent += other.votes_sent;
   votes_answered += other.votes_answered;
   votes_counted += other.votes_counted;

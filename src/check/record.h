@@ -91,6 +91,8 @@ struct Record {
   Timings timings;
   std::map<BattleId, BattleRecord> battles;
   std::vector<Fault> faults;
+  // Runs that brought a segment. In place of the host it has 0 for their beginnings, and 1 for their ends.
+  Series runs;
   // Distinct votes.
   uint64_t votes_sent = 0;
   uint64_t votes_answered = 0;

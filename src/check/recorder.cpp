@@ -100,8 +100,8 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
   });
   if (cast.duplicate) return;
   ++record_.votes_answered;
-  if (standing.timed && !in_outage(cast.battle, cast.first_sent, now)) {
-    record_.timings.vote_ack.add(now - cast.first_sent);
+  if (const auto wait = timed_part(cast.battle, cast.first_sent, now); wait && standing.timed) {
+    record_.timings.vote_ack.add(*wait);
   }
   BattleRecord& battle = record_.battles[cast.battle];
   if (answer.saved()) {
@@ -132,6 +132,21 @@ bool Recorder::in_outage(const BattleId& battle, Time from, Time until) const {
   return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
     return fault.is_outage() && fault.overlaps(wall(from), wall(until)) && fault.battles.holds(battle);
   });
+}
+
+std::optional<Duration> Recorder::timed_part(const BattleId& battle, Time from, Time until) const {
+  const WallMs start = timed_from(record_.faults, battle, wall(from), wall(until));
+  if (start == wall(from)) return until - from;
+  return start > wall(until) ? std::nullopt : std::optional(until - time(start));
+}
+
+const Fault* Recorder::last_blackout(Time now) const {
+  const Fault* last = nullptr;
+  for (const Fault& fault : record_.faults) {
+    if (fault.kind != Fault::Kind::blackout || fault.from > wall(now)) continue;
+    if (last == nullptr || fault.from > last->from) last = &fault;
+  }
+  return last;
 }
 
 IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,

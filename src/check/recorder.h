@@ -47,7 +47,8 @@ class Recorder {
   void vote_sent(const client::Cast& cast);
   void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, Standing standing = {});
 
-  // Call it once the outage is in place, and end_outage just before it is undone.
+  // For an outage, a lag or a spell: `from` is when it is in place, and `until` just before it is undone.
+  // Both may be told ahead of time. A blackout must be known by the time that it ends.
   void begin_outage(Fault::Kind kind, Time from, Scope battles = {});
   void end_outage(Fault::Kind kind, Time until, const Scope& battles = {});
 
@@ -59,6 +60,10 @@ class Recorder {
 
   // Whether an outage of this battle, or the 5 s after it, overlaps this span.
   bool in_outage(const BattleId& battle, Time from, Time until) const;
+  // The part of a wait that counts for the service bar, if any does.
+  std::optional<Duration> timed_part(const BattleId& battle, Time from, Time until) const;
+  // The latest that has begun, or null.
+  const Fault* last_blackout(Time now) const;
   bool tally_is_out(Time now) const { return check::tally_is_out(record_.faults, wall(now)); }
   // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. The
   // result lasts until the next call.

@@ -15,6 +15,8 @@ constexpr Duration kOnTime = 1s;
 constexpr Duration kRepayment = 20 * (deadline::kOldestPicture - kOnTime);
 // A rung below this has longer for the way back to live.
 constexpr uint32_t kLowBitsPerS = 300'000;
+// The time to read what a connection held back in a blackout, once it flows again.
+constexpr Duration kFlush = 1s;
 // A join that is given up sooner says nothing about the system.
 constexpr Duration kJoinPatience = 2s;
 
@@ -47,23 +49,53 @@ void Witness::set_stalled(Time now, bool stalled) {
 }
 
 void Witness::give_up_on_final(Time now) {
-  if (std::exchange(awaits_final_, false) && timed(now - 5s, now)) {
+  if (std::exchange(awaits_final_, false) && timed(now - 5s, now) == 5s) {
     ++recorder_.record().timings.final_on_screen.infinite;
   }
 }
 
 void Witness::skip(Time now, Promise promise, Time waiting_since) {
-  if (now - waiting_since <= join_patience() || disturbed(waiting_since, now)) return;
+  if (now - waiting_since <= join_patience() || own_interruption(waiting_since) ||
+      recorder_.in_outage(battle_, waiting_since, now))
+    return;
   Timings& timings = recorder_.record().timings;
   ++(promise == Promise::votes ? timings.votes_withheld : timings.taps_withheld);
 }
 
 Duration Witness::join_patience() const { return kJoinPatience + 5 * round_trip_ms_ * 1ms; }
 
-// An interruption of the viewer's own lasts until it is live again.
-bool Witness::disturbed(Time from, Time until) const {
-  return link_.down_since(last_index_ ? std::min(from, last_live_) : from) ||
-         recorder_.in_outage(battle_, from, until);
+bool Witness::low_rung() const { return rate_.bits_per_s < kLowBitsPerS; }
+
+// It lasts until the viewer is live again, which the way back to live bounds.
+bool Witness::own_interruption(Time from) const {
+  return link_.down_since(last_index_ ? std::min(from, last_live_) : from);
+}
+
+std::optional<Duration> Witness::timed(Time from, Time until) const {
+  return impaired_ || own_interruption(from) ? std::nullopt : recorder_.timed_part(battle_, from, until);
+}
+
+std::optional<Witness::Blackout> Witness::last_blackout(Time now) const {
+  const Fault* blackout = recorder_.last_blackout(now);
+  if (blackout == nullptr) return std::nullopt;
+  const Time ended = blackout->until > recorder_.wall(now) ? now : recorder_.time(blackout->until);
+  const Duration length = ended - recorder_.time(blackout->from);
+  return Blackout{ended, ended + way_back_limit(length, 1ms * round_trip_ms_, low_rung())};
+}
+
+// As after a stall, a connection that lived through a blackout brings what it held back all at once.
+bool Witness::blackout_backlog(Time now) const {
+  const auto blackout = last_blackout(now);
+  if (!blackout || connection_.since > blackout->ended || now > blackout->limit + kStragglerExtra)
+    return false;
+  return last_segment_ < blackout->ended || now <= resumed_ + kFlush;
+}
+
+// The stragglers' time is only for a viewer that is not back yet.
+bool Witness::blackout_excuses(const client::Tap& tap, Time now) const {
+  const auto blackout = last_blackout(now);
+  return blackout && std::min(tap.at, last_live_) <= blackout->limit + kCrowdExtra &&
+         tap.at <= blackout->limit + kStragglerExtra;
 }
 
 void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, client::Intent intent) {
@@ -91,8 +123,12 @@ void Witness::on_joined(Time now, Layout layout, const Media& media) {
 void Witness::on_segment(Time now, const client::Arrival& segment) {
   connection_.served = true;
   rate_ = Rate::of(*media_, segment.layout.rung());
+  if (const auto blackout = last_blackout(now); blackout && last_segment_ < blackout->ended) resumed_ = now;
   meter();
-  if (!last_index_) last_picture_ = last_live_ = on_time_at_ = now;
+  if (!last_index_) {
+    last_picture_ = last_live_ = on_time_at_ = now;
+    recorder_.record().runs.add(recorder_.wall(now), 0, 1);
+  }
   if (IndexRecord* index = recorder_.receive(now, battle_, *battle_record_, *media_, segment)) {
     age_ = now - recorder_.time(index->cut_from);
     least_age_ = last_index_ ? std::min(least_age_, age_) : age_;
@@ -111,11 +147,19 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
 
 void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord& index) {
   const Time cut = now - age_;
-  const bool held_up = age_ > kOnTime && link_.held_up(cut, now);
-  const bool from_cut = held_up || recorder_.tally_is_out(now);
-  const Duration lost = age_ > kOnTime ? link_.held_twice(cut, now) : 0us;
-  if (from_cut || lost > 0us) ++scores()[Promise::bar_fresh].excused;
-  if (!from_cut) index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost));
+  const bool late = age_ > kOnTime;
+  const bool held_up = late && link_.held_up(cut, now);
+  if (held_up) {
+    scores().excuse(Promise::bar_fresh, Excuse::own_link);
+  } else if (late && blackout_backlog(now)) {
+    scores().excuse(Promise::bar_fresh, Excuse::blackout);
+  } else if (recorder_.tally_is_out(now)) {
+    scores().excuse(Promise::bar_fresh, Excuse::tally_out);
+  } else {
+    const Duration lost = late ? link_.held_twice(cut, now) : 0us;
+    if (lost > 0us) scores().excuse(Promise::bar_fresh, Excuse::lost_packets);
+    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost));
+  }
   const Player::Showing showing = player_.play(now, media_->segment());
   time_segment(now, showing, index);
   time_join(now, Code::ok);
@@ -124,7 +168,9 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
 
   // Only the backlog of a viewer's own stall makes the player wait longer.
   const Time shown = std::min(showing.at, now + deadline::kOldestPicture + Player::kBuffer);
-  countdown_ends_ = held_up ? Time::min() : countdown_end(index.header, shown, media_->segment());
+  countdown_ends_ = held_up || (late && blackout_backlog(now))
+                        ? Time::min()
+                        : countdown_end(index.header, shown, media_->segment());
   if (now - recorder_.time(index.cut_by) <= deadline::kFreshBar) {
     check_way_back(now);
     last_live_ = now;
@@ -146,9 +192,12 @@ void Witness::take_bridge(Time now, IndexRecord& index) {
   keep_earliest(index.first_bridged, recorder_.wall(now));
   player_.pass_over();
   countdown_ends_ = std::min(countdown_ends_, countdown_end(index.header, now, media_->segment()));
-  if (!std::exchange(bridging_, true) && !link_.troubled_since(on_time_at_ - kAfterFault)) {
-    plead({.kind = Plea::Kind::bridge, .edge = connection_.edge}, on_time_at_, now);
+  if (std::exchange(bridging_, true)) return;
+  if (const Time since = on_time_at_ - kAfterFault; link_.troubled_since(since)) {
+    return scores().excuse(Promise::gapless,
+                           link_.down_since(since) ? Excuse::own_link : Excuse::lost_packets);
   }
+  plead({.kind = Plea::Kind::bridge, .edge = connection_.edge}, on_time_at_, now);
 }
 
 void Witness::check_way_back(Time now) {
@@ -160,7 +209,7 @@ void Witness::check_way_back(Time now) {
                   .edge = connection_.edge,
                   .own_ms = static_cast<uint32_t>((link_.interrupted_until(due, now) - due) / 1ms),
                   .round_trip_ms = round_trip_ms_,
-                  .low_rung = rate_.bits_per_s < kLowBitsPerS};
+                  .low_rung = low_rung()};
   if (wait.excess(wait.from + wait.own_ms) > 0us) plead(wait, due, now);
 }
 
@@ -192,10 +241,12 @@ void Witness::check_order(const client::Arrival& segment) {
 void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord& index) {
   const bool is_final = index.header.phase == Phase::result && std::exchange(awaits_final_, false);
   if (index.header.phase == Phase::voting) awaits_final_ = true;
-  if (!timed(last_picture_, now)) return;
+  const auto wait = timed(last_picture_, now);
+  if (!wait) return;
   Timings& timings = recorder_.record().timings;
-  timings.watched_us += (media_->segment() + showing.stall).count();
-  timings.stalled_us += showing.stall.count();
+  const Duration stall = std::min(showing.stall, *wait + Player::kBuffer);
+  timings.watched_us += (media_->segment() + stall).count();
+  timings.stalled_us += stall.count();
   const WallMs shown = recorder_.wall(showing.at);
   for (const uint32_t captured : index.live_frames) {
     timings.camera_to_screen.add(std::chrono::milliseconds(static_cast<int32_t>(shown - captured)));
@@ -205,10 +256,11 @@ void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord&
 
 void Witness::time_join(Time now, Code code) {
   const auto intent = std::exchange(joining_, {});
-  if (!intent || !timed(intent->scheduled, now)) return;
-  const Duration wait = now - intent->scheduled;
-  if (code == Code::ended && wait < join_patience()) return;
-  const auto add = [&](Histogram& waits) { code == Code::ok ? waits.add(wait) : void(++waits.infinite); };
+  const auto wait = intent ? timed(intent->scheduled, now) : std::nullopt;
+  if (!wait) return;
+  // A join that the battle's end or the viewer's leaving overtook has waited until then.
+  const bool refused = code != Code::ok && code != Code::ended;
+  const auto add = [&](Histogram& waits) { refused ? void(++waits.infinite) : waits.add(*wait); };
   add(recorder_.record().timings.join);
   if ((intent->marks & kAfterEnd) != 0) add(recorder_.record().timings.join_after_end);
 }
@@ -222,9 +274,11 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
   meter();
   if (!last_index_) return;
   Timings& timings = recorder_.record().timings;
-  const bool undisturbed = timed(last_picture_, now);
+  recorder_.record().runs.add(recorder_.wall(now), 1, 1);
+  const bool undisturbed =
+      !impaired_ && !own_interruption(last_picture_) && !recorder_.in_outage(battle_, now, now);
   if (!over && link_.interrupted_until(last_segment_, now) - last_segment_ > deadline::kInterruption) {
-    ++scores()[Promise::gapless].excused;
+    scores().excuse(Promise::gapless, Excuse::own_link);
   } else if (!over || (code == Code::ended && !saw_last_ && undisturbed)) {
     ++timings.broken_runs;
     if (code == Code::out_of_window) {
@@ -233,8 +287,9 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
   }
   if (code == Code::ok && !saw_last_) {
     check_way_back(now);
-    timings.watched_us += undisturbed ? player_.stall_at(now).count() : 0;
-    timings.stalled_us += undisturbed ? player_.stall_at(now).count() : 0;
+    const Duration stall = std::min(player_.stall_at(now), timed(last_picture_, now).value_or(0us));
+    timings.watched_us += stall.count();
+    timings.stalled_us += stall.count();
   }
   last_index_.reset();
 }
@@ -281,7 +336,11 @@ void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
   const bool late = wait > deadline::kSwitch;
   const bool own_delay = late && now - link_.interrupted_until(tap.at, now) <= deadline::kSwitch;
   const bool own_failure = given_up && link_.interrupted_until(since, now) > since;
-  if (own_delay || own_failure) ++scores()[Promise::switching].excused;
+  if ((late || given_up) && blackout_excuses(tap, now))
+    return scores().excuse(Promise::switching, Excuse::blackout);
+  if (own_delay || own_failure) {
+    scores().excuse(Promise::switching, link_.down_since(since) ? Excuse::own_link : Excuse::lost_packets);
+  }
   scores().expect(Promise::switching, !late || own_delay, [&] {
     return fmt::format("a tap in {} was answered after {:.3f} s", to_string(battle_), to_seconds(wait));
   });
@@ -311,7 +370,9 @@ void Witness::time_taps_displayed_by(Time by) {
 void Witness::time_tap(const TimedTap& answered) {
   Timings& timings = recorder_.record().timings;
   if (impaired_) return timings.impaired.add(answered);
-  if (disturbed(answered.tap.intent.scheduled, answered.displayed)) return timings.in_outage.add(answered);
+  const Time scheduled = answered.tap.intent.scheduled;
+  if (timed(scheduled, answered.displayed) != answered.displayed - scheduled)
+    return timings.in_outage.add(answered);
   if (diverted_) return diverted_(answered);
   timings.add_tap(answered, {});
 }
@@ -355,9 +416,10 @@ void Witness::meter() {
   const std::vector<Piece> pieces = packets_ ? std::exchange(packets_->unmetered, {}) : std::vector<Piece>();
   // No bitrate is in force before a viewer's first join.
   if (!media_) return;
-  const bool waited = link_.backlog(connection_.heard - unread_);
-  if (waited || unread_ > 0us) ++scores()[Promise::bitrate].excused;
-  if (waited) return;
+  if (link_.backlog(connection_.heard - unread_)) return scores().excuse(Promise::bitrate, Excuse::own_link);
+  if (blackout_backlog(connection_.heard - unread_))
+    return scores().excuse(Promise::bitrate, Excuse::blackout);
+  if (unread_ > 0us) scores().excuse(Promise::bitrate, Excuse::read_late);
   using Windows = Meter::Windows;
   const bool lossy = link_.loses_packets();
   auto excess =

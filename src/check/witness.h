@@ -58,6 +58,12 @@ class Witness final : public client::ViewerListener {
     Time lost = kNever;
     bool served = false;
   };
+  struct Blackout {
+    // It is now while the blackout lasts.
+    Time ended;
+    // When this viewer would be live again after any other interruption of that length.
+    Time limit;
+  };
   // The latest unbroken series of votes that were tapped while the countdown showed time.
   struct TimelyVotes {
     uint64_t battle = 0;
@@ -80,8 +86,13 @@ class Witness final : public client::ViewerListener {
   void meter();
   uint32_t bits_to_carry() const;
   Duration join_patience() const;
-  bool disturbed(Time from, Time until) const;
-  bool timed(Time from, Time until) const { return !impaired_ && !disturbed(from, until); }
+  bool low_rung() const;
+  bool own_interruption(Time from) const;
+  // The part of a wait that counts for the service bar, if any does.
+  std::optional<Duration> timed(Time from, Time until) const;
+  std::optional<Blackout> last_blackout(Time now) const;
+  bool blackout_backlog(Time now) const;
+  bool blackout_excuses(const client::Tap& tap, Time now) const;
   Scores& scores() { return recorder_.record().scores; }
 
   // What a viewer on a path needs for the short windows, once that has lost a packet.
@@ -113,6 +124,8 @@ class Witness final : public client::ViewerListener {
   Time last_segment_;
   Time last_picture_;
   Time last_live_;
+  // The arrival of the first segment after the last blackout.
+  Time resumed_;
   // A fault from before this cannot explain a bridge.
   Time on_time_at_;
   Time countdown_ends_ = Time::min();

@@ -12,7 +12,8 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr auto kOutageNames = std::to_array<std::string_view>({"tally", "role", "lanes"});
+constexpr auto kOutageNames =
+    std::to_array<std::string_view>({"tally", "role", "lanes", "picture", "blackout", "lag", "spell"});
 
 void put_battles(const auto& notice, json::object& line) {
   if (notice.ranks) line["ranks"] = json::value_from(*notice.ranks);
@@ -60,8 +61,8 @@ Notice from_json(const json::object& line) {
     if (*kind != json::value(kOutageNames[number])) continue;
     return with_battles(OutageChange{at, static_cast<check::Fault::Kind>(number), begins}, line);
   }
-  throw std::invalid_argument(
-      R"(it needs failed, or outage_begins or outage_ends with "tally", "lanes" or "role")");
+  throw std::invalid_argument(fmt::format("it needs failed, or outage_begins or outage_ends with one of {}",
+                                          fmt::join(kOutageNames, ", ")));
 }
 
 }  // namespace

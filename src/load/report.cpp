@@ -124,8 +124,9 @@ class Reporter {
     for (const Notice& notice : evidence.notices) {
       if (const auto* fault = std::get_if<Fault>(&notice)) faults_.push_back(*fault);
     }
-    if (scenario.has_faults() && faults_.empty())
-      failures_.emplace_back("no fault of the scenario was carried out");
+    struck_ = std::ranges::any_of(
+        evidence.notices, [](const Notice& notice) { return !std::holds_alternative<Start>(notice); });
+    if (scenario.has_faults() && !struck_) failures_.emplace_back("no fault of the scenario was carried out");
     const std::vector<PlannedBattle> plan = plan_battles(scenario);
     add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, evidence.nonces, all_.record);
     findings_ = check::judge(all_.record);
@@ -176,7 +177,7 @@ class Reporter {
     const double mixed = usage_.segments_mixed;
     if (mixed == 0) failures_.emplace_back("no mixer reported what it mixed");
 
-    const Limits limits = limits_of(scenario_, !faults_.empty());
+    const Limits limits = limits_of(scenario_, struck_);
     add_limited("tap_to_display_p99_s", worst, limits.tap);
     add_limited("fault_hit_tap_to_display_p99_s", hit, limits.fault_hit_tap);
     add_limited("join_p99_s", std::max(p99(timings.join), p99(timings.join_after_end)), limits.join);
@@ -222,12 +223,18 @@ class Reporter {
 
   void add_promises() {
     json::object promises;
+    json::object excuses;
     json::array examples;
     for (const Promise promise : check::kPromises) {
       const check::Score& score = findings_.scores[promise];
       const std::string_view name = name_of(promise);
       promises[name] = {
           {"checked", score.checked}, {"violations", score.violations}, {"excused", score.excused}};
+      for (size_t cause = 0; cause < score.excuses.size(); ++cause) {
+        if (score.excuses[cause] == 0) continue;
+        excuses.emplace(name, json::object()).first->value().as_object()[check::kExcuseNames[cause]] =
+            score.excuses[cause];
+      }
       for (const std::string& example : score.examples)
         examples.emplace_back(fmt::format("{}: {}", name, example));
       if (score.violations > 0)
@@ -236,6 +243,7 @@ class Reporter {
         failures_.push_back(fmt::format("nothing checked {}", name));
     }
     report_["promises"] = promises;
+    report_["excuses"] = excuses;
     report_["violations"] = examples;
   }
 
@@ -325,6 +333,8 @@ class Reporter {
   std::vector<MachineUsage> machines_;
   std::vector<std::string> failures_;
   std::vector<Fault> faults_;
+  // Whether any fault was carried out, a blackout or a lag included.
+  bool struck_ = false;
   check::Findings findings_;
   json::object report_;
   json::object limits_;

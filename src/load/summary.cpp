@@ -53,6 +53,9 @@ std::string summarize(const json::object& report) {
     fmt::format_to(out, "{:<32}{:>10}{:>10}{:>10}\n", std::string(key), show(score.at("checked")),
                    show(score.at("violations")), show(score.at("excused")));
   }
+  for (const auto& [key, causes] : report.at("excuses").as_object()) {
+    fmt::format_to(out, "Excused for {}: {}.\n", std::string(key), show_all(causes));
+  }
   constexpr std::string_view kRow = "{:<32}{:>10}{:>10}{:>10}{:>10}{:>10}\n";
   fmt::format_to(out, "\n");
   fmt::format_to(out, kRow, "Tap to display", "taps", "refused", "p50 s", "p99 s", "max s");

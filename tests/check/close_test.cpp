@@ -95,8 +95,8 @@ TEST_F(TimedClose, AFinalCountsFromALateCloseOnlyIfAFaultCanHaveDelayedIt) {
   phase_ = Phase::result;
   play(1);
   EXPECT_NEAR(findings().timings.final_on_screen.maximum(), 4.8, 0.06);
-  recorder_.begin_outage(check::Fault::Kind::tally, close_ - 1s);
-  recorder_.end_outage(check::Fault::Kind::tally, close_);
+  recorder_.begin_outage(check::Fault::Kind::tally, close_ - 2s);
+  recorder_.end_outage(check::Fault::Kind::tally, close_ - 1s);
   EXPECT_NEAR(findings().timings.final_on_screen.maximum(), 0.8, 0.02);
   EXPECT_NEAR(findings().timings.close_delay.maximum(), 4, 0.05);
 }

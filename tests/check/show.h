@@ -129,6 +129,10 @@ class Show : public testing::Test {
     return keys;
   }
 
+  uint64_t excused(check::Promise promise, check::Excuse cause) {
+    return findings().scores[promise].excuses[static_cast<size_t>(cause)];
+  }
+
   Time now_{1h};
   check::Recorder recorder_{now_, 1'800'000'000'000, 7};
   check::Witness witness_{recorder_};
