@@ -83,7 +83,7 @@ void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
   refuse_if(!run.machines().contains(run.machine), "neither the fleet file nor --players has " + run.machine);
   refuse_if(scenario.viewers.has_path(), "round_trip_ms, loss_share and link_ratio need --local");
   refuse_if(run.running && scenario.has_faults(), "no fault can be carried out on nodes that are --running");
-  refuse_if(geteuid() != 0 && std::ranges::any_of(scenario.events, &load::Event::drops_packets),
+  refuse_if(geteuid() != 0 && std::ranges::any_of(scenario.events, &load::Event::needs_firewall),
             "faults that drop packets need root on every machine");
 }
 

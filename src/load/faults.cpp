@@ -100,7 +100,7 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
     for (const std::string& name : blow.victims) {
       failed.insert(name);
       victims.push_back(name);
-      if (event->drops_packets()) cuts[name] = cuts_of(*event, fleet_, name);
+      if (event->needs_firewall()) cuts[name] = cuts_of(*event, fleet_, name);
       if (event->kind == Kind::pause) change.pause.push_back(name);
       if (event->kind == Kind::kill || event->kind == Kind::restart) change.kill.push_back(name);
     }

@@ -16,8 +16,8 @@ namespace {
 
 using Kind = Event::Kind;
 
-constexpr std::array kKinds = {"storm",      "flip", "burst",   "end",   "join", "drop_viewers",
-                               "drop_hosts", "kill", "restart", "pause", "cut",  "apart"};
+constexpr std::array kKinds = {"storm", "flip",    "burst", "end", "join",  "drop_viewers", "drop_hosts",
+                               "kill",  "restart", "pause", "cut", "apart", "blackout",     "lag"};
 constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine"};
 constexpr double kLongestS = 86'000;
 constexpr double kShortestS = 0.001;
@@ -159,10 +159,11 @@ Event read_event(TomlReader& table, const Scenario& scenario) {
   };
   using enum Event::Kind;
   event.at = from_seconds(table.number("at_s", 0, kLongestS));
-  if (event.is_fault() && event.at > scenario.duration) {
+  if ((event.is_fault() || event.is_hiccup()) && event.at > scenario.duration) {
     table.refuse("at_s", "is after duration_s, so the fault could not be carried out");
   }
   if (table.has("battles")) {
+    if (event.is_hiccup()) takes("battles", {});
     const std::vector<double> ranks = table.numbers("battles", 2, 1, scenario.battles.count);
     event.battles = {static_cast<Rank>(ranks[0]), static_cast<Rank>(ranks[1])};
     if (ranks[0] > ranks[1] || event.battles->first != ranks[0] || event.battles->last != ranks[1]) {
@@ -174,8 +175,9 @@ Event read_event(TomlReader& table, const Scenario& scenario) {
   }
   if (takes("over_s", {storm, burst, end, join, drop_viewers})) read_time(table, "over_s", event.over);
   if (takes("to", {storm})) event.to = choice<Event::Target>(table, "to", std::array{"leader", "any"});
-  if (takes("for_s", {drop_viewers, drop_hosts, restart, pause, cut, apart}))
-    read_time(table, "for_s", event.outage);
+  if (takes("for_s", {drop_viewers, drop_hosts, restart, pause, cut, apart, blackout, lag}))
+    read_time(table, "for_s", event.outage, event.is_hiccup() ? kShortestS : 0);
+  if (takes("delay_ms", {lag})) read_time(table, "delay_ms", event.delay);
   if (takes("role", {kill, restart, pause, cut, apart}))
     event.role = choice<Event::Role>(table, "role", kEventRoles);
   if (takes("from", {apart})) event.from = read_from(table);
@@ -219,7 +221,7 @@ Duration Scenario::calm_from() const {
   // A fault can stop a battle's clock, and a grace follows.
   Duration stopped{};
   for (const Event& event : events) {
-    if (!event.is_fault()) continue;
+    if (!event.is_fault() && !event.is_hiccup()) continue;
     if (event.kind != Kind::kill) calm = std::max(calm, event.at + event.outage);
     if (battles.timed_share > 0) stopped += event.outage + deadline::kGrace;
   }

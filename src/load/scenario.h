@@ -34,7 +34,9 @@ struct Event {
     restart,
     pause,
     cut,
-    apart
+    apart,
+    blackout,
+    lag
   };
   enum class Target : uint8_t { leader, any };
   enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine };
@@ -49,15 +51,20 @@ struct Event {
   Duration over{};
   Target to = Target::leader;
   Duration outage = 5s;
+  // What a lag adds each way.
+  Duration delay = 150ms;
   Role role = Role::edge;
   // The roles that the victims of `apart` cannot reach.
   std::vector<duelcast::Role> from;
   Pick pick = Pick::one;
   Disk disk = Disk::intact;
 
-  bool is_fault() const { return kind >= Kind::kill; }
+  // Whether it befalls some nodes.
+  bool is_fault() const { return kind >= Kind::kill && !is_hiccup(); }
+  // Whether it befalls the whole network.
+  bool is_hiccup() const { return kind >= Kind::blackout; }
   // A machine that crashes has lost its power, and so closes no connection.
-  bool drops_packets() const {
+  bool needs_firewall() const {
     return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role == Role::machine);
   }
   // Whether it is a fault that can hit nodes of this role.
@@ -122,6 +129,7 @@ struct Scenario {
   std::vector<Event> events;
 
   bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
+  bool has_hiccups() const { return std::ranges::any_of(events, &Event::is_hiccup); }
   // By when the last battle has closed and the last outage is over.
   Duration calm_from() const;
   Ranks ranks_of(const Event& event) const { return event.battles.value_or(Ranks{1, battles.count}); }

@@ -129,7 +129,7 @@ void Schedule::follow(Cursor cursor) {
 }
 
 uint64_t Schedule::steps_of(const Event& event) const {
-  if (event.is_fault()) return 0;
+  if (event.is_fault() || event.is_hiccup()) return 0;
   if (event.kind == Event::Kind::end) return 0;
   if (event.kind != Event::Kind::flip && event.kind != Event::Kind::drop_hosts) return event.count;
   const Ranks ranks = scenario_.ranks_of(event);

@@ -45,7 +45,7 @@ void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
   firewall_.reset();
   remove(notices());
   if (options_.running || nodes_.empty()) return;
-  if (std::ranges::any_of(scenario_.events, &Event::drops_packets)) {
+  if (std::ranges::any_of(scenario_.events, &Event::needs_firewall)) {
     firewall_.emplace(options_.fleet, options_.machine);
   }
   for (const std::string& name : nodes_) remove_all(options_.folder / name);

@@ -129,8 +129,7 @@ TEST_P(ShippedFaults, KeepThePromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Scenario, ShippedFaults,
-                         testing::Values("blackout", "no-tally-majority", "lost-disks"),
-                         [](const auto& info) {
+                         testing::Values("all-die", "no-tally-majority", "lost-disks"), [](const auto& info) {
                            return absl::StrReplaceAll(info.param, {{"-", "_"}});
                          });
 
