@@ -9,13 +9,10 @@ namespace duelcast {
 // One viewer's limit on one kind of request.
 class Allowance {
  public:
-  // A viewer may use this much of its rate at once.
-  static constexpr Duration kBurst = 2s;
-
-  // Counts a request, unless it is over the rate.
-  bool take(Time now, uint32_t per_s) {
-    const Time after = std::max(paid_until_, now) + Duration(1s) / std::max(per_s, 1U);
-    if (after > now + kBurst) return false;
+  // Counts a request, unless it is over the rate. A `burst` of the rate may be used at once.
+  bool take(Time now, uint64_t per_s, Duration burst = 2s) {
+    const Time after = std::max(paid_until_, now) + Duration(1s) / std::max<int64_t>(per_s, 1);
+    if (after > now + burst) return false;
     paid_until_ = after;
     return true;
   }

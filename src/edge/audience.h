@@ -3,6 +3,7 @@
 #include "delivery/stream.h"
 #include "edge/directions.h"
 #include "edge/pressure.h"
+#include "edge/vote_allowance.h"
 #include "edge/voting.h"
 
 namespace duelcast {
@@ -37,6 +38,7 @@ class Audience : public Part {
   Voting& voting;
   delivery::Streams& streams;
   Counters counters;
+  VoteAllowance allowance{node_};
 
   Pressure& pressure() { return pressure_; }
   // Where a viewer of this battle can go on, without this edge.

@@ -80,6 +80,12 @@ std::vector<std::string> Edge::find_edges(const BattleId& id, bool for_host) {
   return for_host ? parts_->directions.for_host(id) : parts_->directions.for_viewer(id);
 }
 
+bool Edge::admit_vote(const Grant& grant, const BattleId& id, const VoteId& vote) {
+  const bool admitted = parts_->audience.allowance.admit(grant.token, id, vote);
+  if (!admitted) ++parts_->audience.counters.limited;
+  return admitted;
+}
+
 void Edge::vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered) {
   parts_->voting.cast(
       id, nullptr, {&vote, 1},

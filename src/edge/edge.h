@@ -36,6 +36,8 @@ class Edge {
   void battle(const BattleId& id, const Grant* grant, Battles::Test test, Reply<BattlePtr> reply);
   // The URLs of a few edges, the best first.
   std::vector<std::string> find_edges(const BattleId& id, bool for_host);
+  // Counts a vote against its viewer's token, unless that is over its limit.
+  bool admit_vote(const Grant& grant, const BattleId& id, const VoteId& vote);
   void vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered);
 
   // Waits for an index that is about to be cut. Without an index it gives the newest segment, and keeps the

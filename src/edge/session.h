@@ -63,6 +63,8 @@ struct Grant {
   std::string room;
   // Host tokens only: the platform's ID of the host.
   std::string host;
+  // Tells one token from another, for the limits that all its connections share.
+  uint64_t token = 0;
 
   bool opens(const Battle& candidate) const {
     if (battle) return *battle == candidate.id;

@@ -64,7 +64,7 @@ void Viewer::join(const protocol::Join& request) {
   if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
-  if (++runs_ == 1 && request.next_index) votes_.resume(audience_.node().now());
+  ++runs_;
   run_.emplace(audience_, outlet_, wake_, request, watched_);
   ask_stage(request.layout, [](Viewer& viewer, const Result<Battles::Held>& battle) {
     viewer.run_->open(battle, viewer.grant_);
@@ -83,17 +83,14 @@ void Viewer::tap(const protocol::Switch& request) {
 }
 
 void Viewer::vote(const protocol::CastVote& request) {
-  const Node& node = audience_.node();
-  const VoteAllowance::Key key{request.battle, request.id};
-  if (const auto answer = votes_.admit(node.now(), key, node.settings().viewer_votes_per_s)) {
-    if (answer->verdict == Verdict::rate_limited) ++audience_.counters.limited;
-    return answer_vote(request.tag, *answer);
+  if (!audience_.allowance.admit(grant_.token, request.battle, request.id)) {
+    ++audience_.counters.limited;
+    return answer_vote(request.tag, {Verdict::rate_limited});
   }
-  auto answered = [&audience = audience_, number = number_, tag = request.tag,
-                   key](std::span<const VoteAnswer> answers) {
+  auto answered = [&audience = audience_, number = number_,
+                   tag = request.tag](std::span<const VoteAnswer> answers) {
     Viewer* viewer = audience.find(number);
     if (viewer == nullptr || viewer->closed_) return;
-    viewer->votes_.note(audience.node().now(), key, answers[0], viewer->outlet_.backed_up());
     viewer->answer_vote(tag, answers[0]);
   };
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);

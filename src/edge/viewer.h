@@ -2,7 +2,6 @@
 
 #include "edge/allowance.h"
 #include "edge/run.h"
-#include "edge/vote_allowance.h"
 
 namespace duelcast {
 
@@ -43,7 +42,6 @@ class Viewer : public Session {
   std::optional<Run> run_;
   Time last_heard_;
   Allowance taps_;
-  VoteAllowance votes_;
   Time leave_at_ = kNever;
   Grant grant_;
 };

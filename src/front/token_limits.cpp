@@ -1,17 +1,8 @@
 #include "front/token_limits.h"
 
-#include "base/hash.h"
 #include "protocol/frame.h"
 
 namespace duelcast::front {
-namespace {
-
-// Only the signed part counts, so that another spelling of the signature makes no other viewer.
-uint64_t key_of(std::string_view token) {
-  return hash64(token.substr(0, token.find('.', token.find('.') + 1)));
-}
-
-}  // namespace
 
 class TokenLimits::Counted final : public Session {
  public:
@@ -37,25 +28,12 @@ class TokenLimits::Counted final : public Session {
 
 TokenLimits::TokenLimits(Node& node)
     : node_(node),
-      limited_(node.metrics().counter("http_votes_limited_total", "HTTP votes over their token's rate.")),
       superseded_(node.metrics().counter("viewer_sockets_superseded_total",
-                                         "WebSockets closed because their token had too many.")),
-      sweep_(node, [this] { sweep(); }) {
-  node.metrics().gauge("http_voters", "Tokens that have voted over HTTP lately.",
-                       [this] { return votes_.size(); });
-}
+                                         "WebSockets closed because their token had too many.")) {}
 
-bool TokenLimits::take_vote(std::string_view token) {
-  const bool taken = votes_[key_of(token)].take(node_.now(), node_.settings().viewer_votes_per_s);
-  if (!taken) ++limited_;
-  sweep_.set_by(node_.now() + Allowance::kBurst);
-  return taken;
-}
-
-std::unique_ptr<Session> TokenLimits::count_socket(std::string_view token, Socket& socket,
+std::unique_ptr<Session> TokenLimits::count_socket(uint64_t token, Socket& socket,
                                                    std::unique_ptr<Session> session) {
-  const uint64_t key = key_of(token);
-  auto& sockets = sockets_[key];
+  auto& sockets = sockets_[token];
   sockets.push_back(&socket);
   for (; sockets.size() > node_.settings().viewer_sockets; sockets.erase(sockets.begin())) {
     sockets.front()->send(
@@ -63,12 +41,7 @@ std::unique_ptr<Session> TokenLimits::count_socket(std::string_view token, Socke
     sockets.front()->close();
     ++superseded_;
   }
-  return std::make_unique<Counted>(*this, key, socket, std::move(session));
-}
-
-void TokenLimits::sweep() {
-  absl::erase_if(votes_, [now = node_.now()](const auto& entry) { return entry.second.unused(now); });
-  if (!votes_.empty()) sweep_.set_in(Allowance::kBurst);
+  return std::make_unique<Counted>(*this, token, socket, std::move(session));
 }
 
 }  // namespace duelcast::front

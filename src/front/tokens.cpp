@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "front/battle_json.h"
 #include "front/json_reader.h"
 #include "net/crypto.h"
@@ -103,7 +104,10 @@ Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
   const OwnedText text(jwt_get_grants_json(checked.get(), nullptr), std::free);
   invariant(text != nullptr, "there is memory for a token");
   try {
-    return read_claims(JsonReader(parse_json(text.get())), static_cast<double>(now) / 1000);
+    Claims claims = read_claims(JsonReader(parse_json(text.get())), static_cast<double>(now) / 1000);
+    // Only the signed part counts, so that another spelling of the signature makes no other viewer.
+    claims.grant.token = hash64(token.substr(0, token.find('.', token.find('.') + 1)));
+    return claims;
   } catch (const Refusal& refusal) {
     throw Refusal(Code::unauthorized, std::string("the token's ") + refusal.what());
   }

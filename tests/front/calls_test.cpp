@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "edge/vote_allowance.h"
 #include "front/calls/call.h"
 #include "front/door.h"
 #include "media/synthetic/frames.h"
@@ -28,7 +29,7 @@ Message next(Peer& peer) {
 }
 
 TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
-  const std::string battle = create(R"("reference": "ours", "result_s": 0.5)");
+  const std::string battle = create(R"("reference": "ours", "result_s": 2)");
   const std::string viewer = token({.room = "bo"});
   EXPECT_EQ(ok("GET", "/v1/battles?limit=5").at_pointer("/battles/0/reference"), "ours");
   EXPECT_EQ(ok("GET", battle + "/edges", viewer).at("edges").as_array().size(), 1);
@@ -309,23 +310,30 @@ TEST_F(Door, AVoteThatCannotBeSavedIsToldToComeAgain) {
   EXPECT_THAT(refusal("POST", battle + "/votes", kKey, vote_body(1, "bo")), StartsWith("503 unavailable"));
 }
 
-TEST_F(Door, AViewersTokenVotesNoFasterOverHttpThanOverAWebSocket) {
-  const std::string votes = create() + "/votes";
+TEST_F(Door, ATokensVotesShareOneLimitOverHttpAndWebSockets) {
+  const std::string battle = create();
+  const std::string votes = battle + "/votes";
   const std::string eager = token({.room = "ana"});
-  ok("GET", votes.substr(0, votes.rfind('/')), eager);
+  EXPECT_EQ(ok("POST", votes, eager, vote_body(0, "bo")).at("verdict"), "counted");
+  sim.run_for(1s);
   // The edge refuses a host that is no string by itself, so time can stand still.
-  const auto burst = static_cast<int>(2 * Settings().viewer_votes_per_s);
-  const std::string nameless = R"({"id": ")" + std::string(32, 'a') + R"(", "host": 7})";
   loop.tick = [] {};
-  for (int vote = 0; vote < burst; ++vote)
+  const uint64_t depth = VoteAllowance::kDepth / 1s * Settings().viewer_votes_per_s;
+  for (uint64_t vote = 1; vote <= depth; ++vote) {
+    const std::string nameless = fmt::format(R"({{"id": "{:032x}", "host": 7}})", vote);
     ASSERT_THAT(refusal("POST", votes, eager, nameless), StartsWith("400"));
+  }
   client.emplace(loop, door->endpoint());
   EXPECT_THAT(refusal("POST", votes, eager, vote_body(100, "bo")), StartsWith("429 rate_limited"));
+  Peer socket = open_socket("/v1/watch", eager);
+  socket.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {100, 0xab}, 1})));
+  loop.until([&] { return sim.node(node_id("edge0")).metrics().value("viewer_rate_limited_total") == 2; });
 
   loop.tick = [this] { sim.run_for(1ms); };
+  EXPECT_EQ(next<protocol::VoteAnswers>(socket).items.at(0).answer.verdict, Verdict::rate_limited);
+  EXPECT_EQ(ok("POST", votes, eager, vote_body(0, "bo")).at("verdict"), "already_counted");
   EXPECT_EQ(ok("POST", votes, token({.room = "bo"}), vote_body(101, "bo")).at("verdict"), "counted");
-  sim.run_for(5s);
-  EXPECT_EQ(sim.node(node_id("edge0")).metrics().value("http_voters"), 0);
+  sim.run_for(1s);
   EXPECT_EQ(ok("POST", votes, eager, vote_body(100, "bo")).at("verdict"), "counted");
 }
 

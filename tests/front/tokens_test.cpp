@@ -49,6 +49,25 @@ TEST(Tokens, OfOtherLibrariesAreAccepted) {
   }
 }
 
+TEST(Tokens, AreOneViewerHoweverTheyAreSpelt) {
+  const std::string token = sign_token(kNew, {TokenRole::viewer, {kBattle}, 2000});
+  const uint64_t viewer = check_token(kKeys, token, kNow).grant.token;
+  EXPECT_NE(check_token(kKeys, sign_token(kNew, {TokenRole::viewer, {kBattle}, 2001}), kNow).grant.token,
+            viewer);
+  for (size_t place = 0; place <= token.size(); ++place) {
+    for (const char added : std::string_view("=. \nA-_")) {
+      for (const size_t replaced : {0, 1}) {
+        try {
+          const std::string other = std::string(token).replace(place, replaced, 1, added);
+          EXPECT_EQ(check_token(kKeys, other, kNow).grant.token, viewer) << other;
+        } catch (const Refusal& refusal) {
+          EXPECT_EQ(refusal.error().code, Code::unauthorized);
+        }
+      }
+    }
+  }
+}
+
 TEST(Tokens, WorkUntilTheirKeyIsRemoved) {
   const std::string token = sign_token(kOld, {TokenRole::viewer, {kBattle}, 2000});
   EXPECT_EQ(check_token(kKeys, token, kNow).grant.battle, kBattle);

@@ -17,9 +17,10 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
     : machines_(machines),
       seed_(machines.sim().rng()()),
       witness_(recorder),
-      line_(
-          machines, viewer_,
-          [grant = std::move(grant)](Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
+      line_(machines, viewer_,
+            [grant = Grant{grant.battle, std::move(grant.room), "", seed_}](Edge& door, Socket& socket) {
+              return door.open_viewer(socket, grant);
+            }),
       viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {
   witness_.follow(viewer_);
 }

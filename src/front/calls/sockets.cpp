@@ -10,9 +10,8 @@ void upgrade(const Call& call, OpenSession open_session) {
 }
 
 void watch(const Call& call) {
-  upgrade(call, [&edge = call.edge, &limits = call.limits, token = call.credential(),
-                 grant = call.claims->grant](Socket& socket) {
-    return limits.count_socket(token, socket, edge.open_viewer(socket, grant));
+  upgrade(call, [&edge = call.edge, &limits = call.limits, grant = call.claims->grant](Socket& socket) {
+    return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant));
   });
 }
 

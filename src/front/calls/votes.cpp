@@ -44,7 +44,7 @@ void cast(const Call& call) {
     if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may send points");
     vote.gift = points->whole(1, std::numeric_limits<uint32_t>::max());
   }
-  if (!call.from_platform() && !call.limits.take_vote(call.credential()))
+  if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
     return call.respond(response_to({Verdict::rate_limited}, {}));
   const std::string id = reader.at("host").text();
   const auto send = [&edge = call.edge, respond = call.respond, vote, id](const BattlePtr& battle) {

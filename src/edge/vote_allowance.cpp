@@ -1,0 +1,47 @@
+#include "edge/vote_allowance.h"
+
+#include "base/hash.h"
+
+namespace duelcast {
+namespace {
+
+// Several retries long.
+constexpr Duration kPeriod = deadline::kGrace;
+
+}  // namespace
+
+VoteAllowance::VoteAllowance(Node& node) : node_(node), key_(node.world().random()) {
+  node.metrics().gauge("voting_tokens", "Viewers' tokens that have voted lately",
+                       [this] { return tokens_.size(); });
+}
+
+bool VoteAllowance::admit(uint64_t token, const BattleId& battle, const VoteId& id) {
+  if (tokens_.size() >= kMostEntries && !tokens_.contains(token)) return false;
+  if (!sweep_.pending()) sweep_.set_in(kPeriod);
+  uint64_t vote = key_;
+  for (const uint64_t part : {token, std::bit_cast<uint64_t>(battle.shard), battle.nonce, id.low, id.high})
+    vote = mix64(vote, part);
+
+  const uint64_t per_s = node_.settings().viewer_votes_per_s;
+  Buckets& buckets = tokens_[token];
+  const bool paid = paid_.contains(vote) || paid_before_.contains(vote);
+  const bool taken = paid ? buckets.resends.take(node_.now(), per_s * (kDepth / 1s))
+                          : buckets.new_ids.take(node_.now(), per_s, kDepth);
+  if (!taken) return false;
+  if (paid_.size() >= kMostEntries) age_ids();
+  paid_.insert(vote);
+  return true;
+}
+
+void VoteAllowance::age_ids() { paid_before_ = std::exchange(paid_, {}); }
+
+void VoteAllowance::sweep() {
+  age_ids();
+  absl::erase_if(tokens_, [now = node_.now()](const auto& entry) {
+    return entry.second.new_ids.unused(now) && entry.second.resends.unused(now);
+  });
+  tokens_.rehash(0);
+  if (!tokens_.empty() || !paid_before_.empty()) sweep_.set_in(kPeriod);
+}
+
+}  // namespace duelcast
