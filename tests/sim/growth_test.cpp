@@ -1,8 +1,9 @@
 // What a node and a machine pay for being in a larger fleet, at the same load for each machine.
-// DUELCAST_MACHINES=250 sets the larger fleet, and takes a minute or two.
+// DUELCAST_MACHINES=250 sets the larger fleet, and takes a few minutes.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "node/homes.h"
 #include "node/link_use.h"
 #include "sim/cluster.h"
 
@@ -14,8 +15,11 @@ constexpr Duration kVoteGap = 25ms;
 // Longer than it takes an unused watch to lapse, and its links to close.
 constexpr Duration kSettle = 15s;
 constexpr Duration kSpan = LinkUse::kRenew;
+constexpr Duration kStall = 600ms;
+constexpr Duration kLookPeriod = 100ms;
 
-// By name, such as "stage links". Each is of the worst node or machine, and pings and packets are a second's.
+// By name, such as "stage links". Each is of the worst node or machine, unless it is a mean. Pings and
+// packets are a second's, and packets are those between machines.
 using Figures = std::map<std::string, double>;
 
 class PlannedFleet : public Cluster {
@@ -57,47 +61,65 @@ class PlannedFleet : public Cluster {
     });
   }
 
-  // A packet is a ping, or all that a node sends to a peer on another machine at one moment. It prints the
-  // figures, and how many messages of each type a machine sent in a second.
-  Figures measure(const std::string& state, Duration span = kSpan) {
-    std::map<NodeId, double> pings;
-    absl::flat_hash_map<std::string_view, double> packets;
-    absl::flat_hash_map<std::pair<NodeId, NodeId>, Time> last_packet;
-    std::map<int, double> by_type;
-    const double once = 1 / to_seconds(span);
-    const auto count = [&](NodeId from, NodeId to) {
-      const std::array<std::string_view, 2> ends{member(from).machine, member(to).machine};
-      if (ends[0] == ends[1] || std::exchange(last_packet[{from, to}], now()) == now()) return;
-      for (const std::string_view end : ends) packets[end] += once;
-    };
-    sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
-      by_type[wire::decode<uint16_t>(message) & ~(kNotice | kReply)] += once / static_cast<double>(machines_);
-      count(from, to);
-    };
-    sim().tap_pings = [&](NodeId from, NodeId to) {
-      pings[from] += once;
-      count(from, to);
-    };
-    waits_.clear();
-    run_for(span);
-    sim().tap = nullptr;
-    sim().tap_pings = [](NodeId, NodeId) {};
+  // Every edge gets a viewer of the battle.
+  void watch_everywhere(const BattleId& battle) {
+    for (client::EdgeNumber edge = 0; edge < kEdgesOfMachine * machines_; ++edge) {
+      sim().after(sim().between(0s, 1s), [=, this] {
+        audience_.push_back(&add_viewer(edge));
+        audience_.back()->join(battle, {});
+      });
+    }
+  }
 
+  size_t edges_with_picture() const {
+    std::set<client::EdgeNumber> edges;
+    for (const SimViewer* viewer : audience_) {
+      if (now() - viewer->last_picture < 1s) edges.insert(viewer->client().edge());
+    }
+    return edges.size();
+  }
+
+  // It also prints how many messages of each type a machine sent in a second.
+  Figures measure(const std::string& state, Duration span) {
     Figures figures;
     const auto note = [&](const std::string& name, double value) {
       figures[name] = std::max(figures[name], value);
     };
-    for (const auto& [id, listed] : sim().fleet().members()) {
-      note(fmt::format("{} links", name_of(listed.role)), static_cast<double>(sim().open_links(id)));
-      note(fmt::format("{} pings", name_of(listed.role)), pings[id]);
+    const double once = 1 / to_seconds(span);
+    const double share = once / static_cast<double>(machines_);
+    absl::flat_hash_map<NodeId, double> pings;
+    std::map<int, double> by_type;
+    sim().tap = [&](NodeId, NodeId, const Bytes& message) {
+      by_type[wire::decode<uint16_t>(message) & ~(kNotice | kReply)] += share;
+    };
+    sim().tap_pings = [&](NodeId from, NodeId) { pings[from] += once; };
+    waits_.clear();
+    const std::deque<SimNetwork::Machine> before = sim().network().machines();
+    for (const Time end = now() + span; now() < end;) {
+      run_for(kLookPeriod);
+      for (const Role role : kRoles) {
+        size_t most = 0;
+        for (const NodeId id : with_role(role)) most = std::max(most, sim().open_links(id));
+        note(fmt::format("{} links", name_of(role)), static_cast<double>(most));
+      }
     }
-    for (const auto& [machine, rate] : packets) note("packets", rate);
+    sim().tap = nullptr;
+    sim().tap_pings = [](NodeId, NodeId) {};
+
+    for (const auto& [id, listed] : sim().fleet().members())
+      note(fmt::format("{} pings", name_of(listed.role)), pings[id]);
+    for (size_t i = 0; i < before.size(); ++i) {
+      const PacketCounts& after = sim().network().machines()[i].packets;
+      const auto packets = static_cast<double>(after.between_nodes() - before[i].packets.between_nodes());
+      note("packets", packets * once);
+      figures["mean packets"] += packets * share;
+      figures["mean packets with clients"] +=
+          static_cast<double>(after.total() - before[i].packets.total()) * share;
+    }
     std::ranges::sort(waits_);
     if (!waits_.empty()) note("vote p99 ms", 1000 * to_seconds(waits_[waits_.size() * 99 / 100]));
 
-    fmt::print("{} machines, {}:", machines_, state);
-    for (const auto& [name, value] : figures) fmt::print(" {} {:.0f},", name, value);
-    fmt::print("\n  by type:");
+    fmt::print("{} machines, {}, messages by type:", machines_, state);
     for (const auto& [type, rate] : by_type) fmt::print(" {} {:.1f},", type, rate);
     fmt::print("\n");
     return figures;
@@ -125,6 +147,7 @@ class PlannedFleet : public Cluster {
 
   size_t machines_;
   std::deque<SimHost> hosts_;
+  std::vector<SimViewer*> audience_;
   std::vector<Duration> waits_;
 };
 
@@ -149,25 +172,33 @@ std::map<std::string, Figures> figures_of(size_t machines) {
   for (const auto& [battle, home] : fleet.battles) fleet.keep_voting(home, battle, fleet.now() + kSpan);
   measure("loaded");
 
-  // One battle's votes come from every edge.
+  // One battle is watched on every edge, and its votes come from every edge.
   const BattleId top = fleet.battles.begin()->first;
+  fleet.watch_everywhere(top);
   for (const NodeId id : fleet.with_role(Role::edge)) fleet.keep_voting(id, top, fleet.now() + 2 * kSpan);
   fleet.run_for(kSpan);
   measure("wide battle");
+  EXPECT_EQ(fleet.edges_with_picture(), kEdgesOfMachine * machines);
   fleet.run_for(500ms);
-  elect("wide election", fleet.stage_leader(top));
-  return all;
-}
 
-// What a battle that every edge serves adds. Its stage cell tells each edge its news. Some relays are its
-// hubs, with 16 more links in a fleet of any size that needs them.
-double for_own_battle(const std::string& state, const std::string& name, size_t added_machines) {
-  if (!state.starts_with("wide")) return 0;
-  const auto edges = static_cast<double>(kEdgesOfMachine * added_machines);
-  if (name == "stage links") return edges;
-  if (name == "relay links") return 16;
-  if (name == "relay pings") return 160;
-  return state == "wide election" && name == "packets" ? 3 * edges : 0;
+  // Links that one disturbance opens still count in the next. So the widest comes last.
+  const Homes& homes = fleet.sim().fleet().homes();
+  const auto stall = [&](const std::string& state, MachineNumber machine) {
+    const NodeId edge = homes.machines()[machine].with_role(Role::edge).front();
+    fleet.black_out_machine(edge);
+    fleet.run_for(kStall);
+    fleet.black_out_machine(edge, false);
+    measure(state);
+  };
+  stall("wide, far one stalled", (homes.home_of(top.nonce) + machines / 2) % machines);
+  stall("wide, home stalled", homes.home_of(top.nonce));
+  elect("wide, election", fleet.stage_leader(top));
+  fleet.run_for(kSpan);
+  fleet.blackout();
+  fleet.run_for(kStall);
+  fleet.blackout(false);
+  measure("wide, network stalled");
+  return all;
 }
 
 TEST(Growth, LinksPingsAndPacketsDoNotGrowWithTheFleet) {
@@ -175,14 +206,20 @@ TEST(Growth, LinksPingsAndPacketsDoNotGrowWithTheFleet) {
   const size_t machines = wanted != nullptr ? std::stoul(wanted) : 64;
   const auto small = figures_of(32);
   const auto large = figures_of(machines);
+  std::vector<std::string> grown;
+  fmt::print("{:50} {:>8} {:>8} {:>6}\n", "machines", 32, machines, "ratio");
   for (const auto& [state, figures] : small) {
     for (const auto& [name, value] : figures) {
       // A busy link needs no pings, so the few of a node whose links are all busy come by chance.
-      const double base = name.ends_with("pings") ? std::max(value, 100.0) : value;
-      EXPECT_LE(large.at(state).at(name), 1.5 * base + for_own_battle(state, name, machines - 32))
-          << state << ": " << name;
+      const double base = std::max(value, name.ends_with("pings") ? 100.0 : 1.0);
+      const double figure = large.at(state).at(name);
+      const bool grows = figure > 1.5 * base;
+      if (grows) grown.push_back(fmt::format("{}: {}", state, name));
+      fmt::print("{:23} {:26} {:8.0f} {:8.0f} {:6.2f}{}\n", state, name, value, figure, figure / base,
+                 grows ? " GROWS" : "");
     }
   }
+  EXPECT_TRUE(grown.empty()) << fmt::format("{}", fmt::join(grown, "\n"));
 }
 
 }  // namespace

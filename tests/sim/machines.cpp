@@ -123,6 +123,12 @@ void Machines::blackout(bool on) {
   sim_.network().blackout = on;
 }
 
+void Machines::black_out_machine(NodeId id, bool on) {
+  note("the machine of " + member(id).name + (on ? " loses its link" : " has its link again"));
+  sim_.network().machine_of(id)->dark = on;
+  for (const NodeId node : beside(id)) sim_.on_fault(node);
+}
+
 void Machines::lag(Duration delay) {
   note(delay > 0us ? fmt::format("a lag of {} ms begins", delay / 1ms) : "the lag ends");
   sim_.network().lag = delay;

@@ -52,6 +52,8 @@ class Machines {
   void cut(NodeId id, bool cut = true);
   // No packet passes between machines, or between an edge and its clients.
   void blackout(bool on = true);
+  // The same for the link of that node's machine alone.
+  void black_out_machine(NodeId id, bool on = true);
   // Every packet between machines takes that much longer, until the next call.
   void lag(Duration delay);
   // Keeps the node's disk as it is now, for DiskState::old. At first that is just after the founding.

@@ -92,7 +92,8 @@ bool Sim::paused(NodeId id) const { return running(id) && find(id)->paused_; }
 
 bool Sim::failing(NodeId id) const {
   const auto ends_here = [id](const auto& link) { return link.first == id || link.second == id; };
-  return !running(id) || paused(id) || isolated_.contains(id) || std::ranges::any_of(blocked_, ends_here);
+  return !running(id) || paused(id) || isolated_.contains(id) || find(id)->links_.dark() ||
+         std::ranges::any_of(blocked_, ends_here);
 }
 
 Node& Sim::node(NodeId id) {

@@ -20,6 +20,7 @@ class SimLinks {
   size_t queued(NodeId to) const;
   bool healthy(NodeId peer) { return links_[peer].healthy; }
   size_t open_links() const;
+  bool dark() const { return machine_->dark; }
 
   // Pings, judges, dials and closes, and delivers what a healed path held up.
   void check();

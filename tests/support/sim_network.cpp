@@ -28,6 +28,7 @@ std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic tr
 }
 
 std::optional<Duration> SimNetwork::pass_link(Machine& machine, size_t packets) {
+  if (machine.dark) return std::nullopt;
   if (budget.packets_per_s == 0) return 0us;
   const bool policed = budget.queue == 0us;
   const Duration behind = std::max(machine.free_at - sim_.now(), 0us);

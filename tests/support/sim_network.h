@@ -26,6 +26,10 @@ struct PacketCounts {
   uint64_t dropped = 0;
 
   uint64_t operator[](Traffic traffic) const { return by_traffic[static_cast<size_t>(traffic)]; }
+  uint64_t between_nodes() const {
+    return std::reduce(by_traffic.begin(),
+                       by_traffic.begin() + static_cast<size_t>(Traffic::client_messages));
+  }
   uint64_t total() const { return std::reduce(by_traffic.begin(), by_traffic.end()); }
 };
 
@@ -42,6 +46,8 @@ class SimNetwork {
   struct Machine {
     std::string name;
     PacketCounts packets;
+    // A blackout of its link alone.
+    bool dark = false;
     // When its link will have caught up.
     Time free_at;
   };
@@ -50,9 +56,9 @@ class SimNetwork {
 
   // How much longer than usual the packets take, or nothing if they are lost. Null stands for a client.
   std::optional<Duration> carry(Machine* from, Machine* to, Traffic traffic, size_t packets = 1);
-  // Whether every packet between the two passes at once.
+  // Whether every packet between the two machines passes at once.
   bool clear(const Machine* a, const Machine* b) const {
-    return a == b || (!blackout && lag == 0us && budget.packets_per_s == 0);
+    return a == b || (!blackout && !a->dark && !b->dark && lag == 0us && budget.packets_per_s == 0);
   }
 
   Machine* machine_of(NodeId node);
