@@ -97,8 +97,13 @@ Seed 3021451 at commit ccf0072 broke `bitrate`, once in 300,000 seeds. A viewer 
 got 288 bytes of answers unpaced while its Join waited for the battle, and so for its bitrate. Holding back the answers that settle
 no vote fixed only that seed. `opening-bytes.md` has the general fix.
 
-## An open seed
+## A seed with two faults
 
-Seeds 1,000,001 to 1,020,000 passed at `402a4bc`. Of 2,000,001 to 2,020,000 at `dec0d6a`, seed 2,014,743 breaks `switch`. A viewer that has just stalled leaves its edge
-for silence, a moment before all mixers fail. Every edge then refuses its Join, its tap stays open, and it refuses the tap itself at 1.9 s. Two things are not yet settled:
-why no Hold came after the stall, perhaps as the late bytes had filled the pacer, and whether an edge that refuses a Join should thereby refuse the tap.
+Seeds 1,000,001 to 1,020,000 passed at `402a4bc`. Of 2,000,001 to 2,020,000 at `dec0d6a`, seed 2,014,743 broke `switch`. A viewer that had just stalled left its edge
+for silence, a moment before all mixers failed. Every edge then refused its Join, its taps stayed open, and it refused them itself at 1.9 s.
+
+- The edge had charged the bytes that waited to the cap, which left no room even for a Hold. Holds and answers to taps now trickle on at the rate of small messages.
+- A resumed run was refused for trouble that a begun one waits out. It now waits too, so its edge answers its taps. Letting a refused Join refuse the tap as well
+  would have failed taps that the next edge could carry out.
+
+Each has a story in `own_link_test.cpp` that fails without its fix.

@@ -115,8 +115,11 @@ Time Pacer::message_time(size_t bytes) const {
                   messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_) - message_depth());
 }
 
+// Only late bytes can overfill the first bucket. These few then trickle on, or the viewer would leave.
 Time Pacer::urgent_time(size_t bytes) const {
-  return started_ ? paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth() : message_time(bytes);
+  if (!started_) return message_time(bytes);
+  return std::min(paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth(),
+                  messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_));
 }
 
 size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS * least_bits_per_s_ / 8); }

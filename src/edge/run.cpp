@@ -186,7 +186,7 @@ void Run::resize(Time now) {
   if (best != layout) aim_at(best, best.size > layout.size ? Need::enlarging : Need::running);
 }
 
-// Why the run cannot go on at this index, or Code::ok. A begun run waits out transient trouble.
+// Why the run cannot go on at this index, or Code::ok. A begun or resumed run waits out transient trouble.
 Code Run::obstacle(Index index) const {
   if (battle().taken_down) return Code::taken_down;
   const delivery::Stream& pictures = *current_.stream();
@@ -201,7 +201,7 @@ Code Run::obstacle(Index index) const {
   if (stream.head() && stream.head()->newest > index && stream.head()->newest - index > kept)
     return Code::out_of_window;
   const Code code = stream.find(index) != nullptr && next_ ? Code::ok : stream.refusal(index);
-  return started_ && is_transient(code) ? Code::ok : code;
+  return next_ && is_transient(code) ? Code::ok : code;
 }
 
 // From when an index goes as a bridge. A run that has begun to bridge goes on for as long as it may.
@@ -230,9 +230,10 @@ Time Run::step(Time now) {
     if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
-  if (!started_ && now >= joined_at_ + deadline::kTapAtEdge) end(Code::timeout);
+  const Time give_up_at = battle_ && next_ ? kNever : joined_at_ + deadline::kTapAtEdge;
+  if (now >= give_up_at) end(Code::timeout);
   if (over_) return kNever;
-  if (!started_) wake = std::min(wake, joined_at_ + deadline::kTapAtEdge);
+  wake = std::min(wake, give_up_at);
   if (tap_ && !battle_ && now >= tap_->refuse_at) answer_tap(Code::timeout);
   return tap_ ? std::min(wake, tap_->refuse_at) : wake;
 }

@@ -1,0 +1,78 @@
+// Viewers whose own link stalls or is slow, on the whole simulated cluster.
+#include <gmock/gmock.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+class OwnLink : public testing::Test {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::critical);
+    spdlog::cfg::load_env_levels();
+  }
+  void TearDown() override {
+    const check::Findings findings = cluster.finish();
+    EXPECT_EQ(findings.scores.examples(), "");
+    EXPECT_EQ(findings.way_back.example, "");
+    EXPECT_EQ(findings.timings.broken_runs, 0);
+  }
+
+  BattleId create_at_full_bitrates(uint16_t segment_ms = 500) {
+    BattleSpec spec = thin_battle();
+    spec.media.segment_ms = segment_ms;
+    spec.media.rung_bits_per_s = Media().rung_bits_per_s;
+    return cluster.create(spec);
+  }
+  void cut_off_mixers(bool cut) {
+    for (const NodeId mixer : cluster.with_role(Role::mixer)) cluster.cut(mixer, cut);
+    const auto kind = check::Fault::Kind::role;
+    check::Recorder& recorder = cluster.recorder();
+    cut ? recorder.begin_outage(kind, cluster.now()) : recorder.end_outage(kind, cluster.now());
+  }
+
+  Cluster cluster;
+};
+
+// If the edge looks just as the stall ends, it takes all that waited for late, and the cap has no room for
+// longer than the viewer bears a silence.
+TEST_F(OwnLink, AViewerWhoseLateBytesHaveFilledTheCapStillHearsHold) {
+  const BattleId battle = cluster.create();
+  for (Duration stall = 2s; stall < 2500ms; stall += 15ms) {
+    SimViewer& viewer = cluster.join(battle, {kGridFocus, 2});
+    viewer.line().latency = 25ms;
+    cluster.run_for(1200ms);
+    viewer.stall(true);
+    cluster.run_for(500ms);
+    viewer.switch_to({kGridFocus, 0});
+    cluster.run_for(stall - 800ms);
+    viewer.vote(0);
+    cluster.run_for(300ms);
+    viewer.stall(false);
+    cluster.run_for(2s);
+    EXPECT_EQ(viewer.lost_connections, 0) << "after " << stall / 1ms << " ms";
+    viewer.close();
+  }
+}
+
+TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) {
+  SimViewer& viewer = cluster.join(cluster.create());
+  viewer.go_offline(true);
+  cluster.run_for(1s);
+  cut_off_mixers(true);
+  cluster.run_for(3s);
+  viewer.go_offline(false);
+  cluster.run_for(3s);
+  for (Size size = 1; size < 4; ++size)
+    EXPECT_EQ(cluster.switch_to(viewer, {kGridFocus, size}), Code::timeout);
+  EXPECT_EQ(viewer.lost_connections, 1);
+  cut_off_mixers(false);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.switch_to(viewer, {kGridFocus, 1}), Code::ok);
+}
+
+}  // namespace
+}  // namespace duelcast::test
