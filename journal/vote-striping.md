@@ -134,8 +134,7 @@ The first vote after a pause still goes at once.
 ## Overload
 
 Each of these is answered `retry`: more than 500,000 votes waiting at an edge, a million at a relay, or 4 MB in a lane's
-log, and any new ID on a node that holds `tally_vote_ids`. That last verdict is written into the log entry, so replicas
-agree, and known IDs and sealed battles are still answered.
+log. [Vote limits](vote-limits.md) has the bound on IDs.
 
 At twice the capacity, viewers' votes were refused along with the bulk ones, and their p99 was 3.1 s. They now travel in batches
 of their own, and bulk votes are refused first, from 250,000 at an edge and 3 MB in a lane. Their p99 fell to 0.19 s.

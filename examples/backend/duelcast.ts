@@ -13,7 +13,7 @@ export interface Host {
 export interface Battle {
   id: string;
   reference: string;
-  outcome: "pending" | "exact" | "lost";
+  outcome: "pending" | "exact" | "capped" | "lost";
   hosts: (Host & { free_points?: number; gift_points?: number })[];
 }
 

@@ -14,11 +14,11 @@ namespace {
 namespace json = boost::json;
 
 constexpr auto kPhases = std::to_array<std::string_view>({"voting", "counting", "result", "ended"});
-constexpr auto kOutcomes = std::to_array<std::string_view>({"pending", "exact", "lost"});
+constexpr auto kOutcomes = std::to_array<std::string_view>({"pending", "exact", "lost", "capped"});
 constexpr auto kCodecs = std::to_array<std::string_view>({"synthetic", "h264"});
 constexpr auto kVerdicts =
     std::to_array<std::string_view>({"counted", "already_counted", "closed", "expired", "retry",
-                                     "unknown_host", "unknown_battle", "forbidden", "rate_limited"});
+                                     "unknown_host", "unknown_battle", "forbidden", "rate_limited", "full"});
 
 template <class Enum>
 std::string_view name_in(std::span<const std::string_view> names, Enum value) {
@@ -187,7 +187,7 @@ json::object battle_to_json(const Battle& battle, bool running_points) {
                    {"created_ms", battle.created_ms},
                    {"closed_ms", battle.closed_ms != 0 ? json::value(battle.closed_ms) : json::value()}};
   out["hosts"] = roster_to_json(
-      battle, battle.outcome == Outcome::exact || (battle.outcome == Outcome::pending && running_points));
+      battle, battle.outcome == Outcome::pending ? running_points : battle.outcome != Outcome::lost);
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
   out["grace_s"] = from_thousandths(deadline::kGrace / 1ms);

@@ -258,7 +258,7 @@ tally::EntryHead thaw(const format1::LaneHead& old) {
 }
 
 tally::EntryHead thaw(const format2::LaneHead& old) {
-  return {.full = old.full,
+  return {.share = old.full ? tally::kNoShare : UINT32_MAX,
           .orders = {.seal = Thaw::of(old.seal),
                      .audit = Thaw::of(old.audit),
                      .expire = Thaw::of(old.expire),

@@ -75,8 +75,9 @@ struct Ballot {
   size_t position_of(const LogId& lane) const { return std::ranges::find(lanes, lane) - lanes.begin(); }
 };
 
-// A final is `lost` when a lane's disks lost counted votes. No number is published then.
-enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2 };
+// A final is `lost` when a lane's disks lost counted votes. No number is published then. One that is
+// `capped` has every acknowledged vote, but others were answered Verdict::full.
+enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2, capped = 3 };
 
 // Committed state only.
 struct Battle {
@@ -95,7 +96,7 @@ struct Battle {
   // The index of the newest cut, if there is one. It is the last once the battle has ended.
   std::optional<Index> newest;
   Outcome outcome = Outcome::pending;
-  // By host number: the final tally if the outcome is exact, and the bar until then.
+  // By host number: the final tally if the outcome is exact or capped, and the bar until then.
   std::vector<Points> points;
   WallMs created_ms = 0;
   // When voting closed, or 0.

@@ -26,6 +26,8 @@ enum class Verdict : uint8_t {
   unknown_battle = 6,
   forbidden = 7,
   rate_limited = 8,
+  // The battle has used up its room for IDs, so this one is not in the final, and never will be.
+  full = 9,
 };
 
 struct VoteAnswer {

@@ -96,7 +96,8 @@ void BattleState::prefetch_maxima() const {
 void BattleState::finalize() {
   unheard.clear();
   battle.points = sum();
-  battle.outcome = lost ? Outcome::lost : Outcome::exact;
+  battle.outcome = capped ? Outcome::capped : Outcome::exact;
+  if (lost) battle.outcome = Outcome::lost;
   if (lost) battle.points.clear();
   if (battle.phase == Phase::counting) battle.phase = Phase::result;
   ++battle.version;

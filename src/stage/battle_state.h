@@ -24,6 +24,8 @@ struct BattleState {
   Index resumed = 0;
   // A lane has lost votes.
   bool lost = false;
+  // A lane has refused votes for lack of room.
+  bool capped = false;
   // The lanes that have not reported since the battle ran in format 1. The final waits for them, since one
   // that format 1 has sealed counts whole.
   std::vector<LogId> unheard;

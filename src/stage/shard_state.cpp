@@ -98,7 +98,7 @@ class ShardState::Applier {
     for_each_report(step.reports, [&](const LaneReport& report) {
       if (maxima[next] != nullptr) {
         take(*battles[next], step.lane, *maxima[next], report, orders);
-      } else if (report.state == LaneReport::State::open) {
+      } else if (report.state == LaneReport::State::open || report.state == LaneReport::State::full) {
         decline(battles[next], step.lane, report.serial, orders);
       }
       ++next;
@@ -181,6 +181,7 @@ class ShardState::Applier {
     const bool behind = position_of(report.points) < position;
     if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
     if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
+    if (report.state == LaneReport::State::full) staged.capped = true;
     hear(staged, lane);
   }
 

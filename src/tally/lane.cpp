@@ -73,7 +73,7 @@ void Lane::take(const tally::Confirm::Item& item) {
 }
 
 void Lane::take(NodeId from, const tally::Probe& probe) {
-  if (!committing() || probe.lane != id() || backlog() >= kMaxBacklogBytes || tally_.full()) return;
+  if (!committing() || probe.lane != id() || backlog() >= kMaxBacklogBytes) return;
   probes_.emplace_back(from, probe);
   tally_.gathered(0);
 }
@@ -85,7 +85,7 @@ void Lane::answer_probes() {
 void Lane::propose() {
   if (senders_.empty() && orders_.empty() && probes_.empty()) return;
   std::string entry =
-      wire::encode(tally::kFormat, tally::EntryHead{tally_.full(), std::exchange(orders_, {})});
+      wire::encode(tally::kFormat, tally::EntryHead{tally_.share(), std::exchange(orders_, {})});
   entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
   for (const Sender& sender : senders_) entry.append(sender.batch.view());
   const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
@@ -98,7 +98,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   const auto format = reader.get<uint8_t>();
   const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
-  state_.count(format <= 2 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.full, answers_);
+  state_.count(format <= 2 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_);
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;

@@ -12,10 +12,13 @@ inline constexpr uint8_t kFormat = 3;
 // The position of a seal in format 1, where the stage took whatever the lane then had.
 inline constexpr uint64_t kWhereItStands = UINT64_MAX;
 
+// The share in formats 1 and 2 when the leader had no room: new IDs were told to retry, and capped no battle.
+inline constexpr uint32_t kNoShare = 0;
+
 // An entry is the format, this head, and then one vote batch to its end. The votes are applied first.
 struct EntryHead {
-  // The leader had no room for more IDs. It is in the entry so that all replicas decide alike.
-  bool full = false;
+  // How many IDs one battle may hold in this lane. It is in the entry so that all replicas decide alike.
+  uint32_t share = UINT32_MAX;
   LaneOrders orders;
 };
 
@@ -27,6 +30,7 @@ struct SavedLane {
     uint8_t status = 0;
     std::vector<Points> points;
     uint64_t pieces = 0;
+    bool full = false;
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

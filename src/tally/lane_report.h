@@ -14,6 +14,8 @@ struct LaneReport {
     sealed,
     // Votes that the lane had committed are gone.
     lost,
+    // Not sealed, but out of room for the battle's IDs.
+    full,
   };
   uint64_t serial = 0;
   State state = State::open;

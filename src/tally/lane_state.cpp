@@ -10,6 +10,7 @@ namespace duelcast {
 const LaneReport& LaneState::Box::report(LaneReport& report) const {
   report.serial = poll.serial;
   report.state = status == Status::open ? LaneReport::State::open : LaneReport::State::sealed;
+  if (status == Status::open && full) report.state = LaneReport::State::full;
   if (status == Status::lost) report.state = LaneReport::State::lost;
   report.points.assign(points.begin(), points.end());
   return report;
@@ -27,7 +28,8 @@ struct LaneState::Step {
 // Among many battles, a vote misses the cache in the index, at its box and at its bucket. Each pass over a
 // stretch of votes starts the loads of the next pass, and the last one loads the buckets of later votes while
 // it decides earlier ones. Unless flattened, g++ 12 drops Abseil's prefetch.
-[[gnu::flatten]] void LaneState::count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers) {
+[[gnu::flatten]] void LaneState::count(std::string_view batch, uint32_t share,
+                                       std::vector<VoteAnswer>& answers) {
   finish_restoring();
   constexpr size_t kAhead = 16;
   std::array<Step, 192> room;
@@ -52,21 +54,21 @@ struct LaneState::Step {
       if (i < count && steps[i].box != nullptr) steps[i].hash = steps[i].box->ids.prepare(steps[i].vote.id);
       if (i < kAhead) continue;
       const Step& step = steps[i - kAhead];
-      answers.push_back(decide(step.box, step.vote, step.hash, full));
+      answers.push_back(decide(step.box, step.vote, step.hash, share));
     }
   }
 }
 
-inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, bool full) {
+inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share) {
   if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
-  const bool taking = box->status == Status::open && !full;
+  const bool taking = box->status == Status::open && !box->full && box->ids.size() < share;
   const IdSet::Counted first =
       taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
   if (first.host != kNoHost) {
     const bool other = first.points != vote.points();
     return {Verdict::already_counted, first.host, other, other ? first.points : 0};
   }
-  if (!taking) return {box->status == Status::open ? Verdict::retry : Verdict::closed};
+  if (!taking) return {refuse(*box, share)};
 
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
   Points& points = box->points[vote.host];
@@ -74,6 +76,14 @@ inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, b
   ++ids_;
   note_change(*box);
   return {Verdict::counted, vote.host};
+}
+
+// Becoming full is a change like a count, so no voter is told until the stage has committed it.
+Verdict LaneState::refuse(Box& box, uint32_t share) {
+  if (box.status != Status::open) return Verdict::closed;
+  if (share == tally::kNoShare) return Verdict::retry;
+  if (!std::exchange(box.full, true)) note_change(box);
+  return Verdict::full;
 }
 
 size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const {
@@ -84,7 +94,7 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
   size_t withheld = 0;
   for (VoteAnswer& answer : answers) {
     if (reader.read(poll, vote)) box = find(poll);
-    if (!answer.saved()) continue;
+    if (!answer.saved() && answer.verdict != Verdict::full) continue;
     if (box == nullptr || box->status >= Status::expired) {
       answer = {Verdict::expired};
     } else if (box->status == Status::sealed) {
@@ -246,7 +256,8 @@ std::vector<Bytes> LaneState::snapshot() {
     saved.battles.push_back({poll,
                              static_cast<uint8_t>(box.status),
                              {box.points.begin(), box.points.end()},
-                             pieces.size() - before});
+                             pieces.size() - before,
+                             box.full});
   }
   pieces[0] = Bytes(wire::encode(tally::kFormat, saved));
   return pieces;
@@ -268,6 +279,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   for (const tally::SavedLane::Box& battle : saved.battles) {
     Box& box = *box_for(battle.poll);
     box.status = Status{battle.status};
+    box.full = battle.full;
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

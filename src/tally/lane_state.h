@@ -22,10 +22,11 @@ class LaneState {
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
 
-  // Appends one answer for each vote of the batch. If `full`, a vote that would need a new ID gets `retry`.
-  void count(std::string_view batch, bool full, std::vector<VoteAnswer>& answers);
+  // Appends one answer for each vote of the batch. A battle that wants over `share` IDs is full for good, so
+  // that no copy of a refused vote can count once there is room again.
+  void count(std::string_view batch, uint32_t share, std::vector<VoteAnswer>& answers);
   // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,
-  // those that an open battle has saved become `retry`. Gives the number of these.
+  // those that an open battle has saved or refused become `retry`. Gives the number of these.
   size_t revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const;
   void obey(const LaneOrders& orders);
   // Adds those of `orders` that would still change something to `open`, and says whether there were any.
@@ -61,6 +62,7 @@ class LaneState {
 
     Status status = Status::open;
     bool changed = false;
+    bool full = false;
     boost::container::small_vector<Points, 2> points;
     IdSet ids;
     Poll poll;
@@ -83,7 +85,8 @@ class LaneState {
   const Box* find(const Poll& poll) const;
   uint64_t forgotten_below(const LogId& shard) const;
   Status status_of(const Poll& poll) const;
-  VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, bool full);
+  VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share);
+  Verdict refuse(Box& box, uint32_t share);
   void finish_restoring();
   void note_change(Box& box);
   void seal(Box& box, uint64_t position);

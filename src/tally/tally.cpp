@@ -2,6 +2,7 @@
 
 #include "tally/count_reporter.h"
 #include "tally/lane.h"
+#include "tally/lane_formats.h"
 
 namespace duelcast {
 namespace {
@@ -30,6 +31,8 @@ Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<Co
 
   Metrics& metrics = node.metrics();
   metrics.gauge("tally_vote_ids", "Vote IDs held in memory.", [this] { return sum(ids_in); });
+  metrics.gauge("tally_battle_room", "Vote IDs that one battle may now hold. Beyond that it is capped.",
+                [this] { return battle_room(); });
   metrics.gauge("tally_polls", "Battles held, once for each lane, expired ones included.",
                 [this] { return sum([](const Lane& lane) { return lane.state().polls(); }); });
   metrics.gauge("tally_held_answers", "Batches of answers that wait for a stage to commit their counts.",
@@ -78,7 +81,17 @@ size_t Tally::sum(size_t (*measure)(const Lane&)) const {
   return total;
 }
 
-bool Tally::full() const { return sum(ids_in) >= node_.settings().tally_vote_ids; }
+// A battle leaves half of the room to the others, and stops at twice what is still free. So the largest are
+// capped first, those that grow together get equal shares, and some room is always left for smaller ones.
+size_t Tally::battle_room() const {
+  const size_t room = node_.settings().tally_vote_ids;
+  return std::min(room / 2, 2 * (room - std::min(room, sum(ids_in))));
+}
+
+uint32_t Tally::share() const {
+  const size_t lanes = std::clamp<size_t>(node_.settings().lanes_per_battle, 1, lanes_.size());
+  return std::max<size_t>(battle_room() / lanes, tally::kNoShare + 1);
+}
 
 uint64_t Tally::load_of(const BattleId& battle) const {
   uint64_t load = 0;

@@ -14,8 +14,8 @@ class Tally : public Part {
   ~Tally() override;
 
   Replica& replica() { return *replica_; }
-  // Whether this node holds Settings::tally_vote_ids IDs. Its lanes then answer new votes with `retry`.
-  bool full() const;
+  // How many IDs one battle may now hold in each of its lanes.
+  uint32_t share() const;
   // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
   void gathered(size_t votes);
   // A lane has applied so many more votes.
@@ -29,6 +29,7 @@ class Tally : public Part {
   template <class Message>
   void route_to_lanes();
   void propose();
+  size_t battle_room() const;
   size_t sum(size_t (*measure)(const Lane&)) const;
 
   std::vector<std::unique_ptr<Lane>> lanes_;

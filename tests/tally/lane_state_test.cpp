@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "tally/lane_formats.h"
 #include "tally/vote_batch.h"
 
 namespace duelcast {
@@ -14,11 +15,11 @@ constexpr LogId kShard{9, 1, 0};
 constexpr Poll kPoll{kShard, 5};
 
 VoteAnswer vote(LaneState& state, const Poll& poll, uint64_t id, HostNumber host, uint32_t gift = 0,
-                bool full = false) {
+                uint32_t share = UINT32_MAX) {
   BatchWriter writer;
   writer.add(poll, {{id, 0}, host, gift});
   std::vector<VoteAnswer> answers;
-  state.count(writer.take().view(), full, answers);
+  state.count(writer.take().view(), share, answers);
   return answers.at(0);
 }
 
@@ -54,7 +55,7 @@ TEST(LaneState, JoinedBatchesKeepTheirBattlesApart) {
 
   LaneState state(1);
   std::vector<VoteAnswer> answers;
-  state.count(joined, false, answers);
+  state.count(joined, UINT32_MAX, answers);
   const VoteAnswer counted{Verdict::counted, 31};
   EXPECT_THAT(answers, ElementsAre(counted, counted, counted, VoteAnswer{Verdict::already_counted, 31},
                                    VoteAnswer{Verdict::counted, 0}));
@@ -169,13 +170,50 @@ TEST(LaneState, NeverReopensAfterExpiringOrForgetting) {
   EXPECT_EQ(vote(state, {{9, 1, 1}, 5}, 1, 0).verdict, Verdict::counted);
 }
 
-TEST(LaneState, WhenFullItTakesNoNewIdButStillAnswersTheRest) {
+TEST(LaneState, AnOldEntryWithoutRoomTakesNoNewIdAndCapsNoBattle) {
   LaneState state(1);
   vote(state, kPoll, 1, 0);
-  EXPECT_EQ(vote(state, kPoll, 1, 0, 0, true).verdict, Verdict::already_counted);
-  EXPECT_EQ(vote(state, kPoll, 2, 0, 0, true).verdict, Verdict::retry);
+  EXPECT_EQ(vote(state, kPoll, 1, 0, 0, tally::kNoShare).verdict, Verdict::already_counted);
+  EXPECT_EQ(vote(state, kPoll, 2, 0, 0, tally::kNoShare).verdict, Verdict::retry);
+  EXPECT_EQ(vote(state, kPoll, 3, 0).verdict, Verdict::counted);
+  state.obey({.seal = {{kPoll, 2}}});
+  EXPECT_EQ(vote(state, kPoll, 2, 0, 0, tally::kNoShare).verdict, Verdict::closed);
+}
+
+TEST(LaneState, ABattleBeyondItsShareStaysFullAndStillAnswersItsIds) {
+  LaneState state(1);
+  EXPECT_EQ(vote(state, kPoll, 1, 0, 0, 1).verdict, Verdict::counted);
+  EXPECT_EQ(vote(state, kPoll, 1, 0, 0, 1).verdict, Verdict::already_counted);
+  EXPECT_EQ(reports(state).at(0).state, LaneReport::State::open);
+  state.track_changes(true);
+  EXPECT_EQ(vote(state, kPoll, 2, 0, 0, 1).verdict, Verdict::full);
+  EXPECT_THAT(changed_serials(state), ElementsAre(kPoll.serial));
+
+  LaneState restored(2);
+  restored.restore(state.snapshot());
+  for (LaneState* replica : {&state, &restored}) {
+    EXPECT_EQ(reports(*replica).at(0).state, LaneReport::State::full);
+    EXPECT_EQ(vote(*replica, kPoll, 2, 0).verdict, Verdict::full);
+    EXPECT_EQ(vote(*replica, kPoll, 1, 0).verdict, Verdict::already_counted);
+    EXPECT_EQ(vote(*replica, {kShard, 6}, 2, 0, 0, 1).verdict, Verdict::counted);
+  }
+}
+
+TEST(LaneState, NoVoterHearsOfAFullBattleBeforeItsStage) {
+  LaneState state(1);
+  vote(state, kPoll, 1, 0);
+  ASSERT_EQ(vote(state, kPoll, 2, 0, 0, 1).verdict, Verdict::full);
+  const auto revised = [&](bool confirmed) {
+    BatchWriter writer;
+    writer.add(kPoll, {{2, 0}, 0});
+    std::array answers{VoteAnswer{Verdict::full}};
+    state.revise(writer.take().view(), confirmed, answers);
+    return answers[0].verdict;
+  };
+  EXPECT_EQ(revised(false), Verdict::retry);
+  EXPECT_EQ(revised(true), Verdict::full);
   state.obey({.seal = {{kPoll, 1}}});
-  EXPECT_EQ(vote(state, kPoll, 2, 0, 0, true).verdict, Verdict::closed);
+  EXPECT_EQ(revised(true), Verdict::closed);
 }
 
 TEST(LaneState, OnlyALeaderTracksChanges) {

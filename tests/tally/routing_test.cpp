@@ -211,16 +211,5 @@ TEST(Routing, WhatAnIdFirstCountedComesBackThroughARelay) {
   EXPECT_EQ(rig.await(other), (VoteAnswer{Verdict::counted, 0}));
 }
 
-TEST(Overload, ANodeOutOfRoomForIdsTakesVotesAgainOnceABattleExpires) {
-  VoteRig rig({.settings = {.tally_vote_ids = 100}});
-  rig.await(rig.cast(many_votes(0, 150)));
-  rig.sim.run_for(1s);
-  EXPECT_EQ(rig.final_points(), 150);
-  ++rig.ballot.poll.serial;
-  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::retry);
-  rig.expire();
-  EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::counted);
-}
-
 }  // namespace
 }  // namespace duelcast::test
