@@ -53,6 +53,20 @@ void Cluster::record_fault(NodeId id) {
   open_faults_.erase(open);
 }
 
+void Cluster::blackout(bool on) {
+  Machines::blackout(on);
+  set_outage(check::Fault::Kind::blackout, on);
+}
+
+void Cluster::lag(Duration delay) {
+  Machines::lag(delay);
+  set_outage(check::Fault::Kind::lag, delay > 0us);
+}
+
+void Cluster::set_outage(check::Fault::Kind kind, bool begins) {
+  begins ? recorder_.begin_outage(kind, now()) : recorder_.end_outage(kind, now());
+}
+
 // The edges go first, as their connections refer to the people.
 Cluster::~Cluster() {
   sim().on_fault = [](NodeId) {};
@@ -105,7 +119,7 @@ void Cluster::begin_command(const BattleId& battle, command::Command command, Re
   retry([this, battle, command, reply](Edge& edge, const std::shared_ptr<bool>& done) {
     edge.stage().run(battle, command, [this, reply, done](const Result<BattlePtr>& result) {
       if (result && (*result)->outcome == Outcome::exact) {
-        recorder_.read_final((*result)->id, totals(**result), (*result)->closed_ms);
+        recorder_.read_final((*result)->id, totals(**result), any_clock_slewed() ? 0 : (*result)->closed_ms);
       }
       if ((!result && is_transient(result.error().code)) || std::exchange(*done, true)) return;
       --open_calls_;

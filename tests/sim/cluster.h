@@ -61,6 +61,12 @@ class Cluster : public Machines {
   // The running node of that role which does most for the battle.
   NodeId busiest(Role role, const BattleId& battle);
 
+  // As those of Machines, and the recorder is told.
+  void blackout(bool on = true);
+  void lag(Duration delay);
+  // An outage of every battle begins or ends now.
+  void set_outage(check::Fault::Kind kind, bool begins);
+
   check::Recorder& recorder() { return recorder_; }
   uint64_t draw(uint64_t below) { return sim().rng()() % below; }
 

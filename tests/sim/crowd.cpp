@@ -70,10 +70,12 @@ void Crowd::vote_at_the_last_moment(SimViewer& viewer) {
 
 // Its voting closes by itself or on command, often with a burst of votes around that moment.
 void Crowd::start_short_battle() {
-  const Duration voting = std::chrono::seconds(1 + cluster_.draw(4));
-  cluster_.begin_create(thin_battle(2, voting), [this, voting](const BattleId& battle) {
+  const bool finale = finale_.has_value();
+  const Duration voting = std::exchange(finale_, {}).value_or(std::chrono::seconds(1 + cluster_.draw(4)));
+  cluster_.begin_create(thin_battle(2, voting), [this, voting, finale](const BattleId& battle) {
     current_[1] = battle;
-    const bool called = cluster_.draw(3) == 0;
+    if (finale) finale_zero_ = cluster_.now() + voting;
+    const bool called = !finale && cluster_.draw(3) == 0;
     const Duration close = called ? cluster_.sim().between(1s, voting) : voting + deadline::kGrace;
     if (called) later(close, close, [this, battle] { cluster_.begin_command(battle, command::Close{}); });
     for (int i = 0; i < 6; ++i) {
@@ -81,6 +83,14 @@ void Crowd::start_short_battle() {
     }
     later(close + 500ms, close + 2s, [this] { start_short_battle(); });
   });
+}
+
+Time Crowd::await_finale(Duration voting) {
+  finale_ = voting;
+  finale_zero_ = kNever;
+  cluster_.await(
+      "a finale", [&] { return finale_zero_ != kNever; }, 2 * Cluster::kPatience);
+  return finale_zero_;
 }
 
 void Crowd::vote() {

@@ -19,10 +19,14 @@ class Crowd {
   void demand_service(Duration span);
   // Throws unless the long battle's hosts are heard, and its viewers can switch and vote.
   void demand_progress();
+  // Makes the next short battle one that closes by its clock after that much voting. It runs until the battle
+  // exists, and gives the time at which its countdown is to show zero.
+  Time await_finale(Duration voting);
   // No new battles, joins, taps or votes.
   void stop() { stopped_ = true; }
 
   const BattleId& long_battle() const { return current_[0]; }
+  const BattleId& short_battle() const { return current_[1]; }
 
  private:
   struct Watcher {
@@ -45,6 +49,9 @@ class Crowd {
   std::array<BattleId, 2> current_;
   std::vector<Watcher> watchers_;
   Duration segment_{};
+  // The voting time of a finale that has yet to begin.
+  std::optional<Duration> finale_;
+  Time finale_zero_ = kNever;
   bool calm_ = false;
   bool stopped_ = false;
 };

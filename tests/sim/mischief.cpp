@@ -1,8 +1,11 @@
 #include "sim/mischief.h"
 
+#include <fmt/format.h>
+
 #include <cerrno>
 
 #include "model/deadlines.h"
+#include "sim/level.h"
 
 namespace duelcast::test {
 
@@ -14,7 +17,7 @@ std::vector<std::vector<NodeId>> Mischief::groups(Role role) {
   std::vector<std::vector<NodeId>> all;
   for (auto& [cell, nodes] : by_cell) {
     std::ranges::shuffle(nodes, cluster_.sim().rng());
-    const auto busiest = std::ranges::find(nodes, cluster_.busiest(role, crowd_.long_battle()));
+    const auto busiest = std::ranges::find(nodes, cluster_.busiest(role, target_));
     if (busiest != nodes.end() && chance(2)) std::iter_swap(nodes.begin(), busiest);
     all.push_back(nodes);
   }
@@ -152,6 +155,26 @@ void Mischief::step_clock() {
   cluster_.sim().step_wall_clock(id, forward ? 1h : -1h);
 }
 
+void Mischief::slew_clock() { cluster_.slew_clock(any_node(), chance(2) ? 2s : -2s); }
+
+void Mischief::pause_vm(NodeId id, Duration span) {
+  const std::vector<NodeId> nodes = cluster_.beside(id);
+  if (std::ranges::any_of(nodes, [&](NodeId node) { return failing_.contains(node); })) return;
+  cluster_.pause_vm(id);
+  undo_in(span, {}, [this, id] { cluster_.pause_vm(id, false); });
+  for (const NodeId node : nodes) undo_in(span, node, [] {});
+}
+
+void Mischief::hiccup(Duration span) {
+  if (std::exchange(hiccuping_, true)) return;
+  const bool dark = !chance(3);
+  dark ? cluster_.blackout() : cluster_.lag(chance(2) ? 150ms : between(20ms, 250ms));
+  undo_in(span, {}, [this, dark] {
+    dark ? cluster_.blackout(false) : cluster_.lag(0us);
+    hiccuping_ = false;
+  });
+}
+
 // Now and then a message or a disk job takes far longer than usual.
 void Mischief::make_slow() {
   cluster_.note("links and disks become uneven");
@@ -228,8 +251,10 @@ void Mischief::cause_outage() {
   }
   for (const Kind kind : {Kind::tally, Kind::role}) {
     if (!blackout && (kind == Kind::tally) != (lost == Role::tally)) continue;
-    cluster_.recorder().begin_outage(kind, cluster_.now());
-    undo_in(span, {}, [this, kind] { cluster_.recorder().end_outage(kind, cluster_.now()); });
+    const bool picture = !blackout && (lost == Role::relay || lost == Role::mixer);
+    const Kind outage = picture ? Kind::picture : kind;
+    cluster_.set_outage(outage, true);
+    undo_in(span, {}, [this, outage] { cluster_.set_outage(outage, false); });
   }
   await_undoing();
   await_way_back(span);
@@ -237,19 +262,25 @@ void Mischief::cause_outage() {
 
 void Mischief::run_wild() {
   cluster_.run_for(between(0s, 2s));
-  cluster_.recorder().begin_outage(Kind::role, cluster_.now());
+  cluster_.set_outage(Kind::role, true);
   if (chance(2)) make_slow();
   const Duration gap = between(200ms, 1500ms);
   for (const Time end = cluster_.now() + 8s; cluster_.now() < end; cluster_.run_for(between(0ms, gap))) {
     const Duration span = between(1ms, chance(2) ? 400ms : 3s);
     const NodeId id = any_node();
-    const uint64_t kind = cluster_.draw(14);
+    const uint64_t kind = cluster_.draw(17);
     if (kind < 2) {
       fail_link(span);
     } else if (kind < 4) {
       split_cell(span);
     } else if (kind == 4) {
       chance(2) ? step_clock() : cluster_.back_up(id);
+    } else if (kind == 14) {
+      slew_clock();
+    } else if (kind == 15) {
+      pause_vm(id, span);
+    } else if (kind == 16) {
+      hiccup(span);
     } else if (kind >= 12 && !failing_.contains(id)) {
       keep_apart(id, span);
     } else if (!failing_.contains(id)) {
@@ -257,8 +288,95 @@ void Mischief::run_wild() {
     }
   }
   await_undoing();
-  cluster_.recorder().end_outage(Kind::role, cluster_.now());
+  cluster_.set_outage(Kind::role, false);
   await_way_back(0s);
+}
+
+void Mischief::approach_close(Duration left) {
+  const Time zero = crowd_.await_finale(std::chrono::ceil<std::chrono::seconds>(std::max(left, 0us)) + 4s);
+  target_ = crowd_.short_battle();
+  cluster_.run_for(zero - left - cluster_.now());
+}
+
+// Two such cuts leave every role a node that reaches all the others, unless they part whole roles.
+void Mischief::add_any_cut(Partition& partition, bool of_votes) {
+  using enum Role;
+  // Votes take the first three.
+  static constexpr std::array kLinks = {
+      std::pair(edge, tally),  std::pair(relay, tally), std::pair(edge, relay),
+      std::pair(stage, tally), std::pair(edge, stage),  std::pair(relay, stage),
+      std::pair(edge, mixer),  std::pair(relay, mixer), std::pair(mixer, stage)};
+  auto [role, from] = kLinks[cluster_.draw(of_votes ? 3 : kLinks.size())];
+  if (chance(2)) std::swap(role, from);
+  std::vector<NodeId> nodes = cluster_.with_role(role);
+  if (chance(3)) {
+    const auto cells = groups(role);
+    nodes = {cells[cluster_.draw(cells.size())].front()};
+  } else if (role == relay && nodes.size() == 3 && chance(2)) {
+    nodes.erase(nodes.begin() + static_cast<int>(cluster_.draw(3)));
+  }
+  partition.add(nodes, from);
+}
+
+void Mischief::part_roles() {
+  chance(4) ? cluster_.run_for(between(1s, 4s)) : approach_close(between(-deadline::kGrace, 3s));
+  Partition partition(cluster_);
+  const bool of_votes = chance(2);
+  for (int cuts = chance(4) ? 1 : 2; cuts > 0; --cuts) add_any_cut(partition, of_votes);
+  const Duration span = between(500ms, long_interruptions_ && chance(8) ? 30s : 10s);
+  partition.set(true);
+  undo_in(span, {}, [partition] { partition.set(false); });
+  await_undoing();
+  await_way_back(span);
+}
+
+void Mischief::flap() {
+  approach_close(between(0s, 6s));
+  const NodeId id = chance(2) ? cluster_.stage_leader(target_) : any_node();
+  if (id == NodeId::none) throw std::runtime_error("a shard has no leader before any fault");
+  const uint64_t kind = cluster_.draw(3);
+  for (uint64_t rounds = 4 + cluster_.draw(6); rounds > 0; --rounds) {
+    kind == 0 ? cluster_.pause(id) : cluster_.crash(id, kind == 1 ? Crash::kill : Crash::power);
+    cluster_.run_for(700ms);
+    kind == 0 ? cluster_.pause(id, false) : cluster_.restart(id);
+    cluster_.run_for(3300ms);
+  }
+}
+
+void Mischief::bend_clocks() {
+  crowd_.calm_down();
+  cluster_.run_for(between(4500ms, 6s));
+  if (chance(2)) {
+    for (uint64_t clocks = 1 + cluster_.draw(3); clocks > 0; --clocks) slew_clock();
+    for (int i = 0; i < 3; ++i) crowd_.demand_service(9s);
+    return;
+  }
+  for (int round = 0; round < 2; ++round) {
+    const Duration span = between(100ms, 6s);
+    pause_vm(any_node(), span);
+    await_undoing();
+    await_way_back(0s);
+    cluster_.await("the cells to settle", [&] { return cluster_.cells_settled(); });
+  }
+}
+
+void Mischief::disturb_network() {
+  cluster_.run_for(1500ms);
+  const double steady = Level::measure(cluster_, 3s).busiest_machine_packets_per_s;
+  if (!chance(3)) {
+    const LinkBudget budget{steady * (chance(2) ? 2 : 3), chance(2) ? 1s : 0s};
+    cluster_.note(fmt::format("each link carries {:.0f} packets a second, behind a {}", budget.packets_per_s,
+                              budget.queue > 0s ? "queue" : "policer"));
+    cluster_.sim().network().budget = budget;
+  }
+  for (uint64_t rounds = 1 + cluster_.draw(2); rounds > 0; --rounds) {
+    chance(2) ? cluster_.run_for(between(0s, 2s)) : approach_close(between(-deadline::kGrace, 3s));
+    const Duration span = between(200ms, chance(2) ? 1200ms : 4s);
+    hiccup(span);
+    await_undoing();
+    await_way_back(span);
+    cluster_.run_for(check::kAfterFault);
+  }
 }
 
 }  // namespace duelcast::test

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/crowd.h"
+#include "sim/partition.h"
 
 namespace duelcast::test {
 
@@ -23,6 +24,14 @@ class Mischief {
   // Overlapping faults of every kind, on nodes, links and disks. The way back to live counts from
   // their end.
   void run_wild();
+  // One or two partitions between roles, or between some nodes and a role. Most lie across a timed close.
+  void part_roles();
+  // A node is paused or dead for 0.7 s in every 4 s, across a timed close.
+  void flap();
+  // Clocks are slewed, which nobody may notice, and VMs are paused.
+  void bend_clocks();
+  // Blackouts and lags, often on links that are a third to a half full.
+  void disturb_network();
 
  private:
   void fail(NodeId id, Duration span);
@@ -34,6 +43,12 @@ class Mischief {
   void keep_apart(NodeId id, Duration span);
   void step_clock();
   void make_slow();
+  void slew_clock();
+  void pause_vm(NodeId id, Duration span);
+  void hiccup(Duration span);
+  void add_any_cut(Partition& partition, bool of_votes);
+  // Runs until a new battle's countdown has about that much left, and aims at the nodes which serve it.
+  void approach_close(Duration left);
   DiskState choose_disk(NodeId id);
   void undo_in(Duration span, std::optional<NodeId> victim, std::function<void()> undo);
   void await_undoing();
@@ -49,8 +64,10 @@ class Mischief {
   Cluster& cluster_;
   Crowd& crowd_;
   bool long_interruptions_;
+  BattleId target_ = crowd_.long_battle();
   std::set<NodeId> failing_;
   size_t open_faults_ = 0;
+  bool hiccuping_ = false;
 };
 
 }  // namespace duelcast::test
