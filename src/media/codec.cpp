@@ -17,10 +17,23 @@ namespace {
 
 constexpr uint32_t kMaxBitsPerS = 20'000'000;
 
+// What an H.264 bridge with six long names takes of each rung's bitrate, in thousandths.
+constexpr std::array<size_t, kRungs> kBridgeShares = {71, 69, 60, 29};
+
 std::atomic<bool> h264_differs = false;
 
 void require(bool holds, const char* rule) {
   if (!holds) throw Refusal(Code::malformed, rule);
+}
+
+// A synthetic segment stands for a real one's bytes. Where a length grows by a byte, its tracks fall one
+// short.
+size_t padded_size(const Media& media, Layout layout) {
+  if (media.codec != CodecKind::synthetic) return 0;
+  if (!layout.is_bridge()) return segment_room(media, layout);
+  if (media.codec_version == 1) return 0;
+  const size_t bits = size_t{media.rung_bits_per_s[layout.rung()]} * media.segment_ms / 1000;
+  return std::min(segment_room(media, layout), bits * kBridgeShares[layout.rung()] / 8000);
 }
 
 }  // namespace
@@ -48,7 +61,7 @@ void Codec::check_chunk(const Media& media, HostNumber host, std::string_view ch
 }
 
 const Codec* find_codec(const Media& media) {
-  if (media.codec_version != 1) return nullptr;
+  if (media.codec_version < 1 || media.codec_version > Media().codec_version) return nullptr;
   if (media.codec == CodecKind::synthetic) return &synthetic::codec();
   if (media.codec == CodecKind::h264 && !h264_differs) return &h264::codec();
   return nullptr;
@@ -63,10 +76,7 @@ std::optional<std::string> check_codecs() {
 
 Bytes make_segment(Scene& scene, const Cut& cut, Layout layout) {
   const std::vector<Track> tracks = scene.mix(layout, tracks_budget(cut.media, layout, cut.header));
-  // A synthetic segment stands for its full bitrate. Where a length grows by a byte, its tracks fall one
-  // short.
-  const bool padded = cut.media.codec == CodecKind::synthetic && !layout.is_bridge();
-  const size_t least = padded ? segment_room(cut.media, layout) : 0;
+  const size_t least = padded_size(cut.media, layout);
   std::string segment;
   segment.reserve(least);
   wire::Writer(segment).put(std::tie(Segment::kType, layout, cut.header, tracks));

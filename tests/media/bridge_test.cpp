@@ -58,6 +58,16 @@ TEST(Bridge, TakesAtMost24PercentOfTheLowestRungs) {
   EXPECT_LE(largest_share(shortest_segments(CodecKind::h264, 100'000)), 0.24);
 }
 
+TEST(Bridge, ASyntheticOneIsAsLargeAsARealOneExceptInCodecVersion1) {
+  for (Size size = 0; size < kRungs; ++size) {
+    const auto bytes = [size](const Media& media) {
+      return static_cast<double>(mix_afresh(crowded_cut(media), {kBridgeFocus, size}).size());
+    };
+    EXPECT_NEAR(bytes({}) / bytes({.codec = CodecKind::h264}), 1, 0.1) << +size;
+    EXPECT_LE(bytes({.codec_version = 1}), 75);
+  }
+}
+
 TEST(Bridge, DependsOnNeitherChunksNorSimd) {
   const Cut cut = video_battle(kSlowVideo, 3);
   Cut bare = cut;

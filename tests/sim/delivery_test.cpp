@@ -511,8 +511,8 @@ TEST_F(Delivery, FieldCaseOneViewerStopsReading) {
   stuck.stall(true);
   cluster->run_for(20s);
   EXPECT_EQ(stalls(), 0);
-  // Four pictures on each edge, and a few bridges.
-  EXPECT_LE(total(Role::edge, "cached_segment_bytes"), (3 * 4 + 0.2) * spec.media.segment_budget(0));
+  // Four pictures on each edge, and ten bridges.
+  EXPECT_LE(total(Role::edge, "cached_segment_bytes"), (3 * 4 + 10 * 0.075) * spec.media.segment_budget(0));
   stuck.stall(false);
   cluster->run_for(4s);
   EXPECT_THAT(stuck.run_ends, testing::IsEmpty());
