@@ -1,4 +1,4 @@
-// One token's limit on votes, against real nodes.
+// The limits on one token's and one battle's votes, against real nodes.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
@@ -44,6 +44,14 @@ async function sendOverHttp(token, battle, id) {
   return (await response.json()).verdict;
 }
 
+async function close(battle) {
+  await cluster.call("POST", `battles/${battle}/close`);
+  return until("the final", async () => {
+    const read = await cluster.call("GET", `battles/${battle}`);
+    return read.outcome !== "pending" && read;
+  });
+}
+
 test("a token that reconnects in a loop gets one bucket of votes, and another's backlog counts whole", async (t) => {
   const battle = await cluster.create(["Amber", "Blue"], { voting_s: 3600 });
   const greedy = cluster.token({ role: "viewer", battle, sub: "greedy" });
@@ -70,13 +78,26 @@ test("a token that reconnects in a loop gets one bucket of votes, and another's 
     return pointsOf(await cluster.call("GET", `battles/${battle}`), 1) === backlog.length;
   });
 
-  await cluster.call("POST", `battles/${battle}/close`);
+  const final = await close(battle);
   const seconds = (performance.now() - start) / 1000;
-  const final = await until("the final", async () => {
-    const read = await cluster.call("GET", `battles/${battle}`);
-    return read.outcome === "exact" && read;
-  });
+  assert.equal(final.outcome, "exact");
   t.diagnostic(`${pointsOf(final, 0)} votes counted from ${connections} connections in ${seconds.toFixed(1)} s`);
   assert.ok(pointsOf(final, 0) >= DEPTH / 2 && pointsOf(final, 0) <= DEPTH + RATE * seconds);
   assert.equal(pointsOf(final, 1), backlog.length);
+});
+
+test("a battle that runs out of room is capped, and the next one's result is exact", async () => {
+  await cluster.edit((fleet) => Object.assign(fleet.settings, { tally_vote_ids: 10_000 }));
+  const [big, small] = [await cluster.create(["Amber", "Blue"]), await cluster.create(["Amber", "Blue"])];
+  const vote = (battle, id) => cluster.call("POST", `battles/${battle}/votes`, { id, host: "host0" });
+  for (const sub of ["a", "b", "c", "d", "e", "f"]) {
+    await sendOnNewSocket(cluster.token({ role: "viewer", battle: big, sub }), big, freshIds(2000), 0, false);
+  }
+  await until("a refusal", async () => (await vote(big, freshIds(1)[0])).verdict === "full");
+  assert.equal((await vote(small, freshIds(1)[0])).host, "host0");
+
+  const [capped, exact] = [await close(big), await close(small)];
+  assert.equal(capped.outcome, "capped");
+  assert.ok(pointsOf(capped, 0) > 0 && pointsOf(capped, 0) <= 5000);
+  assert.deepEqual([exact.outcome, pointsOf(exact, 0)], ["exact", 1]);
 });
