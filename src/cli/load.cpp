@@ -42,13 +42,22 @@ void require_writable(const fs::path& file) {
   if (!file.empty() && !std::ofstream(file)) throw Refusal(Code::malformed, "cannot write " + file.string());
 }
 
-void report(const LoadOptions& options, const load::Scenario& scenario, load::Evidence evidence) {
-  const boost::json::object report = load::make_report(scenario, std::move(evidence));
-  fmt::print("{}", load::summarize(report));
-  if (!options.report.empty() && !(std::ofstream(options.report) << json_text(report) << '\n'
-                                                                 << std::flush)) {
-    throw std::runtime_error("cannot write " + options.report.string());
+void save(const boost::json::object& report, const fs::path& file) {
+  if (!file.empty() && !(std::ofstream(file) << json_text(report) << '\n' << std::flush))
+    throw std::runtime_error("cannot write " + file.string());
+}
+
+void report(const LoadOptions& options, const load::Scenario& scenario, load::RunResult result) {
+  // Judging a large run takes long and much memory. This is what is left if the process dies of it.
+  const load::Breakdown unjudged{"its records were not judged", scenario.duration};
+  boost::json::object report =
+      report_breakdown(scenario, result.breakdown.value_or(unjudged), result.evidence);
+  if (!result.breakdown) {
+    if (is_regular_file(options.report)) save(report, options.report);
+    report = load::make_report(scenario, std::move(result.evidence));
   }
+  fmt::print("{}", result.breakdown ? load::summarize_breakdown(report) : load::summarize(report));
+  save(report, options.report);
   if (!report.at("passed").as_bool()) throw CLI::RuntimeError(1);
 }
 
@@ -105,7 +114,7 @@ void run(const CLI::App& command, LoadOptions& options) {
   const TempFolder scratch;
   options.run.folder = options.data.empty() ? scratch.path() : empty_folder(options.data);
   options.local ? plan_locally(command, options, scenario) : join_fleet(options.run, scenario);
-  if (auto evidence = load::play_run(scenario, options.run)) report(options, scenario, std::move(*evidence));
+  if (auto result = load::play_run(scenario, options.run)) report(options, scenario, std::move(*result));
 }
 
 CLI::Option* add_local_options(CLI::App& command, LoadOptions& options) {
@@ -148,6 +157,11 @@ void add_load(CLI::App& app) {
   command.add_option("--segment-ms", options->segment_ms, "Every battle's segment length")
       ->capture_default_str();
   command.add_option("--data", options->data, "Keep the logs, disks and records in this empty folder");
+  command
+      .add_option("--patience-s", options->run.patience_s,
+                  "A machine or a part that is silent for so long ends the run")
+      ->check(CLI::Range(1.0, 3600.0))
+      ->capture_default_str();
   CLI::Option* local = add_local_options(command, *options);
   add_fleet_options(command, options->run)->excludes(local);
   command.callback([&command, options] { run(command, *options); });

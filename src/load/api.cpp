@@ -9,6 +9,9 @@ constexpr Duration kAvoidFor = 2s;
 constexpr Duration kPatience = 400ms;
 constexpr Duration kRest = 25ms;
 constexpr int kMostGrowth = 10;
+// Between the calls that wait for something. Each poll for a battle that does not exist costs a log entry.
+constexpr Duration kFirstPoll = 100ms;
+constexpr Duration kLongestPoll = 800ms;
 
 }  // namespace
 
@@ -18,6 +21,7 @@ struct Api::Call {
   Code patient_with;
   std::optional<client::EdgeNumber> first;
   int failures = 0;
+  Duration poll = kFirstPoll;
 };
 
 Api::Api(client::Network& network, client::Edges edges)
@@ -44,10 +48,12 @@ void Api::attempt(const std::shared_ptr<Call>& call) {
     const bool transient = !answer && is_transient(answer.error().code);
     if (answer || (!transient && answer.error().code != call->patient_with))
       return call->reply(std::move(answer));
-    if (transient) {
-      avoided_until_[edge] = client::steady_now() + kAvoidFor;
-      on_trouble(answer.error());
+    if (!transient) {
+      return after(std::exchange(call->poll, std::min(2 * call->poll, kLongestPoll)),
+                   [this, call] { attempt(call); });
     }
+    avoided_until_[edge] = client::steady_now() + kAvoidFor;
+    on_trouble(answer.error());
     after(kRest * call->failures, [this, call] { attempt(call); });
     call->failures = std::min(call->failures + 1, kMostGrowth);
   });

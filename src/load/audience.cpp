@@ -103,7 +103,8 @@ std::optional<Audience::Seen> Audience::sample(Random& random) const {
   for (size_t left = viewers_.size(); left > 0; --left, ++place) {
     if (place == viewers_.end()) place = viewers_.begin();
     const ScriptedViewer& viewer = *place->second;
-    if (const auto seen = viewer.impaired() ? std::nullopt : viewer.newest()) return seen;
+    const auto seen = viewer.impaired() ? std::nullopt : viewer.newest();
+    if (seen && context_.platform.owns(seen->battle)) return seen;
   }
   return std::nullopt;
 }

@@ -30,7 +30,7 @@ class Audience {
   size_t served() const { return served_; }
   bool idle() const;
   size_t open_votes() const;
-  // The newest segment of a random viewer.
+  // The newest segment of a random viewer of the part's own battles.
   std::optional<Seen> sample(Random& random) const;
 
  private:

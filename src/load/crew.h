@@ -8,20 +8,42 @@ namespace duelcast::load {
 
 class Crew {
  public:
-  // Waits until all the other machines have called.
-  explicit Crew(Site& site);
+  explicit Crew(Site& site) : site_(site) {}
 
-  // Has all machines carry it out at once, or only those of these nodes. Throws if one cannot.
+  // Waits until all the other machines have called. Throws if some do not, and Refusal if one differs.
+  void assemble();
+  // Has all machines carry it out at once, or only those of these nodes. Throws if one cannot. A machine that
+  // does not answer in time has left the run for good.
   std::vector<Answer> ask(const Order& order, const std::vector<std::string>& nodes = {});
+  // Ends a run that has broken down, on the machines that are left. Gives what they know to have failed.
+  std::vector<std::string> abandon();
+
+  // What each machine has told of itself with its answers.
+  const std::map<std::string, MachineUsage>& machines() const { return machines_; }
 
  private:
+  struct Member {
+    ControlLine line;
+    // More than one after an order that was interrupted.
+    int answers_due = 0;
+  };
+  struct Round {
+    std::vector<Answer> answers;
+    std::vector<std::string> errors;
+  };
+
+  // With no `machines`, all are asked.
+  Round go_round(const Order& order, const std::set<std::string>& machines, Duration patience);
+  void take(Answer answer, Round& round);
+
   Site& site_;
   boost::asio::io_context io_;
-  // By machine.
-  std::map<std::string, ControlLine> lines_;
+  // Both by machine.
+  std::map<std::string, Member> members_;
+  std::map<std::string, MachineUsage> machines_;
 };
 
-// Calls the first machine, and does as it says until the run is over.
+// Calls the first machine, and does as it says until the run is over. Throws if that breaks down.
 void follow_orders(Site& site);
 
 }  // namespace duelcast::load

@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "load/private_network.h"
+#include "load/interfaces.h"
 
 namespace duelcast::load {
 namespace {
 
 constexpr const char* kNoTable = "add table ip duelcast\ndelete table ip duelcast\n";
-
-void run_nft(const std::string& script) { run_script("/usr/sbin/nft -f -", "nftables", script); }
 
 uint32_t group_of(const NodeEntry& node) { return static_cast<uint32_t>(node.member.id()); }
 

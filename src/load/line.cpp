@@ -13,6 +13,9 @@ namespace {
 constexpr int kMomentMs = 50;
 constexpr uint32_t kProofBytes = 32;
 constexpr Duration kProofLimit = 5s;
+// Within a message. The reader takes one line at a time, so a sender may have to wait for longer.
+constexpr Duration kLongestGap = 30s;
+constexpr int kLongestSendMs = 300'000;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ bool readable(int descriptor) {
 ControlLine::ControlLine(boost::asio::ip::tcp::socket socket, std::function<void()> idle)
     : socket_(std::move(socket)), idle_(std::move(idle)) {
   socket_.set_option(boost::asio::ip::tcp::no_delay(true));
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kLongestSendMs, sizeof kLongestSendMs);
 }
 
 void ControlLine::prove(const std::string& secret, bool dialled) {
@@ -44,22 +48,25 @@ void ControlLine::send(std::string_view message) {
 }
 
 std::string ControlLine::receive(Duration limit, uint32_t most_bytes) {
-  const auto deadline = std::chrono::steady_clock::now() + limit;
-  const auto size = wire::decode<uint32_t>(std::string_view(read(sizeof(uint32_t), deadline)));
+  read(sizeof(uint32_t), limit);
+  const auto size = wire::decode<uint32_t>(std::string_view(incoming_));
   if (size > most_bytes) throw Refusal(Code::too_large, "that is no machine of a run");
-  return read(size, deadline);
+  read(sizeof size + size, most_bytes == UINT32_MAX ? kLongestGap : limit);
+  have_ = 0;
+  return std::exchange(incoming_, {}).substr(sizeof size);
 }
 
-std::string ControlLine::read(size_t bytes, std::chrono::steady_clock::time_point deadline) {
-  std::string text(bytes, 0);
-  for (size_t have = 0; have < bytes; idle_()) {
+void ControlLine::read(size_t bytes, Duration limit) {
+  incoming_.resize(std::max(incoming_.size(), bytes));
+  for (auto heard = std::chrono::steady_clock::now(); have_ < bytes;) {
+    idle_();
     if (readable(socket_.native_handle())) {
-      have += socket_.read_some(boost::asio::buffer(text) + have);
-    } else if (std::chrono::steady_clock::now() > deadline) {
+      have_ += socket_.read_some(boost::asio::buffer(incoming_) + have_);
+      heard = std::chrono::steady_clock::now();
+    } else if (std::chrono::steady_clock::now() - heard > limit) {
       throw std::runtime_error("no word came in time");
     }
   }
-  return text;
 }
 
 }  // namespace duelcast::load

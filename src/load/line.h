@@ -15,13 +15,18 @@ class ControlLine {
   // Each end shows the other that it has the secret. The one that dialled says so.
   void prove(const std::string& secret, bool dialled);
   void send(std::string_view message);
+  // The limit is for the message's first byte. After `idle` has thrown, a later call goes on with the
+  // message.
   std::string receive(Duration limit, uint32_t most_bytes = UINT32_MAX);
 
  private:
-  std::string read(size_t bytes, std::chrono::steady_clock::time_point deadline);
+  void read(size_t bytes, Duration limit);
 
   boost::asio::ip::tcp::socket socket_;
   std::function<void()> idle_;
+  // The size and the bytes of the message under way, and how much of that has come.
+  std::string incoming_;
+  size_t have_ = 0;
 };
 
 // Waits a moment for it.

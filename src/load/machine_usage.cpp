@@ -1,104 +1,92 @@
 #include "load/machine_usage.h"
 
-#include <ifaddrs.h>
-#include <netdb.h>
-#include <unistd.h>
-
 #include <boost/json.hpp>
-#include <fstream>
-#include <sstream>
+#include <cmath>
 
 namespace duelcast::load {
 namespace {
 
 namespace json = boost::json;
 
-std::string interface_with(const std::string& address) {
-  ifaddrs* all = nullptr;
-  if (getifaddrs(&all) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot list interfaces");
-  std::string name;
-  for (const ifaddrs* one = all; one != nullptr; one = one->ifa_next) {
-    std::array<char, NI_MAXHOST> host{};
-    if (one->ifa_addr == nullptr) continue;
-    getnameinfo(one->ifa_addr, sizeof(sockaddr_in6), host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
-    if (!address.empty() && address == host.data()) name = one->ifa_name;
+constexpr int64_t kTenths = 10;
+
+// A list for each figure, with null for a second that lacks it.
+json::object columns_of(const std::map<int64_t, Reading>& seconds) {
+  if (seconds.empty()) return {};
+  const int64_t first = seconds.begin()->first;
+  json::object columns{{"from_s", first}};
+  for (const auto& [second, figures] : seconds) {
+    for (const auto& [key, value] : figures) {
+      if (!columns.contains(key)) columns[key] = json::array(seconds.rbegin()->first - first + 1);
+      columns[key].as_array()[second - first] =
+          value < 100 ? std::round(value * 100) / 100 : std::round(value);
+    }
   }
-  freeifaddrs(all);
-  return name;
+  return columns;
 }
 
-// The numbers on the line of a kernel's table that starts with `label`, or zeros.
-std::array<double, 10> row_of(const char* table, const std::string& label) {
-  std::array<double, 10> numbers{};
-  std::ifstream file(table);
-  for (std::string line; std::getline(file, line);) {
-    line.erase(0, line.find_first_not_of(' '));
-    if (!line.starts_with(label)) continue;
-    std::istringstream rest(line.substr(label.size()));
-    for (double& number : numbers) rest >> number;
+// Of the machines that reported each second.
+std::map<int64_t, Reading> mean_seconds(const std::vector<MachineUsage>& machines) {
+  std::map<int64_t, Reading> seconds;
+  for (const MachineUsage& machine : machines) {
+    for (const auto& [second, figures] : machine.seconds) {
+      Reading& sum = seconds[second];
+      ++sum["machines"];
+      for (const auto& [key, value] : figures) sum[key] += value;
+    }
   }
-  return numbers;
+  for (auto& [second, sum] : seconds) {
+    for (auto& [key, value] : sum) value /= key == "machines" ? 1 : sum.at("machines");
+  }
+  return seconds;
 }
 
 }  // namespace
 
-MachineMeter::MachineMeter(const std::string& address)
-    : interface_(interface_with(address)), last_(totals()) {}
-
-MachineRates MachineMeter::totals() const {
-  const auto traffic = row_of("/proc/net/dev", interface_ + ":");
-  const auto [user, nice, system, idle, waiting, irq, softirq, stolen, guest, nice_guest] =
-      row_of("/proc/stat", "cpu ");
-  return {traffic[1] + traffic[9], (traffic[0] + traffic[8]) * 8e-6,
-          (user + nice + system + irq + softirq) / static_cast<double>(sysconf(_SC_CLK_TCK))};
-}
-
-void MachineMeter::sample(std::vector<MachineRates>& seconds) {
-  const auto now = std::chrono::steady_clock::now();
-  const double passed = std::chrono::duration<double>(now - sampled_).count();
-  if (passed < 1) return;
-  const MachineRates total = totals();
-  seconds.push_back({(total.packets_per_s - last_.packets_per_s) / passed,
-                     (total.mbit_per_s - last_.mbit_per_s) / passed,
-                     (total.busy_cores - last_.busy_cores) / passed});
-  last_ = total;
-  sampled_ = now;
+double MachineUsage::mean(std::initializer_list<std::string_view> summed, int64_t first, int64_t end) const {
+  double sum = 0;
+  double count = 0;
+  for (auto second = seconds.lower_bound(first); second != seconds.end() && second->first < end; ++second) {
+    ++count;
+    for (const std::string_view key : summed) sum += second->second.at(std::string(key));
+  }
+  return count == 0 ? 0 : sum / count;
 }
 
 json::object report_machines(const std::vector<MachineUsage>& machines, Duration duration) {
-  constexpr size_t kTenths = 10;
   const auto count = static_cast<double>(machines.size());
+  const int64_t end = std::max<int64_t>(1, std::chrono::ceil<std::chrono::seconds>(duration).count());
   std::array<double, kTenths> course{};
-  std::map<std::string, double> mean;
-  std::map<std::string, double> most;
+  Reading mean;
+  Reading most;
   json::object each;
-  for (const auto& [name, links, pings, seconds] : machines) {
-    std::map<std::string, double> own = {{"links", links}, {"pings_per_s", pings / to_seconds(duration)}};
-    for (const auto& [key, rate] : {std::pair("packets_per_s", &MachineRates::packets_per_s),
-                                    {"mbit_per_s", &MachineRates::mbit_per_s},
-                                    {"busy_cores", &MachineRates::busy_cores}}) {
-      double& peak = own[std::string("peak_") + key];
-      for (const MachineRates& second : seconds) {
-        own[key] += second.*rate / static_cast<double>(seconds.size());
-        peak = std::max(peak, second.*rate);
-      }
-    }
-    // Each second falls into ten slices, so that a tenth has as many slices as the run has seconds.
-    for (size_t slice = 0; slice < seconds.size() * kTenths; ++slice) {
-      course[slice / seconds.size()] +=
-          seconds[slice / kTenths].packets_per_s / static_cast<double>(seconds.size()) / count;
+  for (const MachineUsage& machine : machines) {
+    Reading own = {{"links", machine.links}, {"pings_per_s", machine.pings / to_seconds(duration)}};
+    const auto add = [&](const std::string& key, std::initializer_list<std::string_view> summed) {
+      own[key] = machine.mean(summed, 0, end);
+      double& peak = own["peak_" + key];
+      for (int64_t second = 0; second < end; ++second)
+        peak = std::max(peak, machine.mean(summed, second, second + 1));
+    };
+    add("packets_per_s", {"packets_in", "packets_out"});
+    add("mbit_per_s", {"mbit_in", "mbit_out"});
+    add("busy_cores", {"busy_cores"});
+    for (int64_t tenth = 0; tenth < kTenths; ++tenth) {
+      const int64_t first = tenth * end / kTenths;
+      course[tenth] += machine.packets_per_s(first, std::max(first + 1, (tenth + 1) * end / kTenths)) / count;
     }
     for (const auto& [key, value] : own) {
       mean[key] += value / count;
       most[key] = std::max(most[key], value);
     }
-    each[name] = json::value_from(own);
+    each[machine.name] = json::value_from(own);
+    each[machine.name].as_object()["by_second"] = columns_of(machine.seconds);
   }
   return {{"count", machines.size()},
           {"mean", json::value_from(mean)},
           {"most", json::value_from(most)},
           {"packets_per_s_by_tenth", json::value_from(course)},
+          {"by_second", columns_of(mean_seconds(machines))},
           {"each", each}};
 }
 

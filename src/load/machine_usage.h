@@ -1,4 +1,4 @@
-// What a run costs one machine of a fleet, its parts included.
+// What a run costs one machine, its parts included.
 #pragma once
 
 #include <boost/json/object.hpp>
@@ -7,38 +7,24 @@
 
 namespace duelcast::load {
 
-// Packets and bits are those of the interface that has the machine's address, both ways together.
-struct MachineRates {
-  double packets_per_s = 0;
-  double mbit_per_s = 0;
-  double busy_cores = 0;
-};
-
 struct MachineUsage {
   std::string name;
   // Of its nodes, at the last close.
   double links = 0;
   double pings = 0;
-  // From time 0 to the last close, about one for each second.
-  std::vector<MachineRates> seconds;
+  // The figures of each second, by its start. That is a wall time on the machine itself, and counts from time
+  // 0 in the evidence.
+  std::map<int64_t, Reading> seconds;
+
+  // Of the seconds that it has from `first` to before `end`, or 0.
+  double mean(std::initializer_list<std::string_view> summed, int64_t first, int64_t end) const;
+  // Both ways together.
+  double packets_per_s(int64_t first, int64_t end) const {
+    return mean({"packets_in", "packets_out"}, first, end);
+  }
 };
 
-class MachineMeter {
- public:
-  explicit MachineMeter(const std::string& address);
-
-  // Adds to `seconds` if one has passed.
-  void sample(std::vector<MachineRates>& seconds);
-
- private:
-  MachineRates totals() const;
-
-  std::string interface_;
-  std::chrono::steady_clock::time_point sampled_ = std::chrono::steady_clock::now();
-  MachineRates last_;
-};
-
-// Each machine, their mean, and the course of that mean.
+// Each machine and their mean, from time 0 to `duration` and second by second.
 boost::json::object report_machines(const std::vector<MachineUsage>& machines, Duration duration);
 
 }  // namespace duelcast::load

@@ -67,6 +67,17 @@ Notice from_json(const json::object& line) {
 
 }  // namespace
 
+std::vector<OutageChange> hiccups_of(const Scenario& scenario) {
+  std::vector<OutageChange> changes;
+  for (const Event& event : scenario.events) {
+    if (!event.is_hiccup()) continue;
+    const auto kind = event.kind == Event::Kind::lag ? check::Fault::Kind::lag : check::Fault::Kind::blackout;
+    changes.push_back({event.at, kind, true});
+    changes.push_back({event.at + event.outage, kind, false});
+  }
+  return changes;
+}
+
 std::string line_of(const Notice& notice) {
   return json_text(std::visit([](auto& kind) { return to_json(kind); }, notice)) + '\n';
 }

@@ -37,6 +37,9 @@ struct OutageChange {
 
 using Notice = std::variant<Start, Fault, OutageChange>;
 
+// The starts and ends of the scenario's blackouts and lags, which keep to their times.
+std::vector<OutageChange> hiccups_of(const Scenario& scenario);
+
 std::string line_of(const Notice& notice);
 void append_line(const std::filesystem::path& file, const std::string& line);
 

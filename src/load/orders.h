@@ -54,16 +54,20 @@ struct Change {
   std::map<std::string, Event::Disk> start;
 };
 struct Finish {};
+// Ends the parts and the nodes of a run that has broken down.
+struct Abandon {};
 
 }  // namespace order
 
 using Order = std::variant<order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
                            order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter,
-                           order::Survey, order::Change, order::Finish>;
+                           order::Survey, order::Change, order::Finish, order::Abandon>;
 
 struct Answer {
   // Why the order could not be carried out, or empty.
   std::string error;
+  // Its seconds are those since the last answer.
+  MachineUsage machine;
 
   // To Look: the slowest part, and the longest that one took to be prepared.
   Progress progress = Progress::finished;
@@ -73,7 +77,7 @@ struct Answer {
   // To Finish. The records are as their files.
   std::vector<std::string> records;
   FleetUsage usage;
-  MachineUsage machine;
+  // Also to Abandon.
   std::vector<std::string> failures;
 };
 

@@ -32,7 +32,7 @@ constexpr size_t kBattlesAtOnce = 100;
 constexpr Duration kSetupPatience = 30s;
 // After the last close or fault. A viewer has 5 s for the final, and may take as long to learn of the close.
 constexpr Duration kLastWatch = 2 * kFinalPatience;
-constexpr Duration kLastAnswers = 25s;
+constexpr Duration kLastAnswers = kLongestWindDown - kLastWatch;
 // The whole run samples the mixers this often, and at least once for so many segments that viewers receive.
 constexpr Duration kSampleEvery = 1s;
 constexpr int kSegmentsPerSample = 10'000;
@@ -73,7 +73,8 @@ class Part {
         key_(options.ids.key()),
         schedule_(scenario, options.share),
         network_(io_, {options.ca, poll_every_}),
-        platform_(network_, fleet, scenario, schedule_.battles(), options.share, options.ids),
+        platform_(network_, fleet, scenario, schedule_.battles(), options.share, options.ids,
+                  edges_away_from(fleet, options.machine)),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
         phones_(scenario.viewers.has_path()
@@ -87,9 +88,6 @@ class Part {
         audience_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
-    for (size_t edge = 0; edge < context_.far_edges.size(); ++edge) {
-      if (!context_.far_edges[edge]) network_.set_own(edge);
-    }
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };
@@ -108,6 +106,7 @@ class Part {
     read_ahead();
     if (context_.scenario.media.codec == CodecKind::h264) check::Footage::of(context_.scenario.media);
     const Time began = steady_now();
+    renew_board(began);
     set_up_ranks(false);
     board_.preparing_s = to_seconds(steady_now() - began);
     board_.progress = Progress::prepared;
@@ -131,6 +130,7 @@ class Part {
     boost::asio::steady_timer timer(io_);
     const std::function<void(boost::system::error_code)> turn = [&](boost::system::error_code) {
       const Time now = steady_now();
+      if (now >= board_.alive.load() + kReviewEvery) renew_board(now);
       if (step(now)) return io_.stop();
       timer.expires_at(now + every);
       timer.async_wait(turn);
@@ -138,6 +138,19 @@ class Part {
     timer.async_wait(turn);
     io_.restart();
     io_.run();
+  }
+
+  // With one edge on the machine, a client would have none to fail over to.
+  bool plays_its_own_machine() const {
+    const std::vector<bool>& far = context_.far_edges;
+    return !options_.machine.empty() && !far[options_.share.part] && std::ranges::count(far, false) > 1;
+  }
+
+  void renew_board(Time now) {
+    platform_.stay_on_machine(over_loopback_ && !board_.own_edges_failed);
+    board_.alive = now;
+    board_.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+    board_.pictures = recorder_.record().segments_received - recorder_.record().bridges_received;
   }
 
   // `advance` gives how many of the `total` are ready.
@@ -215,6 +228,7 @@ class Part {
     const Time now = steady_now();
     context_.zero = now + 1ms * static_cast<int64_t>(record_.run.start_ms - recorder_.wall(now));
     platform_.set_zero(context_.zero);
+    for (const OutageChange& change : hiccups_of(context_.scenario)) take(change);
   }
 
   void await_start() {
@@ -240,17 +254,14 @@ class Part {
 
   void follow_schedule() {
     const auto before = own_times();
-    const Share share = options_.share;
     const Scenario& scenario = context_.scenario;
-    const Duration sample_every =
-        std::min(kSampleEvery, scenario.media.segment() * kSegmentsPerSample / scenario.viewers.count);
-    Time next_sample = context_.zero + sample_every * share.part;
+    const std::optional<Duration> sample_every = time_between_samples();
+    Time next_sample =
+        sample_every ? context_.zero + *sample_every * options_.share.part / options_.share.territory.parts()
+                     : kNever;
     run_until(poll_every_, [&](Time began) {
       read_notices(began);
-      if (began >= next_sample) {
-        next_sample += sample_every * share.territory.parts();
-        sample_mixers();
-      }
+      for (; began >= next_sample; next_sample += *sample_every) sample_mixers();
       while (const std::optional<Action> action = next_action(began - context_.zero)) {
         const Time now = steady_now();
         perform(now, *action);
@@ -270,12 +281,24 @@ class Part {
     battles_.drop_host(action.battle, action.host, context_.zero + action.until);
   }
 
-  // Has two mixers make a segment that a viewer has just received.
+  // The parts share the samples as they share the ranks.
+  std::optional<Duration> time_between_samples() const {
+    const Scenario& scenario = context_.scenario;
+    Rank owned = 0;
+    for (Rank rank = 1; rank <= scenario.battles.count; ++rank) owned += options_.share.owns(rank) ? 1 : 0;
+    if (owned == 0) return std::nullopt;
+    return std::min(kSampleEvery, scenario.media.segment() * kSegmentsPerSample / scenario.viewers.count) *
+           scenario.battles.count / owned;
+  }
+
+  // Has two mixers make a segment that a viewer has just received. The battle is the part's own, so the edge
+  // that is asked is at its home. On a fleet they are its first two mixers, so that the edge dials no far
+  // one.
   void sample_mixers() {
     const size_t mixers = record_.run.nodes[Role::mixer];
     const std::optional<Audience::Seen> seen = audience_.sample(random_);
     if (!seen || mixers < 2) return;
-    for (const size_t rank : {0U, 1 + random_.below(mixers - 1)}) {
+    for (const size_t rank : {0U, options_.machine.empty() ? 1 + random_.below(mixers - 1) : 1}) {
       const std::string rest =
           fmt::format("/segments/{}/{}?mixer={}", to_string(seen->layout), seen->index, rank);
       platform_.api().call_once(platform_.request("GET", seen->battle, rest), [this, seen](auto answer) {
@@ -328,6 +351,7 @@ class Part {
   NoticeReader notices_;
   Time next_notices_;
   Random random_;
+  bool over_loopback_ = plays_its_own_machine();
 };
 
 }  // namespace

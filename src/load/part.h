@@ -9,6 +9,9 @@
 
 namespace duelcast::load {
 
+// After the last close or fault, a part gives up on all that is still open within this time.
+inline constexpr Duration kLongestWindDown = 35s;
+
 struct PartOptions {
   Share share;
   const BattleIds& ids;
@@ -27,6 +30,13 @@ struct PartBoard {
   std::atomic<Progress> progress = Progress::starting;
   std::atomic<double> preparing_s = 0;
   std::atomic<WallMs> zero_ms = 0;
+  // Faults have taken all the edges of the part's machine.
+  std::atomic<bool> own_edges_failed = false;
+  // The part renews these several times a second. Pictures are the segments received, bridges aside.
+  std::atomic<Time> alive = client::steady_now();
+  std::atomic<double> cpu_s = 0;
+  std::atomic<uint64_t> pictures = 0;
+  std::atomic<bool> lacked_descriptors = false;
 };
 
 // How far the clock of the fleet's first node is ahead of this machine's. Throws if it does not answer.

@@ -13,7 +13,8 @@ namespace duelcast::load {
 // A part that fails leaves the reason in place of its record.
 PartProcess::PartProcess(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
                          const std::filesystem::path& folder)
-    : record_(folder / fmt::format("part{}.record", options.share.part + 1)),
+    : number_(options.share.part + 1),
+      record_(folder / fmt::format("part{}.record", number_)),
       shared_(boost::interprocess::anonymous_shared_memory(sizeof(PartBoard))),
       board_(new(shared_.get_address()) PartBoard),
       pid_(fork()) {
@@ -26,7 +27,7 @@ PartProcess::PartProcess(const Scenario& scenario, const FleetFile& fleet, const
       throw std::runtime_error("its record is not saved");
     _exit(0);
   } catch (const std::exception& error) {
-    std::ofstream(record_) << fmt::format("part {} failed: {}", options.share.part + 1, error.what());
+    std::ofstream(record_) << fmt::format("part {} failed: {}", number_, error.what());
     _exit(1);
   }
 }
@@ -35,12 +36,14 @@ PartProcess::~PartProcess() {
   if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
 }
 
-Progress PartProcess::progress() {
+Progress PartProcess::progress(Duration patience) {
   int status = 0;
   if (pid_ != 0 && waitpid(pid_, &status, WNOHANG) == pid_) pid_ = 0;
   if (WIFSIGNALED(status))
-    throw std::runtime_error(fmt::format("a part died of signal {}", WTERMSIG(status)));
+    throw std::runtime_error(fmt::format("part {} died of signal {}", number_, WTERMSIG(status)));
   if (status != 0) throw std::runtime_error(record());
+  if (pid_ != 0 && client::steady_now() > board_->alive.load() + patience)
+    throw std::runtime_error(fmt::format("part {} hangs", number_));
   return pid_ == 0 ? Progress::finished : board_->progress.load();
 }
 

@@ -16,12 +16,13 @@ class PartProcess {
   ~PartProcess();
 
   PartBoard& board() { return *board_; }
-  // Throws if it has failed.
-  Progress progress();
+  // Throws if it has failed, or has shown no sign of life for so long.
+  Progress progress(Duration patience);
   // As its file, once it has finished.
   std::string record() const;
 
  private:
+  uint32_t number_;
   std::filesystem::path record_;
   boost::interprocess::mapped_region shared_;
   PartBoard* board_;

@@ -31,7 +31,8 @@ const std::string& body_of(const Result<client::HttpAnswer>& answer, std::string
 }  // namespace
 
 Platform::Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
-                   const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids)
+                   const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids,
+                   const std::vector<bool>& far_edges)
     : network_(network),
       fleet_(fleet),
       scenario_(scenario),
@@ -41,7 +42,13 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
       near_edges_(edges_near(share)),
       api_(network, near_edges_),
       ids_(ids),
-      created_(plan.size()) {}
+      created_(plan.size()) {
+  std::vector<client::EdgeNumber> own;
+  for (const client::EdgeNumber edge : *near_edges_) {
+    if (!far_edges[edge]) network.set_own(own.emplace_back(edge));
+  }
+  own_edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(own));
+}
 
 // A battle that a call will close must not close by itself first, however long the setup takes.
 BattleSpec Platform::spec(BattleNumber battle) const {
@@ -100,11 +107,21 @@ void Platform::find_edges(BattleNumber battle, const std::string& token,
   call.bearer = token;
   api_.call(
       std::move(call),
-      [this, then = std::move(then)](auto answer) {
+      [this, first, then = std::move(then)](auto answer) {
         const json::value found = parse_json(body_of(answer, "find an edge"));
-        then(network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges"))));
+        client::Edges named = network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges")));
+        then(stays_ ? own_first(named, first) : std::move(named));
       },
       Code::ok, first);
+}
+
+// The machine's edges: those that were named, then the one that was asked, and then the others.
+client::Edges Platform::own_first(const client::Edges& named, std::optional<client::EdgeNumber> asked) const {
+  std::vector<client::EdgeNumber> edges = *own_edges_;
+  std::ranges::stable_sort(edges, {}, [&](client::EdgeNumber edge) {
+    return std::pair(std::ranges::find(*named, edge), edge != asked);
+  });
+  return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
 }
 
 client::HttpRequest Platform::request(std::string method, BattleNumber battle, std::string_view rest) const {

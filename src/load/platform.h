@@ -13,9 +13,10 @@ class Platform {
   // A run's starting battles must be created no longer than this before time 0.
   static constexpr Duration kLongestSetup = 600s;
 
-  // Registers the fleet's edges with the network, in order.
+  // Registers the fleet's edges with the network, in order. `far_edges` says which are on other machines.
   Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
-           const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids);
+           const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids,
+           const std::vector<bool>& far_edges);
 
   BattleId id(BattleNumber battle) const { return ids_.of(battle); }
   bool owns(BattleNumber battle) const { return share_.owns(plan_[battle].rank); }
@@ -32,8 +33,12 @@ class Platform {
   // It asks the edge `first` if that works, and otherwise one of the part's own.
   void find_edges(BattleNumber battle, const std::string& token, std::function<void(client::Edges)> then,
                   std::optional<client::EdgeNumber> first = {});
-  const client::Edges& all_edges() const { return all_edges_; }
-  // The same, the part's own first.
+  // A machine's link cannot carry its own viewers. While this is on, clients use only this machine's
+  // edges, whatever the directions say.
+  void stay_on_machine(bool stay) { stays_ = stay; }
+  // All that a client may fall back on.
+  const client::Edges& all_edges() const { return stays_ ? own_edges_ : all_edges_; }
+  // The fleet's, the part's own first.
   const client::Edges& near_edges() const { return near_edges_; }
 
   // A request with the platform's key, for the battle's address and then `rest`.
@@ -46,6 +51,7 @@ class Platform {
 
  private:
   BattleSpec spec(BattleNumber battle) const;
+  client::Edges own_first(const client::Edges& named, std::optional<client::EdgeNumber> asked) const;
   std::string sign(TokenRole role, Grant grant) const;
 
   client::Network& network_;
@@ -55,6 +61,8 @@ class Platform {
   Share share_;
   client::Edges all_edges_;
   client::Edges near_edges_;
+  client::Edges own_edges_;
+  bool stays_ = false;
   Api api_;
   const BattleIds& ids_;
   Time zero_ = kNever;

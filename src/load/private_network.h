@@ -6,9 +6,6 @@
 
 namespace duelcast::load {
 
-// Runs a program such as nft or ip, which takes a script on its standard input. Throws if it fails.
-void run_script(const std::string& command, const std::string& package, const std::string& script);
-
 // A network namespace with only loopback, for this process and those that it starts afterwards. Packets are
 // dropped and diverted there and nowhere else, so the machine's own rules are never touched. Every call
 // throws if the system refuses.

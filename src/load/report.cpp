@@ -7,6 +7,7 @@
 
 #include "check/judge.h"
 #include "load/excuses.h"
+#include "load/recovery.h"
 
 namespace duelcast::load {
 namespace {
@@ -154,6 +155,7 @@ class Reporter {
     add_switches();
     add_costs();
     add_network();
+    add_recoveries();
     add_details();
     report_["failures"] = json::value_from(failures_);
     report_["passed"] = failures_.empty();
@@ -294,6 +296,26 @@ class Reporter {
     report_["links_per_node"] = by_role(links);
     report_["pings_per_node_per_s"] = by_role(pings);
     if (!machines_.empty()) report_["machines"] = report_machines(machines_, scenario_.duration);
+  }
+
+  void add_recoveries() {
+    if (!scenario_.has_hiccups()) return;
+    json::array events;
+    double busiest = 0;
+    double settled = 0;
+    for (const Recovery& recovery : recoveries_of(scenario_, machines_)) {
+      json::object event{{"kind", name_of(recovery.event->kind)},
+                         {"at_s", to_seconds(recovery.event->at)},
+                         {"for_s", to_seconds(recovery.event->outage)}};
+      if (recovery.busiest) event["recovery_packet_ratio"] = finite_or_null(*recovery.busiest);
+      if (recovery.settled) event["settled_packet_ratio"] = finite_or_null(*recovery.settled);
+      events.push_back(std::move(event));
+      busiest = std::max(busiest, recovery.busiest.value_or(0));
+      settled = std::max(settled, recovery.settled.value_or(0));
+    }
+    report_["hiccups"] = events;
+    report_["recovery_packet_ratio"] = finite_or_null(busiest);
+    add_limited("settled_packet_ratio", settled, kMostSettledPackets);
   }
 
   void add_details() {

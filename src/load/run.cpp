@@ -18,6 +18,7 @@ constexpr Duration kLeadIn = 1200ms;
 constexpr Duration kRest = 50ms;
 // While the run goes on, the machines are asked so seldom that it costs them nothing.
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kFleetRest = 250ms;
 constexpr Duration kFoundingLimit = 60s;
 
 std::map<CellNumber, Epoch> read_epochs(const FleetFile& fleet) {
@@ -42,27 +43,72 @@ class Conductor {
         crew_(site),
         faults_(scenario, options_.fleet, crew_) {}
 
-  Evidence play() {
+  RunResult play() {
+    try {
+      crew_.assemble();
+    } catch (const Refusal&) {
+      throw;
+    } catch (const std::exception& error) {
+      return abandon(error.what());
+    }
+    try {
+      return {conduct()};
+    } catch (const std::exception& error) {
+      return abandon(error.what());
+    }
+  }
+
+ private:
+  Evidence conduct() {
     for (int slack = 1; !set_up(slack); slack *= 2) {
       spdlog::warn(
           "the viewers of the timed battles were not seated in time: starting again with twice as long");
     }
-    const Start start{site_.wall_now() - elapsed() / 1ms};
-    crew_.ask(order::Tell{line_of(start)});
+    crew_.ask(order::Tell{line_of(Start{zero_ms_})});
     run_until(0s);
     spdlog::info("time 0: playing for {} s", to_seconds(scenario_.duration));
     crew_.ask(order::Meter{true});
     run_until(scenario_.duration);
     crew_.ask(order::Meter{false});
-    while (look().progress != Progress::finished) run_until(elapsed() + 4 * kRest);
+    while (look().progress != Progress::finished) {
+      if (elapsed() > scenario_.calm_from() + kLongestWindDown + options_.patience())
+        throw std::runtime_error("some parts never finished");
+      run_until(elapsed() + kFleetRest);
+    }
     return gather();
   }
 
- private:
+  RunResult abandon(const std::string& reason) {
+    spdlog::error("the run has broken down: {}", reason);
+    RunResult result{.evidence = {.failures = faults_.failures()}, .breakdown = Breakdown{reason}};
+    if (zero_ms_ != 0) result.breakdown->at = elapsed();
+    const WallMs origin = zero_ms_ != 0 ? zero_ms_ : site_.wall_now();
+    try {
+      std::ranges::move(crew_.abandon(), std::back_inserter(result.evidence.failures));
+    } catch (const Interrupted&) {
+      spdlog::warn("not waiting for the other machines");
+    }
+    result.evidence.machines = machines_since(origin);
+    return result;
+  }
+
+  std::vector<MachineUsage> machines_since(WallMs origin) const {
+    std::vector<MachineUsage> machines;
+    if (!site_.metered()) return machines;
+    for (const auto& [name, told] : crew_.machines()) {
+      MachineUsage& machine = machines.emplace_back(MachineUsage{name, told.links, told.pings});
+      for (const auto& [second, figures] : told.seconds)
+        machine.seconds[second - static_cast<int64_t>(origin / 1000)] = figures;
+    }
+    return machines;
+  }
+
   Duration elapsed() const { return steady_now() - zero_; }
+  Duration rest() const { return options_.local() ? kRest : kFleetRest; }
 
   void start() {
     const FleetFile& fleet = options_.fleet;
+    zero_ms_ = 0;
     crew_.ask(order::StartNodes{});
     std::vector<CellNumber> cells;
     cells.reserve(fleet.cells.size());
@@ -80,7 +126,7 @@ class Conductor {
   bool set_up(int slack) {
     start();
     Answer parts;
-    for (; (parts = look()).progress < Progress::prepared; site_.idle(kRest)) {
+    for (; (parts = look()).progress < Progress::prepared; site_.idle(rest())) {
     }
     const size_t count = options_.local() ? options_.parts : options_.fleet.edge_urls().size();
     const std::optional<Duration> least = setup_time(scenario_, count, options_.local());
@@ -92,18 +138,23 @@ class Conductor {
     const Duration setup = slack * std::max(*least, from_seconds(2 * parts.preparing_s));
     if (setup > Platform::kLongestSetup / 2) throw std::runtime_error("the setup takes too long");
     fix_zero(setup + kLeadIn);
-    for (; look().progress < Progress::seated; site_.idle(kRest)) {
+    for (; look().progress < Progress::seated; site_.idle(rest())) {
       if (elapsed() > -kLeadIn / 2) return false;
     }
     spdlog::info("all viewers are seated, {:.1f} s before time 0", -to_seconds(elapsed()));
+    for (; elapsed() < -kLeadIn - kLookEvery; look()) site_.idle(kLookEvery);
     site_.idle(-elapsed() - kLeadIn);
     faults_.copy_disks();
     return true;
   }
 
+  // The machines' meters count whole seconds of the clock.
   void fix_zero(Duration ahead) {
-    zero_ = steady_now() + ahead;
-    crew_.ask(order::SetZero{site_.wall_now() + ahead / 1ms});
+    const WallMs now = site_.wall_now();
+    const WallMs step = site_.metered() ? 1000 : 1;
+    zero_ms_ = (now + ahead / 1ms + step - 1) / step * step;
+    zero_ = steady_now() + 1ms * static_cast<int64_t>(zero_ms_ - now);
+    crew_.ask(order::SetZero{zero_ms_});
   }
 
   Answer look() {
@@ -131,13 +182,14 @@ class Conductor {
   Evidence gather() {
     Evidence evidence{
         .notices = faults_.notices(), .failures = faults_.failures(), .nonces = site_.ids().nonces()};
+    std::ranges::copy(hiccups_of(scenario_), std::back_inserter(evidence.notices));
     for (Answer& answer : crew_.ask(order::Finish{})) {
       evidence.usage.add(answer.usage);
       std::ranges::move(answer.failures, std::back_inserter(evidence.failures));
-      if (!options_.local()) evidence.machines.push_back(std::move(answer.machine));
       for (std::string& record : answer.records)
         evidence.parts.push_back(PartRecord::unpack(std::exchange(record, {})));
     }
+    evidence.machines = machines_since(zero_ms_);
     return evidence;
   }
 
@@ -147,6 +199,8 @@ class Conductor {
   Crew crew_;
   Faults faults_;
   Time zero_;
+  // 0 until it is fixed.
+  WallMs zero_ms_ = 0;
 };
 
 }  // namespace
@@ -158,7 +212,7 @@ std::set<std::string> RunOptions::machines() const {
   return names;
 }
 
-std::optional<Evidence> play_run(const Scenario& scenario, const RunOptions& options) {
+std::optional<RunResult> play_run(const Scenario& scenario, const RunOptions& options) {
   const bool shapes =
       scenario.viewers.has_path() || std::ranges::any_of(scenario.events, &Event::needs_firewall);
   std::optional<PrivateNetwork> network;

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "load/report.h"
+#include "load/breakdown.h"
 #include "load/roster.h"
 
 namespace duelcast::load {
@@ -17,6 +17,8 @@ struct RunOptions {
   RosterOptions roster;
   // On which the machine of the fleet's first node waits for the others.
   uint16_t port = 6900;
+  // For a machine to call or to answer, and for a part to show that it lives.
+  double patience_s = 120;
   // The nodes already run, and are left alone.
   bool running = false;
   // For the nodes' logs and disks, and the parts' records.
@@ -25,11 +27,18 @@ struct RunOptions {
   std::filesystem::path ca;
 
   bool local() const { return machine.empty(); }
+  Duration patience() const { return from_seconds(patience_s); }
   // All that take part.
   std::set<std::string> machines() const;
 };
 
-// Call it while the process has one thread. Only the first machine gets the evidence.
-std::optional<Evidence> play_run(const Scenario& scenario, const RunOptions& options);
+struct RunResult {
+  // It has no parts after a breakdown.
+  Evidence evidence;
+  std::optional<Breakdown> breakdown;
+};
+
+// Call it while the process has one thread. Only the first machine gets the result.
+std::optional<RunResult> play_run(const Scenario& scenario, const RunOptions& options);
 
 }  // namespace duelcast::load

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include "base/wire.h"
+#include "load/interfaces.h"
 
 namespace duelcast::load {
 namespace {
@@ -13,7 +14,7 @@ namespace fs = std::filesystem;
 }  // namespace
 
 Site::Site(const Scenario& scenario, const RunOptions& options)
-    : scenario_(scenario), options_(options), plan_(plan_battles(scenario)), machine_usage_{options.machine} {
+    : scenario_(scenario), options_(options), plan_(plan_battles(scenario)) {
   for (const NodeEntry& node : options.fleet.nodes) {
     if (options.local() || node.machine == options.machine) nodes_.push_back(node.member.name);
   }
@@ -29,23 +30,35 @@ uint64_t Site::digest() const {
 }
 
 Answer Site::obey(const Order& order) {
-  Answer answer;
-  std::visit([&](const auto& kind) { take(kind, answer); }, order);
+  Answer answer{.machine = {options_.local() ? "local" : options_.machine}};
+  if (machine_meter_) answer.machine.seconds = machine_meter_->take_seconds();
+  try {
+    std::visit([&](const auto& kind) { take(kind, answer); }, order);
+  } catch (const std::exception& error) {
+    answer.error = error.what();
+  }
   return answer;
 }
 
 void Site::idle(Duration span) {
-  if (stop_.wait(std::max(span, Duration::zero()))) throw std::runtime_error("interrupted");
-  if (machine_meter_) machine_meter_->sample(machine_usage_.seconds);
+  if (stop_.wait(std::max(span, Duration::zero()))) throw Interrupted();
 }
 
-void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
+void Site::clear() {
+  machine_meter_.reset();
+  hiccups_.reset();
   parts_.clear();
   cluster_.reset();
   firewall_.reset();
+}
+
+void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
+  clear();
+  if (scenario_.has_hiccups()) hiccups_.emplace(scenario_, options_.fleet, interface());
   remove(notices());
   if (options_.running || nodes_.empty()) return;
-  if (std::ranges::any_of(scenario_.events, &Event::needs_firewall)) {
+  if (std::ranges::any_of(scenario_.events,
+                          [](const Event& event) { return event.is_fault() && event.needs_firewall(); })) {
     firewall_.emplace(options_.fleet, options_.machine);
   }
   for (const std::string& name : nodes_) remove_all(options_.folder / name);
@@ -81,17 +94,41 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                     .clock_offset = clock_offset_},
                         options_.folder);
   }
+  if (!metered()) return;
+  machine_meter_.emplace(
+      fleet, MachineMeter::Options{.interface = interface(),
+                                   .nodes = options_.local() ? std::vector<std::string>() : nodes_,
+                                   .clock_offset = clock_offset_,
+                                   .totals = [this] { return parts_totals(); },
+                                   .file = options_.folder / "seconds.jsonl"});
+}
+
+Reading Site::parts_totals() {
+  Reading totals;
+  for (PartProcess& part : parts_) {
+    totals["generator_cores"] += part.board().cpu_s;
+    totals["pictures"] += static_cast<double>(part.board().pictures);
+  }
+  return totals;
+}
+
+std::string Site::interface() const {
+  if (options_.local()) return "lo";
+  const FleetFile& fleet = options_.fleet;
+  return interface_towards(nodes_.empty() ? fleet.nodes.front().address : fleet.node(nodes_.front()).address);
 }
 
 void Site::take(const order::Look& /*order*/, Answer& answer) {
   for (PartProcess& part : parts_) {
-    answer.progress = std::min(answer.progress, part.progress());
+    answer.progress = std::min(answer.progress, part.progress(options_.patience()));
     answer.preparing_s = std::max<double>(answer.preparing_s, part.board().preparing_s);
   }
 }
 
 void Site::take(const order::SetZero& order, Answer& /*answer*/) {
   for (PartProcess& part : parts_) part.board().zero_ms = order.wall_ms;
+  if (hiccups_)
+    hiccups_->start(client::steady_now() + 1ms * static_cast<int64_t>(order.wall_ms - wall_now()));
 }
 
 void Site::take(const order::CopyDisks& /*order*/, Answer& /*answer*/) {
@@ -113,9 +150,6 @@ void Site::take(const order::Sample& order, Answer& /*answer*/) { meter_->sample
 void Site::take(const order::Meter& order, Answer& /*answer*/) {
   meter_->sample(healthy());
   meter_->set_running(order.running);
-  machine_meter_.reset();
-  if (order.running)
-    machine_meter_.emplace(nodes_.empty() ? "" : options_.fleet.node(nodes_.front()).address);
 }
 
 void Site::take(const order::Survey& order, Answer& answer) {
@@ -132,6 +166,10 @@ void Site::take(const order::Survey& order, Answer& answer) {
 
 void Site::take(const order::Change& order, Answer& /*answer*/) {
   failed_ = order.failed;
+  const bool edges_failed = std::ranges::none_of(healthy(), [this](const std::string& name) {
+    return options_.fleet.node(name).member.role == Role::edge;
+  });
+  for (PartProcess& part : parts_) part.board().own_edges_failed = edges_failed;
   if (firewall_) firewall_->cut(order.cuts);
   // Killing waits for each process in turn, so all are stopped first.
   for (const std::string& name : own(order.pause)) cluster_->pause(name);
@@ -152,14 +190,28 @@ void Site::take(const order::Change& order, Answer& /*answer*/) {
 void Site::take(const order::Finish& /*order*/, Answer& answer) {
   meter_->sample(healthy());
   answer.usage = meter_->usage();
-  answer.machine = machine_usage_;
   for (const auto& [role, links] : answer.usage.links) answer.machine.links += links;
   for (const auto& [role, pings] : answer.usage.pings) answer.machine.pings += pings;
+  note_dead_nodes(answer);
+  for (const std::string& failure : hiccups_ ? hiccups_->finish() : std::vector<std::string>())
+    answer.failures.push_back(answer.machine.name + ": " + failure);
+  for (PartProcess& part : parts_) {
+    if (part.board().lacked_descriptors)
+      answer.failures.push_back(answer.machine.name + ": a part ran out of descriptors");
+    answer.records.push_back(part.record());
+  }
+}
+
+void Site::take(const order::Abandon& /*order*/, Answer& answer) {
+  note_dead_nodes(answer);
+  clear();
+}
+
+void Site::note_dead_nodes(Answer& answer) {
   for (const std::string& name : healthy()) {
     if (cluster_ && cluster_->pid(name) == 0)
       answer.failures.push_back(name + " died by itself: --data keeps its log");
   }
-  for (const PartProcess& part : parts_) answer.records.push_back(part.record());
 }
 
 std::vector<std::string> Site::own(std::vector<std::string> names) const {

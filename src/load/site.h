@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "load/hiccups.h"
+#include "load/machine_meter.h"
 #include "load/orders.h"
 #include "load/part_process.h"
 #include "load/run.h"
@@ -9,6 +11,11 @@
 #include "server/local_cluster.h"
 
 namespace duelcast::load {
+
+// The process was told to stop.
+struct Interrupted : std::runtime_error {
+  Interrupted() : std::runtime_error("interrupted") {}
+};
 
 // One machine's side of a run: its nodes, its parts, and what is done to them. Make it before any thread.
 class Site {
@@ -23,9 +30,11 @@ class Site {
   // Once the parts have started.
   const BattleIds& ids() const { return *ids_; }
 
-  // Throws if it cannot.
+  // Whether it notes the figures of each second.
+  bool metered() const { return !options_.local() || scenario_.has_hiccups(); }
+
   Answer obey(const Order& order);
-  // Call it at least ten times a second. It throws if the process was told to stop within the span.
+  // Call it at least ten times a second. It throws Interrupted.
   void idle(Duration span = {});
 
  private:
@@ -41,6 +50,13 @@ class Site {
   void take(const order::Survey& order, Answer& answer);
   void take(const order::Change& order, Answer& answer);
   void take(const order::Finish& order, Answer& answer);
+  void take(const order::Abandon& order, Answer& answer);
+
+  // Leaves the process with one thread, and no child.
+  void clear();
+  void note_dead_nodes(Answer& answer);
+  Reading parts_totals();
+  std::string interface() const;
 
   std::vector<std::string> own(std::vector<std::string> names) const;
   // Its nodes that run and can be reached.
@@ -58,11 +74,11 @@ class Site {
   std::optional<Firewall> firewall_;
   std::optional<LocalCluster> cluster_;
   std::optional<UsageMeter> meter_;
-  std::optional<MachineMeter> machine_meter_;
-  MachineUsage machine_usage_;
   Duration clock_offset_{};
   std::optional<BattleIds> ids_;
   std::deque<PartProcess> parts_;
+  std::optional<Hiccups> hiccups_;
+  std::optional<MachineMeter> machine_meter_;
 };
 
 }  // namespace duelcast::load

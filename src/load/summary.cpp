@@ -41,11 +41,16 @@ std::string summarize(const json::object& report) {
   for (const json::value& fault : report.at("faults").as_array()) {
     fmt::format_to(out, "Fault at {} s: {}\n", show(fault.at("at_s")), show(fault.at("nodes")));
   }
+  if (const json::value* hiccups = report.if_contains("hiccups")) {
+    for (const json::value& hiccup : hiccups->as_array())
+      fmt::format_to(out, "Hiccup: {}\n", show_all(hiccup));
+  }
   fmt::format_to(out, "\n{:<32}{:>10}{:>10}\n", "Service bar", "measured", "limit");
   for (const auto& [key, limit] : report.at("limits").as_object()) {
     fmt::format_to(out, "{:<32}{:>10}{:>10}\n", std::string(key), show(report.at(key)), show(limit));
   }
-  for (const std::string_view key : {"auto_bitrate_share", "bridged_share", "close_delay_s"}) {
+  for (const std::string_view key :
+       {"auto_bitrate_share", "bridged_share", "close_delay_s", "recovery_packet_ratio"}) {
     if (report.contains(key)) fmt::format_to(out, "{:<32}{:>10}\n", key, show(report.at(key)));
   }
   fmt::format_to(out, "\n{:<32}{:>10}{:>10}{:>10}\n", "Promise", "checked", "broken", "excused");

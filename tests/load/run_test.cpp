@@ -51,6 +51,22 @@ class LoadRun : public testing::Test {
     return report;
   }
 
+  // Runs shell commands, in which $duelcast is the program.
+  test::Ran in_folder(const std::string& commands) const {
+    return test::shell(
+        fmt::format("cd '{}'; duelcast='{}'; {{ {}; }}", folder_.path().string(), DUELCAST_BINARY, commands));
+  }
+
+  json::value expect_breakdown(const test::Ran& ran, const std::string& reason) const {
+    EXPECT_EQ(ran.status, 1);
+    EXPECT_THAT(ran.output, testing::HasSubstr("FAILED"));
+    json::value report = json::parse(read_whole_file(folder_ / "report.json"));
+    EXPECT_EQ(report.at("passed"), false);
+    EXPECT_EQ(report.at("broke_down"), true);
+    EXPECT_THAT(serialize(report.at_pointer("/failures/0")), testing::HasSubstr(reason));
+    return report;
+  }
+
   TempFolder folder_;
 };
 
@@ -93,6 +109,28 @@ TEST_F(LoadRun, AHalfCutEdgeAndALostMachineKeepThePromises) {
   EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 1);
   EXPECT_EQ(report.at_pointer("/faults/1/nodes").as_array().size(), 5);
   EXPECT_THAT(serialize(report.at("incidents")), testing::HasSubstr("viewer lost its connection"));
+}
+
+TEST_F(LoadRun, ALagAndABlackoutKeepThePromises) {
+  write_scenario(R"({kind = "lag", at_s = 1, for_s = 1}, {kind = "blackout", at_s = 3, for_s = 1.5})");
+  const json::value report = expect_promises_kept("--local");
+  EXPECT_EQ(report.at("hiccups").as_array().size(), 2);
+  EXPECT_GT(report.at("recovery_packet_ratio").to_number<double>(), 0);
+}
+
+// The nodes run a program of their own, and the parts are forks.
+TEST_F(LoadRun, APartThatDiesOrHangsEndsTheRunWithAReport) {
+  write_scenario("");
+  for (const auto& [signal, reason] :
+       {std::pair("KILL", "part 1 died of signal 9"), {"STOP", "part 1 hangs"}}) {
+    expect_breakdown(
+        in_folder(fmt::format(
+            "$duelcast load test.toml --local --parts 1 --patience-s 3 --report report.json >log 2>&1 & "
+            "until grep -qs 'parts are connecting' log; do sleep 0.1; done; "
+            "kill -{} $(pgrep -P $! -f test.toml); wait $!; status=$?; cat log; rm log; exit $status",
+            signal)),
+        reason);
+  }
 }
 
 TEST_F(LoadRun, AFaultThatCannotBeCarriedOutFailsTheRun) {
@@ -149,6 +187,13 @@ class FleetRun : public LoadRun {
     return std::async(std::launch::async, [=, this] { return load("--machine " + machine + " " + options); });
   }
 
+  json::value rehearse(const std::string& shape) {
+    return expect_promises_kept(test::shell(fmt::format(
+        "unshare --net --pid --fork --kill-child --mount-proc {0}/bench/machines/play '{1}' '{2}' {3} "
+        "'{2}/test.toml' --report '{2}/report.json'",
+        DUELCAST_SOURCE_DIR, DUELCAST_BINARY, folder_.path().string(), shape)));
+  }
+
   std::string network_ = fmt::format("127.252.{}", getpid() % 256);
 };
 
@@ -158,10 +203,7 @@ TEST_F(FleetRun, NamespacesRehearseALostMachineACutAndAHalfCut) {
     {kind = "restart", at_s = 0.5, battles = [1, 1], role = "machine", for_s = 1},
     {kind = "apart", at_s = 3, role = "tally", from = ["tally"], for_s = 1.5},
     {kind = "cut", at_s = 3, role = "edge", for_s = 2})");
-  const json::value report = expect_promises_kept(test::shell(fmt::format(
-      "unshare --net --pid --fork --kill-child --mount-proc {0}/bench/machines/play '{1}' '{2}' --machines 5 "
-      "'{2}/test.toml' --report '{2}/report.json'",
-      DUELCAST_SOURCE_DIR, DUELCAST_BINARY, folder_.path().string())));
+  const json::value report = rehearse("--machines 5");
   EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 5);
   EXPECT_EQ(report.at_pointer("/faults/1/nodes").as_array().size(), 2);
   const std::string incidents = serialize(report.at("incidents"));
@@ -172,6 +214,47 @@ TEST_F(FleetRun, NamespacesRehearseALostMachineACutAndAHalfCut) {
   for (const std::string key : {"links", "packets_per_s"}) {
     EXPECT_GT(report.at_pointer("/machines/mean/" + key).to_number<double>(), 0) << key;
   }
+}
+
+TEST_F(FleetRun, ViewersOnLoopbackAreBlackedOutAndStayOnTheirMachine) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  write_scenario(R"({kind = "lag", at_s = 0, for_s = 1}, {kind = "blackout", at_s = 1.5, for_s = 3})");
+  const json::value report = rehearse("--machines 5 --edges 2");
+  EXPECT_EQ(report.at("across_network_share").to_number<double>(), 0);
+  EXPECT_THAT(serialize(report.at("failures")), testing::Not(testing::HasSubstr("delayed no packet")));
+  const json::value& seconds = report.at_pointer("/machines/by_second");
+  const auto pictures = [&](int64_t second) {
+    return seconds.at("pictures").at(second - seconds.at("from_s").as_int64()).to_number<double>();
+  };
+  EXPECT_GT(pictures(0), 0);
+  EXPECT_EQ(pictures(3), 0);
+}
+
+TEST_F(FleetRun, AMachineThatNeverCallsIsReported) {
+  write_scenario("");
+  write_fleet("fleet.toml");
+  expect_breakdown(start(first_machine(), "--fleet fleet.toml --patience-s 1 --report report.json").get(),
+                   "never called");
+}
+
+TEST_F(FleetRun, AMachineThatStopsAnsweringLeavesItsSecondsInTheReport) {
+  write_scenario("");
+  write_fleet("fleet.toml");
+  std::vector<std::string> others = {"a", "b", "c"};
+  std::erase(others, first_machine());
+  const json::value report = expect_breakdown(
+      in_folder(fmt::format(
+          "run=\"$duelcast load test.toml --fleet fleet.toml --patience-s 8 --machine\"; "
+          "$run {} & $run {} & frozen=$!; $run {} --report report.json >log 2>&1 & first=$!; "
+          "until grep -qs 'time 0: playing\\|FAILED' log; do sleep 0.1; done; kill -STOP $frozen; "
+          "wait $first; status=$?; kill -CONT $frozen; wait; cat log; exit $status",
+          others[0], others[1], first_machine())),
+      others[1] + " has left the run: no word came in time");
+  const auto seconds = [&](const std::string& machine) {
+    return report.at_pointer("/machines/each/" + machine + "/by_second/packets_in").as_array().size();
+  };
+  EXPECT_GT(seconds(others[1]), 0);
+  EXPECT_GT(seconds(others[0]), seconds(others[1]) + 5);
 }
 
 TEST_F(FleetRun, AnotherMachinePlaysAllViewersOfNodesThatAlreadyRun) {

@@ -1,0 +1,122 @@
+#include "load/hiccups.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "client/net/network.h"
+#include "load/interfaces.h"
+#include "load/pause.h"
+
+namespace duelcast::load {
+namespace {
+
+using client::steady_now;
+
+// The checks go by the scenario's times, and so could not judge an event that began later than this.
+constexpr Duration kLatest = 500ms;
+
+// A blackout drops at the input hook, as a sender would notice a drop of its own. A lag takes packets off the
+// interface.
+std::string table_of(Event::Kind kind) {
+  return kind == Event::Kind::lag ? "netdev duelcast_lag" : "ip duelcast_blackout";
+}
+
+std::string removal_of(Event::Kind kind) {
+  return fmt::format("add table {0}\ndelete table {0}\n", table_of(kind));
+}
+
+std::string port_set(const std::string& name, const FleetFile& fleet, bool clients) {
+  std::string ports;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (clients && node.member.role != Role::edge) continue;
+    ports += fmt::format("{} . {}, ", node.address, clients ? node.client_port : node.link_port);
+    if (clients && !node.client_address.empty())
+      ports += fmt::format("{} . {}, ", node.client_address, node.client_port);
+  }
+  return fmt::format("set {} {{ type ipv4_addr . inet_service; elements = {{ {} }}; }}\n", name, ports);
+}
+
+// Each event has a set, which holds TCP for as long as it lasts.
+std::string table_for(Event::Kind kind, const std::vector<Event>& events, const FleetFile& fleet,
+                      const std::string& interface) {
+  const bool lag = kind == Event::Kind::lag;
+  const bool local = interface == "lo";
+  std::string sets = port_set("links", fleet, false) + port_set("clients", fleet, true);
+  std::string gates;
+  for (size_t number = 0; number < events.size(); ++number) {
+    if (events[number].kind != kind) continue;
+    sets += fmt::format("set event{} {{ type inet_proto; flags timeout; }}\n", number);
+    gates += fmt::format("ip protocol @event{} goto strike\n", number);
+  }
+  std::string rules;
+  const auto strike = [&](std::string_view only, std::string_view set) {
+    for (const char end : {'s', 'd'}) {
+      rules +=
+          fmt::format("{0} ip {1}addr . tcp {1}port @{2} {3}\n", only, end, set,
+                      lag ? fmt::format("fwd ip to 127.0.0.1 device \"{}\"", DelayLine::kDevice) : "drop");
+    }
+  };
+  strike(lag || local ? "" : "iif != lo", "links");
+  if (!lag || !local) strike("", "clients");
+  return fmt::format(
+      "table {} {{\n{}chain strike {{\n{}}}\nchain gate {{ type filter hook {} priority 0;\n{}}}\n}}\n",
+      table_of(kind), sets, rules, lag ? fmt::format("ingress device \"{}\"", interface) : "input", gates);
+}
+
+}  // namespace
+
+Hiccups::Hiccups(const Scenario& scenario, const FleetFile& fleet, const std::string& interface) {
+  std::ranges::copy_if(scenario.events, std::back_inserter(events_), &Event::is_hiccup);
+  std::string script;
+  for (const Event::Kind kind : {Event::Kind::blackout, Event::Kind::lag}) {
+    if (std::ranges::count(events_, kind, &Event::kind) == 0) continue;
+    if (kind == Event::Kind::lag) delay_line_.emplace();
+    script += removal_of(kind) + table_for(kind, events_, fleet, interface);
+  }
+  run_nft(script);
+}
+
+Hiccups::~Hiccups() {
+  striker_ = {};
+  try {
+    run_nft(removal_of(Event::Kind::blackout) + (delay_line_ ? removal_of(Event::Kind::lag) : ""));
+  } catch (const std::exception& error) {
+    spdlog::error("the nftables tables for blackouts and lags are left: {}", error.what());
+  }
+}
+
+void Hiccups::start(Time zero) {
+  striker_ = std::jthread([this, zero](const std::stop_token& stop) {
+    for (size_t number = 0; number < events_.size(); ++number) {
+      const Event& event = events_[number];
+      if (!pause_for(zero + event.at - steady_now(), stop)) return;
+      try {
+        strike(number, zero);
+      } catch (const std::exception& error) {
+        failures_.push_back(fmt::format("the {} at {} s could not be carried out: {}", name_of(event.kind),
+                                        to_seconds(event.at), error.what()));
+      }
+    }
+  });
+  if (!delay_line_) return;
+  carrier_ = std::jthread([this](const std::stop_token& stop) {
+    while (!stop.stop_requested()) delay_line_->carry();
+  });
+}
+
+void Hiccups::strike(size_t number, Time zero) {
+  const Event& event = events_[number];
+  const auto late = [&] { return steady_now() - (zero + event.at); };
+  if (event.kind == Event::Kind::lag) delay_line_->set_delay(event.delay);
+  run_nft(fmt::format("add element {} event{} {{ tcp timeout {}ms }}\n", table_of(event.kind), number,
+                      std::max<int64_t>(1, (event.outage - late()) / 1ms)));
+  if (late() > kLatest) throw std::runtime_error(fmt::format("it began {:.2f} s late", to_seconds(late())));
+}
+
+std::vector<std::string> Hiccups::finish() {
+  striker_ = {};
+  if (delay_line_ && delay_line_->carried() == 0) failures_.emplace_back("the lags delayed no packet");
+  return failures_;
+}
+
+}  // namespace duelcast::load
