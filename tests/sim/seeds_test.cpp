@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <regex>
 
 #include "sim/level.h"
 #include "sim/mischief.h"
@@ -101,6 +102,17 @@ Level usual_level(uint64_t seed) {
   return Level::measure(cluster, 10s);
 }
 
+// The checks give wall times, and the story gives seconds since the start.
+std::string in_story_time(std::string text, Cluster& cluster) {
+  static const std::regex wall_time(R"((\d{13}) ms)");
+  const WallMs began = cluster.sim().wall_ms() - cluster.age() / 1ms;
+  for (std::smatch found; std::regex_search(text, found, wall_time);) {
+    const auto since = static_cast<int64_t>(std::stoull(found[1]) - began);
+    text.replace(found.position(), found.length(), fmt::format("{:.3f} s", to_seconds(since * 1ms)));
+  }
+  return text;
+}
+
 Ending play(uint64_t seed) {
   Ending ending;
   std::optional<Cluster> cluster;
@@ -140,6 +152,7 @@ Ending play(uint64_t seed) {
   // A broken promise is the likeliest cause of the rest.
   ending.problems.insert(0, ending.scores.examples());
   if (cluster) {
+    ending.problems = in_story_time(ending.problems, *cluster);
     ending.story = cluster->story();
     ending.digest = cluster->digest();
   }
