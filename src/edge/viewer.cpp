@@ -20,6 +20,8 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
   wake_.set_in(kIdleLimit);
+  outlet_.queue(protocol::Ready{});
+  outlet_.flush(last_heard_);
 }
 
 Viewer::~Viewer() { audience_.remove(number_); }

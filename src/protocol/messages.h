@@ -30,12 +30,16 @@ struct Goodbye {
 // Holds for the connection until the next one.
 struct Terms {
   static constexpr uint8_t kType = 4;
-  // How long the client bears a silence before it leaves.
+  // How long the client bears a silence before it races another edge.
   uint16_t silence_ms = 0;
   // A vote waits this long at most for a segment or a Hold, and then goes with all others that wait.
   uint16_t vote_gap_ms = 0;
 
   bool operator==(const Terms&) const = default;
+};
+// This edge would take the client now. It comes once on a viewer's or host's connection.
+struct Ready {
+  static constexpr uint8_t kType = 5;
 };
 
 // From a viewer.

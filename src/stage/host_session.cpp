@@ -93,6 +93,7 @@ HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
       }) {
   deadline_.set_in(kIdleLimit);
   hub_.sessions.emplace(source_.feed.id, this);
+  socket_.send(protocol::framed(protocol::Ready{}));
 }
 
 HostSession::~HostSession() { hub_.sessions.erase(source_.feed.id); }
