@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "check/closing.h"
 #include "model/deadlines.h"
 
 namespace duelcast::check {
@@ -51,9 +52,10 @@ class BattleJudge {
   void judge() {
     find_final();
     if (final_ != nullptr) judge_final();
-    judge_closed_answers();
-    judge_timely_votes();
-    judge_late_votes();
+    const Closing closing(id_, battle_, faults_);
+    closing.judge_votes(scores_);
+    closing.time(findings_.timings);
+    findings_.close_delay.keep_worst(closing.excess());
     findings_.segments_watched += battle_.pruned_copies;
     const IndexRecord* previous = nullptr;
     for (const auto& [number, index] : battle_.indexes) {
@@ -66,7 +68,6 @@ class BattleJudge {
       previous = &index;
     }
     judge_samples();
-    time_final();
   }
 
  private:
@@ -100,75 +101,6 @@ class BattleJudge {
                            host, to_string(id_), points, saved, possible - saved);
       });
     }
-  }
-
-  WallMs scheduled_close() const {
-    WallMs close = battle_.timed_close;
-    keep_earliest(close, battle_.called_close);
-    return close;
-  }
-
-  // The system's word counts only between the schedule and the first sign of the close that a client had.
-  WallMs closed_by() const {
-    WallMs close = battle_.first_closed_answer;
-    for (const auto& [number, index] : battle_.indexes) {
-      if (index.header.phase != Phase::voting) keep_earliest(close, index.first_received);
-    }
-    if (battle_.stated_close + kSkewMs >= scheduled_close() && battle_.stated_close != 0) {
-      keep_earliest(close, battle_.stated_close + kSkewMs);
-    }
-    return close;
-  }
-
-  void judge_closed_answers() {
-    if (battle_.first_closed_answer == 0) return;
-    const WallMs close = scheduled_close();
-    scores_.expect(Promise::votes, close != 0 && battle_.first_closed_answer >= close, [&] {
-      return fmt::format("a vote in {} was answered closed at {} ms, before the close at {} ms",
-                         to_string(id_), battle_.first_closed_answer, close);
-    });
-  }
-
-  void judge_timely_votes() {
-    for (const auto& [key, votes] : battle_.timely_closed.amounts) {
-      const WallMs answered = (key / 256 + 1) * Series::kStepMs;
-      if (battle_.called_close != 0 && battle_.called_close < answered) continue;
-      if (key % 256 != 0 || voting_out_before(answered) > to_ms(deadline::kLongestStop)) {
-        scores_.excuse(Promise::votes, key % 256 != 0 ? Excuse::own_link : Excuse::late_close, votes);
-        continue;
-      }
-      scores_.violate(
-          Promise::votes,
-          fmt::format("a vote in {} was tapped while its countdown showed time, and answered closed at {} ms",
-                      to_string(id_), answered),
-          votes);
-    }
-  }
-
-  void judge_late_votes() {
-    const WallMs close = closed_by();
-    if (close == 0) return;
-    scores_.expect(Promise::votes, battle_.last_saved_sent <= close, [&] {
-      return fmt::format("{} counted a vote that was first sent {} ms after its close", to_string(id_),
-                         battle_.last_saved_sent - close);
-    });
-  }
-
-  // For how long outages of this battle had lasted by then.
-  WallMs voting_out_before(WallMs end) const {
-    std::vector<std::pair<WallMs, WallMs>> spans;
-    for (const Fault& fault : faults_) {
-      if (fault.is_outage() && fault.battles.holds(id_))
-        spans.emplace_back(fault.from, std::min(fault.until, end));
-    }
-    std::ranges::sort(spans);
-    WallMs total = 0;
-    WallMs reached = battle_.created;
-    for (const auto& [from, until] : spans) {
-      total += until - std::min(until, std::max(from, reached));
-      reached = std::max(reached, until);
-    }
-    return total;
   }
 
   // It starts at the full voting time, and falls no faster than the timeline goes on.
@@ -243,43 +175,6 @@ class BattleJudge {
         two_mixers = two_mixers || sample->mixer != samples.front()->mixer;
       }
       if (two_mixers) ++scores_[Promise::identical].checked;
-    }
-  }
-
-  // The latest that faults can have put the close off to. An outage holds up a call. A clock also stands
-  // still while a leader is replaced, and a full grace follows each stop.
-  WallMs latest_close(WallMs close) const {
-    const bool timed = close != battle_.called_close;
-    std::map<WallMs, WallMs> stops;
-    const auto stop = [&](WallMs from, WallMs until) { stops[from] = std::max(stops[from], until); };
-    for (const Fault& fault : faults_) {
-      if (!fault.battles.holds(id_)) continue;
-      if (fault.is_outage()) {
-        stop(fault.from, fault.until + to_ms(kAfterFault));
-      } else if (timed) {
-        for (const WallMs change : {fault.from, fault.until}) stop(change, change + to_ms(deadline::kSwitch));
-      }
-    }
-    for (const auto& [from, until] : stops) {
-      if (from > close || until < battle_.created) continue;
-      close =
-          timed ? std::max(close + until - from, until + to_ms(deadline::kGrace)) : std::max(close, until);
-    }
-    return close;
-  }
-
-  void time_final() {
-    WallMs close = scheduled_close();
-    if (close == 0) return;
-    const WallMs came = std::min({battle_.stated_close, closed_by(), latest_close(close)});
-    if (came > close) {
-      findings_.timings.close_delay.add(between(close, came));
-      close = came;
-    }
-    for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
-      const WallMs shown = (key / 256 + 1) * Series::kStepMs;
-      const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown);
-      if (from <= shown) findings_.timings.final_on_screen.add(between(from, shown), viewers);
     }
   }
 

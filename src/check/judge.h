@@ -15,6 +15,7 @@ struct Findings {
   uint64_t bridges_received = 0;
   uint64_t bytes_received = 0;
   Excess way_back;
+  Excess close_delay;
 };
 
 // Adds the checks that need everybody's record, so merge them all first.

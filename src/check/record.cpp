@@ -30,15 +30,11 @@ void merge_battle(const BattleId& id, BattleRecord& battle, const BattleRecord& 
   battle.saved.merge(other.saved);
   battle.rejected.merge(other.rejected);
   battle.finals_shown.merge(other.finals_shown);
-  battle.timely_closed.merge(other.timely_closed);
   for (const auto& [plea, viewers] : other.pleas) battle.pleas[plea] += viewers;
-  for (const auto time : {&BattleRecord::created, &BattleRecord::timed_close, &BattleRecord::called_close,
-                          &BattleRecord::stated_close, &BattleRecord::first_closed_answer}) {
-    keep_earliest(battle.*time, other.*time);
-  }
+  keep_earliest(battle.created, other.created);
   battle.voting_ms = std::max(battle.voting_ms, other.voting_ms);
   battle.segment_ms = std::max(battle.segment_ms, other.segment_ms);
-  battle.last_saved_sent = std::max(battle.last_saved_sent, other.last_saved_sent);
+  battle.close.merge(other.close);
 }
 
 }  // namespace
@@ -66,6 +62,17 @@ std::string describe(const BattleId& battle, Index index) {
 
 void Series::merge(const Series& other) {
   for (const auto& [key, amount] : other.amounts) amounts[key] += amount;
+}
+
+void CloseRecord::merge(const CloseRecord& other) {
+  for (const auto time : {&CloseRecord::confirmed, &CloseRecord::timed, &CloseRecord::called,
+                          &CloseRecord::stated, &CloseRecord::first_closed_answer}) {
+    keep_earliest(this->*time, other.*time);
+  }
+  last_saved_sent = std::max(last_saved_sent, other.last_saved_sent);
+  for (const auto& [link_failed, votes] : other.timely_closed) timely_closed[link_failed] += votes;
+  slow_votes.merge(other.slow_votes);
+  for (const auto& [edge, first] : other.edges) keep_earliest(edges[edge], first);
 }
 
 void Record::merge(const Record& other) {

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include "check/pleas.h"
+#include "check/spans.h"
 #include "check/timings.h"
 #include "model/cut.h"
 
@@ -54,6 +55,29 @@ struct Sample {
   std::string mixer;
 };
 
+// Its times are 0 if unknown.
+struct CloseRecord {
+  // When the battle's creation was answered.
+  WallMs confirmed = 0;
+  // When its own clock should close it, and when a call was made to.
+  WallMs timed = 0;
+  WallMs called = 0;
+  // As the system states it.
+  WallMs stated = 0;
+  WallMs first_closed_answer = 0;
+  // When the last vote that was answered as saved was first sent.
+  WallMs last_saved_sent = 0;
+  // Votes that were tapped while the countdown showed time, and answered closed. They are kept by when their
+  // viewer's link failed meanwhile, or under kStillOpen.
+  std::map<WallMs, uint64_t> timely_closed;
+  // While a vote on a working link waited over 1 s.
+  Spans slow_votes;
+  // When each edge first served one of the battle's viewers.
+  std::map<uint32_t, WallMs> edges;
+
+  void merge(const CloseRecord& other);
+};
+
 struct BattleRecord {
   absl::btree_map<Index, IndexRecord> indexes;
   // Copies that were compared, and then dropped from `indexes`.
@@ -68,22 +92,12 @@ struct BattleRecord {
   Series finals_shown;
   // Every final that was read over HTTP, by host.
   std::vector<std::vector<uint64_t>> finals;
-  // Votes that were tapped while the countdown showed time, by when they were answered closed. In place of
-  // the host it has 1 if the viewer's own link failed, and otherwise 0.
-  Series timely_closed;
   Pleas pleas;
-  // The rest are 0 if unknown. When the battle was first asked for, and with what.
+  // When the battle was first asked for, and with what, or 0 if unknown.
   WallMs created = 0;
   uint32_t voting_ms = 0;
   uint16_t segment_ms = 0;
-  // When its own clock should close it, and when a call was made to.
-  WallMs timed_close = 0;
-  WallMs called_close = 0;
-  // As the system states it.
-  WallMs stated_close = 0;
-  WallMs first_closed_answer = 0;
-  // When the last vote that was answered as saved was first sent.
-  WallMs last_saved_sent = 0;
+  CloseRecord close;
 };
 
 struct Record {

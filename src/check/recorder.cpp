@@ -13,6 +13,8 @@ namespace {
 
 // A cut from further in the future has a stepped clock's time, which says nothing.
 constexpr WallMs kClockSkewMs = 1000;
+// A vote that waits longer makes a spell.
+constexpr Duration kSlowVote = 1s;
 
 // A cut comes after its chunks were sent, and the timeline runs at most one segment ahead of real time.
 void date_cut(IndexRecord& index, const IndexRecord* before, WallMs segment_ms) {
@@ -63,13 +65,13 @@ void Recorder::create(const BattleId& battle, const BattleSpec& spec, Time now) 
 
 void Recorder::schedule_close(const BattleId& battle, Time when, Close by) {
   BattleRecord& closed = record_.battles[battle];
-  keep_earliest(by == Close::call ? closed.called_close : closed.timed_close, wall(when));
+  keep_earliest(by == Close::call ? closed.close.called : closed.close.timed, wall(when));
 }
 
 void Recorder::read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms) {
   BattleRecord& read = record_.battles[battle];
   read.finals.push_back(std::move(points));
-  keep_earliest(read.stated_close, closed_ms);
+  keep_earliest(read.close.stated, closed_ms);
 }
 
 void Recorder::miss_final(const BattleId& battle) {
@@ -104,16 +106,20 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
     record_.timings.vote_ack.add(*wait);
   }
   BattleRecord& battle = record_.battles[cast.battle];
+  const Time on_working_link = std::min(now, standing.link_failed);
+  if (on_working_link - cast.first_sent > kSlowVote)
+    battle.close.slow_votes.add(wall(cast.first_sent), wall(on_working_link));
   if (answer.saved()) {
     ++record_.votes_counted;
     battle.saved.add(wall(now), cast.vote.host, cast.vote.points());
-    battle.last_saved_sent = std::max(battle.last_saved_sent, wall(cast.first_sent));
+    battle.close.last_saved_sent = std::max(battle.close.last_saved_sent, wall(cast.first_sent));
   } else if (answer.verdict != Verdict::expired) {
     battle.rejected.add(0, cast.vote.host, cast.vote.points());
   }
   if (answer.verdict != Verdict::closed) return;
-  keep_earliest(battle.first_closed_answer, wall(now));
-  if (standing.timely) battle.timely_closed.add(wall(now), standing.link_failed ? 1 : 0, 1);
+  keep_earliest(battle.close.first_closed_answer, wall(now));
+  if (standing.timely)
+    ++battle.close.timely_closed[standing.link_failed == kNever ? kStillOpen : wall(standing.link_failed)];
 }
 
 void Recorder::begin_outage(Fault::Kind kind, Time from, Scope battles) {

@@ -13,8 +13,8 @@ struct Standing {
   bool timed = true;
   // It was tapped while the viewer's countdown showed time.
   bool timely = false;
-  // The viewer's own link failed while it was open.
-  bool link_failed = false;
+  // When the viewer's own link first failed while it was open.
+  Time link_failed = kNever;
 };
 
 enum class Close : uint8_t { call, clock };
@@ -32,10 +32,14 @@ class Recorder {
 
   // Call it just before the battle is first asked for.
   void create(const BattleId& battle, const BattleSpec& spec, Time now);
+  // The creation was answered. The time that it took does not make the close late.
+  void confirm(const BattleId& battle, Time now) {
+    keep_earliest(record_.battles[battle].close.confirmed, wall(now));
+  }
   // The earliest of several counts.
   void schedule_close(const BattleId& battle, Time when, Close by = Close::call);
-  // A battle read with the outcome `exact`: its points by host number, and its `closed_ms`. Read it more than
-  // once to check that it never changes.
+  // A battle read with the outcome `exact`: its points by host number, and its `closed_ms` or 0. Read it more
+  // than once to check that it never changes.
   void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms);
   // A battle whose result was `lost`, or never came.
   void miss_final(const BattleId& battle);

@@ -56,7 +56,7 @@ struct Timings {
   Histogram join_after_end;
   Histogram camera_to_screen;
   Histogram vote_ack;
-  // These two are filled in by judge(). The second is how long outages delayed each close.
+  // These two are filled in by judge(). The second is how late each close came.
   Histogram final_on_screen;
   Histogram close_delay;
 

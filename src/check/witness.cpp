@@ -22,8 +22,7 @@ constexpr Duration kJoinPatience = 2s;
 
 Time countdown_end(const CutHeader& header, Time shown, Duration segment) {
   if (header.phase != Phase::voting || header.countdown == 0) return Time::min();
-  return header.has(CutHeader::kClockStopped) ? kNever
-                                              : shown + segment * static_cast<int64_t>(header.countdown);
+  return shown + segment * static_cast<int64_t>(header.countdown);
 }
 
 // Whether a layout is the one that was asked for, or one that the request left to the edge.
@@ -45,6 +44,7 @@ void Witness::set_path(const Path* path, Duration round_trip) {
 
 void Witness::set_stalled(Time now, bool stalled) {
   meter();
+  if (stalled && !link_.down_since(now)) stalls_.push_back({now, link_.interrupted_until(Time{}, now)});
   link_.set_stalled(now, stalled);
 }
 
@@ -121,7 +121,9 @@ void Witness::on_joined(Time now, Layout layout, const Media& media) {
 }
 
 void Witness::on_segment(Time now, const client::Arrival& segment) {
-  connection_.served = true;
+  if (!std::exchange(connection_.served, true) || !last_index_) {
+    keep_earliest(battle_record_->close.edges[connection_.edge], recorder_.wall(now));
+  }
   rate_ = Rate::of(*media_, segment.layout.rung());
   if (const auto blackout = last_blackout(now); blackout && last_segment_ < blackout->ended) resumed_ = now;
   meter();
@@ -379,17 +381,27 @@ void Witness::time_tap(const TimedTap& answered) {
 
 void Witness::on_vote(Time now, const client::Cast& cast) {
   recorder_.vote_sent(cast);
-  const bool timely = cast.battle == battle_ && now < countdown_ends_;
-  if (timely && (!timely_.open || timely_.battle != battle_.nonce)) timely_ = {battle_.nonce, now};
-  if (timely) timely_.until = now;
-  timely_.open = timely;
+  const bool shows_time = now < countdown_ends_ || (client_ != nullptr && client_->countdown(now) > 0us);
+  const bool timely = cast.battle == battle_ && shows_time;
+  const bool goes_on = std::exchange(last_vote_timely_, timely) && timely_.back().battle == battle_.nonce;
+  if (timely && !goes_on) timely_.push_back({battle_.nonce, now});
+  if (timely) timely_.back().until = now;
 }
 
 Standing Witness::standing(const client::Cast& cast) const {
   const Time tapped = cast.first_sent;
+  const bool timely = std::ranges::any_of(timely_, [&](const TimelyVotes& votes) {
+    return votes.battle == cast.battle.nonce && votes.from <= tapped && tapped <= votes.until;
+  });
   return {.timed = !impaired_ && !link_.down_since(tapped),
-          .timely = cast.battle.nonce == timely_.battle && timely_.from <= tapped && tapped <= timely_.until,
-          .link_failed = link_.down_since(tapped)};
+          .timely = timely,
+          .link_failed = link_failure_after(tapped)};
+}
+
+Time Witness::link_failure_after(Time from) const {
+  if (!link_.down_since(from)) return kNever;
+  const auto stall = std::ranges::lower_bound(stalls_, from, {}, &Stall::began);
+  return stall != stalls_.end() && stall->sound_since < from ? stall->began : from;
 }
 
 void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {

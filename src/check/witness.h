@@ -14,8 +14,8 @@ class Witness final : public client::ViewerListener {
  public:
   explicit Witness(Recorder& recorder) : recorder_(recorder) {}
 
-  // The client that it is the witness of, which tells the edge in use.
-  void follow(const client::Client& client) { client_ = &client; }
+  // The client that it is the witness of, which tells the edge in use and the countdown that it shows.
+  void follow(const client::Viewer& client) { client_ = &client; }
   // `path` is null if nothing is known below TCP.
   void set_path(const Path* path, Duration round_trip);
   // This viewer is slow or stalls now and then, so its figures are reported apart. That excuses nothing.
@@ -33,7 +33,7 @@ class Witness final : public client::ViewerListener {
 
   // For a vote that goes on without this viewer.
   Standing standing(const client::Cast& cast) const;
-  // When the countdown on its screen reaches zero: kNever while that stands still.
+  // When the countdown in its picture reaches zero, if no further segment comes.
   Time countdown_ends() const { return countdown_ends_; }
   // How long after its cut the last segment came, less the least such time in this run.
   Duration behind_by() const { return age_ - least_age_; }
@@ -58,18 +58,22 @@ class Witness final : public client::ViewerListener {
     Time lost = kNever;
     bool served = false;
   };
+  struct Stall {
+    Time began;
+    // When the link's trouble before it had ended.
+    Time sound_since;
+  };
   struct Blackout {
     // It is now while the blackout lasts.
     Time ended;
     // When this viewer would be live again after any other interruption of that length.
     Time limit;
   };
-  // The latest unbroken series of votes that were tapped while the countdown showed time.
+  // An unbroken series of votes that were tapped while the countdown showed time.
   struct TimelyVotes {
     uint64_t battle = 0;
     Time from = kNever;
     Time until = Time::min();
-    bool open = false;
   };
 
   void take_picture(Time now, const client::Arrival& segment, IndexRecord& index);
@@ -88,6 +92,7 @@ class Witness final : public client::ViewerListener {
   Duration join_patience() const;
   bool low_rung() const;
   bool own_interruption(Time from) const;
+  Time link_failure_after(Time from) const;
   // The part of a wait that counts for the service bar, if any does.
   std::optional<Duration> timed(Time from, Time until) const;
   std::optional<Blackout> last_blackout(Time now) const;
@@ -102,7 +107,7 @@ class Witness final : public client::ViewerListener {
   };
 
   Recorder& recorder_;
-  const client::Client* client_ = nullptr;
+  const client::Viewer* client_ = nullptr;
   BattleId battle_;
   BattleRecord* battle_record_ = nullptr;
   std::optional<Media> media_;
@@ -113,7 +118,8 @@ class Witness final : public client::ViewerListener {
   // The newest, and the last one that was lost after it had brought a segment.
   Connection connection_;
   Connection former_;
-  TimelyVotes timely_;
+  std::vector<TimelyVotes> timely_;
+  std::vector<Stall> stalls_;
   std::optional<client::Intent> joining_;
   std::optional<Index> last_index_;
   std::optional<client::Tap> switching_;
@@ -139,6 +145,7 @@ class Witness final : public client::ViewerListener {
   uint16_t newest_tap_ = 0;
   Layout layout_;
   Layout wanted_;
+  bool last_vote_timely_ = false;
   bool impaired_ = false;
   bool bridging_ = false;
   bool awaits_final_ = false;

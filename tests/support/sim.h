@@ -49,6 +49,7 @@ class Sim {
   bool paused(NodeId id) const;
   // It is down or paused, or one of its links is blocked.
   bool failing(NodeId id) const;
+  bool open_path(NodeId from, NodeId to) const;
   Node& node(NodeId id);
   size_t open_links(NodeId id) const;
   // Summed over the nodes.
@@ -94,7 +95,6 @@ class Sim {
   };
 
   SimProcess* find(NodeId id) const;
-  bool open_path(NodeId from, NodeId to) const;
   void review_alarms();
   bool step(Time limit);
   void check_links();
