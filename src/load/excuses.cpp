@@ -4,22 +4,92 @@ namespace duelcast::load {
 
 using FaultKind = check::Fault::Kind;
 
-std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed) {
-  // Each group's nodes, and how many of them have failed.
-  std::map<std::pair<Role, CellNumber>, std::pair<size_t, size_t>> groups;
-  for (const NodeEntry& node : fleet.nodes) {
-    auto& [size, down] = groups[{node.member.role, node.member.cell}];
-    ++size;
-    down += failed.count(node.member.name);
+namespace {
+
+using Names = std::vector<std::string>;
+
+// Which groups of working nodes have a way to each other. A group that is gone is an outage already.
+class Ways {
+ public:
+  explicit Ways(const std::vector<Cut>& cuts) : cuts_(cuts.begin(), cuts.end()) {}
+
+  bool join(const Names& these, const Names& those, const Names& relays = {}) const {
+    const auto reaches_those = [&](const std::string& node) { return reaches(node, those); };
+    const auto passes_on = [&](const std::string& relay) {
+      return reaches(relay, these) && reaches_those(relay);
+    };
+    return these.empty() || those.empty() || std::ranges::any_of(these, reaches_those) ||
+           std::ranges::any_of(relays, passes_on);
   }
+
+ private:
+  bool reaches(const std::string& node, const Names& others) const {
+    return std::ranges::any_of(others, [&](const std::string& other) {
+      return !cuts_.contains({node, other}) && !cuts_.contains({other, node});
+    });
+  }
+
+  std::set<Cut> cuts_;
+};
+
+// Each battle that shares a stage shard with one that held any of these ranks at that time.
+check::Scope shards_of(const std::vector<Rank>& ranks, Duration at, const std::vector<PlannedBattle>& plan,
+                       const std::vector<uint64_t>& nonces, const check::Record& record) {
+  std::set<uint64_t> held;
+  for (const Rank rank : ranks) held.insert(nonces.at(battle_at(plan, rank, at)));
+  std::set<LogId> shards;
+  for (const auto& [id, battle] : record.battles) {
+    if (held.contains(id.nonce)) shards.insert(id.shard);
+  }
+  check::Scope scope{.all = false};
+  for (const auto& [id, battle] : record.battles) {
+    if (shards.contains(id.shard)) scope.nonces.push_back(id.nonce);
+  }
+  std::ranges::sort(scope.nonces);
+  return scope;
+}
+
+}  // namespace
+
+std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed,
+                            const std::vector<Cut>& cuts) {
+  // Each group's size, and its nodes that work.
+  std::map<std::pair<Role, CellNumber>, std::pair<size_t, Names>> groups;
+  std::map<Role, Names> roles;
+  for (const NodeEntry& node : fleet.nodes) {
+    auto& [size, working] = groups[{node.member.role, node.member.cell}];
+    ++size;
+    if (failed.contains(node.member.name)) continue;
+    working.push_back(node.member.name);
+    roles[node.member.role].push_back(node.member.name);
+  }
+  const Ways ways(cuts);
+  const Names& edges = roles[Role::edge];
+  const Names& relays = roles[Role::relay];
+  const Names& mixers = roles[Role::mixer];
   std::set<Loss> outages;
   bool tally_left = false;
-  for (const auto& [group, counts] : groups) {
+  for (const auto& [group, nodes] : groups) {
     const auto [role, cell] = group;
-    const auto [size, down] = counts;
-    const bool lost = cell != 0 ? 2 * down >= size : down == size;
-    if (lost) outages.emplace(role == Role::tally ? FaultKind::lanes : FaultKind::role, cell);
-    tally_left = tally_left || (role == Role::tally && !lost);
+    const auto& [size, working] = nodes;
+    const bool gone = cell != 0 ? 2 * working.size() <= size : working.empty();
+    const auto lose = [&, cell = cell](FaultKind kind, bool lost) {
+      if (lost) outages.emplace(kind, cell);
+    };
+    if (role == Role::tally) {
+      const bool counts = !gone && ways.join(roles[Role::stage], working);
+      tally_left = tally_left || counts;
+      lose(FaultKind::lanes, !counts || !ways.join(edges, working, relays));
+    } else if (role == Role::stage) {
+      lose(FaultKind::role, gone || !ways.join(edges, working));
+      lose(FaultKind::picture, !ways.join(mixers, working));
+    } else if (role == Role::edge) {
+      lose(FaultKind::role, gone);
+    } else if (role == Role::relay) {
+      lose(FaultKind::picture, gone || !ways.join(edges, relays) || !ways.join(relays, mixers));
+    } else {
+      lose(FaultKind::picture, gone || !ways.join(edges, mixers, relays));
+    }
   }
   if (!tally_left) outages.emplace(FaultKind::tally, 0);
   return outages;
@@ -58,6 +128,12 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
           {FaultKind::minority, from, until(from), scope_of(fault->ranks, fault->stage_cells, plan, nonces)});
     }
     record.faults.push_back({FaultKind::minority, from, until(check::kStillOpen), {.all = false}, edges});
+    // No client can tell when a new leader has taken over.
+    if (fault->led.empty()) continue;
+    const WallMs led_again =
+        std::min(until(check::kStillOpen), from + check::to_ms(check::kMinorityInterrupts));
+    record.faults.push_back(
+        {FaultKind::spell, from, led_again, shards_of(fault->led, fault->at, plan, nonces, record)});
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "load/firewall.h"
 #include "load/notices.h"
 #include "load/plan.h"
 #include "server/fleet_file.h"
@@ -12,8 +13,9 @@ namespace duelcast::load {
 // An outage, and the cell that it is confined to or 0.
 using Loss = std::pair<check::Fault::Kind, CellNumber>;
 
-// What the loss of these nodes amounts to, beyond a minority.
-std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed);
+// What the loss of these nodes and links amounts to, beyond a minority.
+std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed,
+                            const std::vector<Cut>& cuts = {});
 
 // The battles of these ranks and these stage cells, or all if no ranks are given. `nonces` are by battle.
 check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector<CellNumber> stage_cells,

@@ -23,6 +23,19 @@ std::vector<Rank> ranks_served(const FleetFile& fleet, const std::vector<std::st
   return {ranks.begin(), ranks.end()};
 }
 
+// A member of a cell reports a load of over 1 for what it leads.
+std::vector<Rank> ranks_led(const FleetFile& fleet, const std::vector<std::string>& victims,
+                            const Loads& loads) {
+  std::set<Rank> ranks;
+  for (const std::string& name : victims) {
+    if (fleet.node(name).member.cell == 0 || !loads.contains(name)) continue;
+    for (const auto& [rank, load] : loads.at(name)) {
+      if (load > 1) ranks.insert(rank);
+    }
+  }
+  return {ranks.begin(), ranks.end()};
+}
+
 std::vector<Cut> cuts_of(const Event& event, const FleetFile& fleet, const std::string& victim) {
   if (event.kind != Kind::apart) return {{victim, ""}};
   std::vector<Cut> cuts;
@@ -35,9 +48,9 @@ std::vector<Cut> cuts_of(const Event& event, const FleetFile& fleet, const std::
   return cuts;
 }
 
-// Nodes that are apart from other roles still make up their cell, and their peers can do their work.
+// Nodes that are apart from other roles still make up their cell. Their cuts show whether a way is left.
 bool keeps_its_role(const Event& event) {
-  return event.kind == Kind::apart && event.pick != Event::Pick::all &&
+  return event.kind == Kind::apart &&
          std::ranges::none_of(event.from, [&](Role role) { return event.hits(role); });
 }
 
@@ -115,6 +128,7 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
   for (const auto& [event, names] : blows) {
     if (!keeps_its_role(*event)) lost_.insert(names.begin(), names.end());
     Fault fault{began, names, ranks_served(fleet_, names, loads)};
+    fault.led = ranks_led(fleet_, names, loads);
     if (event->kind != Kind::kill) {
       fault.until = event->at + event->outage;
       mends[*fault.until].push_back({event, names});
@@ -144,9 +158,15 @@ void Faults::mend(const std::vector<Blow>& blows) {
   order_change(change);
 }
 
+std::vector<Cut> Faults::all_cuts() const {
+  std::vector<Cut> all;
+  for (const auto& [name, cuts] : cuts_) std::ranges::copy(cuts, std::back_inserter(all));
+  return all;
+}
+
 void Faults::order_change(order::Change change) {
   change.failed.assign(failed_.begin(), failed_.end());
-  for (const auto& [name, cuts] : cuts_) std::ranges::copy(cuts, std::back_inserter(change.cuts));
+  change.cuts = all_cuts();
   crew_.ask(change);
 }
 
@@ -156,7 +176,7 @@ void Faults::announce(const OutageChange& change) {
 }
 
 void Faults::announce_outages(Duration at, const Loads& loads) {
-  const std::set<Loss> losses = outages_from(fleet_, lost_);
+  const std::set<Loss> losses = outages_from(fleet_, lost_, all_cuts());
   std::erase_if(outages_, [&](const auto& outage) {
     const auto& [loss, began] = outage;
     if (losses.contains(loss)) return false;
@@ -170,6 +190,8 @@ void Faults::announce_outages(Duration at, const Loads& loads) {
       if (kind == check::Fault::Kind::lanes && node.member.cell == cell) members.push_back(node.member.name);
     }
     if (cell != 0) change.ranks = ranks_served(fleet_, members, loads);
+    // The survey of an `apart` covers only its victims' role.
+    if (!members.empty() && change.ranks->empty()) change.ranks.reset();
     if (cell != 0 && members.empty()) change.stage_cells = {cell};
     if (outages_.try_emplace({kind, cell}, change).second) announce(change);
   }

@@ -33,6 +33,7 @@ class Faults {
   Loads survey(const std::vector<const Event*>& events);
   void strike(const std::vector<const Event*>& events, const Loads& loads);
   void mend(const std::vector<Blow>& blows);
+  std::vector<Cut> all_cuts() const;
   void order_change(order::Change change);
   void announce(const OutageChange& change);
   void announce_outages(Duration at, const Loads& loads);

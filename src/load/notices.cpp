@@ -34,6 +34,7 @@ json::object to_json(const Start& start) { return {{"start_ms", start.wall_ms}};
 json::object to_json(const Fault& fault) {
   json::object line{{"at_s", to_seconds(fault.at)}, {"failed", json::value_from(fault.nodes)}};
   if (fault.until) line["until_s"] = to_seconds(*fault.until);
+  if (!fault.led.empty()) line["led"] = json::value_from(fault.led);
   put_battles(fault, line);
   return line;
 }
@@ -53,6 +54,7 @@ Notice from_json(const json::object& line) {
   if (line.contains("failed")) {
     Fault fault{at, json::value_to<std::vector<std::string>>(line.at("failed"))};
     if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());
+    if (line.contains("led")) fault.led = json::value_to<std::vector<Rank>>(line.at("led"));
     return with_battles(fault, line);
   }
   const bool begins = line.contains("outage_begins");

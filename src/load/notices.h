@@ -24,6 +24,8 @@ struct Fault {
   std::vector<CellNumber> stage_cells;
   // When they were brought back, if they were.
   std::optional<Duration> until;
+  // The ranks whose stage shard or lanes they led.
+  std::vector<Rank> led;
 };
 
 struct OutageChange {

@@ -170,6 +170,11 @@ class Reporter {
     if (!(value <= limit)) failures_.push_back(fmt::format("{} is {:.4g}, over {}", key, 1.0 * value, limit));
   }
 
+  void add_excess(std::string_view key, const check::Excess& worst) {
+    add_limited(key, to_seconds(worst.excess), 0);
+    if (worst.excess > 0us) failures_.back() += ": " + worst.example;
+  }
+
   void add_service_bar() {
     const check::Timings& timings = findings_.timings;
     double hit = 0;
@@ -192,8 +197,8 @@ class Reporter {
     add_limited("votes_unanswered", findings_.votes_unanswered, 0);
     add_limited("final_p99_s", p99(timings.final_on_screen), limits.final);
     add_limited("mixed_per_watched", mixed / static_cast<double>(findings_.segments_watched), limits.mixed);
-    add_limited("back_to_live_excess_s", to_seconds(findings_.way_back.excess), 0);
-    if (findings_.way_back.excess > 0us) failures_.back() += ": " + findings_.way_back.example;
+    add_excess("back_to_live_excess_s", findings_.way_back);
+    add_excess("close_delay_excess_s", findings_.close_delay);
     report_["bridged_share"] = share(findings_.bridges_received, findings_.segments_received);
     report_["close_delay_s"] = timings.close_delay.maximum();
   }

@@ -125,6 +125,8 @@ TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
   expect_failure("mixed_per_watched");
   second().record.battles[{}].pleas[{.kind = check::Plea::Kind::wait_for_picture, .until = 2020}] = 1;
   expect_failure("back_to_live_excess_s");
+  second().record.battles[{}].close = {.timed = 5000, .stated = 6100};
+  expect_failure("close_delay_excess_s");
   timings().taps_withheld = 1;
   expect_failure("1 taps were skipped");
   timings().votes_withheld = 1;
@@ -151,6 +153,25 @@ TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
   EXPECT_EQ(violations(1, 0, 34'000), 0);
   EXPECT_EQ(violations(0, 0, 34'000), 1);
   EXPECT_EQ(violations(1, 0, 36'000), 1);
+}
+
+TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
+  for (const LogNumber rank : {1, 2}) {
+    second().record.battles[{{1, 1, rank}, evidence_.nonces[rank - 1]}].close = {.timed = 20'000,
+                                                                                 .stated = 26'000};
+  }
+  evidence_.notices = {Fault{.at = 10s, .nodes = {"stage0"}, .led = {1}}};
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 5);
+  std::get<Fault>(evidence_.notices[0]).led = {1, 2};
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 1);
+}
+
+TEST_F(Report, CountsEachExcuseByItsCause) {
+  first().record.scores.excuse(check::Promise::bitrate, check::Excuse::own_link, 2);
+  second().record.scores.excuse(check::Promise::bitrate, check::Excuse::blackout);
+  EXPECT_EQ(at_number("/promises/bitrate/excused"), 3);
+  EXPECT_THAT(summarize(make_report(scenario_, evidence_)),
+              HasSubstr("Excused for bitrate: own_link 2, blackout 1."));
 }
 
 TEST_F(Report, APhonesPathSetsTheLimits) {

@@ -74,11 +74,37 @@ TEST_F(Victims, ARoleWithNoHealthyNodeCannotBeHit) {
 TEST_F(Victims, OnlyAMajorityOrAWholeRoleIsAnOutage) {
   EXPECT_THAT(outages_from(fleet_, {"edge0", "mixer0", "stage0", "tally0", "tally3"}), IsEmpty());
   const auto cell = [&](const char* node) { return fleet_.node(node).member.cell; };
-  EXPECT_THAT(outages_from(fleet_, {"mixer0", "mixer1"}), ElementsAre(Loss{Outage::role, 0}));
+  EXPECT_THAT(outages_from(fleet_, {"mixer0", "mixer1"}), ElementsAre(Loss{Outage::picture, 0}));
   EXPECT_THAT(outages_from(fleet_, {"stage0", "stage1"}), ElementsAre(Loss{Outage::role, cell("stage0")}));
   EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1"}), ElementsAre(Loss{Outage::lanes, cell("tally0")}));
   EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1", "tally3", "tally4"}),
               testing::Contains(Loss{Outage::tally, 0}));
+}
+
+TEST_F(Victims, AnApartIsAnOutageOnlyIfItLeavesNoWay) {
+  std::vector<Cut> cuts;
+  const auto apart = [&](std::string_view these, std::string_view those) {
+    for (const NodeEntry& one : fleet_.nodes) {
+      for (const NodeEntry& other : fleet_.nodes) {
+        if (one.member.name.starts_with(these) && other.member.name.starts_with(those)) {
+          cuts.emplace_back(one.member.name, other.member.name);
+        }
+      }
+    }
+    return outages_from(fleet_, {}, cuts);
+  };
+  const auto cell = [&](const char* node) { return fleet_.node(node).member.cell; };
+  EXPECT_THAT(apart("edge", "tally"), IsEmpty());
+  EXPECT_THAT(apart("relay0", "tally"), IsEmpty());
+  EXPECT_THAT(apart("tally", "relay"),
+              ElementsAre(Loss{Outage::lanes, cell("tally0")}, Loss{Outage::lanes, cell("tally3")}));
+  cuts.clear();
+  EXPECT_THAT(apart("stage", "tally"), testing::Contains(Loss{Outage::tally, 0}));
+  cuts.clear();
+  EXPECT_THAT(apart("edge", "mixer"), IsEmpty());
+  EXPECT_THAT(apart("mixer", "stage"), ElementsAre(Loss{Outage::picture, cell("stage0")}));
+  cuts.clear();
+  EXPECT_THAT(apart("edge", "stage"), ElementsAre(Loss{Outage::role, cell("stage0")}));
 }
 
 }  // namespace
