@@ -88,7 +88,9 @@ Excess Closing::excess() const {
 
 void Closing::judge_votes(Scores& scores) const {
   if (close_.first_closed_answer != 0) {
-    scores.expect(Promise::votes, scheduled_ != 0 && close_.first_closed_answer >= scheduled_, [&] {
+    // A timed close goes by the stage's clock.
+    const WallMs answered = close_.first_closed_answer + (scheduled_ == close_.called ? 0 : kSkewMs);
+    scores.expect(Promise::votes, scheduled_ != 0 && answered >= scheduled_, [&] {
       return fmt::format("a vote in {} was answered closed at {} ms, before the close at {} ms",
                          to_string(id_), close_.first_closed_answer, scheduled_);
     });

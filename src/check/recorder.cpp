@@ -17,7 +17,7 @@ constexpr WallMs kClockSkewMs = 1000;
 constexpr Duration kSlowVote = 1s;
 
 // A cut comes after its chunks were sent, and the timeline runs at most one segment ahead of real time.
-void date_cut(IndexRecord& index, const IndexRecord* before, WallMs segment_ms) {
+void date_cut(IndexRecord& index, const IndexRecord* before, WallMs segment_ms, bool believed) {
   const WallMs seen = index.first_received;
   WallMs sent = 0;
   for (const uint32_t captured : index.live_frames) {
@@ -28,7 +28,7 @@ void date_cut(IndexRecord& index, const IndexRecord* before, WallMs segment_ms) 
   index.paced = std::min(std::max(sent, due), seen);
   const WallMs earliest = std::min(std::max(sent, due - std::min(due, segment_ms)), seen);
   const WallMs stated = index.header.cut_ms;
-  const bool credible = stated + segment_ms >= earliest && stated <= seen + kClockSkewMs;
+  const bool credible = believed && stated + segment_ms >= earliest && stated <= seen + kClockSkewMs;
   index.cut_from = credible ? std::clamp(stated, earliest, seen) : earliest;
   index.cut_by = credible ? index.cut_from : seen;
 }
@@ -71,7 +71,7 @@ void Recorder::schedule_close(const BattleId& battle, Time when, Close by) {
 void Recorder::read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms) {
   BattleRecord& read = record_.battles[battle];
   read.finals.push_back(std::move(points));
-  keep_earliest(read.close.stated, closed_ms);
+  if (believes_stated_times_) keep_earliest(read.close.stated, closed_ms);
 }
 
 void Recorder::miss_final(const BattleId& battle) {
@@ -167,8 +167,8 @@ IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battl
     IndexRecord& index = place->second;
     if (add_copy(id, index, copy_of(segment.layout, segment.bytes), record_.scores)) {
       verify(id, media, segment.bytes, index);
-      date_cut(index, place == battle.indexes.begin() ? nullptr : &std::prev(place)->second,
-               media.segment_ms);
+      date_cut(index, place == battle.indexes.begin() ? nullptr : &std::prev(place)->second, media.segment_ms,
+               believes_stated_times_);
     }
     return &index;
   } catch (const Refusal& refusal) {

@@ -38,7 +38,7 @@ class Recorder {
   }
   // The earliest of several counts.
   void schedule_close(const BattleId& battle, Time when, Close by = Close::call);
-  // A battle read with the outcome `exact`: its points by host number, and its `closed_ms` or 0. Read it more
+  // A battle read with the outcome `exact`: its points by host number, and its `closed_ms`. Read it more
   // than once to check that it never changes.
   void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms);
   // A battle whose result was `lost`, or never came.
@@ -55,6 +55,9 @@ class Recorder {
   // Both may be told ahead of time. A blackout must be known by the time that it ends.
   void begin_outage(Fault::Kind kind, Time from, Scope battles = {});
   void end_outage(Fault::Kind kind, Time until, const Scope& battles = {});
+
+  // A stage's wall clock is off by more than clocks may differ, so the times that it states prove nothing.
+  void doubt_stated_times() { believes_stated_times_ = false; }
 
   WallMs wall(Time time) const;
   Time time(WallMs wall) const;
@@ -84,6 +87,7 @@ class Recorder {
   Time origin_;
   WallMs origin_ms_;
   uint64_t key_;
+  bool believes_stated_times_ = true;
   Record record_;
 };
 

@@ -159,8 +159,9 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
     scores().excuse(Promise::bar_fresh, Excuse::tally_out);
   } else {
     const Duration lost = late ? link_.held_twice(cut, now) : 0us;
+    note_late_read(Promise::bar_fresh);
     if (lost > 0us) scores().excuse(Promise::bar_fresh, Excuse::lost_packets);
-    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost));
+    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost - unread_));
   }
   const Player::Showing showing = player_.play(now, media_->segment());
   time_segment(now, showing, index);
@@ -326,8 +327,9 @@ void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
 }
 
 void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
-  const Duration wait = now - tap.at;
   const bool from_edge = connection_.lost == kNever && connection_.heard == now;
+  const Duration wait = now - tap.at - (from_edge ? unread_ : 0us);
+  if (from_edge) note_late_read(Promise::switching);
   const bool given_up =
       !from_edge && (code == Code::timeout || (code == Code::superseded && wait >= deadline::kTapAtClient));
   // An edge that the viewer reached by its own deadline had the time to answer.
@@ -408,6 +410,11 @@ void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer an
   recorder_.vote_answered(now, cast, answer, standing(cast));
 }
 
+// Less is within what clocks may differ by anyway.
+void Witness::note_late_read(Promise promise) {
+  if (unread_ > between(0, kSkewMs)) scores().excuse(promise, Excuse::read_late);
+}
+
 // A message is metered once it has been handled, because a segment may change the rate in force.
 void Witness::on_bytes(Time now, size_t bytes) {
   meter();
@@ -431,7 +438,7 @@ void Witness::meter() {
   if (link_.backlog(connection_.heard - unread_)) return scores().excuse(Promise::bitrate, Excuse::own_link);
   if (blackout_backlog(connection_.heard - unread_))
     return scores().excuse(Promise::bitrate, Excuse::blackout);
-  if (unread_ > 0us) scores().excuse(Promise::bitrate, Excuse::read_late);
+  note_late_read(Promise::bitrate);
   using Windows = Meter::Windows;
   const bool lossy = link_.loses_packets();
   auto excess =

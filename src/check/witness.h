@@ -87,6 +87,7 @@ class Witness final : public client::ViewerListener {
   void time_join(Time now, Code code);
   void time_tap(const TimedTap& answered);
   void time_taps_displayed_by(Time by);
+  void note_late_read(Promise promise);
   void meter();
   uint32_t bits_to_carry() const;
   Duration join_patience() const;

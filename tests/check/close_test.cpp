@@ -82,6 +82,12 @@ TEST_F(TimedClose, ACallAfterTheCloseHidesNoLostVote) {
   EXPECT_EQ(broken(), "votes");
 }
 
+TEST_F(TimedClose, ItMayBeEarlyOnlyByWhatClocksMayDiffer) {
+  now_ = close_ - 101ms;
+  vote(0, Verdict::closed);
+  EXPECT_EQ(broken(), "votes");
+}
+
 TEST_F(TimedClose, ACallDoesNotWait) {
   play(1);
   const client::Cast cast = send_vote(0);

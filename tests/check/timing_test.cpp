@@ -86,6 +86,23 @@ TEST_F(Show, SegmentsThatTheClientReadLateStillCountForTheBitrate) {
   EXPECT_EQ(broken(), "bitrate");
 }
 
+TEST_F(Show, AnAnswerAndABarThatTheClientReadLateCountFromTheirEarliestArrival) {
+  for (const Duration unread : {1600ms, 400ms}) {
+    join(witness_);
+    play(1);
+    vote(0);
+    const client::Tap made = tap(kBig);
+    recorder_.unread_for = [=](Time) { return unread; };
+    const std::string segment = mix(cut(next_), kBig);
+    witness_.on_bytes(now_ += 3500ms, 6);
+    witness_.on_switched(now_, made, Code::ok);
+    deliver(witness_, segment);
+    EXPECT_EQ(broken(), unread > 1s ? "" : "bar_fresh switch");
+    ++next_;
+    ++bar_[0];
+  }
+}
+
 TEST_F(Show, RefusalsBeforeTheFirstJoinDoNotCountAsOneBurst) {
   check::Witness newcomer(recorder_);
   for (int i = 0; i < 200; ++i) newcomer.on_bytes(now_ += 1s, 12);

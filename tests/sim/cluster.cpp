@@ -53,6 +53,13 @@ void Cluster::record_fault(NodeId id) {
   open_faults_.erase(open);
 }
 
+void Cluster::slew_clock(NodeId id, Duration by, int one_in) {
+  Machines::slew_clock(id, by, one_in);
+  if (std::ranges::any_of(beside(id), [&](NodeId node) { return member(node).role == Role::stage; })) {
+    recorder_.doubt_stated_times();
+  }
+}
+
 void Cluster::blackout(bool on) {
   Machines::blackout(on);
   set_outage(check::Fault::Kind::blackout, on);
@@ -102,6 +109,7 @@ void Cluster::begin_create(const BattleSpec& spec, Created created) {
                                check::Close::clock);
       begin_command(*id, command::Create{spec}, [this, spec, created, id](const Result<BattlePtr>& battle) {
         if (!battle) throw std::runtime_error("a battle was refused: " + battle.error().message);
+        recorder_.confirm(*id, now());
         battles_.push_back(*id);
         for (const HostSpec& host : spec.hosts) add_host(*id, host.id);
         created(*id);
@@ -119,7 +127,7 @@ void Cluster::begin_command(const BattleId& battle, command::Command command, Re
   retry([this, battle, command, reply](Edge& edge, const std::shared_ptr<bool>& done) {
     edge.stage().run(battle, command, [this, reply, done](const Result<BattlePtr>& result) {
       if (result && (*result)->outcome == Outcome::exact) {
-        recorder_.read_final((*result)->id, totals(**result), any_clock_slewed() ? 0 : (*result)->closed_ms);
+        recorder_.read_final((*result)->id, totals(**result), (*result)->closed_ms);
       }
       if ((!result && is_transient(result.error().code)) || std::exchange(*done, true)) return;
       --open_calls_;

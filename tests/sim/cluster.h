@@ -4,6 +4,7 @@
 
 #include "check/judge.h"
 #include "sim/people.h"
+#include "sim/spells.h"
 
 namespace duelcast::test {
 
@@ -62,6 +63,7 @@ class Cluster : public Machines {
   NodeId busiest(Role role, const BattleId& battle);
 
   // As those of Machines, and the recorder is told.
+  void slew_clock(NodeId id, Duration by, int one_in = 12);
   void blackout(bool on = true);
   void lag(Duration delay);
   // An outage of every battle begins or ends now.
@@ -80,6 +82,7 @@ class Cluster : public Machines {
   void record_fault(NodeId id);
 
   check::Recorder recorder_;
+  Spells spells_{sim(), recorder_};
   // Where each failing node's fault is in the record.
   std::map<NodeId, size_t> open_faults_;
   std::deque<SimViewer> viewers_;

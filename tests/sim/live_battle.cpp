@@ -32,6 +32,7 @@ void LiveBattle::TearDown() {
   EXPECT_EQ(findings.scores.examples(), "") << cluster->story();
   EXPECT_EQ(findings.timings.broken_runs, 0) << cluster->story();
   EXPECT_EQ(findings.way_back.example, "") << cluster->story();
+  EXPECT_EQ(findings.close_delay.example, "") << cluster->story();
   EXPECT_EQ(findings.votes_unanswered, 0);
   for (const check::Promise promise : check::kPromises) {
     if (promise == check::Promise::identical) continue;

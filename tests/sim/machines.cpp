@@ -105,7 +105,6 @@ void Machines::pause_vm(NodeId id, bool paused) {
 
 void Machines::slew_clock(NodeId id, Duration by, int one_in) {
   note(fmt::format("the clock of {} is slewed by {:+} ms, at 1 in {}", member(id).name, by / 1ms, one_in));
-  slewed_ = true;
   for (const NodeId node : beside(id)) sim_.slew_clock(node, by, one_in);
 }
 

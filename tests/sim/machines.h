@@ -63,7 +63,6 @@ class Machines {
   // Whether it returned with a damaged disk, and has not yet caught up and become a voter.
   bool damaged(NodeId id);
   bool cells_settled();
-  bool any_clock_slewed() const { return slewed_; }
   bool is_cut(NodeId id) const { return cut_.contains(id); }
   // Whether a connection to it gets no answer at all, not even a refusal.
   bool silent(NodeId id) const { return is_cut(id) || powerless_.contains(id); }
@@ -91,7 +90,6 @@ class Machines {
   std::set<NodeId> cut_;
   std::set<NodeId> powerless_;
   std::set<NodeId> damaged_;
-  bool slewed_ = false;
   std::string story_;
   uint64_t digest_ = 0;
   // After all that its nodes use.

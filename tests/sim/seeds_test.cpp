@@ -141,6 +141,8 @@ Ending play(uint64_t seed) {
     ending.scores = findings.scores;
     if (findings.votes_unanswered > 0) ending.problems += "votes were left unanswered\n";
     if (findings.timings.broken_runs > 0) ending.problems += "a run was broken\n";
+    if (findings.close_delay.excess > 0us)
+      ending.problems += "a late close: " + findings.close_delay.example + '\n';
     if (const auto& [excess, example] = findings.way_back; excess > 0us) {
       ending.problems += fmt::format("back to live {} ms late: {}\n", excess / 1ms, example);
     }
