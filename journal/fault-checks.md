@@ -156,3 +156,20 @@ None of the edge's options keeps every promise:
 | Draw a newer bar into an old segment | Copies of a segment would differ |
 
 So the run went on, and the docs stated the limit. Bridge segments have since removed it.
+
+## Judging a close without knowing how it works
+
+The judge used to repeat the stage's own rule, a whole grace after each stop, and had no limit on a late close at all. So a close that was 240 s late passed.
+It now has only the bound by spells. The difficulty is that no client can see a spell.
+
+| Question | Options | Chosen |
+|---|---|---|
+| When had a shard or lane no leader? | Any failure of a member, which would let a flapping follower earn 2.7 s each time. The gaps between cuts, which the system could widen itself. Or the truth | The truth in the simulator, read every 10 ms. A load run asks who leads just before each fault, and allows 2 s |
+| When had some viewers no way? | Only slow votes, but a close rightly waits for the viewers of a silent edge even if none of them votes | Also up to 2 s for an edge that served the battle |
+| Was a battle closed by its clock or by a call? | By whether the call came before the vote's answer, which hid 48 lost votes | By whether it came before the close |
+| Does a slewed stage clock excuse an early close? | Moving the schedule by what that clock gained | No, since a node can read a clock that is not slewed. The times that such a stage states are only not believed |
+
+With the close of 0.2.0, the bound failed 11 of the first 200 seeds. In two of them no spell had happened at all.
+
+Three more gaps came from reading. A wait that touched an outage was left out whole, however long it went on. A viewer remembered only its latest series of timely
+votes. And a stall that began after the close excused a vote that had been lost before it. Each has a doctored record now.
