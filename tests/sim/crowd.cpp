@@ -14,7 +14,7 @@ Crowd::Crowd(Cluster& cluster) : cluster_(cluster) {
   every(150ms, [this] { vote(); });
   every(900ms,
         [this] { cluster_.gift(current_[cluster_.draw(2)], cluster_.draw(2), 2 + cluster_.draw(999)); });
-  every(500ms, [this] { anyone().switch_to(any_layout()); });
+  every(500ms, [this] { tap(); });
   every(2s, [this] { compare_mixers(); });
   every(4s, [this] { change_roster(); });
   every(5s, [this] {
@@ -55,7 +55,12 @@ void Crowd::add_watcher(size_t series) {
     if (!answer.saved() || std::exchange(cast.duplicate, true) || cluster_.draw(8) != 0) return;
     later(0s, 4s, [this, cast] { anyone().resend(cast); });
   };
-  if (series == 1) viewer.after_segment = [this, &viewer] { vote_at_the_last_moment(viewer); };
+  viewer.after_segment = [this, &viewer, series] {
+    for (auto& action : std::exchange(owed_[&viewer], {})) {
+      later(0us, 0us, [this, &viewer, action = std::move(action)] { with_picture(viewer, action); });
+    }
+    if (series == 1) vote_at_the_last_moment(viewer);
+  };
   later(100ms, 1s, join);
 }
 
@@ -93,11 +98,21 @@ Time Crowd::await_finale(Duration voting) {
   return finale_zero_;
 }
 
+void Crowd::with_picture(SimViewer& viewer, std::function<void()> action) {
+  viewer.client().watching() ? action() : owed_[&viewer].push_back(std::move(action));
+}
+
+void Crowd::tap() {
+  SimViewer& viewer = anyone();
+  with_picture(viewer, [this, &viewer] { viewer.switch_to(any_layout()); });
+}
+
 void Crowd::vote() {
   SimViewer& viewer = anyone();
-  if (!viewer.client().watching()) return;
-  // Now and then the answers need more than the bitrate leaves over.
-  for (int taps = cluster_.draw(50) == 0 ? 40 : 1; taps > 0; --taps) viewer.vote(cluster_.draw(2));
+  with_picture(viewer, [this, &viewer] {
+    // Now and then the answers need more than the bitrate leaves over.
+    for (int taps = cluster_.draw(50) == 0 ? 40 : 1; taps > 0; --taps) viewer.vote(cluster_.draw(2));
+  });
 }
 
 void Crowd::compare_mixers() {

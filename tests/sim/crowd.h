@@ -40,7 +40,10 @@ class Crowd {
   void later(Duration low, Duration high, std::function<void()> action);
   SimViewer& anyone() { return *watchers_[cluster_.draw(watchers_.size())].viewer; }
   Layout any_layout();
+  // What is due while a viewer has no picture is done as soon as it has one.
+  void with_picture(SimViewer& viewer, std::function<void()> action);
   void vote();
+  void tap();
   void compare_mixers();
   void change_roster();
   void vote_at_the_last_moment(SimViewer& viewer);
@@ -48,6 +51,7 @@ class Crowd {
   Cluster& cluster_;
   std::array<BattleId, 2> current_;
   std::vector<Watcher> watchers_;
+  std::map<const SimViewer*, std::vector<std::function<void()>>> owed_;
   Duration segment_{};
   // The voting time of a finale that has yet to begin.
   std::optional<Duration> finale_;
