@@ -19,9 +19,9 @@ Level Level::measure(Machines& machines, Duration span) {
     machines.sim().run_for(span / kLooks);
     level.open_links += static_cast<double>(machines.sim().open_links()) / kLooks;
   }
-  std::ranges::transform(network.packets().by_traffic, sum_before.by_traffic,
-                         level.packets_per_s.by_traffic.begin(),
-                         [&](uint64_t now, uint64_t then) { return (now - then) * 1s / span; });
+  level.packets_per_s = network.packets() - sum_before;
+  for (uint64_t& packets : level.packets_per_s.by_traffic) packets = packets * 1s / span;
+  level.packets_per_s.dropped = level.packets_per_s.dropped * 1s / span;
   for (size_t i = 0; i < before.size(); ++i) {
     const auto packets =
         static_cast<double>(network.machines()[i].packets.total() - before[i].packets.total());
@@ -35,13 +35,8 @@ std::string Level::risen_from(const Level& before) const {
   std::string lines;
   if (static_cast<double>(packets_per_s.total()) >
       kMostRise * static_cast<double>(before.packets_per_s.total())) {
-    lines += fmt::format("packets stay up: {} a second, from {}", packets_per_s.total(),
-                         before.packets_per_s.total());
-    for (size_t i = 0; i < kTrafficNames.size(); ++i) {
-      lines += fmt::format("; {} {} from {}", kTrafficNames[i], packets_per_s.by_traffic[i],
-                           before.packets_per_s.by_traffic[i]);
-    }
-    lines += '\n';
+    lines += fmt::format("packets stay up: a second has {}, and had {}\n", describe(packets_per_s),
+                         describe(before.packets_per_s));
   }
   if (open_links > kMostRise * before.open_links) {
     lines += fmt::format("open links stay up: {:.0f}, from {:.0f}\n", open_links, before.open_links);

@@ -1,5 +1,7 @@
 #include "support/sim_network.h"
 
+#include <fmt/format.h>
+
 #include "support/sim.h"
 
 namespace duelcast::test {
@@ -8,6 +10,19 @@ namespace {
 constexpr Duration kPolicerBurst = 100ms;
 
 }  // namespace
+
+PacketCounts PacketCounts::operator-(const PacketCounts& earlier) const {
+  PacketCounts since{.dropped = dropped - earlier.dropped};
+  std::ranges::transform(by_traffic, earlier.by_traffic, since.by_traffic.begin(), std::minus());
+  return since;
+}
+
+std::string describe(const PacketCounts& counts) {
+  std::string text = fmt::format("{} packets (", counts.total());
+  for (size_t i = 0; i < kTrafficNames.size(); ++i)
+    text += fmt::format("{} {}, ", counts.by_traffic[i], kTrafficNames[i]);
+  return text + fmt::format("{} dropped)", counts.dropped);
+}
 
 std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic traffic, size_t packets) {
   if (from == to) return 0us;

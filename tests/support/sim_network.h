@@ -31,7 +31,10 @@ struct PacketCounts {
                        by_traffic.begin() + static_cast<size_t>(Traffic::client_messages));
   }
   uint64_t total() const { return std::reduce(by_traffic.begin(), by_traffic.end()); }
+  PacketCounts operator-(const PacketCounts& earlier) const;
 };
+
+std::string describe(const PacketCounts& counts);
 
 // What each machine's link can carry, both ways together.
 struct LinkBudget {
