@@ -2,7 +2,7 @@
 
 #include "delivery/publisher.h"
 #include "delivery/subscriber.h"
-#include "tally/vote_router.h"
+#include "tally/vote_merger.h"
 
 namespace duelcast {
 

@@ -233,16 +233,20 @@ stage::BattleState thaw(const format1::BattleState& old, const std::function<sta
 }
 
 stage::BattleState thaw(const format2::BattleState& old) {
-  return {.battle = Thaw::of(old.battle),
-          .timeline = Thaw::of(old.timeline),
-          .maxima = Thaw::of(old.maxima),
-          .result_cuts = old.result_cuts,
-          .ending = old.ending,
-          .sequence = old.sequence,
-          .stopped_cuts = old.stopped_cuts,
-          .resumed = old.resumed,
-          .lost = old.lost,
-          .unheard = Thaw::of(old.unheard)};
+  stage::BattleState state{.battle = Thaw::of(old.battle),
+                           .timeline = Thaw::of(old.timeline),
+                           .maxima = Thaw::of(old.maxima),
+                           .result_cuts = old.result_cuts,
+                           .ending = old.ending,
+                           .sequence = old.sequence,
+                           .stopped_cuts = old.stopped_cuts,
+                           .lost = old.lost,
+                           .unheard = Thaw::of(old.unheard)};
+  // The grace began again at `resumed`.
+  const Duration restarted = state.period() * (static_cast<int64_t>(old.resumed) - old.stopped_cuts);
+  state.waited_ms = std::max<int64_t>(0, (restarted - state.voting_time()) / 1ms);
+  state.age_ms = state.battle.newest.value_or(0) * (state.period() / 1ms);
+  return state;
 }
 
 stage::Reel thaw(const format2::Reel& old) {

@@ -54,5 +54,11 @@ inline constexpr Duration kVoteRetry = 1s;
 static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
 // The clock of a battle that cannot take votes stops for at most this long in all.
 inline constexpr Duration kLongestStop = 60s;
+// After a break in voting the close waits for one retry, or after a long one for most of a grace.
+inline constexpr Duration kLeastWaitAfterBreak = 1500ms;
+inline constexpr Duration kMostWaitAfterBreak = 4500ms;
+static_assert(kLeastWaitAfterBreak >= kVoteRetry + kTransit);
+// Nothing makes a close later than this, if the battle has a stage by then.
+inline constexpr Duration kLatestClose = 64s;
 
 }  // namespace duelcast::deadline

@@ -26,32 +26,47 @@ uint64_t BattleState::voting_cuts() const {
 }
 
 Duration BattleState::voting_left() const {
-  const auto periods_until = [this](Index index) {
-    return period() * (static_cast<int64_t>(index) - static_cast<int64_t>(*battle.newest));
-  };
-  const Duration to_zero =
-      periods_until(voting_cuts() + stopped_cuts) + (battle.newest == 0 ? 0s : head_start());
-  return std::max(to_zero, periods_until(resumed)) + deadline::kGrace;
+  const Duration run = period() * static_cast<int64_t>(*battle.newest - stopped_cuts);
+  return voting_time() - run + (battle.newest == 0 ? 0s : head_start()) + deadline::kGrace +
+         1ms * static_cast<int64_t>(waited_ms);
 }
 
-bool BattleState::may_stop() const { return (stopped_cuts + 1) * period() <= deadline::kLongestStop; }
+bool BattleState::may_stop() const {
+  const Duration closes_at = age() + std::max<Duration>(voting_left(), 0s);
+  return closes_at < voting_time() + deadline::kGrace + deadline::kLongestStop;
+}
 
-void BattleState::cut(WallMs now, bool stale, bool stopped) {
+// Once the time for waiting is used up, the countdown makes up for further missed cuts.
+void BattleState::cut(WallMs now, const step::MakeCut& step) {
   CutHeader header = begin_cut(now);
   if (battle.phase == Phase::voting) {
-    header.countdown = voting_cuts() - std::min(voting_cuts(), header.index - stopped_cuts);
-    if (stopped && may_stop()) {
+    age_ms = step.age_ms;
+    const int64_t too_late = (age() - deadline::kLongestStop) / period();
+    const int64_t run = std::max(static_cast<int64_t>(header.index - stopped_cuts), too_late);
+    header.countdown = voting_cuts() - std::min<uint64_t>(voting_cuts(), run);
+    if (step.stopped) {
       header.flags |= CutHeader::kClockStopped;
       ++stopped_cuts;
-      resumed = header.index + 1;
     }
+    if (step.wait_ms > 0)
+      waited_ms += std::max<int64_t>(0, static_cast<int64_t>(step.wait_ms) - voting_left() / 1ms);
   }
-  finish_cut(std::move(header), stale);
+  finish_cut(std::move(header), step.stale);
+}
+
+// It kept no age, charged only stopped cuts, and began the grace again after each.
+step::MakeCut BattleState::as_in_format2(step::MakeCut step) const {
+  step.stopped = step.stopped && (stopped_cuts + 1) * period() <= deadline::kLongestStop;
+  step.age_ms =
+      battle.newest ? (period() * static_cast<int64_t>(*battle.newest + 1) - head_start()) / 1ms : 0;
+  step.wait_ms = step.stopped ? (period() + deadline::kGrace) / 1ms : 0;
+  return step;
 }
 
 void BattleState::cut_in_format1(WallMs now, bool stale) {
   CutHeader header = begin_cut(now);
   const auto index = static_cast<int64_t>(header.index);
+  age_ms = index * period() / 1ms;
   const Duration voting = std::chrono::milliseconds(battle.spec.voting_ms);
   if (index > 0 && index * period() - head_start() >= voting) amend(battle, command::Close{}, now);
   if (battle.phase == Phase::voting)

@@ -19,9 +19,11 @@ struct BattleState {
   bool ending = false;
   // Its place among the shard's results, once it is settled.
   uint64_t sequence = 0;
-  // How many cuts have stopped the clock, and the index after the last of them.
+  // How many cuts have stopped the clock, and what waits after breaks have added to the grace.
   uint32_t stopped_cuts = 0;
-  Index resumed = 0;
+  uint64_t waited_ms = 0;
+  // At its newest cut while it was voting. Unlike the index, it also counts time without a leader.
+  uint64_t age_ms = 0;
   // A lane has lost votes.
   bool lost = false;
   // A lane has refused votes for lack of room.
@@ -37,11 +39,15 @@ struct BattleState {
   Duration head_start() const;
   // How long after the newest cut voting closes, unless the clock stops first.
   Duration voting_left() const;
-  // The countdown has run out.
-  bool in_grace() const { return *battle.newest - stopped_cuts >= voting_cuts(); }
+  // Rounded up to whole periods.
+  Duration voting_time() const { return period() * static_cast<int64_t>(voting_cuts()); }
+  Duration age() const { return 1ms * static_cast<int64_t>(age_ms); }
+  // Stops, waits and missed cuts have not yet used up the time by which the close may be late.
   bool may_stop() const;
 
-  void cut(WallMs now, bool stale, bool stopped);
+  void cut(WallMs now, const step::MakeCut& step);
+  // What a step of format 2 meant as the next cut.
+  step::MakeCut as_in_format2(step::MakeCut step) const;
   void cut_in_format1(WallMs now, bool stale);
   // Null if it is not one of the battle's lanes, or its count is frozen.
   std::vector<Points>* open_maxima(const LogId& lane);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "model/deadlines.h"
-
 namespace duelcast::stage {
 namespace {
 
@@ -12,19 +10,14 @@ namespace {
 constexpr Duration kJitter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
 
-// The pulse is taken from a little before the grace. The grace is broken if its proof grows this old.
-constexpr Duration kPulseFrom = deadline::kGrace + 2 * deadline::kLongestSegment;
-constexpr Duration kPulseEvery = 100ms;
-constexpr Duration kOldestProof = 600ms;
-constexpr Duration kAwaitProof = 10ms;
-
 }  // namespace
 
 Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
     : slot(staged.cut_at + staged.period() - (staged.battle.newest == 0 ? staged.head_start() : 0s)),
-      cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }),
-      close(cutter.term_.node, [&, this] { cutter.try_close(staged, *this); }),
-      interrupted(staged.in_grace()) {}
+      cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }) {
+  cut.set(Term::tick_from(slot));
+  if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, slot);
+}
 
 Cutter::Cutter(Term& term, Scorer& scorer)
     : term_(term),
@@ -37,11 +30,9 @@ Cutter::Cutter(Term& term, Scorer& scorer)
       stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")) {}
 
 void Cutter::on_change(const Staged& staged) {
-  if (staged.battle.phase == Phase::ended) {
-    clocks_.erase(staged.serial());
-  } else if (const auto [found, added] = clocks_.try_emplace(staged.serial(), *this, staged); added) {
-    schedule(staged, found->second);
-  }
+  if (staged.battle.phase == Phase::ended) return void(clocks_.erase(staged.serial()));
+  Clock& clock = clocks_.try_emplace(staged.serial(), *this, staged).first->second;
+  if (staged.battle.phase != Phase::voting) clock.voting.reset();
 }
 
 void Cutter::on_cut(const Staged& staged) {
@@ -49,44 +40,26 @@ void Cutter::on_cut(const Staged& staged) {
   const auto& cut = staged.timeline.cuts.rbegin()->second;
   held_ += std::ranges::count(cut.states, TileState::held);
   if (cut.header.has(CutHeader::kStale)) ++stale_;
-  const bool stopped = cut.header.has(CutHeader::kClockStopped);
-  if (stopped) ++stopped_;
+  if (cut.header.has(CutHeader::kClockStopped)) ++stopped_;
   if (staged.battle.newest == 0) return;
   Clock& clock = clocks_.at(staged.serial());
   const int64_t missed = (term_.node.now() - clock.slot) / staged.period();
   missed_ += missed;
-  clock.interrupted = !stopped && (clock.interrupted || (missed > 0 && staged.in_grace()));
   clock.slot += (missed + 1) * staged.period();
-  schedule(staged, clock);
+  clock.cut.set(Term::tick_from(clock.slot));
+  if (clock.voting) clock.voting->on_cut(clock.slot);
 }
 
 void Cutter::on_chunk(const Staged& staged, Seat seat) {
   clocks_.at(staged.serial()).arrived[seat] = term_.node.now();
 }
 
-void Cutter::schedule(const Staged& staged, Clock& clock) {
-  clock.cut.set(Term::tick_from(clock.slot));
-  if (staged.voting_left() <= kPulseFrom) clock.close.set_soon();
-}
-
-// Closing between two cuts lets the very next one show the result.
-void Cutter::try_close(const Staged& staged, Clock& clock) {
-  if (staged.battle.phase != Phase::voting) return;
-  const Time now = term_.node.now();
-  const Time worked = staged.may_stop() ? term_.services.pulse.take(staged.battle.ballot) : now;
-  if (staged.in_grace() && now > worked + kOldestProof) clock.interrupted = true;
-  const Duration after_slot = staged.voting_left() - staged.period();
-  const Time due = clock.interrupted && staged.may_stop() ? kNever : clock.slot + after_slot;
-  // Only after the last cut of the grace, since cuts are the proof that the shard itself commits.
-  if (worked >= due && after_slot <= 0s) return term_.propose(step::CloseVoting{staged.serial()});
-  clock.close.set(now < due ? std::min(due, now + kPulseEvery) : now + kAwaitProof);
-}
-
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
   if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
-  const bool stale = scorer_.stale(staged.battle);
-  clock.interrupted |= stale || !term_.services.pulse.any_edge();
-  term_.propose(step::MakeCut{staged.serial(), stale, pick_skips(staged, clock), clock.interrupted});
+  step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
+  if (clock.voting) clock.voting->stamp(cut);
+  if (clock.voting && clock.voting->flowing()) cut.stale = false;
+  term_.propose(cut);
 }
 
 bool Cutter::secure_chunks(const Staged& staged) {

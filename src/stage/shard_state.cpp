@@ -23,11 +23,13 @@ uint8_t read_format(wire::Reader& reader) {
 // Applies the steps of one entry. A step that comes too late, or twice, does nothing.
 class ShardState::Applier {
  public:
-  Applier(ShardState& shard, uint8_t format, WallMs wall_ms, Time now, std::span<Observer* const> observers)
+  Applier(ShardState& shard, uint8_t format, WallMs wall_ms, Time proposed, Time now,
+          std::span<Observer* const> observers)
       : shard_(shard),
         books_(shard.books_),
         format_(format),
         wall_ms_(wall_ms),
+        proposed_(proposed),
         now_(now),
         observers_(observers) {}
 
@@ -73,8 +75,9 @@ class ShardState::Applier {
       if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
     }
     const uint64_t version = staged->battle.version;
-    cut(*staged, step.stale, step.stopped);
+    cut(*staged, step);
     staged->cut_at = now_;
+    staged->cut_proposed = proposed_;
     tell(&Observer::on_cut, *staged);
     if (staged->battle.version != version) changed(*staged);
   }
@@ -162,8 +165,9 @@ class ShardState::Applier {
 
   Staged* find(uint64_t serial) { return look_up(shard_.by_serial_, serial); }
 
-  void cut(BattleState& state, bool stale, bool stopped) const {
-    format_ == 1 ? state.cut_in_format1(wall_ms_, stale) : state.cut(wall_ms_, stale, stopped);
+  void cut(BattleState& state, const step::MakeCut& step) const {
+    if (format_ == 1) return state.cut_in_format1(wall_ms_, step.stale);
+    state.cut(wall_ms_, format_ == 2 ? state.as_in_format2(step) : step);
   }
 
   // A lane's counts only grow, so of two reports one has all that the other has, unless the lane has lost
@@ -209,8 +213,9 @@ class ShardState::Applier {
     state.battle.ballot = {{step.battle.shard, ++books_.last_serial}, step.lanes, step.key};
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;
-    cut(state, false, false);
+    cut(state, {});
     Staged& staged = shard_.add(std::move(state), now_);
+    staged.cut_proposed = proposed_;
     changed(staged);
     tell(&Observer::on_cut, staged);
     return staged;
@@ -264,14 +269,15 @@ class ShardState::Applier {
   ShardBooks& books_;
   uint8_t format_;
   WallMs wall_ms_;
+  Time proposed_;
   Time now_;
   std::span<Observer* const> observers_;
 };
 
-void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> observers) {
+void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> observers, Time proposed) {
   wire::Reader reader(entry);
   const uint8_t format = read_format(reader);
-  Applier applier(*this, format, reader.get<WallMs>(), now, observers);
+  Applier applier(*this, format, reader.get<WallMs>(), proposed, now, observers);
   while (!reader.rest().empty()) {
     if (format == 1) {
       std::visit(applier, frozen::thaw(reader.get<frozen::format1::Step>()));

@@ -16,6 +16,8 @@ struct Staged : BattleState {
   // earlier than the events, so a new leader that goes by them is never early.
   Time cut_at;
   Time final_at;
+  // When the newest cut was proposed, if a running member remembers.
+  Time cut_proposed = kLongAgo;
 };
 
 // Hears what committed steps did. Most are a leader's duties.
@@ -60,7 +62,7 @@ class ShardState {
   using Found = std::function<void(const Digest&, Bytes)>;
   explicit ShardState(Found found = [](const Digest&, const Bytes&) {}) : found_(std::move(found)) {}
 
-  void apply(const Bytes& entry, Time now, std::span<Observer* const> observers);
+  void apply(const Bytes& entry, Time now, std::span<Observer* const> observers, Time proposed = kLongAgo);
   std::vector<Bytes> snapshot() const;
   // Without the cuts and digests, which are in the log already. It is ripe once they have left the window.
   Outline outline();

@@ -4,6 +4,7 @@
 
 #include "stage/chunk_share.h"
 #include "stage/leader.h"
+#include "tally/vote_merger.h"
 
 namespace duelcast {
 namespace stage {
@@ -33,8 +34,9 @@ class Shard : public Machine {
 
   void apply(LogIndex index, const Bytes& entry) override {
     const uint64_t settled = state_.books().settled;
-    cuts_.set_time(services_.replica.proposed(log_, index));
-    state_.apply(entry, services_.node.now(), observers_);
+    const Time proposed = services_.replica.proposed(log_, index);
+    cuts_.set_time(proposed);
+    state_.apply(entry, services_.node.now(), observers_, proposed);
     if (state_.books().settled != settled) services_.archive.catch_up(log_);
   }
   std::vector<Bytes> snapshot() override {
@@ -193,6 +195,7 @@ class Stage::Parts : public Part {
   std::deque<Shard> shards_;
   Leaders leaders_;
   LaneWatcher lanes_;
+  VoteMerger votes_{node_, leaders_};
   Replica replica_;
   Archive archive_;
   Services services_;

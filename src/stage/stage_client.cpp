@@ -5,7 +5,6 @@
 #include "stage/minter.h"
 #include "stage/routes.h"
 #include "stage/unlisted.h"
-#include "tally/probe.h"
 
 namespace duelcast {
 
@@ -30,8 +29,6 @@ class StageClient::Calls {
         channel_(node, leaders, *this) {
     node.metrics().gauge("stage_calls_open", "Commands that wait for a stage",
                          [this] { return calls_.size(); });
-    node.on<tally::Probe>(
-        [&node](NodeId from, const tally::Probe& probe) { node.send(from, tally::Probed{probe}); });
   }
 
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {

@@ -53,8 +53,11 @@ struct MakeCut {
   bool stale = false;
   // One bit for each seat that drops its older chunk first.
   uint8_t skips = 0;
-  // The battle cannot take votes, or could not at some time since the last cut.
+  // The battle cannot take votes, so its countdown stands still.
   bool stopped = false;
+  // While it is voting: the time since its creation, and the least that must still pass before its close.
+  uint64_t age_ms = 0;
+  uint64_t wait_ms = 0;
 };
 // Raises one lane's maxima, in the battles that have not closed.
 struct Count {

@@ -3,7 +3,7 @@
 #include "stage/archive.h"
 #include "stage/chunk_copier.h"
 #include "stage/outbox.h"
-#include "stage/pulse.h"
+#include "stage/proof.h"
 #include "stage/stage.h"
 #include "tally/lane_choice.h"
 #include "tally/lane_watcher.h"
@@ -21,7 +21,7 @@ struct Services {
   Notifier notifier;
   ChunkCopier copier{node, replica, chunks};
   LaneChoice choice{node, leaders};
-  Pulse pulse{node, leaders};
+  Proof proof{node};
   Outbox<ClientReplies> clients{node};
   Outbox<CutReplies> mixers{node};
   Outbox<FeedReplies> feeds{node};

@@ -144,7 +144,6 @@ void CountReporter::send_round() {
     watchers_[to].last_sent = now;
     node_.send(to, tally::Counts{urgent, led, std::move(counts.groups)});
   }
-  for (const auto& lane : lanes_) lane->answer_probes();
   reports_ += reports;
   next_round_ =
       now + std::min(kLongestPause, kPausePerMessage * std::ssize(messages) + kPausePerReport * reports);

@@ -72,25 +72,14 @@ void Lane::take(const tally::Confirm::Item& item) {
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
 }
 
-void Lane::take(NodeId from, const tally::Probe& probe) {
-  if (!committing() || probe.lane != id() || backlog() >= kMaxBacklogBytes) return;
-  probes_.emplace_back(from, probe);
-  tally_.gathered(0);
-}
-
-void Lane::answer_probes() {
-  for (const auto& [to, probe] : std::exchange(committed_probes_, {})) node_.send(to, tally::Probed{probe});
-}
-
 void Lane::propose() {
-  if (senders_.empty() && orders_.empty() && probes_.empty()) return;
+  if (senders_.empty() && orders_.empty()) return;
   std::string entry =
       wire::encode(tally::kFormat, tally::EntryHead{tally_.share(), std::exchange(orders_, {})});
   entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
   for (const Sender& sender : senders_) entry.append(sender.batch.view());
   const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
-  proposals_.push_back(
-      {index, node_.now(), std::exchange(senders_, {}), next_proposal_++, std::exchange(probes_, {})});
+  proposals_.push_back({index, node_.now(), std::exchange(senders_, {}), next_proposal_++});
 }
 
 void Lane::apply(LogIndex index, const Bytes& entry) {
@@ -104,7 +93,6 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   if (proposals_.empty() || proposals_.front().index != index) return;
   answer(proposals_.front());
   held_.obeyed(proposals_.front().number, index, head.orders);
-  std::ranges::move(proposals_.front().probes, std::back_inserter(committed_probes_));
   proposals_.pop_front();
   reporter_.wake(answers_.size());
 }
@@ -137,8 +125,6 @@ void Lane::on_follow() {
   }
   batch_bytes_ = 0;
   orders_ = {};
-  probes_.clear();
-  committed_probes_.clear();
 }
 
 }  // namespace duelcast

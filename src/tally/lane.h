@@ -8,7 +8,6 @@
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
 #include "tally/messages.h"
-#include "tally/probe.h"
 
 namespace duelcast {
 
@@ -27,9 +26,6 @@ class Lane : public Machine {
   void take(NodeId from, const tally::Votes& votes);
   void take(NodeId from, const tally::Orders& orders);
   void take(const tally::Confirm::Item& item);
-  void take(NodeId from, const tally::Probe& probe);
-  // Call it once the changed counts have been sent.
-  void answer_probes();
   // Proposes what it has gathered, if anything.
   void propose();
 
@@ -62,13 +58,11 @@ class Lane : public Machine {
     size_t votes;
     Bytes batch;
   };
-  using Probes = std::vector<std::pair<NodeId, tally::Probe>>;
   struct Proposal {
     LogIndex index = 0;
     Time made{};
     std::vector<Sender> senders;
     uint64_t number = 0;
-    Probes probes;
   };
 
   void answer(Proposal& proposal);
@@ -85,11 +79,9 @@ class Lane : public Machine {
   size_t batch_bytes_ = 0;
   std::vector<Sender> senders_;
   LaneOrders orders_;
-  Probes probes_;
   uint64_t next_proposal_ = 0;
 
   std::deque<Proposal> proposals_;
-  Probes committed_probes_;
   std::vector<VoteAnswer> answers_;
   uint64_t& answered_;
   uint64_t& shed_;

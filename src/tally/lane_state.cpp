@@ -94,6 +94,7 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
   size_t withheld = 0;
   for (VoteAnswer& answer : answers) {
     if (reader.read(poll, vote)) box = find(poll);
+    if (poll.serial == kBlankSerial && !confirmed) answer = {Verdict::retry};
     if (!answer.saved() && answer.verdict != Verdict::full) continue;
     if (box == nullptr || box->status >= Status::expired) {
       answer = {Verdict::expired};
@@ -109,7 +110,7 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
 
 LaneState::Box* LaneState::box_for(const Poll& poll) {
   if (const auto found = index_.find(poll); found != index_.end()) return found->second;
-  if (poll.serial < forgotten_below(poll.shard)) return nullptr;
+  if (poll.serial == kBlankSerial || poll.serial < forgotten_below(poll.shard)) return nullptr;
   return index_[poll] = &boxes_.try_emplace(poll, poll, key_).first->second;
 }
 

@@ -7,7 +7,7 @@
 
 namespace duelcast::tally {
 
-// From an edge or a relay, to a relay or a lane's leader.
+// To a lane's leader, or to a relay or a stage member that passes them on. See ways.h.
 struct Votes {
   static constexpr uint16_t kType = 300;
   uint64_t request = 0;
@@ -20,7 +20,7 @@ struct Votes {
 struct Answers {
   static constexpr uint16_t kType = 301;
   uint64_t request = 0;
-  // One for each vote. None means that this node could not have them decided, so another should be asked.
+  // One for each vote. None means that this node does not lead the lane.
   std::vector<VoteAnswer> answers;
 
   void write(wire::Writer& writer) const {
@@ -40,6 +40,20 @@ struct Pair {
 
   auto operator<=>(const Pair&) const = default;
 };
+// From a shard's leader to an edge, which casts a blank vote in each lane. See stage/proof.h.
+struct CastBlanks {
+  static constexpr uint16_t kType = 320 | kNotice;
+  LogId shard;
+  std::vector<LogId> lanes;
+  // On the asker's clock.
+  int64_t asked = 0;
+};
+struct BlankAnswered {
+  static constexpr uint16_t kType = 321 | kReply;
+  Pair pair;
+  int64_t asked = 0;
+};
+
 // From a stage node to the members of a tally cell. It replaces the sender's last, and brings all counts of
 // the pairs that are new in it.
 struct Watch {

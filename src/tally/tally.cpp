@@ -27,7 +27,6 @@ Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<Co
   replica_ = std::make_unique<Replica>(node, disk, std::move(machines));
   route_to_lanes<tally::Votes>();
   route_to_lanes<tally::Orders>();
-  route_to_lanes<tally::Probe>();
 
   Metrics& metrics = node.metrics();
   metrics.gauge("tally_vote_ids", "Vote IDs held in memory.", [this] { return sum(ids_in); });

@@ -12,6 +12,10 @@
 
 namespace duelcast {
 
+// No battle has this serial. A vote for it is a *blank*: it is committed and held like any other of its
+// shard, leaves no trace, and is answered `expired` or `retry`.
+inline constexpr uint64_t kBlankSerial = 0;
+
 struct VoteTag {
   static constexpr uint8_t kHost = 0x1f;
   static constexpr uint8_t kGift = 0x20;

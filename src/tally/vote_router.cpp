@@ -36,13 +36,28 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
                     }),
       shed_(node.metrics().counter("edge_votes_shed_total", "Votes told to retry by a full queue.")) {
   node.metrics().gauge("edge_waiting_votes", "Votes that wait for a lane.", [this] { return waiting_; });
+  node.on<tally::CastBlanks>([this](NodeId from, const tally::CastBlanks& call) { cast_blanks(from, call); });
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered) {
   if (votes.size() != 1) return cast(std::array{Run{&ballot, votes.size()}}, votes, std::move(answered));
-  if (ballot.lanes.empty() || waiting_ >= kMaxWaitingVotes) return refuse(1, std::move(answered));
-  LoneBatch& batch = lone_window_.batch_for({ballot.poll.shard, ballot.lanes[lane_of(ballot, votes[0].id)]});
-  batch.writer.add(ballot.poll, votes[0]);
+  if (ballot.lanes.empty()) return refuse(1, std::move(answered));
+  cast_alone(ballot.poll, ballot.lanes[lane_of(ballot, votes[0].id)], votes[0], std::move(answered));
+}
+
+void VoteRouter::cast_blanks(NodeId asker, const tally::CastBlanks& call) {
+  for (const LogId& lane : call.lanes) {
+    const tally::BlankAnswered news{{call.shard, lane}, call.asked};
+    cast_alone({call.shard, kBlankSerial}, lane, {}, [this, asker, news](auto answers) {
+      if (answers[0].verdict != Verdict::retry) node_.send(asker, news);
+    });
+  }
+}
+
+void VoteRouter::cast_alone(const Poll& poll, const LogId& lane, const Vote& vote, Answered answered) {
+  if (waiting_ >= kMaxWaitingVotes) return refuse(1, std::move(answered));
+  LoneBatch& batch = lone_window_.batch_for({poll.shard, lane});
+  batch.writer.add(poll, vote);
   batch.answered.push_back(std::move(answered));
   ++waiting_;
   lone_window_.added(1);
@@ -111,20 +126,21 @@ void VoteRouter::finish_call(uint32_t number) {
 }
 
 // Without a relay, the more edges there are, the more messages the tally gets for each window.
-Duration VoteRouter::longest_window() {
-  const size_t edges = sender_.relay() != NodeId::none ? 0 : node_.fleet().with_role(Role::edge).size();
+Duration VoteRouter::longest_window() const {
+  const bool relayed = std::ranges::any_of(relays_, [this](NodeId relay) { return node_.healthy(relay); });
+  const size_t edges = relayed ? 0 : node_.fleet().with_role(Role::edge).size();
   return std::min<Duration>(25ms, 5ms + 50us * static_cast<int64_t>(edges));
 }
 
-BatchSender::Way VoteRouter::way_for(size_t votes, BatchSender::Way otherwise) const {
+tally::Start VoteRouter::start_for(size_t votes) const {
   const size_t edges = node_.fleet().with_role(Role::edge).size();
-  return votes < kRelayBelowVotes && edges >= kRelayFromEdges ? BatchSender::Way::relay : otherwise;
+  return votes < kRelayBelowVotes && edges >= kRelayFromEdges ? tally::Start::merged : tally::Start::direct;
 }
 
 void VoteRouter::send(const tally::Pair& pair, BulkBatch& batch) {
   const size_t votes = batch.tickets.size();
   under_way_[pair.shard] += votes;
-  sender_.send(pair.lane, batch.writer.take(), votes, way_for(votes, BatchSender::Way::bulk),
+  sender_.send(pair.lane, batch.writer.take(), votes, start_for(votes), true,
                [this, shard = pair.shard, tickets = std::move(batch.tickets)](auto answers) {
                  under_way_[shard] -= tickets.size();
                  settle(tickets, answers);
@@ -133,7 +149,7 @@ void VoteRouter::send(const tally::Pair& pair, BulkBatch& batch) {
 
 void VoteRouter::send(const LogId& lane, LoneBatch& batch) {
   const size_t votes = batch.answered.size();
-  sender_.send(lane, batch.writer.take(), votes, way_for(votes, BatchSender::Way::direct),
+  sender_.send(lane, batch.writer.take(), votes, start_for(votes), false,
                [this, answered = std::move(batch.answered)](auto answers) {
                  waiting_ -= answered.size();
                  for (size_t i = 0; i < answered.size(); ++i) answered[i](std::array{answer_at(answers, i)});

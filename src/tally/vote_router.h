@@ -37,6 +37,7 @@ class VoteRouter : public Part {
   void cast(std::span<const Run> runs, std::span<const Vote> votes, Answered answered);
 
   bool drained() const override { return waiting_ == 0; }
+  void on_fleet_change() override { relays_ = node_.fleet().own_relays(node_.id()); }
 
  private:
   struct Call {
@@ -63,8 +64,10 @@ class VoteRouter : public Part {
   void finish_call(uint32_t number);
   void refuse(size_t votes, Answered answered);
   void add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first);
-  Duration longest_window();
-  BatchSender::Way way_for(size_t votes, BatchSender::Way otherwise) const;
+  void cast_alone(const Poll& poll, const LogId& lane, const Vote& vote, Answered answered);
+  void cast_blanks(NodeId asker, const tally::CastBlanks& call);
+  Duration longest_window() const;
+  tally::Start start_for(size_t votes) const;
   void send(const tally::Pair& pair, BulkBatch& batch);
   void send(const LogId& lane, LoneBatch& batch);
   void settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers);
@@ -77,42 +80,12 @@ class VoteRouter : public Part {
   size_t waiting_ = 0;
   // By shard: the bulk votes that have left and are not answered.
   std::map<LogId, size_t> under_way_;
+  std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
   BatchSender sender_;
   BatchWindow<BulkBatch> bulk_window_;
   BatchWindow<LoneBatch> lone_window_;
   Timer refuse_timer_;
   uint64_t& shed_;
-};
-
-// A relay's part in voting: it merges the batches of its edges and, as a hub, those of other relays.
-class VoteMerger : public Part {
- public:
-  static constexpr size_t kMaxWaitingVotes = 1'000'000;
-
-  VoteMerger(Node& node, Leaders& leaders);
-
-  bool drained() const override { return waiting_ == 0; }
-
- private:
-  struct Share {
-    NodeId sender;
-    uint64_t request;
-    size_t votes;
-  };
-  struct Batch {
-    std::string bytes;
-    size_t votes = 0;
-    std::vector<Share> shares;
-    BatchSender::Way way = BatchSender::Way::relay;
-  };
-
-  void take(NodeId from, const tally::Votes& votes);
-  void send(const LogId& lane, Batch& batch);
-  void settle(std::span<const Share> shares, std::span<const VoteAnswer> answers);
-
-  size_t waiting_ = 0;
-  BatchSender sender_;
-  BatchWindow<Batch> window_;
 };
 
 }  // namespace duelcast

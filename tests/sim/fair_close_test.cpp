@@ -1,90 +1,10 @@
 // The timed close, as viewers meet it.
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
-#include "model/deadlines.h"
-#include "sim/live_battle.h"
+#include "sim/contest.h"
 
 namespace duelcast::test {
 namespace {
-
-constexpr Duration kVoting = 4s;
-constexpr Duration kClose = kVoting + deadline::kGrace;
-
-// A viewer on each edge taps all along, also after its countdown has run out. Its screen is `lag` behind what
-// it has received.
-class Contest {
- public:
-  Contest(uint64_t seed, Duration lag)
-      : cluster((spdlog::set_level(spdlog::level::critical), kSmallCluster), seed), lag_(lag) {
-    battle = cluster.create(thin_battle(2, kVoting, 600s));
-    created = cluster.now();
-    for (client::EdgeNumber edge = 0; edge < kSmallCluster.edges; ++edge)
-      viewers.push_back(&cluster.join(battle, {}, edge));
-    for (SimViewer* viewer : viewers) keep_tapping(*viewer);
-  }
-
-  void run_to(Duration age) { cluster.run_for(created + age - cluster.now()); }
-  const CutHeader& on_screen() const { return viewers[0]->segments.back().header; }
-
-  // Expects every timely vote in the final and no late one, and gives the time from the creation to the
-  // close.
-  Duration judge() {
-    cluster.await(
-        "the result", [&] { return on_screen().phase == Phase::result; }, 30s);
-    cluster.run_for(lag_ + 500ms);
-    over_ = true;
-    for (const SimViewer* viewer : viewers)
-      cluster.await(
-          "the answers", [&] { return viewer->client().open_votes() == 0; },
-          Cluster::patience_for_answers(*viewer));
-    const BattlePtr final = *cluster.command(battle, command::Read{});
-    size_t timely = 0;
-    size_t timely_lost = 0;
-    size_t late = 0;
-    size_t late_saved = 0;
-    uint64_t saved = 0;
-    for (const Tapped& tap : taps_) {
-      const bool counts = tap.viewer->answers.at(tap.id).saved();
-      saved += counts ? 1 : 0;
-      timely += tap.timely ? 1 : 0;
-      timely_lost += tap.timely && !counts ? 1 : 0;
-      late += tap.when > final->closed_ms ? 1 : 0;
-      late_saved += tap.when > final->closed_ms && counts ? 1 : 0;
-    }
-    EXPECT_GT(timely, 30);
-    EXPECT_EQ(timely_lost, 0) << "of " << timely << '\n' << cluster.story();
-    EXPECT_GT(late, 0);
-    EXPECT_EQ(late_saved, 0) << cluster.story();
-    EXPECT_EQ(final->points.at(0).total(), saved) << cluster.story();
-    return 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
-  }
-
-  Cluster cluster;
-  BattleId battle;
-  Time created;
-  std::vector<SimViewer*> viewers;
-
- private:
-  struct Tapped {
-    const SimViewer* viewer;
-    VoteId id;
-    WallMs when;
-    bool timely;
-  };
-
-  void keep_tapping(SimViewer& viewer) {
-    if (over_) return;
-    cluster.sim().after(lag_, [this, &viewer, timely = viewer.client().countdown(cluster.now()) > 0s] {
-      if (!over_) taps_.push_back({&viewer, viewer.vote(0), cluster.sim().wall_ms(), timely});
-    });
-    cluster.sim().after(cluster.sim().between(100ms, 300ms), [this, &viewer] { keep_tapping(viewer); });
-  }
-
-  Duration lag_;
-  std::vector<Tapped> taps_;
-  bool over_ = false;
-};
 
 // Begins an outage, and gives what ends it.
 using Outage = std::function<std::function<void()>(Contest&)>;
@@ -148,8 +68,10 @@ class FairClose : public testing::TestWithParam<uint64_t> {
       end();
       const Duration ended = contest.cluster.now() - contest.created;
       const Duration closed = contest.judge();
-      EXPECT_GE(closed, ended + deadline::kGrace);
+      EXPECT_GE(closed,
+                ended + (span < kOutage ? deadline::kLeastWaitAfterBreak : deadline::kMostWaitAfterBreak));
       EXPECT_LE(closed, ended + deadline::kGrace + 5s);
+      EXPECT_LE(closed, kClose + 1s + allowed_for(span));
     }
   }
 };
@@ -236,10 +158,7 @@ TEST_P(FairClose, TheClockStandsStillForAMinuteInAllAndThenRunsOut) {
   EXPECT_GE(contest.viewers[0]->client().countdown(contest.cluster.now()), 1500ms);
   contest.run_to(kClose + deadline::kLongestStop + 1s);
   EXPECT_NE(contest.on_screen().phase, Phase::voting);
-  const auto& seen = contest.viewers[0]->segments;
-  EXPECT_EQ(
-      std::ranges::count_if(seen, [](auto& segment) { return segment.header.has(CutHeader::kClockStopped); }),
-      120);
+  EXPECT_EQ(contest.stopped_cuts(), 120);
 }
 
 TEST_P(FairClose, ACloseCallDoesNotWaitForAStoppedClock) {

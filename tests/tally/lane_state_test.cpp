@@ -47,7 +47,7 @@ TEST(LaneState, CountsTheFirstChoiceAndKeepsGiftsApart) {
 TEST(LaneState, JoinedBatchesKeepTheirBattlesApart) {
   const LogId other_shard{9, 1, 1};
   BatchWriter writer;
-  for (const Poll& poll : {kPoll, Poll{kShard, 0}, Poll{other_shard, 0}, kPoll})
+  for (const Poll& poll : {kPoll, Poll{kShard, 99}, Poll{other_shard, 99}, kPoll})
     writer.add(poll, {{1, 1}, 31});
   std::string joined(writer.take().view());
   writer.add(kPoll, {{2, 2}, 0});

@@ -7,6 +7,7 @@
 #include "support/cells.h"
 #include "tally/lane_watcher.h"
 #include "tally/tally.h"
+#include "tally/vote_merger.h"
 #include "tally/vote_router.h"
 
 namespace duelcast::test {

@@ -1,0 +1,202 @@
+// The timed close through broken links and members that come and go.
+#include <fmt/format.h>
+
+#include "sim/contest.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Shape kCellsOfFive{
+    .edges = 4, .relays = 3, .mixers = 2, .stage_cells = 1, .tally_cells = 1, .cell_size = 5, .logs = 5};
+constexpr Duration kOnTime = kClose + 300ms;
+
+// With 16 machines votes take relays, and with over 40 they take hubs.
+Shape with_homes(size_t machines) {
+  return {.edges = machines,
+          .relays = machines,
+          .mixers = machines,
+          .stage_cells = 1 + machines / 24,
+          .tally_cells = 1 + machines / 24,
+          .machines = machines};
+}
+
+std::vector<NodeId> joined(std::vector<NodeId> nodes, const std::vector<NodeId>& more) {
+  nodes.insert(nodes.end(), more.begin(), more.end());
+  return nodes;
+}
+
+using Link = std::pair<Role, Role>;
+constexpr std::array<Link, 7> kLinks{{{Role::edge, Role::relay},
+                                      {Role::edge, Role::tally},
+                                      {Role::relay, Role::relay},
+                                      {Role::relay, Role::stage},
+                                      {Role::relay, Role::tally},
+                                      {Role::edge, Role::stage},
+                                      {Role::stage, Role::tally}}};
+// Votes go round any two of the links before this one.
+constexpr size_t kFirstVitalLink = 5;
+
+class ClosePaths : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr Duration kOutage = 10s;
+
+  // Gives the time of the close.
+  static Duration close_apart(Contest& contest, const std::vector<NodeId>& some, Role others) {
+    contest.run_to(1s);
+    contest.part(some, contest.cluster.with_role(others));
+    contest.cluster.run_for(kOutage);
+    contest.part(some, contest.cluster.with_role(others), false);
+    return contest.judge();
+  }
+
+  // Breaks each kind of link, alone and with each other kind. `pick` chooses the nodes at a link's first end.
+  using Pick = std::function<std::vector<NodeId>(Contest&, Role)>;
+  static void try_every_pair(const Shape& shape, const Pick& pick, bool vital_links_stop) {
+    uint64_t turn = GetParam();
+    for (size_t second = 0; second < kLinks.size(); ++second) {
+      for (size_t first = 0; first <= second; ++first) {
+        const Duration begins =
+            std::array<Duration, 3>{kVoting - 2s, kVoting + 1s, kClose - 400ms}[++turn % 3];
+        SCOPED_TRACE(fmt::format("links {} and {} break after {} ms", first, second, begins / 1ms));
+        Contest contest(GetParam(), 2s, shape);
+        contest.run_to(begins);
+        for (const auto& [one, other] : {kLinks[first], kLinks[second]}) {
+          const auto part =
+              std::bind_front(&Contest::part, &contest, pick(contest, one), contest.cluster.with_role(other));
+          part(true);
+          contest.cluster.sim().after(kOutage, std::bind_front(part, false));
+        }
+        contest.cluster.run_for(kOutage);
+        const Duration spell = second < kFirstVitalLink ? 0s : allowed_for(vital_links_stop ? kOutage : 2s);
+        EXPECT_LE(contest.judge(), kClose + 1s + spell);
+      }
+    }
+  }
+
+  static std::vector<NodeId> whole_role(Contest& contest, Role role) {
+    return contest.cluster.with_role(role);
+  }
+  static std::vector<NodeId> one_in_use(Contest& contest, Role role) {
+    if (role == Role::stage) return {contest.cluster.stage_leader(contest.battle)};
+    const NodeId edge = node_id("edge0");
+    return {role == Role::edge ? edge : contest.cluster.sim().fleet().own_relays(edge).front()};
+  }
+};
+
+TEST_P(ClosePaths, AnyTwoRolesApart) { try_every_pair(kCellsOfFive, whole_role, true); }
+TEST_P(ClosePaths, AnyTwoRolesApartInAFleetWithHomes) { try_every_pair(with_homes(16), whole_role, true); }
+TEST_P(ClosePaths, SingleNodesApartFromRoles) { try_every_pair(kCellsOfFive, one_in_use, false); }
+
+// It is too slow to play with every seed.
+class ClosePathsOnce : public ClosePaths {};
+TEST_P(ClosePathsOnce, AnyTwoRolesApartInAFleetWithHubs) { try_every_pair(with_homes(48), whole_role, true); }
+
+TEST_P(ClosePaths, EveryEdgeAndRelayLosesTheTally) {
+  Contest contest(GetParam(), 0s, kCellsOfFive);
+  Cluster& cluster = contest.cluster;
+  EXPECT_LE(close_apart(contest, joined(cluster.with_role(Role::edge), cluster.with_role(Role::relay)),
+                        Role::tally),
+            kClose + 1s);
+}
+
+TEST_P(ClosePaths, OneEdgeAndEveryRelayLoseTheTally) {
+  Contest contest(GetParam(), 0s, kCellsOfFive);
+  const auto apart = joined({node_id("edge0")}, contest.cluster.with_role(Role::relay));
+  EXPECT_LE(close_apart(contest, apart, Role::tally), kClose + 1s);
+  EXPECT_EQ(contest.viewers[0]->lost_connections, 0);
+}
+
+TEST_P(ClosePaths, OnlyOneRelayReachesTheTally) {
+  for (size_t working = 0; working < kCellsOfFive.relays; ++working) {
+    Contest contest(GetParam(), 0s, kCellsOfFive);
+    Cluster& cluster = contest.cluster;
+    std::vector<NodeId> relays = cluster.with_role(Role::relay);
+    relays.erase(relays.begin() + static_cast<ptrdiff_t>(working));
+    EXPECT_LE(close_apart(contest, joined(cluster.with_role(Role::edge), relays), Role::tally), kOnTime);
+  }
+}
+
+TEST_P(ClosePaths, TheStagesLeaderCannotReachOneLanesLeader) {
+  Contest contest(GetParam(), 0s, kCellsOfFive);
+  Cluster& cluster = contest.cluster;
+  contest.run_to(1s);
+  contest.part({cluster.stage_leader(contest.battle)}, {cluster.busiest(Role::tally, contest.battle)});
+  EXPECT_LE(contest.judge(), kOnTime);
+  EXPECT_EQ(contest.stopped_cuts(), 0);
+  EXPECT_LE(
+      std::ranges::count_if(contest.viewers[0]->segments,
+                            [](const Segment& segment) { return segment.header.has(CutHeader::kStale); }),
+      1);
+}
+
+TEST_P(ClosePaths, AnOrderlyHandOverCostsUnderASecond) {
+  for (const Duration before_close : {4000ms, 1000ms, 300ms, 20ms}) {
+    Contest contest(GetParam(), 0s, kCellsOfFive);
+    contest.run_to(kClose - before_close);
+    contest.cluster.drain(contest.cluster.stage_leader(contest.battle));
+    EXPECT_LE(contest.judge(), kClose + 1s);
+  }
+}
+
+// Whoever leads the shard is paused for `pause` once in every 4 s, until the close. Gives the number of
+// times.
+int flap_leaders(Contest& contest, Duration pause) {
+  Cluster& cluster = contest.cluster;
+  int flaps = 0;
+  for (; flaps < 200 && contest.on_screen().phase == Phase::voting; ++flaps) {
+    const NodeId leader = cluster.stage_leader(contest.battle);
+    cluster.pause(leader);
+    cluster.run_for(pause);
+    cluster.pause(leader, false);
+    cluster.run_for(4s - pause);
+  }
+  return flaps;
+}
+
+TEST_P(ClosePaths, EachLeaderThatFlapsCostsLittleMoreThanItsAbsence) {
+  Contest contest(GetParam(), 0s, kCellsOfFive);
+  contest.run_to(500ms);
+  const int flaps = flap_leaders(contest, 700ms);
+  EXPECT_LE(contest.judge(), kClose + flaps * 1s);
+  EXPECT_LE(flaps, 4);
+}
+
+TEST_P(ClosePaths, MissedCutsAndStopsDrawOnOneBudget) {
+  constexpr Duration kLong = 80s;
+  Contest contest(GetParam(), 0s, kSmallCluster, kLong);
+  Cluster& cluster = contest.cluster;
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id);
+  cluster.run_for(30s);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id, false);
+  for (const Crash how : {Crash::power, Crash::kill}) {
+    for (const NodeId id : cluster.with_role(Role::stage)) cluster.crash(id, how);
+    cluster.run_for(25s);
+    for (const NodeId id : cluster.with_role(Role::stage)) cluster.restart(id);
+    cluster.run_for(5s);
+  }
+  flap_leaders(contest, 700ms);
+  const Duration late = contest.judge() - kLong - deadline::kGrace;
+  EXPECT_GE(late, 60s);
+  EXPECT_LE(late, 65s);
+}
+
+TEST_P(ClosePaths, TheClockStopsWithoutEdgesThoughMostWereNeverDialled) {
+  for (const size_t machines : {12, 40}) {
+    Contest contest(GetParam(), 0s, with_homes(machines), 20s);
+    Cluster& cluster = contest.cluster;
+    contest.run_to(5s);
+    const uint64_t shown = contest.on_screen().countdown;
+    for (const NodeId id : cluster.with_role(Role::edge)) cluster.crash(id, Crash::power);
+    cluster.run_for(30s);
+    for (const NodeId id : cluster.with_role(Role::edge)) cluster.restart(id);
+    cluster.run_for(8s);
+    EXPECT_GE(contest.on_screen().countdown + 2 * (8 + 2), shown);
+    EXPECT_LE(contest.judge(), 20s + deadline::kGrace + 1s + allowed_for(30s));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ClosePaths, story_seeds(), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, ClosePathsOnce, testing::Values(1), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test

@@ -1,0 +1,72 @@
+#include "sim/contest.h"
+
+#include <spdlog/spdlog.h>
+
+namespace duelcast::test {
+
+Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration voting)
+    : cluster((spdlog::set_level(spdlog::level::critical), shape), seed), lag_(lag) {
+  battle = cluster.create(thin_battle(2, voting, 600s));
+  created = cluster.now();
+  const size_t count = std::min<size_t>(shape.edges, 4);
+  for (size_t viewer = 0; viewer < count; ++viewer)
+    viewers.push_back(&cluster.join(battle, {}, viewer * shape.edges / count));
+  for (SimViewer* viewer : viewers) keep_tapping(*viewer);
+}
+
+size_t Contest::stopped_cuts() const {
+  return std::ranges::count_if(viewers[0]->segments, [](const Segment& segment) {
+    return segment.header.has(CutHeader::kClockStopped);
+  });
+}
+
+void Contest::part(const std::vector<NodeId>& some, const std::vector<NodeId>& others, bool apart) {
+  for (const NodeId one : some) {
+    for (const NodeId other : others) {
+      if (one == other) continue;
+      cluster.sim().block(one, other, apart);
+      cluster.sim().block(other, one, apart);
+    }
+  }
+}
+
+Duration Contest::judge() {
+  cluster.await(
+      "the result", [&] { return on_screen().phase == Phase::result; }, 30s);
+  cluster.run_for(lag_ + 500ms);
+  over_ = true;
+  for (const SimViewer* viewer : viewers)
+    cluster.await(
+        "the answers", [&] { return viewer->client().open_votes() == 0; },
+        Cluster::patience_for_answers(*viewer));
+  const BattlePtr final = *cluster.command(battle, command::Read{});
+  size_t timely = 0;
+  size_t timely_lost = 0;
+  size_t late = 0;
+  size_t late_saved = 0;
+  uint64_t saved = 0;
+  for (const Tapped& tap : taps_) {
+    const bool counts = tap.viewer->answers.at(tap.id).saved();
+    saved += counts ? 1 : 0;
+    timely += tap.timely ? 1 : 0;
+    timely_lost += tap.timely && !counts ? 1 : 0;
+    late += tap.when > final->closed_ms ? 1 : 0;
+    late_saved += tap.when > final->closed_ms && counts ? 1 : 0;
+  }
+  EXPECT_GT(timely, 30);
+  EXPECT_EQ(timely_lost, 0) << "of " << timely << '\n' << cluster.story();
+  EXPECT_GT(late, 0);
+  EXPECT_EQ(late_saved, 0) << cluster.story();
+  EXPECT_EQ(final->points.at(0).total(), saved) << cluster.story();
+  return 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
+}
+
+void Contest::keep_tapping(SimViewer& viewer) {
+  if (over_) return;
+  cluster.sim().after(lag_, [this, &viewer, timely = viewer.client().countdown(cluster.now()) > 0s] {
+    if (!over_) taps_.push_back({&viewer, viewer.vote(0), cluster.sim().wall_ms(), timely});
+  });
+  cluster.sim().after(cluster.sim().between(100ms, 300ms), [this, &viewer] { keep_tapping(viewer); });
+}
+
+}  // namespace duelcast::test

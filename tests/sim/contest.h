@@ -1,0 +1,51 @@
+// A short battle whose viewers tap through its timed close.
+#pragma once
+
+#include "model/deadlines.h"
+#include "sim/live_battle.h"
+
+namespace duelcast::test {
+
+inline constexpr Duration kVoting = 4s;
+inline constexpr Duration kClose = kVoting + deadline::kGrace;
+
+// What one spell without voting may add to the second by which any close may be late.
+constexpr Duration allowed_for(Duration spell) { return spell + (spell > 2s ? 5s : 2s); }
+
+// A viewer on each of up to four edges taps all along, also after its countdown has run out. Its screen is
+// `lag` behind what it has received.
+class Contest {
+ public:
+  Contest(uint64_t seed, Duration lag, const Shape& shape = kSmallCluster, Duration voting = kVoting);
+
+  void run_to(Duration age) { cluster.run_for(created + age - cluster.now()); }
+  const CutHeader& on_screen() const { return viewers[0]->segments.back().header; }
+  size_t stopped_cuts() const;
+  // Breaks or mends every link between the two groups.
+  void part(const std::vector<NodeId>& some, const std::vector<NodeId>& others, bool apart = true);
+
+  // Expects every timely vote in the final and no late one, and gives the time from the creation to the
+  // close.
+  Duration judge();
+
+  Cluster cluster;
+  BattleId battle;
+  Time created;
+  std::vector<SimViewer*> viewers;
+
+ private:
+  struct Tapped {
+    const SimViewer* viewer;
+    VoteId id;
+    WallMs when;
+    bool timely;
+  };
+
+  void keep_tapping(SimViewer& viewer);
+
+  Duration lag_;
+  std::vector<Tapped> taps_;
+  bool over_ = false;
+};
+
+}  // namespace duelcast::test
