@@ -56,8 +56,10 @@ TEST(Fuzz, IdsMeanAllOfTheirDigitsAndNothingElse) {
 
 TEST(Fuzz, NoAlteredTokenGrantsAnythingElse) {
   const Keys keys{{}, {{"one", "a secret"}}};
-  const Claims claims{TokenRole::host, {BattleId{{1, 2, 3}, 4}, "room", "ana"}, 2000};
-  fuzz({sign_token(keys.tokens[0], claims)}, 10'000, [&](const std::string& input) {
+  Claims claims{TokenRole::host, {BattleId{{1, 2, 3}, 4}, "room", "ana"}, 2000};
+  const std::string token = sign_token(keys.tokens[0], claims);
+  claims.grant.token = check_token(keys, token, 0).grant.token;
+  fuzz({token}, 10'000, [&](const std::string& input) {
     EXPECT_EQ(wire::encode(check_token(keys, input, 0)), wire::encode(claims));
   });
 }
