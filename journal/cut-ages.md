@@ -23,3 +23,18 @@ proposal from member to member, and the stage passes it on to mixers. An entry t
 
 That was at first wrong in the other direction. After a power loss of under a second, random seeds saw bridges for cuts that were only 760 to 980 ms old. A member now
 holds its cuts back until those of unknown age are old enough for a bridge. The wall clock only shortens that wait, which is never much over a second.
+
+## Clocks that do not keep time
+
+A message's wait was measured against the quickest of its session, with an allowance of 1 in 1,000 for drift. chrony slews at 1 in 12, so after a correction of 2 s every
+cut looked 2 s old, for as long as the allowance took to catch up. A VM that was paused for 1.2 to 1.4 s did the same: its sessions survive, and its monotonic clock misses the pause.
+
+| Option | Outcome |
+|---|---|
+| A larger allowance, or the quickest of the last few seconds | Not built. From one direction, a lasting delay looks just like a change of clock, so a picture that really is old would pass |
+| Ask a peer whose messages seem late for its clock | Chosen. An answer is never made before its question, so it only removes waits that did not happen. It replaced the allowance |
+| That alone | The first message after a pause is placed before the answer comes. With the stage leader paused for 1.4 s, all 12 simulated runs bridged a young cut |
+| Hold such messages until the answer | Not built. It would delay the log's messages just when a link is slow |
+| Each stamp also says how far the sender's wall clock is from its monotonic one | Chosen. A jump in that explains the first message, and none of the 12 runs failed. If the wall clock misses the pause too, one message is misplaced |
+| Right ages, on a slewed clock | Not enough. The slewed node also cut or paced 8% off, so viewers still got a few bridges, and a close could come 2 s early |
+| `CLOCK_MONOTONIC_RAW` | Chosen. No daemon slews it, and it costs the same 24 ns to read. It keeps the crystal's own error, which at 100 ppm is 30 ms in a battle of 5 minutes |

@@ -8,7 +8,8 @@ namespace duelcast {
 using namespace std::chrono_literals;
 
 using Duration = std::chrono::microseconds;
-// Monotonic time. Every deadline uses it.
+// Monotonic time. Every deadline uses it. A node's comes from World::now, which does not agree with
+// steady_clock::now.
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 // Milliseconds since 1970. It can step, so it is recorded but orders nothing.
 using WallMs = uint64_t;

@@ -75,7 +75,7 @@ class Publisher::Subscription : public Reader, public Due {
  private:
   void confirm(const Stream& source, Index from) {
     const Head& head = *source.head();
-    const Aged cut = Aged::of(head.cut_at, publisher_.node_.now());
+    const Aged cut = Aged::of(head.cut_at, publisher_.node_);
     publisher_.node_.send(peer_, Subscribed{source.rendition(), head.newest, head.last, head.segment_ms, cut,
                                             from, heads_only_});
     confirmed_ = true;
@@ -161,8 +161,8 @@ void Publisher::on_fetch(NodeId from, const Fetch& message) {
 const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const Stored& segment) {
   if (packed_.empty() || packed_for_ != std::pair(rendition, index)) {
     packed_for_ = {rendition, index};
-    packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer,
-                           Aged::of(segment.cut_at, node_.now()), segment.sizes, segment.frame.bytes});
+    packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer, Aged::of(segment.cut_at, node_),
+                           segment.sizes, segment.frame.bytes});
   }
   return packed_;
 }

@@ -162,7 +162,7 @@ void Log::send_entries(const Peer& peer) {
       LogIndex last = progress.next - 1;
       while (last < entries_.last().index && entries_.offset(last) - start < kMessageBytes) {
         message.entries.push_back(entries_.at(++last));
-        message.proposed.push_back(Aged::of(entries_.proposed(last), node_.now()));
+        message.proposed.push_back(Aged::of(entries_.proposed(last), node_));
       }
       std::string bytes;
       bytes.reserve(sizeof message + entries_.offset(last) - start);

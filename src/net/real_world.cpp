@@ -27,7 +27,13 @@ RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
                         [this] { return to_seconds(longest_turn_); });
 }
 
-Time RealWorld::now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+// Time daemons slew the plain monotonic clock too, by up to 1 in 12, which would change a battle's length and
+// pace.
+Time RealWorld::now() {
+  timespec raw{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
+  return Time(std::chrono::seconds(raw.tv_sec) + Duration(raw.tv_nsec / 1000));
+}
 
 WallMs RealWorld::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -70,7 +76,7 @@ void RealWorld::turn() {
   links_.flush();
   const Duration in_timers = now() - start;
 
-  io_.run_one_until(std::min(node_.next_timer(), start + 1h));
+  io_.run_one_for(std::min(node_.next_timer(), start + 1h) - now());
   const Time woken = now();
   // Input gets at least as long as the timers took, so neither can starve the other.
   const Time limit = woken + std::max(kBatchLimit, in_timers);

@@ -207,7 +207,7 @@ Time CutServer::time_of(const BattleId& id, Index index) const {
 }
 
 void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
-  const Aged cut_at = Aged::of(time_of(id, cut.header.index), node_.now());
+  const Aged cut_at = Aged::of(time_of(id, cut.header.index), node_);
   services_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at});
 }
 

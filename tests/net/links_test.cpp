@@ -40,6 +40,19 @@ void expect_every_size_to_arrive(Pair& pair) {
   EXPECT_GT(pair.ana->metric("link_sent_bytes_total"), 20'000'000);
 }
 
+TEST(RealWorld, ReadsTheClockThatNoTimeDaemonSlews) {
+  const auto raw = [] {
+    timespec now{};
+    clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+    return now.tv_sec * 1'000'000 + now.tv_nsec / 1000;
+  };
+  Pair pair;
+  const int64_t before = raw();
+  const int64_t reading = pair.ana->world.now().time_since_epoch().count();
+  EXPECT_GE(reading, before);
+  EXPECT_LE(reading, raw());
+}
+
 TEST(Links, MessagesOfEverySizeArriveWholeOnceAndInOrder) {
   Pair pair;
   expect_every_size_to_arrive(pair);

@@ -96,7 +96,7 @@ TEST_F(TwoNodes, APausedVmDoesNotCountThePause) {
   EXPECT_EQ(fired, 1);
 }
 
-TEST_F(TwoNodes, ASlewMovesBothClocksAndTheTimers) {
+TEST_F(TwoNodes, ASlewMovesOnlyTheWallClock) {
   const Time start = sim.now();
   Time fired;
   Timer timer(sim.node(a), [&] { fired = sim.now(); });
@@ -104,9 +104,9 @@ TEST_F(TwoNodes, ASlewMovesBothClocksAndTheTimers) {
   sim.slew_clock(a, 2s, 12);
   sim.slew_clock(b, -2s, 12);
   sim.run_for(30s);
-  EXPECT_EQ(fired, start + 12s);
-  EXPECT_EQ(sim.node(a).now(), sim.now() + 2s);
-  EXPECT_EQ(sim.node(b).now(), sim.now() - 2s);
+  EXPECT_EQ(fired, start + 13s);
+  EXPECT_EQ(sim.node(a).now(), sim.now());
+  EXPECT_EQ(sim.node(a).world().wall_ms(), sim.wall_ms() + 2000);
   EXPECT_EQ(sim.node(b).world().wall_ms(), sim.wall_ms() - 2000);
 }
 

@@ -73,11 +73,7 @@ void Sim::break_session(NodeId a, NodeId b) {
 
 void Sim::step_wall_clock(NodeId id, std::chrono::milliseconds step) { clocks_[id].step_wall(step); }
 
-void Sim::slew_clock(NodeId id, Duration by, int one_in) {
-  invariant(one_in >= 2, "a slewed clock runs at half speed or more");
-  clocks_[id].slew(now_, by, one_in);
-  if (running(id)) find(id)->stir();
-}
+void Sim::slew_clock(NodeId id, Duration by, int one_in) { clocks_[id].slew(now_, by, one_in); }
 
 void Sim::change_fleet(FleetPtr fleet) {
   fleet_ = std::move(fleet);
@@ -154,7 +150,7 @@ void Sim::review_alarms() {
     SimProcess& process = *find(id);
     process.stirred_ = false;
     const Time due =
-        process.alive_ && !process.paused_ ? process.clock_.when(process.node_.next_timer(), now_) : kNever;
+        process.alive_ && !process.paused_ ? process.clock_.when(process.node_.next_timer()) : kNever;
     const Time noted = std::exchange(alarm_of_[id], due);
     if (noted == due) continue;
     alarms_.erase({noted, id});

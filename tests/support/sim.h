@@ -40,8 +40,7 @@ class Sim {
   void isolate(NodeId id, bool isolated);
   void break_session(NodeId a, NodeId b);
   void step_wall_clock(NodeId id, std::chrono::milliseconds step);
-  // Both its clocks run fast by one part in `one_in` until they have gained `by`, or slow if that is
-  // negative.
+  // Its wall clock runs fast by one part in `one_in` until it has gained `by`, or slow if that is negative.
   void slew_clock(NodeId id, Duration by, int one_in = 12);
   void change_fleet(FleetPtr fleet);
 

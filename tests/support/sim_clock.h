@@ -11,29 +11,21 @@ namespace duelcast::test {
 // Each call takes the true time, which never goes back.
 class SimClock {
  public:
-  Time monotonic(Time now) const { return std::min(now, stopped_at_) - stood_ + slewed(now); }
+  Time monotonic(Time now) const { return std::min(now, stopped_at_) - stood_; }
   Duration wall_error(Time now) const { return stepped_ + slewed(now); }
 
   // The first true time at which the monotonic clock shows `reading` or more.
-  Time when(Time reading, Time now) const {
-    if (reading == kNever || stopped_at_ != kNever) return kNever;
-    if (slew_ == 0us) return reading + stood_ - slewed_;
-    Time early = now;
-    Time late = now + 2 * std::max(reading - monotonic(now), 0us) + 2us;
-    while (early < late) {
-      const Time middle = early + (late - early) / 2;
-      monotonic(middle) < reading ? early = middle + 1us : late = middle;
-    }
-    return early;
+  Time when(Time reading) const {
+    return reading == kNever || stopped_at_ != kNever ? kNever : reading + stood_;
   }
 
   void step_wall(Duration step) { stepped_ += step; }
-  // It replaces what is left of an earlier slew.
+  // As on a real node, it moves only the wall clock. It replaces what is left of an earlier slew.
   void slew(Time now, Duration by, int one_in) {
     slewed_ = slewed(now);
     slew_ = by;
     one_in_ = one_in;
-    slew_began_ = std::min(now, stopped_at_) - stood_;
+    slew_began_ = monotonic(now);
   }
   // Only the monotonic clock misses the time between.
   void stop(Time now) { stopped_at_ = std::min(stopped_at_, now); }
@@ -41,7 +33,7 @@ class SimClock {
 
  private:
   Duration slewed(Time now) const {
-    const Duration most = (std::min(now, stopped_at_) - stood_ - slew_began_) / one_in_;
+    const Duration most = (monotonic(now) - slew_began_) / one_in_;
     return slewed_ + std::clamp(slew_, -most, most);
   }
 

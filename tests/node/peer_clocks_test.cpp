@@ -1,0 +1,105 @@
+#include "node/peer_clocks.h"
+
+#include <gmock/gmock.h>
+
+#include "support/sim.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Each;
+using testing::Le;
+
+struct Moment {
+  static constexpr uint16_t kType = 1;
+  Aged aged;
+  // On the true clock.
+  uint64_t true_us = 0;
+};
+
+// Sends the present moment ten times a second, and notes how much older than the truth it places those of its
+// peer.
+struct Correspondent {
+  Correspondent(Node& node, Sim& sim, NodeId peer)
+      : clocks(node), timer(node, [this, &node, &sim, peer] {
+          node.send(peer, Moment{Aged::of(node.now(), node),
+                                 static_cast<uint64_t>(sim.now().time_since_epoch().count())});
+          timer.set_in(100ms);
+        }) {
+    node.on<Moment>([this, &node, &sim](NodeId from, const Moment& moment) {
+      const Duration age = sim.now().time_since_epoch() - Duration(moment.true_us);
+      oldest_ms = std::max(oldest_ms, age / 1ms);
+      errors_ms.push_back(std::abs((node.now() - clocks.place(from, moment.aged) - age) / 1ms));
+    });
+    timer.set_soon();
+  }
+
+  PeerClocks clocks;
+  Timer timer;
+  std::vector<int64_t> errors_ms;
+  int64_t oldest_ms = 0;
+};
+
+class TwoClocks : public testing::Test {
+ protected:
+  TwoClocks() { sim.run_for(1s); }
+
+  void pause_vm(NodeId id, Duration span) {
+    sim.pause_vm(id, true);
+    sim.run_for(span);
+    sim.pause_vm(id, false);
+  }
+
+  void lose_time(NodeId id, Duration span) {
+    for (const Time end = sim.now() + span; sim.now() < end; sim.run_for(11ms)) {
+      sim.step_wall_clock(id, -1ms);
+      pause_vm(id, 1ms);
+    }
+  }
+
+  Sim sim{make_fleet({.edges = 2})};
+  NodeId a = node_id("edge0");
+  NodeId b = node_id("edge1");
+  Correspondent& at_a = sim.start<Correspondent>(a, sim, b);
+  Correspondent& at_b = sim.start<Correspondent>(b, sim, a);
+};
+
+TEST_F(TwoClocks, AClockThatLosesOneInTwelveAddsLittleToAnAge) {
+  lose_time(a, 24s);
+  EXPECT_THAT(at_a.errors_ms, Each(Le(100)));
+  EXPECT_THAT(at_b.errors_ms, Each(Le(100)));
+}
+
+TEST_F(TwoClocks, APauseThatTheWallClockCountsAddsNothing) {
+  pause_vm(a, 1200ms);
+  sim.run_for(2s);
+  EXPECT_THAT(at_b.errors_ms, Each(Le(5)));
+}
+
+TEST_F(TwoClocks, APauseThatNeitherClockCountsMisplacesOneMessage) {
+  sim.step_wall_clock(a, -1200ms);
+  pause_vm(a, 1200ms);
+  sim.run_for(2s);
+  EXPECT_EQ(std::ranges::count_if(at_b.errors_ms, [](int64_t error) { return error > 5; }), 1);
+}
+
+TEST_F(TwoClocks, AWaitInACutLinkCountsAlsoAfterTheClocksHaveParted) {
+  sim.step_wall_clock(a, 1h);
+  lose_time(a, 15s);
+  sim.isolate(b, true);
+  sim.run_for(1200ms);
+  sim.isolate(b, false);
+  sim.run_for(1s);
+  EXPECT_GE(at_b.oldest_ms, 1100);
+  EXPECT_THAT(at_b.errors_ms, Each(Le(100)));
+}
+
+TEST_F(TwoClocks, ALastingDelayIsNotTakenForAChangeOfClock) {
+  sim.network().lag = 300ms;
+  sim.run_for(20s);
+  EXPECT_GE(at_b.oldest_ms, 300);
+  EXPECT_THAT(at_b.errors_ms, Each(Le(5)));
+}
+
+}  // namespace
+}  // namespace duelcast::test

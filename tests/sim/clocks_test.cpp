@@ -1,0 +1,52 @@
+// Clocks that are slewed, or that miss a pause of their VM.
+#include "sim/live_battle.h"
+
+namespace duelcast::test {
+namespace {
+
+class Clocks : public LiveBattle {
+ protected:
+  NodeId serving(Role role) {
+    return role == Role::stage ? cluster->stage_leader(battle) : cluster->busiest(role, battle);
+  }
+  size_t bridges() const {
+    size_t count = 0;
+    for (const SimViewer* viewer : viewers)
+      count += std::ranges::count_if(viewer->segments, &Layout::is_bridge, &Segment::layout);
+    return count;
+  }
+};
+
+TEST_P(Clocks, ASlewOfTwoSecondsCostsNoPicture) {
+  start();
+  vote_gap = 500ms;
+  for (const Role role : {Role::stage, Role::edge}) {
+    const NodeId node = serving(role);
+    for (const Duration by : {-2s, 2s}) {
+      cluster->slew_clock(node, by);
+      cluster->run_for(25s);
+      EXPECT_EQ(bridges(), 0) << cluster->story();
+    }
+  }
+  expect_picture_for(3s);
+}
+
+// The pause is too short to end the sessions.
+TEST_P(Clocks, PicturesGoOnAfterAPausedVm) {
+  start();
+  for (const Role role : {Role::stage, Role::mixer, Role::relay, Role::edge}) {
+    const NodeId node = serving(role);
+    cluster->pause_vm(node);
+    cluster->run_for(1300ms);
+    cluster->pause_vm(node, false);
+    cluster->run_for(4s);
+    const size_t before = bridges();
+    expect_picture_for(3s);
+    EXPECT_EQ(bridges(), before) << cluster->story();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Clocks, story_seeds());
+
+}  // namespace
+}  // namespace duelcast::test
