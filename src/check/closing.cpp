@@ -51,6 +51,10 @@ void Closing::find_spells() {
   spells_ = close_.slow_votes;
   for (const Fault& fault : faults_) {
     if (fault.stops_voting() && fault.battles.holds(id_)) add(fault.from, fault.until);
+    if (fault.kind == Fault::Kind::handover && fault.battles.holds(id_)) {
+      const WallMs moment = std::clamp(due_, fault.from, fault.until);
+      add(moment, moment);
+    }
     // The viewers of a failed edge have no way until they have moved.
     for (const uint32_t edge : fault.edges) {
       const auto used = close_.edges.find(edge);

@@ -50,8 +50,10 @@ struct Fault {
     blackout,
     // The rest are no outages. Every packet between machines is delayed.
     lag,
-    // A stage shard or a lane has no leader. This counts only for the close.
+    // These two count only for the close. A stage shard or a lane has no leader.
     spell,
+    // At some moment in this time, a member that has returned takes its shards or lanes back.
+    handover,
     // Nodes fail, or cannot reach others, and every cell keeps its majority.
     minority,
   };

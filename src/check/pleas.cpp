@@ -12,8 +12,9 @@ using Cause = Fault::Kind;
 bool touched(const Fault& fault, const BattleId& battle, const Plea& plea) {
   if (!fault.overlaps(plea.from, plea.until)) return false;
   if (plea.kind == Plea::Kind::tap_given_up) return fault.took(plea.edge) && plea.from <= fault.until;
+  if (fault.kind == Cause::spell || fault.kind == Cause::handover) return false;
   // A picture needs no tally.
-  if (fault.kind == Cause::tally || fault.kind == Cause::lanes || fault.kind == Cause::spell) return false;
+  if (fault.kind == Cause::tally || fault.kind == Cause::lanes) return false;
   // A lag explains bridges, but earns no time.
   if (fault.kind == Cause::lag && plea.kind != Plea::Kind::bridge) return false;
   return fault.battles.holds(battle) || fault.took(plea.edge) || fault.took(plea.lost_edge);

@@ -132,8 +132,11 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
     if (fault->led.empty()) continue;
     const WallMs led_again =
         std::min(until(check::kStillOpen), from + check::to_ms(check::kMinorityInterrupts));
+    const check::Scope led = shards_of(fault->led, fault->at, plan, nonces, record);
+    record.faults.push_back({FaultKind::spell, from, led_again, led});
+    if (!fault->until) continue;
     record.faults.push_back(
-        {FaultKind::spell, from, led_again, shards_of(fault->led, fault->at, plan, nonces, record)});
+        {FaultKind::handover, until(0), until(0) + check::to_ms(check::kAfterFault), led});
   }
 }
 

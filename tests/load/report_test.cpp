@@ -164,6 +164,9 @@ TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
   EXPECT_EQ(at_number("/close_delay_excess_s"), 5);
   std::get<Fault>(evidence_.notices[0]).led = {1, 2};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 1);
+  // Its return after 0.5 s earns a handover as well.
+  std::get<Fault>(evidence_.notices[0]).until = 10500ms;
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 0.5);
 }
 
 TEST_F(Report, CountsEachExcuseByItsCause) {
