@@ -159,7 +159,7 @@ So the run went on, and the docs stated the limit. Bridge segments have since re
 
 ## Judging a close without knowing how it works
 
-The judge used to repeat the stage's own rule, a whole grace after each stop, and had no limit on a late close at all. So a close that was 240 s late passed.
+The judge used to repeat the stage's own rule, a whole grace after each stop, and had no limit on a late close at all.
 It now has only the bound by spells. The difficulty is that no client can see a spell.
 
 | Question | Options | Chosen |
