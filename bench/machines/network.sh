@@ -8,6 +8,9 @@ start_network() {
   ip link set lo up
   ip address add 10.9.0.1/32 dev lo
   echo 1 >/proc/sys/net/ipv4/ip_forward
+  # From Linux 6.1, each machine can have a table of connections of its own.
+  local tables=/proc/sys/net/ipv4/tcp_child_ehash_entries
+  if [[ -f $tables ]]; then echo 32768 >"$tables"; fi
   nft 'add table ip router; add chain ip router forward { type filter hook forward priority 0; }'
 }
 
@@ -30,4 +33,28 @@ limit_packets() {
   nft "add limit ip router $1 { rate over $2/second burst $(($2 / 10)) packets; }"
   nft "add rule ip router forward iif $1 limit name $1 drop"
   nft "add rule ip router forward oif $1 limit name $1 drop"
+}
+
+# queue_packets MACHINE PER_SECOND: the same limit behind a queue of one second. The kernel's queues count
+# bytes, so each packet is given an overhead that dwarfs its size.
+queue_packets() {
+  local size=20000
+  local rate=$(($2 * size))
+  ip link add "q$1" up txqueuelen 10000 type ifb
+  tc -batch - <<END
+qdisc add dev q$1 root stab overhead $((size - 400)) tbf rate ${rate}bps burst $((rate / 50)) limit $rate
+qdisc add dev $1 clsact
+filter add dev $1 ingress u32 match u32 0 0 action mirred egress redirect dev q$1
+filter add dev $1 egress u32 match u32 0 0 action mirred egress redirect dev q$1
+END
+  give_a_core "$1"
+}
+
+# Without this, the work of all queues gathers on one core, which then drops packets.
+give_a_core() {
+  local core=$((${1//[^0-9]/} % $(nproc))) mask
+  mask=$(printf %x $((1 << core % 32)))
+  for (( ; core >= 32; core -= 32)); do mask+=,00000000; done
+  unshare --mount sh -c "mount -t sysfs sys /sys && echo $mask >/sys/class/net/$1/queues/rx-0/rps_cpus"
+  on "$1" sh -c "echo $mask >/sys/class/net/uplink/queues/rx-0/rps_cpus"
 }

@@ -1,5 +1,8 @@
 #include "load/roster.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "node/homes.h"
@@ -31,6 +34,8 @@ std::vector<std::string> plan_roster(const Scenario& scenario, const FleetFile& 
     if (node.member.role == Role::edge) owners.push_back(node.machine);
   }
   const std::set<std::string> doomed = doomed_machines(scenario, fleet, ids);
+  if (!doomed.empty() && !options.across)
+    spdlog::info("expected to fail: {}. Other machines play their viewers", fmt::join(doomed, ", "));
   std::vector<std::string> players = options.players;
   for (const std::string& owner : std::set(owners.begin(), owners.end())) {
     if (options.players.empty() && !doomed.contains(owner)) players.push_back(owner);
