@@ -322,7 +322,7 @@ void Mischief::part_roles() {
   chance(4) ? cluster_.run_for(between(1s, 4s)) : approach_close(between(-deadline::kGrace, 3s));
   Partition partition(cluster_);
   const bool of_votes = chance(2);
-  for (int cuts = chance(4) ? 1 : 2; cuts > 0; --cuts) add_any_cut(partition, of_votes);
+  for (const size_t cuts = chance(4) ? 1 : 2; partition.cuts() < cuts;) add_any_cut(partition, of_votes);
   const Duration span = between(500ms, long_interruptions_ && chance(8) ? 30s : 10s);
   partition.set(true);
   undo_in(span, {}, [partition] { partition.set(false); });

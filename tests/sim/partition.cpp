@@ -5,6 +5,7 @@
 namespace duelcast::test {
 
 void Partition::add(const std::vector<NodeId>& nodes, Role from) {
+  const size_t before = broken_.size();
   std::vector<std::string> names;
   for (const NodeId id : nodes) {
     names.push_back(cluster_.member(id).name);
@@ -12,6 +13,7 @@ void Partition::add(const std::vector<NodeId>& nodes, Role from) {
       if (other != id) broken_.insert({{id, other}, {other, id}});
     }
   }
+  if (broken_.size() == before) return;
   const Role role = cluster_.member(nodes.front()).role;
   if (nodes.size() == cluster_.with_role(role).size()) names = {fmt::format("every {}", name_of(role))};
   words_.push_back(fmt::format("{} from every {}", fmt::join(names, " and "), name_of(from)));

@@ -11,6 +11,8 @@ class Partition {
 
   // No traffic will pass between these nodes and those of the role.
   void add(const std::vector<NodeId>& nodes, Role from);
+  // Those that added something.
+  size_t cuts() const { return words_.size(); }
   // It tells the recorder of the outages that it amounts to.
   void set(bool apart) const;
 
