@@ -54,19 +54,22 @@ void Cluster::record_fault(NodeId id) {
 }
 
 void Cluster::slew_clock(NodeId id, Duration by, int one_in) {
-  Machines::slew_clock(id, by, one_in);
+  note(fmt::format("the clock of {} is slewed by {:+} ms, at 1 in {}", member(id).name, by / 1ms, one_in));
+  for (const NodeId node : beside(id)) sim().slew_clock(node, by, one_in);
   if (std::ranges::any_of(beside(id), [&](NodeId node) { return member(node).role == Role::stage; })) {
     recorder_.doubt_stated_times();
   }
 }
 
 void Cluster::blackout(bool on) {
-  Machines::blackout(on);
+  note(on ? "a blackout begins" : "the blackout ends");
+  sim().network().blackout = on;
   set_outage(check::Fault::Kind::blackout, on);
 }
 
 void Cluster::lag(Duration delay) {
-  Machines::lag(delay);
+  note(delay > 0us ? fmt::format("a lag of {} ms begins", delay / 1ms) : "the lag ends");
+  sim().network().lag = delay;
   set_outage(check::Fault::Kind::lag, delay > 0us);
 }
 

@@ -62,9 +62,11 @@ class Cluster : public Machines {
   // The running node of that role which does most for the battle.
   NodeId busiest(Role role, const BattleId& battle);
 
-  // As those of Machines, and the recorder is told.
+  // On every node of its machine. See Sim.
   void slew_clock(NodeId id, Duration by, int one_in = 12);
+  // No packet passes between machines, or between an edge and its clients.
   void blackout(bool on = true);
+  // Every packet between machines takes that much longer, until the next call.
   void lag(Duration delay);
   // An outage of every battle begins or ends now.
   void set_outage(check::Fault::Kind kind, bool begins);

@@ -103,11 +103,6 @@ void Machines::pause_vm(NodeId id, bool paused) {
   for (const NodeId node : beside(id)) sim_.pause_vm(node, paused);
 }
 
-void Machines::slew_clock(NodeId id, Duration by, int one_in) {
-  note(fmt::format("the clock of {} is slewed by {:+} ms, at 1 in {}", member(id).name, by / 1ms, one_in));
-  for (const NodeId node : beside(id)) sim_.slew_clock(node, by, one_in);
-}
-
 void Machines::cut(NodeId id, bool cut) {
   note(member(id).name + (cut ? " is cut off" : " is connected again"));
   if (cut) {
@@ -118,20 +113,10 @@ void Machines::cut(NodeId id, bool cut) {
   sim_.isolate(id, cut);
 }
 
-void Machines::blackout(bool on) {
-  note(on ? "a blackout begins" : "the blackout ends");
-  sim_.network().blackout = on;
-}
-
 void Machines::black_out_machine(NodeId id, bool on) {
   note("the machine of " + member(id).name + (on ? " loses its link" : " has its link again"));
   sim_.network().machine_of(id)->dark = on;
   for (const NodeId node : beside(id)) sim_.on_fault(node);
-}
-
-void Machines::lag(Duration delay) {
-  note(delay > 0us ? fmt::format("a lag of {} ms begins", delay / 1ms) : "the lag ends");
-  sim_.network().lag = delay;
 }
 
 void Machines::back_up(NodeId id) {

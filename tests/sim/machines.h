@@ -45,17 +45,12 @@ class Machines {
   // As on SIGTERM: it hands over what it can.
   void drain(NodeId id);
   void pause(NodeId id, bool paused = true);
-  // These two befall every node of its machine. See Sim.
+  // Every node of its machine freezes, and their monotonic clocks do not count the time.
   void pause_vm(NodeId id, bool paused = true);
-  void slew_clock(NodeId id, Duration by, int one_in = 12);
   // No traffic passes to or from it, that of clients included.
   void cut(NodeId id, bool cut = true);
-  // No packet passes between machines, or between an edge and its clients.
-  void blackout(bool on = true);
-  // The same for the link of that node's machine alone.
+  // No packet passes the link of its machine, and TCP resends as in a blackout.
   void black_out_machine(NodeId id, bool on = true);
-  // Every packet between machines takes that much longer, until the next call.
-  void lag(Duration delay);
   // Keeps the node's disk as it is now, for DiskState::old. At first that is just after the founding.
   void back_up(NodeId id);
   SimDisk& disk(NodeId id) { return storage_.at(id).disk; }
