@@ -13,6 +13,13 @@ afterwards. A missed start lost the run. `docs/load.md` describes the command th
 | Timed battles at time 0 | Seat the others first with no deadline, then fix time 0 from how long that took, and start again if it is missed. That still estimates | Closing them by a call, which would time a tenth of the battles and not half. A lobby battle for each, which doubles the setup |
 | Cutting one of the nodes that share an address | Each node has a group of its own, and nftables notes the connections that it makes | An address for each node, which the rented network does not route |
 | Whom a fault touched | Each machine asks its nodes about all battles, 1,000 in a call | One call for each node and battle: a million at the peak, for only the top 1,000 ranks |
+| Delaying packets without netem | nftables forwards arriving packets to a tun device, and a thread writes them back. No route changes | Routes into the tun device, as phone paths have: they would have to send packets on from a machine whose network is not ours. A netfilter queue, which this kernel offers only through iptables |
+| When a blackout strikes | Each machine goes by its own clock, and a timeout in the kernel ends it | An order from the first machine, which would cross the very links that are under test |
+| Where a blackout drops | On arrival | On sending, which TCP is told of and does not treat as loss |
+| What a broken run leaves | Each answer carries the machine's latest seconds, so a machine that falls silent has already told of its decline | Collecting them at the end, when the machines of interest cannot be reached. Sampling packets by role, which needs a raw socket: the nodes' own byte and ping counters are used |
+| Mixer samples | Only a battle's own part takes them, from its first two mixers. On a fleet these usually share a machine, so `identical` no longer compares different processors there | Any mixer, which made each edge dial mixers all over the fleet |
+
+A profile of one part with 8,000 viewers showed no easy gain. The kernel took 47%, mostly to poll and read sockets, and no function of the program took over 6%.
 
 ## Every run
 
@@ -71,7 +78,5 @@ VMs of 8 cores, as `docs/scaling.md` describes. "Faults" is the scenario's `-mac
 - **The breakdowns.** On 250 machines the first to fall silent for good was m247, the home of one of the two largest battles, which had no cell member. Far edges had
   links straight to its mixers. An edge that finds a segment late asks a second upstream, and the home's mixers are next in its list after two relays. So a
   thousand edges may turn to one link at once. On 62 and 96 machines the first were machines with a stage node. Neither guess was tested.
-- **The rig magnifies a fault.** A machine's viewers who leave for other machines all cross its own link, and never come back. A part cannot hold
-  two sockets for each of 10,000 viewers, and the run then ends with no report, and so with no packet counts.
 - **CPU.** An experiment on `39e465f` carried 18,000 viewers a core, and these runs 12,000 to 13,800. Edges and mixers each cost about 1.3 times as much.
   The two were not run on the same machines, so slower processors and slower code are not told apart.

@@ -53,7 +53,8 @@ class Watch {
   Look look() {
     std::this_thread::sleep_for(kLookEvery - steady_now().time_since_epoch() % kLookEvery);
     const Sample& now = samples_.emplace_back(Sample{steady_now(), packets_sent(), sockets_.read()});
-    while (samples_.size() > 2 && samples_[1].at < now.at - kLiveWindow + kLookEvery / 2) samples_.pop_front();
+    while (samples_.size() > 2 && samples_[1].at < now.at - kLiveWindow + kLookEvery / 2)
+      samples_.pop_front();
     const Sample& then = samples_.front();
     Look look{now.at, 0, (now.packets - then.packets) / to_seconds(now.at - then.at)};
     for (const auto& [socket, bytes] : now.received) {
@@ -79,10 +80,11 @@ Report measure(const FleetFile& fleet, const std::string& name, Duration blackou
   const Watch::Look before = watch.look();
   if (before.live < kRecoveredShare * viewers)
     throw std::runtime_error(fmt::format("only {} of {} viewers were live before it", before.live, viewers));
-  load::run_nft(fmt::format(
-      "table ip blackout {{\nset now {{ type inet_proto; flags timeout; elements = {{ tcp timeout {}ms }}; }}\n"
-      "chain forward {{ type filter hook forward priority 1; ip protocol @now drop; }}\n}}\n",
-      blackout / 1ms));
+  load::run_nft(
+      fmt::format("table ip blackout {{\nset now {{ type inet_proto; flags timeout; elements = {{ tcp "
+                  "timeout {}ms }}; }}\n"
+                  "chain forward {{ type filter hook forward priority 1; ip protocol @now drop; }}\n}}\n",
+                  blackout / 1ms));
   const Time ended = steady_now() + blackout;
   Watch::Look look = before;
   Time back = kNever;
@@ -93,8 +95,8 @@ Report measure(const FleetFile& fleet, const std::string& name, Duration blackou
     back = look.at > ended && look.live >= kRecoveredShare * before.live ? std::min(back, look.at) : kNever;
     if (look.at < shown + 1s - kLookEvery / 2) continue;
     shown = look.at;
-    fmt::print(stderr, "{:5.1f} s: {:6} live, {:7.0f} packets a second\n", to_seconds(look.at - ended), look.live,
-               look.packets_per_s);
+    fmt::print(stderr, "{:5.1f} s: {:6} live, {:7.0f} packets a second\n", to_seconds(look.at - ended),
+               look.live, look.packets_per_s);
   }
   return {{name + "_back_s", look.at - kStaysFor < back ? INFINITY : to_seconds(back - ended)},
           {name + "_live_share", look.live / before.live},

@@ -80,7 +80,8 @@ void ClientSockets::read(const front::Descriptor& machine, Received& received) c
       const std::string_view body = rest.substr(sizeof header, header.nlmsg_len - sizeof header);
       const inet_diag_sockid id = front_of<inet_diag_msg>(body).id;
       if (ports_.contains(ntohs(id.idiag_dport)))
-        received[std::bit_cast<uint64_t>(id.idiag_cookie)] = bytes_received(body.substr(sizeof(inet_diag_msg)));
+        received[std::bit_cast<uint64_t>(id.idiag_cookie)] =
+            bytes_received(body.substr(sizeof(inet_diag_msg)));
       rest.remove_prefix(NLMSG_ALIGN(header.nlmsg_len));
     }
   }

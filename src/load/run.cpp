@@ -186,8 +186,11 @@ class Conductor {
     for (Answer& answer : crew_.ask(order::Finish{})) {
       evidence.usage.add(answer.usage);
       std::ranges::move(answer.failures, std::back_inserter(evidence.failures));
-      for (std::string& record : answer.records)
-        evidence.parts.push_back(PartRecord::unpack(std::exchange(record, {})));
+      for (std::string& record : answer.records) {
+        PartRecord& part = evidence.parts.emplace_back(PartRecord::unpack(std::exchange(record, {})));
+        // The parts have much in common, and a thousand whole ones would fill the memory.
+        if (evidence.parts.size() > 1) evidence.parts.front().record.merge(std::exchange(part.record, {}));
+      }
     }
     evidence.machines = machines_since(zero_ms_);
     return evidence;
