@@ -39,6 +39,7 @@ These were reasoned, not built both ways.
 | Damage in a file | Skip the rest of that file only. Each entry names its predecessor, so no false log can be pieced together | Cutting the series there would destroy good later files |
 | A late follower's snapshot | Take a fresh one from the machine | Sending the file would keep the whole log since that file in memory: 1.5 GB for a 500 MB lane |
 | Handing over | Send the order behind the last entry, and step down at once | Waiting for the successor's confirmation would need a way to refuse proposals meanwhile |
+| A member that flaps | After two returns within a minute, it gets no log until it has stayed for one | With only the probation of 2 s, one that was out for 0.7 s in every 4 s took its logs down each time. A longer probation for all would slow every rolling restart, and only move the period that beats it |
 | Split votes | Members stand 20 ms apart, in each log's order of preference | Random timeouts are slower, and do not spread the leaders |
 | Idle traffic | One pulse on each link every 60 ms, for all logs and both roles | A heartbeat and an answer for each log grow with the logs |
 | Founding | Only the first member draws the epoch, whoever is asked | Two requests at once could otherwise give a cell two epochs |

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/messages.h"
+#include "log/steadiness.h"
 #include "log/wal.h"
 #include "node/starvation.h"
 
@@ -23,6 +24,7 @@ struct Peer {
   Nonce nonce = 0;
   bool disk_works = true;
   Pulse outbox;
+  Steadiness steadiness{kElectionTimeout / kTick};
 };
 
 struct Context {

@@ -57,6 +57,18 @@ Epoch Leaders::epoch(CellNumber cell) {
   return watched != nullptr ? watched->epoch : 0;
 }
 
+bool Leaders::doubts_epoch(CellNumber cell) {
+  const Watch* watched = watch(cell);
+  if (watched == nullptr) return false;
+  bool any_in_reach = false;
+  for (const auto& [id, source] : watched->members) {
+    if (!node_.healthy(id)) continue;
+    if (source.epoch == watched->epoch) return false;
+    any_in_reach = true;
+  }
+  return any_in_reach;
+}
+
 void Leaders::listen(std::function<void(CellNumber)> changed) { listeners_.push_back(std::move(changed)); }
 
 void Leaders::keep(std::vector<CellNumber> cells) {

@@ -26,6 +26,8 @@ class Leaders : public Part {
   bool awaits_news(CellNumber cell);
   // 0 until a member has told.
   Epoch epoch(CellNumber cell);
+  // Members are in reach, and none has that epoch: the cell may have been founded anew.
+  bool doubts_epoch(CellNumber cell);
   // These cells are watched without questions, so that their first use finds them known. It replaces the
   // last.
   void keep(std::vector<CellNumber> cells);

@@ -197,6 +197,8 @@ void Log::send_snapshot(const Peer& peer) {
 // The best of the first `ranks` members that has been fit for so long and has been sent the whole log.
 // A starved leader gives way only to an heir.
 Peer* Log::successor(size_t ranks, Duration fit_for) {
+  // One that flaps is only for a leader that cannot wait.
+  Peer* last_resort = nullptr;
   for (const NodeId id : std::span(preference_).first(ranks)) {
     const auto peer = std::ranges::find(context_.peers, id, &Peer::id);
     if (peer == context_.peers.end()) continue;
@@ -204,10 +206,11 @@ Peer* Log::successor(size_t ranks, Duration fit_for) {
     const Progress& progress = progress_[peer->number];
     if (progress.fit_since <= node_.now() - fit_for && !progress.probing &&
         progress.next > entries_.last().index) {
-      return &*peer;
+      if (!peer->steadiness.flaps(node_.now())) return &*peer;
+      if (fit_for == 0s && last_resort == nullptr) last_resort = &*peer;
     }
   }
-  return nullptr;
+  return last_resort;
 }
 
 // The order follows the last entry down the same link, so no proposal has to wait for the successor to catch

@@ -71,6 +71,7 @@ void CellMember::route(Peer& from, Message message) {
 void CellMember::on_pulse(NodeId from, const Pulse& pulse) {
   Peer* peer = admit(from, pulse.epoch, /*from_leader=*/!pulse.beats.empty());
   if (peer == nullptr) return;
+  if (pulse.disk_works) peer->steadiness.heard(node_.now(), peer->nonce != pulse.nonce);
   peer->disk_works = pulse.disk_works;
   if (std::exchange(peer->nonce, pulse.nonce) != pulse.nonce) {
     for (Log& log : logs_) log.on_restart(*peer);
@@ -96,6 +97,7 @@ void CellMember::on_peer_reset(NodeId id) {
 void CellMember::tick() {
   tick_.set_in(kTick);
   pulse_due_ = true;
+  for (Peer& peer : context_.peers) peer.steadiness.tick();
   for (Log& log : logs_) log.tick();
   work();
 }

@@ -11,8 +11,9 @@ std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
   std::ranges::stable_partition(cells, [this](const Cell* cell) { return own_.contains(cell->number); });
   auto found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
   if (found == cells.end())
-    found =
-        std::ranges::find_if(cells, [this](const Cell* cell) { return leaders_.epoch(cell->number) != 0; });
+    found = std::ranges::find_if(cells, [this](const Cell* cell) {
+      return leaders_.epoch(cell->number) != 0 && !leaders_.doubts_epoch(cell->number);
+    });
   if (found == cells.end()) return {};
   const Cell& cell = **found;
   std::vector<LogId> lanes(std::clamp<size_t>(node_.settings().lanes_per_battle, 1, cell.logs));

@@ -15,7 +15,8 @@ class LaneChoice : public Part {
  public:
   LaneChoice(Node& node, Leaders& leaders);
 
-  // For the shard's battle of that number. Empty if no tally cell is known to be founded.
+  // For the shard's battle of that number. Empty if no tally cell is known to be founded, or its epoch is in
+  // doubt.
   std::vector<LogId> pick(LogNumber shard, uint64_t turn);
 
   void on_fleet_change() override { watch_.set_soon(); }

@@ -1,4 +1,6 @@
 // Times here are simulated, so they check the protocol's timers and not the machine's speed.
+#include <ranges>
+
 #include "log/rig.h"
 
 namespace duelcast::test {
@@ -46,6 +48,36 @@ TEST_P(Leadership, ACrashedLeadersLogsAreSharedOutAtOnceAndReturnWithoutAStall) 
   rig_.start(first_);
   EXPECT_LT(longest_stall(rig_, 6s), 30ms);
   EXPECT_THAT(logs_led(rig_), Each(Eq(share_)));
+}
+
+TEST_P(Leadership, AMemberThatFlapsGetsNoLogsBackUntilItHasBeenSteadyForAMinute) {
+  for (const bool dies : {false, true}) {
+    for (int flap = 0; flap < 5; ++flap) {
+      dies ? rig_.sim.crash(first_) : rig_.sim.pause(first_, true);
+      rig_.sim.run_for(700ms);
+      dies ? rig_.start(first_) : rig_.sim.pause(first_, false);
+      rig_.sim.run_for(3300ms);
+      if (flap == 0) continue;
+      EXPECT_EQ(rig_.metric(first_, "log_leading"), 0) << dies << flap;
+    }
+    rig_.sim.run_for(61s);
+    EXPECT_THAT(logs_led(rig_), Each(Eq(share_)));
+  }
+}
+
+TEST_P(Leadership, AMemberThatFlapsIsTheLastChoiceOfOneThatDrains) {
+  for (int flap = 0; flap < 2; ++flap) {
+    rig_.sim.isolate(first_, true);
+    rig_.sim.run_for(700ms);
+    rig_.sim.isolate(first_, false);
+    rig_.sim.run_for(3300ms);
+  }
+  for (const NodeId id : rig_.members | std::views::drop(1)) {
+    EXPECT_EQ(rig_.metric(first_, "log_leading"), 0);
+    rig_.replica(id).on_drain();
+    EXPECT_LT(longest_stall(rig_, 300ms), 30ms);
+  }
+  EXPECT_EQ(rig_.metric(first_, "log_leading"), rig_.options.logs);
 }
 
 TEST_P(Leadership, ASilentLeaderIsReplacedAfterOneElectionTimeoutAndStepsDown) {

@@ -88,5 +88,32 @@ TEST(LaneChoice, AvoidsSickCellsAndThenDrainingOnes) {
   EXPECT_THAT(rig.cells_in_use(), ElementsAre(101));
 }
 
+TEST(LaneChoice, UsesACellWithoutALeaderUnlessItMayHaveBeenFoundedAnew) {
+  ChoiceRig rig(1, 1);
+  const auto epoch = [&] {
+    const std::vector<LogId> lanes = rig.choosers[0]->choice.pick(0, 0);
+    return lanes.empty() ? 0 : lanes[0].epoch;
+  };
+  const Epoch old = epoch();
+  const std::vector<NodeId> members = rig.sim.fleet().find_cell(101)->members;
+  for (const NodeId member : members) {
+    rig.sim.crash(member);
+    rig.sim.run_for(1500ms);
+    EXPECT_EQ(epoch(), old);
+  }
+
+  for (const NodeId member : members) rig.sim.start<Tally>(member, rig.disks[member] = {});
+  rig.sim.run_for(1s);
+  EXPECT_EQ(epoch(), 0);
+
+  const NodeId stage = rig.sim.fleet().find_cell(1)->members[0];
+  rig.sim.pause(stage, true);
+  const Epoch anew = found_cell(rig.sim, 101);
+  EXPECT_EQ(epoch(), 0);
+  rig.sim.pause(stage, false);
+  ASSERT_TRUE(rig.sim.run_until([&] { return epoch() != 0; }));
+  EXPECT_EQ(epoch(), anew);
+}
+
 }  // namespace
 }  // namespace duelcast::test
