@@ -55,9 +55,9 @@ static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVote
 // The clock of a battle that cannot take votes stops for at most this long in all.
 inline constexpr Duration kLongestStop = 60s;
 // After a break in voting the close waits for one retry, or after a long one for most of a grace.
-inline constexpr Duration kLeastWaitAfterBreak = 1500ms;
-inline constexpr Duration kMostWaitAfterBreak = 4500ms;
-static_assert(kLeastWaitAfterBreak >= kVoteRetry + kTransit);
+inline constexpr Duration kWaitAfterBreak = 1500ms;
+inline constexpr Duration kWaitAfterLongBreak = 4500ms;
+static_assert(kWaitAfterBreak >= kVoteRetry + kTransit);
 // Nothing makes a close later than this, if the battle has a stage by then.
 inline constexpr Duration kLatestClose = 64s;
 

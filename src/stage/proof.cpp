@@ -11,72 +11,56 @@ namespace {
 
 constexpr Duration kAskEvery = 250ms;
 constexpr Duration kKeep = 2 * deadline::kLongestSegment;
-// While blanks stay unanswered, the first few healthy edges near a battle's home take turns.
+// While blanks stay away, the first few healthy edges near a battle's home take turns.
 constexpr size_t kEdgesNear = 2 * Homes::kNeighbours + 1;
 constexpr size_t kEdgesInTurn = 4;
 
 }  // namespace
 
-Proof::Proof(Node& node) : node_(node) {
-  node.on<tally::BlankAnswered>(
-      [this](NodeId /*from*/, const tally::BlankAnswered& answer) { take(answer); });
-}
+Proof::Proof(Node& node, const LogId& shard) : node_(node), shard_(shard), mark_(node.world().random()) {}
 
 Proof::Reading Proof::read(const Battle& battle) {
-  Shard& shard = shards_.try_emplace(battle.ballot.poll.shard, *this, battle.ballot.poll.shard).first->second;
-  shard.nonce = battle.id.nonce;
-  Reading reading{.proved = node_.now()};
+  nonce_ = battle.id.nonce;
+  Reading all{node_.now(), kNever};
   for (const LogId& id : battle.ballot.lanes) {
-    const auto [found, added] = shard.lanes.try_emplace(id, Lane{kLongAgo, kNever});
-    if (added) shard.timer.set_soon();
-    Lane& lane = found->second;
-    lane.read = node_.now();
-    reading = {std::min(reading.proved, lane.proved), std::min(reading.waiting, lane.waiting)};
+    const auto [found, added] = lanes_.try_emplace(id, Lane{{kLongAgo, kNever}});
+    if (added) timer_.set_soon();
+    auto& [reading, read] = found->second;
+    read = node_.now();
+    all = {std::min(all.proved, reading.proved), std::min(all.waiting, reading.waiting)};
   }
-  return reading;
+  return all;
 }
 
-void Proof::ask_after(const LogId& shard, Time time) {
-  const auto found = shards_.find(shard);
-  if (found != shards_.end() && found->second.asked < time) found->second.timer.set_by(time);
+void Proof::take(const LogId& lane, const VoteId& blank) {
+  const auto found = lanes_.find(lane);
+  const Time asked{Duration(blank.low)};
+  if (found == lanes_.end() || blank.high != mark_ || asked <= found->second.reading.proved) return;
+  found->second.reading = {asked, asked < asked_ ? node_.now() : kNever};
 }
 
-void Proof::ask(LogId id) {
-  Shard& shard = shards_.at(id);
-  const Time now = node_.now();
-  absl::erase_if(shard.lanes, [now](const auto& lane) { return lane.second.read + kKeep < now; });
-  if (shard.lanes.empty()) return void(shards_.erase(id));
-
-  tally::CastBlanks call{id, {}, now.time_since_epoch().count()};
-  bool unanswered = false;
-  for (auto& [lane_id, lane] : shard.lanes) {
-    call.lanes.push_back(lane_id);
-    unanswered |= lane.waiting <= now - kAskEvery / 2;
-    lane.waiting = std::min(lane.waiting, now);
+void Proof::ask() {
+  asked_ = node_.now();
+  absl::erase_if(lanes_, [this](const auto& lane) { return lane.second.read + kKeep < asked_; });
+  if (lanes_.empty()) return;
+  tally::CastBlanks call{shard_, {}, {static_cast<uint64_t>(asked_.time_since_epoch().count()), mark_}};
+  bool overdue = false;
+  for (auto& [id, lane] : lanes_) {
+    call.lanes.push_back(id);
+    overdue |= lane.reading.waiting <= asked_ - kAskEvery * 3 / 2;
+    lane.reading.waiting = std::min(lane.reading.waiting, asked_);
   }
-  if (unanswered || shard.edge == NodeId::none || !node_.healthy(shard.edge)) shard.edge = next_edge(shard);
-  if (shard.edge != NodeId::none) node_.send(shard.edge, call);
-  shard.asked = now;
+  if (overdue || edge_ == NodeId::none || !node_.healthy(edge_)) edge_ = next_edge();
+  if (edge_ != NodeId::none) node_.send(edge_, call);
   // A node's shards ask together, so that their blanks share packets and commits.
-  shard.timer.set(Term::tick_from(now + Term::kTick, kAskEvery));
+  timer_.set(Term::tick_from(asked_ + Term::kTick, kAskEvery));
 }
 
-NodeId Proof::next_edge(Shard& shard) const {
+NodeId Proof::next_edge() {
   const Homes& homes = node_.fleet().homes();
-  std::vector<NodeId> edges = homes.apart(homes.home_of(shard.nonce), Role::edge, shard.nonce, kEdgesNear);
+  std::vector<NodeId> edges = homes.apart(homes.home_of(nonce_), Role::edge, nonce_, kEdgesNear);
   std::erase_if(edges, [this](NodeId edge) { return !node_.healthy(edge); });
-  return edges.empty() ? NodeId::none : edges[shard.edges_tried++ % std::min(edges.size(), kEdgesInTurn)];
-}
-
-void Proof::take(const tally::BlankAnswered& answer) {
-  const auto shard = shards_.find(answer.pair.shard);
-  if (shard == shards_.end()) return;
-  const auto lane = shard->second.lanes.find(answer.pair.lane);
-  const Time asked{Duration(answer.asked)};
-  if (lane == shard->second.lanes.end() || asked > shard->second.asked || asked <= lane->second.proved)
-    return;
-  lane->second.proved = asked;
-  lane->second.waiting = asked < shard->second.asked ? node_.now() : kNever;
+  return edges.empty() ? NodeId::none : edges[edges_tried_++ % std::min(edges.size(), kEdgesInTurn)];
 }
 
 }  // namespace duelcast::stage

@@ -2,55 +2,51 @@
 
 #include <absl/container/btree_map.h>
 
+#include "model/battle.h"
+#include "model/vote.h"
 #include "node/node.h"
-#include "tally/messages.h"
 
 namespace duelcast::stage {
 
-// Proof that battles can take votes. Four times a second, each shard has an edge cast a blank vote in each of
-// its lanes. A blank takes the way of that edge's other votes, and is answered only once the shard has
-// committed all that reached the lane before it. The cost does not grow with the shard's battles or their
+// A leader's proof that its battles can take votes. Four times a second it has an edge cast a blank vote in
+// each lane. A blank takes the way of that edge's other votes, and comes to the shard with the lane's counts,
+// after all that reached the lane before it. The cost does not grow with the shard's battles or their
 // audiences.
 class Proof {
  public:
   struct Reading {
-    // Every lane has answered a blank that was asked for at this time or later.
-    Time proved = kLongAgo;
-    // Since when some lane's blanks have waited without any answer.
-    Time waiting = kNever;
+    // Every lane has brought a blank that was asked for at this time or later.
+    Time proved;
+    // Since when some lane has brought none, though one was due. Otherwise kNever.
+    Time waiting;
   };
 
-  explicit Proof(Node& node);
+  Proof(Node& node, const LogId& shard);
 
   // A battle's lanes are proved while it is read, and a moment longer.
   Reading read(const Battle& battle);
-  // Asks at once, unless the shard has asked since then.
-  void ask_after(const LogId& shard, Time time);
+  void take(const LogId& lane, const VoteId& blank);
 
  private:
   struct Lane {
-    Time proved;
-    Time waiting;
+    Reading reading;
     Time read;
   };
-  struct Shard {
-    Shard(Proof& proof, const LogId& id) : timer(proof.node_, [&proof, id] { proof.ask(id); }) {}
 
-    absl::btree_map<LogId, Lane> lanes;
-    // Of the battle that was last read. The edges near its home are asked.
-    uint64_t nonce = 0;
-    NodeId edge = NodeId::none;
-    size_t edges_tried = 0;
-    Time asked = kLongAgo;
-    Timer timer;
-  };
-
-  void ask(LogId id);
-  NodeId next_edge(Shard& shard) const;
-  void take(const tally::BlankAnswered& answer);
+  void ask();
+  NodeId next_edge();
 
   Node& node_;
-  std::map<LogId, Shard> shards_;
+  LogId shard_;
+  // Half of each blank's ID, which tells it from another leader's. The rest is when it was asked for.
+  uint64_t mark_;
+  absl::btree_map<LogId, Lane> lanes_;
+  // Of the battle that was last read. The edges near its home are asked.
+  uint64_t nonce_ = 0;
+  NodeId edge_ = NodeId::none;
+  size_t edges_tried_ = 0;
+  Time asked_;
+  Timer timer_{node_, [this] { ask(); }};
 };
 
 }  // namespace duelcast::stage

@@ -21,6 +21,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   bool stale(const Battle& battle) const;
 
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
+  void on_blank(const LogId& lane, const VoteId& id) override { term_.proof.take(lane, id); }
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 

@@ -21,7 +21,6 @@ struct Services {
   Notifier notifier;
   ChunkCopier copier{node, replica, chunks};
   LaneChoice choice{node, leaders};
-  Proof proof{node};
   Outbox<ClientReplies> clients{node};
   Outbox<CutReplies> mixers{node};
   Outbox<FeedReplies> feeds{node};
@@ -60,6 +59,7 @@ class Term {
   Node& node;
   const LogId shard;
   const ShardState& state;
+  Proof proof{node, shard};
 
  private:
   void flush();

@@ -9,9 +9,12 @@ namespace {
 
 // An edge keeps a vote for this long, so a shorter wait costs nobody a retry.
 constexpr Duration kBreak = deadline::kVoteRetry;
+// Clients and TCP back off, so they need longer to come back from a break of over this.
+constexpr Duration kLongBreak = 3s;
+// The close needs a blank from its last half second. Its journey then makes no close late.
+constexpr Duration kOldestProof = 500ms;
 constexpr Duration kFlowingFor = 700ms;
 constexpr Duration kLookEvery = 50ms;
-constexpr Duration kAwaitProof = 10ms;
 
 const CutHeader& newest_cut(const Staged& staged) { return staged.timeline.cuts.rbegin()->second.header; }
 
@@ -24,9 +27,8 @@ Time newest_cut_at(const Staged& staged, const Node& node) {
   return std::min(staged.cut_at, node.now() - std::min(gap, deadline::kLongestStop));
 }
 
-// Clients and TCP back off, so they need about as long to come back as they were away.
 Duration wait_after(Duration outage) {
-  return std::clamp(outage - kBreak / 2, deadline::kLeastWaitAfterBreak, deadline::kMostWaitAfterBreak);
+  return outage > kLongBreak ? deadline::kWaitAfterLongBreak : deadline::kWaitAfterBreak;
 }
 
 }  // namespace
@@ -67,14 +69,14 @@ void VotingClock::note_missed_cuts() {
 
 void VotingClock::look() {
   const Time now = term_.node.now();
-  const auto [proved, waiting] = term_.services.proof.read(staged_.battle);
+  const auto [proved, waiting] = term_.proof.read(staged_.battle);
   proved_ = proved;
   note_missed_cuts();
-  const bool unanswered = waiting < now - kBreak;
-  if (unanswered) broken_ = std::min(broken_, waiting);
+  const bool missing = waiting < now - kBreak;
+  if (missing) broken_ = std::min(broken_, waiting);
   if (broken_ == kNever) return;
-  const bool over = !unanswered && proved >= proof_from_;
-  stopped_ = unanswered || (stopped_ && !over);
+  const bool over = !missing && proved >= proof_from_;
+  stopped_ = missing || (stopped_ && !over);
   // Also during the break, so that the cuts tell the next leader.
   if (over || staged_.may_stop()) not_before_ = std::max(not_before_, now + wait_after(now - broken_));
   if (over) broken_ = kNever;
@@ -90,11 +92,9 @@ void VotingClock::try_close() {
   const Duration after_slot = staged_.voting_left() - staged_.period();
   const Time due = std::min(std::max(after_slot <= 0s ? slot_ + after_slot : kNever, not_before_),
                             on_time + deadline::kLatestClose);
-  if (now < due) return close_.set(std::min(due, now + kLookEvery));
-  if (proved_ >= due || now >= on_time + deadline::kLongestStop)
+  if (now >= due && (proved_ >= due - kOldestProof || now >= on_time + deadline::kLongestStop))
     return term_.propose(step::CloseVoting{staged_.serial()});
-  term_.services.proof.ask_after(term_.shard, due);
-  close_.set_in(kAwaitProof);
+  close_.set(std::min(now < due ? due : kNever, now + kLookEvery));
 }
 
 }  // namespace duelcast::stage

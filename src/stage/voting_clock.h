@@ -6,9 +6,9 @@ namespace duelcast::stage {
 
 // A leader's clock for one battle's voting. It stops the countdown, and proposes the close.
 //
-// A *break* is a time of over a second in which the battle's blank votes had no answer, or the shard made no
+// A *break* is a time of over a second in which the battle's blank votes did not come, or the shard made no
 // cut. The first kind stops the clock, and the second stops it by itself. The close needs the grace to have
-// run, time for the clients to come back from the last break, and a blank that was cast after both.
+// run, time for the clients to come back from the last break, and a blank from the end of both.
 // BattleState bounds how late all that can make it.
 class VotingClock {
  public:
@@ -18,7 +18,7 @@ class VotingClock {
   // Fills in what the next cut says of the clock.
   void stamp(step::MakeCut& cut);
   void on_cut(Time next_slot);
-  // Every lane has lately answered a blank, so the bar is current even if the shard cannot hear their
+  // Every lane has lately brought a blank, so the bar is current even if the shard cannot hear their
   // leaders.
   bool flowing() const;
 

@@ -24,6 +24,8 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
     lane.state().report_shard(
         pair.shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
     counts.groups.push_back({{pair, 0, lane.applied()}, Bytes(std::move(reports))});
+    const auto blank = lane.state().blanks().find(pair.shard);
+    if (blank != lane.state().blanks().end()) counts.blanks.emplace_back(pair, blank->second.id);
   }
 }
 
@@ -127,6 +129,11 @@ size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>
     const tally::Counts::Group group{reach, Bytes(std::move(reports))};
     for (const NodeId node : watchers_of(reach.pair)) messages[node].groups.push_back(group);
   }
+  for (auto& [shard, blank] : lane.state().blanks()) {
+    if (!std::exchange(blank.unreported, false)) continue;
+    const tally::Pair pair{shard, lane.id()};
+    for (const NodeId node : watchers_of(pair)) messages[node].blanks.emplace_back(pair, blank.id);
+  }
   lane.held().reported(lane.applied());
   return count;
 }
@@ -142,7 +149,7 @@ void CountReporter::send_round() {
   const std::vector<LogId> led = leading();
   for (auto& [to, counts] : messages) {
     watchers_[to].last_sent = now;
-    node_.send(to, tally::Counts{urgent, led, std::move(counts.groups)});
+    node_.send(to, tally::Counts{urgent, led, std::move(counts.groups), {}, std::move(counts.blanks)});
   }
   reports_ += reports;
   next_round_ =

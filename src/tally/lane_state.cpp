@@ -34,6 +34,7 @@ struct LaneState::Step {
   constexpr size_t kAhead = 16;
   std::array<Step, 192> room;
   Box* box = nullptr;
+  Blank* blank = nullptr;
   for (BatchReader reader(batch); !reader.done();) {
     size_t count = 0;
     for (; count < room.size() && !reader.done(); ++count) {
@@ -48,6 +49,8 @@ struct LaneState::Step {
         __builtin_prefetch(box, 1);
         __builtin_prefetch(&box->ids, 1);
       }
+      if (step.new_poll) blank = step.poll.serial == kBlankSerial ? &blanks_[step.poll.shard] : nullptr;
+      if (blank != nullptr) *blank = {step.vote.id, true};
       step.box = box;
     }
     for (size_t i = 0; i < count + kAhead; ++i) {
@@ -94,7 +97,6 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
   size_t withheld = 0;
   for (VoteAnswer& answer : answers) {
     if (reader.read(poll, vote)) box = find(poll);
-    if (poll.serial == kBlankSerial && !confirmed) answer = {Verdict::retry};
     if (!answer.saved() && answer.verdict != Verdict::full) continue;
     if (box == nullptr || box->status >= Status::expired) {
       answer = {Verdict::expired};

@@ -38,6 +38,14 @@ class LaneState {
   void report_shard(const LogId& shard, const Visit& visit) const;
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
 
+  // By shard, the last one. They are not in snapshots.
+  struct Blank {
+    VoteId id;
+    bool unreported = false;
+  };
+  std::map<LogId, Blank>& blanks() { return blanks_; }
+  const std::map<LogId, Blank>& blanks() const { return blanks_; }
+
   bool holds(const LogId& shard) const;
   size_t ids() const { return ids_; }
   size_t polls() const { return boxes_.size(); }
@@ -101,6 +109,7 @@ class LaneState {
   absl::btree_map<LogId, uint64_t> marks_;
   std::deque<Unrestored> unrestored_;
   size_t ids_ = 0;
+  std::map<LogId, Blank> blanks_;
   bool tracking_ = false;
   std::vector<Box*> changed_;
 };

@@ -94,6 +94,10 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
       confirm_timer_.set_soon();
     });
   }
+  for (const auto& [pair, id] : counts.blanks) {
+    if (const auto shard = shards_.find(pair.shard); shard != shards_.end())
+      shard->second->on_blank(pair.lane, id);
+  }
   for (const LogId& lane : counts.lost) {
     for (const auto& [shard, listener] : shards_) listener->on_lost(lane);
   }

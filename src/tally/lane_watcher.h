@@ -19,6 +19,8 @@ class LaneWatcher : public Part {
    public:
     virtual ~Listener() = default;
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
+    // It comes after the reports of all votes that reached the lane before it.
+    virtual void on_blank(const LogId& /*lane*/, const VoteId& /*id*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
     virtual LaneOrders review(const tally::Holdings& holdings) = 0;

@@ -45,13 +45,7 @@ struct CastBlanks {
   static constexpr uint16_t kType = 320 | kNotice;
   LogId shard;
   std::vector<LogId> lanes;
-  // On the asker's clock.
-  int64_t asked = 0;
-};
-struct BlankAnswered {
-  static constexpr uint16_t kType = 321 | kReply;
-  Pair pair;
-  int64_t asked = 0;
+  VoteId id;
 };
 
 // From a stage node to the members of a tally cell. It replaces the sender's last, and brings all counts of
@@ -86,6 +80,8 @@ struct Counts {
   std::vector<Group> groups;
   // Lanes of a Recount whose cell has been founded anew.
   std::vector<LogId> lost;
+  // The last blank vote that the counts so far reach to.
+  std::vector<std::pair<Pair, VoteId>> blanks;
 };
 // The shards have committed these counts, except as the orders say.
 struct Confirm {

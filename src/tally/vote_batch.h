@@ -12,8 +12,8 @@
 
 namespace duelcast {
 
-// No battle has this serial. A vote for it is a *blank*: it is committed and held like any other of its
-// shard, leaves no trace, and is answered `expired` or `retry`.
+// No battle has this serial. A vote for it is a *blank*: it is committed like any other and counts for
+// nobody. Its ID is reported to its shard, and is not stored.
 inline constexpr uint64_t kBlankSerial = 0;
 
 struct VoteTag {

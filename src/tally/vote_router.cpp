@@ -36,22 +36,15 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
                     }),
       shed_(node.metrics().counter("edge_votes_shed_total", "Votes told to retry by a full queue.")) {
   node.metrics().gauge("edge_waiting_votes", "Votes that wait for a lane.", [this] { return waiting_; });
-  node.on<tally::CastBlanks>([this](NodeId from, const tally::CastBlanks& call) { cast_blanks(from, call); });
+  node.on<tally::CastBlanks>([this](NodeId /*from*/, const tally::CastBlanks& call) {
+    for (const LogId& lane : call.lanes) cast_alone({call.shard, kBlankSerial}, lane, {call.id}, [](auto) {});
+  });
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered) {
   if (votes.size() != 1) return cast(std::array{Run{&ballot, votes.size()}}, votes, std::move(answered));
   if (ballot.lanes.empty()) return refuse(1, std::move(answered));
   cast_alone(ballot.poll, ballot.lanes[lane_of(ballot, votes[0].id)], votes[0], std::move(answered));
-}
-
-void VoteRouter::cast_blanks(NodeId asker, const tally::CastBlanks& call) {
-  for (const LogId& lane : call.lanes) {
-    const tally::BlankAnswered news{{call.shard, lane}, call.asked};
-    cast_alone({call.shard, kBlankSerial}, lane, {}, [this, asker, news](auto answers) {
-      if (answers[0].verdict != Verdict::retry) node_.send(asker, news);
-    });
-  }
 }
 
 void VoteRouter::cast_alone(const Poll& poll, const LogId& lane, const Vote& vote, Answered answered) {

@@ -65,7 +65,6 @@ class VoteRouter : public Part {
   void refuse(size_t votes, Answered answered);
   void add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first);
   void cast_alone(const Poll& poll, const LogId& lane, const Vote& vote, Answered answered);
-  void cast_blanks(NodeId asker, const tally::CastBlanks& call);
   Duration longest_window() const;
   tally::Start start_for(size_t votes) const;
   void send(const tally::Pair& pair, BulkBatch& batch);

@@ -68,8 +68,7 @@ class FairClose : public testing::TestWithParam<uint64_t> {
       end();
       const Duration ended = contest.cluster.now() - contest.created;
       const Duration closed = contest.judge();
-      EXPECT_GE(closed,
-                ended + (span < kOutage ? deadline::kLeastWaitAfterBreak : deadline::kMostWaitAfterBreak));
+      EXPECT_GE(closed, ended + (span < kOutage ? deadline::kWaitAfterBreak : deadline::kWaitAfterLongBreak));
       EXPECT_LE(closed, ended + deadline::kGrace + 5s);
       EXPECT_LE(closed, kClose + 1s + allowed_for(span));
     }
