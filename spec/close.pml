@@ -9,6 +9,9 @@
  * before the close, and none that first reached the lane after the close is in the final. With ROLLBACK the lane
  * once loses its last ID, as when a majority of disks are old. That is found if the stage next hears fewer.
  *
+ * With BLANK, blank votes are committed and reported too, and reports are lost only with their session. Asserted: once
+ * the stage has a blank, it has counted every vote that the lane decided before it.
+ *
  * VOTES (2 or 3), ENTRIES (votes sent and lane leaders replaced) and QUEUE (messages under way) bound the search.
  *
  * Each of these macros plants a bug, and must make the check fail:
@@ -20,6 +23,7 @@
  *   NO_SECOND_LOOK     held answers are not checked against a seal that came meanwhile
  *   NEW_LEADER_TRUSTS  a lane's new leader takes what it inherits as confirmed
  *   NO_FLOOR           the stage confirms a count below its own without telling the lane (with ROLLBACK)
+ *   NO_WHOLE_REPORT    a new session or leader goes on with rounds of changes (with BLANK)
  */
 
 #define NONE 255
@@ -31,18 +35,22 @@ byte index = 1, size, first[VOTES + 1];
 bool sealed, lost;
 /* The index and size of an earlier state, which a follower still has. */
 byte old_index = 1, old_size;
+/* The IDs that came before the last blank, now and in that earlier state. */
+byte blank, old_blank;
 
 /* The lane's leader. `held` is the index of the entry that decided a vote's waiting answer, or 0. */
 byte held[VOTES], reported = 1, accepted, confirmed;
 bool changed, deferred;
+/* The stage's session has begun with a whole report. */
+bool whole = true;
 byte seal_order = NONE, floor_order;
 
 /* The stage's committed state. `counted` is the set of votes that its count stands for. */
 byte position, counted;
 bool closed;
 
-/* after, index, size or NONE, and the set that the size stands for */
-chan reports = [QUEUE] of { byte, byte, byte, byte };
+/* after, index, size or NONE, the set that the size stands for, and the blank */
+chan reports = [QUEUE] of { byte, byte, byte, byte, byte };
 /* after, index, position to seal at or NONE, position that the lane must have */
 chan confirms = [QUEUE] of { byte, byte, byte, byte };
 
@@ -144,7 +152,7 @@ inline take_confirm() {
 }
 
 inline take_report() {
-  reports ? after, reach, count, ids;
+  reports ? after, reach, count, ids, proved;
   seal_at = NONE;
   if
 #ifdef COUNT_AFTER_CLOSE
@@ -154,6 +162,7 @@ inline take_report() {
 #endif
   :: else
   fi;
+  assert(closed || (proved & ~counted) == 0);
   if
   :: count != NONE && closed -> seal_at = position
 #ifndef NO_FLOOR
@@ -167,7 +176,15 @@ inline take_report() {
   fi
 }
 
+inline end_session() {
+#if defined(BLANK) && !defined(NO_WHOLE_REPORT)
+  whole = false;
+#endif
+  skip
+}
+
 inline new_lane_leader() {
+  end_session();
   for (i : 0 .. VOTES - 1) { held[i] = 0 };
   index++;
   entries++;
@@ -186,7 +203,7 @@ inline new_lane_leader() {
 
 inline done() {
   check();
-  i = 0; after = 0; reach = 0; count = 0; ids = 0; seal_at = 0; floor = 0
+  i = 0; after = 0; reach = 0; count = 0; ids = 0; proved = 0; seal_at = 0; floor = 0
 }
 
 #define VOTER(vote) \
@@ -194,7 +211,7 @@ inline done() {
   :: d_step { held[vote] != 0 -> release(vote); done() }
 
 active proctype world() {
-  byte i, after, reach, count, ids, seal_at, floor;
+  byte i, after, reach, count, ids, proved, seal_at, floor;
 end:
   do
   VOTER(0)
@@ -202,26 +219,33 @@ end:
 #if VOTES > 2
   VOTER(2)
 #endif
+#ifdef BLANK
+  :: d_step { entries < ENTRIES -> index++; entries++; blank = first[size] }
+#endif
   :: d_step { !closed -> closed = true }
   /* The stage also sends the seal unasked. */
   :: d_step { closed && !sealed && !lost -> seal_order = position }
   :: d_step { deferred || seal_order != NONE -> obey(); done() }
   /* A round of changes, a whole report by the leader, and one by a follower. */
-  :: d_step { len(reports) < QUEUE && reported < index ->
-       reports ! reported, index, (changed -> size : NONE), first[size]; reported = index; changed = false }
-  :: d_step { len(reports) < QUEUE -> reports ! 0, index, size, first[size] }
+  :: d_step { len(reports) < QUEUE && reported < index && whole ->
+       reports ! reported, index, (changed -> size : NONE), first[size], blank; reported = index; changed = false }
+  :: d_step { len(reports) < QUEUE -> reports ! 0, index, size, first[size], blank; whole = true }
 #ifdef ROLLBACK
   /* The lost ID is gone for good, and the stage hears a whole report before any new vote. */
   :: d_step { !rolled_back && !sealed && size > 0 && len(reports) + len(confirms) == 0 ->
        rolled_back = true; size--; new_lane_leader(); done() }
   :: d_step { rolled_back && confirmed >= reported && !lost && !sealed -> assert(size >= position) }
 #else
-  :: d_step { !sealed -> old_index = index; old_size = size }
-  :: d_step { len(reports) < QUEUE -> reports ! 0, old_index, old_size, first[old_size] }
+  :: d_step { !sealed -> old_index = index; old_size = size; old_blank = blank }
+  :: d_step { len(reports) < QUEUE -> reports ! 0, old_index, old_size, first[old_size], old_blank }
 #endif
   :: d_step { len(reports) > 0 -> take_report(); done() }
   :: d_step { len(confirms) > 0 -> take_confirm(); done() }
-  :: d_step { len(reports) > 0 -> reports ? _, _, _, _ }
+#ifdef BLANK
+  :: d_step { len(reports) > 0 -> do :: len(reports) > 0 -> reports ? _, _, _, _, _ :: else -> break od; end_session() }
+#else
+  :: d_step { len(reports) > 0 -> reports ? _, _, _, _, _ }
+#endif
   :: d_step { len(confirms) > 0 -> confirms ? _, _, _, _ }
   :: d_step { entries < ENTRIES -> new_lane_leader(); done() }
   od

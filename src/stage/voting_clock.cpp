@@ -13,7 +13,7 @@ constexpr Duration kBreak = deadline::kVoteRetry;
 constexpr Duration kLongBreak = 3s;
 // The close needs a blank from its last half second. Its journey then makes no close late.
 constexpr Duration kOldestProof = 500ms;
-constexpr Duration kFlowingFor = 700ms;
+constexpr Duration kFlowingFor = 500ms;
 constexpr Duration kLookEvery = 50ms;
 
 const CutHeader& newest_cut(const Staged& staged) { return staged.timeline.cuts.rbegin()->second.header; }
