@@ -183,7 +183,7 @@ BurstResult run_burst(const BurstPlan& plan, const MakeLine& make_line,
     shares[thread] =
         std::async(std::launch::async, [&, thread] { return Voter(plan, make_line, thread, start).run(); });
   }
-  std::this_thread::sleep_until(start);
+  std::this_thread::sleep_for(start - steady_now());
   if (meanwhile) meanwhile();
   BurstResult result;
   for (auto& share : shares) result.merge(share.get());

@@ -43,7 +43,7 @@ class BulkLine : OwnSocket, client::Client, public Line {
       writer.put(uint64_t{0});
       votes = {end, votes.end()};
     }
-    socket.send(wire::encode(protocol::BulkVotes::kType, batch, groups) + groups_);
+    send_bytes(wire::encode(protocol::BulkVotes::kType, batch, groups) + groups_);
   }
 
  private:

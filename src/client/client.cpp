@@ -12,14 +12,18 @@ namespace {
 constexpr Duration kFirstRest = 30ms;
 // Attempts are no further apart than this, so that the end of an interruption is soon noticed.
 constexpr Duration kLongestRest = 1s;
-// A crowd that full edges have turned away would otherwise take half their CPU for being refused again.
-constexpr Duration kLongestRestIfFull = 8s;
-// A dead edge and a long path look alike, so an attempt is not dropped after this. Another edge races it.
-constexpr Duration kHeadStart = 400ms;
-// So many start that far apart. Where packets are short, a lost SYN is resent only after 1 s.
-constexpr size_t kRacers = 4;
-// Enough for a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
+// A crowd that live edges have turned away would otherwise take half their CPU for being turned away again.
+constexpr Duration kLongestWaitIfFull = 8s;
+// The time that an attempt has before another edge is tried. It doubles with each attempt in a row.
+constexpr Duration kFirstTurn = 400ms;
+// TCP resends a lost SYN after 1 s, and on older systems only after 2 s more.
+constexpr Duration kLongestTurn = 2s;
+// A dead edge and a long path look alike, so with nothing open the older attempt is kept. This is enough for
+// a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
 constexpr Duration kAttemptLife = 4s;
+// After a false alarm, twice the silence is borne for this long.
+constexpr Duration kPatientFor = 5s;
+constexpr Duration kSecondKept = 5s;
 
 }  // namespace
 
@@ -33,42 +37,173 @@ void Client::start(Time now) {
 }
 
 void Client::stop() {
-  if (std::exchange(open_, false)) transport_.disconnect(edge_);
-  drop_attempts(kNever);
+  for (Slot slot = 0; slot < kSlots; ++slot) drop(slot);
+  silent_ = false;
   next_attempt_ = kNever;
 }
 
 void Client::succeed() {
-  rest_ = {};
+  if (racing()) return;
+  rest_ = turn_ = {};
+  if (connected()) next_attempt_ = {};
   if (round_.capacity() > 0) round_ = std::vector<EdgeNumber>();
 }
 
 void Client::reconnect(Time now) {
   if (idle()) return;
-  const bool was_open = open_;
+  const bool was_open = connected();
   stop();
   succeed();
+  handshake_.reset();
   connect(now, edge_);
   if (was_open) lost(now, {Code::unavailable, "the client changed its connection"});
 }
 
-void Client::add_attempt(Time now) {
-  drop_attempts(now - kAttemptLife);
-  if (const auto edge = next_edge()) return connect(now, *edge);
-  next_attempt_ = attempts_.front().began + kAttemptLife;
-}
-
 void Client::connect(Time now, EdgeNumber edge) {
-  edge_ = edge;
-  attempts_.push_back({edge, now});
-  next_attempt_ = now + std::max(attempts_.size() < kRacers ? kHeadStart : kLongestRest, rest_);
-  transport_.connect(edge);
+  if (!connected()) edge_ = edge;
+  const Slot slot = first().state == State::free ? first_slot_ : second_slot();
+  sockets_[slot] = {now, edge, State::opening};
+  turn_ = std::max(turn_, kFirstTurn);
+  const Duration turn = std::max(kFirstTurn, jittered(std::min(turn_, kLongestTurn)));
+  next_attempt_ = now + std::max(turn + handshake_.value_or(0s), rest_);
+  transport_.connect(slot, edge);
 }
 
-// Each round takes the edges in a random order, which spreads a herd, and ends with the one tried last before
-// it.
+// If it is the first, the other takes its place.
+void Client::drop(Slot slot) {
+  if (std::exchange(sockets_[slot].state, State::free) != State::free) transport_.disconnect(slot);
+  if (slot == first_slot_) first_slot_ = second_slot();
+}
+
+void Client::on_open(Time now, Slot slot) {
+  Socket& socket = sockets_[slot];
+  if (socket.state != State::opening) return;
+  handshake_ = std::min(handshake_.value_or(kAttemptLife), now - socket.began);
+  if (!connected()) return adopt(now, slot);
+  socket.state = State::open;
+  next_attempt_ = now + std::max(kFirstTurn, jittered(turn_));
+  second_opened(now);
+}
+
+void Client::adopt(Time now, Slot slot) {
+  first_slot_ = slot;
+  drop(second_slot());
+  sockets_[slot].state = State::open;
+  edge_ = first().edge;
+  heard_ = next_attempt_ = now;
+  patient_until_ = second_kept_until_ = {};
+  terms_ = {.silence_ms = deadline::kLongestSilence / 1ms};
+  opened(now);
+}
+
+void Client::on_closed(Time now, Slot slot, Code code) {
+  if (sockets_[slot].state != State::free) lose(now, slot, {code, "the connection was closed"});
+}
+
+// A refusal of the second connection is no reason to leave a first that works.
+void Client::lose(Time now, Slot slot, const Error& error) {
+  if (connected() && slot == first_slot_) return fail(now, error);
+  drop(slot);
+  if (is_transient(error.code) || (connected() && !racing())) return rest(now, error.code);
+  stop();
+  stopped(now, error);
+}
+
+void Client::fail(Time now, const Error& error) {
+  stop();
+  if (!goes_on_after(error.code)) return stopped(now, error);
+  rest(now, error.code);
+  lost(now, error);
+}
+
+void Client::rest(Time now, Code code) {
+  const Duration longest = code == Code::overloaded ? kLongestWaitIfFull : kLongestRest;
+  rest_ = std::max(rest_, std::clamp(2 * rest_, kFirstRest, longest));
+  next_attempt_ = now + jittered(rest_);
+}
+
+void Client::on_message(Time now, Slot slot, std::string_view message) {
+  if (!sockets_[slot].open()) return;
+  counted(now, message.size() + protocol::frame_header_size(message.size()), slot == first_slot_);
+  try {
+    take(now, slot, message);
+  } catch (const Refusal& refusal) {
+    if (sockets_[slot].open())
+      lose(now, slot, {Code::unavailable, std::string("the edge sent a bad message: ") + refusal.what()});
+  }
+  tend_second(now);
+}
+
+void Client::take(Time now, Slot slot, std::string_view message) {
+  wire::Reader reader(message);
+  const auto type = reader.get<uint8_t>();
+  if (type == protocol::Goodbye::kType) {
+    const auto goodbye = reader.get<protocol::Goodbye>();
+    prefer(goodbye.edges);
+    return lose(now, slot, {goodbye.code, goodbye.message});
+  }
+  if (slot != first_slot_) {
+    if (type != protocol::Ready::kType) return second_received(now, type, message);
+    sockets_[slot].state = State::ready;
+    return;
+  }
+  if (ends_silence(type)) {
+    heard_ = now;
+    if (std::exchange(silent_, false)) patient_until_ = now + kPatientFor;
+  }
+  if (type != protocol::Terms::kType) return received(now, type, message);
+  terms_ = reader.get<protocol::Terms>();
+}
+
+void Client::send_bytes(std::string_view message) {
+  if (connected()) transport_.send(first_slot_, message);
+}
+
+void Client::send_on_both(std::string_view message) {
+  send_bytes(message);
+  if (second_open()) transport_.send(second_slot(), message);
+}
+
+void Client::keep_second(Time now) { second_kept_until_ = now + kSecondKept; }
+
+void Client::suspect(Time now) {
+  if (!connected() || std::exchange(silent_, true)) return;
+  // A second connection that was opened for votes may be far into its back-off.
+  next_attempt_ = second().state == State::free ? now : std::min(next_attempt_, now + kFirstTurn);
+  suspected(now);
+}
+
+void Client::tend_second(Time now) {
+  if (racing() && second().state == State::ready) return change_over(now);
+  if (now < second_deadline()) return;
+  if (!connected() || racing() || wants_second()) return try_another(now);
+  drop(second_slot());
+}
+
+// The first is closed before anything is asked of the second, so that the bitrate cap holds.
+void Client::change_over(Time now) {
+  drop(first_slot_);
+  silent_ = false;
+  sockets_[first_slot_].state = State::won;
+  lost(now, {Code::timeout, "the edge is silent"});
+  // The listener may have closed the client.
+  if (first().state == State::won) adopt(now, first_slot_);
+}
+
+void Client::try_another(Time now) {
+  turn_ = std::min(2 * turn_, second_open() ? kLongestWaitIfFull : kLongestTurn);
+  if (first().state == State::opening && now >= first().began + kAttemptLife) drop(first_slot_);
+  drop(second_slot());
+  if (const auto edge = next_edge()) return connect(now, *edge);
+  next_attempt_ = first().began + kAttemptLife;
+}
+
+// Each round takes the edges in a random order, which spreads a herd, and ends with the one in use or tried
+// last. A browser would queue a second handshake with one edge behind the first.
 std::optional<EdgeNumber> Client::next_edge() {
-  const auto taken = [this](EdgeNumber edge) { return trying(edge); };
+  const auto taken = [this](EdgeNumber edge) {
+    return first().state == State::opening && first().edge == edge;
+  };
   std::erase_if(round_, taken);
   if (round_.empty()) {
     std::ranges::remove_copy_if(*edges_, std::back_inserter(round_), taken);
@@ -79,32 +214,6 @@ std::optional<EdgeNumber> Client::next_edge() {
   const EdgeNumber edge = round_.back();
   round_.pop_back();
   return edge;
-}
-
-bool Client::trying(EdgeNumber edge) const { return std::ranges::count(attempts_, edge, &Attempt::edge) > 0; }
-
-void Client::drop_attempts(Time begun_by) {
-  for (; !attempts_.empty() && attempts_.front().began <= begun_by; attempts_.erase(attempts_.begin())) {
-    transport_.disconnect(attempts_.front().edge);
-  }
-}
-
-void Client::fail(Time now, const Error& error) {
-  stop();
-  if (rest_or_stop(now, error)) lost(now, error);
-}
-
-// Whether it goes on.
-bool Client::rest_or_stop(Time now, const Error& error) {
-  if (!goes_on_after(error.code)) {
-    stop();
-    stopped(now, error);
-    return false;
-  }
-  const Duration longest = error.code == Code::overloaded ? kLongestRestIfFull : kLongestRest;
-  rest_ = std::max(rest_, std::clamp(2 * rest_, kFirstRest, longest));
-  next_attempt_ = now + rest_ - Duration(random() % (rest_.count() / 2));
-  return true;
 }
 
 // The other edges stay known, in case these are gone too.
@@ -121,52 +230,11 @@ void Client::prefer(const std::vector<std::string>& urls) {
   edges_ = std::make_shared<const std::vector<EdgeNumber>>(std::move(named));
 }
 
+Duration Client::jittered(Duration longest) {
+  return longest - Duration(random() % (longest.count() / 2 + 1));
+}
+
 uint64_t Client::random() { return mix64(++seed_, 1); }
-
-void Client::on_open(Time now, EdgeNumber edge) {
-  if (!take_attempt(edge)) return;
-  stop();
-  open_ = true;
-  edge_ = edge;
-  heard_ = now;
-  terms_ = {.silence_ms = deadline::kLongestSilence / 1ms};
-  opened(now);
-}
-
-void Client::on_closed(Time now, EdgeNumber edge, Code code) {
-  if (open_ && edge == edge_) return fail(now, {code, "the connection was closed"});
-  if (!take_attempt(edge)) return;
-  transport_.disconnect(edge);
-  rest_or_stop(now, {code, "the edge took no connection"});
-}
-
-bool Client::take_attempt(EdgeNumber edge) {
-  const auto attempt = std::ranges::find(attempts_, edge, &Attempt::edge);
-  if (attempt == attempts_.end()) return false;
-  attempts_.erase(attempt);
-  return true;
-}
-
-void Client::on_message(Time now, std::string_view message) {
-  if (!open_) return;
-  counted(now, message.size() + protocol::frame_header_size(message.size()));
-  heard_ = now;
-  try {
-    wire::Reader reader(message);
-    const auto type = reader.get<uint8_t>();
-    if (type == protocol::Goodbye::kType) {
-      const auto goodbye = reader.get<protocol::Goodbye>();
-      prefer(goodbye.edges);
-      fail(now, {goodbye.code, goodbye.message});
-    } else if (type == protocol::Terms::kType) {
-      terms_ = reader.get<protocol::Terms>();
-    } else {
-      received(now, type, message);
-    }
-  } catch (const Refusal& refusal) {
-    if (open_) fail(now, {Code::unavailable, std::string("the edge sent a bad message: ") + refusal.what()});
-  }
-}
 
 void Client::set_stalled(Time now, bool stalled) {
   if (stalled_ && !stalled) stall_ended_ = now;
@@ -177,23 +245,25 @@ Time Client::excused(Time deadline) const {
   return stalled_ ? kNever : std::max(deadline, stall_ended_ + deadline::kTransit);
 }
 
-Time Client::connection_deadline() const {
-  if (!open_) return next_attempt_;
-  const auto silence = patience();
-  return silence ? excused(heard_ + *silence) : kNever;
+Time Client::silence_deadline() const {
+  const auto silence = connected() && !silent_ ? patience() : std::nullopt;
+  return silence ? excused(heard_ + *silence * (heard_ < patient_until_ ? 2 : 1)) : kNever;
 }
 
-Time Client::next_wake() const { return std::min(connection_deadline(), next_deadline()); }
+// When the second socket is next tried, replaced or closed.
+Time Client::second_deadline() const {
+  if (!connected()) return next_attempt_;
+  if (racing() || wants_second()) return excused(next_attempt_);
+  if (second().state == State::free) return kNever;
+  return second_open() ? second_kept_until_ : Time();
+}
+
+Time Client::next_wake() const { return std::min({silence_deadline(), second_deadline(), next_deadline()}); }
 
 void Client::on_wake(Time now) {
-  if (connection_deadline() <= now) {
-    if (open_) {
-      fail(now, {Code::timeout, "the edge is silent"});
-    } else {
-      add_attempt(now);
-    }
-  }
+  if (silence_deadline() <= now) suspect(now);
   run_deadlines(now);
+  tend_second(now);
 }
 
 }  // namespace duelcast::client

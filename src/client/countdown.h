@@ -1,29 +1,39 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
-#include "base/time.h"
+#include "model/cut.h"
 
 namespace duelcast::client {
 
-// The voting time that a viewer is shown. It runs on between segments, so a late picture shows no time that
-// the battle does not have.
+// The voting time that a viewer is shown. It runs on from when the last segment was due, so neither a late
+// picture nor a missing one shows time that the battle does not have.
 class Countdown {
  public:
-  // A bridge is old, so it can take time away or start the clock, but neither add time nor stop it.
-  void set(Time now, Duration shown, bool stopped, bool bridge) {
-    shown_ = bridge ? std::min(shown, left(now)) : shown;
-    stopped_ = stopped && (stopped_ || !bridge);
-    since_ = now;
+  void set(Time now, WallMs cut_ms, Duration shown, bool stopped, Duration segment) {
+    // The stage's clock may be set back, and the viewer's may run fast.
+    const auto apart =
+        static_cast<int64_t>(std::min<uint64_t>(cut_ms - std::min(cut_ms, cut_ms_), UINT32_MAX));
+    due_ = due_ ? std::min(now, *due_ + std::max<Duration>(apart * 1ms, segment) + segment / kDrift) : now;
+    cut_ms_ = cut_ms;
+    shown_ = shown;
+    held_ = stopped ? segment : 0us;
   }
 
-  Duration left(Time now) const { return stopped_ ? shown_ : std::max(shown_ - (now - since_), Duration{}); }
-  bool stopped() const { return stopped_; }
+  Duration left(Time now) const {
+    return due_ ? std::clamp(shown_ + held_ - (now - *due_), Duration{}, shown_) : Duration{};
+  }
+  // The last segment said that the next has the same countdown.
+  bool stopped() const { return held_ > 0us; }
 
  private:
-  Time since_;
+  static constexpr int kDrift = 100;
+
+  std::optional<Time> due_;
+  WallMs cut_ms_ = 0;
   Duration shown_{};
-  bool stopped_ = false;
+  Duration held_{};
 };
 
 }  // namespace duelcast::client

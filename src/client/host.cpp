@@ -26,7 +26,7 @@ void Host::close() {
 
 uint32_t Host::send_chunk(Bytes chunk) {
   protocol::Chunk message{next_number_, std::move(chunk)};
-  if (started_) {
+  if (feeding()) {
     send(message);
   } else {
     waiting_ = std::move(message);
@@ -34,15 +34,20 @@ uint32_t Host::send_chunk(Bytes chunk) {
   return next_number_++;
 }
 
+void Host::send_waiting() {
+  if (const auto chunk = std::exchange(waiting_, {})) send(*chunk);
+}
+
 void Host::opened(Time /*now*/) { send(protocol::StartFeed{battle_}); }
 
 void Host::received(Time now, uint8_t type, std::string_view message) {
   if (now > last_unconfirmed_ + kLatestStart) unconfirmed_ = 0;
+  if (started_) send_waiting();
   if (type == protocol::FeedStarted::kType) {
     const auto feed = wire::decode<protocol::FeedStarted>(message.substr(1));
     succeed();
     started_ = true;
-    if (const auto chunk = std::exchange(waiting_, {})) send(*chunk);
+    send_waiting();
     listener_.on_feed_started(now, feed);
   } else if (type == protocol::ChunkAnswer::kType) {
     listener_.on_chunk_answered(now, wire::decode<protocol::ChunkAnswer>(message.substr(1)));

@@ -15,7 +15,7 @@ class HostListener {
   virtual void on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& /*answer*/) {}
   // It holds until the next one, or until on_feed_started.
   virtual void on_feed_size(Time /*now*/, const protocol::FeedSize& /*size*/) {}
-  // The host goes on at another edge.
+  // The host has closed its connection or lost it, and goes on at another edge.
   virtual void on_connection_lost(Time /*now*/, const Error& /*error*/) {}
   // The feed is over: the battle ended, the host was displaced or lost its seat, or its token is bad.
   virtual void on_stopped(Time /*now*/, const Error& /*error*/) {}
@@ -27,11 +27,11 @@ class Host final : public Client {
 
   // Starts a feed on a new connection, and keeps it up until on_stopped or close.
   void feed(Time now, const BattleId& battle);
-  // Takes an encoded list of tracks, and gives its number. Between connections only the newest chunk waits.
+  // Takes an encoded list of tracks, and gives its number. Unless feeding, only the newest chunk waits.
   uint32_t send_chunk(Bytes chunk);
   void close();
 
-  bool feeding() const { return started_; }
+  bool feeding() const { return started_ && !racing(); }
 
  private:
   void opened(Time now) override;
@@ -41,6 +41,7 @@ class Host final : public Client {
   void stopped(Time now, const Error& error) override;
   Time next_deadline() const override { return kNever; }
   void run_deadlines(Time /*now*/) override {}
+  void send_waiting();
 
   HostListener& listener_;
   BattleId battle_;

@@ -5,8 +5,7 @@
 namespace duelcast::client {
 namespace {
 
-// Without a run the edge sends no Hold, so only unanswered votes show that it is gone.
-constexpr Duration kVotePatience = 2500ms;
+using VoteState = OpenVotes::State;
 
 uint16_t age_ms(Duration age) { return std::clamp<int64_t>(age / 1ms, 0, protocol::kNoLastSegment - 1); }
 
@@ -36,6 +35,7 @@ void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent
 
 void Viewer::ask_to_join(Time now) {
   run_ = Run::asking;
+  accepted_.reset();
   send(protocol::Join{++request_, battle_, layout_, next_index_,
                       last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
 }
@@ -43,7 +43,7 @@ void Viewer::ask_to_join(Time now) {
 bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
   if (!watching()) return false;
   const Tap tap{next_tap_++, layout, now, intent};
-  taps_.push_back(tap);
+  taps_.push_back({tap, tap.number});
   send(protocol::Switch{tap.number, layout, 0});
   // Such terms mean a lossy path, where TCP resends a lost tap far sooner if another packet follows it.
   if (terms().silence_ms * 1ms > deadline::kLongestSilence && terms().vote_gap_ms == 0)
@@ -55,6 +55,7 @@ bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
 void Viewer::leave(Time now) {
   if (run_ != Run::none) send(protocol::Leave{});
   end_run(now, Code::ok);
+  tend_second(now);
 }
 
 void Viewer::close(Time now) {
@@ -67,7 +68,9 @@ void Viewer::end_run(Time now, Code code, std::optional<BattleId> next) {
   next_index_.reset();
   accepted_.reset();
   countdown_ = {};
-  for (const Tap& tap : std::exchange(taps_, {})) tell(&ViewerListener::on_switched, now, tap, Code::ended);
+  doubted_ = stale_ = false;
+  for (const OpenTap& open : std::exchange(taps_, {}))
+    tell(&ViewerListener::on_switched, now, open.tap, Code::ended);
   tell(&ViewerListener::on_run_ended, now, code, next);
 }
 
@@ -79,7 +82,6 @@ bool Viewer::vote(Time now, const BattleId& battle, const VoteId& id, HostNumber
 }
 
 bool Viewer::resend(Time now, const Cast& cast) {
-  if (!patience()) expect_answer(now);
   OpenVotes::Entry* entry = votes_.add(cast, now);
   if (entry == nullptr) return false;
   if (terms().vote_gap_ms == 0) send_votes(now, {entry, 1});
@@ -89,42 +91,89 @@ bool Viewer::resend(Time now, const Cast& cast) {
 
 // Several share a message, and so a packet.
 void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
+  if (first_fails_votes_ && !stale_ && !entries.empty()) keep_second(now);
   protocol::CastVotes message;
   for (OpenVotes::Entry& entry : entries) {
     entry.send_at = now + vote_timeout_;
-    entry.sent = true;
+    if (entry.state != VoteState::late) entry.state = VoteState::sent;
     const protocol::CastVote vote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host};
-    if (entries.size() == 1) return send(vote);
+    if (entries.size() == 1) return send_on_both(protocol::encode(vote));
     message.votes.push_back(vote);
-    if (message.votes.size() == protocol::CastVotes::kMost) send(std::exchange(message, {}));
+    if (message.votes.size() == protocol::CastVotes::kMost)
+      send_on_both(protocol::encode(std::exchange(message, {})));
   }
-  if (!message.votes.empty()) send(message);
+  if (!message.votes.empty()) send_on_both(protocol::encode(message));
+}
+
+// A new connection has its own time for them.
+void Viewer::send_all_votes(Time now) {
+  for (OpenVotes::Entry& entry : votes_.entries()) entry.state = VoteState::sent;
+  send_votes(now, votes_.entries());
 }
 
 void Viewer::opened(Time now) {
+  doubted_ = first_fails_votes_ = false;
   if (run_ != Run::none) ask_to_join(now);
-  send_votes(now, votes_.entries());
-  if (taps_.empty()) return;
-  const Tap newest = taps_.back();
-  const bool in_time = now - newest.at < deadline::kTapAtEdge;
-  if (in_time) send(protocol::Switch{newest.number, newest.layout, age_ms(now - newest.at)});
-  for (size_t older = taps_.size() - 1; older > 0 && !taps_.empty(); --older) {
-    answer_tap(now, taps_.front().number, Code::superseded);
-  }
-  if (!in_time) answer_tap(now, newest.number, Code::timeout);
+  send_all_votes(now);
+  repeat_tap(now);
 }
 
-void Viewer::lost(Time now, const Error& error) {
-  accepted_.reset();
-  tell(&ViewerListener::on_connection_lost, now, error);
+// After a Join.
+void Viewer::repeat_tap(Time now) {
+  if (taps_.empty()) return;
+  const uint16_t newest = taps_.back().sent_as = next_tap_++;
+  const Duration age = now - taps_.back().tap.at;
+  const bool in_time = age < deadline::kTapAtEdge;
+  if (in_time) send(protocol::Switch{newest, taps_.back().tap.layout, age_ms(age)});
+  for (size_t older = taps_.size() - 1; older > 0 && !taps_.empty(); --older) {
+    answer_tap(now, taps_.front().sent_as, Code::superseded);
+  }
+  if (!in_time) answer_tap(now, newest, Code::timeout);
 }
+
+// The edge might still carry out the switch. A Join ends that run, and what is left of it is ignored.
+void Viewer::give_up_tap(Time now) {
+  if (!connected()) {
+    return answer_tap(now, taps_.front().sent_as, taps_.size() > 1 ? Code::superseded : Code::timeout);
+  }
+  doubted_ = true;
+  suspect(now);
+  if (run_ != Run::none) ask_to_join(now);
+  repeat_tap(now);
+}
+
+void Viewer::suspected(Time now) { tell(&ViewerListener::on_silence, now); }
+
+// An edge that cannot serve the picture still takes votes.
+bool Viewer::ends_silence(uint8_t type) const {
+  if (doubted_) return type == protocol::Joined::kType || type == protocol::JoinRefused::kType;
+  return type != protocol::VoteAnswers::kType;
+}
+
+void Viewer::mark_late(Time now, OpenVotes::Entry& entry) {
+  entry.state = VoteState::late;
+  first_fails_votes_ = true;
+  if (!stale_) keep_second(now);
+}
+
+bool Viewer::wants_second() const { return !stale_ && votes_.any_late(); }
+
+void Viewer::second_opened(Time now) { send_all_votes(now); }
+
+void Viewer::second_received(Time now, uint8_t type, std::string_view message) {
+  if (type == protocol::VoteAnswers::kType) handle_answers(now, message.substr(1), /*on_first=*/false);
+}
+
+void Viewer::lost(Time now, const Error& error) { tell(&ViewerListener::on_connection_lost, now, error); }
 
 void Viewer::stopped(Time now, const Error& error) {
   end_run(now, error.code);
   tell(&ViewerListener::on_stopped, now, error);
 }
 
-void Viewer::counted(Time now, size_t bytes) { tell(&ViewerListener::on_bytes, now, bytes); }
+void Viewer::counted(Time now, size_t bytes, bool on_first) {
+  tell(on_first ? &ViewerListener::on_bytes : &ViewerListener::on_second_bytes, now, bytes);
+}
 
 void Viewer::received(Time now, uint8_t type, std::string_view message) {
   const std::string_view fields = message.substr(1);
@@ -139,7 +188,7 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
     case protocol::Switched::kType:
       return handle(now, wire::decode<protocol::Switched>(fields));
     case protocol::VoteAnswers::kType:
-      return handle(now, wire::decode<protocol::VoteAnswers>(fields));
+      return handle_answers(now, fields, /*on_first=*/true);
     case protocol::RunEnded::kType:
       if (const auto ended = wire::decode<protocol::RunEnded>(fields); run_ == Run::served) {
         end_run(now, ended.code, ended.next);
@@ -153,6 +202,7 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
 void Viewer::handle(Time now, const protocol::Joined& joined) {
   if (run_ != Run::asking || joined.request != request_) return;
   run_ = Run::served;
+  doubted_ = false;
   segment_ = joined.media.segment();
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = joined.layout.focus;
   if (!std::exchange(announced_, true)) tell(&ViewerListener::on_joined, now, joined.layout, joined.media);
@@ -168,6 +218,7 @@ void Viewer::handle(Time now, const protocol::JoinRefused& refused) {
 }
 
 void Viewer::handle(Time now, const protocol::Switched& switched) {
+  if (std::ranges::count(taps_, switched.tap, &OpenTap::sent_as) == 0) return;
   if (switched.code == Code::ok) {
     // An earlier yes whose segment never came.
     if (const auto earlier = std::exchange(accepted_, switched.tap))
@@ -179,10 +230,10 @@ void Viewer::handle(Time now, const protocol::Switched& switched) {
   if (!with_join || run_ != Run::asking) answer_tap(now, switched.tap, switched.code);
 }
 
-void Viewer::answer_tap(Time now, uint16_t number, Code code) {
-  const auto found = std::ranges::find(taps_, number, &Tap::number);
+void Viewer::answer_tap(Time now, uint16_t sent_as, Code code) {
+  const auto found = std::ranges::find(taps_, sent_as, &OpenTap::sent_as);
   if (found == taps_.end()) return;
-  const Tap tap = *found;
+  const Tap tap = found->tap;
   taps_.erase(found);
   if (code == Code::ok) layout_ = tap.layout;
   tell(&ViewerListener::on_switched, now, tap, code);
@@ -196,29 +247,38 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   uint64_t countdown = 0;
   auto start = std::tie(segment.layout, segment.index, segment.phase, segment.flags, cut_ms, countdown);
   wire::Reader(message.substr(1)).get(start);
-  succeed();
+  stale_ = (segment.flags & CutHeader::kStale) != 0;
+  if (!second_open() && !wants_second()) succeed();
   next_index_ = segment.index + 1;
   phase_ = segment.phase;
-  const bool bridge = segment.layout.is_bridge();
   // The bound keeps a damaged message from overflowing the product.
   const Duration shown = segment_ * static_cast<int64_t>(std::min<uint64_t>(countdown, UINT32_MAX));
-  countdown_.set(now, phase_ == Phase::voting ? shown : 0us, (segment.flags & CutHeader::kClockStopped) != 0,
-                 bridge);
-  if (accepted_ && !bridge) answer_tap(now, *std::exchange(accepted_, {}), Code::ok);
+  countdown_.set(now, cut_ms, phase_ == Phase::voting ? shown : 0us,
+                 (segment.flags & CutHeader::kClockStopped) != 0, segment_);
+  if (accepted_ && !segment.layout.is_bridge()) answer_tap(now, *std::exchange(accepted_, {}), Code::ok);
   if (watching()) tell(&ViewerListener::on_segment, now, segment);
 }
 
-void Viewer::handle(Time now, const protocol::VoteAnswers& answers) {
-  for (const auto& [tag, answer] : answers.items) {
-    if (answer.verdict == Verdict::retry || answer.verdict == Verdict::rate_limited) continue;
-    if (run_ == Run::none) succeed();
-    if (const auto cast = votes_.take(tag)) tell(&ViewerListener::on_vote_answered, now, *cast, answer);
+void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
+  for (const auto& [tag, answer] : wire::decode<protocol::VoteAnswers>(fields).items) {
+    OpenVotes::Entry* entry = votes_.find(tag);
+    if (answer.verdict == Verdict::retry) {
+      first_fails_votes_ |= on_first;
+      if (entry != nullptr && !second_open()) mark_late(now, *entry);
+    } else if (answer.verdict == Verdict::rate_limited) {
+      if (entry != nullptr) entry->state = VoteState::limited;
+    } else {
+      if (on_first) first_fails_votes_ = false;
+      const auto cast = votes_.take(tag);
+      if ((run_ == Run::none || !on_first) && !wants_second()) succeed();
+      if (cast) tell(&ViewerListener::on_vote_answered, now, *cast, answer);
+    }
   }
 }
 
+// Without a run the edge sends no Hold, so only a late vote shows that it is gone.
 std::optional<Duration> Viewer::patience() const {
-  if (run_ != Run::none) return Client::patience();
-  return votes_.size() > 0 ? std::optional(kVotePatience) : std::nullopt;
+  return run_ == Run::none ? std::nullopt : Client::patience();
 }
 
 // Unless a segment or a Hold comes first.
@@ -226,27 +286,26 @@ Time Viewer::votes_due() const {
   return votes_.size() == 0 ? kNever : votes_.next_send() + terms().vote_gap_ms * 1ms;
 }
 
-Time Viewer::next_deadline() const {
-  return std::min(votes_due(), taps_.empty() ? kNever : excused(taps_.front().at + deadline::kTapAtClient));
+Time Viewer::tap_due() const {
+  return taps_.empty() ? kNever : excused(taps_.front().tap.at + deadline::kTapAtClient);
 }
 
+Time Viewer::next_deadline() const { return std::min(votes_due(), tap_due()); }
+
 void Viewer::run_deadlines(Time now) {
-  while (!taps_.empty() && excused(taps_.front().at + deadline::kTapAtClient) <= now) {
-    const uint16_t number = taps_.front().number;
-    const Code code = taps_.size() > 1 ? Code::superseded : Code::timeout;
-    // The edge might still carry out the switch, so the refusal holds only once the connection is gone.
-    if (connected()) fail(now, {Code::timeout, "the edge did not answer a switch"});
-    answer_tap(now, number, code);
-  }
+  while (tap_due() <= now) give_up_tap(now);
   if (votes_due() <= now) send_due_votes(now);
 }
 
 void Viewer::send_due_votes(Time now) {
   std::vector<OpenVotes::Entry> resends;
-  std::ranges::copy_if(votes_.entries(), std::back_inserter(resends),
-                       [now](const OpenVotes::Entry& entry) { return entry.sent && entry.send_at <= now; });
+  std::ranges::copy_if(votes_.entries(), std::back_inserter(resends), [now](const OpenVotes::Entry& entry) {
+    return entry.state != VoteState::unsent && entry.send_at <= now;
+  });
   for (const OpenVotes::Entry& entry : resends) {
     if (listener_.take_resend(now, entry.cast)) votes_.take(entry.tag);
+    OpenVotes::Entry* open = votes_.find(entry.tag);
+    if (open != nullptr && open->state != VoteState::limited) mark_late(now, *open);
   }
   send_votes(now, std::ranges::stable_partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {
                return entry.send_at > now;

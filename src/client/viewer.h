@@ -57,7 +57,11 @@ class ViewerListener {
 
   // Every message, with its WebSocket framing, before anything else is told of it.
   virtual void on_bytes(Time /*now*/, size_t /*bytes*/) {}
-  // The viewer goes on at another edge.
+  // The same on the second connection, which brings only Ready and the answers to votes.
+  virtual void on_second_bytes(Time now, size_t bytes) { on_bytes(now, bytes); }
+  // The connection is silent, or has left a tap unanswered. It is kept while another edge races it.
+  virtual void on_silence(Time /*now*/) {}
+  // The viewer has closed its connection or lost it, and goes on at another edge.
   virtual void on_connection_lost(Time /*now*/, const Error& /*error*/) {}
   // It has given up, as for a bad token. Its run has ended, and its open votes wait for take_votes or a join.
   virtual void on_stopped(Time /*now*/, const Error& /*error*/) {}
@@ -92,7 +96,7 @@ class Viewer final : public Client {
   const BattleId& battle() const { return battle_; }
   // The layout in force, and the one that the newest open tap asks for if there is one.
   Layout layout() const { return layout_; }
-  Layout wanted_layout() const { return taps_.empty() ? layout_ : taps_.back().layout; }
+  Layout wanted_layout() const { return taps_.empty() ? layout_ : taps_.back().tap.layout; }
   // As of the last segment.
   Phase phase() const { return phase_; }
   // The voting time that the viewer sees. It is zero before the first segment, and once voting has closed.
@@ -101,25 +105,40 @@ class Viewer final : public Client {
 
  private:
   enum class Run : uint8_t { none, asking, served };
+  // A tap has a new number in each run of an edge that it is sent to, so that no earlier answer fits it.
+  struct OpenTap {
+    Tap tap;
+    uint16_t sent_as = 0;
+  };
 
   void opened(Time now) override;
   void received(Time now, uint8_t type, std::string_view message) override;
   void lost(Time now, const Error& error) override;
   void stopped(Time now, const Error& error) override;
-  void counted(Time now, size_t bytes) override;
+  void counted(Time now, size_t bytes, bool on_first) override;
   std::optional<Duration> patience() const override;
+  bool ends_silence(uint8_t type) const override;
+  void suspected(Time now) override;
+  bool wants_second() const override;
+  void second_opened(Time now) override;
+  void second_received(Time now, uint8_t type, std::string_view message) override;
   Time next_deadline() const override;
   void run_deadlines(Time now) override;
 
   void ask_to_join(Time now);
+  void repeat_tap(Time now);
+  void give_up_tap(Time now);
+  Time tap_due() const;
   void handle(Time now, const protocol::Joined& joined);
   void handle(Time now, const protocol::JoinRefused& refused);
   void handle(Time now, const protocol::Switched& switched);
-  void handle(Time now, const protocol::VoteAnswers& answers);
+  void handle_answers(Time now, std::string_view fields, bool on_first);
   void handle_segment(Time now, std::string_view message);
-  void answer_tap(Time now, uint16_t number, Code code);
+  void answer_tap(Time now, uint16_t sent_as, Code code);
   void end_run(Time now, Code code, std::optional<BattleId> next = {});
   void send_votes(Time now, std::span<OpenVotes::Entry> entries);
+  void send_all_votes(Time now);
+  void mark_late(Time now, OpenVotes::Entry& entry);
   Time votes_due() const;
   void send_due_votes(Time now);
   template <class... Parameters, class... Arguments>
@@ -133,7 +152,7 @@ class Viewer final : public Client {
   Countdown countdown_;
   Duration segment_{};
   Duration vote_timeout_ = deadline::kVoteRetry;
-  boost::container::small_vector<Tap, 1> taps_;
+  boost::container::small_vector<OpenTap, 1> taps_;
   OpenVotes votes_;
   // The edge said yes to this tap, which stays open until its segment comes.
   std::optional<uint16_t> accepted_;
@@ -143,6 +162,12 @@ class Viewer final : public Client {
   Phase phase_ = Phase::voting;
   Run run_ = Run::none;
   bool announced_ = false;
+  // The edge left a tap unanswered, and counts as silent until it answers the Join that followed.
+  bool doubted_ = false;
+  // The last segment said that the tally is silent, which it is for every edge.
+  bool stale_ = false;
+  // The first connection has failed a vote since it last settled one.
+  bool first_fails_votes_ = false;
 };
 
 }  // namespace duelcast::client

@@ -106,6 +106,8 @@ class BulkVoter::Line final : public client::Client {
     owes_since_.reset();
     resend_due(kNever);
   }
+  // Its votes have other lines to go by.
+  void suspected(Time now) override { fail(now, {Code::timeout, "the edge is silent"}); }
   void stopped(Time /*now*/, const Error& error) override {
     throw Refusal(error.code, "cannot send the platform's votes: " + error.message);
   }

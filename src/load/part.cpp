@@ -132,7 +132,7 @@ class Part {
       const Time now = steady_now();
       if (now >= board_.alive.load() + kReviewEvery) renew_board(now);
       if (step(now)) return io_.stop();
-      timer.expires_at(now + every);
+      timer.expires_after(now + every - client::steady_now());
       timer.async_wait(turn);
     };
     timer.async_wait(turn);

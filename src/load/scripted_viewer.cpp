@@ -242,6 +242,8 @@ void ScriptedViewer::on_bytes(Time /*now*/, size_t /*bytes*/) {
   if (phone_) phone_->forget_message();
 }
 
+void ScriptedViewer::on_silence(Time now) { alarm_.set_by(widen_at_ = now + kWidenAfter); }
+
 void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
   if (outlet_) lost_ = {outlet_->edge, context_.elapsed(now).count()};
   receive_from(now, {});
@@ -253,7 +255,7 @@ void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
 void ScriptedViewer::on_alarm(Time now) {
   if (now >= widen_at_) {
     widen_at_ = kNever;
-    if (!viewer_.connected()) viewer_.set_edges(context_.platform.all_edges());
+    if (!viewer_.connected() || viewer_.racing()) viewer_.set_edges(context_.platform.all_edges());
   }
   if (now >= move_on_at_) {
     const bool waited_in_vain = viewer_.watching();

@@ -36,6 +36,7 @@ class ScriptedViewer final : public client::ViewerListener,
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   bool take_resend(Time now, const client::Cast& cast) override;
   void on_bytes(Time now, size_t bytes) override;
+  void on_silence(Time now) override;
   void on_connection_lost(Time now, const Error& error) override;
 
   BadLink& link();

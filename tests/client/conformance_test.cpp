@@ -4,7 +4,9 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <ranges>
 #include <regex>
+#include <set>
 
 #include "client/fake_transport.h"
 #include "client/viewer.h"
@@ -160,12 +162,17 @@ class TracePlay : client::Transport, client::ViewerListener {
       const auto [battle, id, host] = wire::decode<std::tuple<BattleId, VoteId, HostNumber>>(bytes);
       viewer_->vote(now_, battle, id, host);
     } else if (verb == "open") {
-      viewer_->on_open(now_, bytes.at(0));
+      const client::Slot slot = newest_at(bytes.at(0));
+      open_.push_back(slot);
+      viewer_->on_open(now_, slot);
     } else if (verb == "close") {
-      sockets_.erase(bytes.at(0));
-      viewer_->on_closed(now_, bytes.at(0));
-    } else if (verb == "receive") {
-      viewer_->on_message(now_, bytes);
+      const client::Slot slot = newest_at(bytes.at(0));
+      forget(slot);
+      viewer_->on_closed(now_, slot);
+    } else if (verb == "receive" || verb == "receive2") {
+      viewer_->on_message(now_, open_.at(verb == "receive" ? 0 : 1), bytes);
+    } else if (verb == "sleep") {
+      now_ += range(words.at(0)).least * 1ms;
     } else if (verb == "wait") {
       wait(range(words.at(0)));
     } else if (verb == "countdown") {
@@ -180,13 +187,29 @@ class TracePlay : client::Transport, client::ViewerListener {
     outputs_.emplace(kind, std::string{static_cast<char>(bytes)...});
   }
 
-  void connect(client::EdgeNumber edge) override {
-    sockets_.insert(edge);
+  client::Slot newest_at(client::EdgeNumber edge) const {
+    for (const auto& [slot, to] : sockets_ | std::views::reverse) {
+      if (to == edge) return slot;
+    }
+    throw std::logic_error("the viewer has no socket at that edge");
+  }
+  void forget(client::Slot slot) {
+    std::erase_if(sockets_, [slot](const auto& socket) { return socket.first == slot; });
+    std::erase(open_, slot);
+  }
+
+  void connect(client::Slot slot, client::EdgeNumber edge) override {
+    sockets_.emplace_back(slot, edge);
     output("connect", edge);
   }
-  void send(std::string_view message) override { outputs_.emplace("send", message); }
-  void disconnect(client::EdgeNumber edge) override {
-    if (sockets_.erase(edge) > 0) output("drop", edge);
+  void send(client::Slot slot, std::string_view message) override {
+    outputs_.emplace(slot == open_.at(0) ? "send" : "send2", message);
+  }
+  void disconnect(client::Slot slot) override {
+    for (const auto& [each, edge] : sockets_) {
+      if (each == slot) output("drop", edge);
+    }
+    forget(slot);
   }
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override {
     return std::stoi(url.substr(std::strlen("http://edge")));
@@ -210,7 +233,9 @@ class TracePlay : client::Transport, client::ViewerListener {
   // What the viewer has done and no step has expected yet, by kind.
   std::multimap<std::string, std::string> outputs_;
   std::map<std::string, uint64_t> variables_;
-  std::set<client::EdgeNumber> sockets_;
+  // Both have the oldest first.
+  std::vector<std::pair<client::Slot, client::EdgeNumber>> sockets_;
+  std::vector<client::Slot> open_;
   std::set<uint64_t> tried_;
 };
 

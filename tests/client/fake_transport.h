@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "client/client.h"
 
@@ -12,13 +12,14 @@ namespace duelcast::test {
 // A transport that the test plays the edge of, with the clock.
 class FakeTransport : public client::Transport {
  public:
-  void connect(client::EdgeNumber edge) override {
+  void connect(client::Slot slot, client::EdgeNumber edge) override {
     attempts.push_back(edge);
-    EXPECT_TRUE(in_use.insert(edge).second) << "one attempt at each edge";
+    newest = slot;
+    EXPECT_TRUE(in_use.emplace(slot, edge).second) << "the slot is free";
     sent.clear();
   }
-  void send(std::string_view message) override { sent.emplace_back(message); }
-  void disconnect(client::EdgeNumber edge) override { EXPECT_EQ(in_use.erase(edge), 1); }
+  void send(client::Slot /*slot*/, std::string_view message) override { sent.emplace_back(message); }
+  void disconnect(client::Slot slot) override { EXPECT_EQ(in_use.erase(slot), 1); }
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override { return std::stoi(url); }
 
   // The oldest message that the client has sent, which must be of this type.
@@ -39,14 +40,25 @@ class FakeTransport : public client::Transport {
 
   // Lets time pass until the client tries an edge, and opens that connection.
   void accept(client::Client& client) {
-    while (in_use.empty()) pass(client, 1ms);
-    client.on_open(now, attempts.back());
+    while (attempts.size() == accepted_ || !in_use.contains(newest)) pass(client, 1ms);
+    accepted_ = attempts.size();
+    client.on_open(now, newest);
+  }
+
+  // On the newest connection.
+  template <class Message>
+  void say(client::Client& client, const Message& message) {
+    client.on_message(now, newest, protocol::encode(message));
   }
 
   Time now{1h};
   std::vector<client::EdgeNumber> attempts;
   std::deque<std::string> sent;
-  std::set<client::EdgeNumber> in_use;
+  std::map<client::Slot, client::EdgeNumber> in_use;
+  client::Slot newest = 0;
+
+ private:
+  size_t accepted_ = 0;
 };
 
 inline client::Edges four_edges() {

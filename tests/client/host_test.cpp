@@ -1,5 +1,7 @@
 #include "client/host.h"
 
+#include <gmock/gmock.h>
+
 #include "client/fake_transport.h"
 
 namespace duelcast::test {
@@ -11,8 +13,9 @@ class HostTest : public testing::Test, protected FakeTransport, protected client
  protected:
   void start_feed() {
     accept(host_);
+    say(host_, Ready{});
     EXPECT_EQ(take<StartFeed>().battle, kBattle);
-    host_.on_message(now, encode(FeedStarted{}));
+    say(host_, FeedStarted{});
   }
 
   void on_stopped(Time /*now*/, const Error& error) override { stopped_ = error.code; }
@@ -24,7 +27,7 @@ class HostTest : public testing::Test, protected FakeTransport, protected client
 TEST_F(HostTest, GoesOnWithItsNewestChunkAfterASilence) {
   host_.feed(now, kBattle);
   start_feed();
-  host_.on_message(now, encode(Terms{800}));
+  say(host_, Terms{800});
   host_.send_chunk(Bytes("first"));
   EXPECT_EQ(take<Chunk>().chunk.view(), "first");
 
@@ -38,10 +41,28 @@ TEST_F(HostTest, GoesOnWithItsNewestChunkAfterASilence) {
   EXPECT_TRUE(sent.empty());
 }
 
+TEST_F(HostTest, KeepsASilentFeedUntilAnotherEdgeIsReady) {
+  host_.feed(now, kBattle);
+  start_feed();
+  const client::Slot first = newest;
+  for (const Time end = now + 90s; now < end;) {
+    accept(host_);
+    host_.send_chunk(Bytes("stale"));
+    EXPECT_TRUE(sent.empty());
+  }
+  EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(12), testing::Lt(30)));
+
+  host_.send_chunk(Bytes("newest"));
+  host_.on_message(now, first, encode(Hold{}));
+  EXPECT_EQ(take<Chunk>().chunk.view(), "newest");
+  EXPECT_TRUE(sent.empty());
+  EXPECT_THAT(in_use, testing::ElementsAre(testing::Pair(first, 7)));
+}
+
 TEST_F(HostTest, DoesNotFightBackWhenDisplaced) {
   host_.feed(now, kBattle);
   start_feed();
-  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  say(host_, Goodbye{Code::displaced});
   pass(host_, 10s);
   EXPECT_EQ(stopped_, Code::displaced);
   EXPECT_EQ(attempts.size(), 1);
@@ -52,11 +73,11 @@ TEST_F(HostTest, ComesBackOnceIfItsOwnAbandonedConnectionMayHaveDisplacedIt) {
   accept(host_);
   pass(host_, 1300ms);
   start_feed();
-  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  say(host_, Goodbye{Code::displaced});
   EXPECT_EQ(stopped_, Code::ok);
 
   start_feed();
-  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  say(host_, Goodbye{Code::displaced});
   EXPECT_EQ(stopped_, Code::displaced);
 }
 
@@ -67,9 +88,9 @@ TEST_F(HostTest, AConnectionAbandonedLongAgoIsNoReasonToFightBack) {
   start_feed();
   for (int i = 0; i < 120; ++i) {
     pass(host_, 500ms);
-    host_.on_message(now, encode(Hold{}));
+    say(host_, Hold{});
   }
-  host_.on_message(now, encode(Goodbye{Code::displaced}));
+  say(host_, Goodbye{Code::displaced});
   EXPECT_EQ(stopped_, Code::displaced);
 }
 

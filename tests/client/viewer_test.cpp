@@ -20,7 +20,7 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
  protected:
   template <class Message>
   void edge_says(const Message& message) {
-    viewer_.on_message(now, encode(message));
+    say(viewer_, message);
   }
   void edge_sends(Index index, Layout layout = kGrid) { edge_says(Segment{layout, {.index = index}}); }
   void wait(Duration span) { pass(viewer_, span); }
@@ -46,12 +46,14 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
     ends_.push_back(code);
     if (next) viewer_.join(now, *next, kGrid, {now});
   }
+  void on_bytes(Time /*now*/, size_t bytes) override { bytes_ += bytes; }
   bool take_resend(Time /*now*/, const client::Cast& /*cast*/) override { return takes_resends_; }
 
   client::Viewer viewer_{*this, four_edges(), 1, *this};
   std::vector<Index> indexes_;
   std::vector<Code> switches_;
   std::vector<Code> ends_;
+  size_t bytes_ = 0;
   bool takes_resends_ = false;
 };
 
@@ -69,11 +71,57 @@ TEST_F(ViewerTest, ConnectsAsSoonAsThePathAllowsAtAnyRoundTrip) {
   for (Duration handshake = 0ms; handshake < 4s; handshake += 50ms) {
     viewer_.close(now);
     viewer_.join(now, kBattle, kGrid, {now});
+    const client::Slot first = newest;
     wait(handshake);
-    viewer_.on_open(now, 7);
+    viewer_.on_open(now, first);
     EXPECT_TRUE(viewer_.connected()) << handshake / 1ms;
-    EXPECT_THAT(in_use, ElementsAre(7));
+    EXPECT_THAT(in_use, ElementsAre(testing::Pair(first, 7)));
   }
+}
+
+TEST_F(ViewerTest, WinsARaceWithOneAttemptAtAnyRoundTrip) {
+  for (Duration handshake = 0ms; handshake < 4s; handshake += 50ms) {
+    FakeTransport wire;
+    client::Viewer viewer(wire, four_edges(), handshake / 1ms, *this);
+    viewer.join(wire.now, kBattle, kGrid, {});
+    const client::Slot first = wire.newest;
+    wire.pass(viewer, handshake);
+    viewer.on_open(wire.now, first);
+    wire.attempts.clear();
+    wire.pass(viewer, 1300ms + handshake + 399ms);
+    ASSERT_EQ(wire.attempts.size(), 1) << handshake / 1ms;
+    viewer.on_open(wire.now, wire.newest);
+    wire.say(viewer, Ready{});
+    EXPECT_EQ(viewer.edge(), wire.attempts[0]);
+  }
+}
+
+TEST_F(ViewerTest, DialsAboutOnceInOneAndAHalfSecondsOnADarkLink) {
+  watch();
+  wait(60s);
+  EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(35), testing::Lt(50)));
+  EXPECT_EQ(viewer_.edge(), 7);
+}
+
+TEST_F(ViewerTest, ALastingRefusalOfTheSecondConnectionStopsItOnlyIfTheFirstIsSilent) {
+  watch();
+  viewer_.vote(now, kBattle, {1, 0}, 0);
+  edge_says(VoteAnswers{{{take<CastVote>().tag, {Verdict::retry}}}});
+  viewer_.on_closed(now, newest, Code::unauthorized);
+  EXPECT_TRUE(viewer_.watching());
+  wait(800ms);
+  viewer_.on_closed(now, newest, Code::unauthorized);
+  EXPECT_THAT(ends_, ElementsAre(Code::unauthorized));
+  EXPECT_TRUE(in_use.empty());
+}
+
+TEST_F(ViewerTest, CountsTheBytesOfBothConnections) {
+  watch();
+  accept(viewer_);
+  bytes_ = 0;
+  edge_says(VoteAnswers{});
+  edge_says(Ready{});
+  EXPECT_EQ(bytes_, 4 + 3);
 }
 
 TEST_F(ViewerTest, SendsItsPooledVotesWhenTheRunEnds) {
@@ -102,7 +150,7 @@ TEST_F(ViewerTest, AHerdSpreadsOverTheOtherEdges) {
     FakeTransport wire;
     client::Viewer viewer(wire, four_edges(), seed, *this);
     viewer.join(wire.now, kBattle, kGrid, {});
-    viewer.on_closed(wire.now, 7);
+    viewer.on_closed(wire.now, wire.newest);
     wire.accept(viewer);
     ++herd[viewer.edge()];
   }
@@ -112,7 +160,7 @@ TEST_F(ViewerTest, AHerdSpreadsOverTheOtherEdges) {
 
 TEST_F(ViewerTest, StopsForABadToken) {
   viewer_.join(now, kBattle, kGrid, {now});
-  viewer_.on_closed(now, 7, Code::unauthorized);
+  viewer_.on_closed(now, newest, Code::unauthorized);
   EXPECT_THAT(ends_, ElementsAre(Code::unauthorized));
   EXPECT_EQ(viewer_.next_wake(), kNever);
 }

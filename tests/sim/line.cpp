@@ -24,10 +24,10 @@ std::string_view take_frame(wire::Reader& frames) {
 
 }  // namespace
 
-Pipe::Pipe(Line& line, client::EdgeNumber edge)
+Pipe::Pipe(Line& line, client::Slot slot, client::EdgeNumber edge)
     : line_(line),
       machines_(line.machines_),
-      number_(edge),
+      slot_(slot),
       edge_(edge_node(edge)),
       tcp_(machines_.sim().network(), nullptr, machines_.sim().network().machine_of(edge_)) {}
 
@@ -92,7 +92,7 @@ void Pipe::pump(Queue& queue) {
   if (&queue == &up_) {
     reach_edge(std::move(packet));
   } else if (!client_gone_) {
-    line_.deliver(number_, packet.signal, packet.message);
+    line_.deliver(slot_, packet.signal, packet.message);
   }
 }
 
@@ -169,14 +169,14 @@ void Pipe::lose_edge() {
 Line::Line(Machines& machines, client::Client& client, Open open)
     : machines_(machines), client_(client), open_(std::move(open)) {}
 
-void Line::connect(client::EdgeNumber edge) {
-  const auto [place, added] = pipes_.emplace(edge, std::make_shared<Pipe>(*this, edge));
-  invariant(added, "a client has one connection to an edge at most");
+void Line::connect(client::Slot slot, client::EdgeNumber edge) {
+  const auto [place, added] = pipes_.emplace(slot, std::make_shared<Pipe>(*this, slot, edge));
+  invariant(added, "a slot holds one connection");
   place->second->to_edge(Pipe::Signal::open);
 }
 
-void Line::disconnect(client::EdgeNumber edge) {
-  const std::shared_ptr<Pipe> pipe = pipes_.extract(edge).mapped();
+void Line::disconnect(client::Slot slot) {
+  const std::shared_ptr<Pipe> pipe = pipes_.extract(slot).mapped();
   pipe->lose_client();
   pipe->to_edge(Pipe::Signal::close);
 }
@@ -188,14 +188,14 @@ std::optional<client::EdgeNumber> Line::edge_at(const std::string& url) {
   return std::nullopt;
 }
 
-void Line::deliver(client::EdgeNumber edge, Pipe::Signal signal, std::string_view message) {
+void Line::deliver(client::Slot slot, Pipe::Signal signal, std::string_view message) {
   machines_.add_to_digest(message);
   if (signal == Pipe::Signal::open) {
-    client_.on_open(machines_.now(), edge);
+    client_.on_open(machines_.now(), slot);
   } else if (signal == Pipe::Signal::close) {
-    client_.on_closed(machines_.now(), edge);
+    client_.on_closed(machines_.now(), slot);
   } else {
-    client_.on_message(machines_.now(), message);
+    client_.on_message(machines_.now(), slot, message);
   }
   arm();
 }

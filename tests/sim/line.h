@@ -14,7 +14,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
  public:
   enum class Signal : uint8_t { open, message, close };
 
-  Pipe(Line& line, client::EdgeNumber edge);
+  Pipe(Line& line, client::Slot slot, client::EdgeNumber edge);
 
   void to_edge(Signal signal, std::string_view message = {});
   void lose_client() { client_gone_ = true; }
@@ -52,7 +52,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
 
   Line& line_;
   Machines& machines_;
-  client::EdgeNumber number_;
+  client::Slot slot_;
   NodeId edge_;
   SimTcp tcp_;
   std::unique_ptr<Session> session_;
@@ -75,11 +75,11 @@ class Line final : public client::Transport {
   // Edge number `n` is the node "edgeN". The client is not touched before the first connect.
   Line(Machines& machines, client::Client& client, Open open);
 
-  void connect(client::EdgeNumber edge) override;
-  void send(std::string_view message) override {
-    pipes_.at(client_.edge())->to_edge(Pipe::Signal::message, message);
+  void connect(client::Slot slot, client::EdgeNumber edge) override;
+  void send(client::Slot slot, std::string_view message) override {
+    pipes_.at(slot)->to_edge(Pipe::Signal::message, message);
   }
-  void disconnect(client::EdgeNumber edge) override;
+  void disconnect(client::Slot slot) override;
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override;
 
   // Schedules the client's next wake-up. Call it after each direct call to the client.
@@ -99,12 +99,12 @@ class Line final : public client::Transport {
  private:
   friend class Pipe;
 
-  void deliver(client::EdgeNumber edge, Pipe::Signal signal, std::string_view message);
+  void deliver(client::Slot slot, Pipe::Signal signal, std::string_view message);
 
   Machines& machines_;
   client::Client& client_;
   Open open_;
-  std::map<client::EdgeNumber, std::shared_ptr<Pipe>> pipes_;
+  std::map<client::Slot, std::shared_ptr<Pipe>> pipes_;
   Time armed_ = kNever;
 };
 

@@ -32,7 +32,9 @@ class Play {
   timers = new Set();
   /** What the client has done, and no step has expected yet. */
   outputs = [];
-  sockets = new Map();
+  /** The oldest first. */
+  sockets = [];
+  sleptMs = 0;
   variables = new Map();
   tried = new Set();
 
@@ -45,6 +47,7 @@ class Play {
     const play = this;
     return {
       performance: { now: () => this.now },
+      Date: { now: () => this.now + this.sleptMs },
       setTimeout: (action, ms) => {
         const timer = { action, at: this.now + Math.max(Math.ceil(ms), 0) };
         this.timers.add(timer);
@@ -55,17 +58,25 @@ class Play {
       WebSocket: class {
         constructor(url) {
           this.edge = Number(url.match(/edge(\d+)/)[1]);
-          play.sockets.set(this.edge, this);
+          play.sockets.push(this);
           play.output("connect", this.edge);
         }
         send(message) {
-          play.output("send", ...message);
+          play.output(this === play.opened()[0] ? "send" : "send2", ...message);
         }
         close() {
-          if (play.sockets.delete(this.edge)) play.output("drop", this.edge);
+          if (play.forget(this)) play.output("drop", this.edge);
         }
       },
     };
+  }
+
+  opened() {
+    return this.sockets.filter((socket) => socket.opened);
+  }
+
+  forget(socket) {
+    return this.sockets.includes(socket) && this.sockets.splice(this.sockets.indexOf(socket), 1);
   }
 
   output(kind, ...bytes) {
@@ -126,7 +137,8 @@ class Play {
     if (verb === "countdown") return assert.equal(this.viewer.countdown.leftMs, Number(words[0]));
     const bytes = this.encode(words);
     const layout = { focus: bytes.at(-2), size: bytes.at(-1) };
-    const socket = this.sockets.get(bytes[0]);
+    const socket = this.sockets.findLast(({ edge }) => edge === bytes[0]);
+    const deliver = (place) => this.opened()[place].onmessage({ data: Uint8Array.from(bytes).buffer });
     const actions = {
       edges: () => {
         const urls = bytes.map((edge) => `http://edge${edge}`);
@@ -143,11 +155,16 @@ class Play {
           .vote(hex(bytes.slice(0, 16)), bytes[32], hex(bytes.slice(16, 32)))
           .then(({ verdict }) => this.output("verdict", VERDICTS.indexOf(verdict))),
       open: () => {
-        this.open = socket;
+        socket.opened = true;
         socket.onopen();
       },
-      close: () => this.sockets.delete(socket.edge) && socket.onclose(),
-      receive: () => this.open.onmessage({ data: Uint8Array.from(bytes).buffer }),
+      close: () => this.forget(socket) && socket.onclose(),
+      receive: () => deliver(0),
+      receive2: () => deliver(1),
+      // A phone's timers and performance.now() stand still meanwhile.
+      sleep: () => {
+        this.sleptMs += Number(words[0]);
+      },
       forget: () => this.variables.delete(words[0]),
     };
     actions[verb]();

@@ -1,4 +1,4 @@
-// One WebSocket, kept up over the edges, under the terms that its edge states.
+// A WebSocket that is kept up over the edges, and a second one that races it or helps it with votes.
 import { Dialer, Refusal } from "./dialer.js";
 import { decode, isTransient } from "./messages.js";
 
@@ -6,25 +6,40 @@ const FIRST_TERMS = { silenceMs: 1300, voteGapMs: 0 };
 // A WebSocket does not tell why it was refused, and browsers put off each new one for up to 5 s once many have
 // failed. So after this many in a row, an attempt first asks its edge over HTTP.
 const BLIND_ATTEMPTS = 6;
+// After a false alarm, twice the silence is borne for this long.
+const PATIENT_FOR_MS = 5000;
+const SECOND_KEPT_MS = 5000;
 
 /**
+ * @typedef {ReturnType<typeof decode>} Message
  * @typedef {object} Owner
- * @property {() => void} opened
- * @property {(message: ReturnType<typeof decode>) => void} received
- * @property {() => void} lost Another edge will be tried.
+ * @property {() => void} opened On each connection that becomes the first.
+ * @property {(message: Message) => void} received
+ * @property {() => void} lost Another edge will be used.
  * @property {(code: string) => void} stopped
- * @property {() => number} patienceMs How long the edge may be silent now.
+ * @property {() => boolean} owed Whether the edge must keep speaking.
+ * @property {(message: Message) => boolean} endsSilence
+ * @property {() => boolean} wantsSecond It needs a second connection, or another, although the first is not silent.
+ * @property {() => void} secondOpened
+ * @property {(message: Message) => void} secondReceived
  */
 
 export class Connection {
   terms = FIRST_TERMS;
   /** @type {WebSocket | undefined} */
   #socket;
+  /** @type {{socket: WebSocket, edge: string, ready: boolean} | undefined} */
+  #second;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #silence;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #secondIdle;
   /** @type {Dialer<WebSocket>} */
   #dialer;
   #started = false;
+  #silent = false;
+  #patientUntil = 0;
+  #secondKeptUntil = 0;
   #attempts = 0;
   #edges;
   #owner;
@@ -39,13 +54,24 @@ export class Connection {
     this.#dialer = new Dialer({
       edges: () => edges.urls,
       attempt: (edge, signal) => this.#attempt(edge, signal),
-      won: (socket, edge) => this.#adopt(socket, edge),
-      refused: ({ code }) => this.fail(code),
+      won: (socket, edge) => this.#take(socket, edge),
+      refused: ({ code }) => (this.open ? this.#loseSecond(code) : this.fail(code)),
+      connected: () => this.open,
+      dropRacer: () => this.#dropSecond(),
     });
   }
 
   get open() {
     return this.#socket !== undefined;
+  }
+
+  get secondOpen() {
+    return this.#second !== undefined;
+  }
+
+  /** The open connection is silent, and another edge races it. */
+  get racing() {
+    return this.#silent && this.#owner.owed();
   }
 
   /** Connects, unless it is connected or trying. */
@@ -60,6 +86,12 @@ export class Connection {
     this.#socket?.send(message);
   }
 
+  /** @param {Uint8Array<ArrayBuffer>} message */
+  sendOnBoth(message) {
+    this.send(message);
+    this.#second?.socket.send(message);
+  }
+
   /** The terms are those of a path that loses packets, and not of an edge that is short of them. */
   get lossy() {
     return this.terms.silenceMs > FIRST_TERMS.silenceMs && this.terms.voteGapMs === 0;
@@ -68,13 +100,40 @@ export class Connection {
   /** Starts the silence rule afresh. */
   expect() {
     clearTimeout(this.#silence);
-    const ms = this.#owner.patienceMs();
-    if (!this.open || ms === Infinity) return;
-    this.#silence = setTimeout(() => this.fail("timeout"), ms);
+    if (!this.open || !this.#owner.owed()) return;
+    const ms = this.terms.silenceMs * (performance.now() < this.#patientUntil ? 2 : 1);
+    this.#silence = setTimeout(() => {
+      this.suspect();
+      this.tend();
+    }, ms);
+  }
+
+  /** Starts the race, as a silence does. Call `tend` after it. */
+  suspect() {
+    if (this.#silent || !this.#owner.owed()) return;
+    this.#silent = true;
+    this.#dialer.hurry(this.secondOpen);
   }
 
   succeed() {
-    this.#dialer.succeed();
+    if (!this.racing) this.#dialer.succeed();
+  }
+
+  /** Puts off the closing of a second connection that is not wanted just now. */
+  keepSecond() {
+    this.#secondKeptUntil = performance.now() + SECOND_KEPT_MS;
+  }
+
+  /** Opens, replaces, closes or changes over to the second connection, as the owner now needs. */
+  tend() {
+    if (!this.open) return;
+    clearTimeout(this.#secondIdle);
+    if (this.racing && this.#second?.ready) return this.#changeOver(this.#second);
+    if (this.racing || this.#owner.wantsSecond()) return this.#dialer.resume();
+    this.#dialer.stop();
+    const keptMs = this.#secondKeptUntil - performance.now();
+    if (keptMs <= 0) this.#dropSecond();
+    else if (this.#second) this.#secondIdle = setTimeout(() => this.tend(), keptMs);
   }
 
   /**
@@ -93,9 +152,11 @@ export class Connection {
   close() {
     const socket = this.#socket;
     this.#socket = undefined;
-    this.#started = false;
+    this.#started = this.#silent = false;
     clearTimeout(this.#silence);
+    clearTimeout(this.#secondIdle);
     this.#dialer.stop();
+    this.#dropSecond();
     socket?.close();
   }
 
@@ -126,23 +187,92 @@ export class Connection {
    * @param {WebSocket} socket
    * @param {string} edge
    */
+  #take(socket, edge) {
+    this.#attempts = 0;
+    socket.onerror = socket.onclose = () => this.#lose(socket, "unavailable");
+    socket.onmessage = ({ data }) => this.#receive(socket, decode(data));
+    if (!this.open) return this.#adopt(socket, edge);
+    this.#second = { socket, edge, ready: false };
+    this.#owner.secondOpened();
+    this.tend();
+  }
+
+  /**
+   * @param {WebSocket} socket
+   * @param {string} edge
+   */
   #adopt(socket, edge) {
     this.#socket = socket;
-    this.#attempts = 0;
-    this.#edges.current = edge;
+    this.#started = true;
+    this.#edges.current = this.#dialer.last = edge;
     this.terms = FIRST_TERMS;
-    socket.onerror = socket.onclose = () => socket === this.#socket && this.fail("unavailable");
-    socket.onmessage = ({ data }) => socket === this.#socket && this.#receive(decode(data));
+    this.#patientUntil = this.#secondKeptUntil = 0;
+    this.#dialer.hurry(false);
     this.#owner.opened();
     this.expect();
   }
 
-  /** @param {ReturnType<typeof decode>} message */
-  #receive(message) {
-    if (message.type === "broken") return this.fail("unavailable");
-    if (message.type === "goodbye") return this.fail(message.code, message.edges);
-    if (message.type === "terms") this.terms = message;
-    this.#owner.received(message);
+  /**
+   * The first is closed before anything is asked of the second, so that the bitrate cap holds.
+   * @param {{socket: WebSocket, edge: string}} winner
+   */
+  #changeOver({ socket, edge }) {
+    this.#second = undefined;
+    this.close();
+    this.#owner.lost();
+    this.#adopt(socket, edge);
+  }
+
+  #dropSecond() {
+    const second = this.#second;
+    this.#second = undefined;
+    second?.socket.close();
+    return second !== undefined;
+  }
+
+  /**
+   * @param {WebSocket} socket
+   * @param {string} code
+   * @param {string[]} [named]
+   */
+  #lose(socket, code, named) {
+    if (socket === this.#socket) this.fail(code, named);
+    else if (socket === this.#second?.socket) this.#loseSecond(code, named);
+  }
+
+  /**
+   * A refusal of the second connection is no reason to leave a first that works.
+   * @param {string} code
+   * @param {string[]} named
+   */
+  #loseSecond(code, named = []) {
+    if (this.racing && !isTransient(code)) return this.fail(code);
+    this.#dropSecond();
+    this.#dialer.retry(code, this.#edges.add(named));
+    this.tend();
+  }
+
+  /**
+   * @param {WebSocket} socket
+   * @param {Message} message
+   */
+  #receive(socket, message) {
+    if (message.type === "broken") return this.#lose(socket, "unavailable");
+    if (message.type === "goodbye") return this.#lose(socket, message.code, message.edges);
+    if (socket === this.#socket) {
+      if (message.type === "terms") this.terms = message;
+      if (this.#owner.endsSilence(message)) this.#hear();
+      this.#owner.received(message);
+    } else if (socket === this.#second?.socket) {
+      this.#second.ready ||= message.type === "ready";
+      this.#owner.secondReceived(message);
+    }
+    this.tend();
+  }
+
+  #hear() {
+    if (this.#silent) this.#patientUntil = performance.now() + PATIENT_FOR_MS;
+    this.#silent = false;
     this.expect();
   }
 }

@@ -1,23 +1,47 @@
-/** The voting time that a viewer is shown. It runs on between segments. */
+// The two clocks of a page can differ by this much without a sleep, where a browser blurs them.
+const LEAST_SLEEP_MS = 250;
+// The viewer's clock may run fast.
+const DRIFT = 0.01;
+
+/**
+ * The voting time that a viewer is shown. It runs on from when the last segment was due, so neither a late picture nor
+ * a missing one shows time that the battle does not have.
+ */
 export class Countdown {
-  /** The battle cannot take votes just now, so its clock stands still. */
-  stopped = false;
   #shownMs = 0;
-  #since = 0;
+  #heldMs = 0;
+  #dueAt = Infinity;
+  #cutMs = 0;
+  #sleptMs = 0;
+  #wallAheadMs = Date.now() - performance.now();
 
   get leftMs() {
-    return this.stopped ? this.#shownMs : Math.max(this.#shownMs - (performance.now() - this.#since), 0);
+    return Math.max(this.#shownMs - Math.max(this.#now() - this.#dueAt - this.#heldMs, 0), 0);
+  }
+
+  /** The battle cannot take votes just now, and its segments keep setting the clock back. */
+  get stopped() {
+    return this.#heldMs > 0 && this.#shownMs - this.leftMs < 2 * this.#heldMs;
   }
 
   /**
-   * A bridge is old, so it can take time away or start the clock, but neither add time nor stop it.
    * @param {import("./messages.js").Segment} segment
    * @param {number} segmentMs
    */
-  set({ phase, countdown, clockStopped, bridge }, segmentMs) {
-    const shownMs = phase === "voting" ? countdown * segmentMs : 0;
-    this.#shownMs = bridge ? Math.min(shownMs, this.leftMs) : shownMs;
-    this.stopped = clockStopped && (this.stopped || !bridge);
-    this.#since = performance.now();
+  set({ phase, cutMs, countdown, clockStopped }, segmentMs) {
+    // The stage's clock may be set back.
+    const apartMs = Math.max(cutMs - this.#cutMs, segmentMs);
+    this.#dueAt = Math.min(this.#now(), this.#dueAt + apartMs + DRIFT * segmentMs);
+    this.#cutMs = cutMs;
+    this.#shownMs = phase === "voting" ? countdown * segmentMs : 0;
+    this.#heldMs = clockStopped ? segmentMs : 0;
+  }
+
+  /** performance.now() stops while a phone sleeps, and Date.now() can be set back. This does neither. */
+  #now() {
+    const wallAheadMs = Date.now() - performance.now();
+    if (wallAheadMs - this.#wallAheadMs > LEAST_SLEEP_MS) this.#sleptMs += wallAheadMs - this.#wallAheadMs;
+    this.#wallAheadMs = wallAheadMs;
+    return performance.now() + this.#sleptMs;
   }
 }

@@ -3,10 +3,13 @@ import { isTransient } from "./messages.js";
 
 const FIRST_REST_MS = 30;
 const LONGEST_REST_MS = 1000;
-const LONGEST_REST_IF_FULL_MS = 8000;
-const HEAD_START_MS = 400;
-const RACERS = 4;
+const LONGEST_WAIT_IF_FULL_MS = 8000;
+const FIRST_TURN_MS = 400;
+const LONGEST_TURN_MS = 2000;
 const ATTEMPT_LIFE_MS = 4000;
+
+/** @param {number} ms */
+const jittered = (ms) => ms * (1 - Math.random() / 2);
 
 /** An edge's no, with a code from docs/protocol.md. */
 export class Refusal extends Error {
@@ -22,24 +25,31 @@ export class Refusal extends Error {
  * @typedef {object} Caller
  * @property {() => string[]} edges
  * @property {(edge: string, abandoned: AbortSignal) => Promise<Result>} attempt
- * @property {(result: Result, edge: string) => void} won The other attempts have been abandoned.
+ * @property {(result: Result, edge: string) => void} won The other attempt has been abandoned.
  * @property {(refusal: Refusal) => void} refused For good.
+ * @property {() => boolean} [connected] It has a connection, which the attempts only race.
+ * @property {() => boolean} [dropRacer] Closes what the last attempt won in such a race, and says if there was any.
  */
 
 /** @template Result */
 export class Dialer {
   /**
-   * By edge, the oldest first.
-   * @type {Map<string, {began: number, control: AbortController}>}
+   * Two at most, the older first.
+   * @type {{edge: string, began: number, control: AbortController}[]}
    */
-  #attempts = new Map();
+  #attempts = [];
   /**
    * The edges that are left to try in this round.
    * @type {string[]}
    */
   #round = [];
-  #last = "";
+  /** The edge in use, or the last one tried. */
+  last = "";
   #restMs = 0;
+  #turnMs = 0;
+  /** The least that an attempt has taken to get through. */
+  #handshakeMs = Infinity;
+  #dueAt = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #caller;
@@ -57,12 +67,25 @@ export class Dialer {
 
   stop() {
     clearTimeout(this.#timer);
-    this.#abandon(Infinity);
+    this.#abandonFrom(0);
+  }
+
+  /** Goes on trying edges, each when it is due. */
+  resume() {
+    clearTimeout(this.#timer);
+    const ms = this.#dueAt - performance.now();
+    if (ms > 0) this.#timer = setTimeout(() => this.#tryAnother(), ms);
+    else this.#tryAnother();
+  }
+
+  /** @param {boolean} busy Whether it has won a connection that may yet serve. */
+  hurry(busy) {
+    this.#dueAt = Math.min(this.#dueAt, performance.now() + (busy || this.#attempts.length > 0 ? FIRST_TURN_MS : 0));
   }
 
   /** An edge has served a request, so earlier failures are forgotten. */
   succeed() {
-    this.#restMs = 0;
+    this.#restMs = this.#turnMs = this.#dueAt = 0;
     this.#round = [];
   }
 
@@ -73,28 +96,34 @@ export class Dialer {
    */
   retry(code, named = []) {
     if (named.length > 0) this.#round = named;
-    const longest = code === "overloaded" ? LONGEST_REST_IF_FULL_MS : LONGEST_REST_MS;
+    const longest = code === "overloaded" ? LONGEST_WAIT_IF_FULL_MS : LONGEST_REST_MS;
     this.#restMs = Math.max(this.#restMs, FIRST_REST_MS, Math.min(2 * this.#restMs, longest));
-    this.#addAttemptIn(this.#restMs * (1 - Math.random() / 2));
+    this.#tryAnotherIn(jittered(this.#restMs));
   }
 
   /** @param {number} ms */
-  #addAttemptIn(ms) {
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => {
-      this.#abandon(performance.now() - ATTEMPT_LIFE_MS);
-      const edge = this.#nextEdge();
-      if (edge) return this.#attempt(edge);
-      const [oldest] = this.#attempts.values();
-      this.#addAttemptIn(oldest.began + ATTEMPT_LIFE_MS - performance.now());
-    }, ms);
+  #tryAnotherIn(ms) {
+    this.#dueAt = performance.now() + ms;
+    this.resume();
+  }
+
+  #tryAnother() {
+    const wasOpen = this.#caller.dropRacer?.();
+    this.#turnMs = Math.min(2 * this.#turnMs, wasOpen ? LONGEST_WAIT_IF_FULL_MS : LONGEST_TURN_MS);
+    // A dead edge and a long path look alike, so with nothing open the older attempt is kept.
+    const lifeLeftMs = (this.#attempts[0]?.began ?? Infinity) + ATTEMPT_LIFE_MS - performance.now();
+    if (lifeLeftMs <= 0) this.#attempts.shift()?.control.abort();
+    this.#abandonFrom(this.#caller.connected?.() ? 0 : 1);
+    const edge = this.#nextEdge();
+    if (edge) this.#attempt(edge);
+    else this.#tryAnotherIn(Math.max(lifeLeftMs, FIRST_REST_MS));
   }
 
   #nextEdge() {
-    const free = (/** @type {string} */ edge) => !this.#attempts.has(edge);
+    const free = (/** @type {string} */ edge) => edge !== this.#attempts[0]?.edge;
     this.#round = this.#round.filter(free);
     if (this.#round.length === 0) {
-      const ranked = this.#caller.edges().map((edge) => ({ edge, rank: edge === this.#last ? 1 : Math.random() }));
+      const ranked = this.#caller.edges().map((edge) => ({ edge, rank: edge === this.last ? 1 : Math.random() }));
       ranked.sort((a, b) => a.rank - b.rank);
       this.#round = ranked.map(({ edge }) => edge).filter(free);
     }
@@ -103,16 +132,20 @@ export class Dialer {
 
   /** @param {string} edge */
   async #attempt(edge) {
-    const control = new AbortController();
-    this.#last = edge;
-    this.#attempts.set(edge, { began: performance.now(), control });
-    this.#addAttemptIn(Math.max(this.#attempts.size < RACERS ? HEAD_START_MS : LONGEST_REST_MS, this.#restMs));
-    const [outcome] = await Promise.allSettled([this.#caller.attempt(edge, control.signal)]);
-    if (control.signal.aborted) return;
-    this.#attempts.delete(edge);
+    const attempt = { edge, began: performance.now(), control: new AbortController() };
+    const racing = this.#caller.connected?.();
+    if (!racing) this.last = edge;
+    this.#attempts.push(attempt);
+    this.#turnMs = Math.max(this.#turnMs, FIRST_TURN_MS);
+    const turnMs = Math.max(FIRST_TURN_MS, jittered(Math.min(this.#turnMs, LONGEST_TURN_MS)));
+    this.#tryAnotherIn(Math.max(turnMs + (this.#handshakeMs < Infinity ? this.#handshakeMs : 0), this.#restMs));
+    const [outcome] = await Promise.allSettled([this.#caller.attempt(edge, attempt.control.signal)]);
+    if (attempt.control.signal.aborted) return;
+    this.#attempts = this.#attempts.filter((other) => other !== attempt);
     if (outcome.status === "fulfilled") {
       this.stop();
-      this.#last = edge;
+      this.#handshakeMs = Math.min(this.#handshakeMs, ATTEMPT_LIFE_MS, performance.now() - attempt.began);
+      this.#dueAt = racing ? performance.now() + Math.max(FIRST_TURN_MS, jittered(this.#turnMs)) : 0;
       return this.#caller.won(outcome.value, edge);
     }
     const code = outcome.reason instanceof Refusal ? outcome.reason.code : "unavailable";
@@ -121,12 +154,8 @@ export class Dialer {
     this.#caller.refused(outcome.reason);
   }
 
-  /** @param {number} begunBy */
-  #abandon(begunBy) {
-    for (const [edge, { began, control }] of this.#attempts) {
-      if (began > begunBy) return;
-      this.#attempts.delete(edge);
-      control.abort();
-    }
+  /** @param {number} place */
+  #abandonFrom(place) {
+    for (const { control } of this.#attempts.splice(place)) control.abort();
   }
 }

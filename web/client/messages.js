@@ -12,7 +12,8 @@ import { id, Reader, u16, varint } from "./wire.js";
  * @property {string} phase "voting", "counting", "result" or "ended"
  * @property {boolean} stale Part of the tally is silent, so the counts may be frozen.
  * @property {boolean} lost There is no result.
- * @property {boolean} clockStopped The battle cannot take votes, so its countdown stands still.
+ * @property {boolean} clockStopped The battle cannot take votes, so the next segment has the same countdown.
+ * @property {number} cutMs The stage's wall time at the cut.
  * @property {number} countdown In segments.
  * @property {number} version Read the battle again when it changes.
  * @property {(number | null)[]} seating Each seat's host number.
@@ -88,7 +89,7 @@ function readSegment(reader) {
   const index = reader.varint();
   const phase = PHASES[reader.uint(1)] ?? "unknown";
   const flags = reader.uint(1);
-  const [, countdown, version] = [reader.varint(), reader.varint(), reader.varint()];
+  const [cutMs, countdown, version] = [reader.varint(), reader.varint(), reader.varint()];
   const seating = Array.from(reader.take(6), (host) => (host === NO_HOST ? null : host));
   const counts = reader.list(() => reader.varint());
   const tracks = reader.list(() => ({ kind: reader.uint(1), data: reader.take(reader.varint()) }));
@@ -101,6 +102,7 @@ function readSegment(reader) {
     stale: !!(flags & 1),
     lost: !!(flags & 4),
     clockStopped: !!(flags & 8),
+    cutMs,
     countdown,
     version,
     seating,
@@ -149,6 +151,8 @@ function read(reader) {
       });
     case 4:
       return /** @type {const} */ ({ type: "terms", silenceMs: reader.uint(2), voteGapMs: reader.uint(2) });
+    case 5:
+      return /** @type {const} */ ({ type: "ready" });
     case 20:
       return /** @type {const} */ ({
         type: "joined",

@@ -20,14 +20,13 @@ export { Refusal } from "./dialer.js";
  * @property {() => Promise<string>} [token] Gives a token in place of a refused one. The run and its votes wait.
  * @typedef {{battle: string, layout: Layout, nextIndex?: number, media?: Media, request?: number, served?: boolean}} Run
  * @typedef {{number: number, layout: Layout, at: number, resolve: (code: string) => void}} Tap
- * @typedef {{battle: string, id: string, host: number, due: number, resolve: (answer: VoteAnswer) => void}} Vote
+ * @typedef {{battle: string, id: string, host: number, due: number, resolve: (answer: VoteAnswer) => void, state?: VoteState}} Vote
+ * @typedef {"sent" | "limited" | "late"} VoteState No other edge would mend `rate_limited`, but one may serve a late vote.
  */
 
 const TAP_AT_CLIENT_MS = 1900;
 const TAP_AT_EDGE_MS = 1600;
 const VOTE_RETRY_MS = 1000;
-// Without a run the edge sends no Hold, so only unanswered votes show that it is gone.
-const VOTE_PATIENCE_MS = 2500;
 const MOST_OPEN_VOTES = 4096;
 
 export class Viewer {
@@ -50,6 +49,12 @@ export class Viewer {
   #timer;
   #number = 0;
   #lastSegmentAt = -Infinity;
+  /** The edge left a tap unanswered, and counts as silent until it answers the Join that followed. */
+  #doubted = false;
+  /** The last segment said that the tally is silent, which it is for every edge. */
+  #stale = false;
+  /** The first connection has failed a vote since it last settled one. */
+  #firstFailsVotes = false;
   #edges;
   #connection;
   #listener;
@@ -81,7 +86,12 @@ export class Viewer {
       received: (message) => this.#receive(message),
       lost: () => this.#lose(),
       stopped: (code) => this.#stop(code),
-      patienceMs: () => this.#patienceMs(),
+      owed: () => this.#run !== undefined,
+      // An edge that cannot serve the picture still takes votes.
+      endsSilence: ({ type }) => (this.#doubted ? ["joined", "joinRefused"].includes(type) : type !== "voteAnswers"),
+      wantsSecond: () => this.#wantsSecond(),
+      secondOpened: () => this.#sendAllVotes(),
+      secondReceived: (message) => message.type === "voteAnswers" && this.#answerVotes(message.answers, false),
     });
   }
 
@@ -89,9 +99,9 @@ export class Viewer {
     return this.#edges.current;
   }
 
-  /** Whether an edge is serving the run. It is false while the viewer joins or resumes. */
+  /** Whether an edge is serving the run. It is false while the viewer joins or resumes, and while its edge is silent. */
   get served() {
-    return this.#run?.served ?? false;
+    return (this.#run?.served ?? false) && !this.#connection.racing;
   }
 
   /** The layout that the newest open tap asks for, or else the one in force. */
@@ -120,13 +130,14 @@ export class Viewer {
     this.#askToJoin(this.#run);
     this.#connection.expect();
     this.#connection.start();
+    this.#connection.tend();
   }
 
   /** Ends the run. The connection and the open votes stay. */
   leave() {
     if (this.#run) this.#connection.send(encodeLeave());
     this.#endRun();
-    this.#connection.expect();
+    this.#connection.tend();
   }
 
   /**
@@ -154,7 +165,6 @@ export class Viewer {
     if (this.#votes.size >= MOST_OPEN_VOTES) return Promise.resolve({ id, verdict: "rate_limited", host });
     return new Promise((resolve) => {
       this.#votes.set(this.#nextNumber(), { battle, id, host, due: performance.now(), resolve });
-      if (!this.#run && this.#votes.size === 1) this.#connection.expect();
       this.#connection.start();
       this.#runDeadlines();
     });
@@ -170,9 +180,8 @@ export class Viewer {
     clearTimeout(this.#timer);
   }
 
-  #patienceMs() {
-    if (this.#run) return this.#connection.terms.silenceMs;
-    return this.#votes.size > 0 ? VOTE_PATIENCE_MS : Infinity;
+  #wantsSecond() {
+    return !this.#stale && [...this.#votes.values()].some(({ state }) => state === "late");
   }
 
   #nextNumber() {
@@ -183,21 +192,38 @@ export class Viewer {
 
   /** @param {Run} run */
   #askToJoin(run) {
+    this.#lose();
     run.request = this.#nextNumber();
     const ageMs = performance.now() - this.#lastSegmentAt;
     this.#connection.send(encodeJoin(run.request, run.battle, run.layout, run.nextIndex, ageMs));
   }
 
   #resume() {
+    this.#doubted = this.#firstFailsVotes = false;
     if (this.#run) this.#askToJoin(this.#run);
-    this.#sendVotes(Infinity);
+    this.#sendAllVotes();
+    this.#repeatTap();
+    this.#runDeadlines();
+  }
+
+  /** After a Join. The tap gets a new number, so that no answer from an earlier run fits it. */
+  #repeatTap() {
     for (const older of this.#taps.slice(0, -1)) this.#answerTap(older, "superseded");
     for (const tap of this.#taps) {
       const ageMs = performance.now() - tap.at;
+      tap.number = this.#nextNumber();
       if (ageMs >= TAP_AT_EDGE_MS) this.#answerTap(tap, "timeout");
       else this.#connection.send(encodeSwitch(tap.number, tap.layout, ageMs));
     }
-    this.#runDeadlines();
+  }
+
+  /** The edge might still carry out the switch. A Join ends that run, and what is left of it is ignored. */
+  #giveUpTap() {
+    if (!this.#connection.open) return this.#answerTap(this.#taps[0], this.#taps.length > 1 ? "superseded" : "timeout");
+    this.#doubted = true;
+    this.#connection.suspect();
+    if (this.#run) this.#askToJoin(this.#run);
+    this.#repeatTap();
   }
 
   #lose() {
@@ -214,6 +240,7 @@ export class Viewer {
   #endRun() {
     for (const tap of this.#taps) this.#answerTap(tap, "ended");
     this.#run = undefined;
+    this.#doubted = this.#stale = false;
     this.countdown = new Countdown();
   }
 
@@ -227,11 +254,33 @@ export class Viewer {
     tap.resolve(code);
   }
 
-  /** @param {number} dueBy */
-  #sendVotes(dueBy) {
-    const due = [...this.#votes].filter(([, vote]) => vote.due <= dueBy);
-    for (const [, vote] of due) vote.due = performance.now() + VOTE_RETRY_MS;
-    for (const message of encodeVotes(due)) this.#connection.send(message);
+  /** @param {[number, Vote][]} votes */
+  #sendVotes(votes) {
+    if (this.#firstFailsVotes && !this.#stale && votes.length > 0) this.#connection.keepSecond();
+    for (const [, vote] of votes) {
+      vote.due = performance.now() + VOTE_RETRY_MS;
+      if (vote.state !== "late") vote.state = "sent";
+    }
+    for (const message of encodeVotes(votes)) this.#connection.sendOnBoth(message);
+  }
+
+  /** A new connection has its own time for them. */
+  #sendAllVotes() {
+    for (const vote of this.#votes.values()) vote.state = "sent";
+    this.#sendVotes([...this.#votes]);
+  }
+
+  #sendDueVotes() {
+    const due = [...this.#votes].filter(([, vote]) => vote.due <= performance.now());
+    for (const [, vote] of due) if (vote.state && vote.state !== "limited") this.#markLate(vote);
+    this.#sendVotes(due);
+  }
+
+  /** @param {Vote} vote */
+  #markLate(vote) {
+    vote.state = "late";
+    this.#firstFailsVotes = true;
+    if (!this.#stale) this.#connection.keepSecond();
   }
 
   /** Does what is due, and sets the timer for what is not. */
@@ -240,26 +289,23 @@ export class Viewer {
     const tapDue = () => (this.#taps[0]?.at ?? Infinity) + TAP_AT_CLIENT_MS;
     const votesDue = () =>
       Math.min(...[...this.#votes.values()].map(({ due }) => due)) + this.#connection.terms.voteGapMs;
-    while (tapDue() <= now) {
-      // The edge might still carry out the switch, so the refusal holds only once the connection is gone.
-      if (this.#connection.open) this.#connection.fail("timeout");
-      this.#answerTap(this.#taps[0], this.#taps.length > 1 ? "superseded" : "timeout");
-    }
-    if (votesDue() <= now) this.#sendVotes(now);
+    while (tapDue() <= now) this.#giveUpTap();
+    if (votesDue() <= now) this.#sendDueVotes();
     clearTimeout(this.#timer);
     const next = Math.min(tapDue(), votesDue());
     if (next < Infinity) this.#timer = setTimeout(() => this.#runDeadlines(), next - now);
+    this.#connection.tend();
   }
 
   /** @param {ReturnType<typeof import("./messages.js").decode>} message */
   #receive(message) {
     const run = this.#run;
     if (message.type === "segment") this.#lastSegmentAt = performance.now();
-    if (message.type === "segment" || message.type === "hold") this.#sendVotes(performance.now());
+    if (message.type === "segment" || message.type === "hold") this.#sendDueVotes();
     if (message.type === "terms") {
       this.#runDeadlines();
     } else if (message.type === "voteAnswers") {
-      for (const answer of message.answers) this.#answerVote(answer);
+      this.#answerVotes(message.answers, true);
     } else if (message.type === "switched") {
       this.#switched(message.tap, message.code);
     } else if (message.type === "segment" && run?.served) {
@@ -269,6 +315,7 @@ export class Viewer {
       this.#listener.ended?.(message.code, message.next);
     } else if (message.type === "joined" && run?.request === message.request) {
       const first = !run.media;
+      this.#doubted = false;
       Object.assign(run, { served: true, media: message.media });
       if (run.layout.focus === OWN_ROOM) run.layout = { ...run.layout, focus: message.layout.focus };
       if (first) this.#listener.joined?.(message.media);
@@ -284,7 +331,8 @@ export class Viewer {
    * @param {Segment} segment
    */
   #takeSegment(run, segment) {
-    this.#connection.succeed();
+    this.#stale = segment.stale;
+    if (!this.#connection.secondOpen && !this.#wantsSecond()) this.#connection.succeed();
     run.nextIndex = segment.index + 1;
     this.countdown.set(segment, run.media?.segmentMs ?? 0);
     if (this.#accepted && !segment.bridge) {
@@ -304,18 +352,30 @@ export class Viewer {
     if (code === "ok") {
       if (this.#accepted) this.#answerTap(this.#accepted, "superseded");
       this.#accepted = tap;
-    } else if (this.served || !["ended", "not_watching"].includes(code)) {
+    } else if (this.#run?.served || !["ended", "not_watching"].includes(code)) {
       // An edge that turns down a resume ends its tap too, but the tap is still open for the next edge.
       this.#answerTap(tap, code);
     }
   }
 
-  /** @param {{tag: number, verdict: string, host: number}} answer */
-  #answerVote({ tag, verdict, host }) {
-    const vote = this.#votes.get(tag);
-    if (!vote || isTransient(verdict)) return;
-    if (!this.#run) this.#connection.succeed();
-    this.#votes.delete(tag);
-    vote.resolve({ id: vote.id, verdict, host });
+  /**
+   * @param {{tag: number, verdict: string, host: number}[]} answers
+   * @param {boolean} onFirst
+   */
+  #answerVotes(answers, onFirst) {
+    for (const { tag, verdict, host } of answers) {
+      const vote = this.#votes.get(tag);
+      if (verdict === "retry") {
+        this.#firstFailsVotes ||= onFirst;
+        if (vote && !this.#connection.secondOpen) this.#markLate(vote);
+      } else if (verdict === "rate_limited") {
+        if (vote) vote.state = "limited";
+      } else {
+        if (onFirst) this.#firstFailsVotes = false;
+        this.#votes.delete(tag);
+        if ((!this.#run || !onFirst) && !this.#wantsSecond()) this.#connection.succeed();
+        vote?.resolve({ id: vote.id, verdict, host });
+      }
+    }
   }
 }

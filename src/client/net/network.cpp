@@ -17,6 +17,12 @@ constexpr int kEventsAtOnce = 256;
 
 }  // namespace
 
+Time steady_now() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return Time(std::chrono::duration_cast<Duration>(now.tv_sec * 1s + now.tv_nsec * 1ns));
+}
+
 void Alarm::set(Time when) {
   unlink();
   if (when == kNever) return;
@@ -106,8 +112,9 @@ void Network::wait_for_sockets() {
 
 void Network::poll_by(Time when) {
   if (when >= timer_at_) return;
-  timer_at_ = std::max(when, steady_now());
-  timer_.expires_at(when);
+  const Time now = steady_now();
+  timer_at_ = std::max(when, now);
+  timer_.expires_after(timer_at_ - now);
   timer_.async_wait([this](boost::system::error_code cancelled) {
     if (cancelled) return;
     timer_at_ = kNever;

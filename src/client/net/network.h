@@ -21,7 +21,8 @@ namespace duelcast::client {
 class Network;
 class WebSocket;
 
-inline Time steady_now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+// It counts the time that the machine sleeps, as the countdown must.
+Time steady_now();
 inline WallMs wall_now() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 // Rings once for each setting, after the input that was waiting by then has been read.

@@ -17,13 +17,16 @@ WebSocket::WebSocket(Network& network, std::string_view path, std::string token)
       alarm_(network, [this](Time now) { on_alarm(now); }) {}
 
 WebSocket::~WebSocket() {
-  while (!links_.empty()) disconnect(links_.back()->edge);
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (links_[slot]) disconnect(slot);
+  }
 }
 
-void WebSocket::connect(EdgeNumber edge) {
+void WebSocket::connect(Slot slot, EdgeNumber edge) {
   const Address& address = network_.address(edge);
-  Link& link = *links_.emplace_back(
-      std::make_unique<Link>(network_, edge, Stream::Tuning{receive_buffer_, network_.random(), source_}));
+  links_[slot] =
+      std::make_unique<Link>(network_, edge, Stream::Tuning{receive_buffer_, network_.random(), source_});
+  Link& link = *links_[slot];
   link.upgrade = std::make_unique<Upgrade>(network_.random());
   link.unsent = link.upgrade->request(address, path_, token_);
   if (!silent_) link.flush();
@@ -39,11 +42,11 @@ std::optional<EdgeNumber> WebSocket::edge_at(const std::string& url) {
   }
 }
 
-void WebSocket::send(std::string_view message) { send_frame(Opcode::binary, message); }
+void WebSocket::send(Slot slot, std::string_view message) { send_frame(slot, Opcode::binary, message); }
 
-void WebSocket::send_frame(Opcode opcode, std::string_view payload) {
-  if (!open() || silent_ || links_.front()->broken) return;
-  Link& link = *links_.front();
+void WebSocket::send_frame(Slot slot, Opcode opcode, std::string_view payload) {
+  Link& link = *links_[slot];
+  if (silent_ || link.broken) return;
   const bool blocked = !link.unsent.empty();
   append_masked_frame(link.unsent, opcode, payload, network_.random());
   link.broken = link.unsent.size() > kMaxUnsentBytes;
@@ -51,15 +54,15 @@ void WebSocket::send_frame(Opcode opcode, std::string_view payload) {
   settle();
 }
 
-void WebSocket::disconnect(EdgeNumber edge) {
-  const auto link = std::ranges::find(links_, edge, &Link::edge);
-  network_.watch((*link)->stream.descriptor(), *this, (*link)->watched, 0);
-  if (!(*link)->upgrade) {
-    reader_ = FrameReader(FrameReader::From::server);
-    ++generation_;
-  }
-  links_.erase(link);
+void WebSocket::disconnect(Slot slot) {
+  network_.watch(links_[slot]->stream.descriptor(), *this, links_[slot]->watched, 0);
+  ++generations_[slot];
+  links_[slot].reset();
   review_deadline();
+}
+
+size_t WebSocket::unsent() const {
+  return (open(0) ? links_[0]->unsent.size() : 0) + (open(1) ? links_[1]->unsent.size() : 0);
 }
 
 void WebSocket::limit_reading(uint32_t bytes_per_s) {
@@ -81,6 +84,7 @@ void WebSocket::set_silent(bool silent) {
 void WebSocket::settle() {
   review_deadline();
   for (const auto& link : links_) {
+    if (!link) continue;
     uint32_t wanted = 0;
     if (!silent_ && !link->broken) {
       if (link->upgrade || (reading_ && read_limit_ == 0)) wanted |= EPOLLIN;
@@ -91,25 +95,26 @@ void WebSocket::settle() {
 }
 
 void WebSocket::on_ready(int descriptor) {
-  Link& link =
-      **std::ranges::find(links_, descriptor, [](const auto& each) { return each->stream.descriptor(); });
+  const Slot slot = links_[0] && links_[0]->stream.descriptor() == descriptor ? 0 : 1;
+  Link& link = *links_[slot];
   if (!link.unsent.empty()) {
     link.flush();
     settle();
   }
   // TLS wants the write that began its handshake to finish it.
   if ((link.watched & EPOLLIN) != 0 && (!link.upgrade || link.unsent.empty()))
-    read(link, network_.buffer_.size());
+    read(slot, network_.buffer_.size());
   alarm_.set_by(client_->next_wake());
 }
 
 void WebSocket::on_alarm(Time now) {
   if (silent_) return;
-  if (const auto broken = std::ranges::find(links_, true, &Link::broken); broken != links_.end())
-    lose(**broken);
-  if (trickles() && now >= next_trickle_) {
-    next_trickle_ = std::max(next_trickle_, now - kTrickle) + kTrickle;
-    read(*links_.front(), std::clamp<size_t>(read_limit_ * kTrickle / 1s, 1, network_.buffer_.size()));
+  const bool trickle = trickles() && now >= next_trickle_;
+  if (trickle) next_trickle_ = std::max(next_trickle_, now - kTrickle) + kTrickle;
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (links_[slot] && links_[slot]->broken) lose(slot);
+    if (trickle && open(slot))
+      read(slot, std::clamp<size_t>(read_limit_ * kTrickle / 1s, 1, network_.buffer_.size()));
   }
   if (client_->next_wake() <= now) client_->on_wake(now);
   alarm_.set_by(std::min(client_->next_wake(), trickles() ? next_trickle_ : kNever));
@@ -127,56 +132,59 @@ void WebSocket::Link::flush() {
   if (unsent.empty()) unsent.shrink_to_fit();
 }
 
-void WebSocket::read(Link& link, size_t most) {
+void WebSocket::read(Slot slot, size_t most) {
+  Link& link = *links_[slot];
+  const uint32_t generation = generations_[slot];
   for (bool more = true; more;) {
     const std::optional<size_t> size = link.stream.read({network_.buffer_.data(), most});
-    if (!size) return lose(link);
+    if (!size) return lose(slot);
     if (*size == 0) return;
-    const uint32_t generation = generation_;
     std::span input(network_.buffer_.data(), *size);
     if (link.upgrade) {
       const std::optional<Error> outcome = link.upgrade->read(input);
       if (!outcome) continue;
-      if (outcome->code != Code::ok) return lose(link, outcome->code);
+      if (outcome->code != Code::ok) return lose(slot, outcome->code);
       link.upgrade.reset();
       settle();
-      client_->on_open(steady_now(), link.edge);
+      client_->on_open(steady_now(), slot);
     }
-    take(input, generation);
-    more = generation == generation_ && read_limit_ == 0 && link.stream.reads_in_records();
+    take(slot, input, generation);
+    more = generation == generations_[slot] && read_limit_ == 0 && link.stream.reads_in_records();
   }
 }
 
-void WebSocket::take(std::span<char> input, uint32_t generation) {
+void WebSocket::take(Slot slot, std::span<char> input, uint32_t generation) {
+  if (generation != generations_[slot]) return;
   const Time now = steady_now();
   // A message may lie in the reader, which a disconnect from inside the client would free.
-  FrameReader reader = std::move(reader_);
-  while (generation == generation_) {
+  FrameReader reader = std::move(links_[slot]->reader);
+  while (generation == generations_[slot]) {
     std::optional<FrameReader::Message> message;
     try {
       message = reader.next(input, kMaxMessageBytes);
     } catch (const Refusal& refusal) {
       spdlog::warn("an edge broke the WebSocket protocol: {}", refusal.what());
-      return lose(*links_.front());
+      return lose(slot);
     }
     if (!message) {
-      reader_ = std::move(reader);
+      links_[slot]->reader = std::move(reader);
       return;
     }
+    being_read_ = slot;
     after_message_ = input.size();
-    if (message->opcode == Opcode::binary) client_->on_message(now, message->payload);
-    if (message->opcode == Opcode::ping) send_frame(Opcode::pong, message->payload);
-    if (message->opcode == Opcode::close) return lose(*links_.front());
+    if (message->opcode == Opcode::binary) client_->on_message(now, slot, message->payload);
+    if (message->opcode == Opcode::ping) send_frame(slot, Opcode::pong, message->payload);
+    if (message->opcode == Opcode::close) return lose(slot);
   }
 }
 
 // The client then disconnects it.
-void WebSocket::lose(Link& link, Code code) {
-  if (const auto problem = link.stream.certificate_problem()) {
+void WebSocket::lose(Slot slot, Code code) {
+  if (const auto problem = links_[slot]->stream.certificate_problem()) {
     spdlog::error("an edge's certificate is not trusted: {}", *problem);
     code = Code::unauthorized;
   }
-  client_->on_closed(steady_now(), link.edge, code);
+  client_->on_closed(steady_now(), slot, code);
 }
 
 }  // namespace duelcast::client

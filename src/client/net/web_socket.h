@@ -27,15 +27,15 @@ class WebSocket final : public Transport {
   // Call it after a call on the client that may have moved a deadline without sending anything.
   void review_deadline() { alarm_.set_by(Time()); }
 
-  void connect(EdgeNumber edge) override;
-  void send(std::string_view message) override;
-  void disconnect(EdgeNumber edge) override;
+  void connect(Slot slot, EdgeNumber edge) override;
+  void send(Slot slot, std::string_view message) override;
+  void disconnect(Slot slot) override;
   std::optional<EdgeNumber> edge_at(const std::string& url) override;
   const std::string& token() const { return token_; }
   // For later connections.
   void set_token(std::string token) { token_ = std::move(token); }
   // Bytes that the kernel has not taken yet.
-  size_t unsent() const { return open() ? links_.front()->unsent.size() : 0; }
+  size_t unsent() const;
 
   // The rest imitates bad links.
 
@@ -44,8 +44,8 @@ class WebSocket final : public Transport {
   // For later connections: the IPv4 address that they come from.
   void set_source(uint32_t address) { source_ = address; }
   // While the client is given a message: its connection, and where it ends among the bytes of that.
-  uint16_t local_port() const { return links_.front()->stream.local_port(); }
-  uint64_t message_end() const { return links_.front()->stream.bytes_read() - after_message_; }
+  uint16_t local_port() const { return links_[being_read_]->stream.local_port(); }
+  uint64_t message_end() const { return links_[being_read_]->stream.bytes_read() - after_message_; }
   // 0 is no limit.
   void limit_reading(uint32_t bytes_per_s);
   void set_reading(bool reading);
@@ -58,11 +58,11 @@ class WebSocket final : public Transport {
   // An attempt, or the connection once it has no upgrade.
   struct Link {
     Link(Network& network, EdgeNumber to, Stream::Tuning tuning)
-        : stream(network.address(to), network.tls(), tuning), edge(to) {}
+        : stream(network.address(to), network.tls(), tuning) {}
     void flush();
 
     Stream stream;
-    EdgeNumber edge;
+    FrameReader reader{FrameReader::From::server};
     std::unique_ptr<Upgrade> upgrade;
     std::string unsent;
     uint32_t watched = 0;
@@ -71,29 +71,29 @@ class WebSocket final : public Transport {
 
   void on_ready(int descriptor);
   void on_alarm(Time now);
-  void read(Link& link, size_t most);
-  void take(std::span<char> input, uint32_t generation);
-  void send_frame(Opcode opcode, std::string_view payload);
-  void lose(Link& link, Code code = Code::unavailable);
+  void read(Slot slot, size_t most);
+  void take(Slot slot, std::span<char> input, uint32_t generation);
+  void send_frame(Slot slot, Opcode opcode, std::string_view payload);
+  void lose(Slot slot, Code code = Code::unavailable);
   void settle();
-  bool open() const { return links_.size() == 1 && !links_.front()->upgrade; }
-  bool trickles() const { return read_limit_ != 0 && open() && reading_; }
+  bool open(Slot slot) const { return links_[slot] && !links_[slot]->upgrade; }
+  bool trickles() const { return read_limit_ != 0 && (open(0) || open(1)) && reading_; }
 
   Network& network_;
   Client* client_ = nullptr;
   std::string_view path_;
   std::string token_;
-  boost::container::small_vector<std::unique_ptr<Link>, 1> links_;
-  FrameReader reader_{FrameReader::From::server};
+  std::array<std::unique_ptr<Link>, kSlots> links_;
   Alarm alarm_;
   Time next_trickle_;
-  // Counts the connections that are gone, to tell whether a callback has ended this one.
-  uint32_t generation_ = 0;
+  // Counts each slot's links that are gone, to tell whether a callback has ended this one.
+  std::array<uint32_t, kSlots> generations_{};
   uint32_t receive_buffer_ = 0;
   uint32_t source_ = 0;
   // Bytes of the last read that follow the message being given.
   uint32_t after_message_ = 0;
   uint32_t read_limit_ = 0;
+  Slot being_read_ = 0;
   bool reading_ = true;
   bool silent_ = false;
 };
