@@ -20,8 +20,7 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
   wake_.set_in(kIdleLimit);
-  outlet_.queue(protocol::Ready{});
-  outlet_.flush(last_heard_);
+  socket.send(protocol::framed(protocol::Ready{}));
 }
 
 Viewer::~Viewer() { audience_.remove(number_); }

@@ -25,7 +25,7 @@ export const CODES = `ok malformed unauthorized forbidden unknown_battle unknown
   rate_limited overloaded unavailable timeout superseded out_of_window ended bad_chunk displaced not_watching
   unsupported not_found taken_down draining`.split(/\s+/);
 export const VERDICTS = `counted already_counted closed expired retry unknown_host unknown_battle forbidden
-  rate_limited`.split(/\s+/);
+  rate_limited full`.split(/\s+/);
 const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
