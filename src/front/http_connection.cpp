@@ -168,9 +168,13 @@ void HttpConnection::send_response() {
   const std::shared_ptr<Exchange> exchange = std::exchange(exchange_, nullptr);
   HttpResponse& response = *exchange->response;
   const bool keep_alive = exchange->keep_alive && !response.closes;
-  write(head_of(response, keep_alive, options_.headers), exchange->head_only ? Bytes() : response.body);
-  upgrade_ = std::move(response.upgrade);
-  if (!keep_alive && !upgrade_) finish();
+  std::string head = head_of(response, keep_alive, options_.headers);
+  if (response.upgrade) {
+    upgrade_ = std::bind_front(std::move(response.upgrade), std::move(head));
+    return;
+  }
+  write(head, exchange->head_only ? Bytes() : response.body);
+  if (!keep_alive) finish();
 }
 
 void HttpConnection::refuse(const Error& error) {

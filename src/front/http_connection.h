@@ -45,7 +45,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   std::string input_;
   std::unique_ptr<Parser> parser_;
   std::shared_ptr<Exchange> exchange_;
-  decltype(HttpResponse::upgrade) upgrade_;
+  std::function<void(Poller&, Channel, std::string early)> upgrade_;
   bool used_ = false;
   bool handling_ = false;
 };

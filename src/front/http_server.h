@@ -50,8 +50,9 @@ struct HttpResponse {
   std::string headers;
   // Ends the connection, even if the client asked to keep it.
   bool closes = false;
-  // With status 101: takes over the connection, and the bytes that came after the request.
-  std::function<void(front::Poller&, front::Channel, std::string early)> upgrade;
+  // With status 101: takes over the connection, and the bytes that came after the request. It sends the
+  // response's head itself, so that its first message can share the packet.
+  std::function<void(std::string head, front::Poller&, front::Channel, std::string early)> upgrade;
 };
 
 // Call it once, at once or later. It does nothing if the connection or the server has gone.

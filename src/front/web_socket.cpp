@@ -41,21 +41,23 @@ class WebSocket final : public Connection, public Socket {
     session_.reset();
   }
 
-  void start(const OpenSession& open_session, std::span<char> early) {
+  void start(const OpenSession& open_session, std::string head, std::span<char> early) {
+    head_ = &head;
     try {
       session_ = open_session(*this);
     } catch (const Refusal& refusal) {
       return say_goodbye(refusal);
     }
+    if (head_ != nullptr) say({});
     on_bytes(early);
   }
 
   void send(std::string_view frames, const SharedFrame* shared) override {
-    if (shared == nullptr) return write(frames);
-    if (frames.empty() && plain() && !blocked()) {
+    if (shared == nullptr) return say(frames);
+    if (frames.empty() && head_ == nullptr && plain() && !blocked()) {
       if (const auto file = files_.file_for(*shared)) return write_file(*file, shared->bytes);
     }
-    write(frames, shared->bytes);
+    say(frames, shared->bytes);
   }
 
   size_t unsent() override { return unacknowledged(); }
@@ -64,7 +66,7 @@ class WebSocket final : public Connection, public Socket {
   uint8_t address_hash() const override { return Connection::address_hash(); }
 
   void close() override {
-    write(close_frame(close_code::normal));
+    say(close_frame(close_code::normal));
     finish();
   }
 
@@ -92,13 +94,19 @@ class WebSocket final : public Connection, public Socket {
     if (!open()) session_.reset();
   }
 
+  void say(std::string_view frames, const Bytes& body = {}) {
+    write(head_ == nullptr ? frames : std::exchange(head_, nullptr)->append(frames), body);
+  }
+
   void say_goodbye(const Refusal& refusal) {
-    write(protocol::framed(protocol::Goodbye{refusal.code(), refusal.what()}) +
-          close_frame(close_code_for(refusal.code())));
+    say(protocol::framed(protocol::Goodbye{refusal.code(), refusal.what()}) +
+        close_frame(close_code_for(refusal.code())));
     finish();
   }
 
   FrameFiles& files_;
+  // The upgrade's response, until the first write.
+  std::string* head_ = nullptr;
   FrameReader reader_{FrameReader::From::client};
   std::unique_ptr<Session> session_;
 };
@@ -126,9 +134,9 @@ HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files
   }
   HttpResponse response{.status = 101, .headers = "Upgrade: websocket\r\nConnection: Upgrade\r\n"};
   response.with_header("Sec-WebSocket-Accept", accept_key(key));
-  response.upgrade = [&files, open_session = std::move(open_session)](Poller& poller, Channel channel,
-                                                                      std::string early) {
-    poller.make<WebSocket>(std::move(channel), files).start(open_session, early);
+  response.upgrade = [&files, open_session = std::move(open_session)](std::string head, Poller& poller,
+                                                                      Channel channel, std::string early) {
+    poller.make<WebSocket>(std::move(channel), files).start(open_session, std::move(head), early);
   };
   return response;
 }

@@ -122,6 +122,15 @@ std::string Peer::rest() {
   return std::exchange(input_, {});
 }
 
+uint32_t Peer::packets_received() const {
+  // The C library's tcp_info ends before this field of the kernel's.
+  constexpr size_t kDataSegmentsIn = 152 / sizeof(uint32_t);
+  std::array<uint32_t, kDataSegmentsIn + 1> info{};
+  socklen_t size = sizeof info;
+  getsockopt(static_cast<int>(BIO_get_fd(stream_.get(), nullptr)), IPPROTO_TCP, TCP_INFO, info.data(), &size);
+  return info.back();
+}
+
 std::string Peer::server_name() const {
   SSL* tls = nullptr;
   BIO_get_ssl(stream_.get(), &tls);

@@ -62,6 +62,8 @@ class Peer {
   std::string rest();
 
   std::string server_name() const;
+  // Those with data.
+  uint32_t packets_received() const;
 
  private:
   void read_more();

@@ -54,6 +54,7 @@ class Sockets : public testing::TestWithParam<bool> {
     server.emplace(loop.io, options, [this](const HttpRequest& request, const Respond& respond) {
       respond(upgrade_to_web_socket(request, files, [this](Socket& socket) {
         if (draining) throw Refusal(Code::draining, "go elsewhere");
+        if (greets) socket.send(frame_of("hello"));
         return std::make_unique<Echo>(socket, sockets);
       }));
     });
@@ -79,6 +80,7 @@ class Sockets : public testing::TestWithParam<bool> {
   front::FrameFiles files;
   std::vector<Socket*> sockets;
   bool draining = false;
+  bool greets = false;
   std::optional<TestCertificate> certificate;
   std::optional<HttpServer> server;
 };
@@ -118,6 +120,16 @@ TEST_P(Sockets, BadInputGetsAGoodbyeEvenWhileMoreArrivesAndDisturbsNobody) {
     EXPECT_EQ(bystander.message().payload, "fine");
   }
   EXPECT_EQ(sockets.size(), 1);
+}
+
+TEST_P(Sockets, ASessionsFirstMessageSharesTheUpgradesPacket) {
+  greets = true;
+  Peer peer(loop, server->endpoint(), GetParam());
+  peer.call(request_text("GET", "/"));
+  const uint32_t before = peer.packets_received();
+  EXPECT_EQ(peer.call(handshake_text("/")).result_int(), 101);
+  EXPECT_EQ(peer.message().payload, "hello");
+  EXPECT_EQ(peer.packets_received() - before, 1);
 }
 
 TEST_P(Sockets, ADrainingEdgeSaysGoodbye) {
