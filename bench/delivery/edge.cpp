@@ -24,14 +24,15 @@ class Watching : public Talk {
   }
 
   void received(Line& line, std::span<char> bytes) override {
-    if (upgrade_) return open(line, bytes);
+    if (upgrade_) open(line, bytes);
+    if (upgrade_) return;
     while (const auto message = frames_.next(bytes, SIZE_MAX)) {
       if (message->payload.at(0) == Segment::kType) line.got_segment(message->payload);
     }
   }
 
  private:
-  void open(Line& line, std::span<char> bytes) {
+  void open(Line& line, std::span<char>& bytes) {
     const std::optional<Error> answer = upgrade_->read(bytes);
     if (!answer) return;
     if (answer->code != Code::ok) throw Refusal(answer->code, answer->message);
