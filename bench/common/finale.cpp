@@ -70,7 +70,9 @@ class BulkLine : OwnSocket, client::Client, public Line {
 
 Finale::Finale(const BurstPlan& plan, size_t tally_cells)
     : plan_(plan),
-      cluster_({.edges = 4, .relays = 1, .mixers = 1, .tally_cells = tally_cells}),
+      cluster_({.edges = 4, .relays = 1, .mixers = 1, .tally_cells = tally_cells},
+               // An overload of one battle can outgrow its default share.
+               {.tally_vote_ids = std::max<uint32_t>(Settings().tally_vote_ids, 3 * plan.votes)}),
       battles_(cluster_.create_battles(plan.battles, kTwoHosts)) {}
 
 BurstResult Finale::run(const std::function<void()>& meanwhile) {
