@@ -25,6 +25,9 @@ bool is_lasting(VoteAnswer answer) {
 // A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer
 // still, and resend more.
 void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
+  // The viewer may now be getting answers from a second edge too.
+  if (answer.verdict == Verdict::retry || answer.verdict == Verdict::already_counted)
+    pacer_.slow_down(last_beat_);
   // A new connection gets all of a viewer's open votes at once. Closing it for that would only repeat them.
   if (!pacer_.started() && !is_lasting(answer) && answers_.size() >= kMaxAnswers / 2) return;
   const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);
@@ -70,12 +73,14 @@ Time Outlet::take(Time now, std::string& out) {
   return kNever;
 }
 
-size_t Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture) {
+void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
+                          absl::FunctionRef<Time()> clock) {
   const bool trailed = transit_.needs_trailers(segment.bytes.size());
   // A BBR that has settled takes seconds to raise its speed. It can take one resent packet for the path's
   // speed, and it stops a connection that is never idle for a round trip every 10 s.
   if (pacer_.rising() || trailed || transit_.following()) {
-    if (const auto speed = transit_.speed_to_try(segment.bytes.size())) socket_.probe_speed(*speed);
+    if (const auto speed = transit_.speed_to_try(segment.bytes.size(), pacer_.period()))
+      socket_.probe_speed(*speed);
   }
   const std::string trailer = trailed ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + segment.bytes.size() + (1 + kTrailers) * trailer.size();
@@ -89,7 +94,9 @@ size_t Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame
   socket_.send(frames, &segment);
   for (int i = 0; trailed && i < kTrailers; ++i) socket_.send(trailer);
   last_beat_ = now;
-  return along + bytes;
+  const Time written = clock();
+  pacer_.postpone(written - now);
+  transit_.sent_segment(written, along + bytes, picture);
 }
 
 void Outlet::hold(Time now) {

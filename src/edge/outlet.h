@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "edge/beat.h"
 #include "edge/terms.h"
 #include "protocol/frame.h"
@@ -42,9 +44,10 @@ class Outlet {
   // The frame that states these terms, or none if the client's are as good. `stated` follows once it is sent.
   std::string restate(const protocol::Terms& terms) const;
   void stated(const protocol::Terms& terms) { terms_ = terms; }
-  // Sends `prefix` and the segment, with the small messages that may go along. Returns the bytes to tell
-  // Transit of.
-  size_t send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture);
+  // Sends `prefix` and the segment, with the small messages that may go along. `clock` is read after the
+  // write, as the process may have been stopped since `now`.
+  void send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
+                    absl::FunctionRef<Time()> clock);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
   Time flush(Time now);
   // Not paced, as it is the last.

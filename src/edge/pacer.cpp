@@ -134,6 +134,10 @@ void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
   slowed_ = now < slowed_until_;
 }
 
+void Pacer::postpone(Duration late) {
+  for (Time* time : {&paid_until_, &messages_paid_until_, &last_picture_}) *time += late;
+}
+
 void Pacer::sent_message(Time now, size_t bytes) {
   paid_until_ = std::max(paid_until_, now) + cost(bytes, rate() * least_bits_per_s_);
   messages_paid_until_ =

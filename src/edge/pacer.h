@@ -24,9 +24,12 @@ class Pacer {
   // The network may have held up the newest bytes, so that they arrived as if sent at this time. So many came
   // in `packets`, and completed messages of so many: a packet that was lost holds up all that follow it.
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);
+  // Leaves room in the long windows that begin then, for bytes that it does not know of.
+  void slow_down(Time from);
   // A picture arrived as if sent at this time, and so many have been sent since. The next keeps its distance.
   void space_from(Time as_if_sent, size_t since);
 
+  Duration period() const { return segment_ms_ * 1ms; }
   bool started() const { return started_; }
   // Whether the next segment's bitrate is above the last one's.
   bool rising() const { return started_ && bits_per_s_ > sent_bits_per_s_[0]; }
@@ -45,6 +48,8 @@ class Pacer {
   size_t message_burst() const;
   void sent_segment(Time now, size_t bytes, bool picture);
   void sent_message(Time now, size_t bytes);
+  // What was sent last went this much later than was said.
+  void postpone(Duration late);
 
  private:
   // As multiples of the bitrate: the first bucket's rate, what segments leave of it, and the second's rate.
@@ -59,7 +64,6 @@ class Pacer {
   Duration message_depth() const;
   // The first bucket as a segment finds it, with all that an earlier connection may have left in it.
   Time owed_until() const;
-  void slow_down(Time from);
 
   uint32_t bits_per_s_ = 0;
   // The lowest that may have been in force since the last segment.

@@ -25,17 +25,24 @@ class Pressure {
   Step step() const { return step_; }
   // The share of the last second or two in which the event loop was busy.
   double busy_share() const { return busy_share_; }
-  // Takes the share of a connection's packets that were lost, with each segment.
-  void note_loss(Time now, double share) {
-    loss_share_ += (share - loss_share_) / kSegmentsRemembered;
-    if (loss_share_ > kFullLossShare || step_ == refuse_resuming) overloaded_at_ = now;
+  // How long a message that is read now may have lain unread, and how late its answer may be, together.
+  Duration own_delay() const {
+    return std::max(last_late_, node_.now() - std::min(node_.now(), due_)) + 2 * lateness_;
   }
-  // When it last needed viewers to send fewer packets.
-  Time overloaded_at() const { return overloaded_at_; }
+  // Takes the share of a connection's packets that were lost, with each segment.
+  void note_loss(Time now, std::optional<double> share) {
+    if (share) loss_share_ += (*share - loss_share_) / kSegmentsRemembered;
+    if (loss_share_ <= kFullLossShare) return;
+    loss_share_ = 0;
+    full_at_ = now;
+  }
+  // When it last needed fewer packets from a viewer whose own last loss was then. Others' losses alone never
+  // count against a viewer.
+  Time overloaded_at(Time lost_at) const { return std::max(behind_at_, std::min(full_at_, lost_at)); }
   // It reads 0 while it is off.
   void set_on(bool on) {
     if (on == probe_.pending()) return;
-    lateness_ = 0us;
+    lateness_ = last_late_ = 0us;
     step_ = none;
     busy_share_ = 0;
     was_busy_ = node_.busy();
@@ -56,11 +63,13 @@ class Pressure {
     const Time now = node_.now();
     // One pause of the process says little about its load.
     const Duration most = 6 * kStep;
-    lateness_ += (std::min(now - due_, most) - lateness_) / kProbesRemembered;
+    last_late_ = now - due_;
+    lateness_ += (std::min(last_late_, most) - lateness_) / kProbesRemembered;
     // Taking more work at each dip would add up to an overload, so it has to catch up first.
     const bool catching_up = step_ != none && lateness_ > kStep / 3;
     step_ = static_cast<Step>(
         std::clamp<int64_t>(lateness_ / kStep, catching_up ? refuse_new : none, refuse_resuming));
+    if (step_ == refuse_resuming) behind_at_ = now;
 
     const double remembered_s = to_seconds(kBusyProbesRemembered * kStep);
     const Duration worked = node_.busy() - std::exchange(was_busy_, node_.busy());
@@ -71,12 +80,14 @@ class Pressure {
 
   Node& node_;
   Duration lateness_{};
+  Duration last_late_{};
   Step step_ = none;
   double busy_share_ = 0;
   double loss_share_ = 0;
-  Time overloaded_at_;
+  Time behind_at_;
+  Time full_at_;
   Duration was_busy_{};
-  Time due_;
+  Time due_ = kNever;
   Timer probe_;
 };
 

@@ -96,7 +96,8 @@ void Run::set_sizing(Layout asked) {
 void Run::tap(const protocol::Switch& request) {
   answer_tap(Code::superseded);
   const Time made = audience_.node().now() - request.age_ms * 1ms;
-  tap_ = {request.tap, request.layout, made, made + deadline::kTapAtEdge - outlet_.transit().round_trip()};
+  const Duration ways = outlet_.transit().round_trip() + audience_.pressure().own_delay();
+  tap_ = {request.tap, request.layout, made, made + deadline::kTapAtEdge - ways};
 }
 
 void Run::vouch_for_tap(uint16_t number, Code code) {
@@ -174,13 +175,15 @@ void Run::step_down(Time now) {
   if (lower != current_.layout()) aim_at(lower, Need::switching);
 }
 
-// Moves to the best size that the path carries and the mixers allow.
+// Moves towards the best size that the path carries and the mixers allow. It rises a rung at a time, as a
+// buffer on the way can make a slow path look fast to a small segment.
 void Run::resize(Time now) {
   const Layout layout = current_.layout();
   const bool allowed = size_limit_.allows(layout.size);
   if (tap_ || target_.stream() != nullptr || (allowed && layout.rung() >= top_rung_)) return;
   const auto top = static_cast<Size>((layout.size - layout.rung() + top_rung_) | protocol::kAutoSize);
-  const size_t reach = std::max(layout.rung(), std::min(auto_size_->reach(now), rung_that_fits()));
+  const size_t reach =
+      std::clamp(std::min(auto_size_->reach(now), rung_that_fits()), layout.rung(), layout.rung() + 1);
   const Layout best = resolve_size(battle(), {layout.focus, top}, reach, size_limit_);
   // A move down frees more than it takes, so it may use the mixers' last room.
   if (best != layout) aim_at(best, best.size > layout.size ? Need::enlarging : Need::running);
@@ -226,7 +229,9 @@ Time Run::step(Time now) {
     do wake = advance(now);
     while (wake == now && !over_);
     const Time rest = rests_until();
-    current_.set_interest({1, !can_shrink(current_.layout(), auto_size_ != nullptr), now < rest});
+    // What is mixed for a viewer that takes nothing would be too old to send.
+    const bool stuck = outlet_.transit().waiting() > deadline::kOldestPicture;
+    current_.set_interest({1, !can_shrink(current_.layout(), auto_size_ != nullptr), now < rest || stuck});
     if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
@@ -310,10 +315,12 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   outlet_.look(now);
   Pressure& pressure = audience_.pressure();
   // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
-  const Duration since = now - pressure.overloaded_at();
-  const protocol::Terms terms = terms_for(now, outlet_.transit(), period, media().segment_budget(rung),
-                                          pressure.step() != Pressure::none || since < 2 * kTroubleRemembered,
-                                          since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX);
+  const Duration since = now - pressure.overloaded_at(outlet_.transit().lost_at());
+  const bool may_be_late =
+      rung > current_.layout().rung() || pressure.step() != Pressure::none || since < 2 * kTroubleRemembered;
+  const protocol::Terms terms =
+      terms_for(now, outlet_.transit(), period, media().segment_budget(rung), may_be_late,
+                since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX);
   const std::string restated = outlet_.restate(terms);
   prefix.insert(0, restated);
   const size_t bytes = prefix.size() + segment.frame.bytes.size();
@@ -324,13 +331,12 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   }
   if (due = allowed_at(bytes); due > now) return next_send_ = due;
 
-  pressure.note_loss(now, outlet_.transit().loss_share());
+  pressure.note_loss(now, outlet_.transit().fresh_loss_share());
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
   if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
   if (!restated.empty()) outlet_.stated(terms);
-  const size_t written = outlet_.send_segment(now, prefix, segment.frame, picture);
-  outlet_.transit().sent_segment(audience_.node().now(), written);
+  outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
 
   const auto& head = current_.stream()->head();

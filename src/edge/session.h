@@ -18,7 +18,8 @@ struct SharedFrame {
 struct Flight {
   // As Socket::unsent.
   size_t unsent = 0;
-  // Rises whenever the network has lost something.
+  // Rises whenever the network has lost something. A resend that proves needless, as when a slow reader
+  // acknowledges late, is taken off again.
   uint32_t resends = 0;
   // For how long, in all, some bytes have been unacknowledged.
   Duration waited{};

@@ -12,7 +12,8 @@ using deadline::kJitter;
 
 }  // namespace
 
-void Transit::sent_segment(Time now, size_t bytes) {
+void Transit::sent_segment(Time now, size_t bytes, bool picture) {
+  was_clean_ = now > lost_at_ + kTroubleRemembered;
   resends_ = last_.resends;
   packets_ = last_.packets;
 
@@ -22,13 +23,14 @@ void Transit::sent_segment(Time now, size_t bytes) {
     missing_ -= std::min(missing_, flying_.back().bytes);
     flying_.pop_back();
   }
-  flying_.push_back({now, static_cast<uint32_t>(bytes)});
+  flying_.push_back({now, static_cast<uint32_t>(bytes), picture});
   missing_ += bytes;
   looked_ = now;
 }
 
-double Transit::loss_share() const {
-  const uint32_t resends = last_.resends - resends_;
+std::optional<double> Transit::fresh_loss_share() const {
+  if (!was_clean_) return std::nullopt;
+  const uint32_t resends = last_.resends - std::min(last_.resends, resends_);
   return resends == 0 ? 0 : static_cast<double>(resends) / std::max(last_.packets - packets_, resends);
 }
 
@@ -49,7 +51,7 @@ size_t Transit::flying_bytes() const {
 }
 
 void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
-  if (flight.resends != last_.resends) lost_at_ = now;
+  if (flight.resends > last_.resends) lost_at_ = now;
   // Bytes have waited without a break from the last look until now, or until the last was acknowledged.
   const Time acknowledged = std::min(now, looked_ + flight.waited - last_.waited);
   last_ = flight;
@@ -59,42 +61,50 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
   size_t flying = flying_bytes();
   // Late and lost acknowledgements are in the usual delay too, and a small segment's may be nothing else.
   const Sent& oldest = flying_.front();
-  Duration usual = disturbed(oldest) ? usual_ - kJitter / 3 : usual_;
-  if (oldest.bytes <= kFirstFlightBytes && lost_at_ > oldest.at) usual = 0us;
-  pacer.arrived_late(acknowledged - round_trip() - usual, (repairing() ? missing_ : flying) + behind_,
+  Duration allowed = disturbed(oldest) ? usual() - kJitter / 3 : usual();
+  if (oldest.bytes <= kFirstFlightBytes && lost_at_ > oldest.at) allowed = 0us;
+  pacer.arrived_late(acknowledged - round_trip() - allowed, (repairing() ? missing_ : flying) + behind_,
                      flying + behind_);
 
   const size_t unacknowledged = flight.unsent - std::min<size_t>(flight.unsent, behind_);
   for (; following() && flying - flying_.front().bytes >= unacknowledged; flying_.erase(flying_.begin())) {
     const Sent& sent = flying_.front();
-    flying -= last_bytes_ = sent.bytes;
     last_delay_ = std::max(acknowledged - sent.at - round_trip(), 0us);
     // After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch,
     // so they wait here. On a long path, acknowledgements tell less exactly whether it stalled.
-    if (const Duration stall = last_delay_ - usual_;
+    if (const Duration stall = last_delay_ - usual();
         stall > deadline::kPlayerBuffer + round_trip() && lost_at_ > sent.at)
       pacer.space_from(sent.at + stall - deadline::kPlayerBuffer / 2 - round_trip() / 2, flying_.size() - 1);
-    // A delay becomes usual only by degrees, and never through losses.
-    const Duration most = lost_at_ == Time() ? std::max(kJitter, last_delay_ - usual_) / 2 : kJitter / 2;
-    usual_ = std::min(last_delay_, usual_ + (disturbed(sent) ? 0us : most));
+    if (sent.picture) learn_delay(sent, pacer.period());
+    flying -= last_bytes_ = sent.bytes;
   }
   missing_ = unacknowledged - std::min(unacknowledged, flight.reordered);
   if (!following()) behind_ = 0;
 }
 
+// A delay never becomes usual through losses, nor beyond what a link that fits can add, or a link that is too
+// slow would make its own queue usual. Half of the first is enough to begin with.
+void Transit::learn_delay(const Sent& sent, Duration period) {
+  if (disturbed(sent) && last_delay_ > usual()) return;
+  const Duration delay = std::min(last_delay_, std::max(period, deadline::kLongestSegment / 2) - kJitter / 2);
+  if (last_bytes_ == 0) delays_.fill(std::min(last_delay_ / 2, delay));
+  std::shift_left(delays_.begin(), delays_.end(), 1);
+  delays_.back() = delay;
+}
+
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (!following()) return true;
   if (overlapping() && flying_bytes() + bytes > pacer.bytes_in(deadline::kLongestSegment)) return false;
-  const bool overdue = looked_ > flying_.front().at + round_trip() + usual_ + kJitter / 2;
+  const bool overdue = waiting() > round_trip() + usual() + kJitter / 2;
   return !overdue || (repairing() && missing_ <= pacer.bytes_in(kJitter));
 }
 
 // Half as much again as the path is known to carry, so that no queue on it overflows. A segment that follows
 // another in flight takes long enough that they cannot arrive together. In the middle of a repair, a fresh
 // start would keep the repair's small window.
-std::optional<uint64_t> Transit::speed_to_try(size_t bytes) const {
+std::optional<uint64_t> Transit::speed_to_try(size_t bytes, Duration period) const {
   if (bytes <= kFirstFlightBytes || last_.recovering) return std::nullopt;
-  const Duration least = std::max(usual_ * 2 / 3, following() ? kJitter : 0us);
+  const Duration least = std::max(std::min(usual(), period) * 2 / 3, following() ? kJitter : 0us);
   return least > 0us ? 1s * bytes / least : UINT64_MAX;
 }
 

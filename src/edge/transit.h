@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 
 #include "edge/pacer.h"
@@ -20,37 +21,43 @@ class Transit {
   // TCP starts a connection with ten packets a round trip, and doubles that with each.
   static constexpr size_t kFirstFlightBytes = 14'000;
 
-  // `now` is read after the write, as the process may have been stopped before it.
-  void sent_segment(Time now, size_t bytes);
+  void sent_segment(Time now, size_t bytes, bool picture);
   void sent_messages(size_t bytes) { behind_ += following() ? bytes : 0; }
   void look(Time now, const Flight& flight, Pacer& pacer);
 
   bool following() const { return !flying_.empty(); }
   bool overlapping() const { return flying_.size() > 1; }
+  // As of the last look: how long the oldest segment has been in flight.
+  Duration waiting() const { return following() ? looked_ - flying_.front().at : 0us; }
   // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
   bool has_room(size_t bytes, const Pacer& pacer) const;
 
   // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
   bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
   // In bytes a second. Empty if TCP is to be left alone.
-  std::optional<uint64_t> speed_to_try(size_t bytes) const;
+  std::optional<uint64_t> speed_to_try(size_t bytes, Duration period) const;
   // How long so many bytes would take at the pace of the last segment, round trip aside. Empty before the
   // first.
   std::optional<Duration> delay_of(size_t bytes) const;
   Duration round_trip() const { return last_.least_round_trip; }
   // When a packet was last found lost.
   Time lost_at() const { return lost_at_; }
-  // Of the packets since the last segment was sent.
-  double loss_share() const;
+  // Of the packets since the last segment was sent. Empty if the path had lately lost others, as a bad link
+  // does.
+  std::optional<double> fresh_loss_share() const;
 
  private:
   struct Sent {
     Time at;
     // With the messages that are in flight before it.
     uint32_t bytes = 0;
+    bool picture = false;
   };
 
   size_t flying_bytes() const;
+  // What a narrow link or a standing queue adds to every picture's way.
+  Duration usual() const { return std::ranges::min(delays_); }
+  void learn_delay(const Sent& sent, Duration period);
   // Whether a loss may have delayed it.
   bool disturbed(const Sent& sent) const;
   // Whether the oldest segment in flight has many packets, and waits for a few that were lost.
@@ -63,13 +70,14 @@ class Transit {
   uint32_t missing_ = 0;
   Flight last_;
   Time looked_;
-  // What a narrow link or a standing queue adds to every segment's way.
-  Duration usual_{};
+  // Of the last pictures. One hiccup after another must not pass for the path's pace.
+  std::array<std::chrono::duration<int32_t, std::micro>, 4> delays_{};
   Duration last_delay_{};
   uint32_t last_bytes_ = 0;
   // The socket's counts at the last segment.
   uint32_t resends_ = 0;
   uint32_t packets_ = 0;
+  bool was_clean_ = true;
   Time lost_at_;
 };
 

@@ -119,7 +119,7 @@ Flight Channel::flight() const {
   const size_t missing =
       info.tcpi_notsent_bytes + size_t{info.tcpi_unacked - info.tcpi_sacked} * info.tcpi_snd_mss;
   return {unsent,
-          info.tcpi_total_retrans,
+          info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups),
           Duration(info.tcpi_busy_time),
           Duration(info.tcpi_min_rtt),
           unsent - std::min(unsent, missing),

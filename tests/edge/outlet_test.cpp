@@ -64,6 +64,8 @@ class Watcher : private Socket {
 
   // No segment is in hand.
   bool starved = false;
+  // The process is stopped for this long just before it writes the next segment.
+  Duration stop{};
 
  private:
   struct Write {
@@ -73,6 +75,7 @@ class Watcher : private Socket {
   };
 
   void send(std::string_view frames, const SharedFrame* shared) override {
+    if (shared != nullptr) now_ += std::exchange(stop, {});
     const size_t before = std::exchange(in_force_, shared != nullptr ? asked_.value_or(0) : in_force_);
     writes_.push_back(
         {now_, frames.size() + (shared != nullptr ? shared->bytes.size() : 0), std::max(before, in_force_)});
@@ -84,7 +87,8 @@ class Watcher : private Socket {
     if (asked_ && !starved) {
       const size_t bytes = media_.segment_budget(*asked_);
       if (outlet_->pacer().picture_time(prefix_.size() + bytes) <= now_) {
-        outlet_->send_segment(now_, std::exchange(prefix_, {}), {Bytes(std::string(bytes, 0))}, true);
+        outlet_->send_segment(now_, std::exchange(prefix_, {}), {Bytes(std::string(bytes, 0))}, true,
+                              [this] { return now_; });
         last_segment_ = now_;
       }
     }
@@ -175,6 +179,16 @@ TEST_P(OutletAtDuration, NoOrderOfVotesJoinsAndResumesBreaksTheCap) {
     }
     EXPECT_EQ(anyone.excess(), std::nullopt) << "seed " << seed;
   }
+}
+
+TEST_P(OutletAtDuration, AStopJustBeforeAWriteLeavesThePathAllItsJitter) {
+  viewer.join();
+  for (Duration stop = 100ms; stop <= 500ms; stop += 100ms) {
+    viewer.run_for(2s);
+    viewer.stop = stop;
+  }
+  viewer.run_for(12s);
+  EXPECT_EQ(viewer.excess(), std::nullopt);
 }
 
 TEST_P(OutletAtDuration, AFreshJoinWaitsOnlyForTheBytesOfItsAnswer) {

@@ -52,7 +52,7 @@ class Path {
   }
   void send(Duration one_way) {
     pacer_.sent_segment(now_, bytes_, true);
-    transit.sent_segment(now_, bytes_);
+    transit.sent_segment(now_, bytes_, true);
     arrived_ = std::max(arrived_, now_ + one_way + delay_of(sent_++));
     arrivals_.push_back(arrived_);
     most_in_flight = std::max(most_in_flight, arrivals_.size());
@@ -98,6 +98,29 @@ TEST(Transit, SegmentsThatAreHeldUpAtRandomNeverBreakTheCap) {
     path.play(60s);
     EXPECT_EQ(path.excess, std::nullopt) << "seed " << seed;
   }
+}
+
+// As on a machine that is nearly full.
+TEST(Transit, AFewLateSegmentsInARowDoNotExcuseTheNext) {
+  for (size_t late = 1; late <= 4; ++late) {
+    for (Duration delay = 100ms; delay <= 700ms; delay += 50ms) {
+      Path path(0ms);
+      path.delay_of = [&](size_t index) { return index % 10 >= 10 - late ? delay : 0ms; };
+      path.play(20s);
+      EXPECT_EQ(path.excess, std::nullopt) << late << " by " << delay / 1ms;
+    }
+  }
+}
+
+TEST(Transit, AStallDoesNotSlowTheSegmentsAfterIt) {
+  Path path(220ms);
+  path.delay_of = [](size_t index) { return index == 10 ? 6s : 200ms; };
+  uint64_t least_speed = UINT64_MAX;
+  for (int i = 0; i < 200; ++i) {
+    path.play(100ms);
+    least_speed = std::min(least_speed, *path.transit.speed_to_try(150'000, kPeriod));
+  }
+  EXPECT_GE(least_speed, 150'000 * 1s / 200ms);
 }
 
 TEST(Transit, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {

@@ -26,10 +26,10 @@ class UnderPressure : public testing::Test {
     EXPECT_EQ(findings.votes_unanswered, 0);
   }
 
-  void lose_packets_of(size_t viewers) {
+  void lose_packets_of(size_t viewers, Duration then = 900ms) {
     for (const bool lost : {true, false}) {
       for (SimViewer* viewer : std::span(people).first(viewers)) viewer->line().offline = lost;
-      finale(lost ? 150ms : 900ms);
+      finale(lost ? 150ms : then);
     }
   }
   // Each viewer votes five times a second.
@@ -66,13 +66,25 @@ TEST_F(UnderPressure, ViewersPoolTheirVotesAndStayUntilItHasPassed) {
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
-TEST_F(UnderPressure, PacketsLostOnManyConnectionsPoolTheVotesButAFewBadLinksDoNot) {
+TEST_F(UnderPressure, PacketsLostOnAllConnectionsPoolTheVotesButAFewBadLinksDoNot) {
   lose_packets_of(kViewers / 30);
   EXPECT_GT(writes_while_late_by(0ms), 6);
-  lose_packets_of(kViewers / 2);
+  // At each phase of a segment, so that every viewer loses one.
+  for (int turn = 0; turn < 4; ++turn) lose_packets_of(kViewers, 475ms);
+  finale(500ms);
   EXPECT_LT(writes_while_late_by(0ms), 2.7);
   finale(11s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
+}
+
+TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
+  SimViewer& healthy = *people.back();
+  for (int turn = 0; turn < 5; ++turn) {
+    lose_packets_of(kViewers - 1);
+    const VoteId id = healthy.vote(0);
+    cluster.run_for(100ms);
+    EXPECT_TRUE(healthy.answers.contains(id));
+  }
 }
 
 }  // namespace
