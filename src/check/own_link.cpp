@@ -1,12 +1,20 @@
 #include "check/own_link.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/messages.h"
 
 namespace duelcast::check {
 namespace {
 
-// The time to read what waited in the receive buffer, and in the edge's, during a stall or an overrun.
+// The time to read what waited in the receive buffer, and in the edge's, during a stall. A slow link also
+// needs the time to carry that much of its rung.
 constexpr Duration kAfterStall = 1s;
+// A slow link counts as a stall for this long after the viewer has asked for a rung that fits.
+constexpr Duration kAfterSlow = 5s;
+// An automatic size has this long to find one.
+constexpr Duration kToStepDown = 3s;
 
 }  // namespace
 
@@ -14,20 +22,29 @@ void OwnLink::set_stalled(Time now, bool stalled) {
   if (stalled == (stall_ended_ == kNever)) return;
   stall_ended_ = stalled ? kNever : now;
   buffered_ = buffered_ || stalled;
-  if (stalled && bytes_per_s_ != 0) overrun_until_ = kNever;
+  // No rung can change for a viewer that takes nothing.
+  if (!fits(bits_per_s_)) slow_until_ = std::max(slow_until_, now + (automatic_ ? kToStepDown : kAfterSlow));
 }
 
-void OwnLink::carry(Time now, uint32_t bits_per_s, bool on_time) {
-  if (bytes_per_s_ == 0) return;
-  if (8.0 * bytes_per_s_ < 1.1 * bits_per_s) {
-    overrun_until_ = kNever;
-  } else if (on_time && stall_ended_ != kNever) {
-    overrun_until_ = std::min(overrun_until_, now);
+void OwnLink::ask(Time now, const Media& media, Layout asked) {
+  automatic_ = (asked.size & protocol::kAutoSize) != 0;
+  if (!fits(media.rung_bits_per_s[automatic_ ? 0 : asked.rung()])) {
+    slow_until_ = kNever;
+  } else if (slow_until_ == kNever || (!fits(bits_per_s_) && !automatic_)) {
+    slow_until_ = now + kAfterSlow;
   }
 }
 
+void OwnLink::carry(Time now, uint32_t bits_per_s) {
+  const bool fitted = fits(std::exchange(bits_per_s_, bits_per_s));
+  if (!fits(bits_per_s + bits_per_s / 10)) tight_at_ = now;
+  if (automatic_ && fitted && !fits(bits_per_s_)) slow_until_ = std::max(slow_until_, now + kToStepDown);
+}
+
 bool OwnLink::backlog(Time now) const {
-  return std::max(overrun_until_, buffered_ ? stall_ended_ : Time::min()) >= now - kAfterStall;
+  const Duration at_its_speed = bytes_per_s_ == 0 ? 0us : kAfterStall * bits_per_s_ / 8 / bytes_per_s_;
+  return slow_until_ >= now ||
+         (buffered_ && stall_ended_ >= now - kAfterStall - std::min(at_its_speed, kAfterStall));
 }
 
 Duration OwnLink::held_twice(Time from, Time now) const {
@@ -36,11 +53,11 @@ Duration OwnLink::held_twice(Time from, Time now) const {
 
 Time OwnLink::interrupted_until(Time from, Time now) const {
   const Duration lost = held_twice(from, now);
-  return std::min(std::max({from, stall_ended_, overrun_until_}), now - lost) + lost;
+  return std::min(std::max({from, stall_ended_, slow_until_}), now - lost) + lost;
 }
 
 bool OwnLink::troubled_since(Time from) const {
-  return down_since(from) || (path_ != nullptr && path_->last_drop() >= from);
+  return down_since(from) || tight_at_ >= from || (path_ != nullptr && path_->last_drop() >= from);
 }
 
 }  // namespace duelcast::check

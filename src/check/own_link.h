@@ -1,6 +1,7 @@
 #pragma once
 
 #include "check/path.h"
+#include "model/media.h"
 
 namespace duelcast::check {
 
@@ -13,9 +14,9 @@ class OwnLink {
   void set_path(const Path* path) { path_ = path; }
   // What waited in the old connection is gone, but a stall that goes on fills the next one.
   void lose_connection() { buffered_ = stall_ended_ == kNever; }
-  // A slow link is overrun from when a rung that it cannot carry is asked for or it stalls, until a segment
-  // of one that it can comes on time.
-  void carry(Time now, uint32_t bits_per_s, bool on_time);
+  // The layout that it now wants, and the rung of each segment. A link that is too slow counts as a stall.
+  void ask(Time now, const Media& media, Layout asked);
+  void carry(Time now, uint32_t bits_per_s);
 
   const Path* path() const { return path_; }
   bool loses_packets() const { return path_ != nullptr && path_->last_drop() != Time::min(); }
@@ -27,18 +28,25 @@ class OwnLink {
   Duration held_twice(Time from, Time now) const;
   // When its last interruption in the span ended, or `from` if it had none.
   Time interrupted_until(Time from, Time now) const;
-  // Whether it was stalled or overrun at any time from then on.
-  bool down_since(Time from) const { return std::max(stall_ended_, overrun_until_) >= from; }
-  // That, or the loss of any packet.
+  // Whether it was stalled or too slow at any time from then on.
+  bool down_since(Time from) const { return std::max(stall_ended_, slow_until_) >= from; }
+  // That, or the loss of any packet, or a speed below the bitrate cap, at which it cannot make up for lost
+  // time.
   bool troubled_since(Time from) const;
 
  private:
+  bool fits(uint32_t bits_per_s) const { return bytes_per_s_ == 0 || bytes_per_s_ >= bits_per_s / 8; }
+
   const Path* path_ = nullptr;
   // Both are kNever while it lasts.
   Time stall_ended_ = Time::min();
-  Time overrun_until_ = Time::min();
+  Time slow_until_ = Time::min();
+  Time tight_at_ = Time::min();
   uint32_t bytes_per_s_ = 0;
+  // Of the last segment.
+  uint32_t bits_per_s_ = 0;
   bool buffered_ = false;
+  bool automatic_ = false;
 };
 
 }  // namespace duelcast::check

@@ -101,7 +101,7 @@ bool Witness::blackout_excuses(const client::Tap& tap, Time now) const {
 void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, client::Intent intent) {
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
-  wanted_ = layout_ = layout;
+  layout_ = layout;
   joining_ = intent;
   player_ = {};
   last_index_.reset();
@@ -117,7 +117,7 @@ void Witness::on_joined(Time now, Layout layout, const Media& media) {
   media_ = media;
   meter_.learn(media);
   rate_ = Rate::of(media, layout.rung());
-  link_.carry(now, rate_.bits_per_s, /*on_time=*/false);
+  link_.ask(now, media, layout_);
 }
 
 void Witness::on_segment(Time now, const client::Arrival& segment) {
@@ -125,6 +125,7 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
     keep_earliest(battle_record_->close.edges[connection_.edge], recorder_.wall(now));
   }
   rate_ = Rate::of(*media_, segment.layout.rung());
+  link_.carry(now, rate_.bits_per_s);
   if (const auto blackout = last_blackout(now); blackout && last_segment_ < blackout->ended) resumed_ = now;
   meter();
   if (!last_index_) {
@@ -179,15 +180,8 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
     last_live_ = now;
     on_time_at_ = age_ <= kOnTime ? cut : std::max(on_time_at_, cut - kRepayment);
   }
-  link_.carry(now, bits_to_carry(), age_ <= kOnTime);
   last_picture_ = now;
   bridging_ = false;
-}
-
-// An automatic size asks for no more than it is given.
-uint32_t Witness::bits_to_carry() const {
-  const bool automatic = (wanted_.size & protocol::kAutoSize) != 0;
-  return std::max(rate_.bits_per_s, automatic ? 0 : media_->rung_bits_per_s[wanted_.rung()]);
 }
 
 void Witness::take_bridge(Time now, IndexRecord& index) {
@@ -307,8 +301,7 @@ void Witness::on_connection_lost(Time now, const Error& /*error*/) {
 
 void Witness::on_tap(Time now, const client::Tap& tap) {
   newest_tap_ = tap.number;
-  wanted_ = tap.layout;
-  link_.carry(now, bits_to_carry(), /*on_time=*/false);
+  link_.ask(now, *media_, tap.layout);
 }
 
 void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
@@ -318,7 +311,7 @@ void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
     return;
   }
   if (tap.number == newest_tap_) {
-    wanted_ = layout_;
+    link_.ask(now, *media_, layout_);
     if (code == Code::superseded) {
       scores().violate(Promise::switching, "a tap was superseded, but no other followed it");
     }

@@ -89,7 +89,6 @@ class Witness final : public client::ViewerListener {
   void time_taps_displayed_by(Time by);
   void note_late_read(Promise promise);
   void meter();
-  uint32_t bits_to_carry() const;
   Duration join_patience() const;
   bool low_rung() const;
   bool own_interruption(Time from) const;
@@ -145,7 +144,6 @@ class Witness final : public client::ViewerListener {
   uint16_t round_trip_ms_ = 0;
   uint16_t newest_tap_ = 0;
   Layout layout_;
-  Layout wanted_;
   bool last_vote_timely_ = false;
   bool impaired_ = false;
   bool bridging_ = false;

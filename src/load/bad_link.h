@@ -24,7 +24,7 @@ class BadLink {
   void forget_steps() { steps_down_ = bridges_ = 0; }
 
  private:
-  void impair(uint32_t bits_per_s);
+  void impair(uint32_t buffer_bytes);
   void on_alarm(Time now);
   void step_down(Time now);
   void apply(Time now);

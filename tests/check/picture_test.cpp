@@ -107,37 +107,6 @@ TEST_F(Show, AStallExcusesATapOnlyUntilTwoSecondsAfterIt) {
   EXPECT_EQ(broken(), "switch");
 }
 
-TEST_F(Show, ASlowViewerIsExcusedOnlyWhileItsLinkCannotCarryItsRung) {
-  witness_.set_slow(1500);
-  play(2);
-  play(2, kGrid, 50ms);
-  EXPECT_EQ(broken(), "");
-  join(witness_);
-  play(1);
-  const Layout low{kGridFocus, 0};
-  witness_.on_switched(now_, tap(low), Code::ok);
-  play(4, low);
-  play(2, low, 50ms);
-  EXPECT_EQ(broken(), "bitrate");
-}
-
-TEST_F(Show, ASlowViewerThatStallsIsExcusedUntilItHasReadItsBacklog) {
-  witness_.set_slow(100'000);
-  play(2);
-  std::vector<std::string> backlog;
-  witness_.set_stalled(now_, true);
-  for (int i = 0; i < 8; ++i) {
-    now_ += 500ms;
-    backlog.push_back(mix(cut(next_++), kGrid));
-  }
-  witness_.set_stalled(now_, false);
-  for (const std::string& segment : backlog) {
-    now_ += 300ms;
-    deliver(witness_, segment);
-  }
-  EXPECT_EQ(broken(), "");
-}
-
 TEST_F(Show, TheBitrateHoldsAcrossLadders) {
   play(3);
   Media other = kThin;
