@@ -328,7 +328,8 @@ void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
   // An edge that the viewer reached by its own deadline had the time to answer.
   const bool had_time = connection_.lost >= now && connection_.since <= tap.at + deadline::kTapAtEdge;
   const Connection& blamed = had_time || !former_.served ? connection_ : former_;
-  const Time since = had_time ? tap.at : std::min(tap.at, std::max(blamed.heard, last_segment_));
+  // A failure counts if nothing has come since, whether the connection was kept or not.
+  const Time since = std::min(tap.at, std::max(blamed.heard, last_segment_));
 
   const bool late = wait > deadline::kSwitch;
   const bool own_delay = late && now - link_.interrupted_until(tap.at, now) <= deadline::kSwitch;
@@ -408,13 +409,18 @@ void Witness::note_late_read(Promise promise) {
   if (unread_ > between(0, kSkewMs)) scores().excuse(promise, Excuse::read_late);
 }
 
-// A message is metered once it has been handled, because a segment may change the rate in force.
 void Witness::on_bytes(Time now, size_t bytes) {
-  meter();
+  take_bytes(now, bytes);
   if (connection_.lost != kNever || connection_.since == kNever) {
     connection_ = {client_ == nullptr ? 0 : client_->edge(), now};
   }
   connection_.heard = now;
+}
+
+// A message is metered once it has been handled, because a segment may change the rate in force.
+void Witness::take_bytes(Time now, size_t bytes) {
+  meter();
+  read_at_ = now;
   recorder_.record().bytes_received += bytes;
   unmetered_bytes_ = bytes;
   unread_ = recorder_.unread_for(now);
@@ -428,14 +434,12 @@ void Witness::meter() {
   const std::vector<Piece> pieces = packets_ ? std::exchange(packets_->unmetered, {}) : std::vector<Piece>();
   // No bitrate is in force before a viewer's first join.
   if (!media_) return;
-  if (link_.backlog(connection_.heard - unread_)) return scores().excuse(Promise::bitrate, Excuse::own_link);
-  if (blackout_backlog(connection_.heard - unread_))
-    return scores().excuse(Promise::bitrate, Excuse::blackout);
+  if (link_.backlog(read_at_ - unread_)) return scores().excuse(Promise::bitrate, Excuse::own_link);
+  if (blackout_backlog(read_at_ - unread_)) return scores().excuse(Promise::bitrate, Excuse::blackout);
   note_late_read(Promise::bitrate);
   using Windows = Meter::Windows;
   const bool lossy = link_.loses_packets();
-  auto excess =
-      meter_.add(connection_.heard, bytes, rate, lossy ? Windows::long_ones : Windows::all, unread_);
+  auto excess = meter_.add(read_at_, bytes, rate, lossy ? Windows::long_ones : Windows::all, unread_);
   for (const Piece& piece : pieces) {
     const auto burst = packets_->meter.add(piece.at, piece.bytes, rate, Windows::short_ones);
     if (burst && lossy) excess = burst;

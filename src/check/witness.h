@@ -47,6 +47,8 @@ class Witness final : public client::ViewerListener {
   void on_vote(Time now, const client::Cast& cast) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   void on_bytes(Time now, size_t bytes) override;
+  // They count for the bitrate, but are no sign of life of the run's edge.
+  void on_second_bytes(Time now, size_t bytes) override { take_bytes(now, bytes); }
   void on_connection_lost(Time now, const Error& error) override;
 
  private:
@@ -88,6 +90,7 @@ class Witness final : public client::ViewerListener {
   void time_tap(const TimedTap& answered);
   void time_taps_displayed_by(Time by);
   void note_late_read(Promise promise);
+  void take_bytes(Time now, size_t bytes);
   void meter();
   Duration join_patience() const;
   bool low_rung() const;
@@ -137,6 +140,8 @@ class Witness final : public client::ViewerListener {
   Time countdown_ends_ = Time::min();
   Duration age_{};
   Duration least_age_{};
+  // When the last message was read, and how long it may have lain unread.
+  Time read_at_;
   Duration unread_{};
   Rate rate_;
   Rate metered_rate_;

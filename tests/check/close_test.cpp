@@ -61,6 +61,20 @@ TEST_F(TimedClose, SegmentsThatSetTheCountdownBackKeepItShowingTime) {
   EXPECT_EQ(broken(), "votes");
 }
 
+TEST_F(TimedClose, AVoteMustCountWhileOnlyTheClientsOwnCountdownShowsTime) {
+  FakeTransport edge;
+  client::ViewerListener nobody;
+  client::Viewer viewer(edge, four_edges(), 1, nobody);
+  viewer.join(now_, kBattle, kGrid, {now_});
+  edge.accept(viewer);
+  edge.say(viewer, protocol::Joined{edge.take<protocol::Join>().request, kGrid, kThin});
+  edge.say(viewer, Segment{kGrid, {.countdown = 20}});
+  witness_.follow(viewer);
+  play(8);
+  refuse_after_the_close(send_vote(0));
+  EXPECT_EQ(broken(), "votes");
+}
+
 TEST_F(TimedClose, ALostVoteIsNotForgottenWhenTheCountdownShowsTimeAgain) {
   play(4);
   const client::Cast lost = send_vote(0);

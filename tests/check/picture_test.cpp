@@ -88,6 +88,36 @@ TEST_F(Show, AnEdgeThatHasRecoveredMayIgnoreNoTap) {
   EXPECT_EQ(broken(), "switch");
 }
 
+TEST_F(Show, AKeptConnectionExcusesATapOnlyUntilItsEdgeIsHeardAgain) {
+  play(1);
+  fail_edge(0, 1s);
+  for (const bool heard : {false, true}) {
+    heard ? witness_.on_bytes(now_ += 100ms, 6) : witness_.on_second_bytes(now_ += 1100ms, 6);
+    const client::Tap ignored = tap(kBig);
+    witness_.on_switched(now_ += 1900ms, ignored, Code::timeout);
+    EXPECT_EQ(broken(), heard ? "switch" : "");
+  }
+}
+
+TEST_F(Show, AnEdgesFaultExcusesNoBacklogOfAKeptConnection) {
+  play(1);
+  vote(0);
+  fail_edge(0, 3s);
+  std::vector<std::string> backlog;
+  for (int i = 0; i < 3; ++i, now_ += 500ms) backlog.push_back(mix(cut(next_++)));
+  now_ += 2s;
+  for (const std::string& segment : backlog) deliver(witness_, segment);
+  EXPECT_EQ(broken(), "bar_fresh bitrate");
+}
+
+TEST_F(Show, TheSecondConnectionsBytesCount) {
+  for (int i = 0; i < 30; ++i) {
+    play(1);
+    witness_.on_second_bytes(now_ + 250ms, 140);
+  }
+  EXPECT_EQ(broken(), "bitrate");
+}
+
 TEST_F(Show, AnEdgeMayRefuseATapInTime) {
   play(1);
   const client::Tap refused = tap(kBig);

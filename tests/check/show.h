@@ -7,6 +7,7 @@
 #include "check/judge.h"
 #include "check/packing.h"
 #include "check/witness.h"
+#include "client/fake_transport.h"
 #include "media/codec.h"
 #include "media/synthetic/frames.h"
 #include "media/tracks.h"
@@ -15,7 +16,6 @@
 namespace duelcast::test {
 
 inline constexpr Media kThin{.fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}, .mix_cpu_us = 0};
-inline constexpr BattleId kBattle{{1, 1, 0}, 42};
 inline constexpr Layout kGrid{kGridFocus, 1};
 inline constexpr Layout kBig{seat_focus(1), 1};
 
