@@ -38,3 +38,8 @@ cut looked 2 s old, for as long as the allowance took to catch up. A VM that was
 | Each stamp also says how far the sender's wall clock is from its monotonic one | Chosen. A jump in that explains the first message, and none of the 12 runs failed. If the wall clock misses the pause too, one message is misplaced |
 | Right ages, on a slewed clock | Not enough. The slewed node also cut or paced 8% off, so viewers still got a few bridges, and a close could come 2 s early |
 | `CLOCK_MONOTONIC_RAW` | Chosen. No daemon slews it, and it costs the same 24 ns to read. It keeps the crystal's own error, which at 100 ppm is 30 ms in a battle of 5 minutes |
+
+The paused node has the opposite fault: it takes its own old cuts for young. Random seeds showed a picture 4.1 s after its cut, from a stage member that had just woken. Only its
+wall clock knows of the pause, and that also steps. So a jump counts once a session ends too, and the node then moves its clock on by as much, up to 3 s, as if it had been frozen.
+With that sign alone, the messages that had queued during a pause of 1.6 s were placed first and then aged twice, in 12 of 12 runs. A peer's clock that leaps ahead is now a sign too.
+A pause still goes unseen if the wall clock misses it, or if the whole fleet is on that one VM: no node can tell that from a step.

@@ -32,7 +32,7 @@ RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
 Time RealWorld::now() {
   timespec raw{};
   clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
-  return Time(std::chrono::seconds(raw.tv_sec) + Duration(raw.tv_nsec / 1000));
+  return Time(std::chrono::seconds(raw.tv_sec) + Duration(raw.tv_nsec / 1000)) + missed.total();
 }
 
 WallMs RealWorld::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }

@@ -52,6 +52,7 @@ Time Node::next_timer() {
 
 Time Node::run_timers() {
   const Time start = now();
+  world_.missed.look(start, world_.wall_ms());
   while (next_timer() <= start) {
     auto& due = timers_.begin()->second;
     Timer& timer = due.front();
@@ -67,6 +68,7 @@ void Node::peer_health_changed(NodeId peer) {
 }
 
 void Node::peer_reset(NodeId peer) {
+  world_.missed.confirm(now(), world_.wall_ms());
   for (Part* part : parts_) part->on_peer_reset(peer);
 }
 

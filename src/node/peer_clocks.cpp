@@ -44,9 +44,14 @@ PeerClocks::PeerClocks(Node& node) : Part(node) {
 }
 
 Time PeerClocks::place(NodeId from, const Aged& aged) {
-  const Time now = node_.now();
-  const Duration lead = now.time_since_epoch() - bounded(aged.sent_us);
-  Peer& peer = peers_.try_emplace(from, Peer{lead, aged.apart_ms}).first->second;
+  Time now = node_.now();
+  const auto lead_now = [&] { return now.time_since_epoch() - bounded(aged.sent_us); };
+  Peer& peer = peers_.try_emplace(from, Peer{lead_now(), aged.apart_ms}).first->second;
+  if (lead_now() < peer.lead - kSeemsLate) {
+    node_.world().missed.confirm(now, node_.world().wall_ms());
+    now = node_.now();
+  }
+  const Duration lead = lead_now();
   // A wall clock that has counted a pause explains the very first message after it, before any answer can.
   const Duration missed =
       1ms * static_cast<int32_t>(aged.apart_ms - std::exchange(peer.apart_ms, aged.apart_ms));

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "node/fleet.h"
+#include "node/missed_time.h"
 
 namespace duelcast {
 
@@ -23,6 +24,7 @@ class World {
 
   virtual ~World() = default;
 
+  // It includes `missed.total()`.
   virtual Time now() = 0;
   virtual WallMs wall_ms() = 0;
   virtual uint64_t random() = 0;
@@ -36,6 +38,9 @@ class World {
 
   // Runs `job` on a worker thread, and then `done` on the node's thread. A job touches no node state.
   virtual void work(Workers workers, std::function<void()> job, std::function<void()> done) = 0;
+
+  // The node keeps it up to date.
+  MissedTime missed;
 };
 
 }  // namespace duelcast

@@ -83,6 +83,24 @@ TEST_F(TwoClocks, APauseThatNeitherClockCountsMisplacesOneMessage) {
   EXPECT_EQ(std::ranges::count_if(at_b.errors_ms, [](int64_t error) { return error > 5; }), 1);
 }
 
+TEST_F(TwoClocks, AMomentFromBeforeALongPauseIsOld) {
+  const Time before = sim.node(a).now();
+  pause_vm(a, 3s);
+  sim.run_for(10ms);
+  EXPECT_GE(sim.node(a).now() - before, deadline::kOldestPicture);
+}
+
+TEST_F(TwoClocks, NeitherAStepNorASessionsEndIsTakenForAPause) {
+  sim.step_wall_clock(a, 3s);
+  sim.run_for(2s);
+  sim.break_session(a, b);
+  sim.run_for(1s);
+  sim.step_wall_clock(a, 1h);
+  sim.break_session(a, b);
+  sim.run_for(1s);
+  EXPECT_EQ(sim.node(a).now(), sim.now());
+}
+
 TEST_F(TwoClocks, AWaitInACutLinkCountsAlsoAfterTheClocksHaveParted) {
   sim.step_wall_clock(a, 1h);
   lose_time(a, 15s);

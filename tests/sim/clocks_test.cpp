@@ -46,6 +46,21 @@ TEST_P(Clocks, PicturesGoOnAfterAPausedVm) {
   }
 }
 
+TEST_P(Clocks, APictureFromBeforeALongPauseIsKnownToBeOld) {
+  start();
+  for (const Role role : {Role::edge, Role::mixer, Role::stage}) {
+    for (const Duration span : {1600ms, 5000ms}) {
+      set_outage(role, true);
+      for (const NodeId node : cluster->with_role(role)) cluster->pause_vm(node);
+      cluster->run_for(span);
+      for (const NodeId node : cluster->with_role(role)) cluster->pause_vm(node, false);
+      set_outage(role, false);
+      cluster->run_for(6s);
+    }
+  }
+  expect_picture_for(2s);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Clocks, story_seeds());
 
 }  // namespace

@@ -149,8 +149,8 @@ void Sim::review_alarms() {
   for (const NodeId id : stirred_) {
     SimProcess& process = *find(id);
     process.stirred_ = false;
-    const Time due =
-        process.alive_ && !process.paused_ ? process.clock_.when(process.node_.next_timer()) : kNever;
+    const Time next = process.alive_ && !process.paused_ ? process.node_.next_timer() : kNever;
+    const Time due = next == kNever ? kNever : process.clock_.when(next - process.missed.total());
     const Time noted = std::exchange(alarm_of_[id], due);
     if (noted == due) continue;
     alarms_.erase({noted, id});

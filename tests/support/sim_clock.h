@@ -15,9 +15,7 @@ class SimClock {
   Duration wall_error(Time now) const { return stepped_ + slewed(now); }
 
   // The first true time at which the monotonic clock shows `reading` or more.
-  Time when(Time reading) const {
-    return reading == kNever || stopped_at_ != kNever ? kNever : reading + stood_;
-  }
+  Time when(Time reading) const { return stopped_at_ != kNever ? kNever : reading + stood_; }
 
   void step_wall(Duration step) { stepped_ += step; }
   // As on a real node, it moves only the wall clock. It replaces what is left of an earlier slew.

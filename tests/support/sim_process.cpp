@@ -4,7 +4,7 @@ namespace duelcast::test {
 
 Time SimProcess::now() {
   stir();
-  return clock_.monotonic(sim_.now());
+  return clock_.monotonic(sim_.now()) + missed.total();
 }
 
 void SimProcess::send(NodeId to, Bytes message) {
