@@ -38,11 +38,12 @@ class Proof {
 
   Node& node_;
   LogId shard_;
-  // Half of each blank's ID, which tells it from another leader's. The rest is when it was asked for.
-  uint64_t mark_;
+  // Tells this leader's blanks from another's. The rest of an ID is the edge, and when it was asked.
+  uint32_t mark_;
   absl::btree_map<LogId, Lane> lanes_;
   // Of the battle that was last read. The edges near its home are asked.
   uint64_t nonce_ = 0;
+  // The one whose blank came last.
   NodeId edge_ = NodeId::none;
   size_t edges_tried_ = 0;
   Time asked_;

@@ -116,6 +116,20 @@ TEST_P(ClosePaths, OnlyOneRelayReachesTheTally) {
   }
 }
 
+TEST_P(ClosePaths, TheMixersDieWhileThePictureShowsAStoppedClock) {
+  Contest contest(GetParam(), 0s, kCellsOfFive);
+  Cluster& cluster = contest.cluster;
+  contest.run_to(500ms);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id);
+  cluster.run_for(3s);
+  ASSERT_TRUE(contest.on_screen().has(CutHeader::kClockStopped));
+  for (const NodeId id : cluster.with_role(Role::mixer)) cluster.crash(id);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id, false);
+  cluster.run_for(15s);
+  for (const NodeId id : cluster.with_role(Role::mixer)) cluster.restart(id);
+  EXPECT_LE(contest.judge(), kClose + 1s + allowed_for(3s));
+}
+
 TEST_P(ClosePaths, TheStagesLeaderCannotReachOneLanesLeader) {
   Contest contest(GetParam(), 0s, kCellsOfFive);
   Cluster& cluster = contest.cluster;
@@ -192,6 +206,51 @@ TEST_P(ClosePaths, TheClockStopsWithoutEdgesThoughMostWereNeverDialled) {
     cluster.run_for(8s);
     EXPECT_GE(contest.on_screen().countdown + 2 * (8 + 2), shown);
     EXPECT_LE(contest.judge(), 20s + deadline::kGrace + 1s + allowed_for(30s));
+  }
+}
+
+TEST_P(ClosePaths, AllButOneEdgeFallSilent) {
+  for (const Duration when : {kVoting - 1s, kVoting + 1s, kVoting + 1900ms, kClose - 1s}) {
+    Contest contest(GetParam(), 2s, kCellsOfFive);
+    std::vector<NodeId> edges = contest.cluster.with_role(Role::edge);
+    std::ranges::shuffle(edges, contest.cluster.sim().rng());
+    edges.pop_back();
+    contest.run_to(when);
+    for (const NodeId id : edges) contest.cluster.crash(id, Crash::power);
+    EXPECT_LE(contest.judge(), kClose + 1s + allowed_for(1s)) << when / 1ms;
+  }
+}
+
+// Votes are counted all along, though their answers take over a second.
+TEST_P(ClosePaths, ALagStopsNoClock) {
+  for (const Shape& shape : {kCellsOfFive, with_homes(16)}) {
+    for (const Duration when : {Duration(1s), kClose - 3s, kClose - 1s}) {
+      Contest contest(GetParam(), 0s, shape);
+      contest.run_to(when);
+      contest.cluster.lag(150ms);
+      contest.cluster.run_for(3s);
+      contest.cluster.lag(0s);
+      EXPECT_LE(contest.judge(), kClose + 1s) << shape.edges << " edges, " << when / 1ms;
+      EXPECT_EQ(contest.stopped_cuts(), 0) << shape.edges << " edges, " << when / 1ms;
+    }
+  }
+}
+
+// The second outage begins while the close waits for the clients to come back from the first.
+TEST_P(ClosePaths, TwoOutagesInARow) {
+  for (const Duration length : {1500ms, 5000ms}) {
+    for (const Duration gap : {200ms, 700ms, 1200ms, 1700ms}) {
+      Contest contest(GetParam(), 2s);
+      Cluster& cluster = contest.cluster;
+      contest.run_to(kVoting + 1500ms);
+      for (const Role role : {Role::edge, Role::tally}) {
+        for (const NodeId id : cluster.with_role(role)) cluster.crash(id, Crash::power);
+        cluster.run_for(length);
+        for (const NodeId id : cluster.with_role(role)) cluster.restart(id);
+        cluster.run_for(gap);
+      }
+      EXPECT_LE(contest.judge(), kClose + 1s + 2 * allowed_for(length)) << length / 1ms << ", " << gap / 1ms;
+    }
   }
 }
 

@@ -87,6 +87,46 @@ TEST(Routing, ARelayThatCannotReachTheTallyIsLeftAlone) {
   EXPECT_EQ((*batches)[Role::relay], 0);
 }
 
+TEST(Routing, VotesTakeTheOneRelayThatWorksAndReturnOnceTheirOwnDoes) {
+  VoteRig rig({.edges = 20, .relays = 3});
+  const NodeId edge = nth(Role::edge, 0);
+  const std::vector<NodeId> relays = rig.sim.fleet().own_relays(edge);
+  const auto block = [&](bool blocked) {
+    for (const NodeId member : rig.members()) {
+      for (const NodeId id : {edge, relays[0], relays[1]}) rig.sim.block(id, member, blocked);
+    }
+  };
+  uint64_t id = 0;
+  const auto takers_of_votes = [&] {
+    for (const uint64_t last = id + 30; id < last; rig.sim.run_for(100ms))
+      EXPECT_TRUE(rig.vote(++id, 0).saved());
+    std::set<NodeId> takers;
+    rig.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
+      if (to == edge && wire::decode<uint16_t>(message) == tally::Answers::kType) takers.insert(from);
+    };
+    EXPECT_TRUE(rig.vote(++id, 0).saved());
+    rig.sim.tap = nullptr;
+    return takers;
+  };
+  block(true);
+  EXPECT_EQ(takers_of_votes(), std::set{relays[2]});
+  block(false);
+  EXPECT_EQ(takers_of_votes(), std::set{relays[0]});
+}
+
+TEST(Routing, AnOutageOfTheTallyAddsFewBatchesToAnEdges) {
+  VoteRig rig({.edges = 20, .relays = 3, .logs = 8});
+  uint64_t id = 0;
+  const auto batches_in_ten_seconds = [&] {
+    const double before = rig.metric(nth(Role::edge, 0), "vote_batches_sent_total");
+    for (const uint64_t last = id + 1000; id < last; rig.sim.run_for(10ms)) rig.cast(many_votes(++id, 1));
+    return rig.metric(nth(Role::edge, 0), "vote_batches_sent_total") - before;
+  };
+  const double usual = batches_in_ten_seconds();
+  for (const NodeId member : rig.members()) rig.sim.pause(member, true);
+  EXPECT_LE(batches_in_ten_seconds(), usual + 60 + 10 * 20);
+}
+
 // 48 machines, each with an edge and a relay, which makes three hubs.
 class Hubs : public testing::Test {
  protected:
