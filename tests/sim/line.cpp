@@ -87,6 +87,7 @@ void Pipe::pump(Queue& queue) {
   if (lost || unread) return pump_in(queue, kRetransmit);
   Packet packet = std::move(queue.front());
   queue.pop_front();
+  if (down) acknowledged_ -= std::min(acknowledged_, packet.message.size());
   count_wait();
   if (--queue.passed > 0) pump_in(queue, queue.front().due - machines_.now());
   if (&queue == &up_) {
@@ -134,9 +135,13 @@ void Pipe::send(std::string_view frames, const SharedFrame* shared) {
 
 size_t Pipe::unsent() {
   size_t bytes = 0;
-  for (const Packet& packet : down_) bytes += packet.message.size();
-  const bool buffering = line_.stalled && !path_down();
-  return buffering ? bytes - std::min(bytes, kReceiveBuffer) : bytes;
+  size_t passed = 0;
+  for (const Packet& packet : down_) {
+    bytes += packet.message.size();
+    if (packet.due != kNever) passed = bytes;
+  }
+  if (line_.stalled && !path_down()) acknowledged_ = std::min(passed, kReceiveBuffer);
+  return bytes - acknowledged_;
 }
 
 Flight Pipe::flight() {

@@ -58,6 +58,8 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   std::unique_ptr<Session> session_;
   Queue up_;
   Queue down_;
+  // The bytes at the front of `down_` that lie unread in the receive buffer.
+  size_t acknowledged_ = 0;
   Time sent_until_;
   Time waiting_since_ = kNever;
   Duration waited_{};
