@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "model/segment.h"
+#include "node/link_use.h"
 #include "node/peer_clocks.h"
 
 namespace duelcast::delivery {
@@ -64,9 +65,9 @@ struct Fetch {
 };
 // Sent when a segment is late, and answered at once. It finds an upstream that is worth asking.
 struct Ping {
-  static constexpr uint16_t kType = 403;
+  static constexpr uint16_t kType = 403 | kNotice;
 };
-// Asks after a late segment. It is answered only if that is being made.
+// Asks after one of the late segments. It is answered only if that is being made.
 struct Poll {
   static constexpr uint16_t kType = 404;
   Rendition rendition;
@@ -109,7 +110,7 @@ struct Coming {
   Rendition rendition;
 };
 struct Pong {
-  static constexpr uint16_t kType = 413;
+  static constexpr uint16_t kType = 413 | kReply;
 };
 // Without an index it ends the subscription. With one, that index and all before it are out of the window.
 struct Refuse {

@@ -9,7 +9,6 @@ namespace {
 
 // Of each kind: one to use, and one for when that fails.
 constexpr size_t kPair = 2;
-constexpr size_t kNearMixers = 8;
 
 // A relay elsewhere would only add a hop for the battle's first edges.
 bool asks_mixers(const Homes& homes, NodeId edge, MachineNumber home, uint64_t nonce) {
@@ -32,6 +31,15 @@ std::vector<MachineNumber> parents(const Homes& homes, MachineNumber own, Machin
 
 }  // namespace
 
+std::vector<NodeId> parent_relays(const Fleet& fleet, NodeId relay, const BattleId& battle, uint64_t key) {
+  const Homes& homes = fleet.homes();
+  std::vector<NodeId> relays;
+  for (const MachineNumber parent :
+       parents(homes, homes.machine_of(relay), homes.home_of(battle.nonce), battle.nonce))
+    relays.push_back(homes.near(parent, Role::relay, key, 1).front());
+  return relays;
+}
+
 std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition) {
   const Homes& homes = fleet.homes();
   const uint64_t nonce = rendition.battle.nonce;
@@ -41,19 +49,19 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
   std::vector<NodeId> choices;
   const auto add = [&](const std::vector<NodeId>& nodes) {
     for (const NodeId id : nodes) {
-      if (choices.size() < kMostChoices && std::ranges::count(choices, id) == 0) choices.push_back(id);
+      if (std::ranges::count(choices, id) == 0) choices.push_back(id);
     }
   };
   if (self.role == Role::relay) {
-    for (const MachineNumber parent : parents(homes, own, home, nonce))
-      add(homes.near(parent, Role::relay, key, 1));
+    add(parent_relays(fleet, self.id(), rendition.battle, key));
   } else if (!asks_mixers(homes, self.id(), home, nonce)) {
     add(homes.apart(own, Role::relay, key, kPair));
   }
   add(homes.near(home, Role::mixer, nonce, kPair));
   add(homes.apart(home, Role::mixer, nonce, kPair));
-  add(homes.near(home, Role::mixer, key, kNearMixers));
-  add(homes.anywhere(Role::mixer, key, kMostChoices));
+  add(homes.near(home, Role::mixer, key, kMostChoices));
+  // For an edge that reaches none of the mixers.
+  if (self.role == Role::edge) add(homes.apart(own, Role::relay, key, kPair));
   return choices;
 }
 

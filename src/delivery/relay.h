@@ -1,24 +1,27 @@
 #pragma once
 
+#include "delivery/news_relay.h"
 #include "delivery/publisher.h"
 #include "delivery/subscriber.h"
 #include "tally/vote_merger.h"
 
 namespace duelcast {
 
-// The relay role: it fans segments out to edges and further relays, and merges the edges' votes on the way
-// to the tally.
+// The relay role: it fans segments and news out to edges and further relays, and merges the edges' votes on
+// the way to the tally.
 class Relay {
  public:
   explicit Relay(Node& node)
       : leaders_(node),
         votes_(node, leaders_),
+        news_(node, leaders_),
         subscriber_(node),
         publisher_(node, subscriber_.streams(), [] {}) {}
 
  private:
   Leaders leaders_;
   VoteMerger votes_;
+  NewsRelay news_;
   delivery::Subscriber subscriber_;
   delivery::Publisher publisher_;
 };

@@ -9,10 +9,9 @@
 namespace duelcast::delivery {
 namespace {
 
-// How long it waits for an upstream that is at work, or for a second that is no further.
-constexpr Duration kPatience = Upstreams::kSettle / 2;
-// While none of the nodes that it pings answers, it pings twice as many.
-constexpr size_t kWidestReach = 64;
+constexpr Duration kPatience = Upstreams::kPatience;
+// So many other choices are pinged for a late upstream. For a failed one, all are if those are silent too.
+constexpr size_t kReach = 2;
 
 bool has(const std::vector<NodeId>& nodes, NodeId id) { return std::ranges::find(nodes, id) != nodes.end(); }
 
@@ -33,7 +32,7 @@ void RemoteStream::start(Demand demand) {
 }
 
 void RemoteStream::stop() {
-  late_.reset();
+  end_lateness();
   deadline_.cancel();
   unsubscribe(upstream_);
   unsubscribe(second_);
@@ -76,6 +75,7 @@ void RemoteStream::handle(NodeId from, const Deliver& message) {
   const Time cut_at = upstreams_.clocks.place(from, message.cut);
   // A first segment may be most of a period old, so it does not show when the next is due.
   const bool in_step = sourced() && (message.index > head()->newest || head()->last);
+  if (in_step || (sourced() && cut_at > node_.now() - head()->period())) upstreams_.note_segment();
   store(message.index, {{message.frame}, message.mixer, message.last, node_.now(), cut_at, message.sizes});
   tell_interest();
   if (sourced() && (awaited || head()->last))
@@ -83,7 +83,7 @@ void RemoteStream::handle(NodeId from, const Deliver& message) {
 }
 
 void RemoteStream::handle(NodeId from, const Coming& /*message*/) {
-  if (from == upstream_ && late_) late_->promised = node_.now();
+  if (from == upstream_ && late_) upstreams_.lateness(from, rendition()).promised = node_.now();
 }
 
 void RemoteStream::handle(NodeId from, const Refuse& message) {
@@ -115,7 +115,8 @@ void RemoteStream::on_reset(NodeId peer) {
 }
 
 bool RemoteStream::promised() const {
-  return late_ && node_.now() < std::min(late_->promised + deadline::kLateUpstream, late_->since + kPatience);
+  return late_ && node_.now() < late_->since + kPatience &&
+         node_.now() < upstreams_.lateness(late_->of, rendition()).promised + deadline::kLateUpstream;
 }
 
 void RemoteStream::hear_second(const Head& offered) {
@@ -142,26 +143,31 @@ NodeId RemoteStream::best_choice() const {
   return best == choices_.end() ? NodeId::none : *best;
 }
 
-// The healthy nodes that this walk has not asked, the best first.
-std::vector<NodeId> RemoteStream::unasked(bool beyond_choices) const {
+// The healthy choices that this walk has not asked, the best first.
+std::vector<NodeId> RemoteStream::unasked() const {
   std::vector<NodeId> nodes = choices_;
-  const auto add = [&](Role role, size_t most) {
-    std::ranges::copy_if(node_.fleet().homes().ranked(rendition().battle, role, most),
-                         std::back_inserter(nodes), [&](NodeId id) { return !has(choices_, id); });
-  };
-  if (beyond_choices && node_.self().role == Role::edge) add(Role::relay, 2);
-  if (beyond_choices) add(Role::mixer, SIZE_MAX);
   std::erase_if(nodes, [&](NodeId id) { return !node_.healthy(id) || has(walk_.asked, id); });
   return nodes;
 }
 
-// A walk asks up to `longest` nodes, and then the busy ones again. Full mixers do not send it beyond its
-// choices.
+// Those that may stand by. Mere lateness keeps a stream in its tier, or a wide battle's would send every
+// machine to its home.
+std::vector<NodeId> RemoteStream::candidates() const {
+  std::vector<NodeId> nodes = unasked();
+  if (node_.healthy(upstream_))
+    std::erase_if(nodes, [&](NodeId id) { return is_relay(id) != is_relay(upstream_); });
+  const Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
+  if (node_.now() < shared.beaten + Upstreams::kSettle)
+    std::ranges::stable_partition(nodes, [&](NodeId id) { return !has(shared.no_better, id); });
+  return nodes;
+}
+
+// A walk asks up to `longest` nodes, and then the busy ones again. A relay has no more room than the mixers.
 NodeId RemoteStream::next_in_walk(size_t longest) {
   if (!walk_.insists && walk_.asked.size() < longest) {
-    std::vector<NodeId> nodes = unasked(false);
-    if (nodes.empty() && !walk_.met_full) nodes = unasked(true);
-    if (!nodes.empty()) return nodes.front();
+    for (const NodeId id : late() ? candidates() : unasked()) {
+      if (!walk_.met_full || !is_relay(id)) return id;
+    }
   }
   if (walk_.busy.empty()) return NodeId::none;
   walk_.insists = true;
@@ -187,7 +193,7 @@ void RemoteStream::unsubscribe(NodeId& slot) {
 void RemoteStream::replace_upstream() {
   if (late() && second_ != NodeId::none) return take_second();
   unsubscribe(second_);
-  move_to(next_in_walk(kMostChoices));
+  move_to(next_in_walk(choices_.size()));
 }
 
 void RemoteStream::move_to(NodeId peer) {
@@ -200,16 +206,20 @@ void RemoteStream::move_to(NodeId peer) {
 void RemoteStream::replace_second() {
   if (late()) {
     // In an overload everything is late, and long walks would have every mixer fetch every battle's chunks.
-    const size_t longest = upstreams_.answers(upstream_) ? 1 + late_->reach : kMostChoices;
+    const size_t longest = upstreams_.answers(upstream_) ? 1 + kReach : choices_.size();
     return subscribe(second_, next_in_walk(longest));
   }
-  const std::vector<NodeId> nodes = unasked(false);
+  const std::vector<NodeId> nodes = unasked();
   if (!nodes.empty() && nodes.front() != upstream_) subscribe(second_, nodes.front());
 }
 
 void RemoteStream::take_second() {
   if (late()) {
     ++upstreams_.moves;
+    Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
+    if (node_.now() >= std::exchange(shared.beaten, node_.now()) + Upstreams::kSettle)
+      shared.no_better = walk_.asked;
+    std::erase(shared.no_better, second_);
     home_ = NodeId::none;
     settled_at_ = node_.now() + Upstreams::kSettle;
   }
@@ -219,7 +229,7 @@ void RemoteStream::take_second() {
 
 // A relay gets one more look, in which it can replace its own upstream.
 void RemoteStream::expect(Time due) {
-  late_.reset();
+  end_lateness();
   deadline_.set(std::max(due, node_.now()) + Upstreams::kLook * (is_relay(upstream_) ? 2 : 1));
 }
 
@@ -228,7 +238,7 @@ void RemoteStream::on_progress(Time next_due) {
   if (second_ == NodeId::none) walk_ = {};
   expect(next_due);
   // Just after a segment, a move wastes no work.
-  if (node_.now() < settled_at_ || best_choice() == home_) return;
+  if (node_.now() < settled_at_ || node_.in_doubt() || best_choice() == home_) return;
   home_ = best_choice();
   settled_at_ = node_.now() + Upstreams::kSettle;
   unsubscribe(second_);
@@ -237,57 +247,76 @@ void RemoteStream::on_progress(Time next_due) {
 }
 
 void RemoteStream::on_deadline() {
-  if (upstream_ == NodeId::none)
-    return walk_.met_full ? give_up(Code::overloaded, upstreams_.note_all_full())
-                          : give_up(Code::unavailable);
+  if (upstream_ == NodeId::none) {
+    if (walk_.met_full) return give_up(Code::overloaded, upstreams_.note_all_full());
+    upstreams_.note_late();
+    if (best_choice() == NodeId::none) upstreams_.note_none_healthy();
+    return give_up(Code::unavailable);
+  }
   if (sourced() && head()->last && demand_.from > head()->newest && !fetching()) {
-    late_.reset();
+    end_lateness();
     return unsubscribe(second_);
   }
   if (late() && second_is_ahead()) return take_second();
-  if (!late() || node_.now() < late_->since + kPatience)
-    node_.send(upstream_, Poll{rendition(), demand_.from});
-  if (!late()) {
-    begin_lateness();
-  } else if (!promised()) {
-    ask_second();
-  }
-  deadline_.set_in(Upstreams::kLook);
+  if (!late()) begin_lateness();
+  upstreams_.note_late();
+  if (acts_on_lateness()) ask_second();
+  deadline_.set_in(Upstreams::kLook * (node_.in_doubt() ? 4 : 1));
 }
 
 void RemoteStream::begin_lateness() {
-  late_ = Lateness{.since = node_.now()};
+  late_ = Lateness{.since = node_.now(), .of = upstream_};
   // A better choice that has not confirmed by now is of no use, and stays among those asked.
   if (second_ != NodeId::none) home_ = NodeId::none;
   unsubscribe(second_);
   if (!has(walk_.asked, upstream_)) walk_.asked.push_back(upstream_);
-  upstreams_.answers(upstream_);
-  const std::vector<NodeId> nodes = unasked(false);
-  for (const NodeId id : nodes | std::views::take(late_->reach)) upstreams_.answers(id);
+}
+
+void RemoteStream::end_lateness() {
+  if (!late()) return;
+  Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
+  if (shared.scout == rendition()) shared.scout.reset();
+  late_.reset();
+}
+
+// All of an upstream's late streams act if it is silent or has just been beaten. Otherwise one does.
+bool RemoteStream::acts_on_lateness() {
+  const Time now = node_.now();
+  if (!node_.healthy(upstream_)) return true;
+  const bool answers = upstreams_.answers(upstream_);
+  if (node_.in_doubt()) return false;
+  Upstreams::Lateness& shared = upstreams_.lateness(upstream_, rendition());
+  if (!shared.scout || now >= shared.scouted + (1 + kReach) * kPatience) {
+    shared.scout = rendition();
+    shared.scouted = now;
+  }
+  const bool scouts = shared.scout == rendition();
+  if (scouts && now < late_->since + kPatience) node_.send(upstream_, Poll{rendition(), demand_.from});
+  if (scouts || !answers || now < shared.beaten + Upstreams::kSettle) return true;
+  unsubscribe(second_);
+  late_->asked_second = kNever;
+  return false;
 }
 
 void RemoteStream::ask_second() {
+  const Time now = node_.now();
   Time& asked = late_->asked_second;
-  size_t& reach = late_->reach;
   if (second_ != NodeId::none && !node_.healthy(second_)) asked = kNever;
-  if (asked != kNever && node_.now() < asked + kPatience) return;
-  using Reason = Upstreams::Reason;
-  const bool failed = !node_.healthy(upstream_);
-  const bool silent = failed || !upstreams_.answers(upstream_);
-  const Reason reason = silent ? Reason::silent : asked == kNever ? Reason::late : Reason::still_late;
+  if (asked != kNever && now < asked + kPatience) return;
 
-  const std::vector<NodeId> nodes = unasked(reach > choices_.size());
-  if (nodes.empty() && reach > choices_.size()) walk_ = {.asked = {upstream_, second_}};
-  for (const NodeId id : nodes | std::views::take(reach)) {
-    if (!upstreams_.answers(id)) continue;
-    // A failed upstream has to be replaced anyway.
-    if (!failed && !upstreams_.may_ask(reason, siblings())) return;
+  const std::vector<NodeId> nodes = candidates();
+  if (nodes.empty()) walk_ = {.asked = {upstream_, second_}};
+  late_->looked = std::min(late_->looked, now);
+  const bool first_look = late_->looked == now;
+  const bool widely = !node_.healthy(upstream_) && !node_.in_doubt() && !first_look;
+  for (const NodeId id : nodes | std::views::take(widely ? nodes.size() : kReach)) {
+    if (!upstreams_.answers(id) || first_look) continue;
+    if (promised()) return;
     ++upstreams_.second_asks;
-    asked = node_.now();
+    asked = now;
     unsubscribe(second_);
     return subscribe(second_, id);
   }
-  reach = std::min(2 * reach, kWidestReach);
 }
 
 void RemoteStream::give_up(Code code, Duration remember) {

@@ -3,7 +3,7 @@
 // Every upstream has the same bytes, so there is one answer to lateness, whatever its cause: ask a second
 // upstream to stand by, and move there if it has had the missing cut for a while and the first is not at work
 // on it. Only a node that has just answered is asked, so nothing moves when a whole role is gone or this
-// node's own network stalls.
+// node's own network stalls. One stream finds that out for all that are late at the same upstream.
 #pragma once
 
 #include "delivery/stream.h"
@@ -39,13 +39,13 @@ class RemoteStream : public Stream {
   // A time in which the awaited index is overdue.
   struct Lateness {
     Time since;
-    // When the upstream last said that it is coming.
-    Time promised;
+    // The upstream that is late.
+    NodeId of = NodeId::none;
+    // Its first look at the other choices, which only pings them.
+    Time looked = kNever;
     Time asked_second = kNever;
     // Since when the second has had the cut.
     Time second_has = kNever;
-    // How many others are pinged.
-    size_t reach = 2;
   };
 
   void start(Demand demand) override;
@@ -59,7 +59,8 @@ class RemoteStream : public Stream {
   bool second_is_ahead() const;
   bool is_relay(NodeId id) const;
   NodeId best_choice() const;
-  std::vector<NodeId> unasked(bool beyond_choices) const;
+  std::vector<NodeId> unasked() const;
+  std::vector<NodeId> candidates() const;
   NodeId next_in_walk(size_t longest);
 
   void subscribe(NodeId& slot, NodeId peer);
@@ -73,6 +74,8 @@ class RemoteStream : public Stream {
   void on_progress(Time next_due);
   void on_deadline();
   void begin_lateness();
+  void end_lateness();
+  bool acts_on_lateness();
   void ask_second();
   void give_up(Code code, Duration remember = Upstreams::kRetry);
 

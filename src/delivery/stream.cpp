@@ -121,8 +121,6 @@ void Stream::out_of_window(Index index) {
   notify();
 }
 
-size_t Stream::siblings() const { return streams_.streams_.size(); }
-
 Interest Stream::interest() const { return {static_cast<uint32_t>(viewers_), fixed_readers_ > 0, resting_}; }
 
 void Stream::count(Interest interest, int sign) {

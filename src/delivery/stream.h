@@ -120,8 +120,6 @@ class Stream {
   // Whether a source has accepted the stream, and is not being changed.
   bool sourced() const { return unasked_from_.has_value(); }
   bool fetching() const { return !fetching_.empty(); }
-  // How many streams this node has.
-  size_t siblings() const;
   // The strongest of the readers' demands.
   Demand demand() const;
 

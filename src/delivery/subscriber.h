@@ -11,6 +11,7 @@ class Subscriber : public Part {
   explicit Subscriber(Node& node);
 
   Streams& streams() { return streams_; }
+  const Upstreams& upstreams() const { return upstreams_; }
 
   void on_peer_reset(NodeId peer) override;
   void on_fleet_change() override;

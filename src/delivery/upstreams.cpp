@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace duelcast::delivery {
-namespace {
-
-// What each stream earns in the long run. An ask has one more mixer fetch the battle's chunks for a moment.
-constexpr Duration kAskEvery = 16s;
-
-}  // namespace
 
 Upstreams::Upstreams(Node& node)
     : Part(node),
@@ -19,6 +13,7 @@ Upstreams::Upstreams(Node& node)
   node.metrics().gauge("mixer_short", "1 if a rendition has of late found no mixer with room",
                        [this] { return refused_ > 0 && node_.now() < last_full_ + 5 * kSettle ? 1 : 0; });
   node.on<Pong>([this](NodeId from, Pong /*pong*/) {
+    note_word();
     Contact& contact = contacts_[from];
     const Time pinged = std::exchange(contact.pinged, kNever);
     const Time recent = node_.now() - deadline::kLateUpstream;
@@ -35,13 +30,38 @@ bool Upstreams::answers(NodeId peer) {
     contact.pinged = node_.now();
     node_.send(peer, Ping{});
   }
+  if (contact.pinged != kNever) words_.awaited(node_.now());
   return quiet < deadline::kLateUpstream && contact.answering_since <= node_.now() - kLook;
 }
 
-bool Upstreams::may_ask(Reason reason, size_t streams) {
-  if (repaid_at_ >= node_.now() + kAskEvery * static_cast<int>(reason)) return false;
-  repaid_at_ = std::max(repaid_at_, node_.now()) + kAskEvery / static_cast<int64_t>(streams);
-  return true;
+// Upstreams that answer are most likely waiting for an election, which is soon over.
+bool Upstreams::dry() const {
+  const Time now = node_.now();
+  return none_healthy_ || segments_.dry(now, words_.dry(now, kLook / 2) ? 0us : kPatience);
+}
+
+bool Upstreams::steady() const {
+  return node_.now() >= steady_from_ && !segments_.dry(node_.now(), deadline::kPlayerBuffer) && !dry();
+}
+
+void Upstreams::note_segment() {
+  if (segments_.dry(node_.now(), deadline::kPlayerBuffer))
+    steady_from_ = node_.now() + deadline::kLongestSegment;
+  segments_.came();
+}
+
+void Upstreams::note_word() {
+  if (words_.dry(node_.now(), deadline::kLateUpstream) && dry())
+    steady_from_ = node_.now() + deadline::kLongestSegment;
+  words_.came();
+  none_healthy_ = false;
+}
+
+void Upstreams::on_peer_health(NodeId peer) {
+  const Member* member = node_.fleet().find(peer);
+  if (member != nullptr && (member->role == Role::relay || member->role == Role::mixer) &&
+      node_.healthy(peer))
+    none_healthy_ = false;
 }
 
 // The longer the mixers have been full, the less likely a retry is to find room.

@@ -2,21 +2,32 @@
 
 #include "delivery/messages.h"
 #include "model/deadlines.h"
+#include "node/supply.h"
 
 namespace duelcast::delivery {
 
-// What a node's streams share about the nodes above them: which of those answer, their clocks, and the budget
-// for asking a second one.
+// What a node's streams know about the nodes above them. Lateness is judged once for each of those, however
+// many streams it feeds.
 class Upstreams : public Part {
  public:
-  // Why a second upstream is wanted. A later reason may draw on more of the budget, so that streams which are
-  // late for a long time, or often, leave enough for the death of a node.
-  enum class Reason : uint8_t { still_late = 2, late = 3, silent = 4 };
+  // What is known of one upstream's late streams from one shard, which mostly share their cause.
+  struct Lateness {
+    // The one stream that asks after its segment and tries a second upstream, and since when.
+    std::optional<Rendition> scout;
+    Time scouted = kLongAgo;
+    // When the upstream last said that the scout's segment is coming.
+    Time promised = kLongAgo;
+    // When a second upstream last proved to be ahead, and those that were tried before it.
+    Time beaten = kLongAgo;
+    std::vector<NodeId> no_better;
+  };
 
   // A late stream looks this often. Its first look only pings.
   static constexpr Duration kLook = deadline::kLateUpstream / 2;
   // The longest that a refusal is remembered, and the least that a stream stays where it has moved.
   static constexpr Duration kSettle = 2s;
+  // How long a stream waits for an upstream that is at work, or for a second that is no further.
+  static constexpr Duration kPatience = kSettle / 2;
   // The least that a refusal is remembered.
   static constexpr Duration kRetry = 300ms;
 
@@ -24,11 +35,23 @@ class Upstreams : public Part {
 
   // Whether it has answered pings promptly since the last look. It is pinged again for the next.
   bool answers(NodeId peer);
-  // Takes one ask from the budget, which grows with the number of `streams`.
-  bool may_ask(Reason reason, size_t streams);
+  Lateness& lateness(NodeId peer, const Rendition& rendition) {
+    return contacts_[peer].lateness[rendition.battle.shard];
+  }
+  // Whether this node gets no segments at all, and has no sign that they are late everywhere.
+  bool dry() const;
+  // Whether it has for a while had segments before a player would run out. After an outage further up, other
+  // nodes take up to a period longer to get theirs.
+  bool steady() const;
+  void note_late() { segments_.awaited(node_.now()); }
+  void note_segment();
+  // Any message of an upstream.
+  void note_word();
+  void note_none_healthy() { none_healthy_ = true; }
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
+  void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { contacts_.erase(peer); }
 
   PeerClocks clocks{node_};
@@ -41,11 +64,14 @@ class Upstreams : public Part {
     Time pinged = kNever;
     Time answered;
     Time answering_since;
+    absl::flat_hash_map<LogId, Lateness> lateness;
   };
 
   absl::flat_hash_map<NodeId, Contact> contacts_;
-  // When the budget is whole again.
-  Time repaid_at_;
+  Supply segments_;
+  Supply words_;
+  bool none_healthy_ = false;
+  Time steady_from_;
   Time full_since_;
   Time last_full_;
   uint64_t& refused_;

@@ -24,6 +24,11 @@ constexpr double kShedShare = 0.015;
 constexpr size_t kEdgesNamed = 2;
 // Viewers leave over this long, so that the other edges meet no herd.
 constexpr Duration kLeavingSpread = 2s;
+// While the edge is in doubt, those who race to it will mostly hear from their own edges again. It then
+// welcomes this share of its audience in a second, and at least so many.
+constexpr double kWelcomedInDoubt = 0.08;
+constexpr double kLeastWelcomed = 20;
+constexpr Duration kWelcomeEvery = 50ms;
 
 }  // namespace
 
@@ -44,13 +49,14 @@ Audience::Counters::Counters(Metrics& metrics)
       limited(metrics.counter("viewer_rate_limited_total", "Taps and votes over a viewer's limits")),
       shed(metrics.counter("viewers_shed_total", "Viewers sent to other edges for lack of CPU")) {}
 
-Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams,
+Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subscriber& subscriber,
                    Directions& directions)
     : Part(node),
       battles(battles),
       voting(voting),
-      streams(streams),
+      streams(subscriber.streams()),
       counters(node.metrics()),
+      upstreams_(subscriber.upstreams()),
       directions_(directions),
       draining_(node.self().draining) {
   node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
@@ -70,13 +76,34 @@ uint32_t Audience::add(Viewer& viewer) {
   return next_number_;
 }
 
+void Audience::remove(uint32_t number) {
+  viewers_.erase(number);
+  unwelcomed_.erase(number);
+}
+
+void Audience::welcome(uint32_t number, Socket& socket) {
+  unwelcomed_[number] = &socket;
+  if (!welcome_.pending()) welcome_waiting();
+}
+
+void Audience::welcome_waiting() {
+  const auto per_s =
+      static_cast<uint64_t>(std::max(kLeastWelcomed, kWelcomedInDoubt * static_cast<double>(runs_)));
+  while (!unwelcomed_.empty() && supplied() && upstreams_.steady() && !draining_ &&
+         has_room(1, 0, Newcomer::resuming) &&
+         (!node_.in_doubt() || welcomes_.take(node_.now(), per_s, 2 * kWelcomeEvery))) {
+    unwelcomed_.extract(unwelcomed_.begin()).mapped()->send(protocol::framed(protocol::Ready{}));
+  }
+  if (!unwelcomed_.empty()) welcome_.set_in(kWelcomeEvery);
+}
+
 Viewer* Audience::find(uint32_t number) const {
   const auto found = viewers_.find(number);
   return found == viewers_.end() ? nullptr : found->second;
 }
 
 std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
-  std::vector<std::string> urls = directions_.away_from_here(battle);
+  std::vector<std::string> urls = directions_.away_from_here(battle, battles.viewers(battle));
   urls.resize(std::min(urls.size(), kEdgesNamed));
   return urls;
 }
@@ -128,10 +155,6 @@ std::vector<std::pair<uint32_t, Viewer*>> Audience::in_order() const {
   std::vector<std::pair<uint32_t, Viewer*>> viewers(viewers_.begin(), viewers_.end());
   std::ranges::sort(viewers);
   return viewers;
-}
-
-void Audience::dismiss(Code code) {
-  for (const auto& [number, viewer] : in_order()) viewer->close(code, "");
 }
 
 void Audience::send_away() {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "delivery/stream.h"
+#include "delivery/subscriber.h"
+#include "edge/allowance.h"
 #include "edge/directions.h"
 #include "edge/pressure.h"
 #include "edge/vote_allowance.h"
@@ -31,7 +32,8 @@ class Audience : public Part {
     uint64_t& shed;
   };
 
-  Audience(Node& node, Battles& battles, Voting& voting, delivery::Streams& streams, Directions& directions);
+  Audience(Node& node, Battles& battles, Voting& voting, delivery::Subscriber& subscriber,
+           Directions& directions);
 
   Node& node() const { return node_; }
   Battles& battles;
@@ -46,7 +48,7 @@ class Audience : public Part {
 
   // Callbacks name a viewer by a number, as it may be gone when they run.
   uint32_t add(Viewer& viewer);
-  void remove(uint32_t number) { viewers_.erase(number); }
+  void remove(uint32_t number);
   Viewer* find(uint32_t number) const;
 
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
@@ -59,8 +61,12 @@ class Audience : public Part {
   // See Edge::count_connections.
   void count_connections(size_t in_use, size_t most, double handshake_share);
 
-  // Sends every viewer to another edge at once.
-  void dismiss(Code code);
+  // An edge that gets no segments goes quiet and welcomes nobody. Its viewers then move if another edge is
+  // better off, and nobody moves if none is.
+  bool supplied() const { return !node_.hearing().deaf() && !upstreams_.dry(); }
+  // Says Ready to the viewer, as soon as this edge would take it.
+  void welcome(uint32_t number, Socket& socket);
+
   bool draining() const { return draining_; }
   void on_drain() override;
   void on_fleet_change() override;
@@ -69,6 +75,7 @@ class Audience : public Part {
   std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
 
  private:
+  void welcome_waiting();
   void send_away();
   void shed_if_behind();
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
@@ -80,6 +87,10 @@ class Audience : public Part {
   int64_t connections_ = 0;
   double connection_share_ = 0;
   double handshake_share_ = 0;
+  const delivery::Upstreams& upstreams_;
+  absl::btree_map<uint32_t, Socket*> unwelcomed_;
+  Allowance welcomes_;
+  Timer welcome_{node_, [this] { welcome_waiting(); }};
   Directions& directions_;
   Pressure pressure_{node_, [this] { shed_if_behind(); }};
   bool stopping_ = false;

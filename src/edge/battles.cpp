@@ -15,6 +15,8 @@ constexpr Duration kAskEvery = 100ms;
 constexpr size_t kMaxWaiting = 200'000;
 // A room is in one battle at a time.
 constexpr int kMaxGuesses = 16;
+// It ends the counting if two relays with different fleet files take each other for their parent.
+constexpr int64_t kMostViewers = 1'000'000'000;
 
 Error not_opened() { return {Code::forbidden, "the token does not open this battle"}; }
 
@@ -27,9 +29,10 @@ bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test)
 Battles::Entry::Entry(Battles& battles, const BattleId& id)
     : ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
 
-Battles::Battles(Node& node, Leaders& leaders)
+Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
     : node_(node),
-      stage_(node, leaders, std::bind_front(&Battles::on_watched, this)),
+      listener_(listener),
+      source_(node, leaders, *this),
       confirmations_(node.metrics().counter("edge_confirmations_total",
                                             "Reads of a battle at its stage, made before a refusal")),
       sweep_(node, [this] { sweep(); }) {
@@ -47,7 +50,10 @@ const Battle* Battles::find(const BattleId& id) {
 void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply) {
   if (grant != nullptr && grant->battle && grant->battle != id) return reply(not_opened());
   const Battle* battle = find(id);
-  if (battle != nullptr && serves(*battle, grant, test)) return reply(Held(entries_[id]));
+  if (battle != nullptr && serves(*battle, grant, test)) {
+    report(id);
+    return reply(Held(entries_[id]));
+  }
   if (waiting_ >= kMaxWaiting)
     return reply(Error{Code::overloaded, "too many requests are waiting for the stage"});
   if (!entries_.contains(id) && !may_look_up(grant))
@@ -75,11 +81,47 @@ void Battles::ask(const BattleId& id) {
   entry->asking = true;
   entry->ask_from = node_.now() + kAskEvery;
   const uint64_t question = ++entry->questions;
-  if (!entry->battle) return stage_.watch(id);
+  if (!entry->battle) return source_.watch(id, entry->reported = viewers_here(id));
   ++confirmations_;
-  stage_.run(id, command::Read{}, [this, asked = std::weak_ptr(entry), question](const auto& battle) {
+  source_.confirm(id, [this, asked = std::weak_ptr(entry), question](const auto& battle) {
     if (const EntryPtr alive = asked.lock()) learn(alive, battle, question);
   });
+}
+
+void Battles::add_viewers(const BattleId& id, int64_t more) {
+  if ((added_[id] += more) == 0) added_.erase(id);
+  report(id);
+}
+
+uint32_t Battles::viewers_here(const BattleId& id) const {
+  const auto entry = entries_.find(id);
+  const auto added = added_.find(id);
+  const int64_t holders = entry != entries_.end() ? entry->second.use_count() - 1 : 0;
+  return std::min(holders + (added != added_.end() ? added->second : 0), kMostViewers);
+}
+
+uint32_t Battles::viewers(const BattleId& id) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() ? found->second->viewers : 0;
+}
+
+// At once, so that a rush is known everywhere within milliseconds. Each report is for an eighth more or less,
+// so a million joins take about a hundred.
+void Battles::report(const BattleId& id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  const uint32_t viewers = viewers_here(id);
+  const auto [less, more] = std::minmax(viewers, found->second->reported);
+  if (more - less > 1 + less / 8) source_.count(id, found->second->reported = viewers);
+}
+
+void Battles::on_counted(const BattleId& id, uint32_t viewers) {
+  if (const auto found = entries_.find(id); found != entries_.end()) found->second->viewers = viewers;
+  if (listener_ != nullptr) listener_->on_counted(id, viewers);
+}
+
+void Battles::on_unserved(const BattleId& id) {
+  if (listener_ != nullptr) listener_->on_unserved(id);
 }
 
 // The stage says "unknown" through its log. A battle that it sends may be a deposed leader's old one.
@@ -87,6 +129,7 @@ void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return;
   const EntryPtr entry = found->second;
+  if (listener_ != nullptr && !battle) listener_->on_watched(id, battle);
   if (!entry->battle) {
     entry->asking = false;
     if (battle && !entry->waiting.empty() && entry->waiting[0].grant)
@@ -100,7 +143,10 @@ void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
 }
 
 void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question) {
-  if (battle && (!entry->battle || (*battle)->version > entry->battle->version)) entry->battle = *battle;
+  if (battle && (!entry->battle || (*battle)->version > entry->battle->version)) {
+    entry->battle = *battle;
+    if (listener_ != nullptr) listener_->on_watched((*battle)->id, battle);
+  }
   if (answered_question != 0) entry->asking = false;
   std::vector<Waiter> due;
   for (Waiter& waiter : std::exchange(entry->waiting, {})) {
@@ -126,16 +172,20 @@ void Battles::sweep() {
   const Time now = node_.now();
   guesses_.clear();
   std::vector<BattleId> due;
+  std::vector<BattleId> changed;
   for (const auto& [id, entry] : entries_) {
     const bool idle = entry.use_count() == 1 && now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge);
     if (idle || !entry->waiting.empty()) due.push_back(id);
+    if (entry->reported != viewers_here(id)) changed.push_back(id);
   }
+  std::ranges::sort(changed);
+  for (const BattleId& id : changed) report(id);
   std::ranges::sort(due);
   std::vector<Reply<Held>> expired;
   for (const BattleId& id : due) {
     auto& waiting = entries_[id]->waiting;
     if (waiting.empty()) {
-      stage_.unwatch(id);
+      source_.unwatch(id);
       entries_.erase(id);
       continue;
     }

@@ -42,7 +42,6 @@ class BulkVotes::Connection : public Session {
       throw Refusal(Code::malformed, "this connection takes only BulkVotes messages");
     }
     if (owner_.draining_) throw Refusal(Code::draining, "this edge is stopping");
-    if (owner_.isolation_.cut_off()) throw Refusal(Code::unavailable, Isolation::kCause);
     owner_.take(socket_, message.substr(1));
   }
 
@@ -53,8 +52,7 @@ class BulkVotes::Connection : public Session {
   std::shared_ptr<Socket> socket_;
 };
 
-BulkVotes::BulkVotes(Node& node, Voting& voting, const Isolation& isolation)
-    : Part(node), voting_(voting), isolation_(isolation) {
+BulkVotes::BulkVotes(Node& node, Voting& voting) : Part(node), voting_(voting) {
   node.metrics().gauge("bulk_batches", "Vote batches waiting for answers", [this] { return open_batches_; });
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "edge/isolation.h"
 #include "edge/voting.h"
 #include "protocol/messages.h"
 
@@ -9,7 +8,7 @@ namespace duelcast {
 // Takes batches of votes from the platform's back end.
 class BulkVotes : public Part {
  public:
-  BulkVotes(Node& node, Voting& voting, const Isolation& isolation);
+  BulkVotes(Node& node, Voting& voting);
 
   std::unique_ptr<Session> open(Socket& socket);
   void on_drain() override { draining_ = true; }
@@ -22,7 +21,6 @@ class BulkVotes : public Part {
   void take(std::weak_ptr<Socket> socket, std::string_view message);
 
   Voting& voting_;
-  const Isolation& isolation_;
   // The router answers every vote within seconds, which bounds these.
   size_t open_batches_ = 0;
   bool draining_ = false;

@@ -6,50 +6,35 @@
 namespace duelcast {
 namespace {
 
-// About how long a viewer stays.
-constexpr Duration kMemory = 180s;
-// A rush counts as the audience that it would bring in this long. Waiting to see that audience would pile it
-// on the battle's home, and its finale with it.
-constexpr Duration kRushLasts = 30s;
-// In one second.
-constexpr double kAskersByChance = 2.5;
 // An edge above this load and its neighbours' mean is crowded. What is left is for a dead machine's viewers.
 constexpr double kCrowded = 0.8;
 constexpr size_t kChoices = 5;
-constexpr size_t kMaxBattles = 200'000;
+// The count that an edge hears may trail its own by about this factor.
+constexpr double kOverPart = 1.1;
 
 }  // namespace
 
 Directions::Directions(Node& node, std::function<double()> own_load)
-    : node_(node),
-      loads_(node, std::move(own_load), [this] { return faded(all_askers_).count; }),
-      sweep_(node, [this] { sweep(); }) {}
+    : node_(node), loads_(node, std::move(own_load)) {}
 
-std::vector<std::string> Directions::for_viewer(const BattleId& battle) {
-  const Askers askers = recent(battle);
-  const double here = std::max(askers.count, (askers.rush - kAskersByChance) * to_seconds(kRushLasts));
+std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) const {
   const size_t edges = node_.fleet().with_role(Role::edge).size();
-  const std::optional<double> share = loads_.outsize_share();
-  const size_t width =
-      edges_for_audience(share ? here / *share : here * static_cast<double>(edges), node_.settings());
+  const size_t width = edges_for_audience(viewers.everywhere, node_.settings());
   std::vector<NodeId> wide = node_.fleet().homes().ranked(battle, Role::edge, width);
   while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
 
-  if (askers_.size() >= kMaxBattles) askers_.clear();
-  askers_[battle] = {askers.count + 1, askers.rush + 1, askers.counted};
-  all_askers_ = faded(all_askers_);
-  ++all_askers_.count;
-  sweep_.set_by(node_.now() + kMemory / 4);
-
-  // A client asks an edge that is near it, so it stays here if this edge is among the battle's. An edge that
-  // everybody asks would fill first that way.
-  const bool stays =
-      !share && std::ranges::count(wide, node_.id()) > 0 && loads_.of(node_.id()) <= crowded_above();
+  // A client asks an edge that is near it, so it stays here if this edge is among the battle's and has not
+  // much more than its part. An edge that everybody asks would otherwise fill first.
+  const double part = static_cast<double>(viewers.everywhere) / static_cast<double>(wide.size());
+  const bool stays = std::ranges::count(wide, node_.id()) > 0 && viewers.here <= kOverPart * part &&
+                     loads_.of(node_.id()) <= crowded_above();
+  if (!stays && wide.size() > 1) std::erase(wide, node_.id());
   const auto draw = [&] { return node_.world().random() % wide.size(); };
-  // A growing battle's first edges have had all its earlier viewers, so its later ones are favoured.
-  const bool everywhere = width >= edges;
-  const NodeId edge = stays ? node_.id() : wide[everywhere ? draw() : std::max(draw(), draw())];
-  std::vector<NodeId> choices = starting_at(edge, key_for(battle));
+  // A growing battle's first edges have had all its earlier viewers, so its later ones are favoured until
+  // they have caught up.
+  const bool even = width >= 2 * edges;
+  const NodeId edge = stays ? node_.id() : wide[even ? draw() : std::max(draw(), draw())];
+  std::vector<NodeId> choices = starting_at(edge, key_for(battle, viewers.everywhere));
   choices.resize(std::min(choices.size(), kChoices));
   scatter_fallbacks(choices, wide);
   return urls_of(choices);
@@ -73,8 +58,8 @@ std::vector<std::string> Directions::for_host(const BattleId& battle) const {
   return urls_of(starting_at(node_.fleet().homes().ranked(battle, Role::edge, 1).front(), battle.nonce));
 }
 
-std::vector<std::string> Directions::away_from_here(const BattleId& battle) const {
-  return urls_of(fallbacks(node_.id(), key_for(battle)));
+std::vector<std::string> Directions::away_from_here(const BattleId& battle, uint32_t viewers) const {
+  return urls_of(fallbacks(node_.id(), key_for(battle, viewers)));
 }
 
 MachineNumber Directions::home_after(const BattleId& battle) const {
@@ -82,23 +67,12 @@ MachineNumber Directions::home_after(const BattleId& battle) const {
   return homes.machine_of(starting_at(homes.ranked(battle, Role::edge, 1).front(), battle.nonce).front());
 }
 
-Directions::Askers Directions::faded(const Askers& askers) const {
-  const auto [count, rush, counted] = askers;
-  const double passed_s = to_seconds(node_.now() - counted);
-  return {count * std::exp(-passed_s / to_seconds(kMemory)), rush * std::exp(-passed_s), node_.now()};
-}
-
-Directions::Askers Directions::recent(const BattleId& battle) const {
-  const auto found = askers_.find(battle);
-  return faded(found == askers_.end() ? Askers() : found->second);
-}
-
 double Directions::crowded_above() const { return std::max(kCrowded, loads_.mean()); }
 
 // A battle's viewers share its fallbacks, unless they are too many for those. Then each has its own.
-uint64_t Directions::key_for(const BattleId& battle) const {
-  return edges_for_audience(recent(battle).count, node_.settings()) > 1 ? node_.world().random()
-                                                                        : battle.nonce;
+uint64_t Directions::key_for(const BattleId& battle, uint32_t viewers) const {
+  const size_t width = edges_for_audience(viewers, node_.settings());
+  return width > 1 + Homes::kNeighbours ? node_.world().random() : battle.nonce;
 }
 
 // Those with room come first. Edges on the same machine are the last resort, as they fail with it.
@@ -136,12 +110,6 @@ std::vector<std::string> Directions::urls_of(std::span<const NodeId> edges) cons
   for (const NodeId edge : edges.first(std::min(edges.size(), kChoices)))
     urls.push_back(node_.fleet().find(edge)->url);
   return urls;
-}
-
-void Directions::sweep() {
-  absl::erase_if(askers_,
-                 [this](const auto& entry) { return node_.now() - entry.second.counted > kMemory / 2; });
-  if (!askers_.empty()) sweep_.set_in(kMemory / 4);
 }
 
 }  // namespace duelcast

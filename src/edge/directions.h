@@ -8,44 +8,36 @@ namespace duelcast {
 // Tells clients which edges to connect to. A small battle stays on one edge of its home, which keeps its
 // renditions few, and a large one widens with its audience, machine by machine.
 //
-// No edge knows a battle's audience. But clients ask edges at random, so each sees its share of the recent
-// askers, and scales that up. The answer is only a hint, so a rough estimate does no harm. Edges that are
-// known to be crowded or out of reach are passed over.
+// The answer is only a hint, so a rough count of the audience does no harm. Edges that are known to be
+// crowded or out of reach are passed over.
 class Directions {
  public:
+  struct Viewers {
+    uint32_t everywhere = 0;
+    uint32_t here = 0;
+  };
+
   Directions(Node& node, std::function<double()> own_load);
 
   const EdgeLoads& loads() const { return loads_; }
   // One edge to use, and then edges on other machines for when that fails.
-  std::vector<std::string> for_viewer(const BattleId& battle);
+  std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
   std::vector<std::string> for_host(const BattleId& battle) const;
   // Where a viewer can go on without this edge.
-  std::vector<std::string> away_from_here(const BattleId& battle) const;
+  std::vector<std::string> away_from_here(const BattleId& battle, uint32_t viewers) const;
   // For a new battle: the home of the one before it, or its first fallback that has room.
   MachineNumber home_after(const BattleId& battle) const;
 
  private:
-  struct Askers {
-    // Both fade, the second within a second or two.
-    double count = 0;
-    double rush = 0;
-    Time counted;
-  };
-  Askers faded(const Askers& askers) const;
-  Askers recent(const BattleId& battle) const;
   double crowded_above() const;
-  uint64_t key_for(const BattleId& battle) const;
+  uint64_t key_for(const BattleId& battle, uint32_t viewers) const;
   std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;
   void scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const;
   std::vector<NodeId> starting_at(NodeId edge, uint64_t key) const;
   std::vector<std::string> urls_of(std::span<const NodeId> edges) const;
-  void sweep();
 
   Node& node_;
   EdgeLoads loads_;
-  absl::flat_hash_map<BattleId, Askers> askers_;
-  Askers all_askers_;
-  Timer sweep_;
 };
 
 }  // namespace duelcast

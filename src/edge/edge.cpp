@@ -4,37 +4,59 @@
 #include "edge/bulk_votes.h"
 #include "edge/directions.h"
 #include "edge/fetches.h"
-#include "edge/isolation.h"
 #include "edge/viewer.h"
 #include "stage/feed_forwarder.h"
 
 namespace duelcast {
 
-struct Edge::Parts {
-  explicit Parts(Node& node) : node(node) {}
+namespace {
 
-  void refuse_if_unfit() const {
+// Whoever has asked for directions counts as a viewer for so long, by when it has joined somewhere.
+constexpr Duration kAskerCounts = 500ms;
+
+}  // namespace
+
+struct Edge::Parts : Part {
+  explicit Parts(Node& node) : Part(node), node(node) {
+    node.metrics().gauge("starved", "1 while this node gets nothing from a role that it needs",
+                         [this] { return waiting_for().empty() ? 0 : 1; });
+  }
+
+  std::string waiting_for() const override {
+    if (node.hearing().deaf()) return "word from any other machine";
+    if (subscriber.upstreams().dry()) return "segments from a relay or a mixer";
+    return feeds.dry() ? "answers from a stage" : "";
+  }
+
+  void refuse_if_draining() const {
     if (audience.draining()) throw Refusal(Code::draining, "this edge is draining: use another");
-    if (isolation.cut_off()) throw Refusal(Code::unavailable, Isolation::kCause);
   }
 
   double load() const {
-    return audience.draining() || isolation.cut_off() ? EdgeLoads::kClosed : audience.load();
+    return audience.draining() || !audience.supplied() ? EdgeLoads::kClosed : audience.load();
+  }
+
+  void count_asker(const BattleId& id) {
+    battles.add_viewers(id, 1);
+    askers.emplace_back(node.now() + kAskerCounts, id);
+    forget_askers.set_by(node.now() + kAskerCounts);
   }
 
   Node& node;
   Leaders leaders{node};
   Battles battles{node, leaders};
   Voting voting{node, leaders, battles};
-  BulkVotes bulk{node, voting, isolation};
+  BulkVotes bulk{node, voting};
   FeedForwarder feeds{node, leaders};
   delivery::Subscriber subscriber{node};
   Fetches fetches{node, battles, subscriber.streams()};
   Directions directions{node, [this] { return load(); }};
-  Audience audience{node, battles, voting, subscriber.streams(), directions};
-  Isolation isolation{node, [this] {
-                        audience.dismiss(Code::unavailable);
-                        feeds.dismiss(Code::unavailable, Isolation::kCause, isolation.other_edges());
+  Audience audience{node, battles, voting, subscriber, directions};
+  std::deque<std::pair<Time, BattleId>> askers;
+  Timer forget_askers{node, [this] {
+                        for (; !askers.empty() && askers.front().first <= node.now(); askers.pop_front())
+                          battles.add_viewers(askers.front().second, -1);
+                        if (!askers.empty()) forget_askers.set_in(kAskerCounts / 2);
                       }};
 };
 
@@ -43,17 +65,17 @@ Edge::Edge(Node& node) : parts_(std::make_unique<Parts>(node)) {}
 Edge::~Edge() = default;
 
 std::unique_ptr<Session> Edge::open_viewer(Socket& socket, Grant grant) {
-  parts_->refuse_if_unfit();
+  parts_->refuse_if_draining();
   return std::make_unique<Viewer>(parts_->audience, socket, std::move(grant));
 }
 
 std::unique_ptr<Session> Edge::open_host(Socket& socket, Grant grant) {
-  parts_->refuse_if_unfit();
+  parts_->refuse_if_draining();
   return parts_->feeds.open(socket, std::move(grant));
 }
 
 std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
-  parts_->refuse_if_unfit();
+  parts_->refuse_if_draining();
   return parts_->bulk.open(socket);
 }
 
@@ -77,7 +99,9 @@ void Edge::battle(const BattleId& id, const Grant* grant, Battles::Test test, Re
 }
 
 std::vector<std::string> Edge::find_edges(const BattleId& id, bool for_host) {
-  return for_host ? parts_->directions.for_host(id) : parts_->directions.for_viewer(id);
+  if (for_host) return parts_->directions.for_host(id);
+  parts_->count_asker(id);
+  return parts_->directions.for_viewer(id, {parts_->battles.viewers(id), parts_->battles.viewers_here(id)});
 }
 
 bool Edge::admit_vote(const Grant& grant, const BattleId& id, const VoteId& vote) {

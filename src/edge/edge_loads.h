@@ -4,38 +4,29 @@
 
 namespace duelcast {
 
-// How full the edges on this machine and its neighbours are, and how often they are asked for directions.
-// Each tells the others once a second. It is only a hint: nothing fails without it.
+// How full the edges on this machine and its neighbours are. Each tells the others once a second. It is only
+// a hint: nothing fails without it.
 class EdgeLoads : public Part {
  public:
   static constexpr double kClosed = std::numeric_limits<double>::infinity();
 
   // `own` gives the share of this edge's limits that is in use, or kClosed if it takes no clients.
-  EdgeLoads(Node& node, std::function<double()> own, std::function<double()> askers);
+  EdgeLoads(Node& node, std::function<double()> own);
 
   // As last posted, also for this edge. It is 0 if nothing is known, and kClosed if the edge is out of reach.
   double of(NodeId edge) const;
   // Of those that take clients.
   double mean() const;
-  // This edge's share of the fleet's askers, if it has far more than its neighbours, as when an app knows
-  // only a few edges.
-  std::optional<double> outsize_share() const;
 
   void on_peer_reset(NodeId peer) override { posts_.erase(peer); }
   void on_fleet_change() override;
 
  private:
-  struct Post {
-    double load = 0;
-    double askers = 0;
-  };
-
   void post();
 
   std::function<double()> own_;
-  std::function<double()> askers_;
   std::vector<NodeId> peers_;
-  absl::btree_map<NodeId, Post> posts_;
+  absl::btree_map<NodeId, double> posts_;
   Timer post_;
 };
 

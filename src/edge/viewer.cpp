@@ -20,7 +20,7 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
   wake_.set_in(kIdleLimit);
-  socket.send(protocol::framed(protocol::Ready{}));
+  audience.welcome(number_, socket);
 }
 
 Viewer::~Viewer() { audience_.remove(number_); }
@@ -146,6 +146,7 @@ Time Viewer::keep_alive(Time now) {
   const Time silent_since =
       run_->started() ? outlet_.last_beat() : std::max(outlet_.last_beat(), run_->joined_at());
   if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
+  if (!audience_.supplied()) return now + deadline::kHoldAfter;
   outlet_.hold(now);
   return now + run_->hold_after();
 }

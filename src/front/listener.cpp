@@ -4,6 +4,8 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
+#include "net/resends.h"
+
 namespace duelcast::front {
 namespace {
 
@@ -30,6 +32,7 @@ tcp::acceptor listen_on(boost::asio::io_context& io, const tcp::endpoint& endpoi
                                         {TCP_USER_TIMEOUT, kMaxStallMs}}) {
       ::setsockopt(acceptor.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
     }
+    net::resend_every_second(acceptor.native_handle());
     // Others take each lost packet for congestion, which stalls a phone.
     if (::setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) {
       spdlog::warn(

@@ -4,7 +4,7 @@
 #include "log/messages.h"
 #include "log/steadiness.h"
 #include "log/wal.h"
-#include "node/starvation.h"
+#include "node/complaints.h"
 
 namespace duelcast::raft {
 
@@ -36,7 +36,7 @@ struct Context {
   Nonce nonce = 0;
   std::vector<Peer> peers;
   PeerClocks clocks{node};
-  Starvation starvation{node, [this] { work.set_soon(); }};
+  Complaints complaints{node};
   bool stopping = false;
   // Restoring a large snapshot will silence the node for longer than its followers would wait.
   bool will_stall = false;
@@ -44,9 +44,8 @@ struct Context {
   size_t members() const { return peers.size() + 1; }
   size_t majority() const { return members() / 2 + 1; }
   Epoch epoch() const { return wal.head().epoch; }
-  bool draining() const { return stopping || will_stall || node.self().draining; }
-  // Another member reaches a role that this one cannot.
-  bool outdone() const { return !starvation.heirs().empty(); }
+  // It would rather that another member led.
+  bool draining() const { return stopping || will_stall || node.self().draining || complaints.starved(); }
   bool hears(const Peer& peer) const { return node.now() < peer.heard + kElectionTimeout; }
   bool takes_part(const Peer& peer) const { return peer.epoch == epoch() && peer.disk_works && hears(peer); }
   // An empty member that is in reach will join as soon as it can, so nobody waits for it.

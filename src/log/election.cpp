@@ -22,8 +22,8 @@ size_t Log::rank_of(NodeId member) const {
 
 Duration Log::turn_to_stand(NodeId former_leader) const {
   const size_t rank = rank_of(node_.id());
-  const size_t turn = rank - (rank_of(former_leader) < rank ? 1 : 0) +
-                      (context_.draining() || context_.outdone() ? preference_.size() : 0);
+  const size_t turn =
+      rank - (rank_of(former_leader) < rank ? 1 : 0) + (context_.draining() ? preference_.size() : 0);
   return kTurn * static_cast<int>(turn) + 2ms;
 }
 

@@ -113,8 +113,7 @@ Ack Log::own_state() const {
   const size_t in_reach = 1 + std::ranges::count_if(context_.peers, [this](const Peer& peer) {
                             return context_.takes_part(peer);
                           });
-  const bool fit = caught_up() && !context_.draining() && !context_.outdone() &&
-                   in_reach >= context_.majority() &&
+  const bool fit = caught_up() && !context_.draining() && in_reach >= context_.majority() &&
                    entries_.offset(commit_) - entries_.offset(applied_) < kMaxUnappliedBytesToLead;
   return {number_, term(), agreed_, std::min(agreed_, synced_), receiver_.received_bytes(), voter_, fit};
 }

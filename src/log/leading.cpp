@@ -116,7 +116,7 @@ void Log::advance_as_leader() {
   advance_commit();
   for (const Peer& peer : context_.peers) replicate(peer);
   encoded_ = {};
-  if (context_.wal.works() && !context_.draining() && !context_.starvation.starved()) return;
+  if (context_.wal.works() && !context_.draining()) return;
   if (Peer* peer = successor(preference_.size(), 0s)) {
     hand_over(*peer);
   } else if (!context_.wal.works()) {
@@ -195,14 +195,12 @@ void Log::send_snapshot(const Peer& peer) {
 }
 
 // The best of the first `ranks` members that has been fit for so long and has been sent the whole log.
-// A starved leader gives way only to an heir.
 Peer* Log::successor(size_t ranks, Duration fit_for) {
   // One that flaps is only for a leader that cannot wait.
   Peer* last_resort = nullptr;
   for (const NodeId id : std::span(preference_).first(ranks)) {
     const auto peer = std::ranges::find(context_.peers, id, &Peer::id);
     if (peer == context_.peers.end()) continue;
-    if (context_.outdone() && std::ranges::count(context_.starvation.heirs(), id) == 0) continue;
     const Progress& progress = progress_[peer->number];
     if (progress.fit_since <= node_.now() - fit_for && !progress.probing &&
         progress.next > entries_.last().index) {

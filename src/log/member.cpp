@@ -71,7 +71,7 @@ void CellMember::route(Peer& from, Message message) {
 void CellMember::on_pulse(NodeId from, const Pulse& pulse) {
   Peer* peer = admit(from, pulse.epoch, /*from_leader=*/!pulse.beats.empty());
   if (peer == nullptr) return;
-  if (pulse.disk_works) peer->steadiness.heard(node_.now(), peer->nonce != pulse.nonce);
+  if (pulse.disk_works && !pulse.starved) peer->steadiness.heard(node_.now(), peer->nonce != pulse.nonce);
   peer->disk_works = pulse.disk_works;
   if (std::exchange(peer->nonce, pulse.nonce) != pulse.nonce) {
     for (Log& log : logs_) log.on_restart(*peer);
@@ -135,6 +135,7 @@ void CellMember::send_pulses() {
     pulse.epoch = context_.epoch();
     pulse.nonce = context_.nonce;
     pulse.disk_works = wal_.works();
+    pulse.starved = context_.complaints.starved();
     node_.send(peer.id, pulse);
   }
   pulse_due_ = false;

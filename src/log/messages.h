@@ -66,6 +66,7 @@ struct Pulse {
   Epoch epoch = 0;
   Nonce nonce = 0;
   bool disk_works = true;
+  bool starved = false;
   std::vector<Beat> beats;
   std::vector<Reject> rejects;
   std::vector<Ack> acks;

@@ -5,17 +5,10 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "model/deadlines.h"
+#include "net/resends.h"
 
 namespace duelcast::net {
 namespace {
-
-// Each is a little under a multiple of the check period, so they come every 100 and 200 ms.
-constexpr Duration kPingAfter = 90ms;
-constexpr Duration kDialAfter = 190ms;
-// Everyone who ever tried a dead node goes on dialling it. That slows down once no run can be waiting for it.
-constexpr Duration kLongDown = deadline::kCutsKept;
-constexpr Duration kSlowDialAfter = 2s;
 
 // Leaves the choice of port to `connect`, which can reuse one port for many peers.
 using BindAddressOnly = asio::detail::socket_option::boolean<IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT>;
@@ -73,20 +66,21 @@ Time Link::check(Time now, Duration stalled) {
   last_heard_ = std::min(now, last_heard_ + stalled);
   if (channel_ && now - last_heard_ >= World::kLinkSilence && channel_->has_input()) last_heard_ = now;
 
-  const Duration silence = now - last_heard_;
-  if (silence >= World::kLinkReset && (channel_ || !waiting_.empty())) {
+  const auto verdict = context_.node.hearing().judge(now, peer_, last_heard_, healthy_);
+  if (verdict == Hearing::Verdict::lost && (channel_ || !waiting_.empty())) {
     end_session("it is silent");
-  } else if (silence >= World::kLinkSilence && healthy_) {
+  } else if (verdict != Hearing::Verdict::fine && healthy_) {
     log_trouble("it is silent");
     set_healthy(false);
   }
 
   if (!channel_) {
     dial_if_due(now);
-  } else if (now - last_sent_ >= kPingAfter) {
+  } else if (now - last_sent_ >= LinkUse::ping_after(now - last_heard_)) {
     signal(Channel::Signal::ping, now);
   }
-  return healthy_ ? std::min(now + kCheckPeriod, last_heard_ + World::kLinkSilence) : now + kCheckPeriod;
+  const Time silent_at = last_heard_ + World::kLinkSilence;
+  return std::min(now + kCheckPeriod, silent_at > now ? silent_at : kNever);
 }
 
 void Link::signal(Channel::Signal signal, Time now) {
@@ -98,9 +92,16 @@ void Link::signal(Channel::Signal signal, Time now) {
   channel_->flush();
 }
 
+void Link::hear() {
+  const Time now = context_.node.now();
+  const bool awaited = healthy_ ? use_.in_use(now) : connected();
+  context_.node.hearing().heard(now, peer_, awaited ? now - last_heard_ : 0us);
+  last_heard_ = now;
+}
+
 void Link::on_input(size_t bytes, bool mid_message) {
   context_.received_bytes += bytes;
-  last_heard_ = context_.node.now();
+  hear();
   use_.heard();
   if (mid_message) {
     wake(last_heard_);
@@ -128,8 +129,8 @@ void Link::on_ping() {
 // path with a long round trip would never connect.
 void Link::dial_if_due(Time now) {
   drop_dials([now](const DialPtr& dial) { return now - dial->started >= World::kLinkReset; });
-  const bool long_down = !healthy_ && waiting_.empty() && now - failed_at_ > kLongDown;
-  if (now - last_dial_ < (long_down ? kSlowDialAfter : kDialAfter) || has_dial(Dial::Step::greeting)) return;
+  const Duration down = now - (healthy_ || !waiting_.empty() ? last_heard_ : failed_at_);
+  if (now - last_dial_ < LinkUse::dial_after(down) || has_dial(Dial::Step::greeting)) return;
   const auto endpoint = context_.config.endpoints.find(peer_);
   if (endpoint == context_.config.endpoints.end()) return;
   last_dial_ = now;
@@ -207,10 +208,12 @@ bool Link::admit(StreamPtr stream, uint64_t sessions_at_hello) {
 void Link::attach(StreamPtr stream, std::string greeting) {
   drop_dials([](const DialPtr&) { return true; });
   ++sessions_;
+  hear();
+  resend_every_second(stream->socket.native_handle());
   channel_ = std::make_shared<Channel>(std::move(stream), static_cast<Listener&>(*this), std::move(greeting));
   context_.sent_bytes += std::exchange(waiting_bytes_, 0) + sizeof(uint32_t) * waiting_.size();
   for (Bytes& message : std::exchange(waiting_, {})) channel_->push(std::move(message));
-  last_heard_ = last_sent_ = context_.node.now();
+  last_sent_ = last_heard_;
   use_.opened(last_heard_);
   context_.watch();
   channel_->start();

@@ -73,6 +73,7 @@ class Link : private Channel::Listener {
 
   // Call it before anything that may put the link in use.
   void wake(Time now);
+  void hear();
   void signal(Channel::Signal signal, Time now);
   void dial_if_due(Time now);
   asio::awaitable<void> run_dial(DialPtr dial, Endpoint to);

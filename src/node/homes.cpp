@@ -54,8 +54,10 @@ Homes::Homes(const Fleet& fleet) {
       OfRole& role = roles_[static_cast<size_t>(member->role)];
       machine_of_[id] = machine;
       if (member->role == Role::edge) edges_.push_back(id);
-      (member->draining ? role.draining : role.serving).push_back(id);
-      if (member->draining) continue;
+      if (member->draining) {
+        role.draining.push_back(id);
+        continue;
+      }
       if (site.with_role(member->role).empty()) role.machines.push_back(machine);
       site.nodes[static_cast<size_t>(member->role)].push_back(id);
     }
@@ -131,12 +133,6 @@ std::vector<NodeId> Homes::apart(MachineNumber machine, Role role, uint64_t key,
   for (const NodeId node : near(machine, role, key, count)) {
     if (nodes.size() < count && !firsts.contains(node)) nodes.push_back(node);
   }
-  return nodes;
-}
-
-std::vector<NodeId> Homes::anywhere(Role role, uint64_t key, size_t count) const {
-  std::vector<NodeId> nodes;
-  add_best(nodes, of(role).serving, key, count);
   return nodes;
 }
 

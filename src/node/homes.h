@@ -55,8 +55,6 @@ class Homes {
   std::vector<NodeId> ranked(const BattleId& battle, Role role, size_t count) const {
     return near(home_of(battle.nonce), role, battle.nonce, count);
   }
-  // The first `count` of all that serve in the role, wherever they are.
-  std::vector<NodeId> anywhere(Role role, uint64_t key, size_t count) const;
 
   // The role's cells, the machine's own first and the draining ones last. In the order of their numbers,
   // cells serve equal stretches of the circle, wherever their members run.
@@ -66,7 +64,6 @@ class Homes {
   struct OfRole {
     // In the circle's order.
     std::vector<MachineNumber> machines;
-    std::vector<NodeId> serving;
     std::vector<NodeId> draining;
     std::vector<CellNumber> cells;
     std::vector<CellNumber> draining_cells;

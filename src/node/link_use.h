@@ -1,10 +1,11 @@
 // When a link is watched for silence, and when it closes. The real links and the simulator's share it.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/bytes.h"
-#include "base/time.h"
+#include "node/hearing.h"
 
 namespace duelcast {
 
@@ -18,6 +19,11 @@ class LinkUse {
  public:
   // Whoever relies on a session that may be quiet sends a notice this often.
   static constexpr Duration kRenew = 3s;
+
+  // These are a little under a multiple of the links' check period. TCP resends what a silent peer has
+  // missed, so further pings would only wait behind that. A peer that has long been down is seldom dialled.
+  static Duration ping_after(Duration silence) { return silence < Hearing::kSilence ? 90ms : 490ms; }
+  static Duration dial_after(Duration down) { return std::clamp<Duration>(down / 10, 190ms, 2s); }
 
   void opened(Time now) { last_message_ = now; }
   void sent(const Bytes& message, Time now, bool connected) {

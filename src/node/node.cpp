@@ -1,6 +1,6 @@
 #include "node/node.h"
 
-#include "node/errands.h"
+#include "node/complaints.h"
 
 namespace duelcast {
 namespace {
@@ -36,7 +36,9 @@ Part::Part(Node& node) : node_(node) { node_.parts_.push_back(this); }
 Part::~Part() { std::erase(node_.parts_, this); }
 
 Node::Node(World& world, FleetPtr fleet, NodeId id) : world_(world), fleet_(std::move(fleet)), id_(id) {
-  run_errands(*this);
+  hearing_.set_fleet(*fleet_, id_);
+  metrics_.gauge("in_doubt", "1 while so many peers are or were silent that this node moves no work",
+                 [this] { return in_doubt() ? 1 : 0; });
 }
 
 void Node::receive(NodeId from, const Bytes& message) {
@@ -64,6 +66,7 @@ Time Node::run_timers() {
 }
 
 void Node::peer_health_changed(NodeId peer) {
+  complain_about_cell_of(*this, peer);
   for (Part* part : parts_) part->on_peer_health(peer);
 }
 
@@ -75,6 +78,7 @@ void Node::peer_reset(NodeId peer) {
 void Node::change_fleet(FleetPtr fleet) {
   invariant(fleet->find(id_) != nullptr, "a node stays in its fleet");
   fleet_ = std::move(fleet);
+  hearing_.set_fleet(*fleet_, id_);
   for (Part* part : parts_) part->on_fleet_change();
 }
 

@@ -84,6 +84,9 @@ class Node {
   World& world() const { return world_; }
   Time now() const { return world_.now(); }
   bool healthy(NodeId peer) const { return world_.healthy(peer); }
+  // Whether it suspects itself or the network. It should then move no work off a peer that is healthy.
+  bool in_doubt() const { return hearing_.in_doubt(now()); }
+  Hearing& hearing() { return hearing_; }
   // How long the event loop has worked, or waited for a core in the middle of its work.
   Duration busy() const { return busy_; }
   Metrics& metrics() { return metrics_; }
@@ -124,6 +127,7 @@ class Node {
   FleetPtr fleet_;
   NodeId id_;
   Metrics metrics_;
+  Hearing hearing_;
   Duration busy_{};
   std::vector<Part*> parts_;
   absl::flat_hash_map<uint16_t, std::function<void(NodeId, wire::Reader&)>> handlers_;

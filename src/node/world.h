@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "node/fleet.h"
+#include "node/hearing.h"
 #include "node/missed_time.h"
 
 namespace duelcast {
@@ -18,9 +19,10 @@ enum class Workers : uint8_t { log, bulk, mixing };
 // No call below calls back into the node before it returns.
 class World {
  public:
-  // A link in use that brings nothing for this long is unhealthy, and after the second span it is reset.
-  static constexpr Duration kLinkSilence = 350ms;
-  static constexpr Duration kLinkReset = 1500ms;
+  // A link in use that brings nothing for this long is unhealthy, and after the second span it is reset. A
+  // node that is in doubt waits longer.
+  static constexpr Duration kLinkSilence = Hearing::kSilence;
+  static constexpr Duration kLinkReset = Hearing::kLoss;
 
   virtual ~World() = default;
 

@@ -1,5 +1,9 @@
 #include "stage/audience.h"
 
+#include <ranges>
+
+#include "node/homes.h"
+
 namespace duelcast::stage {
 namespace {
 
@@ -16,13 +20,42 @@ Audience::Audience(Term& term, Desk& desk, CutServer& cuts)
 
 void Audience::take(NodeId from, const Watch& watch) {
   const Staged* staged = term_.state.find(watch.battle);
-  if (staged == nullptr || staged->sequence == 0) subscribers_[watch.battle].watchers.insert(from);
+  if (staged == nullptr || staged->sequence == 0) {
+    Subscribers& subscribers = subscribers_[watch.battle];
+    subscribers.watchers[from] = watch.viewers;
+    recount(watch.battle, subscribers);
+    if (subscribers.told > 0) term_.services.clients.send(from, Counted{watch.battle, subscribers.told});
+  }
   if (staged == nullptr) return resolve(watch.battle);
   term_.services.clients.send(from, Watched{watch.battle, staged->battle});
 }
 
+void Audience::take(NodeId from, const Count& count) {
+  update(count.battle, [&](Subscribers& subscribers) {
+    if (subscribers.watchers.contains(from)) subscribers.watchers[from] = count.viewers;
+    recount(count.battle, subscribers);
+  });
+}
+
 void Audience::take(NodeId from, const Unwatch& unwatch) {
-  update(unwatch.battle, [&](Subscribers& subscribers) { subscribers.watchers.erase(from); });
+  update(unwatch.battle, [&](Subscribers& subscribers) {
+    subscribers.watchers.erase(from);
+    recount(unwatch.battle, subscribers);
+  });
+}
+
+// Only a battle's width depends on it, so most battles' is never told.
+void Audience::recount(const BattleId& id, Subscribers& subscribers) {
+  uint64_t sum = 0;
+  for (const uint32_t viewers : std::views::values(subscribers.watchers)) sum += viewers;
+  const auto viewers = static_cast<uint32_t>(std::min<uint64_t>(sum, UINT32_MAX));
+  const auto [less, more] = std::minmax(viewers, subscribers.told);
+  const Settings& settings = term_.node.settings();
+  if (more - less <= less / 16 || edges_for_audience(less, settings) == edges_for_audience(more, settings))
+    return;
+  subscribers.told = viewers;
+  for (const NodeId watcher : std::views::keys(subscribers.watchers))
+    term_.services.clients.send(watcher, Counted{id, viewers});
 }
 
 void Audience::inquire(const BattleId& id) {
@@ -41,7 +74,7 @@ void Audience::on_change(const Staged& staged) {
   if (staged.sequence != 0) return dismiss(battle.id, &battle);
   update(battle.id, [&](Subscribers& subscribers) {
     const ClientReplies::Item news = Watched{battle.id, battle};
-    for (const NodeId edge : subscribers.watchers) term_.services.clients.send(edge, news);
+    for (const NodeId edge : std::views::keys(subscribers.watchers)) term_.services.clients.send(edge, news);
     subscribers.followed = false;
   });
 }
@@ -68,7 +101,7 @@ void Audience::dismiss(const BattleId& id, const Battle* battle) {
   const auto entry = subscribers_.extract(id);
   if (!entry) return;
   const ClientReplies::Item news = Watched{id, battle != nullptr ? std::optional(*battle) : std::nullopt};
-  for (const NodeId edge : entry.mapped().watchers) term_.services.clients.send(edge, news);
+  for (const NodeId edge : std::views::keys(entry.mapped().watchers)) term_.services.clients.send(edge, news);
   cuts_.refuse(id, battle);
 }
 

@@ -7,12 +7,14 @@
 
 namespace duelcast::stage {
 
-// A leader's subscribers: edges that watch battles, and whoever asks for one that is not in memory.
+// A leader's subscribers: edges and relays that watch battles, and whoever asks for one that is not in
+// memory.
 class Audience : public Observer {
  public:
   Audience(Term& term, Desk& desk, CutServer& cuts);
 
   void take(NodeId from, const Watch& watch);
+  void take(NodeId from, const Count& count);
   void take(NodeId from, const Unwatch& unwatch);
   // Finds out for the mixers what became of a battle that they follow, if the cut server lacks it.
   void inquire(const BattleId& id);
@@ -24,7 +26,10 @@ class Audience : public Observer {
 
  private:
   struct Subscribers {
-    std::set<NodeId> watchers;
+    // With their viewers.
+    std::map<NodeId, uint32_t> watchers;
+    // The sum of those, as the watchers were last told.
+    uint32_t told = 0;
     // Mixers wait to hear what became of the battle.
     bool followed = false;
     // The read that began after the newest subscription. An earlier one cannot prove an absence to it.
@@ -37,6 +42,7 @@ class Audience : public Observer {
   void resolve(const BattleId& id);
   // Gives the subscribers their last word, about a battle that is finished or, if null, unknown.
   void dismiss(const BattleId& id, const Battle* battle);
+  void recount(const BattleId& id, Subscribers& subscribers);
   void update(const BattleId& id, const std::function<void(Subscribers&)>& change);
 
   Term& term_;

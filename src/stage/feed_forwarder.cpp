@@ -13,9 +13,11 @@ std::unique_ptr<Session> FeedForwarder::open(Socket& socket, Grant grant) {
   return std::make_unique<stage::HostSession>(*hub_, socket, std::move(grant));
 }
 
-void FeedForwarder::dismiss(Code code, const std::string& message, const std::vector<std::string>& edges) {
-  for (const auto& [id, session] : hub_->sessions) session->end(code, message, edges);
+void FeedForwarder::dismiss(Code code, const std::string& message) {
+  for (const auto& [id, session] : hub_->sessions) session->end(code, message);
 }
+
+bool FeedForwarder::dry() const { return hub_->dry(); }
 
 void FeedForwarder::on_fleet_change() {
   if (node_.self().draining) dismiss(Code::draining, "this edge is draining: use another");

@@ -18,14 +18,16 @@ class FeedForwarder : public Part {
   // Sessions must be destroyed before the forwarder.
   std::unique_ptr<Session> open(Socket& socket, Grant grant);
 
-  // Sends the hosts to other edges, and names these.
-  void dismiss(Code code, const std::string& message, const std::vector<std::string>& edges = {});
+  // Whether no stage answers its hosts.
+  bool dry() const;
   void on_drain() override { dismiss(Code::draining, "this edge is shutting down"); }
   void on_fleet_change() override;
   // The battle's feeds.
   uint64_t load_of(const BattleId& battle) const override;
 
  private:
+  void dismiss(Code code, const std::string& message);
+
   std::unique_ptr<stage::FeedHub> hub_;
 };
 

@@ -17,6 +17,9 @@ constexpr Duration kStartDeadline = 3s;
 // Until the battle's segment duration is known, the shortest one.
 constexpr Duration kFirstHold = 250ms;
 constexpr Duration kHoldSlack = 100ms;
+// A stage answers within this, also through an election. After it the edge goes quiet, so that the host tries
+// another.
+constexpr Duration kElection = 500ms;
 // A further chunk supersedes the oldest.
 constexpr size_t kMaxUnsaved = 4;
 constexpr int kBurstChunks = 16;
@@ -37,9 +40,8 @@ std::string explain(Code code) {
 
 }  // namespace
 
-FeedHub::FeedHub(Node& own_node, Leaders& own_leaders)
+FeedHub::FeedHub(Node& own_node, Leaders& leaders)
     : node(own_node),
-      leaders(own_leaders),
       channel(node, leaders, *this),
       chunks_saved(node.metrics().counter("chunks_saved_total", "Hosts' chunks that a stage has taken")),
       chunks_refused(node.metrics().counter("chunks_refused_total", "Hosts' chunks that were refused")),
@@ -53,9 +55,7 @@ FeedHub::FeedHub(Node& own_node, Leaders& own_leaders)
   });
 }
 
-bool FeedHub::misses_leader(const LogId& shard) const {
-  return leaders.leader(shard) == NodeId::none && leaders.reader(shard) != NodeId::none;
-}
+bool FeedHub::dry() const { return node.hearing().deaf() || answers.dry(node.now(), kElection); }
 
 void FeedHub::resend(const LogId& shard) {
   for (const auto& [id, session] : sessions) {
@@ -69,11 +69,13 @@ bool FeedHub::needs(const LogId& shard) const {
 }
 
 void FeedHub::receive(const Answer& answer) {
+  answers.came();
   if (const auto found = sessions.find(answer.request); found != sessions.end())
     found->second->on_battle(answer);
 }
 
 void FeedHub::receive(const FeedNews& news) {
+  answers.came();
   if (const auto found = sessions.find(news.feed); found != sessions.end()) found->second->on_news(news);
 }
 
@@ -86,6 +88,7 @@ HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
       socket_(socket),
       grant_(std::move(grant)),
       source_{.feed = {hub.node.id(), hub.node.world().random()}},
+      welcome_(hub.node, [this] { welcome(); }),
       quiet_(hub.node, [this] { on_quiet(); }),
       deadline_(hub.node, [this] {
         if (state_ == State::idle) return end(Code::timeout, "no StartFeed came in time");
@@ -93,7 +96,27 @@ HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
       }) {
   deadline_.set_in(kIdleLimit);
   hub_.sessions.emplace(source_.feed.id, this);
+  welcome();
+}
+
+void HostSession::welcome() {
+  if (hub_.dry() || hub_.node.in_doubt()) return welcome_.set_in(kHoldSlack);
   socket_.send(protocol::framed(protocol::Ready{}));
+}
+
+void HostSession::await_answer() {
+  asked_ = std::min(asked_, hub_.node.now());
+  hub_.answers.awaited(hub_.node.now());
+}
+
+bool HostSession::unanswered() const { return asked_ <= hub_.node.now() - kElection; }
+
+void HostSession::send_chunks() {
+  for (const Unsaved& unsaved : unsaved_) {
+    if (unsaved.sequence <= sent_sequence_) continue;
+    hub_.channel.send(step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk});
+    await_answer();
+  }
 }
 
 HostSession::~HostSession() { hub_.sessions.erase(source_.feed.id); }
@@ -126,12 +149,14 @@ size_t HostSession::max_message_bytes() const {
 void HostSession::resend() {
   if (state_ == State::reading) hub_.channel.send(Ask{battle(), source_.feed.id, command::Read{}});
   if (state_ == State::opening || feeding()) hub_.channel.send(source_);
-  for (const Unsaved& unsaved : unsaved_)
-    hub_.channel.send(step::AddChunk{source_, unsaved.sequence, unsaved.chunk});
+  if (state_ == State::reading || state_ == State::opening) await_answer();
+  sent_sequence_ = 0;
+  send_chunks();
 }
 
 void HostSession::on_battle(const Answer& answer) {
   if (state_ != State::reading) return;
+  asked_ = kNever;
   if (!answer.battle) return end(answer.error.code, answer.error.message);
   try {
     admit(*answer.battle, answer.ticket);
@@ -141,7 +166,7 @@ void HostSession::on_battle(const Answer& answer) {
 }
 
 void HostSession::on_news(const FeedNews& news) {
-  missed_leader_ = false;
+  asked_ = kNever;
   if (news.sequence == 0 && news.code != Code::ok) return end(news.code, explain(news.code));
   if (state_ == State::opening) {
     state_ = State::feeding;
@@ -157,17 +182,19 @@ void HostSession::on_news(const FeedNews& news) {
   ++(saved ? hub_.chunks_saved : hub_.chunks_refused);
   say(protocol::ChunkAnswer{found->number, news.code, saved ? "" : "the battle's stage is overloaded"});
   unsaved_.erase(found);
+  send_chunks();
 }
 
 void HostSession::on_rung(size_t rung) {
   if (feeding() && rung < kRungs && std::exchange(rung_, rung) != rung) say(feed_size_for(media_, rung));
 }
 
-void HostSession::end(Code code, const std::string& message, const std::vector<std::string>& edges) {
+void HostSession::end(Code code, const std::string& message) {
   if (std::exchange(state_, State::over) == State::over) return;
-  say(protocol::Goodbye{code, message, edges});
+  say(protocol::Goodbye{code, message});
   socket_.close();
   unsaved_.clear();
+  welcome_.cancel();
   quiet_.cancel();
   deadline_.cancel();
 }
@@ -227,16 +254,17 @@ void HostSession::forward(protocol::Chunk chunk) {
     say(protocol::ChunkAnswer{unsaved_.front().number, Code::superseded, "newer chunks overtook this one"});
     unsaved_.pop_front();
   }
-  unsaved_.push_back({chunk.number, ++last_sequence_, chunk.chunk});
-  hub_.channel.send(step::AddChunk{source_, last_sequence_, std::move(chunk.chunk)});
+  unsaved_.push_back({chunk.number, ++last_sequence_, std::move(chunk.chunk)});
+  // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.
+  if (!unanswered()) send_chunks();
 }
 
 void HostSession::on_quiet() {
   if (socket_.unsent() > kMaxUnreadBytes) return end(Code::overloaded, "the host does not read its answers");
-  // An election or a handover is over by the second Hold. What lasts longer is this edge's own broken link.
-  const bool missed = feeding() && hub_.misses_leader(battle().shard);
-  if (std::exchange(missed_leader_, missed) && missed)
-    return end(Code::unavailable, "this edge cannot reach the leader of the battle's stage: use another");
+  if (unanswered()) {
+    await_answer();
+    return quiet_.set_in(kHoldSlack);
+  }
   say(protocol::Hold{});
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "edge/session.h"
+#include "node/supply.h"
 #include "protocol/messages.h"
 #include "stage/routes.h"
 
@@ -13,10 +14,10 @@ class HostSession;
 // What the host connections of one edge share.
 class FeedHub {
  public:
-  FeedHub(Node& own_node, Leaders& own_leaders);
+  FeedHub(Node& own_node, Leaders& leaders);
 
-  // Whether another member of the cell hears a leader that this edge does not.
-  bool misses_leader(const LogId& shard) const;
+  // An edge that no stage answers welcomes no host.
+  bool dry() const;
   void resend(const LogId& shard);
   bool needs(const LogId& shard) const;
   void receive(const Answer& answer);
@@ -24,7 +25,8 @@ class FeedHub {
   void receive(const FeedRung& news);
 
   Node& node;
-  Leaders& leaders;
+  // Of any stage's answers.
+  Supply answers;
   Channel<FeedRequests, FeedReplies> channel;
   // By Feed::id.
   absl::btree_map<uint64_t, HostSession*> sessions;
@@ -49,7 +51,7 @@ class HostSession : public Session {
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
   void on_rung(size_t rung);
-  void end(Code code, const std::string& message, const std::vector<std::string>& edges = {});
+  void end(Code code, const std::string& message);
 
  private:
   enum class State : uint8_t { idle, reading, opening, feeding, over };
@@ -65,6 +67,10 @@ class HostSession : public Session {
   void admit(const Battle& battle, uint64_t ticket);
   void check(const Bytes& chunk);
   void forward(protocol::Chunk chunk);
+  void send_chunks();
+  void await_answer();
+  bool unanswered() const;
+  void welcome();
   void say(const auto& message);
   void on_quiet();
 
@@ -80,8 +86,10 @@ class HostSession : public Session {
   uint64_t last_sequence_ = 0;
   // The chunks so far are paid for until then, at twice the rate that the battle needs.
   Time paid_until_;
-  // At the last Hold, with no answer since.
-  bool missed_leader_ = false;
+  // Of the first request since the stage's last answer.
+  Time asked_ = kNever;
+  uint64_t sent_sequence_ = 0;
+  Timer welcome_;
   Timer quiet_;
   Timer deadline_;
 };

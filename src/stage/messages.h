@@ -47,6 +47,13 @@ struct Listed {
 };
 struct Watch {
   BattleId battle;
+  // Those that the watcher serves, itself or through others.
+  uint32_t viewers = 0;
+};
+// Sent when they have changed by much.
+struct Count {
+  BattleId battle;
+  uint32_t viewers = 0;
 };
 struct Unwatch {
   BattleId battle;
@@ -56,10 +63,15 @@ struct Watched {
   BattleId id;
   std::optional<Battle> battle;
 };
+// The sum of all watchers' viewers.
+struct Counted {
+  BattleId id;
+  uint32_t viewers = 0;
+};
 
 // Nobody waits for a stream of these: if the leader fails, the next one announces itself.
-using ClientRequests = Batch<200 | kNotice, Ask, List, Watch, Unwatch>;
-using ClientReplies = Batch<201 | kReply, NotLeader, Answer, Listed, Watched>;
+using ClientRequests = Batch<200 | kNotice, Ask, List, Watch, Unwatch, Count>;
+using ClientReplies = Batch<201 | kReply, NotLeader, Answer, Listed, Watched, Counted>;
 
 // CutSource.
 

@@ -22,11 +22,8 @@ constexpr size_t kMaxPage = 1000;
 
 class StageClient::Calls {
  public:
-  Calls(Node& node, Leaders& leaders, Watcher watcher)
-      : minter(node, leaders, kDeadline),
-        node_(node),
-        watcher_(std::move(watcher)),
-        channel_(node, leaders, *this) {
+  Calls(Node& node, Leaders& leaders, Watcher& watcher)
+      : minter(node, leaders, kDeadline), node_(node), watcher_(watcher), channel_(node, leaders, *this) {
     node.metrics().gauge("stage_calls_open", "Commands that wait for a stage",
                          [this] { return calls_.size(); });
   }
@@ -64,15 +61,22 @@ class StageClient::Calls {
     return std::nullopt;
   }
 
-  void watch(const BattleId& battle) {
-    if (!versions_.emplace(battle, 0).second) return;
-    channel_.send(Watch{battle});
+  void watch(const BattleId& battle, uint32_t viewers) {
+    if (!watches_.emplace(battle, Watching{0, viewers}).second) return;
+    channel_.send(Watch{battle, viewers});
     if (!channel_.exists(battle.shard))
       later([=, this] { end_watch(battle, unlisted(node_.fleet(), battle.shard)); });
   }
 
+  void count(const BattleId& battle, uint32_t viewers) {
+    if (const auto found = watches_.find(battle); found != watches_.end())
+      channel_.send(Count{battle, found->second.viewers = viewers});
+  }
+
+  bool has_leader(const BattleId& battle) { return channel_.route(battle.shard) != NodeId::none; }
+
   void unwatch(const BattleId& battle) {
-    if (versions_.erase(battle) != 0) channel_.send(Unwatch{battle});
+    if (watches_.erase(battle) != 0) channel_.send(Unwatch{battle});
   }
 
   void later(std::function<void()> action) {
@@ -84,11 +88,13 @@ class StageClient::Calls {
     for (const auto& [number, call] : calls_) {
       if (call.route == shard) call.send();
     }
-    for_route(versions_, shard, [&](const BattleId& battle, uint64_t) { channel_.send(Watch{battle}); });
+    for_route(watches_, shard, [&](const BattleId& battle, const Watching& watching) {
+      channel_.send(Watch{battle, watching.viewers});
+    });
   }
 
   bool needs(const LogId& shard) const {
-    return has_route(versions_, shard) ||
+    return has_route(watches_, shard) ||
            std::ranges::any_of(calls_, [&](const auto& call) { return call.second.route == shard; });
   }
 
@@ -109,10 +115,14 @@ class StageClient::Calls {
 
   void receive(Watched watched) {
     if (!watched.battle) return end_watch(watched.id, no_such_battle());
-    const auto found = versions_.find(watched.id);
-    if (found == versions_.end() || watched.battle->version <= found->second) return;
-    found->second = watched.battle->version;
-    watcher_(watched.id, share(*watched.battle));
+    const auto found = watches_.find(watched.id);
+    if (found == watches_.end() || watched.battle->version <= found->second.version) return;
+    found->second.version = watched.battle->version;
+    watcher_.on_watched(watched.id, share(*watched.battle));
+  }
+
+  void receive(Counted counted) {
+    if (watches_.contains(counted.id)) watcher_.on_counted(counted.id, counted.viewers);
   }
 
   Minter minter;
@@ -120,6 +130,11 @@ class StageClient::Calls {
  private:
   using Battles = std::vector<BattlePtr>;
 
+  struct Watching {
+    // The one that the watcher has.
+    uint64_t version = 0;
+    uint32_t viewers = 0;
+  };
   struct Call {
     Call(Calls& calls, uint64_t number) : timer(calls.node_, [&calls, number] { calls.retry(number); }) {}
 
@@ -134,7 +149,7 @@ class StageClient::Calls {
   static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
 
   void end_watch(const BattleId& battle, const Error& why) {
-    if (versions_.erase(battle) != 0) watcher_(battle, why);
+    if (watches_.erase(battle) != 0) watcher_.on_watched(battle, why);
   }
 
   void start(auto request, Reply<Battles> reply) {
@@ -165,21 +180,20 @@ class StageClient::Calls {
   }
 
   Node& node_;
-  Watcher watcher_;
+  Watcher& watcher_;
   Channel<ClientRequests, ClientReplies> channel_;
   // It starts at random, so that an answer for this node's previous life matches no call.
   uint64_t last_call_ = node_.world().random() >> 1U;
   std::map<uint64_t, Call> calls_;
-  // The watched battles, and the version that the watcher has.
-  absl::btree_map<BattleId, uint64_t, ByRoute> versions_;
+  absl::btree_map<BattleId, Watching, ByRoute> watches_;
   std::vector<std::function<void()>> later_;
   Timer later_timer_{node_, [this] {
                        for (const auto& action : std::exchange(later_, {})) action();
                      }};
 };
 
-StageClient::StageClient(Node& node, Leaders& leaders, Watcher watcher)
-    : calls_(std::make_unique<Calls>(node, leaders, std::move(watcher))) {}
+StageClient::StageClient(Node& node, Leaders& leaders, Watcher& watcher)
+    : calls_(std::make_unique<Calls>(node, leaders, watcher)) {}
 
 StageClient::~StageClient() = default;
 
@@ -206,7 +220,11 @@ void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> repl
   calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), {}, std::move(reply));
 }
 
-void StageClient::watch(const BattleId& battle) { calls_->watch(battle); }
+void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watch(battle, viewers); }
+
+void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->count(battle, viewers); }
+
+bool StageClient::has_leader(const BattleId& battle) { return calls_->has_leader(battle); }
 
 void StageClient::unwatch(const BattleId& battle) { calls_->unwatch(battle); }
 

@@ -14,10 +14,16 @@ class StageClient {
     // Empty on the last page.
     std::string cursor;
   };
-  // Gets the battle, and again after each change of its version. An error ends the watch.
-  using Watcher = std::function<void(const BattleId&, const Result<BattlePtr>&)>;
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    // Gets the battle, and again after each change of its version. An error ends the watch.
+    virtual void on_watched(const BattleId& id, const Result<BattlePtr>& battle) = 0;
+    // Its audience on all edges together, roughly. It comes first if it needs more than one edge.
+    virtual void on_counted(const BattleId& /*id*/, uint32_t /*viewers*/) {}
+  };
 
-  StageClient(Node& node, Leaders& leaders, Watcher watcher);
+  StageClient(Node& node, Leaders& leaders, Watcher& watcher);
   ~StageClient();
 
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
@@ -27,7 +33,10 @@ class StageClient {
   // The battles that have not ended.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
 
-  void watch(const BattleId& battle);
+  // `viewers` are this watcher's part of the audience.
+  void watch(const BattleId& battle, uint32_t viewers = 0);
+  void count(const BattleId& battle, uint32_t viewers);
+  bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 
  private:

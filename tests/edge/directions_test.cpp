@@ -29,9 +29,17 @@ struct Edges {
     const size_t steps = std::min<size_t>(viewers, 100);
     for (size_t i = 0; i < viewers; ++i) {
       if (i % (viewers / steps) == 0) sim.run_for(over / steps);
-      ++placed[all[sim.rng()() % all.size()]->for_viewer(battle)[0]];
+      const std::string edge = ask(*all[sim.rng()() % all.size()])[0];
+      ++placed[edge];
+      ++seated[battle][by_name[edge]];
+      // The stage tells of each sixteenth more.
+      if (++audience[battle] > told[battle] + told[battle] / 16) told[battle] = audience[battle];
     }
     return placed;
+  }
+
+  std::vector<std::string> ask(Directions& asked) {
+    return asked.for_viewer(battle, {told[battle], seated[battle][&asked]});
   }
 
   const Homes& homes() const { return sim.fleet().homes(); }
@@ -50,6 +58,9 @@ struct Edges {
   Sim sim;
   std::vector<Directions*> all;
   std::map<std::string, Directions*> by_name;
+  std::map<BattleId, std::map<Directions*, uint32_t>> seated;
+  std::map<BattleId, uint32_t> audience;
+  std::map<BattleId, uint32_t> told;
   BattleId battle{{1, 1, 0}, 77};
 };
 
@@ -57,7 +68,6 @@ struct ManyEdges : testing::Test, Edges {
   ManyEdges() : Edges(10) {}
 };
 
-// A hundred viewers within 3 s now and then look like the start of a rush.
 TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdgesOfItsHome) {
   int scattered = 0;
   for (battle.nonce = 0; battle.nonce < 100; ++battle.nonce) {
@@ -65,7 +75,7 @@ TEST_F(ManyEdges, ASmallBattleStaysOnOneOrTwoEdgesOfItsHome) {
     const auto away = [&](const auto& entry) { return machine_of(entry.first) != home(); };
     scattered += placed.size() > 2 || std::ranges::any_of(placed, away) ? 1 : 0;
   }
-  EXPECT_LE(scattered, 10);
+  EXPECT_EQ(scattered, 0);
 }
 
 TEST_F(ManyEdges, AGrowingBattleFillsItsHomeAndThenItsNeighbours) {
@@ -102,16 +112,15 @@ TEST_F(ManyEdges, SmallBattlesStayAtHomeAlsoIfTheirClientsAllAskOneEdge) {
 }
 
 TEST_F(ManyEdges, ALargeBattlesViewersStayWhereTheyAskAndItsHostsGoHome) {
-  place(20'000);
   for (const auto& [name, asked] : by_name) {
-    EXPECT_EQ(asked->for_viewer(battle)[0], name);
+    EXPECT_EQ(asked->for_viewer(battle, {20'000, 20'000 / 40})[0], name);
     EXPECT_EQ(asked->for_host(battle)[0], first_edge());
   }
 }
 
 TEST_F(ManyEdges, ASmallBattlesClientsAreAllGivenItsFallbackHomesInOrder) {
   for (Directions* asked : all) {
-    for (const auto& urls : {asked->for_viewer(battle), asked->for_host(battle)}) {
+    for (const auto& urls : {ask(*asked), asked->for_host(battle)}) {
       std::vector<MachineNumber> machines;
       machines.reserve(urls.size());
       for (const std::string& url : urls) machines.push_back(machine_of(url));
@@ -124,7 +133,7 @@ TEST_F(ManyEdges, ALargeBattlesFallbacksSpreadBeyondTheNeighboursAndAvoidTheFirs
   place(20'000);
   std::map<std::string, int> named;
   for (int viewer = 0; viewer < 3000; ++viewer) {
-    const auto urls = by_name[first_edge()]->for_viewer(battle);
+    const auto urls = ask(*by_name[first_edge()]);
     EXPECT_EQ(std::set(urls.begin(), urls.end()).size(), 5);
     for (const std::string& url : std::span(urls).subspan(1)) {
       EXPECT_NE(machine_of(url), machine_of(urls[0]));
@@ -139,13 +148,13 @@ TEST_F(ManyEdges, ALargeBattlesFallbacksSpreadBeyondTheNeighboursAndAvoidTheFirs
 TEST_F(ManyEdges, ACrowdedEdgeGetsNoNewViewersUntilTheOthersCatchUp) {
   loads[first_edge()] = 0.9;
   sim.run_for(2s);
-  const std::string instead = neighbour().for_viewer(battle)[0];
+  const std::string instead = ask(neighbour())[0];
   EXPECT_NE(instead, first_edge());
   EXPECT_EQ(machine_of(instead), home());
   for (auto& [edge, load] : loads) load = 0.95;
   loads[first_edge()] = 0.9;
   sim.run_for(2s);
-  EXPECT_EQ(neighbour().for_viewer(battle)[0], first_edge());
+  EXPECT_EQ(ask(neighbour())[0], first_edge());
 }
 
 TEST_F(ManyEdges, TheNextBattleHasTheSameHomeWhileThatHasRoom) {
@@ -160,7 +169,7 @@ TEST_F(ManyEdges, TheNeighboursOfADeadMachineSoonLeaveItOut) {
   for (const std::string& edge : edges_on(home())) sim.crash(node_id(edge));
   sim.run_for(2s);
   for (const MachineNumber machine : homes().neighbours(home(), Role::edge)) {
-    const auto urls = by_name[edges_on(machine)[0]]->for_viewer(battle);
+    const auto urls = ask(*by_name[edges_on(machine)[0]]);
     EXPECT_THAT(urls, Each(Not(testing::AnyOfArray(edges_on(home())))));
     EXPECT_EQ(machine_of(urls[0]), homes().around(home(), Role::edge, battle.nonce, 2)[1]);
   }
@@ -169,13 +178,13 @@ TEST_F(ManyEdges, TheNeighboursOfADeadMachineSoonLeaveItOut) {
 TEST_F(ManyEdges, AnEdgeThatTakesNoClientsIsLeftOut) {
   loads[first_edge()] = EdgeLoads::kClosed;
   sim.run_for(2s);
-  EXPECT_THAT(neighbour().for_viewer(battle), Not(Contains(first_edge())));
+  EXPECT_THAT(ask(neighbour()), Not(Contains(first_edge())));
 }
 
 TEST(OneMachine, ItsOtherEdgesAreTheFallbacks) {
   Edges edges(1);
-  EXPECT_THAT(edges.all[0]->for_viewer(edges.battle), testing::UnorderedElementsAreArray(edges.edges_on(0)));
-  EXPECT_EQ(edges.all[0]->away_from_here(edges.battle).size(), 3);
+  EXPECT_THAT(edges.ask(*edges.all[0]), testing::UnorderedElementsAreArray(edges.edges_on(0)));
+  EXPECT_EQ(edges.all[0]->away_from_here(edges.battle, 0).size(), 3);
 }
 
 // A finale lands on each edge in proportion to its part of that battle, whatever else it carries.

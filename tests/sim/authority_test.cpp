@@ -47,10 +47,15 @@ class Authority : public testing::TestWithParam<uint64_t> {
   static Code code_of(const auto& result) { return result ? Code::ok : result.error().code; }
 
   // Only the battle's own cell, so that the edge does not give up its viewers.
+  // From the edge, and from the relays through which it would ask instead.
   void block_stage(bool blocked) {
     for (const NodeId member : cluster.sim().fleet().find_cell(2)->members) {
-      cluster.sim().block(kEdge, member, blocked);
-      cluster.sim().block(member, kEdge, blocked);
+      std::vector<NodeId> sources = cluster.with_role(Role::relay);
+      sources.push_back(kEdge);
+      for (const NodeId id : sources) {
+        cluster.sim().block(id, member, blocked);
+        cluster.sim().block(member, id, blocked);
+      }
     }
   }
   void seat_third_host() {

@@ -59,7 +59,10 @@ TEST_F(OwnLink, AViewerWhoseLateBytesHaveFilledTheCapStillHearsHold) {
 }
 
 TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) {
-  SimViewer& viewer = cluster.join(cluster.create());
+  const BattleId battle = cluster.create();
+  SimViewer& viewer = cluster.join(battle);
+  // An edge without viewers would not know that it is no better off.
+  for (client::EdgeNumber edge = 0; edge < kSmallCluster.edges; ++edge) cluster.join(battle, {}, edge);
   viewer.go_offline(true);
   cluster.run_for(1s);
   cut_off_mixers(true);
@@ -68,7 +71,7 @@ TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) 
   cluster.run_for(3s);
   for (Size size = 1; size < 4; ++size)
     EXPECT_EQ(cluster.switch_to(viewer, {kGridFocus, size}), Code::timeout);
-  EXPECT_EQ(viewer.lost_connections, 1);
+  EXPECT_LE(viewer.lost_connections, 1);
   cut_off_mixers(false);
   cluster.run_for(3s);
   EXPECT_EQ(cluster.switch_to(viewer, {kGridFocus, 1}), Code::ok);

@@ -3,8 +3,8 @@
 
 #include <bit>
 
+#include "delivery/messages.h"
 #include "model/deadlines.h"
-#include "node/errands.h"
 #include "protocol/frame.h"
 #include "sim/live_battle.h"
 
@@ -199,51 +199,73 @@ TEST_P(Starved, ALeaderHandsOverOnlyToAMemberThatLacksLess) {
   set_outage(Role::tally, false);
 }
 
-// Keeps the last Goodbye.
-struct Farewell : Socket {
+// Keeps the types of the messages.
+struct Listening : Socket {
   void send(std::string_view frames, const SharedFrame* /*shared*/) override {
-    const Bytes message = protocol::frame_payload(Bytes::copy(frames));
-    if (wire::decode<uint8_t>(message) == protocol::Goodbye::kType)
-      goodbye = wire::decode<protocol::Goodbye>(message.slice(1));
+    types.push_back(wire::decode<uint8_t>(protocol::frame_payload(Bytes::copy(frames))));
   }
   size_t unsent() override { return 0; }
   void close() override {}
 
-  protocol::Goodbye goodbye;
+  std::vector<uint8_t> types;
 };
 
-TEST_P(Starved, AnEdgeNamesItsHeirsToHostsAndTakesNoMoreBulkVotes) {
+TEST_P(Starved, AnEdgeThatNoStageAnswersWelcomesNoHostUntilOneDoes) {
   start();
-  const NodeId victim = node_id("edge0");
+  const NodeId victim = cluster->member(node_id("edge0")).id();
   Edge& edge = cluster->edge(victim)->edge;
-  Farewell host;
-  Farewell platform;
-  const auto feed = edge.open_host(host, {});
-  const auto bulk = edge.open_bulk(platform);
-  part(node_id("edge1"), bit_of(Role::stage), true);
+  Listening first;
+  const auto feed = edge.open_host(first, {battle, "", "host0"});
+  EXPECT_THAT(first.types, testing::ElementsAre(protocol::Ready::kType));
   part(victim, bit_of(Role::stage), true);
+  feed->on_message(protocol::encode(protocol::StartFeed{battle}));
   cluster->run_for(1200ms);
-  EXPECT_EQ(host.goodbye.code, Code::unavailable);
-  EXPECT_THAT(host.goodbye.edges, testing::ElementsAre(cluster->member(node_id("edge2")).url));
-  EXPECT_THAT([&] { bulk->on_message(protocol::encode(protocol::BulkVotes{})); },
-              testing::ThrowsMessage<Refusal>(testing::HasSubstr("use another")));
-  for (const NodeId id : {victim, node_id("edge1")}) part(id, bit_of(Role::stage), false);
+  EXPECT_EQ(metric(victim, "starved"), 1);
+  first.types.clear();
+  Listening second;
+  const auto raced = edge.open_host(second, {});
   cluster->run_for(1s);
+  EXPECT_THAT(first.types, testing::IsEmpty());
+  EXPECT_THAT(second.types, testing::IsEmpty());
+  part(victim, bit_of(Role::stage), false);
+  cluster->run_for(2s);
+  EXPECT_THAT(second.types, testing::ElementsAre(protocol::Ready::kType));
   EXPECT_EQ(sum_of("starved", {Role::edge}), 0);
 }
 
-TEST_P(Starved, AHealthyNodeProbesOneWitnessForEachNeedHoweverLargeTheFleet) {
+TEST_P(Starved, AnEdgeWithoutSegmentsGoesQuietAndKeepsItsViewersIfNoOtherIsBetterOff) {
+  start();
+  set_outage(Role::mixer, true);
+  for (const NodeId edge : cluster->with_role(Role::edge))
+    part(edge, bit_of(Role::relay) | bit_of(Role::mixer), true);
+  // One edge may have had a segment more than the others, and so have seemed better off.
+  cluster->run_for(2s);
+  EXPECT_EQ(sum_of("starved", {Role::edge}), 3);
+  const size_t moves = lost_connections();
+  Listening racer;
+  const auto session = cluster->edge(node_id("edge0"))->edge.open_viewer(racer, {battle});
+  cluster->run_for(40s);
+  EXPECT_THAT(racer.types, testing::IsEmpty());
+  EXPECT_EQ(lost_connections(), moves);
+  for (const NodeId edge : cluster->with_role(Role::edge))
+    part(edge, bit_of(Role::relay) | bit_of(Role::mixer), false);
+  set_outage(Role::mixer, false);
+  cluster->run_for(5s);
+  EXPECT_THAT(racer.types, testing::ElementsAre(protocol::Ready::kType));
+}
+
+TEST_P(Starved, AHealthyFleetSendsNoProbes) {
   start({.edges = 24, .relays = 8, .mixers = 8, .stage_cells = 2, .tally_cells = 2});
-  std::map<NodeId, std::set<NodeId>> probed;
-  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId from, NodeId to, const Bytes& message) {
-    const auto type = wire::decode<uint16_t>(message);
-    if (type == Probe::kType) probed[from].insert(to);
-    EXPECT_NE(type, TryReaching::kType);
+  std::set<uint16_t> types;
+  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId, NodeId, const Bytes& message) {
+    types.insert(wire::decode<uint16_t>(message));
   });
-  cluster->run_for(3s);
+  cluster->run_for(4s);
   cluster->sim().tap = tap;
-  EXPECT_EQ(probed.size(), 24U + 6 + 6);
-  for (const auto& [id, witnesses] : probed) EXPECT_EQ(witnesses.size(), 2U) << cluster->member(id).name;
+  EXPECT_FALSE(types.empty());
+  EXPECT_FALSE(types.contains(delivery::Ping::kType));
+  // Those below 20 are complaints.
+  for (const uint16_t type : types) EXPECT_GE(type & ~(kNotice | kReply), 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Starved, story_seeds(), testing::PrintToStringParamName());

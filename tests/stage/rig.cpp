@@ -15,11 +15,7 @@ Settings with_frequent_snapshots(Settings settings) {
 }  // namespace
 
 StageEdge::StageEdge(Node& node)
-    : leaders(node),
-      client(node, leaders,
-             [this](const BattleId&, const Result<BattlePtr>& news) { watched.push_back(news); }),
-      feeds(node, leaders),
-      votes(node, leaders) {}
+    : leaders(node), client(node, leaders, *this), feeds(node, leaders), votes(node, leaders) {}
 
 void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool is_live) {
   if (!is_live) return fetched.push_back(cut);

@@ -26,8 +26,9 @@ namespace duelcast::test {
 inline constexpr CellNumber kStageCell = 1;
 inline constexpr CellNumber kTallyCell = 101;
 
-struct StageEdge {
+struct StageEdge : StageClient::Watcher {
   explicit StageEdge(Node& node);
+  void on_watched(const BattleId& /*id*/, const Result<BattlePtr>& news) override { watched.push_back(news); }
 
   std::vector<Result<BattlePtr>> watched;
   Leaders leaders;

@@ -5,9 +5,6 @@
 namespace duelcast::test {
 namespace {
 
-// Each is a little under a multiple of the check period, so they come every 100 and 200 ms.
-constexpr Duration kPingAfter = 90ms;
-constexpr Duration kDialAfter = 190ms;
 // The SYN, the hello and the proof, and the answer to each.
 constexpr int kDialLegs = 6;
 
@@ -89,20 +86,29 @@ void SimLinks::check(NodeId peer, Link& link) {
       sim_.find(peer)->links().take(id_, link.connection);
   }
 
-  if (link.use.in_use(now()) || !link.healthy) {
-    if (now() - link.last_heard > World::kLinkReset) end_session(peer);
-    if (now() - link.last_heard > World::kLinkSilence) set_health(peer, false);
-  }
+  if (!link.use.in_use(now()) && link.healthy) return;
+  const auto verdict = process_.node().hearing().judge(now(), peer, link.last_heard, link.healthy);
+  if (verdict == Hearing::Verdict::lost) end_session(peer);
+  if (verdict != Hearing::Verdict::fine) set_health(peer, false);
 }
 
 bool SimLinks::ping_or_dial_due(NodeId peer, const Link& link) {
   if (peer == id_ || (link.healthy && !link.use.in_use(now()))) return false;
-  if (link.connection && !link.connection->tcp.open()) return now() - link.last_dial >= kDialAfter;
-  return now() - link.last_sent >= (link.connection ? kPingAfter : kDialAfter);
+  const Duration silence = now() - link.last_heard;
+  if (!link.connection) return now() - link.last_sent >= LinkUse::dial_after(silence);
+  if (!link.connection->tcp.open()) return now() - link.last_dial >= LinkUse::dial_after(silence);
+  return now() - link.last_sent >= LinkUse::ping_after(silence);
+}
+
+void SimLinks::note_input(NodeId peer, Link& link) {
+  const bool awaited = link.healthy ? link.use.in_use(now()) : link.connection && !link.was_reset;
+  process_.node().hearing().heard(now(), peer, awaited ? now() - link.last_heard : 0us);
+  link.last_heard = now();
+  link.was_reset = false;
 }
 
 void SimLinks::hear(NodeId peer, Link& link) {
-  link.last_heard = now();
+  note_input(peer, link);
   link.use.heard();
   set_health(peer, true);
 }
@@ -128,6 +134,7 @@ void SimLinks::end_session(NodeId peer) {
   if (!link.connection) return;
   close(peer, link, true);
   link.last_heard = now();
+  link.was_reset = true;
   if (link.healthy && link.use.idle(now())) return process_.node().peer_reset(peer);
   link.use.heard();
   const bool was_healthy = std::exchange(link.healthy, false);
@@ -184,8 +191,8 @@ void SimLinks::drop_dial(Link& link) {
 
 // On a clear network, pings and dials are only counted. That spares the simulator most of its events.
 void SimLinks::hear_at_once(NodeId peer, Link& link, bool pinged) {
-  link.last_heard = now();
   if (link.connection && link.connection->closed) end_session(peer);
+  if (link.use.in_use(now()) || !link.healthy) note_input(peer, link);
   SimProcess& other = *sim_.find(peer);
   if (pinged && link.connection && !other.links().links_[id_].use.in_use(other.now())) {
     sim_.tap_pings(peer, id_);
@@ -216,6 +223,7 @@ void SimLinks::take(NodeId from, const ConnectionPtr& connection) {
     const Bytes message = std::move(flying.front());
     flying.pop_front();
     Link& link = links_[from];
+    note_input(from, link);
     link.use.received(message, now());
     hear(from, link);
     process_.node().receive(from, message);

@@ -50,6 +50,8 @@ class SimLinks {
     // A dial that no message waits for.
     ConnectionPtr dial;
     bool healthy = true;
+    // Its session has ended since the peer was last heard.
+    bool was_reset = false;
     // Messages that found the path blocked.
     size_t held_up = 0;
     LinkUse use;
@@ -64,6 +66,7 @@ class SimLinks {
   // The rules, which are those of the real links.
   void check(NodeId peer, Link& link);
   bool ping_or_dial_due(NodeId peer, const Link& link);
+  void note_input(NodeId peer, Link& link);
   void hear(NodeId peer, Link& link);
   void on_signal(NodeId from, const ConnectionPtr& connection, Signal signal);
   void set_health(NodeId peer, bool healthy);

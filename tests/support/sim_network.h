@@ -76,8 +76,8 @@ class SimNetwork {
   Duration lag{};
   Duration client_lag{};
   LinkBudget budget;
-  // TCP's back-off goes no further.
-  Duration longest_resend = 120s;
+  // TCP's back-off goes no further: see net/resends.h.
+  Duration longest_resend = 1s;
 
  private:
   std::optional<Duration> pass_link(Machine& machine, size_t packets);
