@@ -149,6 +149,7 @@ class Part {
   void renew_board(Time now) {
     platform_.stay_on_machine(over_loopback_ && !board_.own_edges_failed);
     board_.alive = now;
+    board_.lacked_descriptors = network_.lacked_descriptors();
     board_.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     board_.pictures = recorder_.record().segments_received - recorder_.record().bridges_received;
   }
@@ -161,8 +162,9 @@ class Part {
       const size_t ready = advance(now);
       if (ready > std::exchange(best, std::max(best, ready))) deadline = now + kSetupPatience;
       if (ready < total && now >= deadline) {
-        throw std::runtime_error(fmt::format("the setup is stuck: {} of {} {}. Incidents: {}", ready, total,
-                                             what, record_.incidents));
+        throw std::runtime_error(fmt::format("the setup is stuck{}: {} of {} {}. Incidents: {}",
+                                             network_.lacked_descriptors() ? " for want of descriptors" : "",
+                                             ready, total, what, record_.incidents));
       }
       return ready >= total;
     });

@@ -21,7 +21,7 @@ struct RunIdentity {
   bool operator==(const RunIdentity&) const = default;
 };
 
-inline constexpr const char* kSkippedTaps = "taps skipped while joining or dropped";
+inline constexpr const char* kHeldTaps = "taps held until there was a picture";
 
 struct PartRecord {
   RunIdentity run;

@@ -35,7 +35,7 @@ class Platform {
                   std::optional<client::EdgeNumber> first = {});
   // A machine's link cannot carry its own viewers. While this is on, clients use only this machine's
   // edges, whatever the directions say.
-  void stay_on_machine(bool stay) { stays_ = stay; }
+  void stay_on_machine(bool stay) { network_.set_confined(stays_ = stay); }
   // All that a client may fall back on.
   const client::Edges& all_edges() const { return stays_ ? own_edges_ : all_edges_; }
   // The fleet's, the part's own first.

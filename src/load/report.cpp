@@ -223,7 +223,7 @@ class Reporter {
   bool exercised(Promise promise) {
     if (promise == Promise::identical) return all_.run.nodes[Role::mixer] > 1;
     if (promise != Promise::switching) return true;
-    return all_.incidents.contains(kSkippedTaps) || findings_.timings.all.count > 0 ||
+    return all_.incidents.contains(kHeldTaps) || findings_.timings.all.count > 0 ||
            !findings_.timings.fault_hit.empty() ||
            std::ranges::count(scenario_.events, Event::Kind::storm, &Event::kind) > 0;
   }

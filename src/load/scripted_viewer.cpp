@@ -96,10 +96,7 @@ void ScriptedViewer::drop(Time now, Time until) {
 
 void ScriptedViewer::tap(Time now, const Action& action) {
   const PlannedBattle& planned = context_.plan[battle_];
-  if (dropped() || !viewer_.watching() || state_ == State::moving) {
-    if (wish_) witness_.skip(now, check::Promise::switching, wish_->scheduled);
-    return context_.note(kSkippedTaps);
-  }
+  if (dropped() || !viewer_.watching() || state_ == State::moving) return hold(action, kHeldTaps);
   Layout wanted = viewer_.wanted_layout();
   wanted.size &= ~protocol::kAutoSize;
   const Layout layout = audience_.tastes_.for_switch(action, wanted, planned.hosts);
@@ -128,19 +125,26 @@ void ScriptedViewer::log_tap(const check::TimedTap& timed) {
 
 // A clock that stands still may give a viewer's countdown some time back.
 bool ScriptedViewer::may_vote(Time now) const {
-  if (state_ != State::voting) return state_ == State::arriving;
-  return !viewer_.watching() || viewer_.countdown(now) > 0s;
+  return state_ == State::voting && (!viewer_.watching() || viewer_.countdown(now) > 0s);
+}
+
+void ScriptedViewer::hold(const Action& action, const char* incident) {
+  if (state_ == State::finished) return;
+  held_.push_back(action);
+  context_.note(incident);
 }
 
 void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
   const bool burst = action.kind == Action::Kind::vote_burst;
+  // Until its first picture a viewer has nothing to vote on.
+  if (dropped() || !served_ || (!burst && state_ == State::moving))
+    return hold(action, "votes held until there was a picture");
   if (!burst && !may_vote(now)) return;
   const BattleNumber battle = burst ? action.battle : battle_;
-  // Until its first picture a viewer has nothing to vote on.
-  if (dropped() || !served_ || !context_.platform.created(battle)) {
-    context_.platform.when_created(battle, [] {});
-    if (wish_) witness_.skip(now, check::Promise::votes, wish_->scheduled);
-    return context_.note("votes skipped while joining or dropped");
+  if (!context_.platform.created(battle)) {
+    return context_.platform.when_created(battle, [this, action, id, alive = weak_from_this()] {
+      if (!alive.expired()) vote(client::steady_now(), action, id);
+    });
   }
   if (!viewer_.vote(now, context_.platform.id(battle), id, action.host % context_.plan[battle].hosts)) {
     context_.note("votes skipped with too many unanswered");
@@ -190,7 +194,9 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout});
   if (link_) link_->on_segment(now, segment.layout.is_bridge());
   if (segment.phase == Phase::counting) learn_of_close(now);
-  if (segment.phase >= Phase::result) move_on(now, check::kAfterEnd);
+  if (segment.phase >= Phase::result) return move_on(now, check::kAfterEnd);
+  if (held_.empty() || segment.layout.is_bridge()) return;
+  for (const Action& action : std::exchange(held_, {})) audience_.perform(now, action);
 }
 
 void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet) {

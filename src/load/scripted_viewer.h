@@ -44,6 +44,8 @@ class ScriptedViewer final : public client::ViewerListener,
   // Tells the phone's link of the bitrate, and gives the layout as the protocol names it.
   Layout ask_for(Layout layout);
   bool may_vote(Time now) const;
+  // Keeps a tap or a vote for the next picture. Its wait still counts from its scheduled time.
+  void hold(const Action& action, const char* incident);
   void join();
   void learn_of_close(Time now);
   void move_on(Time now, uint8_t marks);
@@ -73,6 +75,7 @@ class ScriptedViewer final : public client::ViewerListener,
   bool served_ = false;
   Index index_ = 0;
   std::optional<Outlet> outlet_;
+  std::vector<Action> held_;
   // The edge in use at each recent tap, by the tap's scheduled time.
   std::vector<std::pair<Time, Outlet>> tapped_;
   std::optional<std::pair<uint16_t, uint64_t>> lost_;

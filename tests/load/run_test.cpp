@@ -81,6 +81,21 @@ TEST_F(LoadRun, EveryEventOfHostsAndViewersKeepsThePromisesOverTls) {
   EXPECT_GT(report.at_pointer("/switches/storm/count").as_int64(), 0);
 }
 
+TEST_F(LoadRun, TapsAndVotesWaitForAPicture) {
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 6
+    battles = {count = 1, timed_share = 0}
+    viewers = {count = 20, switches_per_s = 0, stay_s = 1e9}
+    votes = {per_s = 0}
+    event = [{kind = "drop_viewers", at_s = 0, count = 20, for_s = 1}, {kind = "storm", at_s = 0.5, count = 20, to = "any"},
+             {kind = "burst", at_s = 0.5, battles = [1, 1], count = 150}])";
+  const json::value report = expect_promises_kept("--local");
+  EXPECT_EQ(report.at("votes_counted"), 150);
+  EXPECT_EQ(report.at_pointer("/incidents/taps held until there was a picture"), 20);
+  const json::value& taps = report.at_pointer("/promises/switch");
+  EXPECT_GE(taps.at("checked").as_int64() + taps.at("excused").as_int64(), 20);
+}
+
 TEST_F(LoadRun, RealVideoKeepsThePromises) {
   std::ofstream(folder_ / "test.toml") << R"(
     duration_s = 8
@@ -116,6 +131,14 @@ TEST_F(LoadRun, ALagAndABlackoutKeepThePromises) {
   const json::value report = expect_promises_kept("--local");
   EXPECT_EQ(report.at("hiccups").as_array().size(), 2);
   EXPECT_GT(report.at("recovery_packet_ratio").to_number<double>(), 0);
+}
+
+TEST_F(LoadRun, APartThatRunsOutOfDescriptorsPlaysOnAndFailsTheRun) {
+  write_scenario(R"({kind = "join", at_s = 5, count = 300})");
+  const test::Ran ran = in_folder("ulimit -n 300; $duelcast load test.toml --local --parts 1 --edges 4");
+  EXPECT_EQ(ran.status, 1);
+  EXPECT_THAT(ran.output, testing::HasSubstr("votes counted"));
+  EXPECT_THAT(ran.output, testing::HasSubstr("a part ran out of descriptors"));
 }
 
 // The nodes run a program of their own, and the parts are forks.

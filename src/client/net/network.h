@@ -69,6 +69,10 @@ class Network {
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
   // Says that the edge is on this machine.
   void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
+  // While this is on, clients pass over the other machines' edges that an edge sends them to.
+  void set_confined(bool confined) { confined_ = confined; }
+  // Whether an attempt to connect has ever failed for want of a descriptor.
+  bool lacked_descriptors() const { return lacked_descriptors_; }
 
   // The longest that input which is read now can have waited in its socket.
   Duration input_age(Time now) const { return now - read_until_; }
@@ -105,6 +109,8 @@ class Network {
   boost::intrusive::multiset<Alarm, boost::intrusive::constant_time_size<false>> alarms_;
   std::vector<char> buffer_;
   uint64_t random_;
+  bool confined_ = false;
+  bool lacked_descriptors_ = false;
 };
 
 }  // namespace duelcast::client

@@ -31,7 +31,7 @@ void bind_source(int descriptor, uint32_t address) {
 Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tuning)
     : descriptor_(
           socket(address.endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
-  if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "cannot open a socket");
+  if (descriptor_ < 0) return;
   set_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (tuning.receive_buffer != 0) set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, tuning.receive_buffer);
   set_option(descriptor_, IPPROTO_IP, kLocalPortRange, kAllPorts);

@@ -20,7 +20,7 @@ class Stream {
     uint32_t source = 0;
   };
 
-  // Starts to connect. Throws std::system_error if the process has no descriptor left.
+  // Starts to connect. If the process has no descriptor left, it has -1 and is gone at once.
   Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tuning);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;

@@ -29,13 +29,16 @@ void WebSocket::connect(Slot slot, EdgeNumber edge) {
   Link& link = *links_[slot];
   link.upgrade = std::make_unique<Upgrade>(network_.random());
   link.unsent = link.upgrade->request(address, path_, token_);
+  link.broken = link.stream.descriptor() < 0;
+  if (link.broken) network_.lacked_descriptors_ = true;
   if (!silent_) link.flush();
   settle();
 }
 
 std::optional<EdgeNumber> WebSocket::edge_at(const std::string& url) {
   try {
-    return network_.number_of(url);
+    const EdgeNumber edge = network_.number_of(url);
+    return network_.confined_ && !network_.address(edge).own ? std::nullopt : std::optional(edge);
   } catch (const Refusal& refusal) {
     spdlog::warn("an edge named another that cannot be used: {}", refusal.what());
     return std::nullopt;
