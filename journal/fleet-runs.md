@@ -14,7 +14,7 @@ afterwards. A missed start lost the run. `docs/load.md` describes the command th
 | Cutting one of the nodes that share an address | Each node has a group of its own, and nftables notes the connections that it makes | An address for each node, which the rented network does not route |
 | Whom a fault touched | Each machine asks its nodes about all battles, 1,000 in a call | One call for each node and battle: a million at the peak, for only the top 1,000 ranks |
 | Delaying packets without netem | nftables forwards arriving packets to a tun device, and a thread writes them back. No route changes | Routes into the tun device, as phone paths have: they would have to send packets on from a machine whose network is not ours. A netfilter queue, which this kernel offers only through iptables |
-| When a blackout strikes | Each machine goes by its own clock, and a timeout in the kernel ends it | An order from the first machine, which would cross the very links that are under test |
+| When a blackout strikes | Each machine sets timers in its kernel before time 0 | An order from the first machine, which would cross the very links that are under test. Running nft at each event was built first, but pictures once flowed 1.5 s into a blackout on a very busy machine, probably because nft was slow |
 | Where a blackout drops | On arrival | On sending, which TCP is told of and does not treat as loss |
 | What a broken run leaves | Each answer carries the machine's latest seconds, so a machine that falls silent has already told of its decline | Collecting them at the end, when the machines of interest cannot be reached. Sampling packets by role, which needs a raw socket: the nodes' own byte and ping counters are used |
 | Mixer samples | Only a battle's own part takes them, from its first two mixers. On a fleet these usually share a machine, so `identical` no longer compares different processors there | Any mixer, which made each edge dial mixers all over the fleet |

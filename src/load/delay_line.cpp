@@ -19,7 +19,7 @@ constexpr int kIdleMs = 100;
 
 DelayLine::DelayLine() : device_(open_tun(kDevice, kPacketBytes)), buffer_(kPacketBytes, 0) {}
 
-void DelayLine::carry() {
+void DelayLine::carry(Duration delay) {
   pollfd input{device_.get(), POLLIN};
   if (held_.empty()) poll(&input, 1, kIdleMs);
   const Time now = client::steady_now();
@@ -28,7 +28,7 @@ void DelayLine::carry() {
     const ssize_t size = read(device_.get(), buffer_.data(), buffer_.size());
     if (size <= 0) break;
     // The kernel's own IPv6 chatter is no packet of the run.
-    if (buffer_.front() >> 4 == 4) held_.emplace_back(now + delay_.load(), buffer_.substr(0, size));
+    if (buffer_.front() >> 4 == 4) held_.emplace_back(now + delay, buffer_.substr(0, size));
   }
   for (; !held_.empty() && held_.front().first <= now; held_.pop_front()) {
     const std::string& packet = held_.front().second;

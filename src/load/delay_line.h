@@ -16,16 +16,14 @@ class DelayLine {
   // Throws if the system refuses.
   DelayLine();
 
-  // For later packets. Any thread may call these two.
-  void set_delay(Duration delay) { delay_ = delay; }
+  // Any thread may ask.
   uint64_t carried() const { return carried_; }
 
-  // Moves the packets that are due, or waits a moment for some.
-  void carry();
+  // Takes new packets for that delay, and passes on those that are due. It waits a moment if there are none.
+  void carry(Duration delay);
 
  private:
   front::Descriptor device_;
-  std::atomic<Duration> delay_{};
   std::atomic<uint64_t> carried_ = 0;
   std::string buffer_;
   std::deque<std::pair<Time, std::string>> held_;

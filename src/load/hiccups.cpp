@@ -5,15 +5,16 @@
 
 #include "client/net/network.h"
 #include "load/interfaces.h"
-#include "load/pause.h"
 
 namespace duelcast::load {
 namespace {
 
 using client::steady_now;
 
-// The checks go by the scenario's times, and so could not judge an event that began later than this.
+// The events come late by the time that it took to set their timers, while the checks go by the scenario.
+constexpr Duration kPromptly = 100ms;
 constexpr Duration kLatest = 500ms;
+constexpr int kAttempts = 3;
 
 // A blackout drops at the input hook, as a sender would notice a drop of its own. A lag takes packets off the
 // interface.
@@ -36,7 +37,7 @@ std::string port_set(const std::string& name, const FleetFile& fleet, bool clien
   return fmt::format("set {} {{ type ipv4_addr . inet_service; elements = {{ {} }}; }}\n", name, ports);
 }
 
-// Each event has a set, which holds TCP for as long as it lasts.
+// Each event has two sets as its timers, which hold TCP until it begins and until it ends.
 std::string table_for(Event::Kind kind, const std::vector<Event>& events, const FleetFile& fleet,
                       const std::string& interface) {
   const bool lag = kind == Event::Kind::lag;
@@ -45,8 +46,9 @@ std::string table_for(Event::Kind kind, const std::vector<Event>& events, const 
   std::string gates;
   for (size_t number = 0; number < events.size(); ++number) {
     if (events[number].kind != kind) continue;
-    sets += fmt::format("set event{} {{ type inet_proto; flags timeout; }}\n", number);
-    gates += fmt::format("ip protocol @event{} goto strike\n", number);
+    for (const char* timer : {"begin", "end"})
+      sets += fmt::format("set {}{} {{ type inet_proto; flags timeout; }}\n", timer, number);
+    gates += fmt::format("ip protocol != @begin{0} ip protocol @end{0} goto strike\n", number);
   }
   std::string rules;
   const auto strike = [&](std::string_view only, std::string_view set) {
@@ -77,7 +79,6 @@ Hiccups::Hiccups(const Scenario& scenario, const FleetFile& fleet, const std::st
 }
 
 Hiccups::~Hiccups() {
-  striker_ = {};
   try {
     run_nft(removal_of(Event::Kind::blackout) + (delay_line_ ? removal_of(Event::Kind::lag) : ""));
   } catch (const std::exception& error) {
@@ -86,37 +87,44 @@ Hiccups::~Hiccups() {
 }
 
 void Hiccups::start(Time zero) {
-  striker_ = std::jthread([this, zero](const std::stop_token& stop) {
-    for (size_t number = 0; number < events_.size(); ++number) {
-      const Event& event = events_[number];
-      if (!pause_for(zero + event.at - steady_now(), stop)) return;
-      try {
-        strike(number, zero);
-      } catch (const std::exception& error) {
-        failures_.push_back(fmt::format("the {} at {} s could not be carried out: {}", name_of(event.kind),
-                                        to_seconds(event.at), error.what()));
-      }
+  if (delay_line_) carrier_ = std::jthread([this, zero](const std::stop_token& stop) { carry(zero, stop); });
+  Duration took = set_timers(zero);
+  for (int attempt = 1; attempt < kAttempts && took > kPromptly; ++attempt) took = set_timers(zero);
+  if (took > kLatest)
+    failures_.push_back(fmt::format("the blackouts and lags may have come {:.2f} s late", to_seconds(took)));
+}
+
+Duration Hiccups::set_timers(Time zero) const {
+  const Time now = steady_now();
+  std::string script;
+  for (size_t number = 0; number < events_.size(); ++number) {
+    const Event& event = events_[number];
+    for (const auto& [timer, at] : {std::pair("begin", event.at), {"end", event.at + event.outage}}) {
+      script +=
+          fmt::format("flush set {0} {1}{2}\nadd element {0} {1}{2} {{ tcp timeout {3}ms }}\n",
+                      table_of(event.kind), timer, number, std::max<int64_t>(1, (zero + at - now) / 1ms));
     }
-  });
-  if (!delay_line_) return;
-  carrier_ = std::jthread([this](const std::stop_token& stop) {
-    while (!stop.stop_requested()) delay_line_->carry();
-  });
+  }
+  run_nft(script);
+  return steady_now() - now;
 }
 
-void Hiccups::strike(size_t number, Time zero) {
-  const Event& event = events_[number];
-  const auto late = [&] { return steady_now() - (zero + event.at); };
-  if (event.kind == Event::Kind::lag) delay_line_->set_delay(event.delay);
-  run_nft(fmt::format("add element {} event{} {{ tcp timeout {}ms }}\n", table_of(event.kind), number,
-                      std::max<int64_t>(1, (event.outage - late()) / 1ms)));
-  if (late() > kLatest) throw std::runtime_error(fmt::format("it began {:.2f} s late", to_seconds(late())));
+void Hiccups::carry(Time zero, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    // That of the last lag to begin, or else of the first.
+    std::optional<Duration> delay;
+    for (const Event& event : events_) {
+      if (event.kind == Event::Kind::lag && (!delay || zero + event.at <= steady_now() + kPromptly))
+        delay = event.delay;
+    }
+    delay_line_->carry(*delay);
+  }
 }
 
-std::vector<std::string> Hiccups::finish() {
-  striker_ = {};
-  if (delay_line_ && delay_line_->carried() == 0) failures_.emplace_back("the lags delayed no packet");
-  return failures_;
+std::vector<std::string> Hiccups::failures() const {
+  std::vector<std::string> failures = failures_;
+  if (delay_line_ && delay_line_->carried() == 0) failures.emplace_back("the lags delayed no packet");
+  return failures;
 }
 
 }  // namespace duelcast::load

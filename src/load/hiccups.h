@@ -8,9 +8,9 @@
 
 namespace duelcast::load {
 
-// Carries out a scenario's blackouts and lags on the packets that reach one machine. Each machine goes by its
-// own clock, so they strike together however full the links are. Only the nodes' link and client ports are
-// touched, and the kernel ends each event by itself, even if this process is killed.
+// Carries out a scenario's blackouts and lags on the packets that reach one machine. Its kernel begins and
+// ends each one by a timer, so all machines strike together however full their links and cores are. Only the
+// nodes' link and client ports are touched.
 class Hiccups {
  public:
   // On "lo", all nodes are here, and each counts as a machine. Throws if the system refuses.
@@ -19,19 +19,20 @@ class Hiccups {
   Hiccups& operator=(const Hiccups&) = delete;
   ~Hiccups();
 
-  // It has threads from here on.
+  // With a lag, it has a thread from here on. Throws if the system refuses.
   void start(Time zero);
-  // The events that could not be carried out, once all are over.
-  std::vector<std::string> finish();
+  // What could not be carried out, once all events are over.
+  std::vector<std::string> failures() const;
 
  private:
-  void strike(size_t number, Time zero);
+  // Gives how long that took.
+  Duration set_timers(Time zero) const;
+  void carry(Time zero, const std::stop_token& stop);
 
   std::vector<Event> events_;
   std::optional<DelayLine> delay_line_;
   std::vector<std::string> failures_;
   std::jthread carrier_;
-  std::jthread striker_;
 };
 
 }  // namespace duelcast::load

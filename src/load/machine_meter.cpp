@@ -4,12 +4,12 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
+#include <condition_variable>
 #include <fstream>
 #include <sstream>
 
 #include "base/json_text.h"
 #include "client/net/network.h"
-#include "load/pause.h"
 #include "server/admin_client.h"
 
 namespace duelcast::load {
@@ -43,6 +43,14 @@ std::array<double, 12> row_of(const char* table, const std::string& label) {
     for (double& number : numbers) rest >> number;
   }
   return numbers;
+}
+
+// Lets a thread sleep for the span. False if it was told to stop.
+bool pause_for(Duration span, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
+  return !stop.stop_requested();
 }
 
 }  // namespace
@@ -99,6 +107,7 @@ void MachineMeter::run(const std::stop_token& stop) {
   Reading last;
   for (Duration read_at{}; pause_for(1s - wall() % 1s, stop);) {
     const Duration now = wall();
+    if (now / 1s <= read_at / 1s) continue;
     const Duration before = std::exchange(read_at, now);
     const double passed_s = to_seconds(now - before);
     Reading figures = totals();

@@ -193,7 +193,7 @@ void Site::take(const order::Finish& /*order*/, Answer& answer) {
   for (const auto& [role, links] : answer.usage.links) answer.machine.links += links;
   for (const auto& [role, pings] : answer.usage.pings) answer.machine.pings += pings;
   note_dead_nodes(answer);
-  for (const std::string& failure : hiccups_ ? hiccups_->finish() : std::vector<std::string>())
+  for (const std::string& failure : hiccups_ ? hiccups_->failures() : std::vector<std::string>())
     answer.failures.push_back(answer.machine.name + ": " + failure);
   for (PartProcess& part : parts_) {
     if (part.board().lacked_descriptors)

@@ -17,8 +17,8 @@ namespace {
 using boost::asio::ip::tcp;
 using client::steady_now;
 
-// Has the event begin, and connects to an edge's port 600 ms later. That takes one round trip.
-void expect_handshake_to_take(const std::string& event, uint16_t NodeEntry::*port, Duration least) {
+// Connects to an edge's port 100 ms or more into the event. That takes one round trip.
+void expect_no_handshake_before(const std::string& event, uint16_t NodeEntry::*port, Duration least) {
   const auto take_time = [&] {
     const PrivateNetwork network;
     const FleetFile fleet = LocalCluster::plan({});
@@ -27,22 +27,22 @@ void expect_handshake_to_take(const std::string& event, uint16_t NodeEntry::*por
     boost::asio::io_context io;
     const tcp::acceptor acceptor(io, endpoint);
     Hiccups hiccups(scenario_of("event = [" + event + "]"), fleet, "lo");
-    hiccups.start(steady_now());
-    std::this_thread::sleep_for(600ms);
-    const Time began = steady_now();
+    const Time zero = steady_now() + 200ms;
+    hiccups.start(zero);
+    std::this_thread::sleep_for(300ms);
     tcp::socket(io).connect(endpoint);
-    return steady_now() - began;
+    return steady_now() - zero;
   };
   EXPECT_EXIT(_exit(take_time() >= least ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST(Hiccups, ALagDelaysALinkEachWay) {
-  expect_handshake_to_take(R"({kind = "lag", at_s = 0, delay_ms = 120})", &NodeEntry::link_port, 240ms);
+  expect_no_handshake_before(R"({kind = "lag", at_s = 0, delay_ms = 120})", &NodeEntry::link_port, 340ms);
 }
 
 TEST(Hiccups, ABlackoutPartsClientsAndNodesUntilItEnds) {
   for (const auto port : {&NodeEntry::client_port, &NodeEntry::link_port})
-    expect_handshake_to_take(R"({kind = "blackout", at_s = 0, for_s = 1.5})", port, 900ms);
+    expect_no_handshake_before(R"({kind = "blackout", at_s = 0, for_s = 1.5})", port, 1500ms);
 }
 
 }  // namespace

@@ -241,7 +241,13 @@ TEST_F(FleetRun, NamespacesRehearseALostMachineACutAndAHalfCut) {
 
 TEST_F(FleetRun, ViewersOnLoopbackAreBlackedOutAndStayOnTheirMachine) {
   if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
-  write_scenario(R"({kind = "lag", at_s = 0, for_s = 1}, {kind = "blackout", at_s = 1.5, for_s = 3})");
+  // A slow viewer would still read from its buffer.
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 6
+    battles = {count = 3, top_hosts = 3}
+    viewers = {count = 60, switches_per_s = 10, stay_s = 20}
+    votes = {per_s = 50}
+    event = [{kind = "lag", at_s = 0, for_s = 1}, {kind = "blackout", at_s = 1.5, for_s = 3}])";
   const json::value report = rehearse("--machines 5 --edges 2");
   EXPECT_EQ(report.at("across_network_share").to_number<double>(), 0);
   EXPECT_THAT(serialize(report.at("failures")), testing::Not(testing::HasSubstr("delayed no packet")));
