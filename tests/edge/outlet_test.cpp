@@ -200,6 +200,16 @@ TEST_P(OutletAtDuration, AFreshJoinWaitsOnlyForTheBytesOfItsAnswer) {
   EXPECT_LE(usual.await_segment(), 1ms);
 }
 
+TEST(Outlet, AHoldDoesNotWaitForLateBytesToBePaidFor) {
+  const Time now(1h);
+  Pacer pacer(now - 1s, 30);
+  pacer.set_rendition(ladder(500), 0);
+  pacer.sent_segment(now, 590, true);
+  pacer.arrived_late(now + 3s, 2000, 2000);
+  EXPECT_GT(pacer.message_time(8), now + 3500ms);
+  EXPECT_LE(pacer.urgent_time(3), now + 3s);
+}
+
 TEST(Outlet, ANewConnectionOutlastsThousandsOfOpenVotes) {
   Watcher voter(500);
   voter.vote(4000, Verdict::rate_limited);

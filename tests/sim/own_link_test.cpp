@@ -58,6 +58,16 @@ TEST_F(OwnLink, AViewerWhoseLateBytesHaveFilledTheCapStillHearsHold) {
   }
 }
 
+TEST_F(OwnLink, AnAutomaticSizeLeavesARungThatItsLinkCannotCarry) {
+  const BattleId battle = create_at_full_bitrates();
+  SimViewer& viewer = cluster.join(battle, {kGridFocus, 1 | protocol::kAutoSize});
+  cluster.run_for(5s);
+  ASSERT_EQ(viewer.segments.back().layout.rung(), 1);
+  viewer.line().bits_per_s = 420'000;
+  viewer.witness().set_slow(420'000 / 8);
+  cluster.await("the step down", [&] { return viewer.segments.back().layout.rung() == 0; }, 3s);
+}
+
 TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) {
   const BattleId battle = cluster.create();
   SimViewer& viewer = cluster.join(battle);
