@@ -47,9 +47,8 @@ void Timings::merge(const Timings& other) {
                            &Timings::vote_ack, &Timings::final_on_screen, &Timings::close_delay}) {
     (this->*waits).merge(other.*waits);
   }
-  for (const auto count :
-       {&Timings::watched_us, &Timings::stalled_us, &Timings::broken_runs, &Timings::taps_withheld,
-        &Timings::votes_withheld, &Timings::auto_bits_asked, &Timings::auto_bits_given}) {
+  for (const auto count : {&Timings::watched_us, &Timings::stalled_us, &Timings::broken_runs,
+                           &Timings::auto_bits_asked, &Timings::auto_bits_given}) {
     this->*count += other.*count;
   }
 }

@@ -63,9 +63,6 @@ struct Timings {
   uint64_t watched_us = 0;
   uint64_t stalled_us = 0;
   uint64_t broken_runs = 0;
-  // Those that viewers skipped as they had waited too long for a picture.
-  uint64_t taps_withheld = 0;
-  uint64_t votes_withheld = 0;
   // Bitrates, summed over the segments of viewers of the automatic size. A bridge gives nothing.
   uint64_t auto_bits_asked = 0;
   uint64_t auto_bits_given = 0;

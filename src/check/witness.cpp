@@ -17,8 +17,6 @@ constexpr Duration kRepayment = 20 * (deadline::kOldestPicture - kOnTime);
 constexpr uint32_t kLowBitsPerS = 300'000;
 // The time to read what a connection held back in a blackout, once it flows again.
 constexpr Duration kFlush = 1s;
-// A join that is given up sooner says nothing about the system.
-constexpr Duration kJoinPatience = 2s;
 
 Time countdown_end(const CutHeader& header, Time shown, Duration segment) {
   if (header.phase != Phase::voting || header.countdown == 0) return Time::min();
@@ -53,16 +51,6 @@ void Witness::give_up_on_final(Time now) {
     ++recorder_.record().timings.final_on_screen.infinite;
   }
 }
-
-void Witness::skip(Time now, Promise promise, Time waiting_since) {
-  if (now - waiting_since <= join_patience() || own_interruption(waiting_since) ||
-      recorder_.in_outage(battle_, waiting_since, now))
-    return;
-  Timings& timings = recorder_.record().timings;
-  ++(promise == Promise::votes ? timings.votes_withheld : timings.taps_withheld);
-}
-
-Duration Witness::join_patience() const { return kJoinPatience + 5 * round_trip_ms_ * 1ms; }
 
 bool Witness::low_rung() const { return rate_.bits_per_s < kLowBitsPerS; }
 

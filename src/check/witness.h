@@ -28,8 +28,6 @@ class Witness final : public client::ViewerListener {
   void divert_taps(std::function<void(const TimedTap&)> take) { diverted_ = std::move(take); }
   // It has waited in vain for the final.
   void give_up_on_final(Time now);
-  // It could not tap or vote, as it has waited for a picture since then.
-  void skip(Time now, Promise promise, Time waiting_since);
 
   // For a vote that goes on without this viewer.
   Standing standing(const client::Cast& cast) const;
@@ -92,7 +90,6 @@ class Witness final : public client::ViewerListener {
   void note_late_read(Promise promise);
   void take_bytes(Time now, size_t bytes);
   void meter();
-  Duration join_patience() const;
   bool low_rung() const;
   bool own_interruption(Time from) const;
   Time link_failure_after(Time from) const;

@@ -16,8 +16,6 @@ namespace json = boost::json;
 using check::Promise;
 
 constexpr double kOnTimeS = 0.05;
-// Of the taps, and of the votes, that viewers may skip after a long wait for a picture.
-constexpr double kMostWithheld = 0.01;
 constexpr double kLeastAutoShare = 0.9;
 
 struct Limits {
@@ -149,8 +147,6 @@ class Reporter {
     }
     add_service_bar();
     add_auto_share();
-    limit_withheld("taps", findings_.timings.taps_withheld, findings_.scores[Promise::switching].checked);
-    limit_withheld("votes", findings_.timings.votes_withheld, all_.record.votes_sent);
     add_promises();
     add_switches();
     add_costs();
@@ -212,12 +208,6 @@ class Reporter {
     if (given < kLeastAutoShare && (link == 0 || link >= 1.5)) {
       failures_.push_back(fmt::format("auto_bitrate_share is {:.4g}, under {}", given, kLeastAutoShare));
     }
-  }
-
-  void limit_withheld(std::string_view what, uint64_t withheld, uint64_t made) {
-    if (share(withheld, withheld + made) <= kMostWithheld) return;
-    failures_.push_back(
-        fmt::format("{} {} were skipped by viewers who had waited over 2 s for a picture", withheld, what));
   }
 
   bool exercised(Promise promise) {

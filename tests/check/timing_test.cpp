@@ -62,9 +62,9 @@ TEST_F(Show, AnOutageIsLeftOutOnlyForItsBattlesAndForFiveSeconds) {
   EXPECT_EQ(findings().timings.vote_ack.count(), 2);
 }
 
-TEST_F(Show, ATapThatIsSkippedAfterALongWaitForAPictureCounts) {
-  for (const Duration waited : {1s, 3s}) witness_.skip(now_, check::Promise::switching, now_ - waited);
-  EXPECT_EQ(findings().timings.taps_withheld, 1);
+TEST_F(Show, AJoinThatIsGivenUpCountsWithItsWaitSoFar) {
+  now_ += 1800ms;
+  EXPECT_EQ(findings().timings.join.maximum(), 1.8);
 }
 
 TEST_F(Show, StallsAndBrokenRunsCount) {

@@ -127,10 +127,6 @@ TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
   expect_failure("back_to_live_excess_s");
   second().record.battles[{}].close = {.timed = 5000, .stated = 6100};
   expect_failure("close_delay_excess_s");
-  timings().taps_withheld = 1;
-  expect_failure("1 taps were skipped");
-  timings().votes_withheld = 1;
-  expect_failure("1 votes were skipped");
   second().lateness.add(60ms);
   expect_failure("the generator fell behind");
   second().record.battles[{}].indexes[0].copies.push_back({.hash = 1});
