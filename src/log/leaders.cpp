@@ -6,7 +6,11 @@ namespace duelcast {
 
 Leaders::Leaders(Node& node) : Part(node) {
   node.on<raft::CellNews>([this](NodeId from, raft::CellNews news) {
-    update(from, [&](Source& source) {
+    update(from, [&](Watch& watch, Source& source) {
+      // A member that has just lost its cell may know what idle links to the others do not show.
+      if (!node_.in_doubt() && source.knows_a_leader() && std::ranges::none_of(news.current, std::identity())) {
+        for (auto& [id, other] : watch.members) other.subscribed = false;
+      }
       source = {true, news.epoch, std::move(news.terms), std::move(news.current), std::move(news.crowded)};
     });
   });
@@ -111,13 +115,13 @@ void Leaders::subscribe(Watch& watch) {
   }
 }
 
-void Leaders::update(NodeId member, const std::function<void(Source&)>& change) {
+void Leaders::update(NodeId member, const std::function<void(Watch&, Source&)>& change) {
   const Member* listed = node_.fleet().find(member);
   const auto found = listed != nullptr ? watches_.find(listed->cell) : watches_.end();
   if (found == watches_.end() || !found->second.members.contains(member)) return;
   auto& [cell, watch] = *found;
   Source& source = watch.members[member];
-  change(source);
+  change(watch, source);
   // A member with a disk from an earlier epoch can never lead, so a leader's word outranks its word.
   const bool leads = std::ranges::any_of(source.terms, [](raft::Term term) { return term > 0; });
   if (leads || watch.epoch == 0) watch.epoch = source.epoch;
@@ -126,11 +130,11 @@ void Leaders::update(NodeId member, const std::function<void(Source&)>& change) 
 }
 
 void Leaders::on_peer_health(NodeId peer) {
-  update(peer, [](Source& /*source*/) {});
+  update(peer, [](Watch& /*watch*/, Source& /*source*/) {});
 }
 
 void Leaders::on_peer_reset(NodeId peer) {
-  update(peer, [](Source& source) { source = {}; });
+  update(peer, [](Watch& /*watch*/, Source& source) { source = {}; });
 }
 
 // A cell that has just been listed can now be watched, and one that is gone has no leaders.

@@ -46,6 +46,8 @@ class Leaders : public Part {
     std::vector<uint64_t> terms;
     std::vector<uint8_t> current;
     std::vector<uint8_t> crowded;
+
+    bool knows_a_leader() const { return std::ranges::any_of(current, std::identity()); }
   };
   struct Watch {
     Epoch epoch = 0;
@@ -59,7 +61,7 @@ class Leaders : public Part {
   void subscribe(Watch& watch);
   void renew();
   // Runs `change` on what is known of a watched member, and tells the listeners.
-  void update(NodeId member, const std::function<void(Source&)>& change);
+  void update(NodeId member, const std::function<void(Watch&, Source&)>& change);
 
   std::map<CellNumber, Watch> watches_;
   std::vector<std::function<void(CellNumber)>> listeners_;
