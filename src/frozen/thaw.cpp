@@ -22,7 +22,7 @@ struct Thaw {
       } else {
         if constexpr (wire::kIs<Live, std::vector>) live.resize(old.size());
         std::ranges::transform(old, live.begin(),
-                               [](const auto& item) -> typename Live::value_type { return of(item); });
+                               [](const auto& item) -> Live::value_type { return of(item); });
       }
       return live;
     }
