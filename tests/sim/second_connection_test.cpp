@@ -1,0 +1,77 @@
+// A viewer on the lowest rung whose edge brings the picture, but cannot place its votes.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+// The parameter is the viewer's votes a second.
+class SecondConnection : public testing::TestWithParam<int> {
+ protected:
+  void start(uint64_t seed) {
+    spdlog::set_level(spdlog::level::critical);
+    cluster.emplace(Shape{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, seed);
+    viewer = &cluster->join(cluster->create());
+    viewer->after_answer = [this](const client::Cast& cast, VoteAnswer /*answer*/) {
+      longest_wait = std::max(longest_wait, cluster->now() - cast.first_sent);
+    };
+    for (const char* name : {"edge0", "relay0", "relay1"}) {
+      for (const NodeId tally : cluster->with_role(Role::tally)) {
+        cluster->sim().block(node_id(name), tally, true);
+        cluster->sim().block(tally, node_id(name), true);
+      }
+    }
+  }
+
+  void vote_for(Duration span) {
+    for (const Time end = cluster->now() + span; cluster->now() < end;) {
+      viewer->vote(0);
+      cluster->run_for(Duration(1s) / GetParam());
+    }
+  }
+
+  void expect_bitrate_and_votes_kept() {
+    const check::Findings findings = cluster->finish();
+    EXPECT_EQ(findings.scores[check::Promise::bitrate].violations, 0) << findings.scores.examples();
+    EXPECT_EQ(findings.scores[check::Promise::votes].violations, 0) << findings.scores.examples();
+  }
+
+  std::optional<Cluster> cluster;
+  SimViewer* viewer = nullptr;
+  Duration longest_wait{};
+};
+
+TEST_P(SecondConnection, CarriesTheVotesWithinTheBitrateCapWhileThePictureStays) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    start(seed);
+    vote_for(5s);
+    longest_wait = {};
+    vote_for(25s);
+    EXPECT_LT(longest_wait, 500ms);
+    EXPECT_LT(cluster->now() - viewer->last_picture, 1s);
+    EXPECT_EQ(viewer->lost_connections, 0);
+    expect_bitrate_and_votes_kept();
+  }
+}
+
+TEST_P(SecondConnection, TakesOverThePictureAtOnceHoweverLongItHasCarriedVotes) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    start(seed);
+    vote_for(40s);
+    cluster->cut(node_id("edge0"));
+    cluster->await("the move", [this] { return viewer->lost_connections > 0; }, 1500ms);
+    const Time moved = cluster->now();
+    cluster->await("a picture", [&] { return viewer->last_picture > moved; });
+    EXPECT_LT(cluster->now() - moved, 700ms);
+    vote_for(12s);
+    expect_bitrate_and_votes_kept();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(VotesPerSecond, SecondConnection, testing::Values(1, 4, 8),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test
