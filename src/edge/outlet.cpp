@@ -25,9 +25,6 @@ bool is_lasting(VoteAnswer answer) {
 // A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer
 // still, and resend more.
 void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
-  // The viewer may now be getting answers from a second edge too.
-  if (answer.verdict == Verdict::retry || answer.verdict == Verdict::already_counted)
-    pacer_.slow_down(last_beat_);
   // A new connection gets all of a viewer's open votes at once. Closing it for that would only repeat them.
   if (!pacer_.started() && !is_lasting(answer) && answers_.size() >= kMaxAnswers / 2) return;
   const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);

@@ -24,8 +24,6 @@ class Pacer {
   // The network may have held up the newest bytes, so that they arrived as if sent at this time. So many came
   // in `packets`, and completed messages of so many: a packet that was lost holds up all that follow it.
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);
-  // Leaves room in the long windows that begin then, for bytes that it does not know of.
-  void slow_down(Time from);
   // A picture arrived as if sent at this time, and so many have been sent since. The next keeps its distance.
   void space_from(Time as_if_sent, size_t since);
 
@@ -64,6 +62,7 @@ class Pacer {
   Duration message_depth() const;
   // The first bucket as a segment finds it, with all that an earlier connection may have left in it.
   Time owed_until() const;
+  void slow_down(Time from);
 
   uint32_t bits_per_s_ = 0;
   // The lowest that may have been in force since the last segment.
