@@ -92,15 +92,16 @@ bool Viewer::resend(Time now, const Cast& cast) {
 // Several share a message, and so a packet.
 void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
   if (first_fails_votes_ && !stale_ && !entries.empty()) keep_second(now);
-  protocol::CastVotes message;
+  protocol::CastVotes message{.doubled = second_open()};
   for (OpenVotes::Entry& entry : entries) {
     entry.send_at = now + vote_timeout_;
     if (entry.state != VoteState::late) entry.state = VoteState::sent;
     const protocol::CastVote vote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host};
-    if (entries.size() == 1) return send_on_both(protocol::encode(vote));
+    if (entries.size() == 1 && !message.doubled) return send(vote);
     message.votes.push_back(vote);
-    if (message.votes.size() == protocol::CastVotes::kMost)
-      send_on_both(protocol::encode(std::exchange(message, {})));
+    if (message.votes.size() < protocol::CastVotes::kMost) continue;
+    send_on_both(protocol::encode(message));
+    message.votes.clear();
   }
   if (!message.votes.empty()) send_on_both(protocol::encode(message));
 }

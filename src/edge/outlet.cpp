@@ -37,6 +37,11 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
   }
 }
 
+// Of a viewer's two connections, the one with the picture pays for both.
+void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
+  if (pacer_.started()) pacer_.sent_message(now, kAnswersFrameBytes + votes * kAnswerBytes);
+}
+
 bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }
 
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }

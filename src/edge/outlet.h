@@ -23,6 +23,8 @@ class Outlet {
     messages_ += protocol::framed(message);
   }
   void queue_answer(uint16_t tag, VoteAnswer answer);
+  // Leaves room for another edge's answers to so many votes.
+  void expect_answers_elsewhere(Time now, size_t votes);
   void hold(Time now);
   // How long what is queued may wait for the next segment, which saves a system call and a packet. Answers
   // wait as long as votes do.

@@ -39,7 +39,10 @@ void Pacer::set_rendition(const Media& media, size_t rung) {
 }
 
 // That segment may have been late.
-void Pacer::resume(Time last_segment) {
+void Pacer::resume(Time now, Time last_segment) {
+  // This connection may have carried votes for long. The other has paid for their answers until then.
+  const double since_s = message_rate() * to_seconds(now - last_segment) + kMessageBurstS;
+  opening_bytes_ = std::min(opening_bytes_, static_cast<uint32_t>(since_s * least_bits_per_s_ / 8));
   last_picture_ = std::max(last_picture_, last_segment);
   slow_down(last_segment);
   if (started_) paid_until_ = std::max(paid_until_, last_segment + depth());

@@ -20,7 +20,7 @@ class Pacer {
   // Of the next segment. A higher bitrate is not in force until that has been sent.
   void set_rendition(const Media& media, size_t rung);
   // A segment arrived at this time on an earlier connection.
-  void resume(Time last_segment);
+  void resume(Time now, Time last_segment);
   // The network may have held up the newest bytes, so that they arrived as if sent at this time. So many came
   // in `packets`, and completed messages of so many: a packet that was lost holds up all that follow it.
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);

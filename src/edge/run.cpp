@@ -63,7 +63,7 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   set_sizing(join_.layout);
   follow(layout, can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment) {
-    outlet_.pacer().resume(joined_at_ - join_.last_segment_age_ms * 1ms);
+    outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
   }
 }
 

@@ -32,9 +32,12 @@ void Viewer::on_message(std::string_view message) {
   switch (const auto type = reader.get<uint8_t>()) {
     case protocol::CastVote::kType:
       return vote(reader.get<protocol::CastVote>());
-    case protocol::CastVotes::kType:
-      for (const protocol::CastVote& request : reader.get<protocol::CastVotes>().votes) vote(request);
+    case protocol::CastVotes::kType: {
+      const auto [votes, doubled] = reader.get<protocol::CastVotes>();
+      if (doubled) outlet_.expect_answers_elsewhere(last_heard_, votes.size());
+      for (const protocol::CastVote& request : votes) vote(request);
       return;
+    }
     case protocol::Join::kType:
       join(reader.get<protocol::Join>());
       break;

@@ -82,6 +82,17 @@ struct CastVotes {
   // So many fit the largest message that a viewer may send.
   static constexpr size_t kMost = 7;
   std::vector<CastVote> votes;
+  // The viewer sends them through another edge too, whose answers need room under its bitrate cap.
+  bool doubled = false;
+
+  void write(wire::Writer& writer) const {
+    writer.put(votes);
+    if (doubled) writer.put(doubled);
+  }
+  void read(wire::Reader& reader) {
+    reader.get(votes);
+    if (!reader.rest().empty()) reader.get(doubled);
+  }
 };
 
 // To a viewer.

@@ -32,7 +32,7 @@ class Watcher : private Socket {
     asked_ = rung;
     prefix_ = protocol::framed(protocol::Joined{});
     outlet_->pacer().set_rendition(media_, rung);
-    if (last_segment_) outlet_->pacer().resume(*last_segment_);
+    if (last_segment_) outlet_->pacer().resume(now_, *last_segment_);
   }
   void leave() { asked_.reset(); }
   void vote(size_t votes, Verdict verdict = Verdict::counted) {

@@ -71,7 +71,7 @@ TEST(Pacer, AResumedConnectionWaitsOutItsLastSegmentAndABurstOfMessages) {
   Pacer pacer(Time(1h), kVotesPerS);
   pacer.set_rendition(thin(500), 0);
   const Time last{1h};
-  pacer.resume(last);
+  pacer.resume(last, last);
   EXPECT_GE(pacer.picture_time(593), last + 555ms);
   EXPECT_LE(pacer.picture_time(593), last + 560ms);
 }

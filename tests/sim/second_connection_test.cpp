@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
+#include "tally/ways.h"
 
 namespace duelcast::test {
 namespace {
@@ -13,16 +14,28 @@ class SecondConnection : public testing::TestWithParam<int> {
   void start(uint64_t seed) {
     spdlog::set_level(spdlog::level::critical);
     cluster.emplace(Shape{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, seed);
-    viewer = &cluster->join(cluster->create());
+    const BattleId battle = cluster->create();
+    viewer = &cluster->join(battle);
     viewer->after_answer = [this](const client::Cast& cast, VoteAnswer /*answer*/) {
       longest_wait = std::max(longest_wait, cluster->now() - cast.first_sent);
     };
-    for (const char* name : {"edge0", "relay0", "relay1"}) {
-      for (const NodeId tally : cluster->with_role(Role::tally)) {
-        cluster->sim().block(node_id(name), tally, true);
-        cluster->sim().block(tally, node_id(name), true);
-      }
+    // The relays still bring it segments, one stage member its news, and other edges reach the tally
+    // directly.
+    const NodeId edge = node_id("edge0");
+    const std::vector<NodeId> tallies = cluster->with_role(Role::tally);
+    const CellNumber cell = cluster->member(tallies[0]).cell;
+    for (const NodeId way : tally::ways_to(cluster->sim().fleet(), edge, cell, tally::Start::direct)) {
+      if (way != tally::kLeader && cluster->member(way).role == Role::stage) part(edge, way);
     }
+    for (const NodeId tally : tallies) {
+      part(edge, tally);
+      for (const NodeId relay : cluster->with_role(Role::relay)) part(relay, tally);
+    }
+  }
+
+  void part(NodeId one, NodeId other) {
+    cluster->sim().block(one, other, true);
+    cluster->sim().block(other, one, true);
   }
 
   void vote_for(Duration span) {
@@ -60,8 +73,10 @@ TEST_P(SecondConnection, TakesOverThePictureAtOnceHoweverLongItHasCarriedVotes) 
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     start(seed);
     vote_for(40s);
+    ASSERT_EQ(viewer->lost_connections, 0);
     cluster->cut(node_id("edge0"));
-    cluster->await("the move", [this] { return viewer->lost_connections > 0; }, 1500ms);
+    cluster->await(
+        "the move", [this] { return viewer->lost_connections > 0; }, 1500ms);
     const Time moved = cluster->now();
     cluster->await("a picture", [&] { return viewer->last_picture > moved; });
     EXPECT_LT(cluster->now() - moved, 700ms);
@@ -70,7 +85,7 @@ TEST_P(SecondConnection, TakesOverThePictureAtOnceHoweverLongItHasCarriedVotes) 
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(VotesPerSecond, SecondConnection, testing::Values(1, 4, 8),
+INSTANTIATE_TEST_SUITE_P(VotesPerSecond, SecondConnection, testing::Values(1, 5, 10),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -71,12 +71,13 @@ export const NO_VOTES = Uint8Array.of(25, 0);
 /**
  * As few messages as hold them, since each takes a packet.
  * @param {[number, {battle: string, id: string, host: number}][]} votes With their tags.
+ * @param {boolean} doubled They go through two edges.
  */
-export function* encodeVotes(votes) {
+export function* encodeVotes(votes, doubled) {
   for (let first = 0; first < votes.length; first += VOTES_IN_MESSAGE) {
     const some = votes.slice(first, first + VOTES_IN_MESSAGE);
-    const head = some.length === 1 ? [18] : [25, some.length];
-    yield Uint8Array.of(...head, ...some.flatMap(([tag, vote]) => voteFields(tag, vote)));
+    const head = some.length === 1 && !doubled ? [18] : [25, some.length];
+    yield Uint8Array.of(...head, ...some.flatMap(([tag, vote]) => voteFields(tag, vote)), ...(doubled ? [1] : []));
   }
 }
 

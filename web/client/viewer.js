@@ -261,7 +261,7 @@ export class Viewer {
       vote.due = performance.now() + VOTE_RETRY_MS;
       if (vote.state !== "late") vote.state = "sent";
     }
-    for (const message of encodeVotes(votes)) this.#connection.sendOnBoth(message);
+    for (const message of encodeVotes(votes, this.#connection.secondOpen)) this.#connection.sendOnBoth(message);
   }
 
   /** A new connection has its own time for them. */
