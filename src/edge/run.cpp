@@ -229,9 +229,7 @@ Time Run::step(Time now) {
     do wake = advance(now);
     while (wake == now && !over_);
     const Time rest = rests_until();
-    // What is mixed for a viewer that takes nothing would be too old to send.
-    const bool stuck = outlet_.transit().waiting() > deadline::kOldestPicture;
-    current_.set_interest({1, !can_shrink(current_.layout(), auto_size_ != nullptr), now < rest || stuck});
+    current_.set_interest({1, !can_shrink(current_.layout(), auto_size_ != nullptr), now < rest});
     if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }

@@ -71,9 +71,10 @@ void Transit::look(Time now, const Flight& flight, Pacer& pacer) {
     const Sent& sent = flying_.front();
     last_delay_ = std::max(acknowledged - sent.at - round_trip(), 0us);
     // After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch,
-    // so they wait here. On a long path, acknowledgements tell less exactly whether it stalled.
+    // so they wait here. On a long path, acknowledgements tell less exactly whether it stalled. A bridge
+    // empties the buffer anyway.
     if (const Duration stall = last_delay_ - usual();
-        stall > deadline::kPlayerBuffer + round_trip() && lost_at_ > sent.at)
+        stall > deadline::kPlayerBuffer + round_trip() && lost_at_ > sent.at && flying_.back().picture)
       pacer.space_from(sent.at + stall - deadline::kPlayerBuffer / 2 - round_trip() / 2, flying_.size() - 1);
     if (sent.picture) learn_delay(sent, pacer.period());
     flying -= last_bytes_ = sent.bytes;
@@ -95,7 +96,7 @@ void Transit::learn_delay(const Sent& sent, Duration period) {
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (!following()) return true;
   if (overlapping() && flying_bytes() + bytes > pacer.bytes_in(deadline::kLongestSegment)) return false;
-  const bool overdue = waiting() > round_trip() + usual() + kJitter / 2;
+  const bool overdue = looked_ > flying_.front().at + round_trip() + usual() + kJitter / 2;
   return !overdue || (repairing() && missing_ <= pacer.bytes_in(kJitter));
 }
 

@@ -27,8 +27,6 @@ class Transit {
 
   bool following() const { return !flying_.empty(); }
   bool overlapping() const { return flying_.size() > 1; }
-  // As of the last look: how long the oldest segment has been in flight.
-  Duration waiting() const { return following() ? looked_ - flying_.front().at : 0us; }
   // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
   bool has_room(size_t bytes, const Pacer& pacer) const;
 

@@ -123,6 +123,18 @@ TEST(Transit, AStallDoesNotSlowTheSegmentsAfterIt) {
   EXPECT_GE(least_speed, 150'000 * 1s / 200ms);
 }
 
+TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
+  const Time start(1h);
+  Pacer pacer(start - 1s, 30);
+  pacer.set_rendition({}, 0);
+  Transit transit;
+  pacer.sent_segment(start, 17'000, true);
+  transit.sent_segment(start, 17'000, true);
+  for (int i = 0; i < 3; ++i) transit.sent_segment(start + 2s, 1000, false);
+  transit.look(start + 2s, {.unsent = 3000, .resends = 1}, pacer);
+  EXPECT_LT(pacer.picture_time(17'000), start + 2500ms);
+}
+
 TEST(Transit, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {
   Path path(100ms);
   path.delay_of = [](size_t index) { return 50ms * static_cast<int64_t>(index); };
