@@ -51,7 +51,9 @@ PacketLog& PhoneLink::use(Time now, uint16_t port) {
     earlier_spans_ = spans();
     std::erase_if(earlier_spans_, [now](PacketLog::Span span) { return span.until < now - kSpansLast; });
     for (PacketLog::Span& span : earlier_spans_) span.until = std::min(span.until, now);
-    connections_.erase(std::exchange(in_use_, port));
+    // The other may go on beside it, and is then the last to be forgotten.
+    if (const auto other = connections_.find(std::exchange(in_use_, port)); other != connections_.end())
+      other->second.opened = now;
   }
   return connections_[port].down.log;
 }
