@@ -11,6 +11,8 @@ namespace {
 // The time to read what waited in the receive buffer, and in the edge's, during a stall. A slow link also
 // needs the time to carry that much of its rung.
 constexpr Duration kAfterStall = 1s;
+// TCP reopens its window, starts slowly on that second of the top rung, and may have a loss to repair.
+constexpr int kTripsAfterStall = 8;
 // A slow link counts as a stall for this long after the viewer has asked for a rung that fits.
 constexpr Duration kAfterSlow = 5s;
 // An automatic size has this long to find one.
@@ -43,8 +45,8 @@ void OwnLink::carry(Time now, uint32_t bits_per_s) {
 
 bool OwnLink::backlog(Time now) const {
   const Duration at_its_speed = bytes_per_s_ == 0 ? 0us : kAfterStall * bits_per_s_ / 8 / bytes_per_s_;
-  return slow_until_ >= now ||
-         (buffered_ && stall_ended_ >= now - kAfterStall - std::min(at_its_speed, kAfterStall));
+  const Duration reading = kAfterStall + std::min(at_its_speed, kAfterStall) + kTripsAfterStall * round_trip_;
+  return slow_until_ >= now || (buffered_ && stall_ended_ >= now - reading);
 }
 
 Duration OwnLink::held_twice(Time from, Time now) const {

@@ -11,7 +11,10 @@ class OwnLink {
   // It does not read, or has dropped off the network.
   void set_stalled(Time now, bool stalled);
   void set_speed(uint32_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
-  void set_path(const Path* path) { path_ = path; }
+  void set_path(const Path* path, Duration round_trip) {
+    path_ = path;
+    round_trip_ = round_trip;
+  }
   // What waited in the old connection is gone, but a stall that goes on fills the next one.
   void lose_connection() { buffered_ = stall_ended_ == kNever; }
   // The layout that it now wants, and the rung of each segment. A link that is too slow counts as a stall.
@@ -38,6 +41,7 @@ class OwnLink {
   bool fits(uint32_t bits_per_s) const { return bytes_per_s_ == 0 || bytes_per_s_ >= bits_per_s / 8; }
 
   const Path* path_ = nullptr;
+  Duration round_trip_{};
   // Both are kNever while it lasts.
   Time stall_ended_ = Time::min();
   Time slow_until_ = Time::min();

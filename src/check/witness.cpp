@@ -35,7 +35,7 @@ bool satisfies(Layout given, Layout asked) {
 }  // namespace
 
 void Witness::set_path(const Path* path, Duration round_trip) {
-  link_.set_path(path);
+  link_.set_path(path, round_trip);
   round_trip_ms_ = round_trip / 1ms;
   if (path != nullptr) packets_ = std::make_unique<Packets>();
 }

@@ -96,8 +96,7 @@ class Part {
     };
     recorder_.unread_for = [this](Time now) {
       const Duration age = network_.input_age(now);
-      if (age <= kOwnStall) return Duration::zero();
-      context_.note("messages that the generator may have read late");
+      if (age > kOwnStall) context_.note("messages that the generator may have read late");
       return age;
     };
   }

@@ -85,6 +85,7 @@ void WebSocket::set_silent(bool silent) {
 
 // Brings epoll up to date now. The client may be in mid-call, so its deadline is read later.
 void WebSocket::settle() {
+  if (!trickles()) next_trickle_ = Time();
   review_deadline();
   for (const auto& link : links_) {
     if (!link) continue;
@@ -112,15 +113,24 @@ void WebSocket::on_ready(int descriptor) {
 
 void WebSocket::on_alarm(Time now) {
   if (silent_) return;
-  const bool trickle = trickles() && now >= next_trickle_;
-  if (trickle) next_trickle_ = std::max(next_trickle_, now - kTrickle) + kTrickle;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (links_[slot] && links_[slot]->broken) lose(slot);
-    if (trickle && open(slot))
-      read(slot, std::clamp<size_t>(read_limit_ * kTrickle / 1s, 1, network_.buffer_.size()));
   }
+  if (trickles() && now >= next_trickle_) trickle(now);
   if (client_->next_wake() <= now) client_->on_wake(now);
   alarm_.set_by(std::min(client_->next_wake(), trickles() ? next_trickle_ : kNever));
+}
+
+// A link would have gone on while this process was held up, so those bytes are read now, as late ones.
+void WebSocket::trickle(Time now) {
+  const Time last = (next_trickle_ == Time() ? now : next_trickle_) - kTrickle;
+  next_trickle_ = now + kTrickle;
+  const Time read_until = std::exchange(network_.read_until_, std::min(network_.read_until_, last));
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (open(slot))
+      read(slot, std::clamp<size_t>(read_limit_ * (now - last) / 1s, 1, network_.buffer_.size()));
+  }
+  network_.read_until_ = read_until;
 }
 
 void WebSocket::Link::flush() {

@@ -71,13 +71,14 @@ class WebSocket final : public Transport {
 
   void on_ready(int descriptor);
   void on_alarm(Time now);
+  void trickle(Time now);
   void read(Slot slot, size_t most);
   void take(Slot slot, std::span<char> input, uint32_t generation);
   void send_frame(Slot slot, Opcode opcode, std::string_view payload);
   void lose(Slot slot, Code code = Code::unavailable);
   void settle();
   bool open(Slot slot) const { return links_[slot] && !links_[slot]->upgrade; }
-  bool trickles() const { return read_limit_ != 0 && (open(0) || open(1)) && reading_; }
+  bool trickles() const { return read_limit_ != 0 && (open(0) || open(1)) && reading_ && !silent_; }
 
   Network& network_;
   Client* client_ = nullptr;
