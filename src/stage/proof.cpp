@@ -59,7 +59,7 @@ void Proof::ask() {
   };
   if (edge_ == NodeId::none || !node_.healthy(edge_)) edge_ = next_edge();
   send(edge_);
-  if (overdue) send(next_edge());
+  if (overdue && !node_.in_doubt()) send(next_edge());
   // A node's shards ask together, so that their blanks share packets and commits.
   timer_.set(Term::tick_from(asked_ + Term::kTick, kAskEvery));
 }

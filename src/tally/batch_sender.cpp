@@ -110,7 +110,7 @@ bool BatchSender::late(const Flight& flight) const {
 }
 
 void BatchSender::copy(Flight& flight, size_t ways) {
-  if (ways == 0) return;
+  if (ways == 0 || node_.in_doubt()) return;
   Route& route = *flight.route;
   const Time now = node_.now();
   Time& spent = spent_.try_emplace(route.lane.cell, kLongAgo).first->second;

@@ -67,7 +67,7 @@ class BatchSender : public Part {
   void steer(Flight& flight);
   void steer_all();
   bool late(const Flight& flight) const;
-  // Sends a copy along the next of the first `ways` ways, if the budget allows.
+  // Sends a copy along the next of the first `ways` ways, if the budget allows and the fault may be others'.
   void copy(Flight& flight, size_t ways);
   void recall_from(NodeId peer);
   void take(NodeId from, const tally::Answers& answers);

@@ -44,12 +44,14 @@ struct LaneState::Step {
     }
     const std::span steps(room.data(), count);
     for (Step& step : steps) {
-      if (step.new_poll) box = box_for(step.poll);
+      if (step.new_poll) {
+        blank = step.poll.serial == kBlankSerial ? &blanks_[step.poll.shard] : nullptr;
+        box = blank == nullptr ? box_for(step.poll) : nullptr;
+      }
       if (step.new_poll && box != nullptr) {
         __builtin_prefetch(box, 1);
         __builtin_prefetch(&box->ids, 1);
       }
-      if (step.new_poll) blank = step.poll.serial == kBlankSerial ? &blanks_[step.poll.shard] : nullptr;
       if (blank != nullptr) *blank = {step.vote.id, true};
       step.box = box;
     }
@@ -112,7 +114,7 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
 
 LaneState::Box* LaneState::box_for(const Poll& poll) {
   if (const auto found = index_.find(poll); found != index_.end()) return found->second;
-  if (poll.serial == kBlankSerial || poll.serial < forgotten_below(poll.shard)) return nullptr;
+  if (poll.serial < forgotten_below(poll.shard)) return nullptr;
   return index_[poll] = &boxes_.try_emplace(poll, poll, key_).first->second;
 }
 

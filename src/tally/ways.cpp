@@ -27,7 +27,14 @@ std::vector<NodeId> hubs_of(const Fleet& fleet, NodeId relay, CellNumber cell) {
   const size_t stretches = (machines + kMachinesOfHub - 1) / kMachinesOfHub;
   const size_t stretch = fleet.homes().machine_of(relay) * stretches / machines;
   const size_t hub = stretch * machines / stretches + cell % (machines / stretches);
-  return fleet.homes().apart(hub, Role::relay, cell, kHubChoices);
+  std::vector<NodeId> hubs = fleet.homes().apart(hub, Role::relay, cell, kHubChoices);
+  // A machine with a member of the cell has its share of these votes already.
+  const Cell* listed = fleet.find_cell(cell);
+  const auto machine_of = [&](NodeId id) { return fleet.homes().machine_of(id); };
+  std::ranges::stable_partition(hubs, [&](NodeId id) {
+    return listed == nullptr || std::ranges::count(listed->members, machine_of(id), machine_of) == 0;
+  });
+  return hubs;
 }
 
 // A stretch's edges agree on them, so that a lane's leader hears from one member of each stage cell.
