@@ -106,7 +106,8 @@ void BatchSender::steer_all() {
 bool BatchSender::late(const Flight& flight) const {
   const Route& route = *flight.route;
   const Time heard = route.answered_by == flight.to ? route.answered : kLongAgo;
-  return flight.done && flight.to != NodeId::none && node_.now() >= std::max(flight.started, heard) + kLate;
+  return flight.done && flight.to != NodeId::none &&
+         node_.now() >= std::max(std::max(flight.started, heard) + kLate, flight.sent + kRaceEvery);
 }
 
 void BatchSender::copy(Flight& flight, size_t ways) {
