@@ -28,7 +28,13 @@ const RUNS: Record<string, [string, ...string[]]> = {
     "drain_cell",
     "stop",
   ],
-  "timed closes": [`--seed 5 ${DRILL} close-calm,close-tally`, "timely_votes", "close_time", "no_majority"],
+  "timed closes": [
+    `--seed 5 ${DRILL} close-calm,close-tally`,
+    "timely_votes",
+    "time_left",
+    "close_time",
+    "no_majority",
+  ],
   "dark links and starved nodes": [
     `--seed 6 ${DRILL} live-dark,starved-stage-tally,authority`,
     "bridge_cause",
@@ -72,7 +78,7 @@ for (const promise of Object.keys(CHECKS)) {
     for (const [lie, doctor] of Object.entries(DOCTORED[promise])) {
       const copy = new History(structuredClone(entries));
       doctor(copy);
-      assert.ok(judge(copy.entries, [promise])[0].violations > honest.violations, `it missed ${lie}`);
+      assert.ok(judge(copy.entries, [promise])[0].violations > (honest?.violations ?? 0), `it missed ${lie}`);
     }
   });
 }

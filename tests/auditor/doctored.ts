@@ -1,5 +1,6 @@
 // Ways to falsify a real record. Each must make the check that it is listed under fail.
 import assert from "node:assert/strict";
+import { type TimedClose, timedCloses } from "./checks/close.ts";
 import { deliveries } from "./checks/runs.ts";
 import { type Attempt, votesOf } from "./checks/votes.ts";
 import type { History } from "./history.ts";
@@ -88,6 +89,60 @@ const starveOf =
     for (const entry of record.all(kind)) if (entry.at > from) entry.at = Math.max(entry.at, from + 4000);
   };
 
+/** Moves a timed battle's creation back, so that its close is this much later than its spells allow. */
+const closeLateBy =
+  (ms: number, pick: (closes: TimedClose[]) => TimedClose | undefined): Doctor =>
+  (record) => {
+    const { battle, lateMs, allowedMs } = some(pick([...timedCloses(record).values()]));
+    for (const { body } of record.all("answer")) if (body.id === battle) body.created_ms -= allowedMs - lateMs + ms;
+  };
+
+const calm = (closes: TimedClose[]) => closes.find(({ spellsMs }) => spellsMs.length === 0);
+const troubled = (closes: TimedClose[]) => closes.find(({ spellsMs }) => spellsMs.length > 0);
+const inLastSecond = ({ countdownMs = 0 }: Attempt) => countdownMs > 0 && countdownMs < 1000;
+
+/** Loses a timely vote whose answer comes just after something else, which happens once the battle has closed. */
+const loseVoteBehind =
+  (event: (vote: Attempt, at: number) => Entry): Doctor =>
+  (record) => {
+    const { first } = some(votesOf(record).findLast((vote) => inLastSecond(vote.first)));
+    const { at } = some(timedCloses(record).get(first.battle));
+    Object.assign(some(first.answer), { verdict: "closed", at: at + 500 });
+    record.entries.push(event(first, at + 200));
+  };
+
+/** Adds a flood of 8 s that is right but for these fields. */
+const floodWith =
+  (fields: Partial<Entry<"flood">>): Doctor =>
+  ({ entries, plan: { at } }) => {
+    const answers = { firstAnswers: ["counted"], resentAnswers: ["already_counted"] };
+    entries.push({ kind: "flood", from: at, at: at + 8000, sent: 100_000, points: 2340, ...answers, ...fields });
+  };
+
+/** Adds a fault with no effect on the rest of the record. */
+function addFault(record: History, node: string, action: string, from: number, to: number, readyAt = to) {
+  record.entries.push(
+    { kind: "fault", at: from, node, action },
+    { kind: "healed", at: to, node },
+    { kind: "ready", at: readyAt, node, ready: true },
+  );
+}
+
+/** A fault follows a viewer's first segment, and all that the viewer gets after it comes `ms` later. */
+const holdUpAfter =
+  (ms: number, fault: (record: History, edge: string, from: number) => unknown): Doctor =>
+  (record) => {
+    const { client, link, at } = delivered(record)[0].entry;
+    for (const entry of some(record.viewers.get(client))) if (entry.at > at + 100) entry.at += ms;
+    for (const trouble of record.all("trouble")) if (trouble.client === client) drop(record, trouble);
+    fault(record, some(record.edgeOf(link)), at + 100);
+  };
+
+function addBlackout(record: History, _edge: string, from: number) {
+  addFault(record, "switch", "cut", from, from + 1000);
+  record.entries.push({ kind: "outage", of: "blackout", from, at: from + 1000, nodes: ["switch"] });
+}
+
 const isViewer = ({ client }: { client: string }) => client.startsWith("viewer");
 
 export const DOCTORED: Record<string, Record<string, Doctor>> = {
@@ -125,13 +180,32 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     },
   },
   timely_votes: {
-    "a vote in the last second that is closed": answerWith("closed", ({ countdownMs = 0 }) => countdownMs % 1000 > 0),
-    "the same, in a battle that is ended later": (record) => {
-      answerWith("closed", ({ countdownMs = 0 }) => countdownMs % 1000 > 0)(record);
-      const at = record.entries[record.entries.length - 1].at;
-      for (const battle of record.battles.keys())
-        record.entries.push({ kind: "ending", at, battle, how: "end", next: null });
+    "a vote in the last second that is closed": answerWith("closed", inLastSecond),
+    "the same, with an end call between the close and its answer": loseVoteBehind(({ battle }, at) => ({
+      kind: "ending",
+      at,
+      battle,
+      how: "end",
+      next: null,
+    })),
+    "the same, with its viewer's link in trouble only after the close": loseVoteBehind(({ via }, at) => ({
+      kind: "trouble",
+      at,
+      from: at - 1,
+      client: via,
+      how: "dark",
+    })),
+    "the same, at a close that is 60 s late for no spell": (record) => {
+      answerWith("closed", inLastSecond)(record);
+      each("answer", ({ body }) => Object.assign(body, { created_ms: body.created_ms - 61_000 }))(record);
     },
+  },
+  time_left: {
+    "a countdown that stays while the stage goes on": each(
+      "vote",
+      (vote) => Object.assign(vote, { countdownMs: 2000 }),
+      ({ countdownMs }) => countdownMs === 0,
+    ),
   },
   late_votes: {
     "a vote after the close that counts": answerWith("counted", ({ answer }) => answer?.verdict === "closed"),
@@ -145,6 +219,22 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   close_time: {
     "a close with no grace": each("answer", ({ body }) => Object.assign(body, { closed_ms: body.created_ms + 5000 })),
     "a grace of 6 s": each("answer", ({ body }) => Object.assign(body, { grace_s: 6 })),
+    "a close with no spell that is 1.1 s late": closeLateBy(100, calm),
+    "a close that is later than its spells allow": closeLateBy(100, troubled),
+    "a close that a member's fault delays, though no vote or cut waited": (record) => {
+      const { at } = some(calm([...timedCloses(record).values()]));
+      closeLateBy(100, calm)(record);
+      addFault(record, "stage9", "pause", at - 1, at);
+    },
+    "a close that is over 65 s late": (record) => {
+      const { battle, at, lateMs } = some(troubled([...timedCloses(record).values()]));
+      for (const { body } of record.all("answer")) if (body.id === battle) body.created_ms -= 65_100 - lateMs;
+      addFault(record, "stage9", "kill", at - 70_000, at);
+      record.entries.push({ kind: "outage", of: "stage", from: at - 70_000, at, nodes: ["stage9"] });
+    },
+    "a close that is dated before a cut that still takes votes": each("content", ({ cut }) =>
+      Object.assign(cut, { phase: Phase.voting }),
+    ),
     "a close call that waits": set("answer", { call: "close" }),
   },
   cut_time: {
@@ -218,10 +308,21 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   bridge_identical: { "a mixer with another bridge": set("copy", { hash: "other" }, isBridge) },
   back_to_live: {
+    "a viewer who waits for its dead edge to return": holdUpAfter(4500, (record, edge, from) =>
+      addFault(record, edge, "kill", from, from + 4400),
+    ),
+    "a viewer who waits for one dead mixer": holdUpAfter(4500, (record, _, from) =>
+      addFault(record, "mixer9", "kill", from, from + 4400),
+    ),
+    "a viewer who is back 4.5 s after a blackout, and is not one in a hundred": holdUpAfter(5500, addBlackout),
     "a viewer who is back 4 s later": (record) => {
       const { client, at: to } = some(record.all("trouble")[0]);
       shift("segment", 4000, (segment) => segment.client === client && segment.at > to)(record);
     },
+  },
+  vote_limit: {
+    "a token whose limit starts afresh on each connection": floodWith({ points: 4096 }),
+    "a resend that gets no true answer": floodWith({ resentAnswers: ["none"] }),
   },
   authority: {
     "a refusal from old knowledge": set("inquiry", { got: "unknown_host" }, ({ restored }) => !restored),
@@ -242,12 +343,13 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "an end before the last segment": each("content", ({ cut }) => Object.assign(cut, { flags: 0 })),
   },
   hold: {
-    "an edge that keeps its viewers with the fleet gone": each("fault", (fault) =>
+    "an edge that goes on talking with the fleet gone": each("fault", (fault) =>
       Object.assign(fault, { node: "edge0", action: "isolate" }),
     ),
-    "a healthy edge that falls silent": each("lost", (lost) =>
-      Object.assign(lost, { cause: "silent", at: lost.at + 1400 }),
-    ),
+    "a healthy edge that falls silent": (record) => {
+      const { client, link, at } = delivered(record)[0].entry;
+      record.entries.push({ kind: "silence", client, link, at: at + 900, heardAt: at, limitMs: 800 });
+    },
   },
   switch: {
     "a switch that takes over 2 s": shift("tap", -2000),
@@ -259,6 +361,17 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       },
       (tap) => tap.tap % 50 === 1,
     ),
+    "a tap that its viewer refuses while a repaired edge is not yet ready": (record) => {
+      const answer = some(record.all("switched").find(taken));
+      const edge = some(record.edgeOf(answer.link));
+      Object.assign(answer, { kind: "gaveUp", link: undefined });
+      addFault(record, edge, "kill", answer.at - 9000, answer.at - 8000, answer.at + 1000);
+    },
+    "a slow switch long after a blackout": (record) => {
+      const [tap] = record.all("tap");
+      tap.at -= 2000;
+      addBlackout(record, "", tap.at - 5200);
+    },
     "taps that a healthy edge ignores": each("switched", (answer) =>
       Object.assign(answer, { kind: "gaveUp", link: undefined }),
     ),

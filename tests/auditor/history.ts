@@ -18,7 +18,13 @@ export function need<K, V>(map: Map<K, V>, key: K): V {
 export const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
 
 /** All that may excuse a broken promise. The report counts each. */
-export type Excuse = "the auditor's own stall" | "the viewer's own stall" | "the viewer's own link" | "its edge failed";
+export type Excuse =
+  | "the auditor's own stall"
+  | "the viewer's own stall"
+  | "the viewer's own link"
+  | "its edge failed"
+  | "a blackout"
+  | "a close that was 60 s late";
 
 /** Judges one case. The evidence is shown if it neither holds nor is excused. */
 export type Expect = (holds: boolean | Excuse, at: number, evidence: unknown) => void;
@@ -51,11 +57,12 @@ export class History {
   links;
   /** Each lasts until its node is ready again. */
   faults;
+  /** Each lasts until its last node was started, woken or linked again. */
+  outages;
   #byKind;
   #stalls: Entry<"stall">[];
   #troubles;
   #dials;
-  #outages;
 
   constructor(readonly entries: Entry[]) {
     this.#byKind = groupBy(entries, (entry) => entry.kind);
@@ -76,7 +83,7 @@ export class History {
     this.#stalls = this.all("stall");
     this.faults = this.all("fault").map(({ node, action, at }) => {
       const next = (kind: "healed" | "ready") =>
-        this.all(kind).find((entry) => entry.node === node && entry.at > at)?.at ?? Infinity;
+        Math.min(...this.all(kind).flatMap((entry) => (entry.node === node && entry.at > at ? entry.at : [])));
       return { node, action, from: at, healedAt: next("healed"), to: next("ready") };
     });
     this.#troubles = groupBy(this.all("trouble"), ({ client }) => client);
@@ -92,9 +99,7 @@ export class History {
           }),
         ]),
     );
-    this.#outages = this.all("outage")
-      .filter(({ of }) => !of.startsWith("tally"))
-      .map((outage) => this.#spanOf(outage));
+    this.outages = this.all("outage").map((outage) => ({ of: outage.of, ...this.#spanOf(outage) }));
   }
 
   all<K extends Kind>(kind: K) {
@@ -133,12 +138,11 @@ export class History {
     return this.faults.some((fault) => overlaps(fault, from, to) && matches(fault.node));
   }
 
-  /** Whether a connection's edge could not answer during the span. One that still reaches its clients can. */
+  /** Whether a connection's edge was dead, paused or cut off during the span. Its time to recover does not count. */
   edgeFailed(link: number, from: number, to: number): false | Excuse {
     const edge = this.edgeOf(link);
-    const silenced = ({ node, action }: (typeof this.faults)[number]) =>
-      node === edge && ["kill", "pause", "cut"].includes(action);
-    return this.faults.some((fault) => silenced(fault) && overlaps(fault, from, to)) && "its edge failed";
+    const failed = this.faults.filter(({ node, action }) => node === edge && ["kill", "pause", "cut"].includes(action));
+    return failed.some((fault) => overlaps({ ...fault, to: fault.healedAt }, from, to)) && "its edge failed";
   }
 
   /** A viewer's connections, and attempts at one, during the span. Each lasts until another is dialed after its end. */
@@ -153,20 +157,26 @@ export class History {
     return !!trouble && (trouble.how === "stalled" ? "the viewer's own stall" : "the viewer's own link");
   }
 
-  /** Whether an outage that stops the picture overlaps the span. */
-  inOutage = (from: number, to: number) => this.#outages.some((outage) => overlaps(outage, from, to));
-
-  /** Those outages, each until its last node was started, woken or linked again. */
-  get interruptions(): Span[] {
-    return this.#outages.map(({ from, healedAt }) => ({ from, to: healedAt }));
+  /** The outages that stop the picture. */
+  get interruptions() {
+    return this.outages.filter(({ of }) => !of.startsWith("tally"));
   }
+
+  /** Whether one of those overlaps the span, until its nodes were ready again. */
+  inOutage = (from: number, to: number) =>
+    this.interruptions.some((outage) => overlaps({ ...outage, to: outage.readyAt }, from, to));
+
+  /** Whether the span overlaps a blackout, or this long after one. */
+  inBlackout = (from: number, to: number, afterMs = (_lastedMs: number) => 0): false | Excuse =>
+    this.outages.some((each) => each.of === "blackout" && overlaps(each, from - afterMs(each.to - each.from), to)) &&
+    "a blackout";
 
   #spanOf({ from, at, nodes }: Entry<"outage">) {
     const faults = this.faults.filter((fault) => nodes.includes(fault.node) && fault.from <= from && fault.to >= at);
     return {
       from: Math.min(...faults.map((fault) => fault.from)),
-      healedAt: Math.max(...faults.map((fault) => fault.healedAt)),
-      to: Math.max(...faults.map((fault) => fault.to)),
+      to: Math.max(...faults.map((fault) => fault.healedAt)),
+      readyAt: Math.max(...faults.map((fault) => fault.to)),
     };
   }
 

@@ -14,9 +14,9 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --seconds N      Until the last battles close (60)
   --viewers N      In all (60)
   --battles N      At a time (3)
-  --edges N        (4), and likewise --relays (2) and --mixers (3)
+  --edges N        (4), and likewise --relays (2, or 3 for the fair drills) and --mixers (3)
   --cells N        Stage cells, and as many tally cells (1, or 4 for the apart drills)
-  --cell-size 3|5
+  --cell-size 3|5  (3, or 5 for the fair drills)
   --segment-ms 500|250|1000
   --codec synthetic|h264
   --faults all|minority|mixer|changes|drills|none
@@ -104,6 +104,7 @@ async function main() {
       : oneOf("faults", "all", "minority", "mixer", "changes", "drills", "none");
   const drills = faults === "drills" ? chooseDrills(options.drills?.split(",") ?? [""]) : [];
   const apart = drills.some((name) => name.startsWith("apart"));
+  const fair = drills.some((name) => name.startsWith("fair"));
   const plan: Plan = {
     seed: whole("seed", randomInt(1e9), 0),
     seconds: whole("seconds", 60, 10),
@@ -111,10 +112,10 @@ async function main() {
     battles: whole("battles", 3, 1),
     // Only a battle's third edge uses a relay.
     edges: whole("edges", 4, 2),
-    relays: whole("relays", 2, 1),
+    relays: whole("relays", fair ? 3 : 2, 1),
     mixers: whole("mixers", 3, 2),
     cells: apart ? whole("cells", 4, 3) : whole("cells", 1, 1),
-    cellSize: Number(oneOf("cell-size", "3", "5")),
+    cellSize: Number(fair ? oneOf("cell-size", "5", "3") : oneOf("cell-size", "3", "5")),
     segmentMs: Number(oneOf("segment-ms", "500", "250", "1000")),
     codec: oneOf("codec", "synthetic", "h264"),
     faults,

@@ -73,8 +73,8 @@ type Fields = {
   ready: { node: string; ready: boolean };
   crashed: { node: string; cause: string };
   /**
-   * Of a role (all its nodes, or a majority of each of its cells), one "stage cell" or "tally cell" of several, or "all"
-   * nodes. It lasts from when it was complete until its repair began.
+   * Of a role (all its nodes, or a majority of each of its cells), one "stage cell" or "tally cell" of several, "all"
+   * nodes, every "tally way" from the edges, or the whole network in a "blackout". It lasts from when it was complete until its repair began.
    */
   outage: { of: string; from: number; nodes: string[] };
   /** One cell of a role was in trouble from `from` until now. Of these battles, the `spared` are known to be elsewhere. */
@@ -100,6 +100,8 @@ type Fields = {
   vote: Ballot & { via: string; countdownMs?: number };
   /** `points` is what the answer says that the ID counted. */
   verdict: { ballot: number; verdict: string; host: number; points?: number };
+  /** What one token's flood of votes added to a final, and the answers to its first votes before it and after it. */
+  flood: { from: number; sent: number; points: number; firstAnswers: string[]; resentAnswers: string[] };
   content: Segment & { battle: string; hash: string; bytes: number };
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
   init: { battle: string; size: number; data: string };
@@ -110,7 +112,12 @@ type Fields = {
   terms: OnLink & { silenceMs: number; voteGapMs: number };
   /** It arrived between `earliest` and `at`. */
   received: OnLink & { bytes: number; earliest: number };
-  lost: OnLink & { cause: string; heardAt: number; limitMs: number };
+  /** Its edge has said nothing for as long as the client bears. */
+  silence: OnLink & { heardAt: number; limitMs: number };
+  /** The edge would take this client. */
+  welcome: OnLink;
+  hold: OnLink;
+  lost: OnLink & { cause: string };
   /** `unknown` are the URLs that it names and the fleet has never had. */
   goodbye: OnLink & { code: string; edges: string[]; unknown: string[] };
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };

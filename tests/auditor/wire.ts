@@ -8,6 +8,7 @@ export const Type = {
   hold: 2,
   goodbye: 3,
   terms: 4,
+  ready: 5,
   join: 16,
   switch: 17,
   vote: 18,
@@ -36,7 +37,7 @@ const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout
   rate_limited overloaded unavailable timeout superseded out_of_window ended bad_chunk displaced not_watching
   unsupported not_found taken_down draining`.split(/\s+/);
 const VERDICTS =
-  "counted already_counted closed expired retry unknown_host unknown_battle forbidden rate_limited".split(" ");
+  "counted already_counted closed expired retry unknown_host unknown_battle forbidden rate_limited full".split(" ");
 
 export const isTransient = (code: string) =>
   ["rate_limited", "overloaded", "unavailable", "timeout", "draining"].includes(code);

@@ -95,6 +95,7 @@ export const barChecks: Record<string, Check> = {
         expect(
           freshAt(isBridge(content) ? cut.cutMs : at) ||
             (freshAt(cut.cutMs) && history.ownTrouble(client, Math.max(cut.cutMs, connectedAt), at)) ||
+            (freshAt(cut.cutMs) && history.inBlackout(Math.max(cut.cutMs, connectedAt), at)) ||
             (freshAt(at - history.stalledMs(cut.cutMs, at)) && "the auditor's own stall"),
           at,
           { client, battle, cut, behindMs: at - cut.cutMs },

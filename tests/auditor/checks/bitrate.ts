@@ -47,18 +47,22 @@ export const bitrateChecks: Record<string, Check> = {
       for (const [client, entries] of history.viewers) {
         const messages = messagesOf(history, entries);
         const stalls = history.troublesOf(client).filter(({ how }) => how === "stalled");
+        const blackouts = history.outages.filter(({ of }) => of === "blackout");
         // The auditor does not see packets arrive, which is when the short windows count them on a lossy path.
         const losses = history.troublesOf(client).filter(({ how }) => how === "lossy");
         for (const [start, { at, earliest }] of messages.entries()) {
           const window = excess(messages, start, at);
           const stall = stalls.find(({ to }) => at >= to && at < to + DRAIN_MS);
+          // TCP may take as long again to resend what a blackout held back.
+          const blackout = blackouts.find(({ from, to }) => at >= from && at < 2 * to - from + HELD_MS);
           expect(
             !window ||
               (!excess(messages, start, earliest) && "the auditor's own stall") ||
               (losses.some((loss) => overlaps(loss, at - HELD_MS, at)) &&
                 !excess(messages, start, earliest, false) &&
                 "the viewer's own link") ||
-              (!!stall && !excess(messages, start, stall.from) && "the viewer's own stall"),
+              (!!stall && !excess(messages, start, stall.from) && "the viewer's own stall") ||
+              (!!blackout && !excess(messages, start, blackout.from) && "a blackout"),
             at,
             { client, window },
           );

@@ -2,6 +2,7 @@ import { type Check, drills, groupBy, type History, overlaps, type Span } from "
 import type { Entry } from "../record.ts";
 import { isBridge, isTransient } from "../wire.ts";
 import { deliveries } from "./runs.ts";
+import { MINORITY_MS } from "./spells.ts";
 
 const OLD_CUT_MS = 1000;
 /** A cause may have ended this long before the first bridged cut, and still have held that one up. */
@@ -11,23 +12,43 @@ const BRIDGE_SHARE = 0.08;
 const FULL_RUNG_KBIT = 300;
 const THIN_BRIDGE_SHARE = 0.24;
 const BACK_MS = 2000;
+/** After a blackout, 99% of the viewers have the first of these on top, and the others the second. */
+const [CROWD_MS, STRAGGLER_MS] = [2000, 7000];
+const STRAGGLER_SHARE = 0.01;
 
-/** The faults of a viewer's edges while it used or tried them. */
+const wayBackMs = (lastedMs: number, kbit: number) => BACK_MS + lastedMs / (kbit < FULL_RUNG_KBIT ? 3 : 10);
+
+/** The time after a blackout in which `switch` excuses a tap. */
+export const afterBlackoutMs = (lastedMs: number) => wayBackMs(lastedMs, FULL_RUNG_KBIT) + CROWD_MS;
+
+/** The faults of a viewer's edges, from when it first used or tried each. */
 const edgeFaults = (history: History, client: string) =>
-  history.faults.filter(({ node, from, to }) => history.linksOf(client, from, to).some(({ edge }) => edge === node));
+  history.faults.flatMap((fault) => {
+    const link = history.linksOf(client, fault.from, fault.healedAt).find(({ edge }) => edge === fault.node);
+    return link ? { from: Math.max(fault.from, link.from), to: fault.healedAt } : [];
+  });
+
+/** From outside, there is no telling which nodes behind its edge served a viewer. */
+const upstreamFaults = (history: History) =>
+  history.faults
+    .filter(({ node }) => /^(relay|mixer|stage)/.test(node))
+    .map(({ from, healedAt }) => ({ from, to: healedAt }));
+
+const asMinority = ({ from, to }: Span) => ({ from, to: Math.min(to, from + MINORITY_MS) });
 
 /** A viewer's interruptions, its own and the system's. Those that begin before it is due back from another join that. */
 function interruptionsOf(history: History, client: string) {
-  const ofEdges = edgeFaults(history, client).map(({ from, healedAt }) => ({ from, to: healedAt }));
+  const all = [...history.troublesOf(client), ...history.interruptions, ...edgeFaults(history, client).map(asMinority)];
+  const dueBack = ({ from, to }: Span) => to + wayBackMs(to - from, FULL_RUNG_KBIT);
   const spans: Span[] = [];
-  for (const { from, to } of [...history.troublesOf(client), ...history.interruptions, ...ofEdges].sort(
-    (a, b) => a.from - b.from,
-  )) {
+  for (const { from, to } of all.sort((a, b) => a.from - b.from)) {
     const last = spans.at(-1);
-    if (last && from < last.to + BACK_MS + (last.to - last.from) / 10) last.to = Math.max(last.to, to);
+    if (last && from < dueBack(last)) last.to = Math.max(last.to, to);
     else spans.push({ from, to });
   }
-  return spans;
+  // These lengthen no other interruption, as they may not have touched this viewer.
+  const apart = (fault: Span) => !spans.some((span) => span.from < dueBack(fault) && fault.from < dueBack(span));
+  return [...spans, ...upstreamFaults(history).map(asMinority).filter(apart)];
 }
 
 const endsRun = (entry: Entry) =>
@@ -38,12 +59,7 @@ export const bridgeChecks: Record<string, Check> = {
     exercised: (plan) => drills("live-dark")(plan) || drills("live-mixer")(plan),
     run(history, expect) {
       for (const [client, got] of groupBy(deliveries(history), ({ entry }) => entry.client)) {
-        // From outside, there is no telling which nodes behind its edge served a viewer.
-        const faults = [
-          ...edgeFaults(history, client),
-          ...history.faults.filter(({ node }) => /^(relay|mixer|stage)/.test(node)),
-          ...history.troublesOf(client),
-        ];
+        const faults = [...edgeFaults(history, client), ...upstreamFaults(history), ...history.troublesOf(client)];
         let firstCutMs: number | undefined;
         for (const { entry, content } of got) {
           firstCutMs = isBridge(content) ? (firstCutMs ?? content.cut.cutMs) : undefined;
@@ -74,6 +90,8 @@ export const bridgeChecks: Record<string, Check> = {
   back_to_live: {
     exercised: drills("live"),
     run(history, expect) {
+      let stragglers = 0;
+      const mostStragglers = STRAGGLER_SHARE * history.viewers.size;
       for (const [client, entries] of history.viewers) {
         for (const { from, to } of interruptionsOf(history, client)) {
           const state = entries.findLast((entry) => entry.at < to && (entry.kind === "join" || endsRun(entry)));
@@ -86,8 +104,12 @@ export const bridgeChecks: Record<string, Check> = {
           );
           const last = entries.findLast((entry) => entry.kind === "segment" && entry.at <= (back?.at ?? to));
           const kbit = last?.kind === "segment" ? 8 * history.bytesPerMs(history.content(last.hash)) : Infinity;
-          const limitMs = BACK_MS + (to - from) / (kbit < FULL_RUNG_KBIT ? 3 : 10);
           const tookMs = (back?.at ?? Infinity) - to;
+          let limitMs = wayBackMs(to - from, kbit);
+          if (history.inBlackout(from, to)) {
+            const straggles = tookMs > limitMs + CROWD_MS && ++stragglers <= mostStragglers;
+            limitMs += straggles ? STRAGGLER_MS : CROWD_MS;
+          }
           expect(history.within(to, to + tookMs, limitMs), to, { client, lastedMs: to - from, kbit, tookMs, limitMs });
         }
       }

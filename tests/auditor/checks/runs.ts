@@ -1,4 +1,4 @@
-import { type Check, type Content, type Expect, type History, playsSeasons } from "../history.ts";
+import { type Check, type Content, type Expect, type History, need, overlaps, playsSeasons } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../wire.ts";
 
@@ -22,9 +22,11 @@ export function* deliveries(history: History) {
     for (const entry of entries) {
       if (entry.kind === "join") join = entry;
       if (entry.kind === "switch") asked.set(entry.tap, entry.layout);
-      if (entry.kind === "lost" || entry.kind === "runEnded") [inForce, switched] = [undefined, false];
+      if ((entry.kind === "lost" && entry.link === join?.link) || entry.kind === "runEnded")
+        [inForce, switched] = [undefined, false];
       if (entry.kind === "switched" && entry.code === "ok") [inForce, switched] = [asked.get(entry.tap), true];
-      if (entry.kind === "joinAnswer" && entry.code === "ok" && join) {
+      if (entry.kind === "joinAnswer" && entry.code === "ok" && entry.request === join?.request) {
+        switched = false;
         const { focus, size } = join.layout;
         inForce = { focus: focus === Focus.ownRoom || focus === Focus.bridge ? 1 + join.ownSeat : focus, size };
         if (join.nextIndex === null) before = undefined;
@@ -74,16 +76,21 @@ export const continuity = (chosen: (delivery: Delivery) => boolean): Check => ({
   },
 });
 
-/** An edge that has lost the fleet sends its viewers and hosts elsewhere. */
-function expectNobodyKept(history: History, expect: Expect, { node, at }: Entry<"fault">) {
-  const healedAt = history.all("healed").find((healed) => healed.node === node && healed.at > at)?.at ?? Infinity;
-  for (const { link, edge, client, at: from } of history.all("connected")) {
-    if (edge !== node || from > at || client === "backend" || client === "probe") continue;
-    const leftAt = history.links.get(link)?.find(({ kind }) => kind === "lost")?.at ?? Infinity;
-    if (leftAt < at) continue;
-    const keptUntil = Math.min(leftAt, healedAt);
-    expect(history.within(at, keptUntil, ISOLATED_MS), at, { client, edge, keptMs: keptUntil - at });
+/** An edge that has lost the fleet goes quiet, and tells nobody that it would take them. */
+function expectQuiet(history: History, expect: Expect, { node, from, healedAt }: History["faults"][number]) {
+  for (const { link, edge, client, at } of history.all("connected")) {
+    const entries = need(history.links, link);
+    const overlapping = at < healedAt && (entries.at(-1)?.at ?? at) > from;
+    if (edge !== node || !overlapping || client === "backend" || client === "probe") continue;
+    const last = entries.findLast(({ kind, at }) => ["hold", "segment", "welcome"].includes(kind) && at < healedAt);
+    const quiet = history.within(from, last?.at ?? from, ISOLATED_MS) || history.ownTrouble(client, from, healedAt);
+    expect(quiet, from, { client, edge, last });
   }
+}
+
+/** Whether a connection's edge had nothing to serve it with: the edge or its way to a role was lost, or the role itself. */
+function isStarved(history: History, link: number, from: number, to: number) {
+  return history.harmed(link, from, to) || history.inOutage(from, to);
 }
 
 export const runChecks: Record<string, Check> = {
@@ -126,18 +133,19 @@ export const runChecks: Record<string, Check> = {
         for (const [place, join] of entries.entries()) {
           if (join.kind !== "join") continue;
           const answerAt = entries.findIndex(
-            (entry, i) => i > place && (entry.kind === "joinAnswer" || entry.kind === "lost"),
+            (entry, i) =>
+              i > place && (entry.kind === "lost" || (entry.kind === "joinAnswer" && entry.request === join.request)),
           );
           const answer = entries[answerAt];
           if (!answer) continue;
+          // A run that resumes waits out an outage, as it would have on its old connection.
+          const outages = history.interruptions.filter((outage) => overlaps(outage, join.at, answer.at));
+          const from = Math.max(join.at, ...(join.nextIndex === null ? [] : outages.map(({ to }) => to)));
           const inTime =
-            history.within(join.at, answer.at, JOIN_MS) ||
+            history.within(from, answer.at, JOIN_MS) ||
             history.edgeFailed(link, join.at, answer.at) ||
             history.ownTrouble(join.client, join.at, answer.at);
-          expect((answer.kind !== "joinAnswer" || answer.request === join.request) && inTime, answer.at, {
-            join,
-            answer,
-          });
+          expect(inTime, answer.at, { join, answer });
         }
       }
     },
@@ -171,25 +179,19 @@ export const runChecks: Record<string, Check> = {
 
   hold: {
     run(history, expect) {
-      for (const fault of history.all("fault"))
-        if (fault.action === "isolate") expectNobodyKept(history, expect, fault);
-      // Clients drop a connection after the silence that they were told to bear, so each such drop needs a cause.
-      for (const { link, at, cause, client, heardAt, limitMs } of history.all("lost")) {
-        if (client === "probe" || client === "backend") continue;
+      for (const fault of history.faults) if (fault.action === "isolate") expectQuiet(history, expect, fault);
+      for (const lost of history.all("lost"))
+        if (lost.client !== "probe" && lost.client !== "backend") expect(lost.cause !== "malformed", lost.at, lost);
+      // Each silence that is longer than the client was told to bear needs a cause.
+      for (const { link, at, client, heardAt, limitMs } of history.all("silence")) {
         const isOpen = history.links.get(link)?.some(({ kind }) => kind === "join" || kind === "chunk");
+        if (!isOpen || client === "probe" || client === "backend") continue;
         const heard =
-          cause !== "silent" ||
-          !isOpen ||
           history.edgeFailed(link, heardAt, at) ||
+          isStarved(history, link, heardAt, at) ||
           history.ownTrouble(client, heardAt, at) ||
           history.within(heardAt, at, limitMs - READ_MS);
-        expect(cause !== "malformed" && heard, at, {
-          client,
-          link,
-          cause,
-          edge: history.edgeOf(link),
-          silentMs: at - heardAt,
-        });
+        expect(heard, at, { client, link, edge: history.edgeOf(link), silentMs: at - heardAt });
       }
     },
   },

@@ -1,6 +1,7 @@
 import type { Check, Excuse, History } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { isBridge, isTransient } from "../wire.ts";
+import { afterBlackoutMs } from "./bridges.ts";
 import { continuity } from "./runs.ts";
 
 const SWITCH_MS = 2000;
@@ -15,7 +16,7 @@ function outcome(history: History, tap: Entry<"tap">, later: Entry[]) {
   for (const entry of later) {
     if (entry.kind === "switch" && entry.tap === tap.tap) sent = entry;
     if (entry.kind === "switched" && entry.tap === tap.tap) taken = entry.code === "ok";
-    if (entry.kind === "lost") taken = false;
+    if (entry.kind === "lost" && entry.link === sent?.link) taken = false;
     const settles =
       entry.kind === "segment"
         ? taken && !isBridge(history.content(entry.hash))
@@ -34,7 +35,7 @@ function mayGiveUp(history: History, tap: Entry<"tap">, at: number, sent?: Entry
   const own = history.ownTrouble(tap.client, tap.at, at);
   if (own) return own;
   const askedAt = Math.max(sent?.at ?? Infinity, tap.at + REFUSAL_MS);
-  const stayed = sent && history.links.get(sent.link)?.some((entry) => entry.kind === "lost" && entry.at >= at);
+  const stayed = sent && !history.links.get(sent.link)?.some((entry) => entry.kind === "lost" && entry.at < at);
   const hadTime = stayed && !history.edgeFailed(sent.link, sent.at, at) && at - askedAt > ANSWER_MS;
   if (hadTime) return history.elapsedMs(askedAt, at) <= ANSWER_MS && "the auditor's own stall";
   const links = history.linksOf(tap.client, tap.at, at);
@@ -55,11 +56,8 @@ export const switchChecks: Record<string, Check> = {
             !!end &&
             (history.within(tap.at, end.at, SWITCH_MS) ||
               history.ownTrouble(tap.client, end.at - SWITCH_MS - history.stalledMs(tap.at, end.at), end.at));
-          expect(inTime && end?.kind === "gaveUp" ? mayGiveUp(history, tap, end.at, sent) : inTime, tap.at, {
-            tap,
-            sent,
-            end,
-          });
+          const kept = inTime && end?.kind === "gaveUp" ? mayGiveUp(history, tap, end.at, sent) : inTime;
+          expect(kept || history.inBlackout(tap.at, tap.at + SWITCH_MS, afterBlackoutMs), tap.at, { tap, sent, end });
         }
       }
     },

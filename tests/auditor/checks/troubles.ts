@@ -1,7 +1,7 @@
 // Nodes that are alive but starved or out of date, and cells in trouble beside healthy ones.
 import { isPassing } from "../clients/probes.ts";
 import { REPEAT_MS } from "../clients/voter.ts";
-import { type Check, drills, groupBy, type History } from "../history.ts";
+import { type Check, drills, groupBy, type History, overlaps } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { isBridge } from "../wire.ts";
 import { deliveries } from "./runs.ts";
@@ -14,6 +14,8 @@ const USUAL_ANSWER_MS = 250;
 const FINAL_MS = 3000;
 /** A few seconds hold too few answers for a 99th percentile. */
 const USUAL_SHARE = 0.9;
+/** What one edge takes from one token. */
+const [VOTES_PER_S, SAVED_UP_S] = [30, 70];
 
 const attemptsOf = (history: History) => votesOf(history).flatMap(({ attempts }) => attempts);
 
@@ -59,7 +61,9 @@ export const troubleChecks: Record<string, Check> = {
       const feeds = groupBy([...history.all("chunk"), ...saved], ({ client }) => client);
       const { segmentMs } = history.plan;
       for (const { node, action, from, healedAt } of history.faults) {
-        if (action !== "half cut") continue;
+        // A cut that leaves the edges no way to a role takes that role away.
+        const outage = history.outages.some((each) => overlaps(each, from, healedAt));
+        if ((action !== "half cut" && action !== "isolate") || outage) continue;
         for (const [client, got] of pictures) {
           for (const [place, { at }] of got.entries()) {
             const nextAt = got[place + 1]?.at;
@@ -82,6 +86,20 @@ export const troubleChecks: Record<string, Check> = {
               expect(history.within(again.at, takenAt, segmentMs), at, { node, client, notTakenMs: takenAt - at });
           }
         }
+      }
+    },
+  },
+
+  vote_limit: {
+    exercised: drills("greedy"),
+    run(history, expect) {
+      for (const flood of history.all("flood")) {
+        const { from, at, sent, points, firstAnswers, resentAnswers } = flood;
+        const most = VOTES_PER_S * (SAVED_UP_S + (at - from) / 1000);
+        const truthful =
+          firstAnswers.every((verdict) => verdict === "counted") &&
+          resentAnswers.every((verdict) => verdict === "already_counted");
+        expect(sent > 2 * most && points >= firstAnswers.length && points <= most && truthful, at, { ...flood, most });
       }
     },
   },

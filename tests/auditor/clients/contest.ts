@@ -12,6 +12,7 @@ export type Ending = "end" | "timer" | "close" | "take-down";
 
 /** In a long outage, more would only keep the auditor busy with repeats. */
 const OPEN_ROUNDS = 16;
+const OVERDUE_MS = 75_000;
 const THIN = { codec: "synthetic", fps: 8, rungs_kbit: [40, 80, 160, 320] };
 const H264 = { codec: "h264", fps: 10, rungs_kbit: [200, 400, 800, 1600] };
 
@@ -93,6 +94,12 @@ export class Contest {
     return this.hosts;
   }
 
+  /** Waits for its timed close, for longer than that may take. */
+  closes() {
+    const isOver = async () => (await this.session.call("read", "GET", this.battle))?.phase !== "voting";
+    return until(isOver, this.zeroAt + OVERDUE_MS - now(), 200);
+  }
+
   /** Ends it in its own way, once, and waits for its end. */
   finish(next: string | null = null) {
     this.#finished ??= this.#finish(next);
@@ -138,7 +145,7 @@ export class Contest {
   #feed(number: number) {
     const { session, battle } = this;
     if (session.plan.codec === "synthetic") {
-      this.#feeds.push(new Host(session, `${this.name} ${hostId(number)}`, battle, hostId(number)));
+      this.#feeds.push(new Host(session, `${this.name} ${hostId(number)}`, battle, hostId(number), number % 2 === 1));
       return;
     }
     const child = spawn(binary, ["host", "--fleet", session.fleetPath, "--as", hostId(number), battle], {

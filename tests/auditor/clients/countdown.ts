@@ -1,40 +1,37 @@
 import { now } from "../record.ts";
-import { Flag, isBridge, Phase, type Segment } from "../wire.ts";
+import { Flag, Phase, type Segment } from "../wire.ts";
 
 const BUFFER_MS = 300;
+const DRIFT = 0.01;
 
-type Shown = { from: number; leftMs: number; stopped: boolean };
-
-const leftAt = ({ from, leftMs, stopped }: Shown, at: number) => Math.max(0, leftMs - (stopped ? 0 : at - from));
-
-/** The countdown on a viewer's screen. It runs on by the viewer's own clock, unless the picture says that it stands. */
+/** The countdown on a viewer's screen. Each segment sets it, and it runs on from when that segment was due. */
 export class Countdown {
-  #shown: Shown[] = [];
+  #shown: { from: number; leftMs: number; zeroAt: number }[] = [];
+  #last?: { dueAt: number; cutMs: number };
 
   constructor(
     readonly segmentMs: number,
     readonly behindMs: number,
   ) {}
 
-  /** A bridge can only lower it or start it. */
-  receive(segment: Pick<Segment, "layout" | "cut">) {
-    const { phase, flags, countdown, cutMs } = segment.cut;
-    const from = Math.max(now() + BUFFER_MS, cutMs + this.behindMs);
-    const bound = isBridge(segment) ? this.#shown.at(-1) : undefined;
-    this.#shown.push({
-      from,
-      leftMs: Math.min(phase === Phase.voting ? countdown * this.segmentMs : 0, bound ? leftAt(bound, from) : Infinity),
-      stopped: (flags & Flag.clockStopped) !== 0 && (bound?.stopped ?? true),
-    });
+  receive({ phase, flags, countdown, cutMs }: Segment["cut"]) {
+    const { segmentMs } = this;
+    const last = this.#last ?? { dueAt: Infinity, cutMs };
+    const dueAt = Math.min(now(), last.dueAt + Math.max(cutMs - last.cutMs, segmentMs) + DRIFT * segmentMs);
+    this.#last = { dueAt, cutMs };
+    const from = Math.max(dueAt + BUFFER_MS, cutMs + this.behindMs);
+    const leftMs = phase === Phase.voting ? countdown * segmentMs : 0;
+    this.#shown.push({ from, leftMs, zeroAt: from + leftMs + (flags & Flag.clockStopped ? segmentMs : 0) });
   }
 
   clear() {
     this.#shown = [];
+    this.#last = undefined;
   }
 
   /** There is none before the first picture. */
   shownMs() {
     const shown = this.#shown.findLast(({ from }) => from <= now());
-    return shown && leftAt(shown, now());
+    return shown && Math.max(0, Math.min(shown.leftMs, shown.zeroAt - now()));
   }
 }

@@ -2,7 +2,8 @@ import { randomBytes } from "node:crypto";
 import type { Entry } from "../record.ts";
 import { message, type Reader, Type, writeChunk } from "../wire.ts";
 import type { Link } from "./link.ts";
-import { Route } from "./route.ts";
+import { OldRoute } from "./old-route.ts";
+import { Race } from "./race.ts";
 import type { Session } from "./session.ts";
 
 type Feed = { link: Link; tile?: number; chunks: number; frames: number; displaced: boolean };
@@ -22,10 +23,12 @@ export class Host {
     readonly client: string,
     readonly battle: string,
     id: string,
+    /** Whether it was written for 0.2.0. */
+    old: boolean,
   ) {
     this.#random = session.random(client);
     const token = session.token({ role: "host", battle, sub: id });
-    this.#route = new Route(session, client, "feed", token, (link) => this.#start(link));
+    this.#route = new (old ? OldRoute : Race)(session, client, "feed", token, (link) => this.#start(link));
     this.#route.connect();
     this.#pulse = setInterval(() => this.#tick(), this.session.plan.segmentMs);
   }
@@ -38,7 +41,7 @@ export class Host {
 
   #tick() {
     const feed = this.#feed;
-    if (feed?.tile === undefined || !feed.link.open || this.#restingTicks-- > 0) return;
+    if (feed?.tile === undefined || !feed.link.open || feed.link.silent || this.#restingTicks-- > 0) return;
     if (this.#random.chance(0.02)) this.#restingTicks = this.#random.below(8);
     // Fixed places, so that every run has each of these.
     if (feed.chunks % 25 === 3) this.#send(feed, this.#random.pick(["damaged", "other tile"] as const));

@@ -6,26 +6,34 @@ import type { Edge, Session } from "./session.ts";
 export type Listener = {
   open(): void;
   message(type: number, reader: Reader): void;
+  /** A silence has begun or ended. Without this, one drops the connection. */
+  silence?(): void;
   /** `edges` are those that a Goodbye named. */
   lost(cause: string, edges: string[]): void;
 };
 
-/** `old` is for a viewer written for 0.1.0, which knows neither Terms nor the edges in a Goodbye. */
-export type Phone = { address?: string; old?: boolean };
+/** The release that a client was written for, if not this one. 0.1.0 knows neither Terms nor the edges in a Goodbye. */
+export type Phone = { address?: string; release?: "0.1.0" | "0.2.0" };
 
 /** A timer that first lets the sockets be read, so that the auditor's own stall never looks like silence. */
 export const afterReading = (ms: number, act: () => void) => setTimeout(() => setImmediate(act), ms);
 
 const UNTOLD_SILENCE_MS = 1300;
+/** After a false alarm, twice the silence is borne for this long. */
+const PATIENT_MS = 5000;
 
 /** One WebSocket connection. It records its start, its end and the size of each message. */
 export class Link {
   names;
   open = false;
+  silent = false;
+  dialedAt = now();
   terms = { silenceMs: UNTOLD_SILENCE_MS, voteGapMs: 0 };
   #socket;
   #closed = false;
   #heardAt = now();
+  #patientUntil = 0;
+  #awaitsJoin = false;
   #idleMs?: number;
   #timer?: NodeJS.Timeout;
 
@@ -69,6 +77,12 @@ export class Link {
     this.#watch();
   }
 
+  /** It counts as silent until a Join is answered. */
+  doubt() {
+    this.#awaitsJoin = true;
+    this.#setSilent(true);
+  }
+
   /** Reads nothing and blames nobody until `wake`, like a suspended app. */
   suspend() {
     this.#socket.pause();
@@ -82,8 +96,7 @@ export class Link {
 
   drop(cause: string, edges: string[] = []) {
     if (this.#closed) return;
-    if (this.open)
-      this.session.record.add("lost", { ...this.names, cause, heardAt: this.#heardAt, limitMs: this.terms.silenceMs });
+    if (this.open) this.session.record.add("lost", { ...this.names, cause });
     else this.session.record.add("unopened", this.names);
     this.#closed = true;
     this.open = false;
@@ -94,10 +107,31 @@ export class Link {
 
   #watch() {
     clearTimeout(this.#timer);
-    if (this.#closed || this.#socket.isPaused) return;
-    const leftMs = this.#heardAt + (this.#idleMs ?? this.terms.silenceMs) - now();
-    if (leftMs <= 0) this.drop(this.#idleMs ? "idle" : "silent");
-    else this.#timer = afterReading(leftMs, () => this.#watch());
+    if (this.#closed || this.silent || this.#socket.isPaused || this.#idleMs === Infinity) return;
+    const limitMs = this.#idleMs ?? this.terms.silenceMs * (now() < this.#patientUntil ? 2 : 1);
+    const leftMs = this.#heardAt + limitMs - now();
+    if (leftMs > 0) {
+      this.#timer = afterReading(leftMs, () => this.#watch());
+      return;
+    }
+    if (this.open && !this.#idleMs)
+      this.session.record.add("silence", { ...this.names, heardAt: this.#heardAt, limitMs });
+    if (this.listener.silence) this.#setSilent(true);
+    else this.drop(this.#idleMs ? "idle" : "silent");
+  }
+
+  #setSilent(silent: boolean) {
+    if (silent === this.silent) return;
+    this.silent = silent;
+    if (!silent) this.#patientUntil = now() + PATIENT_MS;
+    this.listener.silence?.();
+    this.#watch();
+  }
+
+  /** Whether a message of this type ends a silence. */
+  #speaks(type: number) {
+    if (this.phone.release === "0.1.0") return type === Type.segment || type === Type.hold;
+    return !this.listener.silence || type !== Type.voteAnswers;
   }
 
   #receive(data: Buffer) {
@@ -106,8 +140,13 @@ export class Link {
     record.add("received", { ...this.names, bytes: framed(data.length), earliest: record.earliestArrival });
     const reader = new Reader(data);
     const type = reader.u8();
-    if (!this.phone.old || type === Type.segment || type === Type.hold) this.#heardAt = now();
-    if (this.phone.old && type === Type.joined) this.terms.silenceMs = plan.segmentMs + 300;
+    if (type === Type.ready || type === Type.hold) record.add(type === Type.hold ? "hold" : "welcome", this.names);
+    if (type === Type.joined || type === Type.joinRefused) this.#awaitsJoin = false;
+    if (this.#speaks(type)) {
+      this.#heardAt = now();
+      this.#setSilent(this.#awaitsJoin);
+    }
+    if (this.phone.release === "0.1.0" && type === Type.joined) this.terms.silenceMs = plan.segmentMs + 300;
     if (type === Type.goodbye) this.#onGoodbye(reader);
     else if (type === Type.terms) this.#onTerms({ silenceMs: reader.u16(), voteGapMs: reader.u16() });
     else this.listener.message(type, reader);
@@ -116,7 +155,7 @@ export class Link {
 
   #onTerms(terms: Link["terms"]) {
     this.session.record.add("terms", { ...this.names, ...terms });
-    if (!this.phone.old) this.terms = terms;
+    if (this.phone.release !== "0.1.0") this.terms = terms;
   }
 
   #onGoodbye(reader: Reader) {
@@ -125,6 +164,6 @@ export class Link {
     const edges = reader.trailing(() => reader.bytes().toString());
     const unknown = edges.filter((url) => !this.session.knownUrls.has(url));
     this.session.record.add("goodbye", { ...this.names, code, edges, unknown });
-    this.drop(code, this.phone.old ? [] : edges);
+    this.drop(code, this.phone.release === "0.1.0" ? [] : edges);
   }
 }

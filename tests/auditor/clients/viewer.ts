@@ -1,9 +1,21 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "../record.ts";
-import { AUTOMATIC, Focus, isBridge, isTransient, type Layout, message, type Reader, readCut, Type } from "../wire.ts";
+import {
+  AUTOMATIC,
+  Flag,
+  Focus,
+  isBridge,
+  isTransient,
+  type Layout,
+  message,
+  type Reader,
+  readCut,
+  Type,
+} from "../wire.ts";
 import { Countdown } from "./countdown.ts";
 import { afterReading, type Link, type Phone } from "./link.ts";
-import { Route } from "./route.ts";
+import { OldRoute } from "./old-route.ts";
+import { Race } from "./race.ts";
 import { freshId, type Session } from "./session.ts";
 import { Voter } from "./voter.ts";
 
@@ -34,7 +46,8 @@ export class Viewer {
   #nextIndex: number | null = null;
   #segmentAt = 0;
   #serial = 0;
-  #joining = false;
+  /** The request of the Join that has no answer yet. */
+  #joining?: number;
   /** The battle whose segments this connection brings. */
   #running?: string;
   #tap?: Tap;
@@ -47,8 +60,10 @@ export class Viewer {
     readonly habits: Habits,
   ) {
     this.#random = session.random(client);
-    this.#voter = new Voter(session, client, () => this.#link);
-    this.#route = new Route(session, client, "watch", token, (link) => this.#resume(link), habits);
+    const Way = habits.release ? OldRoute : Race;
+    this.#route = new Way(session, client, "watch", token, (link) => this.#resume(link), habits);
+    this.#voter = new Voter(session, client, () => this.#link, this.#route);
+    if (this.#route instanceof Race) this.#route.aside = this.#voter;
     this.#countdown = new Countdown(session.plan.segmentMs, habits.behindMs);
     this.#route.connect();
     this.#pulse = setInterval(() => this.#act(), this.#random.between(150, 250));
@@ -90,10 +105,12 @@ export class Viewer {
     this.#tap = tap;
     this.session.record.add("tap", { client: this.client, tap: tap.tap, layout });
     this.#sendSwitch(tap);
-    afterReading(this.habits.old ? OLD_GIVE_UP_MS : GIVE_UP_MS, () => {
+    afterReading(this.habits.release === "0.1.0" ? OLD_GIVE_UP_MS : GIVE_UP_MS, () => {
       if (this.#tap !== tap) return;
       this.#giveUp(tap);
-      this.#link?.drop("tap unanswered");
+      if (this.habits.release) return this.#link?.drop("tap unanswered");
+      this.#join();
+      if (this.#link?.open) this.#link.doubt();
     });
   }
 
@@ -124,8 +141,8 @@ export class Viewer {
   #resume(link: Link) {
     this.#link = link;
     this.#join();
-    this.#voter.sendAll();
-    if (this.#tap && !this.habits.old && now() - this.#tap.at >= RESEND_TAP_MS) this.#giveUp(this.#tap);
+    this.#voter.sendAll(link);
+    if (this.#tap && this.habits.release !== "0.1.0" && now() - this.#tap.at >= RESEND_TAP_MS) this.#giveUp(this.#tap);
     if (this.#tap) this.#sendSwitch(this.#tap);
     return {
       message: (type: number, reader: Reader) => this.#receive(link, type, reader),
@@ -139,11 +156,12 @@ export class Viewer {
   #join() {
     if (!this.#link?.open) return;
     const [show] = this.shows;
-    this.#link.allowSilence(show ? undefined : IDLE_MS);
-    this.#joining = show !== undefined;
+    this.#link.allowSilence(show ? undefined : this.habits.release ? IDLE_MS : Infinity);
+    this.#joining = undefined;
     if (!show) return;
     const layout = this.#wish(this.#layout ?? { focus: Focus.ownRoom, size: this.#random.pick(show.layouts).size });
     const fields = { request: this.#nextSerial(), battle: show.battle, layout, nextIndex: this.#nextIndex };
+    this.#joining = fields.request;
     this.session.record.add("join", { ...this.#link.names, ...fields, ownSeat: this.habits.ownSeat });
     const join = message(Type.join).u16(fields.request).id(show.battle).layout(layout);
     if (this.#nextIndex === null) join.u8(0);
@@ -164,6 +182,7 @@ export class Viewer {
   }
 
   #receive(link: Link, type: number, reader: Reader) {
+    if (this.#joining !== undefined && (type === Type.segment || type === Type.runEnded)) return;
     if (type === Type.segment) this.#onSegment(link, reader);
     if (type === Type.hold) this.#voter.flush();
     if (type === Type.joined) this.#onJoinAnswer(link, reader.u16(), "ok", reader.layout());
@@ -178,9 +197,10 @@ export class Viewer {
     this.session.record.add("segment", { ...link.names, hash });
     const segment = { layout: reader.layout(), cut: readCut(reader) };
     // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
-    if (this.habits.old || !isBridge(segment)) this.#layout = segment.layout;
+    if (this.habits.release === "0.1.0" || !isBridge(segment)) this.#layout = segment.layout;
     if (this.#tap?.taken) this.#tap = undefined;
-    this.#countdown.receive(segment);
+    this.#countdown.receive(segment.cut);
+    this.#voter.stale = (segment.cut.flags & Flag.stale) !== 0;
     this.#nextIndex = segment.cut.index + 1;
     this.#segmentAt = now();
     this.#route.works();
@@ -189,8 +209,8 @@ export class Viewer {
 
   #onJoinAnswer(link: Link, request: number, code: string, layout?: Layout) {
     this.session.record.add("joinAnswer", { ...link.names, request, code, layout });
-    if (!this.#joining) return;
-    this.#joining = false;
+    if (request !== this.#joining) return;
+    this.#joining = undefined;
     if (code === "ok") this.#running = this.shows[0].battle;
     else if (isTransient(code)) link.drop(code);
     else this.#moveOn();
@@ -201,7 +221,7 @@ export class Viewer {
     if (this.#tap?.tap !== tap) return;
     if (code === "ok") this.#tap.taken = true;
     // A tap that ends along with a refused Join stays open.
-    else if (!this.#joining || code !== "not_watching") this.#tap = undefined;
+    else if (this.#joining === undefined || code !== "not_watching") this.#tap = undefined;
   }
 
   #onRunEnded(link: Link, code: string, next: string | null) {

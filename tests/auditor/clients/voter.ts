@@ -1,14 +1,19 @@
 import type { Ballot } from "../record.ts";
 import { message, mustRetry, type Reader, Type } from "../wire.ts";
 import type { Link } from "./link.ts";
+import type { Route } from "./route.ts";
 import type { Session } from "./session.ts";
 
-const VOTES_IN_MESSAGE = 7;
+export const VOTES_IN_MESSAGE = 7;
 export const REPEAT_MS = 1000;
+
+type Open = Ballot & { repeat?: NodeJS.Timeout; limited?: boolean };
 
 /** A viewer's votes. Each is repeated until it has a verdict. Under a vote gap, those that are due wait for `flush`. */
 export class Voter {
-  #open = new Map<number, Ballot & { repeat?: NodeJS.Timeout }>();
+  #open = new Map<number, Open>();
+  /** Whether the last segment said that part of the tally is silent, so that another edge would do no better. */
+  stale = false;
   /** The host that each finished vote was saved for, or nobody. */
   #settled = new Map<number, number>();
   #due = new Set<number>();
@@ -18,6 +23,7 @@ export class Voter {
     readonly session: Session,
     readonly client: string,
     readonly link: () => Link | undefined,
+    readonly route: Route,
   ) {}
 
   get done() {
@@ -30,27 +36,40 @@ export class Voter {
   }
 
   /** For a new connection. */
-  sendAll() {
-    this.#due = new Set(this.#open.keys());
-    this.flush();
+  sendAll(link: Link) {
+    this.#write([link], [...this.#open]);
   }
 
   flush() {
-    const link = this.link();
     const votes = [...this.#open].filter(([tag]) => this.#due.has(tag));
     this.#due.clear();
     clearTimeout(this.#gap);
     this.#gap = undefined;
-    while (link?.open && votes.length > 0) {
+    this.#write(
+      [this.link(), this.route.second].filter((link) => link?.open),
+      votes,
+    );
+  }
+
+  #write(links: (Link | undefined)[], votes: [number, Open][]) {
+    while (links.length > 0 && votes.length > 0) {
       const some = votes.splice(0, VOTES_IN_MESSAGE);
       const sent = some.length > 1 ? message(Type.votes).varint(some.length) : message(Type.vote);
       for (const [tag, vote] of some) {
         sent.u16(tag).id(vote.battle).id(vote.id).u8(vote.host);
         clearTimeout(vote.repeat);
-        vote.repeat = setTimeout(() => this.#send(tag), REPEAT_MS);
+        vote.limited = false;
+        vote.repeat = setTimeout(() => {
+          if (!vote.limited) this.#onLate();
+          this.#send(tag);
+        }, REPEAT_MS);
       }
-      link.send(sent);
+      for (const link of links) link?.send(sent);
     }
+  }
+
+  #onLate() {
+    if (!this.stale) this.route.voteIsLate();
   }
 
   onAnswers(reader: Reader) {
@@ -65,8 +84,10 @@ export class Voter {
   }
 
   #onVerdict(tag: number, verdict: string, host: number) {
-    if (mustRetry(verdict)) return;
     const vote = this.#open.get(tag);
+    if (vote && verdict === "rate_limited") vote.limited = true;
+    if (vote && verdict === "retry" && !this.route.second) this.#onLate();
+    if (mustRetry(verdict)) return;
     if (vote) {
       clearTimeout(vote.repeat);
       this.#open.delete(tag);

@@ -1,6 +1,7 @@
 // Scripted situations, one after another on one fleet. Each has its own battles and viewers.
 import { setTimeout as sleep } from "node:timers/promises";
 import { Contest, type Ending } from "../clients/contest.ts";
+import { flood } from "../clients/flood.ts";
 import { prepareInquiries } from "../clients/inquiries.ts";
 import { dismiss, gather } from "../clients/season.ts";
 import { type Edge, freshId, type Session, until } from "../clients/session.ts";
@@ -8,7 +9,7 @@ import type { Viewer } from "../clients/viewer.ts";
 import { now } from "../record.ts";
 import { type Blow, KEEPS_DISK, majorityOf, NEEDS, strike } from "./faults.ts";
 import { cellsOf, type Fleet } from "./fleet.ts";
-import { busiest, type Node } from "./node.ts";
+import { type Action, busiest, type Node } from "./node.ts";
 
 const VOTING_S = 5;
 /** Of one battle, so that it has every kind. */
@@ -18,7 +19,7 @@ const SHORTEST_INTERRUPTION_MS = 5000;
 /** Long enough to tell a trouble that spreads from one that does not. */
 const CELL_TROUBLE_MS = 4000;
 
-type Setting = { battles?: number; ending?: Ending; lagsMs?: number[]; mintAt?: Edge };
+type Setting = { battles?: number; ending?: Ending; votingS?: number; lagsMs?: number[]; mintAt?: Edge };
 type Script = (contests: Contest[], viewers: Viewer[]) => Promise<unknown>;
 
 class Scene {
@@ -36,13 +37,16 @@ class Scene {
   }
 
   /** Starts battles, plays the script once every viewer has a picture, and finishes them. */
-  async play({ battles = this.session.plan.battles, ending = "close", lagsMs, mintAt }: Setting, script: Script) {
+  async play(
+    { battles = this.session.plan.battles, ending = "close", votingS = VOTING_S, lagsMs, mintAt }: Setting,
+    script: Script,
+  ) {
     const { session } = this;
     session.record.add("drill", { name: this.name });
     const shows = await Promise.all(
       Array.from({ length: battles }, async (_, number) => {
         const [name, room] = [`${this.name}${number}`, freshId()];
-        const contest = new Contest(session, name, room, VOTING_S, ending, false);
+        const contest = new Contest(session, name, room, votingS, ending, false);
         await contest.create(mintAt);
         const viewers = gather(
           session,
@@ -65,9 +69,10 @@ class Scene {
     await dismiss(session, viewers);
   }
 
-  /** The loss of a role, or of "all" nodes. */
+  /** The loss of a role, of "all" nodes, or of the network in a "blackout". */
   outageOf(role: string): Blow {
     if (role === "all") return { victims: this.fleet.nodes, action: "kill", outage: role };
+    if (role === "blackout") return { victims: this.fleet.nodes, action: "cut", outage: role };
     const victims = majorityOf(this.random.shuffled(this.fleet.ofRole(role)));
     return { victims, action: this.random.pick(KEEPS_DISK), outage: role };
   }
@@ -94,6 +99,57 @@ const timedClose =
     });
 
 const LAGS_MS = [0, 2000, 4000];
+
+/** These edges and relays lose the tally across the close, while the stage reaches both. */
+const closeApart = (edges: number, relays: number, outage?: string) =>
+  timedClose(LAGS_MS, ({ fleet, random }) => ({
+    victims: [
+      ...random.shuffled(fleet.ofRole("edge")).slice(0, edges),
+      ...random.shuffled(fleet.ofRole("relay")).slice(0, relays),
+    ],
+    action: "half cut",
+    peers: fleet.ofRole("tally"),
+    outage,
+  }));
+
+const ALL_BUT_ONE = -1;
+
+/** The last picture shows a stopped clock, and the stage goes on to the close with no mixer. */
+const closeUnseen: Drill = (scene) =>
+  scene.play({ ending: "timer", votingS: 8, lagsMs: LAGS_MS }, async ([contest]) => {
+    const { session, fleet } = scene;
+    await sleep(Math.max(0, contest.zeroAt - 5000 - now()));
+    const tallyOut = strike(session, scene.outageOf("tally"), 3000);
+    await sleep(3000);
+    const blow: Blow = { victims: fleet.ofRole("mixer"), action: "kill", outage: "mixer" };
+    await Promise.all([tallyOut, strike(session, blow, () => contest.closes().then(() => sleep(2000)))]);
+  });
+
+/** The battle's stage leader cannot reach the tally member that does most for it. */
+const closeWithoutLane: Drill = (scene) =>
+  scene.play({ ending: "timer", lagsMs: LAGS_MS }, async ([contest]) => {
+    const [leader, lane] = await Promise.all(["stage", "tally"].map((role) => scene.busiestOf(role, contest)));
+    await strike(scene.session, { victims: [leader], action: "half cut", peers: [lane] }, () => contest.closes());
+  });
+
+/** The member that first leads the battle is gone for 0.7 s in every 4 s, until the close. */
+const closeFlapping =
+  (action: Action): Drill =>
+  (scene) =>
+    scene.play({ ending: "timer", votingS: 15, lagsMs: LAGS_MS }, async ([contest]) => {
+      const victims = [await scene.busiestOf("stage", contest)];
+      let closed = false;
+      const closing = contest.closes().then(() => (closed = true));
+      while (!closed)
+        await Promise.all([strike(scene.session, { victims, action }, 700), Promise.race([sleep(4000), closing])]);
+    });
+
+/** The drill's own battles must not notice the flood. */
+const greedyToken: Drill = (scene) =>
+  scene.play({}, async (contests) => {
+    const { session } = scene;
+    await Promise.all([flood(session, session.nextEdge(), 8000), confine(scene, "token", contests, contests, [])]);
+  });
 
 const closeInTallyOutage: Drill = (scene) =>
   scene.play({}, (contests) =>
@@ -239,7 +295,7 @@ const cellsUnseen: Drill = async (scene) => {
   });
 };
 
-const named = <T>(items: T[], drill: (item: T) => [string, Drill]) => Object.fromEntries(items.map(drill));
+const named = <T>(items: readonly T[], drill: (item: T) => [string, Drill]) => Object.fromEntries(items.map(drill));
 
 export const DRILLS: Record<string, Drill> = {
   "close-calm": timedClose(LAGS_MS),
@@ -248,19 +304,27 @@ export const DRILLS: Record<string, Drill> = {
     victims: [await scene.busiestOf("edge", contest)],
     action: scene.random.pick(KEEPS_DISK),
   })),
-  ...named(["edge", "stage", "tally", "all"], (role) => [
+  ...named(["edge", "stage", "tally", "all", "blackout"], (role) => [
     `close-${role}`,
     timedClose(LAGS_MS, (scene) => scene.outageOf(role)),
   ]),
   "close-by-call": closeInTallyOutage,
+  "fair-no-way": closeApart(Infinity, Infinity, "tally way"),
+  "fair-one-edge": closeApart(1, Infinity),
+  "fair-last-relay": closeApart(Infinity, ALL_BUT_ONE),
+  "fair-unseen": closeUnseen,
+  "fair-lane": closeWithoutLane,
+  ...named(["pause", "kill"] as const, (action) => [`fair-flapping-${action}`, closeFlapping(action)]),
+  "greedy-token": greedyToken,
   "live-dark": ownInterruptions("dark"),
   "live-lossy": ownInterruptions("lossy"),
   "live-stalled": ownInterruptions("stalled"),
-  ...named(["edge", "relay", "mixer", "stage", "all"], (role) => [`live-${role}`, interruption(role)]),
+  ...named(["edge", "relay", "mixer", "stage", "all", "blackout"], (role) => [`live-${role}`, interruption(role)]),
   ...named(
     [...Object.entries(NEEDS).flatMap(([role, all]) => all.map((lost) => [role, lost])), ["edge", "media"]],
     ([role, lost]) => [`starved-${role}-${lost}`, starve(role, lost === "media" ? ["relay", "mixer"] : [lost])],
   ),
+  "starved-edge-all": starve("edge", ["relay", "mixer", "stage", "tally"]),
   "apart-slow-stage": stageApart(true),
   "apart-stage": stageApart(false),
   "apart-tally": tallyApart,
