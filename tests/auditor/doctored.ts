@@ -135,6 +135,7 @@ const holdUpAfter =
     const { client, link, at } = delivered(record)[0].entry;
     for (const entry of some(record.viewers.get(client))) if (entry.at > at + 100) entry.at += ms;
     for (const trouble of record.all("trouble")) if (trouble.client === client) drop(record, trouble);
+    for (const stall of record.all("stall")) if (stall.from < at + ms + 1000) drop(record, stall);
     fault(record, some(record.edgeOf(link)), at + 100);
   };
 
@@ -348,7 +349,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     ),
     "a healthy edge that falls silent": (record) => {
       const { client, link, at } = delivered(record)[0].entry;
-      record.entries.push({ kind: "silence", client, link, at: at + 900, heardAt: at, limitMs: 800 });
+      record.entries.push({ kind: "silence", client, link, at, heardAt: at - 5000, limitMs: 800 });
     },
   },
   switch: {
@@ -369,7 +370,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     },
     "a slow switch long after a blackout": (record) => {
       const [tap] = record.all("tap");
-      tap.at -= 2000;
+      tap.at -= 5000;
       addBlackout(record, "", tap.at - 5200);
     },
     "taps that a healthy edge ignores": each("switched", (answer) =>

@@ -182,6 +182,8 @@ export class Viewer {
   }
 
   #receive(link: Link, type: number, reader: Reader) {
+    // One that is ignored counts against the bitrate cap too.
+    if (type === Type.segment) this.#segmentAt = now();
     if (this.#joining !== undefined && (type === Type.segment || type === Type.runEnded)) return;
     if (type === Type.segment) this.#onSegment(link, reader);
     if (type === Type.hold) this.#voter.flush();
@@ -202,7 +204,6 @@ export class Viewer {
     this.#countdown.receive(segment.cut);
     this.#voter.stale = (segment.cut.flags & Flag.stale) !== 0;
     this.#nextIndex = segment.cut.index + 1;
-    this.#segmentAt = now();
     this.#route.works();
     this.#voter.flush();
   }
