@@ -123,7 +123,7 @@ const floodWith =
 function addFault(record: History, node: string, action: string, from: number, to: number, readyAt = to) {
   record.entries.push(
     { kind: "fault", at: from, node, action },
-    { kind: "healed", at: to, node },
+    { kind: "healed", at: to, node, from: to },
     { kind: "ready", at: readyAt, node, ready: true },
   );
 }

@@ -67,7 +67,8 @@ type Fields = {
   /** The auditor's own event loop did not run. */
   stall: { from: number; loadAverage: number };
   fault: { node: string; action: string };
-  healed: { node: string };
+  /** Its repair began at `from`. */
+  healed: { node: string; from: number };
   /** From `from` until now, a viewer's own link dropped every packet, or the viewer read nothing. */
   trouble: { client: string; how: "dark" | "lossy" | "stalled"; from: number };
   ready: { node: string; ready: boolean };
@@ -121,7 +122,10 @@ type Fields = {
   /** `unknown` are the URLs that it names and the fleet has never had. */
   goodbye: OnLink & { code: string; edges: string[]; unknown: string[] };
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
-  joinAnswer: OnLink & { request: number; code: string; layout?: Layout };
+  /** It is `overtaken` if the viewer has sent another Join since. */
+  joinAnswer: OnLink & { request: number; code: string; layout?: Layout; overtaken: boolean };
+  /** A segment of the old run, between a Join and its answer. */
+  ignored: OnLink & { hash: string };
   segment: OnLink & { hash: string };
   runEnded: OnLink & { battle: string; code: string; next: string | null };
   tap: { client: string; tap: number; layout: Layout };

@@ -18,7 +18,7 @@ function messagesOf(history: History, entries: Entry[]) {
     // Until its first segment, a viewer is at the rate that it asked for.
     if (entry.kind === "join" && !rate) rate = history.media(entry.battle).rungs_kbit[entry.layout.size % 4] / 8;
     if (entry.kind === "received") messages.push({ ...entry, rate });
-    if (entry.kind !== "segment") continue;
+    if (entry.kind !== "segment" && entry.kind !== "ignored") continue;
     const next = history.bytesPerMs(history.content(entry.hash));
     messages[messages.length - 1].rate = Math.max(rate, next);
     rate = next;

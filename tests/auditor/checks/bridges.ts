@@ -1,7 +1,7 @@
 import { type Check, drills, groupBy, type History, overlaps, type Span } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { isBridge, isTransient } from "../wire.ts";
-import { deliveries } from "./runs.ts";
+import { isBridge } from "../wire.ts";
+import { deliveries, endsRun } from "./runs.ts";
 import { MINORITY_MS } from "./spells.ts";
 
 const OLD_CUT_MS = 1000;
@@ -50,9 +50,6 @@ function interruptionsOf(history: History, client: string) {
   const apart = (fault: Span) => !spans.some((span) => span.from < dueBack(fault) && fault.from < dueBack(span));
   return [...spans, ...upstreamFaults(history).map(asMinority).filter(apart)];
 }
-
-const endsRun = (entry: Entry) =>
-  entry.kind === "runEnded" || (entry.kind === "joinAnswer" && entry.code !== "ok" && !isTransient(entry.code));
 
 export const bridgeChecks: Record<string, Check> = {
   bridge_cause: {

@@ -11,6 +11,10 @@ const STEP_UP_MS = 15_000;
 /** A client blames its edge only after reading its sockets, which takes about this long. */
 const READ_MS = 10;
 
+export const endsRun = (entry: Entry): entry is Entry<"runEnded" | "joinAnswer"> =>
+  entry.kind === "runEnded" ||
+  (entry.kind === "joinAnswer" && !entry.overtaken && entry.code !== "ok" && !isTransient(entry.code));
+
 /** Each segment that a viewer got, with the layout in force and the run's segment before it. */
 export function* deliveries(history: History) {
   for (const entries of history.viewers.values()) {
@@ -77,7 +81,8 @@ export const continuity = (chosen: (delivery: Delivery) => boolean): Check => ({
 });
 
 /** An edge that has lost the fleet goes quiet, and tells nobody that it would take them. */
-function expectQuiet(history: History, expect: Expect, { node, from, healedAt }: History["faults"][number]) {
+function expectQuiet(history: History, expect: Expect, { node, at: from }: Entry<"fault">) {
+  const healedAt = history.all("healed").find((healed) => healed.node === node && healed.at > from)?.from ?? Infinity;
   for (const { link, edge, client, at } of history.all("connected")) {
     const entries = need(history.links, link);
     const overlapping = at < healedAt && (entries.at(-1)?.at ?? at) > from;
@@ -159,11 +164,7 @@ export const runChecks: Record<string, Check> = {
         for (const entry of entries) {
           if (entry.kind === "join" && entry.battle !== battle) [battle, last] = [entry.battle, undefined];
           if (entry.kind === "segment") last = history.content(entry.hash);
-          if (
-            entry.kind !== "runEnded" &&
-            (entry.kind !== "joinAnswer" || entry.code === "ok" || isTransient(entry.code))
-          )
-            continue;
+          if (!endsRun(entry)) continue;
           const ending = history.all("ending").find((each) => each.battle === battle);
           const whole = last ? (last.cut.flags & Flag.last) !== 0 : entry.at > history.closeOf(battle);
           const named = entry.kind !== "runEnded" || entry.next === (ending?.next ?? null);
@@ -179,7 +180,7 @@ export const runChecks: Record<string, Check> = {
 
   hold: {
     run(history, expect) {
-      for (const fault of history.faults) if (fault.action === "isolate") expectQuiet(history, expect, fault);
+      for (const fault of history.all("fault")) if (fault.action === "isolate") expectQuiet(history, expect, fault);
       for (const lost of history.all("lost"))
         if (lost.client !== "probe" && lost.client !== "backend") expect(lost.cause !== "malformed", lost.at, lost);
       // Each silence that is longer than the client was told to bear needs a cause.

@@ -1,8 +1,8 @@
 import type { Check, Excuse, History } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { isBridge, isTransient } from "../wire.ts";
+import { isBridge } from "../wire.ts";
 import { afterBlackoutMs } from "./bridges.ts";
-import { continuity } from "./runs.ts";
+import { continuity, endsRun } from "./runs.ts";
 
 const SWITCH_MS = 2000;
 /** An edge refuses this long after the tap, and needs the second to answer a Switch that comes later. */
@@ -23,7 +23,7 @@ function outcome(history: History, tap: Entry<"tap">, later: Entry[]) {
         : entry.kind === "switched"
           ? entry.tap === tap.tap && !taken
           : entry.kind === "joinAnswer"
-            ? entry.code !== "ok" && (entry.link === sent?.link || !isTransient(entry.code))
+            ? (entry.code !== "ok" && !entry.overtaken && entry.link === sent?.link) || endsRun(entry)
             : ["tap", "gaveUp", "runEnded"].includes(entry.kind);
     if (settles) return { end: entry, sent };
   }

@@ -182,9 +182,7 @@ export class Viewer {
   }
 
   #receive(link: Link, type: number, reader: Reader) {
-    // One that is ignored counts against the bitrate cap too.
-    if (type === Type.segment) this.#segmentAt = now();
-    if (this.#joining !== undefined && (type === Type.segment || type === Type.runEnded)) return;
+    if (this.#joining !== undefined && type === Type.runEnded) return;
     if (type === Type.segment) this.#onSegment(link, reader);
     if (type === Type.hold) this.#voter.flush();
     if (type === Type.joined) this.#onJoinAnswer(link, reader.u16(), "ok", reader.layout());
@@ -196,7 +194,11 @@ export class Viewer {
 
   #onSegment(link: Link, reader: Reader) {
     const hash = this.session.keep(this.#running ?? "no battle", reader.data);
-    this.session.record.add("segment", { ...link.names, hash });
+    const ignored = this.#joining !== undefined;
+    this.session.record.add(ignored ? "ignored" : "segment", { ...link.names, hash });
+    // One that is ignored counts against the bitrate cap too.
+    this.#segmentAt = now();
+    if (ignored) return;
     const segment = { layout: reader.layout(), cut: readCut(reader) };
     // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
     if (this.habits.release === "0.1.0" || !isBridge(segment)) this.#layout = segment.layout;
@@ -209,12 +211,13 @@ export class Viewer {
   }
 
   #onJoinAnswer(link: Link, request: number, code: string, layout?: Layout) {
-    this.session.record.add("joinAnswer", { ...link.names, request, code, layout });
-    if (request !== this.#joining) return;
+    if (code === "ok") this.#running = this.shows[0]?.battle;
+    const overtaken = request !== this.#joining;
+    this.session.record.add("joinAnswer", { ...link.names, request, code, layout, overtaken });
+    if (overtaken) return;
     this.#joining = undefined;
-    if (code === "ok") this.#running = this.shows[0].battle;
-    else if (isTransient(code)) link.drop(code);
-    else this.#moveOn();
+    if (isTransient(code)) link.drop(code);
+    else if (code !== "ok") this.#moveOn();
   }
 
   #onSwitched(link: Link, tap: number, code: string) {

@@ -106,12 +106,13 @@ export class Node {
   }
 
   async heal() {
+    const from = now();
     clearInterval(this.#slowing);
     if (this.#cuts) await this.network.heal(...this.#cuts);
     else if (this.running) this.#child.kill("SIGCONT");
     else this.start();
     this.#cuts = undefined;
-    this.record.add("healed", { node: this.name });
+    this.record.add("healed", { node: this.name, from });
   }
 
   async awaitReady() {
