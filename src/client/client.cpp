@@ -143,9 +143,8 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     return lose(now, slot, {goodbye.code, goodbye.message});
   }
   if (slot != first_slot_) {
-    if (type != protocol::Ready::kType) return second_received(now, type, message);
-    sockets_[slot].state = State::ready;
-    return;
+    return type == protocol::Ready::kType && racing() ? change_over(now)
+                                                      : second_received(now, type, message);
   }
   if (ends_silence(type)) {
     heard_ = now;
@@ -168,13 +167,13 @@ void Client::keep_second(Time now) { second_kept_until_ = now + kSecondKept; }
 
 void Client::suspect(Time now) {
   if (!connected() || std::exchange(silent_, true)) return;
-  // A second connection that was opened for votes may be far into its back-off.
-  next_attempt_ = second().state == State::free ? now : std::min(next_attempt_, now + kFirstTurn);
+  // A second connection that was opened for votes is opened afresh, as its Ready is too old to prove a way.
+  if (second_open()) round_.push_back(second().edge);
+  next_attempt_ = now;
   suspected(now);
 }
 
 void Client::tend_second(Time now) {
-  if (racing() && second().state == State::ready) return change_over(now);
   if (now < second_deadline()) return;
   if (!connected() || racing() || wants_second()) return try_another(now);
   drop(second_slot());

@@ -96,7 +96,7 @@ class Client {
   bool second_open() const { return second().open(); }
   // Puts off the closing of a second connection that is not wanted just now.
   void keep_second(Time now);
-  // Opens, replaces, closes or changes over to the second connection, as is now due.
+  // Opens, replaces or closes the second connection, as is now due.
   void tend_second(Time now);
 
   // On each connection that becomes the first.
@@ -116,16 +116,16 @@ class Client {
   // Whether it needs a second connection, or another one, although the first is not silent.
   virtual bool wants_second() const { return false; }
   virtual void second_opened(Time /*now*/) {}
-  // Any message but Goodbye and Ready. It may throw Refusal(malformed).
+  // Any message but Goodbye. It may throw Refusal(malformed).
   virtual void second_received(Time /*now*/, uint8_t /*type*/, std::string_view /*message*/) {}
   virtual Time next_deadline() const = 0;
   virtual void run_deadlines(Time now) = 0;
 
  private:
   // A socket that has won a race is not used until the loss of the other has been told.
-  enum class State : uint8_t { free, opening, won, open, ready };
+  enum class State : uint8_t { free, opening, won, open };
   struct Socket {
-    bool open() const { return state >= State::open; }
+    bool open() const { return state == State::open; }
 
     Time began;
     EdgeNumber edge = 0;

@@ -69,7 +69,7 @@ TEST_P(SecondConnection, CarriesTheVotesWithinTheBitrateCapWhileThePictureStays)
   }
 }
 
-TEST_P(SecondConnection, TakesOverThePictureAtOnceHoweverLongItHasCarriedVotes) {
+TEST_P(SecondConnection, MovesThePictureAtOnceHoweverLongItHasCarriedVotes) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     start(seed);
     vote_for(40s);

@@ -28,7 +28,7 @@ export class Connection {
   terms = FIRST_TERMS;
   /** @type {WebSocket | undefined} */
   #socket;
-  /** @type {{socket: WebSocket, edge: string, ready: boolean} | undefined} */
+  /** @type {{socket: WebSocket, edge: string} | undefined} */
   #second;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #silence;
@@ -112,7 +112,8 @@ export class Connection {
   suspect() {
     if (this.#silent || !this.#owner.owed()) return;
     this.#silent = true;
-    this.#dialer.hurry(this.secondOpen);
+    // A second connection that was opened for votes is opened afresh, as its Ready is too old to prove a way.
+    this.#dialer.hurry(this.#second?.edge);
   }
 
   succeed() {
@@ -124,11 +125,10 @@ export class Connection {
     this.#secondKeptUntil = performance.now() + SECOND_KEPT_MS;
   }
 
-  /** Opens, replaces, closes or changes over to the second connection, as the owner now needs. */
+  /** Opens, replaces or closes the second connection, as the owner now needs. */
   tend() {
     if (!this.open) return;
     clearTimeout(this.#secondIdle);
-    if (this.racing && this.#second?.ready) return this.#changeOver(this.#second);
     if (this.racing || this.#owner.wantsSecond()) return this.#dialer.resume();
     this.#dialer.stop();
     const keptMs = this.#secondKeptUntil - performance.now();
@@ -192,7 +192,7 @@ export class Connection {
     socket.onerror = socket.onclose = () => this.#lose(socket, "unavailable");
     socket.onmessage = ({ data }) => this.#receive(socket, decode(data));
     if (!this.open) return this.#adopt(socket, edge);
-    this.#second = { socket, edge, ready: false };
+    this.#second = { socket, edge };
     this.#owner.secondOpened();
     this.tend();
   }
@@ -207,7 +207,7 @@ export class Connection {
     this.#edges.current = this.#dialer.last = edge;
     this.terms = FIRST_TERMS;
     this.#patientUntil = this.#secondKeptUntil = 0;
-    this.#dialer.hurry(false);
+    this.#dialer.hurry();
     this.#owner.opened();
     this.expect();
   }
@@ -264,8 +264,8 @@ export class Connection {
       if (this.#owner.endsSilence(message)) this.#hear();
       this.#owner.received(message);
     } else if (socket === this.#second?.socket) {
-      this.#second.ready ||= message.type === "ready";
-      this.#owner.secondReceived(message);
+      if (message.type === "ready" && this.racing) this.#changeOver(this.#second);
+      else this.#owner.secondReceived(message);
     }
     this.tend();
   }

@@ -78,9 +78,10 @@ export class Dialer {
     else this.#tryAnother();
   }
 
-  /** @param {boolean} busy Whether it has won a connection that may yet serve. */
-  hurry(busy) {
-    this.#dueAt = Math.min(this.#dueAt, performance.now() + (busy || this.#attempts.length > 0 ? FIRST_TURN_MS : 0));
+  /** @param {string} [edge] The next attempt is due at once, and goes there. */
+  hurry(edge) {
+    if (edge) this.#round.unshift(edge);
+    this.#dueAt = 0;
   }
 
   /** An edge has served a request, so earlier failures are forgotten. */
