@@ -124,7 +124,7 @@ void Viewer::repeat_tap(Time now) {
   if (taps_.empty()) return;
   const uint16_t newest = taps_.back().sent_as = next_tap_++;
   const Duration age = now - taps_.back().tap.at;
-  const bool in_time = age < deadline::kTapAtEdge;
+  const bool in_time = age < deadline::kTapAtClient;
   if (in_time) send(protocol::Switch{newest, taps_.back().tap.layout, age_ms(age)});
   for (size_t older = taps_.size() - 1; older > 0 && !taps_.empty(); --older) {
     answer_tap(now, taps_.front().sent_as, Code::superseded);

@@ -25,7 +25,6 @@ export { Refusal } from "./dialer.js";
  */
 
 const TAP_AT_CLIENT_MS = 1900;
-const TAP_AT_EDGE_MS = 1600;
 const VOTE_RETRY_MS = 1000;
 const MOST_OPEN_VOTES = 4096;
 
@@ -212,7 +211,7 @@ export class Viewer {
     for (const tap of this.#taps) {
       const ageMs = performance.now() - tap.at;
       tap.number = this.#nextNumber();
-      if (ageMs >= TAP_AT_EDGE_MS) this.#answerTap(tap, "timeout");
+      if (ageMs >= TAP_AT_CLIENT_MS) this.#answerTap(tap, "timeout");
       else this.#connection.send(encodeSwitch(tap.number, tap.layout, ageMs));
     }
   }
