@@ -33,7 +33,7 @@ constexpr Duration kSetupPatience = 30s;
 // After the last close or fault. A viewer has 5 s for the final, and may take as long to learn of the close.
 constexpr Duration kLastWatch = 2 * kFinalPatience;
 constexpr Duration kLastAnswers = kLongestWindDown - kLastWatch;
-// The whole run samples the mixers this often, and at least once for so many segments that viewers receive.
+// The whole run samples the mixers this often, and at least once for so many segments that can be watched.
 constexpr Duration kSampleEvery = 1s;
 constexpr int kSegmentsPerSample = 10'000;
 
@@ -288,7 +288,9 @@ class Part {
     Rank owned = 0;
     for (Rank rank = 1; rank <= scenario.battles.count; ++rank) owned += options_.share.owns(rank) ? 1 : 0;
     if (owned == 0) return std::nullopt;
-    return std::min(kSampleEvery, scenario.media.segment() * kSegmentsPerSample / scenario.viewers.count) *
+    const auto renditions = std::min<int64_t>(
+        scenario.viewers.count, int64_t{scenario.battles.count} * (1 + kSeats * kSeats) * kSizes);
+    return std::min<Duration>(kSampleEvery, scenario.media.segment() * kSegmentsPerSample / renditions) *
            scenario.battles.count / owned;
   }
 
