@@ -25,6 +25,8 @@ class Run {
   // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
   // code.
   void vouch_for_tap(uint16_t number, Code code);
+  // Does nothing if none is open.
+  void answer_tap(Code code);
   // Sends what is due, and returns when to look again.
   Time step(Time now);
   // Answers whatever is open. A run that has begun says RunEnded, unless the viewer itself has left it.
@@ -71,7 +73,6 @@ class Run {
   void set_sizing(Layout asked);
   bool aim_at(Layout layout, delivery::Need need);
   void settle_target(Time now);
-  void answer_tap(Code code);
   size_t rung_that_fits() const;
   void step_down(Time now);
   void resize(Time now);

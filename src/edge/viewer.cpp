@@ -149,7 +149,11 @@ Time Viewer::keep_alive(Time now) {
   const Time silent_since =
       run_->started() ? outlet_.last_beat() : std::max(outlet_.last_beat(), run_->joined_at());
   if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
-  if (!audience_.supplied()) return now + deadline::kHoldAfter;
+  if (!audience_.supplied()) {
+    // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
+    if (!run_->started()) run_->answer_tap(Code::timeout);
+    return now + deadline::kHoldAfter;
+  }
   outlet_.hold(now);
   return now + run_->hold_after();
 }

@@ -76,7 +76,8 @@ Time Link::check(Time now, Duration stalled) {
 
   if (!channel_) {
     dial_if_due(now);
-  } else if (now - last_sent_ >= LinkUse::ping_after(now - last_heard_)) {
+  } else if (use_.ping_due(now, now - last_sent_, now - last_heard_, context_.node.in_doubt())) {
+    use_.pinged();
     signal(Channel::Signal::ping, now);
   }
   const Time silent_at = last_heard_ + World::kLinkSilence;
@@ -130,7 +131,7 @@ void Link::on_ping() {
 void Link::dial_if_due(Time now) {
   drop_dials([now](const DialPtr& dial) { return now - dial->started >= World::kLinkReset; });
   const Duration down = now - (healthy_ || !waiting_.empty() ? last_heard_ : failed_at_);
-  if (now - last_dial_ < LinkUse::dial_after(down) || has_dial(Dial::Step::greeting)) return;
+  if (now - last_dial_ < LinkUse::dial_after(down, context_.node.in_doubt()) || has_dial(Dial::Step::greeting)) return;
   const auto endpoint = context_.config.endpoints.find(peer_);
   if (endpoint == context_.config.endpoints.end()) return;
   last_dial_ = now;

@@ -20,10 +20,15 @@ class LinkUse {
   // Whoever relies on a session that may be quiet sends a notice this often.
   static constexpr Duration kRenew = 3s;
 
-  // These are a little under a multiple of the links' check period. TCP resends what a silent peer has
-  // missed, so further pings would only wait behind that. A peer that has long been down is seldom dialled.
-  static Duration ping_after(Duration silence) { return silence < Hearing::kSilence ? 90ms : 490ms; }
-  static Duration dial_after(Duration down) { return std::clamp<Duration>(down / 10, 190ms, 2s); }
+  // These are a little under a multiple of the links' check period. Neither rate rises with the path's delay,
+  // or a full link would stay full. A notice needs one answer, and TCP resends what a silent peer has missed.
+  bool ping_due(Time now, Duration quiet, Duration silence, bool in_doubt) const {
+    if (silence >= Hearing::kSilence || (pinged_ && now - last_busy_ >= kInUse)) return quiet >= 990ms;
+    return quiet >= (in_doubt ? 190ms : 90ms);
+  }
+  static Duration dial_after(Duration down, bool in_doubt) {
+    return std::clamp<Duration>(down / 10, in_doubt ? 990ms : 190ms, 2s);
+  }
 
   void opened(Time now) { last_message_ = now; }
   void sent(const Bytes& message, Time now, bool connected) {
@@ -39,7 +44,8 @@ class LinkUse {
   }
   void busy(Time now) { last_message_ = last_busy_ = now; }
   // Also call it when the session ends.
-  void heard() { awaiting_ = false; }
+  void heard() { awaiting_ = pinged_ = false; }
+  void pinged() { pinged_ = true; }
 
   // Silence makes the link unhealthy only while this holds.
   bool in_use(Time now) const { return awaiting_ || now - last_busy_ < kInUse; }
@@ -61,6 +67,7 @@ class LinkUse {
   Time last_message_;
   Time last_busy_;
   bool awaiting_ = false;
+  bool pinged_ = false;
 };
 
 }  // namespace duelcast

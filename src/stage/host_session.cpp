@@ -261,10 +261,8 @@ void HostSession::forward(protocol::Chunk chunk) {
 
 void HostSession::on_quiet() {
   if (socket_.unsent() > kMaxUnreadBytes) return end(Code::overloaded, "the host does not read its answers");
-  if (unanswered()) {
-    await_answer();
-    return quiet_.set_in(kHoldSlack);
-  }
+  if (asked_ != kNever) await_answer();
+  if (unanswered() || hub_.dry()) return quiet_.set_in(kHoldSlack);
   say(protocol::Hold{});
 }
 

@@ -63,6 +63,7 @@ void SimLinks::check(NodeId peer, Link& link) {
   const bool due = ping_or_dial_due(peer, link);
   if (due) {
     link.last_sent = now();
+    link.use.pinged();
     sim_.tap_pings(id_, peer);
     if (clear) {
       sim_.network().carry(machine_, sim_.network().machine_of(peer),
@@ -95,9 +96,10 @@ void SimLinks::check(NodeId peer, Link& link) {
 bool SimLinks::ping_or_dial_due(NodeId peer, const Link& link) {
   if (peer == id_ || (link.healthy && !link.use.in_use(now()))) return false;
   const Duration silence = now() - link.last_heard;
-  if (!link.connection) return now() - link.last_sent >= LinkUse::dial_after(silence);
-  if (!link.connection->tcp.open()) return now() - link.last_dial >= LinkUse::dial_after(silence);
-  return now() - link.last_sent >= LinkUse::ping_after(silence);
+  const bool in_doubt = process_.node().in_doubt();
+  if (!link.connection) return now() - link.last_sent >= LinkUse::dial_after(silence, in_doubt);
+  if (!link.connection->tcp.open()) return now() - link.last_dial >= LinkUse::dial_after(silence, in_doubt);
+  return link.use.ping_due(now(), now() - link.last_sent, silence, in_doubt);
 }
 
 void SimLinks::note_input(NodeId peer, Link& link) {
