@@ -71,8 +71,17 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   // It will go to as many nodes as the battle's other renditions do.
   int64_t copies = first ? 1 : 0;
   for (const auto& [layout, use] : account.uses) copies += use.copies;
-  const MixCost added{per_second(media, cost_of(media, rendition.layout) + (first ? decoding : 0us)),
+  MixCost added{per_second(media, cost_of(media, rendition.layout) + (first ? decoding : 0us)),
                       copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
+  // Viewers who move up free the size that they leave, which a raise of their limit has counted on.
+  if (enlarging && rung > 0) {
+    const Layout smaller{rendition.layout.focus, static_cast<Size>(rendition.layout.size - 1)};
+    const auto use = account.uses.find(smaller);
+    if (use != account.uses.end() && !use->second.interest.fixed && !use->second.interest.resting) {
+      added = added - MixCost{per_second(media, cost_of(media, smaller)),
+                              int64_t{use->second.copies} * media.rung_bits_per_s[rung - 1]};
+    }
+  }
   const MixCost own = account.cost + added;
   const double used = (total_ + added).share_of(limits);
   if (!demand.insist) {

@@ -105,7 +105,13 @@ TEST_F(Sharing, SmallAudiencesShrinkFirstAndGrowAgainAndNobodyIsRefused) {
   EXPECT_GT(total(Role::mixer, "mixer_limited_battles"), 0);
   const auto& sizes = cluster->host(battles[0], "host0").sizes;
   ASSERT_THAT(sizes, testing::Not(IsEmpty()));
-  EXPECT_LE(sizes.back().short_side, 360);
+  EXPECT_LT(sizes.back().short_side, 720);
+  // The room that is left lifts a few of these equal battles by a rung.
+  const auto sends_little = [&](const BattleId& battle) {
+    const auto& told = cluster->host(battle, "host0").sizes;
+    return !told.empty() && told.back().short_side <= 360;
+  };
+  EXPECT_GT(std::ranges::count_if(battles, sends_little), 12);
 
   for (size_t i = 2; i < few.size(); ++i) few[i]->close();
   cluster->run_for(25s);
