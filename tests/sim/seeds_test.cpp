@@ -89,17 +89,20 @@ std::string describe(uint64_t seed) {
   return fmt::format("{}, {} edges, cells of {}", way_of(seed).name, shape.edges, shape.cell_size);
 }
 
-// A fleet has this long to come to rest after its start or its faults.
+// A fleet has this long to come to rest after its faults, and its level is then measured.
 constexpr Duration kRest = 10s;
+constexpr Duration kLevelSpan = 5s;
 
-// The same fleet and crowd without faults. So the faults need not wait, and can meet a fleet that has just
-// begun.
-Level usual_level(uint64_t seed) {
+// The same fleet and crowd without faults, around the same age: links outlast the battles that opened them,
+// so their number rises for the first minute. The faults then need not wait, and can meet a fleet that has
+// just begun.
+Level usual_level(uint64_t seed, Duration age) {
+  constexpr Duration kSpan = 15s;
   Cluster cluster(shape_of(seed), seed);
   Crowd crowd(cluster);
   crowd.calm_down();
-  cluster.run_for(kRest);
-  return Level::measure(cluster, 10s);
+  cluster.run_for(age - kSpan / 2 - cluster.age());
+  return Level::measure(cluster, kSpan);
 }
 
 // The checks give wall times, and the story gives seconds since the start.
@@ -129,7 +132,8 @@ Ending play(uint64_t seed) {
     cluster->await("the cells to settle", [&] { return cluster->cells_settled(); });
     crowd.demand_progress();
     cluster->run_for(std::max(undone + kRest - cluster->now(), 0us));
-    const Level level = Level::measure(*cluster, 5s);
+    const Duration age = cluster->age() + kLevelSpan / 2;
+    const Level level = Level::measure(*cluster, kLevelSpan);
     crowd.stop();
     check::Findings findings = cluster->finish();
     if (has_aftermath(seed)) {
@@ -146,7 +150,7 @@ Ending play(uint64_t seed) {
     if (const auto& [excess, example] = findings.way_back; excess > 0us) {
       ending.problems += fmt::format("back to live {} ms late: {}\n", excess / 1ms, example);
     }
-    ending.problems += level.risen_from(usual_level(seed));
+    ending.problems += level.risen_from(usual_level(seed, age));
   } catch (const std::exception& error) {
     ending.problems += std::string(error.what()) + '\n';
     if (cluster) ending.scores = check::judge(cluster->recorder().record()).scores;
