@@ -72,7 +72,7 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   int64_t copies = first ? 1 : 0;
   for (const auto& [layout, use] : account.uses) copies += use.copies;
   MixCost added{per_second(media, cost_of(media, rendition.layout) + (first ? decoding : 0us)),
-                      copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
+                copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
   // Viewers who move up free the size that they leave, which a raise of their limit has counted on.
   if (enlarging && rung > 0) {
     const Layout smaller{rendition.layout.focus, static_cast<Size>(rendition.layout.size - 1)};

@@ -65,7 +65,8 @@ TEST_F(OwnLink, AnAutomaticSizeLeavesARungThatItsLinkCannotCarry) {
   ASSERT_EQ(viewer.segments.back().layout.rung(), 1);
   viewer.line().bits_per_s = 420'000;
   viewer.witness().set_slow(420'000 / 8);
-  cluster.await("the step down", [&] { return viewer.segments.back().layout.rung() == 0; }, 3s);
+  cluster.await(
+      "the step down", [&] { return viewer.segments.back().layout.rung() == 0; }, 3s);
 }
 
 TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) {
