@@ -10,6 +10,8 @@ namespace {
 
 // Cheap jobs share one trip to a worker.
 constexpr Duration kBatchCost = 2ms;
+// A job this short costs little more than waking a worker and passing its memory between two cores.
+constexpr Duration kBriefJob = 250us;
 constexpr Duration kMemory = 3s;
 // The estimates count as this much evidence, so that one slow job decides nothing.
 constexpr double kPriorS = std::chrono::duration<double>(kMemory).count() / 10;
@@ -74,7 +76,7 @@ void MixQueue::dispatch() {
         batch->frames.emplace_back(std::move(frame));
       }
     };
-    node_.world().work(Workers::mixing, mix, [this, batch, began = node_.now()] {
+    const auto done = [this, batch, began = node_.now()] {
       --running_;
       Duration estimated{};
       for (const Job& job : batch->jobs) {
@@ -84,7 +86,14 @@ void MixQueue::dispatch() {
       measure(estimated, node_.now() - began);
       dispatch();
       for (size_t i = 0; i < batch->jobs.size(); ++i) batch->jobs[i].done(batch->frames[i]);
-    });
+    };
+    const auto brief = [](const Job& job) { return job.cost + job.input.decoding <= kBriefJob; };
+    // The loop is one thread, so it can stand in for no more than that.
+    if (node_.settings().mixer_threads == 1 && std::ranges::all_of(batch->jobs, brief)) {
+      node_.world().mix_briefly(mix, done);
+    } else {
+      node_.world().work(Workers::mixing, mix, done);
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <boost/asio/post.hpp>
+#include <thread>
 
 #include "net/crypto.h"
 
@@ -17,7 +18,9 @@ constexpr std::array kPoolNames = {"log", "bulk", "mixing"};
 }  // namespace
 
 RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
-    : node_(*this, std::move(fleet), id), links_(io_, node_, std::move(config)) {
+    : node_(*this, std::move(fleet), id),
+      links_(io_, node_, std::move(config)),
+      naps_(net::Naps::gap_of(node_.self().role)) {
   for (size_t i = 0; i < pools_.size(); ++i) {
     node_.metrics().gauge(fmt::format("worker_jobs{{workers=\"{}\"}}", kPoolNames[i]),
                           "Jobs that wait for a worker thread or run on one",
@@ -46,7 +49,7 @@ uint64_t RealWorld::random() {
 }
 
 void RealWorld::work(Workers workers, std::function<void()> job, std::function<void()> done) {
-  Pool& pool = pools_[static_cast<size_t>(workers)];
+  Pool& pool = pool_of(workers);
   if (const size_t size = workers == Workers::mixing ? node_.settings().mixer_threads : 1;
       pool.size != size) {
     if (pool.threads) pool.threads->join();
@@ -59,6 +62,13 @@ void RealWorld::work(Workers workers, std::function<void()> job, std::function<v
       --pool.open_jobs;
       done();
     });
+  });
+}
+
+void RealWorld::mix_briefly(std::function<void()> job, std::function<void()> done) {
+  post(io_, [job = std::move(job), done = std::move(done)] {
+    job();
+    done();
   });
 }
 
@@ -76,15 +86,28 @@ void RealWorld::turn() {
   links_.flush();
   const Duration in_timers = now() - start;
 
+  if (caught_up_) nap();
   io_.run_one_for(std::min(node_.next_timer(), start + 1h) - now());
   const Time woken = now();
   // Input gets at least as long as the timers took, so neither can starve the other.
   const Time limit = woken + std::max(kBatchLimit, in_timers);
-  while (io_.poll_one() > 0 && now() < limit) {
-  }
+  do {
+    caught_up_ = io_.poll_one() == 0;
+  } while (!caught_up_ && now() < limit);
   const Duration taken = in_timers + (now() - woken);
   node_.add_busy(taken);
   longest_turn_ = std::max(longest_turn_, taken);
+}
+
+// It is deaf to sockets and workers, so it is skipped while answers wait for a sync or a mix.
+void RealWorld::nap() {
+  if (pool_of(Workers::log).open_jobs > 0 || pool_of(Workers::mixing).open_jobs > 0) return;
+  const Time from = now();
+  const Duration to_timer = std::min(node_.next_timer(), from + 1h) - from;
+  if (to_timer <= 0us) return;
+  const Duration to_look = naps_.next_look(from, node_.busy()) - from;
+  std::this_thread::sleep_for(
+      std::min<Duration>(to_look, std::chrono::ceil<std::chrono::milliseconds>(to_timer)));
 }
 
 void RealWorld::stop_workers() {

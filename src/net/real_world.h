@@ -3,6 +3,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "net/links.h"
+#include "net/naps.h"
 
 namespace duelcast {
 
@@ -28,6 +29,7 @@ class RealWorld : public World {
   size_t queued(NodeId to) override { return links_.queued(to); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   void work(Workers workers, std::function<void()> job, std::function<void()> done) override;
+  void mix_briefly(std::function<void()> job, std::function<void()> done) override;
 
  private:
   struct Pool {
@@ -38,6 +40,8 @@ class RealWorld : public World {
   };
 
   void turn();
+  void nap();
+  Pool& pool_of(Workers workers) { return pools_[static_cast<size_t>(workers)]; }
   void stop_workers();
 
   boost::asio::io_context io_{1};
@@ -46,6 +50,9 @@ class RealWorld : public World {
   std::array<Pool, 3> pools_;
   std::string random_;
   Duration longest_turn_{};
+  net::Naps naps_;
+  // The last turn ended for want of input.
+  bool caught_up_ = false;
 };
 
 }  // namespace duelcast

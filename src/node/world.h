@@ -40,6 +40,11 @@ class World {
 
   // Runs `job` on a worker thread, and then `done` on the node's thread. A job touches no node state.
   virtual void work(Workers workers, std::function<void()> job, std::function<void()> done) = 0;
+  // For a mixing job that is not worth the trip to a worker. The node's own thread may run it, between
+  // inputs.
+  virtual void mix_briefly(std::function<void()> job, std::function<void()> done) {
+    work(Workers::mixing, std::move(job), std::move(done));
+  }
 
   // The node keeps it up to date.
   MissedTime missed;

@@ -51,6 +51,15 @@ TEST_F(RealWorldTest, TheMixingPoolFollowsItsSetting) {
   EXPECT_EQ(open, 0);
 }
 
+TEST_F(RealWorldTest, ABriefMixRunsOnTheLoopAfterTheCallHasReturned) {
+  const auto loop = std::this_thread::get_id();
+  std::optional<std::thread::id> ran_on;
+  world.mix_briefly([&] { ran_on = std::this_thread::get_id(); }, [&] { world.stop(); });
+  EXPECT_FALSE(ran_on);
+  world.run();
+  EXPECT_EQ(ran_on, loop);
+}
+
 TEST_F(RealWorldTest, ATimerNeverFiresEarly) {
   const Time due = world.now() + 20ms;
   Timer timer(world.node(), [&] { world.stop(); });
