@@ -5,6 +5,8 @@ import { isSaved, votesOf, worth } from "./votes.ts";
 
 const FRESH_MS = 3000;
 const FROZEN = Flag.stale | Flag.clockStopped;
+/** The 60 s that a close may wait, less the wait that follows a long stop. */
+const LONGEST_STOP_MS = 55_000;
 const PLAYER_BUFFER_MS = 300;
 /** Times are rounded, and the auditor's clock can drift from the wall's. */
 export const CLOCK_MS = 10;
@@ -120,7 +122,8 @@ export const barChecks: Record<string, Check> = {
           const frozen = cut.counts.every((count, host) => count <= sent(battle, host, from));
           const mustSaySo =
             cut.phase === Phase.voting && cut.cutMs > Math.max(from, history.battles.get(battle)?.at ?? 0) + FRESH_MS;
-          expect(frozen && (!mustSaySo || (cut.flags & FROZEN) === FROZEN), at, {
+          const flags = cut.cutMs < from + LONGEST_STOP_MS ? FROZEN : Flag.stale;
+          expect(frozen && (!mustSaySo || (cut.flags & flags) === flags), at, {
             battle,
             frozen,
             cut,

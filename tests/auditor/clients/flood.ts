@@ -61,7 +61,8 @@ export async function flood(session: Session, edge: Edge, ms: number) {
     return again.size === RESENT;
   }, 10_000);
   session.record.add("ending", { battle, how: "close", next: null });
-  const final = await session.call("close", "POST", battle, { path: "/close" });
+  let final = await session.call("close", "POST", battle, { path: "/close" });
+  while (final?.outcome === "pending") final = await sleep(100).then(() => session.call("read", "GET", battle));
   const [firstAnswers, resentAnswers] = [first, again].map((verdicts) => early.map((id) => verdicts.get(id) ?? "none"));
   session.record.add("flood", { from, sent, points: final?.hosts[0].points ?? 0, firstAnswers, resentAnswers });
 }

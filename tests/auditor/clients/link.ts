@@ -33,7 +33,7 @@ export class Link {
   #closed = false;
   #heardAt = now();
   #patientUntil = 0;
-  #awaitsJoin = false;
+  #doubted = false;
   #idleMs?: number;
   #timer?: NodeJS.Timeout;
 
@@ -77,10 +77,10 @@ export class Link {
     this.#watch();
   }
 
-  /** It counts as silent until a Join is answered. */
-  doubt() {
-    this.#awaitsJoin = true;
-    this.#setSilent(true);
+  /** It counts as silent while it is doubted, whatever it says. */
+  doubt(doubted: boolean) {
+    this.#doubted = doubted;
+    this.#setSilent(doubted);
   }
 
   /** Reads nothing and blames nobody until `wake`, like a suspended app. */
@@ -141,10 +141,9 @@ export class Link {
     const reader = new Reader(data);
     const type = reader.u8();
     if (type === Type.ready || type === Type.hold) record.add(type === Type.hold ? "hold" : "welcome", this.names);
-    if (type === Type.joined || type === Type.joinRefused) this.#awaitsJoin = false;
     if (this.#speaks(type)) {
       this.#heardAt = now();
-      this.#setSilent(this.#awaitsJoin);
+      this.#setSilent(this.#doubted);
     }
     if (this.phone.release === "0.1.0" && type === Type.joined) this.terms.silenceMs = plan.segmentMs + 300;
     if (type === Type.goodbye) this.#onGoodbye(reader);

@@ -108,7 +108,12 @@ export class Race extends Route {
         this.#ready = true;
         this.#review();
       },
-      silence: () => link === this.#first && this.#review(),
+      silence: () => {
+        if (link !== this.#first) return;
+        // A Ready from before the silence says nothing of now.
+        if (link.silent && this.second) this.#dropRival();
+        this.#review();
+      },
       lost: (cause, named) => {
         this.#takers.get(link)?.lost(cause, named);
         this.#takers.delete(link);

@@ -25,7 +25,7 @@ export type Habits = Phone & { ownSeat: number; automatic: boolean; behindMs: nu
 type Tap = { tap: number; layout: Layout; at: number; taken: boolean };
 
 const IDLE_MS = 2500;
-/** An older tap is not sent again. */
+/** A viewer of 0.2.0 does not send an older tap again. */
 const RESEND_TAP_MS = 1600;
 const GIVE_UP_MS = 1900;
 const OLD_GIVE_UP_MS = 1800;
@@ -110,7 +110,7 @@ export class Viewer {
       this.#giveUp(tap);
       if (this.habits.release) return this.#link?.drop("tap unanswered");
       this.#join();
-      if (this.#link?.open) this.#link.doubt();
+      if (this.#link?.open) this.#link.doubt(true);
     });
   }
 
@@ -142,7 +142,7 @@ export class Viewer {
     this.#link = link;
     this.#join();
     this.#voter.sendAll(link);
-    if (this.#tap && this.habits.release !== "0.1.0" && now() - this.#tap.at >= RESEND_TAP_MS) this.#giveUp(this.#tap);
+    if (this.#tap && this.habits.release === "0.2.0" && now() - this.#tap.at >= RESEND_TAP_MS) this.#giveUp(this.#tap);
     if (this.#tap) this.#sendSwitch(this.#tap);
     return {
       message: (type: number, reader: Reader) => this.#receive(link, type, reader),
@@ -216,6 +216,7 @@ export class Viewer {
     this.session.record.add("joinAnswer", { ...link.names, request, code, layout, overtaken });
     if (overtaken) return;
     this.#joining = undefined;
+    link.doubt(false);
     if (isTransient(code)) link.drop(code);
     else if (code !== "ok") this.#moveOn();
   }
