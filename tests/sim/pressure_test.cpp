@@ -87,5 +87,24 @@ TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
   }
 }
 
+TEST(AStoppedEdge, RefusesATapThatLayUnreadBeforeItsClientGivesUp) {
+  Cluster cluster{{.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
+  const BattleId battle = cluster.create();
+  for (int i = 0; i < 300; ++i) cluster.add_viewer().join(battle, {});
+  SimViewer& viewer = cluster.join(battle);
+  cluster.run_for(2s);
+
+  cluster.sim().pause(node_id("edge0"), true);
+  viewer.switch_to({seat_focus(1), 1});
+  const Time tapped = cluster.now();
+  cluster.run_for(400ms);
+  for (const NodeId mixer : cluster.with_role(Role::mixer)) cluster.pause(mixer);
+  cluster.sim().pause(node_id("edge0"), false);
+
+  cluster.await("the refusal", [&] { return !viewer.switches.empty(); });
+  EXPECT_EQ(viewer.switches[0], Code::timeout);
+  EXPECT_LT(cluster.now() - tapped, 1700ms);
+}
+
 }  // namespace
 }  // namespace duelcast::test
