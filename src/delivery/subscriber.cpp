@@ -8,7 +8,6 @@ namespace duelcast::delivery {
 template <class Message>
 void Subscriber::route() {
   node_.on<Message>([this](NodeId from, const Message& message) {
-    upstreams_.note_word();
     if (Stream* stream = streams_.find(message.rendition))
       static_cast<RemoteStream*>(stream)->handle(from, message);
   });

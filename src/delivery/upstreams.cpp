@@ -13,7 +13,6 @@ Upstreams::Upstreams(Node& node)
   node.metrics().gauge("mixer_short", "1 if a rendition has of late found no mixer with room",
                        [this] { return refused_ > 0 && node_.now() < last_full_ + 5 * kSettle ? 1 : 0; });
   node.on<Pong>([this](NodeId from, Pong /*pong*/) {
-    note_word();
     Contact& contact = contacts_[from];
     const Time pinged = std::exchange(contact.pinged, kNever);
     const Time recent = node_.now() - deadline::kLateUpstream;
@@ -30,30 +29,23 @@ bool Upstreams::answers(NodeId peer) {
     contact.pinged = node_.now();
     node_.send(peer, Ping{});
   }
-  if (contact.pinged != kNever) words_.awaited(node_.now());
   return quiet < deadline::kLateUpstream && contact.answering_since <= node_.now() - kLook;
 }
 
-// Upstreams that answer are most likely waiting for an election, which is soon over.
+// Upstreams that are heard are most likely waiting for an election, which is soon over.
 bool Upstreams::dry() const {
   const Time now = node_.now();
-  return none_healthy_ || segments_.dry(now, words_.dry(now, kLook / 2) ? 0us : kPatience);
+  const Time heard = std::max(node_.hearing().last_heard(Role::relay), node_.hearing().last_heard(Role::mixer));
+  return none_healthy_ || segments_.dry(now, now > heard + deadline::kLateUpstream ? 0us : kPatience);
 }
 
-bool Upstreams::steady() const {
-  return node_.now() >= steady_from_ && !segments_.dry(node_.now(), deadline::kPlayerBuffer) && !dry();
+void Upstreams::note_late() {
+  segments_.awaited(node_.now());
+  if (dry() || segments_.dry(node_.now(), deadline::kPlayerBuffer)) steady_from_ = node_.now() + deadline::kLongestSegment;
 }
 
 void Upstreams::note_segment() {
-  if (segments_.dry(node_.now(), deadline::kPlayerBuffer))
-    steady_from_ = node_.now() + deadline::kLongestSegment;
   segments_.came();
-}
-
-void Upstreams::note_word() {
-  if (words_.dry(node_.now(), deadline::kLateUpstream) && dry())
-    steady_from_ = node_.now() + deadline::kLongestSegment;
-  words_.came();
   none_healthy_ = false;
 }
 

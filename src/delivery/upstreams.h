@@ -42,11 +42,9 @@ class Upstreams : public Part {
   bool dry() const;
   // Whether it has for a while had segments before a player would run out. After an outage further up, other
   // nodes take up to a period longer to get theirs.
-  bool steady() const;
-  void note_late() { segments_.awaited(node_.now()); }
+  bool steady() const { return node_.now() >= steady_from_ && !dry(); }
+  void note_late();
   void note_segment();
-  // Any message of an upstream.
-  void note_word();
   void note_none_healthy() { none_healthy_ = true; }
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
@@ -69,7 +67,6 @@ class Upstreams : public Part {
 
   absl::flat_hash_map<NodeId, Contact> contacts_;
   Supply segments_;
-  Supply words_;
   bool none_healthy_ = false;
   Time steady_from_;
   Time full_since_;

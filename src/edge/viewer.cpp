@@ -152,7 +152,7 @@ Time Viewer::keep_alive(Time now) {
   if (!audience_.supplied()) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);
-    return now + deadline::kHoldAfter;
+    return now + deadline::kHoldAfter / 2;
   }
   outlet_.hold(now);
   return now + run_->hold_after();

@@ -9,8 +9,9 @@ constexpr size_t kMessageBytes = 1U << 20U;
 constexpr size_t kWindowBytes = 8U << 20U;
 // What all logs together may queue on one link, ahead of a heartbeat.
 constexpr size_t kLinkBytes = 4U << 20U;
-// Counted in ticks, so that a leader that was itself held up reads its answers before it gives up.
-constexpr unsigned kMaxSilentTicks = kElectionTimeout / kTick;
+// Counted in ticks, so that a leader that was itself held up reads its answers before it gives up. A path
+// that slows down opens twice the gap in the answers that it opens in the beats.
+constexpr unsigned kMaxSilentTicks = 2 * kElectionTimeout / kTick;
 // A member that has just returned may well go again.
 constexpr Duration kProbation = 2s;
 

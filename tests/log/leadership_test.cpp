@@ -84,7 +84,14 @@ TEST_P(Leadership, ASilentLeaderIsReplacedAfterOneElectionTimeoutAndStepsDown) {
   longest_stall(rig_, 100ms);
   rig_.sim.isolate(first_, true);
   EXPECT_LT(longest_stall(rig_, 400ms), 350ms);
+  rig_.sim.run_for(300ms);
   EXPECT_EQ(rig_.metric(first_, "log_leading"), 0);
+}
+
+TEST_P(Leadership, APathThatSlowsDownDeposesNobody) {
+  longest_stall(rig_, 100ms);
+  rig_.sim.network().lag = 200ms;
+  EXPECT_FALSE(rig_.sim.run_until([&] { return rig_.metric(first_, "log_leading") == 0; }, 2s));
 }
 
 TEST_P(Leadership, ADrainingMemberHandsOverEverythingAndTakesNothingBack) {
