@@ -11,11 +11,16 @@ namespace duelcast::client {
 // picture nor a missing one shows time that the battle does not have.
 class Countdown {
  public:
-  void set(Time now, WallMs cut_ms, Duration shown, bool stopped, Duration segment) {
-    // The stage's clock may be set back, and the viewer's may run fast.
+  // For the next segment, which arrives now. The stage's clock may be set back, and the viewer's may run
+  // fast.
+  Time due(Time now, WallMs cut_ms, Duration segment) const {
     const auto apart =
         static_cast<int64_t>(std::min<uint64_t>(cut_ms - std::min(cut_ms, cut_ms_), UINT32_MAX));
-    due_ = due_ ? std::min(now, *due_ + std::max<Duration>(apart * 1ms, segment) + segment / kDrift) : now;
+    return due_ ? std::min(now, *due_ + std::max<Duration>(apart * 1ms, segment) + segment / kDrift) : now;
+  }
+
+  void set(Time now, WallMs cut_ms, Duration shown, bool stopped, Duration segment) {
+    due_ = due(now, cut_ms, segment);
     cut_ms_ = cut_ms;
     shown_ = shown;
     held_ = stopped ? segment : 0us;

@@ -7,6 +7,9 @@ namespace {
 
 using VoteState = OpenVotes::State;
 
+// A picture that comes so long after it was due may have too old a bar.
+constexpr Duration kOverdue = deadline::kFreshBar - deadline::kLongestSegment;
+
 uint16_t age_ms(Duration age) { return std::clamp<int64_t>(age / 1ms, 0, protocol::kNoLastSegment - 1); }
 
 }  // namespace
@@ -35,6 +38,7 @@ void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent
 
 void Viewer::ask_to_join(Time now) {
   run_ = Run::asking;
+  was_silent_ = false;
   accepted_.reset();
   send(protocol::Join{++request_, battle_, layout_, next_index_,
                       last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
@@ -143,7 +147,10 @@ void Viewer::give_up_tap(Time now) {
   repeat_tap(now);
 }
 
-void Viewer::suspected(Time now) { tell(&ViewerListener::on_silence, now); }
+void Viewer::suspected(Time now) {
+  was_silent_ = true;
+  tell(&ViewerListener::on_silence, now);
+}
 
 // An edge that cannot serve the picture still takes votes.
 bool Viewer::ends_silence(uint8_t type) const {
@@ -248,6 +255,13 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   uint64_t countdown = 0;
   auto start = std::tie(segment.layout, segment.index, segment.phase, segment.flags, cut_ms, countdown);
   wire::Reader(message.substr(1)).get(start);
+  const bool bridge = segment.layout.is_bridge();
+  // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
+  if (!bridge && std::exchange(was_silent_, false) &&
+      now - countdown_.due(now, cut_ms, segment_) > kOverdue) {
+    ask_to_join(now);
+    return repeat_tap(now);
+  }
   stale_ = (segment.flags & CutHeader::kStale) != 0;
   if (!second_open() && !wants_second()) succeed();
   next_index_ = segment.index + 1;
@@ -256,7 +270,7 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   const Duration shown = segment_ * static_cast<int64_t>(std::min<uint64_t>(countdown, UINT32_MAX));
   countdown_.set(now, cut_ms, phase_ == Phase::voting ? shown : 0us,
                  (segment.flags & CutHeader::kClockStopped) != 0, segment_);
-  if (accepted_ && !segment.layout.is_bridge()) answer_tap(now, *std::exchange(accepted_, {}), Code::ok);
+  if (accepted_ && !bridge) answer_tap(now, *std::exchange(accepted_, {}), Code::ok);
   if (watching()) tell(&ViewerListener::on_segment, now, segment);
 }
 

@@ -164,6 +164,8 @@ class Viewer final : public Client {
   bool announced_ = false;
   // The edge left a tap unanswered, and counts as silent until it answers the Join that followed.
   bool doubted_ = false;
+  // Since the last Join or real segment.
+  bool was_silent_ = false;
   // The last segment said that the tally is silent, which it is for every edge.
   bool stale_ = false;
   // The first connection has failed a vote since it last settled one.

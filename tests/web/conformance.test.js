@@ -45,6 +45,7 @@ const BROKEN_RULES = [
   ["trusts an edge that left a tap unanswered", "viewer", "this.#doubted = true;", ""],
   ["repeats a tap as if it were new", "viewer", "tap.layout, ageMs", "tap.layout, 0"],
   ["repeats a tap under its old number", "viewer", "tap.number = this.#nextNumber();", ""],
+  ["shows an overdue picture", "viewer", "this.#wasSilent = true;", ""],
   ["takes retry for an answer", "viewer", 'verdict === "retry"', "false"],
   ["evades the rate limit at another edge", "viewer", 'vote.state = "limited"', "this.#markLate(vote)"],
   ["dials while the tally is silent", "viewer", "this.#stale = segment.stale;", ""],

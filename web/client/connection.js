@@ -15,6 +15,7 @@ const SECOND_KEPT_MS = 5000;
  * @typedef {object} Owner
  * @property {() => void} opened On each connection that becomes the first.
  * @property {(message: Message) => void} received
+ * @property {() => void} suspected The race begins.
  * @property {() => void} lost Another edge will be used.
  * @property {(code: string) => void} stopped
  * @property {() => boolean} owed Whether the edge must keep speaking.
@@ -114,6 +115,7 @@ export class Connection {
     this.#silent = true;
     // A second connection that was opened for votes is opened afresh, as its Ready is too old to prove a way.
     this.#dialer.hurry(this.#second?.edge);
+    this.#owner.suspected();
   }
 
   succeed() {

@@ -25,13 +25,23 @@ export class Countdown {
   }
 
   /**
+   * How long ago the next segment, which arrives now, was due.
    * @param {import("./messages.js").Segment} segment
    * @param {number} segmentMs
    */
-  set({ phase, cutMs, countdown, clockStopped }, segmentMs) {
+  lateMs({ cutMs }, segmentMs) {
     // The stage's clock may be set back.
     const apartMs = Math.max(cutMs - this.#cutMs, segmentMs);
-    this.#dueAt = Math.min(this.#now(), this.#dueAt + apartMs + DRIFT * segmentMs);
+    return Math.max(this.#now() - (this.#dueAt + apartMs + DRIFT * segmentMs), 0);
+  }
+
+  /**
+   * @param {import("./messages.js").Segment} segment
+   * @param {number} segmentMs
+   */
+  set(segment, segmentMs) {
+    const { phase, cutMs, countdown, clockStopped } = segment;
+    this.#dueAt = this.#now() - this.lateMs(segment, segmentMs);
     this.#cutMs = cutMs;
     this.#shownMs = phase === "voting" ? countdown * segmentMs : 0;
     this.#heldMs = clockStopped ? segmentMs : 0;

@@ -25,6 +25,8 @@ export { Refusal } from "./dialer.js";
  */
 
 const TAP_AT_CLIENT_MS = 1900;
+// A picture that comes so long after it was due may have too old a bar.
+const OVERDUE_MS = 2000;
 const VOTE_RETRY_MS = 1000;
 const MOST_OPEN_VOTES = 4096;
 
@@ -50,6 +52,8 @@ export class Viewer {
   #lastSegmentAt = -Infinity;
   /** The edge left a tap unanswered, and counts as silent until it answers the Join that followed. */
   #doubted = false;
+  /** Since the last Join or real segment. */
+  #wasSilent = false;
   /** The last segment said that the tally is silent, which it is for every edge. */
   #stale = false;
   /** The first connection has failed a vote since it last settled one. */
@@ -83,6 +87,9 @@ export class Viewer {
     this.#connection = new Connection(this.#edges, {
       opened: () => this.#resume(),
       received: (message) => this.#receive(message),
+      suspected: () => {
+        this.#wasSilent = true;
+      },
       lost: () => this.#lose(),
       stopped: (code) => this.#stop(code),
       owed: () => this.#run !== undefined,
@@ -192,6 +199,7 @@ export class Viewer {
   /** @param {Run} run */
   #askToJoin(run) {
     this.#lose();
+    this.#wasSilent = false;
     run.request = this.#nextNumber();
     const ageMs = performance.now() - this.#lastSegmentAt;
     this.#connection.send(encodeJoin(run.request, run.battle, run.layout, run.nextIndex, ageMs));
@@ -330,10 +338,17 @@ export class Viewer {
    * @param {Segment} segment
    */
   #takeSegment(run, segment) {
+    const segmentMs = run.media?.segmentMs ?? 0;
+    // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
+    if (!segment.bridge && this.#wasSilent && this.countdown.lateMs(segment, segmentMs) > OVERDUE_MS) {
+      this.#askToJoin(run);
+      return this.#repeatTap();
+    }
+    this.#wasSilent &&= segment.bridge;
     this.#stale = segment.stale;
     if (!this.#connection.secondOpen && !this.#wantsSecond()) this.#connection.succeed();
     run.nextIndex = segment.index + 1;
-    this.countdown.set(segment, run.media?.segmentMs ?? 0);
+    this.countdown.set(segment, segmentMs);
     if (this.#accepted && !segment.bridge) {
       run.layout = this.#accepted.layout;
       this.#answerTap(this.#accepted, "ok");
