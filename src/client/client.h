@@ -85,6 +85,7 @@ class Client {
   void expect_answer(Time now) { heard_ = now; }
   // A deadline for the edge, put off while this client does not read and until it has read what waited.
   Time excused(Time deadline) const;
+  bool stalled_since(Time since) const { return stall_ended_ > since; }
 
   // On the first connection, if it is open.
   void send_bytes(std::string_view message);

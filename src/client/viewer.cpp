@@ -38,6 +38,7 @@ void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent
 
 void Viewer::ask_to_join(Time now) {
   run_ = Run::asking;
+  asked_at_ = now;
   was_silent_ = false;
   accepted_.reset();
   send(protocol::Join{++request_, battle_, layout_, next_index_,
@@ -99,7 +100,7 @@ void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
   protocol::CastVotes message{.doubled = second_open()};
   for (OpenVotes::Entry& entry : entries) {
     entry.send_at = now + vote_timeout_;
-    if (entry.state != VoteState::late) entry.state = VoteState::sent;
+    if (entry.state != VoteState::late || stale_) entry.state = VoteState::sent;
     const protocol::CastVote vote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host};
     if (entries.size() == 1 && !message.doubled) return send(vote);
     message.votes.push_back(vote);
@@ -159,9 +160,10 @@ bool Viewer::ends_silence(uint8_t type) const {
 }
 
 void Viewer::mark_late(Time now, OpenVotes::Entry& entry) {
+  if (stale_) return;
   entry.state = VoteState::late;
   first_fails_votes_ = true;
-  if (!stale_) keep_second(now);
+  keep_second(now);
 }
 
 bool Viewer::wants_second() const { return !stale_ && votes_.any_late(); }
@@ -264,11 +266,13 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   }
   stale_ = (segment.flags & CutHeader::kStale) != 0;
   if (!second_open() && !wants_second()) succeed();
+  // A run's first segment has no due time, and may have waited since the Join for a viewer that did not read.
+  const Time came = !watching() && stalled_since(asked_at_) ? asked_at_ : now;
   next_index_ = segment.index + 1;
   phase_ = segment.phase;
   // The bound keeps a damaged message from overflowing the product.
   const Duration shown = segment_ * static_cast<int64_t>(std::min<uint64_t>(countdown, UINT32_MAX));
-  countdown_.set(now, cut_ms, phase_ == Phase::voting ? shown : 0us,
+  countdown_.set(came, cut_ms, phase_ == Phase::voting ? shown : 0us,
                  (segment.flags & CutHeader::kClockStopped) != 0, segment_);
   if (accepted_ && !bridge) answer_tap(now, *std::exchange(accepted_, {}), Code::ok);
   if (watching()) tell(&ViewerListener::on_segment, now, segment);
@@ -283,7 +287,7 @@ void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
     } else if (answer.verdict == Verdict::rate_limited) {
       if (entry != nullptr) entry->state = VoteState::limited;
     } else {
-      if (on_first) first_fails_votes_ = false;
+      if (on_first) std::tie(first_fails_votes_, settled_at_) = std::pair(false, now);
       const auto cast = votes_.take(tag);
       if ((run_ == Run::none || !on_first) && !wants_second()) succeed();
       if (cast) tell(&ViewerListener::on_vote_answered, now, *cast, answer);
@@ -320,7 +324,9 @@ void Viewer::send_due_votes(Time now) {
   for (const OpenVotes::Entry& entry : resends) {
     if (listener_.take_resend(now, entry.cast)) votes_.take(entry.tag);
     OpenVotes::Entry* open = votes_.find(entry.tag);
-    if (open != nullptr && open->state != VoteState::limited) mark_late(now, *open);
+    // An edge that is settling votes works through a backlog as fast as the bitrate cap lets it.
+    if (open != nullptr && open->state != VoteState::limited && now >= settled_at_ + vote_timeout_)
+      mark_late(now, *open);
   }
   send_votes(now, std::ranges::stable_partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {
                return entry.send_at > now;

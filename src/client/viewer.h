@@ -149,6 +149,9 @@ class Viewer final : public Client {
   BattleId battle_;
   std::optional<Index> next_index_;
   std::optional<Time> last_segment_;
+  Time asked_at_;
+  // When the first connection last settled a vote.
+  Time settled_at_;
   Countdown countdown_;
   Duration segment_{};
   Duration vote_timeout_ = deadline::kVoteRetry;

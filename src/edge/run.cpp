@@ -234,7 +234,11 @@ Time Run::step(Time now) {
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
   const Time give_up_at = battle_ && next_ ? kNever : joined_at_ + deadline::kTapAtEdge;
-  if (now >= give_up_at) end(Code::timeout);
+  if (now >= give_up_at) {
+    // The viewer now rests, and might reach no other edge in time for its tap.
+    answer_tap(Code::timeout);
+    end(Code::timeout);
+  }
   if (over_) return kNever;
   wake = std::min(wake, give_up_at);
   if (tap_ && !battle_ && now >= tap_->refuse_at) answer_tap(Code::timeout);

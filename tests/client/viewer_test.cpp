@@ -144,6 +144,17 @@ TEST_F(ViewerTest, StaysWhileTheEdgeHoldsOrItStallsItself) {
   EXPECT_THAT(attempts, ElementsAre(7));
 }
 
+TEST_F(ViewerTest, CountsDownFromItsJoinIfItStalledBeforeItsFirstSegment) {
+  viewer_.join(now, kBattle, kGrid, {now});
+  accept(viewer_);
+  viewer_.set_stalled(now, true);
+  wait(20s);
+  viewer_.set_stalled(now, false);
+  edge_says(Joined{take<Join>().request, kGrid, {}});
+  edge_says(Segment{kGrid, {.countdown = 50}});
+  EXPECT_EQ(viewer_.countdown(now), 5s);
+}
+
 TEST_F(ViewerTest, AHerdSpreadsOverTheOtherEdges) {
   std::map<client::EdgeNumber, int> herd;
   for (uint64_t seed = 0; seed < 900; ++seed) {

@@ -50,6 +50,8 @@ export class Viewer {
   #timer;
   #number = 0;
   #lastSegmentAt = -Infinity;
+  /** When the first connection last settled a vote. */
+  #settledAt = -Infinity;
   /** The edge left a tap unanswered, and counts as silent until it answers the Join that followed. */
   #doubted = false;
   /** Since the last Join or real segment. */
@@ -266,7 +268,7 @@ export class Viewer {
     if (this.#firstFailsVotes && !this.#stale && votes.length > 0) this.#connection.keepSecond();
     for (const [, vote] of votes) {
       vote.due = performance.now() + VOTE_RETRY_MS;
-      if (vote.state !== "late") vote.state = "sent";
+      if (vote.state !== "late" || this.#stale) vote.state = "sent";
     }
     for (const message of encodeVotes(votes, this.#connection.secondOpen)) this.#connection.sendOnBoth(message);
   }
@@ -279,15 +281,18 @@ export class Viewer {
 
   #sendDueVotes() {
     const due = [...this.#votes].filter(([, vote]) => vote.due <= performance.now());
-    for (const [, vote] of due) if (vote.state && vote.state !== "limited") this.#markLate(vote);
+    // An edge that is settling votes works through a backlog as fast as the bitrate cap lets it.
+    const settling = performance.now() < this.#settledAt + VOTE_RETRY_MS;
+    for (const [, vote] of due) if (!settling && vote.state && vote.state !== "limited") this.#markLate(vote);
     this.#sendVotes(due);
   }
 
   /** @param {Vote} vote */
   #markLate(vote) {
+    if (this.#stale) return;
     vote.state = "late";
     this.#firstFailsVotes = true;
-    if (!this.#stale) this.#connection.keepSecond();
+    this.#connection.keepSecond();
   }
 
   /** Does what is due, and sets the timer for what is not. */
@@ -385,7 +390,7 @@ export class Viewer {
       } else if (verdict === "rate_limited") {
         if (vote) vote.state = "limited";
       } else {
-        if (onFirst) this.#firstFailsVotes = false;
+        if (onFirst) [this.#firstFailsVotes, this.#settledAt] = [false, performance.now()];
         this.#votes.delete(tag);
         if ((!this.#run || !onFirst) && !this.#wantsSecond()) this.#connection.succeed();
         vote?.resolve({ id: vote.id, verdict, host });
