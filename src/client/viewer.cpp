@@ -261,6 +261,9 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
   if (!bridge && std::exchange(was_silent_, false) &&
       now - countdown_.due(now, cut_ms, segment_) > kOverdue) {
+    // The way to the edge may come back much later, as TCP has backed off.
+    doubted_ = true;
+    keep_racing();
     ask_to_join(now);
     return repeat_tap(now);
   }

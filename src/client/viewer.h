@@ -165,7 +165,8 @@ class Viewer final : public Client {
   Phase phase_ = Phase::voting;
   Run run_ = Run::none;
   bool announced_ = false;
-  // The edge left a tap unanswered, and counts as silent until it answers the Join that followed.
+  // The edge was too late with a tap or a picture, and counts as silent until it answers the Join that
+  // followed.
   bool doubted_ = false;
   // Since the last Join or real segment.
   bool was_silent_ = false;

@@ -42,7 +42,12 @@ const BROKEN_RULES = [
   ["resumes with the size on its screen", "viewer", "focus: message.layout.focus", "...message.layout"],
   ["shows the segments of an old run", "viewer", '"segment" && run?.served', '"segment" && run'],
   ["hides the age of its last segment", "viewer", "this.#lastSegmentAt = performance.now()", ""],
-  ["trusts an edge that left a tap unanswered", "viewer", "this.#doubted = true;", ""],
+  [
+    "trusts an edge that left a tap unanswered",
+    "viewer",
+    "    this.#doubted = true;\n    this.#connection.suspect",
+    "this.#connection.suspect",
+  ],
   ["repeats a tap as if it were new", "viewer", "tap.layout, ageMs", "tap.layout, 0"],
   ["repeats a tap under its old number", "viewer", "tap.number = this.#nextNumber();", ""],
   ["shows an overdue picture", "viewer", "this.#wasSilent = true;", ""],

@@ -52,7 +52,7 @@ export class Viewer {
   #lastSegmentAt = -Infinity;
   /** When the first connection last settled a vote. */
   #settledAt = -Infinity;
-  /** The edge left a tap unanswered, and counts as silent until it answers the Join that followed. */
+  /** The edge was too late with a tap or a picture, and counts as silent until it answers the Join that followed. */
   #doubted = false;
   /** Since the last Join or real segment. */
   #wasSilent = false;
@@ -346,6 +346,9 @@ export class Viewer {
     const segmentMs = run.media?.segmentMs ?? 0;
     // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
     if (!segment.bridge && this.#wasSilent && this.countdown.lateMs(segment, segmentMs) > OVERDUE_MS) {
+      // The way to the edge may come back much later, as TCP has backed off.
+      this.#doubted = true;
+      this.#connection.keepRacing();
       this.#askToJoin(run);
       return this.#repeatTap();
     }
