@@ -166,9 +166,11 @@ void Client::send_on_both(std::string_view message) {
 void Client::keep_second(Time now) { second_kept_until_ = now + kSecondKept; }
 
 void Client::suspect(Time now) {
-  if (!connected() || std::exchange(silent_, true)) return;
-  // A second connection that was opened for votes is opened afresh, as its Ready is too old to prove a way.
-  if (second_open()) round_.push_back(second().edge);
+  if (!connected() || silent_) return;
+  // A race for votes may be far into its back-off, and its Ready is too old to prove a way. This one starts
+  // afresh.
+  if (second_open() || wants_second()) succeed();
+  silent_ = true;
   next_attempt_ = now;
   suspected(now);
 }

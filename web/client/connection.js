@@ -112,9 +112,10 @@ export class Connection {
   /** Starts the race, as a silence does. Call `tend` after it. */
   suspect() {
     if (this.#silent || !this.#owner.owed()) return;
+    // A race for votes may be far into its back-off, and its Ready is too old to prove a way. This one starts afresh.
+    if (this.#second || this.#owner.wantsSecond()) this.succeed();
     this.#silent = true;
-    // A second connection that was opened for votes is opened afresh, as its Ready is too old to prove a way.
-    this.#dialer.hurry(this.#second?.edge);
+    this.#dialer.hurry();
     this.#owner.suspected();
   }
 

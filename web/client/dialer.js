@@ -78,9 +78,8 @@ export class Dialer {
     else this.#tryAnother();
   }
 
-  /** @param {string} [edge] The next attempt is due at once, and goes there. */
-  hurry(edge) {
-    if (edge) this.#round.unshift(edge);
+  /** The next attempt is due at once. */
+  hurry() {
     this.#dueAt = 0;
   }
 
