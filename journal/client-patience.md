@@ -17,39 +17,61 @@ The root was that a run repaid lag at 5%, so every wait stayed in the viewer's b
 | A fixed 1.3 s (`efc8a1e`, whose edge states no terms) | Tap to display through a frozen edge was 1.65 s at p99, where 1.5 s is the limit |
 | The edge states it in Terms (chosen) | 1.09 s in the same run, as with 0.1.0's rule. The edge knows its own pressure and the socket's losses before the client does |
 
-Any whole message ends a silence, and a part of one does not, because a browser cannot see it. A client's own pause is no longer excused. The client has
+A part of a message does not end a silence, because a browser cannot see it. A client's own pause is no longer excused. The client has
 no deadline for a join either, as the edge answers each.
 
-## Connecting: race, and drop nothing
+## Silence starts a race
 
-A dead edge and a long path look alike for the first second. A deadline must take one for the other, so each value has a cliff. Now an attempt stays open for 4 s, and
-another edge races it after 0.4 s.
+In 0.2.0 a client dropped a silent connection and dialled up to four edges. After one dark second every client did so at once, on links that were half full, and a
+fleet of 56 machines never recovered. A move costs about fifteen packets, and the old connection is the likelier one to come back. So it is now kept.
 
-Join times in seconds, with 300 viewers on thin media and four edges, on real packets through the generator's phone paths. Each is one run, on a shared machine with a load
-average of 30 to 50. A join includes one round trip for the list of edges, so it takes four, or five with TLS. The edge is the same in the first two columns.
+| Question | Chosen | Passed over |
+|---|---|---|
+| When does the second win? | When Ready comes on it during the silence | On opening: an unfit edge wins races that it cannot serve, and refusing the upgrade would shut out votes. On an earlier Ready: it proves no way |
+| How many attempts? | One, replaced after 0.4 s, then up to 2 s, or 8 s if it opened | Four at once: each costs a SYN a second. A longer turn for all: older systems resend a SYN only after 1 s and 3 s |
+| Long paths? | A turn also gets the quickest handshake so far | A fixed turn, which has a cliff at some round trip |
+| Only one address? | The silent edge is raced too, last in each round | Giving up the connection after some time, which loses a quiet edge's clients |
+| What ends a silence? | Anything but answers to votes and taps | Any message: a viewer who kept tapping stayed 4.7 s on a quiet edge, in the simulator |
+| A refused tap? | Join again on the kept connection, which ends the old run | Dropping the connection, as before. Switching back, which shows the refused layout for a moment |
+| A picture that waited in the edge's kernel? | Over 2 s late, it is ignored and asked for again, which brings a bridge | Showing it: `bar_fresh` broke in 3 of 3,800 seeds, each time with every edge out |
 
-| Path | Deadline (`062ee05`), p50 / p99 | Race (`efc8a1e`) | Race, and the edge with Terms |
-|---|---|---|---|
-| 180 ms | 0.73 / 0.74 | 0.73 / 0.74 | 0.73 / 0.74 |
-| 210 ms | 1.70 / 1.74 | 0.85 / 0.86 | 0.85 / 0.86 |
-| 210 ms, TLS | 1.93 / 1.97 | 1.07 / 1.09 | 1.07 / 1.10 |
-| 600 ms, TLS | 7.93 / 8.22 | 3.03 / 3.05 | 3.03 / 3.06 |
-| 600 ms, TLS, 1% loss | 7.96 / 12.26 | 3.03 / 6.23 | 3.03 / 4.52 |
-| No delay, one edge frozen for 8 s | 0.02 / 0.43 | 0.02 / 0.42 | 0.02 / 0.43 |
+The patience after a false alarm (twice the silence, for 5 s) was not measured by itself.
 
-The price is spare handshakes: by the schedule, one for each join whose handshake takes over 0.4 s, and two above 1.2 s. Their cost to an edge was not measured.
+Measured with 16 namespaces of 1,500 viewers on thin media, on a shared machine with a load average of 25 to 48. The edges' admission and the nodes' own
+changes are in these figures too. Times count from the fault's start, until 99% of the viewers are live.
 
-An edge has one attempt at a time. RFC 6455 makes a browser queue a second handshake to one address behind the first, so more would gain nothing there. With
-few edges, it is TCP that repeats the SYN on a dark link: each second on recent Linux, but after 1 s and then 2 s on older systems.
+| Fault | 0.2.0 | Now |
+|---|---|---|
+| One machine is cut off, two runs each | 1.00 and 1.00 s, at 1.33 and 1.35 times the steady packets | 0.75 and 0.75 s, at 1.20 and 1.21 times |
+| A blackout of 1 s, one run | Not run again. An earlier run took 15.5 s | 3.25 s |
+| A blackout of 3 s, one run | | 4.5 s |
 
-## What is left
+Tap to display for the viewers that a fault hit was 0.90 s at p99 in `peak-faults.toml`, and 1.00 s in `half-cut.toml`, in one run each at scale 0.002.
 
-`src/client` has 9 durations of its own, and takes 5 from `deadlines.h`. Five of the nine are for connecting, one for votes without a run, and one for a displaced
-host. The other two are an HTTP timeout and the step of an imitated slow link.
+With nothing open, the older attempt is still kept for 4 s. A deadline in its place made joins at a round trip of 210 ms take 1.70 s instead of 0.85, and at 600 ms with TLS 7.9 s instead of 3.0.
+
+## Votes through two edges
+
+The same second connection takes the votes that the first fails. Each edge paced only its own bytes, so ten votes a second on a rung of 10 kbit/s went 280 bytes over the cap in 10 s.
+
+| Option | Verdict |
+|---|---|
+| The first edge slows its pacer after each `retry` | The picture fell 1.5 s behind in a tally outage, where there is no second connection at all |
+| Votes say that they go through two edges, and the edge with the run pays for both (chosen) | No excess, and no cost to other viewers |
+
+The second edge answers faster than a thin rung has room for. After a long tally outage, a backlog of 175 votes still cost one viewer on 15 kbit/s a bridge, in 1 of 3,800 seeds.
+
+## The countdown
+
+It ran from a segment's arrival, and flag 8 held it until the next, so a last picture with a stopped clock showed time for good. Now it runs from when a segment was due.
+Indexes cannot say when that was, since a stage skips periods after an outage. The cut times can, but the stage's clock may be set back, so a segment counts as at least a duration
+after the last. A further 1% allows for drift. A page cannot tell a sleep from a clock that was set forward, so it then shows too little time until the next battle, which is the safe side.
 
 ## Wrong guesses
 
-- That a bridge could set the countdown like any segment. It is old, so it would show time that the battle no longer has. It may only lower it.
+- That a bridge needs its own rule for the countdown. It did only while the countdown ran from arrivals.
+- That corking the socket would put Ready in the upgrade's packet. Each write ends a record, so the session now sends the upgrade's response itself.
+- That an old Ready caused the needless moves in two simulated lags. They stayed when only a fresh one counted. The rule was kept, as it needs less state.
 - That a browser retries as often as it is told to. Chromium delayed each new WebSocket by 2 to 5 s after 15 refused ones in a row. So after six, the web client
   asks over HTTP first, which also tells it of an expired token. On a link that was dark for 58 s this made no difference: the picture was live after 5.0 and 5.2 s with it, and 4.8 and 5.2 s without.
 - That a video whose clock is at the right time needs no seek. After a suspension Chromium's clock had run on into the first segment after the bridges, while its decoder

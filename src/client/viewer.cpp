@@ -153,10 +153,10 @@ void Viewer::suspected(Time now) {
   tell(&ViewerListener::on_silence, now);
 }
 
-// An edge that cannot serve the picture still takes votes.
+// An edge that cannot serve the picture still answers votes and taps.
 bool Viewer::ends_silence(uint8_t type) const {
   if (doubted_) return type == protocol::Joined::kType || type == protocol::JoinRefused::kType;
-  return type != protocol::VoteAnswers::kType;
+  return type != protocol::VoteAnswers::kType && type != protocol::Switched::kType;
 }
 
 void Viewer::mark_late(Time now, OpenVotes::Entry& entry) {

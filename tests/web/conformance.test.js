@@ -35,7 +35,7 @@ const BROKEN_RULES = [
   ["leaves an edge that is not silent", "connection", '"ready" && this.racing', '"ready"'],
   ["learns nothing from a false alarm", "connection", "? 2 : 1", "? 1 : 1"],
   ["stays patient for good", "connection", "PATIENT_FOR_MS = 5000", "PATIENT_FOR_MS = Infinity"],
-  ["takes answers to votes for a picture", "viewer", 'type !== "voteAnswers"', "true"],
+  ["takes answers for a picture", "viewer", '["voteAnswers", "switched"]', "[]"],
   ["ignores the vote gap", "viewer", "this.#connection.terms.voteGapMs", "0"],
   ["does not resume after bridges", "viewer", "run.nextIndex = s", "if (!segment.bridge) run.nextIndex = s"],
   ["lets a bridge answer a tap", "viewer", "&& !segment.bridge", ""],

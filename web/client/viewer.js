@@ -95,8 +95,9 @@ export class Viewer {
       lost: () => this.#lose(),
       stopped: (code) => this.#stop(code),
       owed: () => this.#run !== undefined,
-      // An edge that cannot serve the picture still takes votes.
-      endsSilence: ({ type }) => (this.#doubted ? ["joined", "joinRefused"].includes(type) : type !== "voteAnswers"),
+      // An edge that cannot serve the picture still answers votes and taps.
+      endsSilence: ({ type }) =>
+        this.#doubted ? ["joined", "joinRefused"].includes(type) : !["voteAnswers", "switched"].includes(type),
       wantsSecond: () => this.#wantsSecond(),
       secondOpened: () => this.#sendAllVotes(),
       secondReceived: (message) => message.type === "voteAnswers" && this.#answerVotes(message.answers, false),
