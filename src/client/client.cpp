@@ -11,15 +11,17 @@ namespace {
 // The longest wait after a failure starts here, and doubles with each one in a row.
 constexpr Duration kFirstRest = 30ms;
 // Attempts are no further apart than this, so that the end of an interruption is soon noticed.
-constexpr Duration kLongestRest = 1s;
+constexpr Duration kLongestRest = 2000ms;
 // A crowd that full edges have turned away would otherwise take half their CPU for being refused again.
 constexpr Duration kLongestRestIfFull = 8s;
 // A dead edge and a long path look alike, so an attempt is not dropped after this. Another edge races it.
-constexpr Duration kHeadStart = 400ms;
+constexpr Duration kHeadStart = 1000ms;
 // So many start that far apart. Where packets are short, a lost SYN is resent only after 1 s.
 constexpr size_t kRacers = 4;
 // Enough for a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
 constexpr Duration kAttemptLife = 4s;
+// A client bears this much more silence than its edge asks for.
+constexpr Duration kExtraSilence = 2200ms;
 
 }  // namespace
 
@@ -180,7 +182,7 @@ Time Client::excused(Time deadline) const {
 Time Client::connection_deadline() const {
   if (!open_) return next_attempt_;
   const auto silence = patience();
-  return silence ? excused(heard_ + *silence) : kNever;
+  return silence ? excused(heard_ + *silence + kExtraSilence) : kNever;
 }
 
 Time Client::next_wake() const { return std::min(connection_deadline(), next_deadline()); }

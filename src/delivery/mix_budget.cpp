@@ -79,7 +79,7 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
     // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
     // burst's first segment to its last, that one must not be late.
     const Duration burst = Duration(own.cpu_us * media.segment_ms / 1000) - account.decoding;
-    return used <= kSpareShare && (first || burst <= deadline::kLateUpstream * limits.threads);
+    return used <= kSpareShare && (first || burst <= deadline::kOwnDelay * limits.threads);
   }
   // An idle mixer takes anything, or a costly rendition could never be watched. What can shrink can be taken
   // back.

@@ -144,7 +144,7 @@ void Run::settle_target(Time now) {
 // Once a mixer has taken the target on, the old layout is made again only if the target's segment is late.
 Time Run::rests_until() const {
   const bool leaving = started_ && target_.stream() != nullptr && target_.stream()->current();
-  return leaving ? needed_at_ - kPlayerBuffer + deadline::kLateUpstream : Time();
+  return leaving ? needed_at_ - kPlayerBuffer + deadline::kOwnDelay : Time();
 }
 
 void Run::answer_tap(Code code) {

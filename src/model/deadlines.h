@@ -39,10 +39,10 @@ inline constexpr Duration kYoungestBridge = 1050ms;
 static_assert(kYoungestBridge > 1s && kYoungestBridge < kOldestPicture);
 static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
-// A second upstream is asked for a segment that is this late. A relay gets half as long again, and the second
-// then has that long to deliver before the player runs dry.
-inline constexpr Duration kLateUpstream = 120ms;
-static_assert(kLateUpstream * 3 / 2 + kLateUpstream <= kPlayerBuffer);
+// A second upstream is asked for a segment that is this late. A relay gets half as long again.
+inline constexpr Duration kLateUpstream = 480ms;
+// What a mixer or an edge may add to a segment's way.
+inline constexpr Duration kOwnDelay = 120ms;
 
 // Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
 inline constexpr Duration kCutsKept = 2 * kInterruption;

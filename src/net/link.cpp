@@ -10,9 +10,9 @@
 namespace duelcast::net {
 namespace {
 
-// Each is a little under a multiple of the check period, so they come every 100 and 200 ms.
-constexpr Duration kPingAfter = 90ms;
-constexpr Duration kDialAfter = 190ms;
+// Each is a little under a multiple of the check period.
+constexpr Duration kPingAfter = 490ms;
+constexpr Duration kDialAfter = 990ms;
 // Everyone who ever tried a dead node goes on dialling it. That slows down once no run can be waiting for it.
 constexpr Duration kLongDown = deadline::kCutsKept;
 constexpr Duration kSlowDialAfter = 2s;

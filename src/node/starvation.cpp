@@ -3,7 +3,6 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include "model/deadlines.h"
 #include "node/homes.h"
 
 namespace duelcast {
@@ -16,8 +15,8 @@ constexpr Duration kAskEvery = 100ms;
 constexpr Duration kProbeEvery = 1s;
 // A node hands work over no sooner than this after the last time, and takes none so soon after a lack.
 constexpr Duration kHandoverRest = 3s;
-// One link is found silent. Then the others are, while a peer vouches. The rest is for moving the work.
-static_assert(2 * World::kLinkSilence + 2 * kAskEvery + deadline::kLongestSegment < deadline::kSwitch);
+// A node calls itself starved only once a lack has lasted this long.
+constexpr Duration kStarveAfter = 2000ms;
 
 // A relay stands in for the roles behind it. Relays and mixers have no needs: their callers pass them over.
 std::vector<std::vector<Role>> needs_of(Role role) {
@@ -188,7 +187,8 @@ void Starvation::judge() {
       doubts != 0 && !any_healthy(peers_) &&
       std::ranges::none_of(needs_, [this](const Need& need) { return any_healthy(need.witnesses); });
   const bool was_starved = starved_;
-  starved_ = (alone || !heirs_.empty()) && (was_starved || now >= last_began_ + kHandoverRest);
+  lacks_since_ = alone || !heirs_.empty() ? std::min(lacks_since_, now) : kNever;
+  starved_ = lacks_since_ <= now - kStarveAfter && (was_starved || now >= last_began_ + kHandoverRest);
   if (!starved_ || was_starved) return;
   last_began_ = now;
   spdlog::warn("{}", cause());

@@ -67,6 +67,7 @@ class Starvation : public Part {
   std::vector<NodeId> heirs_;
   bool starved_ = false;
   bool stopping_ = false;
+  Time lacks_since_ = kNever;
   Time last_began_ = kLongAgo;
   Timer tick_{node_, [this] { tick(); }};
 };

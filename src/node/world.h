@@ -18,8 +18,8 @@ enum class Workers : uint8_t { log, bulk, mixing };
 class World {
  public:
   // A link in use that brings nothing for this long is unhealthy, and after the second span it is reset.
-  static constexpr Duration kLinkSilence = 350ms;
-  static constexpr Duration kLinkReset = 1500ms;
+  static constexpr Duration kLinkSilence = 2000ms;
+  static constexpr Duration kLinkReset = 6000ms;
 
   virtual ~World() = default;
 
