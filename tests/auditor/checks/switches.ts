@@ -77,7 +77,8 @@ export const switchChecks: Record<string, Check> = {
           const cutShort =
             history.within(request.at, endAt, SWITCH_MS) ||
             history.edgeFailed(link, request.at, request.at + SWITCH_MS) ||
-            history.ownTrouble(request.client, request.at, endAt);
+            history.ownTrouble(request.client, request.at, endAt) ||
+            history.inBlackout(request.at, request.at + SWITCH_MS, afterBlackoutMs);
           const overtaken = own[0]?.code !== "superseded" || sent.some(({ at }) => at > request.at && at < own[0].at);
           expect(overtaken && (own.length === 1 || (own.length === 0 && cutShort)), request.at, { request, own });
         }

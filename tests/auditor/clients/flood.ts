@@ -17,6 +17,9 @@ function visit(session: Session, edge: Edge, battle: string, token: string, ids:
   return new Promise<typeof verdicts>((resolve) => {
     const link: Link = new Link(session, "probe", edge, "watch", token, {
       open: () => {
+        // A viewer that resumes has a reason to bring many votes.
+        if (ids.length === VOTES_AT_ONCE)
+          link.send(message(Type.join).u16(1).id(battle).layout({ focus: 0, size: 0 }).u8(1).varint(0).u16(0));
         for (let start = 0; start < ids.length; start += VOTES_IN_MESSAGE) {
           const some = ids.slice(start, start + VOTES_IN_MESSAGE);
           const sent = message(Type.votes).varint(some.length);

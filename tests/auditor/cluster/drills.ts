@@ -127,7 +127,9 @@ const closeUnseen: Drill = (scene) =>
 
 /** The battle's stage leader cannot reach the tally member that does most for it. */
 const closeWithoutLane: Drill = (scene) =>
-  scene.play({ ending: "timer", lagsMs: LAGS_MS }, async ([contest]) => {
+  scene.play({ ending: "timer", votingS: 10, lagsMs: LAGS_MS }, async ([contest]) => {
+    // In a new fleet, leaders still move.
+    await sleep(Math.max(0, contest.zeroAt - 2000 - now()));
     const [leader, lane] = await Promise.all(["stage", "tally"].map((role) => scene.busiestOf(role, contest)));
     await strike(scene.session, { victims: [leader], action: "half cut", peers: [lane] }, () => contest.closes());
   });
