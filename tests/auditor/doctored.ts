@@ -227,6 +227,13 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       closeLateBy(100, calm)(record);
       addFault(record, "stage9", "pause", at - 1, at);
     },
+    "a close that waits for one broken link, while votes take 0.2 s": (record) => {
+      const { battle, at } = some(calm([...timedCloses(record).values()]));
+      closeLateBy(100, calm)(record);
+      addFault(record, "stage9", "half cut", at - 9000, at);
+      for (const { first } of votesOf(record))
+        if (first.battle === battle) some(first.answer).at = Math.max(some(first.answer).at, first.at + 200);
+    },
     "a close that is over 65 s late": (record) => {
       const { battle, at, lateMs } = some(troubled([...timedCloses(record).values()]));
       for (const { body } of record.all("answer")) if (body.id === battle) body.created_ms -= 65_100 - lateMs;

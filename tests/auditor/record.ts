@@ -75,7 +75,7 @@ type Fields = {
   crashed: { node: string; cause: string };
   /**
    * Of a role (all its nodes, or a majority of each of its cells), one "stage cell" or "tally cell" of several, "all"
-   * nodes, every "tally way" from the edges, or the whole network in a "blackout". It lasts from when it was complete until its repair began.
+   * nodes, or the whole network in a "blackout". It lasts from when it was complete until its repair began.
    */
   outage: { of: string; from: number; nodes: string[] };
   /** One cell of a role was in trouble from `from` until now. Of these battles, the `spared` are known to be elsewhere. */

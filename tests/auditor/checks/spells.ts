@@ -3,7 +3,7 @@ import { type History, overlaps, type Span } from "../history.ts";
 import { votesOf } from "./votes.ts";
 
 const WAITED_MS = 1000;
-/** A vote or a cut that is this late beside a cell's failed member shows that a leader was missing. */
+/** A vote or a cut that is this late as a cell's member goes or returns shows that a leader was missing. */
 const HITCH_MS = 100;
 export const MINORITY_MS = 2000;
 const SHORT_SPELL_MS = 2000;
@@ -34,15 +34,16 @@ export function spellsOf(history: History, battle: string, { from, to }: Span) {
     .map(({ first }) => ({ via: first.via, battle: first.battle, from: first.at, to: first.answer?.at ?? Infinity }))
     .filter((wait) => wait.battle === battle && wait.via.startsWith("viewer"))
     .filter((wait) => !history.ownTrouble(wait.via, wait.from, wait.to));
-  const absences = [...history.faults, ...history.all("stopped").map((stop) => ({ ...stop, to: stop.at }))].filter(
-    ({ node }) => /^(stage|tally)/.test(node),
-  );
-  const leaderless = [...waits, ...cutDelays(history, battle)].filter(
-    (wait) => lengthOf(wait) > HITCH_MS && absences.some((absence) => overlaps(absence, wait.from, wait.to)),
-  );
+  const gone = history.faults.filter(({ action }) => action !== "half cut" && action !== "old file");
+  const stops = history.all("stopped").map(({ node, from, at }) => ({ node, from, healedAt: at }));
+  const hitches = [...waits, ...cutDelays(history, battle)].filter((wait) => lengthOf(wait) > HITCH_MS);
+  // A leader may change once when a member goes, and once when it returns.
+  const leaderless = [...gone, ...stops]
+    .filter(({ node }) => /^(stage|tally)/.test(node))
+    .flatMap(({ from, healedAt }) => [from, healedAt])
+    .flatMap((at) => merged(hitches.filter((hitch) => overlaps(hitch, at, at + MINORITY_MS))).slice(0, 1));
   const viewers = [...new Set(waits.map(({ via }) => via))];
-  const edgeless = history.faults
-    .filter(({ action }) => action !== "half cut" && action !== "old file")
+  const edgeless = gone
     .filter(({ node, from }) =>
       viewers.some((via) => history.linksOf(via, from, from).some(({ edge }) => edge === node)),
     )

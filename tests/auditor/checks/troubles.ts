@@ -1,7 +1,7 @@
 // Nodes that are alive but starved or out of date, and cells in trouble beside healthy ones.
 import { isPassing } from "../clients/probes.ts";
 import { REPEAT_MS } from "../clients/voter.ts";
-import { type Check, drills, groupBy, type History, overlaps } from "../history.ts";
+import { type Check, drills, groupBy, type History } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { isBridge } from "../wire.ts";
 import { deliveries } from "./runs.ts";
@@ -61,9 +61,7 @@ export const troubleChecks: Record<string, Check> = {
       const feeds = groupBy([...history.all("chunk"), ...saved], ({ client }) => client);
       const { segmentMs } = history.plan;
       for (const { node, action, from, healedAt } of history.faults) {
-        // A cut that leaves the edges no way to a role takes that role away.
-        const outage = history.outages.some((each) => overlaps(each, from, healedAt));
-        if ((action !== "half cut" && action !== "isolate") || outage) continue;
+        if (action !== "half cut") continue;
         for (const [client, got] of pictures) {
           for (const [place, { at }] of got.entries()) {
             const nextAt = got[place + 1]?.at;

@@ -101,7 +101,7 @@ const timedClose =
 const LAGS_MS = [0, 2000, 4000];
 
 /** These edges and relays lose the tally across the close, while the stage reaches both. */
-const closeApart = (edges: number, relays: number, outage?: string) =>
+const closeApart = (edges: number, relays: number) =>
   timedClose(LAGS_MS, ({ fleet, random }) => ({
     victims: [
       ...random.shuffled(fleet.ofRole("edge")).slice(0, edges),
@@ -109,7 +109,6 @@ const closeApart = (edges: number, relays: number, outage?: string) =>
     ],
     action: "half cut",
     peers: fleet.ofRole("tally"),
-    outage,
   }));
 
 const ALL_BUT_ONE = -1;
@@ -311,7 +310,7 @@ export const DRILLS: Record<string, Drill> = {
     timedClose(LAGS_MS, (scene) => scene.outageOf(role)),
   ]),
   "close-by-call": closeInTallyOutage,
-  "fair-no-way": closeApart(Infinity, Infinity, "tally way"),
+  "fair-all-edges": closeApart(Infinity, Infinity),
   "fair-one-edge": closeApart(1, Infinity),
   "fair-last-relay": closeApart(Infinity, ALL_BUT_ONE),
   "fair-unseen": closeUnseen,
