@@ -34,21 +34,17 @@ Duration wait_after(Duration outage) {
 }  // namespace
 
 VotingClock::VotingClock(Term& term, const Staged& staged, Time slot)
-    : term_(term),
-      staged_(staged),
-      slot_(slot),
-      stopped_(newest_cut(staged).has(CutHeader::kClockStopped)),
-      close_(term.node, [this] { try_close(); }) {
+    : term_(term), staged_(staged), slot_(slot), close_(term.node, [this] { try_close(); }) {
   const Time cut_at = newest_cut_at(staged, term.node);
   cut_due_ = cut_at + staged.period();
   created_ = cut_at - staged.age();
-  if (stopped_) broken_ = proof_from_ = cut_at;
+  if (newest_cut(staged).has(CutHeader::kClockStopped)) broken_ = proof_from_ = cut_at;
   close_.set_soon();
 }
 
 void VotingClock::stamp(step::MakeCut& cut) {
   look();
-  cut.stopped = stopped_ && staged_.may_stop();
+  cut.stopped = broken_ != kNever && staged_.may_stop();
   cut.age_ms = (term_.node.now() - created_) / 1ms;
   cut.wait_ms = std::max<Duration>(not_before_ - term_.node.now(), 0s) / 1ms;
 }
@@ -76,7 +72,6 @@ void VotingClock::look() {
   if (missing) broken_ = std::min(broken_, waiting);
   if (broken_ == kNever) return;
   const bool over = !missing && proved >= proof_from_;
-  stopped_ = missing || (stopped_ && !over);
   // Also during the break, so that the cuts tell the next leader.
   if (over || staged_.may_stop()) not_before_ = std::max(not_before_, now + wait_after(now - broken_));
   if (over) broken_ = kNever;

@@ -6,10 +6,10 @@ namespace duelcast::stage {
 
 // A leader's clock for one battle's voting. It stops the countdown, and proposes the close.
 //
-// A *break* is a time of over a second in which the battle's blank votes did not come, or the shard made no
-// cut. The first kind stops the clock, and the second stops it by itself. The close needs the grace to have
-// run, time for the clients to come back from the last break, and a blank from the end of both.
-// BattleState bounds how late all that can make it.
+// A *break* begins when the battle's blank votes have not come for a second, or the shard has made no cut for
+// that long, and lasts until they come again. It stops the clock. The close needs the grace to have run, time
+// for the clients to come back from the last break, and a blank from the end of both. BattleState bounds how
+// late all that can make it.
 class VotingClock {
  public:
   // `slot` is when the next cut is due.
@@ -34,7 +34,6 @@ class VotingClock {
   Time cut_due_;
   Time created_;
   Time proved_ = kLongAgo;
-  bool stopped_;
   // When the break began, or kNever. Only a blank from `proof_from_` on can end it.
   Time broken_ = kNever;
   Time proof_from_ = kLongAgo;

@@ -153,5 +153,21 @@ TEST_F(Timeline, NeitherANewLeaderNorANewBattleMakesAStaleBarLookFresh) {
     EXPECT_EQ(cut->header.flags, CutHeader::kStale | CutHeader::kClockStopped) << cut->header.index;
 }
 
+TEST_F(Timeline, AClockThatMissedItsCutsRunsOnlyOnceVotesCanBeTaken) {
+  const BattleId id = create();
+  sim.run_for(1s);
+  for (const Role role : {Role::tally, Role::stage}) {
+    for (const NodeId member : sim.fleet().with_role(role)) sim.isolate(member, true);
+  }
+  sim.run_for(3s);
+  const size_t before = cuts(id).size();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.isolate(member, false);
+  sim.run_for(5s);
+  ASSERT_GT(cuts(id).size(), before + 4);
+  // The first may have been proposed before the outage was noticed.
+  for (const auto& [when, cut, cut_at] : std::span(cuts(id)).subspan(before + 1))
+    EXPECT_TRUE(cut->header.has(CutHeader::kClockStopped)) << cut->header.index;
+}
+
 }  // namespace
 }  // namespace duelcast::test
