@@ -9,32 +9,64 @@ The rule is now a full countdown, a grace of 5 s, and a clock that stops while v
 
 | Rule | Outcome |
 |---|---|
-| Unless the bar is stale (badffb8) | A lane is stale only after about half a second, or a second if its leader lives but cannot commit. And the bar says nothing about edges: with all of them out, the auditor saw 167 of 471 timely votes closed |
+| Unless the bar is stale (badffb8) | The bar says nothing about edges: with all of them out, the auditor saw 167 of 471 timely votes closed |
 | A longer grace | Not built. Any fixed length has a last half second, and the grace is in platforms' contest rules |
-| With proof (71e1080) | Chosen. Through the grace the stage probes each lane and three edges ten times a second. It closes only once all lanes and one edge have answered a probe sent after the grace's end |
+| Once each lane and an edge have answered a probe (0.2.0) | The probes went from the stage, and votes do not. With edges and relays parted from the tally, about 1,900 timely votes were closed. One link between two leaders, which votes go round, made a close 60 s late |
+| Once a blank vote has gone through an edge to each lane and back (da3eeb6) | It passed every pair of broken links. But the way back waits for the stage's confirmation, for 550 ms at most. A lag of 150 ms thus stopped the clock while every vote was being counted, and a close came 2.2 s late |
+| Once a blank has gone through an edge and each lane to the stage | Chosen. That is all the way that a vote needs to be in the final. In the same lag no clock stops, and 18 simulated closes were at most 0.43 s late |
 
-A lane answers a probe only after it has committed an entry and sent its counts, so the close also has every vote that reached a lane before the probe.
-The probes of all a node's battles are shared, and a node with no battle near its close sends none. An undisturbed close came within 0.15 s of its time in
-the simulator, on 30 seeds.
+A blank comes with the lane's counts, so the close has every vote that reached a lane before it. `spec/close.pml` checks that in 14.6 million states, and finds the
+fault if a new session need not begin with a whole report.
 
-Every interruption of the grace becomes a cut with flag 8, so the rule has one piece of replicated state and can be checked from the segments alone.
-We first meant to keep the grace in the leader's memory. Leaders that kept changing could then have put off the close for ever. Now each restart of the
-grace uses up at least one of the 60 s worth of stopped cuts. The restarted grace itself is not charged, as an outage of 58 s would otherwise not be followed by a full one.
+Blanks are cast all through a battle, four a second for each shard and lane. In a simulated fleet of 32 machines that is about 50 batches a second on each machine.
+We weighed a blank for each battle, which at the peak would be about a million a second. The close takes any blank from its last half second and asks for none of its
+own, so an undisturbed one came within 3 ms of its time.
 
-Time without a stage is not charged either. It has no cuts, and no node can measure it without trusting a wall clock.
+At first the stage left an edge whose blank was overdue. The next had yet to dial the tally, which turned a lag into a break and made a close 2.9 s late. Now a second
+edge races the first.
+
+## Edges do not complain
+
+The design had an edge tell the stage that its votes are unanswered, and the stage wait for edges that fall silent. For a battle on 1,000 edges, both need a tree
+that merges the reports and outlives the same broken links as the votes. And one edge that stays cut off would hold the close for as long as its viewers tap.
+
+But whoever can hear a complaint can take the votes. So the stage runs the relays' merger, and is an edge's last way. With any two kinds of link broken that spare the stage's
+own to the edges and the tally, 105 simulated closes were at most 0.28 s late. Without that way the same stories lose no vote either, but their clocks stop. An edge that
+reaches nobody cannot complain in any design, and its viewers move within the grace. With three of four edges silent, 12 closes were on time and lost none of 970 votes.
+
+`BatchSender` remembered one failed relay, and each hop took up to 700 ms to give a batch back, so trying every way in turn would have outlasted a vote's patience. Now
+copies of one late batch race, on a budget, and nothing is given back.
+
+## What a break costs
+
+In 0.2.0 every interruption began the grace again, and only stopped cuts were charged to the 60 s. An orderly handover cost 5.6 s, and a flapping member 240 s. Now each cut carries
+the battle's age and the wait that is still owed, so a new leader inherits both. A handover costs 50 ms, and a story with 80 s of outages and flapping leaders closes 64.0 s late.
+
+The wait after a break was first 1.5 s at least. A lag of 208 ms for 0.9 s then made a close 2.1 s late, for a break that was barely one. It now grows from nothing.
+
+We had thought that no node can measure time without a stage. Any member that kept running can. Only after a restart of the whole cell is the wall clock needed. It is
+believed for a minute at most, and not at all beyond two, so a clock that is an hour off costs nothing.
+
+A stale bar no longer stops the clock, and a bar whose blanks arrive is not called stale.
 
 ## What we missed
 
 While the clock stands still, viewers see time left and go on tapping. After 55 s each had about 280 open votes, and resends counted against the limit of 30 a second.
-Random seeds and the auditor found that the grace could not drain them, and `FairClose` lost 429 timely votes in one run. Letting a vote that was told to retry come again for free
-left 26. Those were new taps, crowded out by resends of counted votes whose answers still waited for the bitrate cap. The edge now answers such resends from memory, and none is lost.
+Random seeds and the auditor found that the grace could not drain them, and `FairClose` lost 429 timely votes in one run. Resends are no longer charged.
 
-That memory is the connection's. A viewer that changes edge with over about 200 open votes, just as a stop at the end of the countdown is over, can still lose some.
+A new leader took a second to notice an outage of the tally that had begun before its election, and its countdown ran meanwhile. The auditor found that. Missed cuts now
+begin a break that only a blank ends.
 
 ## Checks
 
-`FairClose` starts each kind of outage at four moments, from 6 s to 1.1 s before the close, with screens up to 4.5 s behind. Two planted bugs fail it on its three default seeds.
-`close-without-proof` loses timely votes when the edges are gone and when a cell's disks are stuck. `grace-goes-on-after-an-outage` closes too early in every outage story, though it
-lost no vote there, because the clients retry within a second.
+`FairClose` starts each kind of outage at four moments, from 6 s to 1.1 s before the close, with screens up to 4.5 s behind. `ClosePaths` breaks seven kinds of link, alone and in pairs,
+in fleets of 4, 16 and 48 edges. Four planted bugs fail them:
 
-Entries of format 1 replay with the old countdown and the old close. A battle that is running at the upgrade gains the 2 s and the grace at its next cut.
+| Planted bug | Effect |
+|---|---|
+| `close-without-proof` | Loses 28 timely votes in each of four stories |
+| `no-wait-after-a-break` | Closes too early in seven stories. It lost no vote there, because the clients retry within a second |
+| `missed-cuts-are-free` | Closes over 65 s late |
+| `no-way-through-the-stage` | Closes late when edges and relays lose the tally |
+
+Entries of formats 1 and 2 replay with their own rules. A battle of 0.1.0 that is running at the upgrade gains the 2 s and the grace at its next cut.

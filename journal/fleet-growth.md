@@ -73,7 +73,9 @@ With a relay on each machine, the lanes of the top battle would hear from 250 re
 rehearses them at that size. These runs have 160 votes a second on a machine and no cost of CPU, so they do not show the answers' delay in a finale.
 
 An edge used to shun a relay that gave a batch back, and send the batch to the leader itself. By arithmetic, a tally outage of 2 s would then have turned 1,000 edges
-on five leaders just as they returned. A relay is now shunned only once its batch has been decided without it, and a batch that a slow leader holds is not sent twice.
+on five leaders just as they returned. A relay is now passed over only once a copy of its batch has been decided without it, and [copies draw on a budget](fair-clock.md#edges-do-not-complain).
+
+A hub on a machine with a member of the same cell made that machine's packets 1.89 times those in a fleet without hubs. Hubs now avoid such machines, which gives 1.47.
 
 ## What still grows
 

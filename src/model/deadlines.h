@@ -54,7 +54,7 @@ inline constexpr Duration kVoteRetry = 1s;
 static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
 // The clock of a battle that cannot take votes stops for at most this long in all.
 inline constexpr Duration kLongestStop = 60s;
-// After a break in voting the close waits for one retry, or after a long one for most of a grace.
+// After a break in voting the close waits for up to one retry, or after a long one for most of a grace.
 inline constexpr Duration kWaitAfterBreak = 1500ms;
 inline constexpr Duration kWaitAfterLongBreak = 4500ms;
 static_assert(kWaitAfterBreak >= kVoteRetry + kTransit);

@@ -27,8 +27,10 @@ Time newest_cut_at(const Staged& staged, const Node& node) {
   return std::min(staged.cut_at, node.now() - std::min(gap, deadline::kLongestStop));
 }
 
+// A break that hardly outlasts the edges' patience has dropped hardly any vote, and may be only a lag.
 Duration wait_after(Duration outage) {
-  return outage > kLongBreak ? deadline::kWaitAfterLongBreak : deadline::kWaitAfterBreak;
+  if (outage > kLongBreak) return deadline::kWaitAfterLongBreak;
+  return std::min(outage - kBreak, deadline::kWaitAfterBreak);
 }
 
 }  // namespace

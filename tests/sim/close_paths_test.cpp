@@ -84,11 +84,14 @@ class ClosePaths : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(ClosePaths, AnyTwoRolesApart) { try_every_pair(kCellsOfFive, whole_role, true); }
-TEST_P(ClosePaths, AnyTwoRolesApartInAFleetWithHomes) { try_every_pair(with_homes(16), whole_role, true); }
-TEST_P(ClosePaths, SingleNodesApartFromRoles) { try_every_pair(kCellsOfFive, one_in_use, false); }
 
-// It is too slow to play with every seed.
+// These take too long to play with every seed.
 class ClosePathsOnce : public ClosePaths {};
+TEST_P(ClosePathsOnce, AnyTwoRolesApartInAFleetWithHomes) {
+  try_every_pair(with_homes(16), whole_role, true);
+}
+TEST_P(ClosePathsOnce, SingleNodesApartFromRoles) { try_every_pair(kCellsOfFive, one_in_use, false); }
+
 TEST_P(ClosePathsOnce, AnyTwoRolesApartInAFleetWithHubs) { try_every_pair(with_homes(48), whole_role, true); }
 
 TEST_P(ClosePaths, EveryEdgeAndRelayLosesTheTally) {
