@@ -29,3 +29,9 @@ target_link_libraries(duelcast_dependencies INTERFACE PkgConfig::video ${YUV_LIB
 find_path(UNIFONT_DIR unifont_upper.otf PATHS /usr/share/fonts/opentype/unifont REQUIRED)
 set_source_files_properties(src/media/h264/font.cpp PROPERTIES
   COMPILE_DEFINITIONS DUELCAST_UNIFONT_DIR="${UNIFONT_DIR}")
+
+# It replaces malloc, whose lists of free blocks are slow once they have left the cache. ASan brings its own.
+if(NOT DUELCAST_SANITIZE)
+  find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
+  target_link_options(duelcast_dependencies INTERFACE "LINKER:--push-state,--no-as-needed,${MIMALLOC_LIBRARY},--pop-state")
+endif()

@@ -1,6 +1,6 @@
 #include "media/h264/codec.h"
 
-#include <malloc.h>
+#include <mimalloc.h>
 
 #include "base/error.h"
 #include "media/h264/backdrop.h"
@@ -55,12 +55,14 @@ Encoding encoding_of(const Media& media, Size size) {
   return {bounds.width, bounds.height, media.fps, Packing::fragment, panel_bounds(size).height};
 }
 
-// Every index allocates and frees some 100 MB of pictures. By default glibc hands them back to the kernel,
-// and faulting them in again takes a sixth of the CPU. The process now stays at its peak size instead.
+// Every index allocates and frees some 100 MB of pictures. By default they go back to the kernel before the
+// next index, and faulting them in again takes a sixth of the CPU.
 void keep_freed_memory() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TOP_PAD, 64 << 20);
-  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+#ifndef __SANITIZE_ADDRESS__
+  constexpr int kKeptMs = 10'000;
+  mi_option_set(mi_option_decommit_delay, kKeptMs);
+  mi_option_set(mi_option_segment_decommit_delay, kKeptMs);
+#endif
 }
 
 class VideoScene final : public Scene {
