@@ -15,7 +15,7 @@ class Naps {
   // So many wake-ups in a row need no gap.
   static constexpr int kBurst = 8;
   // A node that worked for a smaller share of the last second has nothing to save.
-  static constexpr double kBusyShare = 0.02;
+  static constexpr double kBusyShare = 0.01;
 
   // Every tap passes an edge and a mixer, and perhaps a relay. Few wait for a cell.
   static Duration gap_of(Role role) { return role == Role::stage || role == Role::tally ? 10ms : 5ms; }

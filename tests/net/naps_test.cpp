@@ -36,7 +36,7 @@ TEST_F(NapsTest, ABusyNodeWakesOnceInEachGap) {
 }
 
 TEST_F(NapsTest, ANodeWithLittleWorkNeverNaps) {
-  for (int second = 0; second < 3; ++second) play_second(100us, 0.01);
+  for (int second = 0; second < 3; ++second) play_second(100us, 0.005);
   EXPECT_EQ(longest, 0us);
 }
 
