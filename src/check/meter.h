@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/prefetch.h"
 #include "model/media.h"
 
 namespace duelcast::check {
@@ -33,6 +34,11 @@ class Meter {
   std::optional<std::string> add(Time at, size_t bytes, size_t rung, const Media& media) {
     learn(media);
     return add(at, bytes, Rate::of(media, rung));
+  }
+
+  void prefetch_history() const {
+    prefetch(recent_.data(), recent_.size() * sizeof(Entry));
+    prefetch(levels_.data(), levels_.size() * sizeof(Level));
   }
 
  private:

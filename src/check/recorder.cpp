@@ -158,7 +158,13 @@ const Fault* Recorder::last_blackout(Time now) const {
 IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,
                                const client::Arrival& segment) {
   ++record_.segments_received;
-  auto place = battle.indexes.find(segment.index);
+  // It is nearly always one of the newest two, and a search from the root reads far more memory.
+  auto place = battle.indexes.end();
+  for (int tried = 0; tried < 2 && place != battle.indexes.begin(); ++tried) {
+    if ((--place)->first == segment.index) break;
+  }
+  if (place == battle.indexes.end() || place->first != segment.index)
+    place = battle.indexes.find(segment.index);
   try {
     if (place == battle.indexes.end()) {
       auto [type, layout, header] = wire::decode<std::tuple<uint8_t, Layout, CutHeader>>(segment.bytes);

@@ -40,6 +40,10 @@ void Witness::set_path(const Path* path, Duration round_trip) {
   if (path != nullptr) packets_ = std::make_unique<Packets>();
 }
 
+void Witness::prefetch_parts(Prefetching::Reach reach) const {
+  if (reach == Prefetching::Reach::near) meter_.prefetch_history();
+}
+
 void Witness::set_stalled(Time now, bool stalled) {
   meter();
   if (stalled && !link_.down_since(now)) stalls_.push_back({now, link_.interrupted_until(Time{}, now)});

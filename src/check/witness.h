@@ -29,6 +29,8 @@ class Witness final : public client::ViewerListener {
   // It has waited in vain for the final.
   void give_up_on_final(Time now);
 
+  void prefetch_parts(Prefetching::Reach reach) const;
+
   // For a vote that goes on without this viewer.
   Standing standing(const client::Cast& cast) const;
   // When the countdown in its picture reaches zero, if no further segment comes.

@@ -50,6 +50,11 @@ const Stored* Stream::find(Index index) const {
   return found == segments_.end() ? nullptr : &found->second;
 }
 
+void Stream::prefetch_newest() const {
+  const size_t count = std::min<size_t>(segments_.size(), kKeptNewest + 2);
+  if (count > 0) prefetch(&*segments_.nth(segments_.size() - count), count * sizeof *segments_.begin());
+}
+
 bool Stream::current() const {
   return unasked_from_ && (head_->last || node_.now() - head_->cut_at < deadline::kOldestPicture);
 }

@@ -89,6 +89,7 @@ class Stream {
   Time cut_at(Index index) const;
   // Whether the index has been cut, and a mixer that has its cut is known to be at work on it.
   virtual bool coming(Index index) const = 0;
+  void prefetch_newest() const;
   // These pointers last until the stream next changes.
   const Stored* find(Index index) const;
   // Like find, and sees to it that a missing segment is coming.

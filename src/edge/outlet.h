@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/prefetch.h"
 #include "edge/beat.h"
 #include "edge/terms.h"
 #include "protocol/frame.h"
@@ -17,6 +18,8 @@ class Outlet {
   Pacer& pacer() { return pacer_; }
   Transit& transit() { return transit_; }
   Beat beat() const { return beat_; }
+  // A connection keeps its descriptor just before its Socket.
+  void prefetch_socket() const { prefetch_around(&socket_, 112, 16); }
 
   template <class Message>
   void queue(const Message& message) {

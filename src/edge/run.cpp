@@ -220,6 +220,18 @@ Time Run::too_old_at(Index index) const {
   return cut + (bridges != nullptr ? deadline::kYoungestBridge : deadline::kOldestPicture);
 }
 
+void Run::prefetch_parts(Prefetching::Reach reach) const {
+  const delivery::Stream* stream = current_.stream();
+  if (!battle_ || stream == nullptr) return;
+  if (reach == Prefetching::Reach::near) {
+    prefetch(*stream);
+    prefetch(*battle_);
+  } else {
+    stream->prefetch_newest();
+    prefetch(battle());
+  }
+}
+
 Time Run::step(Time now) {
   next_send_ = kNever;
   Time wake = kNever;
@@ -314,6 +326,8 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   };
   if (due = allowed_at(prefix.size() + segment.frame.bytes.size()); due > now) return next_send_ = due;
 
+  // The first packet's bytes load during the look's system call.
+  prefetch(segment.frame.bytes.data(), std::min<size_t>(segment.frame.bytes.size(), 1500));
   outlet_.look(now);
   Pressure& pressure = audience_.pressure();
   // Viewers pool their votes for a while, and then stop one after another, lest the overload return.

@@ -29,6 +29,7 @@ class Run {
   void answer_tap(Code code);
   // Sends what is due, and returns when to look again.
   Time step(Time now);
+  void prefetch_parts(Prefetching::Reach reach) const;
   // Answers whatever is open. A run that has begun says RunEnded, unless the viewer itself has left it.
   void end(Code code, bool by_viewer = false);
 

@@ -15,7 +15,8 @@ constexpr Duration kIdleLimit = 120s;
 Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
     : audience_(audience),
       number_(audience.add(*this)),
-      wake_(audience.node(), [this] { step(); }),
+      wake_(
+          audience.node(), [this] { step(); }, this),
       outlet_(socket, audience.node().now(), audience.node().settings().viewer_votes_per_s),
       last_heard_(audience.node().now()),
       grant_(std::move(grant)) {
@@ -122,6 +123,11 @@ void Viewer::send_away(Time when, Code why) {
   leave_for_ = why;
   leave_at_ = std::min(leave_at_, when);
   wake_.set_by(when);
+}
+
+void Viewer::prefetch_parts(Reach reach) const {
+  if (reach == Reach::near) outlet_.prefetch_socket();
+  if (run_) run_->prefetch_parts(reach);
 }
 
 void Viewer::step() {

@@ -6,7 +6,7 @@
 namespace duelcast {
 
 // One viewer's connection: its messages, its limits, its votes and its run.
-class Viewer : public Session {
+class Viewer : public Session, private Prefetching {
  public:
   Viewer(Audience& audience, Socket& socket, Grant grant);
   ~Viewer() override;
@@ -28,6 +28,7 @@ class Viewer : public Session {
   void answer_vote(uint16_t tag, VoteAnswer answer);
   bool may_tap();
   void step();
+  void prefetch_parts(Reach reach) const override;
   Time keep_alive(Time now);
 
   Audience& audience_;

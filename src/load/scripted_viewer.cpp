@@ -26,7 +26,7 @@ ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
       battle_(arrival.battle),
       layout_(audience.tastes_.for_join(context_.plan[battle_].hosts, random_)) {
   const Scenario& scenario = context_.scenario;
-  socket_.drive(viewer_);
+  socket_.drive(viewer_, this);
   viewer_.set_vote_timeout(scenario.votes.timeout);
   witness_.follow(viewer_);
   witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });

@@ -8,6 +8,7 @@ namespace duelcast::load {
 
 // A viewer who follows one rank from battle to battle, on one connection.
 class ScriptedViewer final : public client::ViewerListener,
+                             private Prefetching,
                              public std::enable_shared_from_this<ScriptedViewer> {
  public:
   ScriptedViewer(Audience& audience, const Action& arrival);
@@ -38,6 +39,8 @@ class ScriptedViewer final : public client::ViewerListener,
   void on_bytes(Time now, size_t bytes) override;
   void on_silence(Time now) override;
   void on_connection_lost(Time now, const Error& error) override;
+
+  void prefetch_parts(Reach reach) const override { witness_.prefetch_parts(reach); }
 
   BadLink& link();
   bool dropped() const { return link_ && link_->dropped(); }

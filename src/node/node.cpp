@@ -3,24 +3,14 @@
 #include "node/complaints.h"
 
 namespace duelcast {
-namespace {
-
-// A timer lies at the start of its owner, such as a viewer, which has left the cache since its last turn.
-void prefetch_owner(const Timer& timer) {
-  constexpr uintptr_t kLine = 64;
-  constexpr uintptr_t kOwnerBytes = 10 * kLine;
-  const auto start = reinterpret_cast<uintptr_t>(&timer) - kLine / 2;
-  for (uintptr_t line = start; line <= start + kOwnerBytes; line += kLine) {
-    __builtin_prefetch(reinterpret_cast<const void*>(line), 1);  // NOLINT(performance-no-int-to-ptr)
-  }
-}
-
-}  // namespace
 
 void Timer::set(Time when) {
   unlink();
   when_ = when;
-  if (when != kNever) node_.timers_[when].push_back(*this);
+  if (when == kNever) return;
+  auto& timers = node_.timers_[when];
+  if (!timers) timers = std::make_unique<Node::Timers>();
+  timers->push_back(*this);
 }
 
 void Timer::set_in(Duration delay) { set(node_.now() + delay); }
@@ -48,18 +38,31 @@ void Node::receive(NodeId from, const Bytes& message) {
 }
 
 Time Node::next_timer() {
-  while (!timers_.empty() && timers_.begin()->second.empty()) timers_.erase(timers_.begin());
+  while (!timers_.empty() && timers_.begin()->second->empty()) timers_.erase(timers_.begin());
   return timers_.empty() ? kNever : timers_.begin()->first;
+}
+
+// Each of the next three owners gets one step further, so none of these loads waits for another.
+void Node::prefetch_due(Time now) const {
+  constexpr size_t kBeforeTimer = 48;
+  constexpr size_t kAfterTimer = 960;
+  int place = 0;
+  for (auto next = timers_.begin(); next != timers_.end() && next->first <= now; ++next) {
+    for (const Timer& timer : *next->second) {
+      if (++place == 3) return prefetch_around(&timer, kBeforeTimer, kAfterTimer);
+      if (timer.owner_ != nullptr)
+        timer.owner_->prefetch_parts(place == 1 ? Prefetching::Reach::far : Prefetching::Reach::near);
+    }
+  }
 }
 
 Time Node::run_timers() {
   const Time start = now();
   world_.missed.look(start, world_.wall_ms());
   while (next_timer() <= start) {
-    auto& due = timers_.begin()->second;
-    Timer& timer = due.front();
+    Timer& timer = timers_.begin()->second->front();
     timer.unlink();
-    if (!due.empty()) prefetch_owner(due.front());
+    if (timer.owner_ != nullptr) prefetch_due(start);
     timer.fire_();
   }
   return next_timer();

@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "base/prefetch.h"
 #include "base/wire.h"
 #include "node/metrics.h"
 #include "node/world.h"
@@ -18,7 +19,9 @@ class Node;
 class Timer
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  Timer(Node& node, std::function<void()> fire) : node_(node), fire_(std::move(fire)) {}
+  // One of thousands like it names its `owner`, and lies at the start of that.
+  Timer(Node& node, std::function<void()> fire, const Prefetching* owner = nullptr)
+      : node_(node), owner_(owner), fire_(std::move(fire)) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
 
@@ -35,6 +38,7 @@ class Timer
  private:
   friend class Node;
   Node& node_;
+  const Prefetching* owner_;
   Time when_;
   std::function<void()> fire_;
 };
@@ -122,6 +126,9 @@ class Node {
  private:
   friend class Part;
   friend class Timer;
+  using Timers = boost::intrusive::list<Timer, boost::intrusive::constant_time_size<false>>;
+
+  void prefetch_due(Time now) const;
 
   World& world_;
   FleetPtr fleet_;
@@ -132,8 +139,8 @@ class Node {
   std::vector<Part*> parts_;
   absl::flat_hash_map<uint16_t, std::function<void(NodeId, wire::Reader&)>> handlers_;
   // Viewers' timers share a few hundred times, so setting one touches little memory. A list that has become
-  // empty stays until it is the first.
-  absl::btree_map<Time, boost::intrusive::list<Timer, boost::intrusive::constant_time_size<false>>> timers_;
+  // empty stays until it is the first. Each is boxed, since moving it would write to two timers.
+  absl::btree_map<Time, std::unique_ptr<Timers>> timers_;
 };
 
 }  // namespace duelcast

@@ -1,7 +1,5 @@
 #include "client/net/network.h"
 
-#include <sys/epoll.h>
-
 #include <random>
 
 #include "base/hash.h"
@@ -14,6 +12,7 @@ namespace asio = boost::asio;
 
 constexpr size_t kReadBytes = 256 * 1024;
 constexpr int kEventsAtOnce = 256;
+constexpr Duration kDistant = 250ms;
 
 }  // namespace
 
@@ -27,8 +26,14 @@ void Alarm::set(Time when) {
   unlink();
   if (when == kNever) return;
   when_ = when;
-  network_.alarms_.insert(*this);
-  if (network_.poll_every_ == Duration::zero()) network_.poll_by(when);
+  const bool polled = network_.poll_every_ != Duration::zero();
+  // Where thousands are set, the distant ones share a list for each millisecond.
+  if (polled && when > network_.read_until_ + kDistant)
+    when = std::chrono::ceil<std::chrono::milliseconds>(when);
+  auto& alarms = network_.alarms_[when];
+  if (!alarms) alarms = std::make_unique<Network::Alarms>();
+  alarms->push_back(*this);
+  if (!polled) network_.poll_by(when);
 }
 
 Network::Network(asio::io_context& io, const Options& options)
@@ -77,14 +82,29 @@ void Network::watch(int descriptor, WebSocket& socket, uint32_t before, uint32_t
 
 uint64_t Network::random() { return mix64(++random_, 1); }
 
+Time Network::next_alarm() {
+  while (!alarms_.empty() && alarms_.begin()->second->empty()) alarms_.erase(alarms_.begin());
+  return alarms_.empty() ? kNever : alarms_.begin()->first;
+}
+
 // An event may be for an earlier socket with the same descriptor. That is only a needless wake-up.
+void Network::serve(std::span<const epoll_event> ready) {
+  const auto socket_at = [&](int place) {
+    return place >= 0 && place < std::ssize(ready) ? by_descriptor_[ready[place].data.fd] : nullptr;
+  };
+  for (int place = -3; place < std::ssize(ready); ++place) {
+    if (const WebSocket* socket = socket_at(place + 3)) socket->prefetch_owner();
+    if (const WebSocket* socket = socket_at(place + 2)) socket->prefetch_parts(Prefetching::Reach::near);
+    if (const WebSocket* socket = socket_at(place + 1)) socket->prefetch_parts(Prefetching::Reach::far);
+    if (WebSocket* socket = socket_at(place)) socket->on_ready(ready[place].data.fd);
+  }
+}
+
 void Network::poll() {
   const Time began = steady_now();
   std::array<epoll_event, kEventsAtOnce> events;
   const int count = epoll_wait(epoll_, events.data(), kEventsAtOnce, 0);
-  for (int i = 0; i < count; ++i) {
-    if (WebSocket* socket = by_descriptor_[events[i].data.fd]) socket->on_ready(events[i].data.fd);
-  }
+  serve(std::span(events).first(std::max(count, 0)));
   // Epoll takes turns, so every socket that was ready has been read once this many events have passed.
   events_since_ += std::max(count, 0);
   if (count < kEventsAtOnce || events_since_ > by_descriptor_.size()) {
@@ -92,14 +112,14 @@ void Network::poll() {
     pass_began_ = began;
     events_since_ = 0;
   }
-  while (!alarms_.empty() && alarms_.begin()->when_ <= read_until_) {
-    Alarm& alarm = *alarms_.begin();
+  while (next_alarm() <= read_until_) {
+    Alarm& alarm = alarms_.begin()->second->front();
     alarm.unlink();
     alarm.ring_(steady_now());
   }
   if (count == kEventsAtOnce) poll_by(began);
   if (poll_every_ != Duration::zero()) poll_by(began + poll_every_);
-  if (poll_every_ == Duration::zero() && !alarms_.empty()) poll_by(alarms_.begin()->when_);
+  if (poll_every_ == Duration::zero()) poll_by(next_alarm());
 }
 
 void Network::wait_for_sockets() {

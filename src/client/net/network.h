@@ -2,12 +2,14 @@
 // buffer, so a message costs one system call and an idle socket holds no buffer.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <filesystem>
 #include <span>
@@ -27,7 +29,7 @@ inline WallMs wall_now() { return std::chrono::system_clock::now().time_since_ep
 
 // Rings once for each setting, after the input that was waiting by then has been read.
 class Alarm
-    : public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   Alarm(Network& network, std::function<void(Time now)> ring) : network_(network), ring_(std::move(ring)) {}
   Alarm(const Alarm&) = delete;
@@ -39,8 +41,6 @@ class Alarm
   void set_by(Time when) {
     if (!is_linked() || when < when_) set(when);
   }
-
-  bool operator<(const Alarm& other) const { return when_ < other.when_; }
 
  private:
   friend class Network;
@@ -83,11 +83,14 @@ class Network {
  private:
   friend class Alarm;
   friend class WebSocket;
+  using Alarms = boost::intrusive::list<Alarm, boost::intrusive::constant_time_size<false>>;
 
   // `before` and `after` are epoll event masks. With none, the descriptor is out of the set.
   void watch(int descriptor, WebSocket& socket, uint32_t before, uint32_t after);
   uint64_t random();
+  Time next_alarm();
   void poll();
+  void serve(std::span<const epoll_event> ready);
   void wait_for_sockets();
   void poll_by(Time when);
 
@@ -106,7 +109,8 @@ class Network {
   Time read_until_;
   Time pass_began_;
   size_t events_since_ = 0;
-  boost::intrusive::multiset<Alarm, boost::intrusive::constant_time_size<false>> alarms_;
+  // A list that has become empty stays until it is the first.
+  absl::btree_map<Time, std::unique_ptr<Alarms>> alarms_;
   std::vector<char> buffer_;
   uint64_t random_;
   bool confined_ = false;

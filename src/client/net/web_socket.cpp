@@ -98,6 +98,13 @@ void WebSocket::settle() {
   }
 }
 
+void WebSocket::prefetch_parts(Prefetching::Reach reach) const {
+  for (const auto& link : links_) {
+    if (link && reach == Prefetching::Reach::near) prefetch(*link);
+  }
+  if (owner_ != nullptr) owner_->prefetch_parts(reach);
+}
+
 void WebSocket::on_ready(int descriptor) {
   const Slot slot = links_[0] && links_[0]->stream.descriptor() == descriptor ? 0 : 1;
   Link& link = *links_[slot];
@@ -108,7 +115,10 @@ void WebSocket::on_ready(int descriptor) {
   // TLS wants the write that began its handshake to finish it.
   if ((link.watched & EPOLLIN) != 0 && (!link.upgrade || link.unsent.empty()))
     read(slot, network_.buffer_.size());
-  alarm_.set_by(client_->next_wake());
+  // Each message puts off the deadline for silence, and moving the alarm now saves it a ring for nothing.
+  const bool broken = std::ranges::any_of(links_, [](const auto& each) { return each && each->broken; });
+  if (broken || silent_ || read_limit_ > 0) return alarm_.set_by(client_->next_wake());
+  alarm_.set(client_->next_wake());
 }
 
 void WebSocket::on_alarm(Time now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "client/net/network.h"
 #include "client/net/stream.h"
 #include "client/net/upgrade.h"
@@ -23,7 +24,11 @@ class WebSocket final : public Transport {
   WebSocket(Network& network, std::string_view path, std::string token);
   ~WebSocket() override;
 
-  void drive(Client& client) { client_ = &client; }
+  // One of thousands like it names its `owner`, and lies at the start of that.
+  void drive(Client& client, const Prefetching* owner = nullptr) {
+    client_ = &client;
+    owner_ = owner;
+  }
   // Call it after a call on the client that may have moved a deadline without sending anything.
   void review_deadline() { alarm_.set_by(Time()); }
 
@@ -69,6 +74,8 @@ class WebSocket final : public Transport {
     bool broken = false;
   };
 
+  void prefetch_owner() const { prefetch_around(this, 64, 1536); }
+  void prefetch_parts(Prefetching::Reach reach) const;
   void on_ready(int descriptor);
   void on_alarm(Time now);
   void trickle(Time now);
@@ -82,6 +89,7 @@ class WebSocket final : public Transport {
 
   Network& network_;
   Client* client_ = nullptr;
+  const Prefetching* owner_ = nullptr;
   std::string_view path_;
   std::string token_;
   std::array<std::unique_ptr<Link>, kSlots> links_;
