@@ -124,12 +124,13 @@ type Fields = {
   join: OnLink & { request: number; battle: string; layout: Layout; nextIndex: number | null; ownSeat: number };
   /** It is `overtaken` if the viewer has sent another Join since. */
   joinAnswer: OnLink & { request: number; code: string; layout?: Layout; overtaken: boolean };
-  /** A segment of the old run, between a Join and its answer. */
+  /** A segment that is not shown: one of the old run between a Join and its answer, or an overdue one. */
   ignored: OnLink & { hash: string };
   segment: OnLink & { hash: string };
   runEnded: OnLink & { battle: string; code: string; next: string | null };
   tap: { client: string; tap: number; layout: Layout };
-  switch: OnLink & { tap: number; layout: Layout };
+  /** `tap` is its number on the wire, and `of` that of the viewer's tap. */
+  switch: OnLink & { tap: number; of: number; layout: Layout };
   switched: OnLink & { tap: number; code: string };
   /** The viewer refused its own tap. */
   gaveUp: { client: string; tap: number };

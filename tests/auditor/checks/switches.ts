@@ -14,14 +14,14 @@ function outcome(history: History, tap: Entry<"tap">, later: Entry[]) {
   let sent: Entry<"switch"> | undefined;
   let taken = false;
   for (const entry of later) {
-    if (entry.kind === "switch" && entry.tap === tap.tap) sent = entry;
-    if (entry.kind === "switched" && entry.tap === tap.tap) taken = entry.code === "ok";
+    if (entry.kind === "switch" && entry.of === tap.tap) [sent, taken] = [entry, false];
+    if (entry.kind === "switched" && entry.tap === sent?.tap) taken = entry.code === "ok";
     if (entry.kind === "lost" && entry.link === sent?.link) taken = false;
     const settles =
       entry.kind === "segment"
         ? taken && !isBridge(history.content(entry.hash))
         : entry.kind === "switched"
-          ? entry.tap === tap.tap && !taken
+          ? entry.tap === sent?.tap && !taken
           : entry.kind === "joinAnswer"
             ? (entry.code !== "ok" && !entry.overtaken && entry.link === sent?.link) || endsRun(entry)
             : ["tap", "gaveUp", "runEnded"].includes(entry.kind);

@@ -14,10 +14,15 @@ export class Countdown {
     readonly behindMs: number,
   ) {}
 
-  receive({ phase, flags, countdown, cutMs }: Segment["cut"]) {
+  dueAt(cutMs: number) {
     const { segmentMs } = this;
     const last = this.#last ?? { dueAt: Infinity, cutMs };
-    const dueAt = Math.min(now(), last.dueAt + Math.max(cutMs - last.cutMs, segmentMs) + DRIFT * segmentMs);
+    return Math.min(now(), last.dueAt + Math.max(cutMs - last.cutMs, segmentMs) + DRIFT * segmentMs);
+  }
+
+  receive({ phase, flags, countdown, cutMs }: Segment["cut"]) {
+    const { segmentMs } = this;
+    const dueAt = this.dueAt(cutMs);
     this.#last = { dueAt, cutMs };
     const from = Math.max(dueAt + BUFFER_MS, cutMs + this.behindMs);
     const leftMs = phase === Phase.voting ? countdown * segmentMs : 0;

@@ -27,6 +27,8 @@ export class Link {
   names;
   open = false;
   silent = false;
+  /** Whether it has been silent since the viewer last cleared this. */
+  wasSilent = false;
   dialedAt = now();
   terms = { silenceMs: UNTOLD_SILENCE_MS, voteGapMs: 0 };
   #socket;
@@ -116,6 +118,7 @@ export class Link {
     }
     if (this.open && !this.#idleMs)
       this.session.record.add("silence", { ...this.names, heardAt: this.#heardAt, limitMs });
+    this.wasSilent = true;
     if (this.listener.silence) this.#setSilent(true);
     else this.drop(this.#idleMs ? "idle" : "silent");
   }
@@ -131,7 +134,7 @@ export class Link {
   /** Whether a message of this type ends a silence. */
   #speaks(type: number) {
     if (this.phone.release === "0.1.0") return type === Type.segment || type === Type.hold;
-    return !this.listener.silence || type !== Type.voteAnswers;
+    return !this.listener.silence || (type !== Type.voteAnswers && type !== Type.switched);
   }
 
   #receive(data: Buffer) {

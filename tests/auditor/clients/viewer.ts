@@ -22,11 +22,13 @@ import { Voter } from "./voter.ts";
 export type Show = { battle: string; hosts: number; layouts: Layout[]; topSize: number };
 /** `ownSeat` is the seat of its room's host. It shows each segment at least `behindMs` after its cut. */
 export type Habits = Phone & { ownSeat: number; automatic: boolean; behindMs: number };
-type Tap = { tap: number; layout: Layout; at: number; taken: boolean };
+type Tap = { tap: number; sentAs?: number; layout: Layout; at: number; taken: boolean };
 
 const IDLE_MS = 2500;
 /** A viewer of 0.2.0 does not send an older tap again. */
 const RESEND_TAP_MS = 1600;
+/** A picture that a kept connection brings this late is asked for again. */
+const OVERDUE_MS = 2000;
 const GIVE_UP_MS = 1900;
 const OLD_GIVE_UP_MS = 1800;
 /** It votes as fast as it can for this long before its countdown shows zero. */
@@ -109,9 +111,14 @@ export class Viewer {
       if (this.#tap !== tap) return;
       this.#giveUp(tap);
       if (this.habits.release) return this.#link?.drop("tap unanswered");
-      this.#join();
-      if (this.#link?.open) this.#link.doubt(true);
+      this.#joinAgain();
     });
+  }
+
+  #joinAgain() {
+    this.#join();
+    if (this.#tap) this.#sendSwitch(this.#tap);
+    if (this.#link?.open) this.#link.doubt(true);
   }
 
   #giveUp({ tap }: Tap) {
@@ -172,10 +179,11 @@ export class Viewer {
   #sendSwitch(tap: Tap) {
     tap.taken = false;
     if (!this.#link?.open) return;
-    this.session.record.add("switch", { ...this.#link.names, tap: tap.tap, layout: tap.layout });
+    tap.sentAs = tap.sentAs === undefined || this.habits.release ? tap.tap : this.#nextSerial();
+    this.session.record.add("switch", { ...this.#link.names, tap: tap.sentAs, of: tap.tap, layout: tap.layout });
     this.#link.send(
       message(Type.switch)
-        .u16(tap.tap)
+        .u16(tap.sentAs)
         .layout(tap.layout)
         .u16(Math.floor(now() - tap.at)),
     );
@@ -188,18 +196,22 @@ export class Viewer {
     if (type === Type.joined) this.#onJoinAnswer(link, reader.u16(), "ok", reader.layout());
     if (type === Type.joinRefused) this.#onJoinAnswer(link, reader.u16(), reader.code());
     if (type === Type.switched) this.#onSwitched(link, reader.u16(), reader.code());
-    if (type === Type.voteAnswers) this.#voter.onAnswers(reader);
+    if (type === Type.voteAnswers) this.#voter.onAnswers(reader, true);
     if (type === Type.runEnded) this.#onRunEnded(link, reader.code(), reader.u8() ? reader.id() : null);
   }
 
   #onSegment(link: Link, reader: Reader) {
     const hash = this.session.keep(this.#running ?? "no battle", reader.data);
-    const ignored = this.#joining !== undefined;
+    const segment = { layout: reader.layout(), cut: readCut(reader) };
+    const afterSilence = link.wasSilent && !isBridge(segment) && this.#joining === undefined;
+    const overdue = afterSilence && now() - this.#countdown.dueAt(segment.cut.cutMs) > OVERDUE_MS;
+    if (afterSilence) link.wasSilent = false;
+    const ignored = this.#joining !== undefined || overdue;
     this.session.record.add(ignored ? "ignored" : "segment", { ...link.names, hash });
     // One that is ignored counts against the bitrate cap too.
     this.#segmentAt = now();
+    if (overdue) this.#joinAgain();
     if (ignored) return;
-    const segment = { layout: reader.layout(), cut: readCut(reader) };
     // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
     if (this.habits.release === "0.1.0" || !isBridge(segment)) this.#layout = segment.layout;
     if (this.#tap?.taken) this.#tap = undefined;
@@ -223,7 +235,7 @@ export class Viewer {
 
   #onSwitched(link: Link, tap: number, code: string) {
     this.session.record.add("switched", { ...link.names, tap, code });
-    if (this.#tap?.tap !== tap) return;
+    if (this.#tap?.sentAs !== tap) return;
     if (code === "ok") this.#tap.taken = true;
     // A tap that ends along with a refused Join stays open.
     else if (this.#joining === undefined || code !== "not_watching") this.#tap = undefined;

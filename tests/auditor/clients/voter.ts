@@ -1,4 +1,4 @@
-import type { Ballot } from "../record.ts";
+import { type Ballot, now } from "../record.ts";
 import { message, mustRetry, type Reader, Type } from "../wire.ts";
 import type { Link } from "./link.ts";
 import type { Route } from "./route.ts";
@@ -16,6 +16,8 @@ export class Voter {
   stale = false;
   /** The host that each finished vote was saved for, or nobody. */
   #settled = new Map<number, number>();
+  /** When the first connection last brought a lasting verdict. */
+  #settledAt = 0;
   #due = new Set<number>();
   #gap?: NodeJS.Timeout;
 
@@ -54,16 +56,18 @@ export class Voter {
   #write(links: (Link | undefined)[], votes: [number, Open][]) {
     while (links.length > 0 && votes.length > 0) {
       const some = votes.splice(0, VOTES_IN_MESSAGE);
-      const sent = some.length > 1 ? message(Type.votes).varint(some.length) : message(Type.vote);
+      const twice = this.route.second !== undefined;
+      const sent = some.length > 1 || twice ? message(Type.votes).varint(some.length) : message(Type.vote);
       for (const [tag, vote] of some) {
         sent.u16(tag).id(vote.battle).id(vote.id).u8(vote.host);
         clearTimeout(vote.repeat);
         vote.limited = false;
         vote.repeat = setTimeout(() => {
-          if (!vote.limited) this.#onLate();
+          if (!vote.limited && now() - this.#settledAt >= REPEAT_MS) this.#onLate();
           this.#send(tag);
         }, REPEAT_MS);
       }
+      if (twice) sent.u8(1);
       for (const link of links) link?.send(sent);
     }
   }
@@ -72,8 +76,10 @@ export class Voter {
     if (!this.stale) this.route.voteIsLate();
   }
 
-  onAnswers(reader: Reader) {
+  onAnswers(reader: Reader, onFirst = false) {
+    const before = this.#open.size;
     reader.list(() => this.#onVerdict(reader.u16(), reader.verdict(), reader.u8()));
+    if (onFirst && this.#open.size < before) this.#settledAt = now();
   }
 
   #send(tag: number) {
