@@ -313,6 +313,10 @@ export const DRILLS: Record<string, Drill> = {
   "fair-all-edges": closeApart(Infinity, Infinity),
   "fair-one-edge": closeApart(1, Infinity),
   "fair-last-relay": closeApart(Infinity, ALL_BUT_ONE),
+  "fair-isolated": timedClose([0, 2000], async (scene, contest) => ({
+    victims: [await scene.busiestOf("edge", contest)],
+    action: "isolate",
+  })),
   "fair-unseen": closeUnseen,
   "fair-lane": closeWithoutLane,
   ...named(["pause", "kill"] as const, (action) => [`fair-flapping-${action}`, closeFlapping(action)]),
