@@ -290,7 +290,7 @@ void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
     } else if (answer.verdict == Verdict::rate_limited) {
       if (entry != nullptr) entry->state = VoteState::limited;
     } else {
-      if (on_first) std::tie(first_fails_votes_, settled_at_) = std::pair(false, now);
+      if (on_first) first_fails_votes_ = false;
       const auto cast = votes_.take(tag);
       if ((run_ == Run::none || !on_first) && !wants_second()) succeed();
       if (cast) tell(&ViewerListener::on_vote_answered, now, *cast, answer);
@@ -327,8 +327,9 @@ void Viewer::send_due_votes(Time now) {
   for (const OpenVotes::Entry& entry : resends) {
     if (listener_.take_resend(now, entry.cast)) votes_.take(entry.tag);
     OpenVotes::Entry* open = votes_.find(entry.tag);
-    // An edge that is settling votes works through a backlog as fast as the bitrate cap lets it.
-    if (open != nullptr && open->state != VoteState::limited && now >= settled_at_ + vote_timeout_)
+    // An edge that brings a picture says `retry` if it cannot place a vote. A slow answer only shows a crowd.
+    if (open != nullptr && open->state != VoteState::limited &&
+        (run_ == Run::none || (second_open() && first_fails_votes_)))
       mark_late(now, *open);
   }
   send_votes(now, std::ranges::stable_partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {

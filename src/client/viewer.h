@@ -150,8 +150,6 @@ class Viewer final : public Client {
   std::optional<Index> next_index_;
   std::optional<Time> last_segment_;
   Time asked_at_;
-  // When the first connection last settled a vote.
-  Time settled_at_;
   Countdown countdown_;
   Duration segment_{};
   Duration vote_timeout_ = deadline::kVoteRetry;

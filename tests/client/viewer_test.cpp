@@ -155,6 +155,18 @@ TEST_F(ViewerTest, CountsDownFromItsJoinIfItStalledBeforeItsFirstSegment) {
   EXPECT_EQ(viewer_.countdown(now), 5s);
 }
 
+TEST_F(ViewerTest, SlowAnswersInAFinaleCauseNoDialling) {
+  watch();
+  edge_says(Terms{1300, 600});
+  for (uint64_t vote = 0; vote < 30; ++vote) {
+    viewer_.vote(now, kBattle, {vote, 0}, 0);
+    wait(500ms);
+    edge_sends(11 + vote);
+  }
+  EXPECT_EQ(viewer_.open_votes(), 30);
+  EXPECT_THAT(attempts, ElementsAre(7));
+}
+
 TEST_F(ViewerTest, AHerdSpreadsOverTheOtherEdges) {
   std::map<client::EdgeNumber, int> herd;
   for (uint64_t seed = 0; seed < 900; ++seed) {

@@ -52,6 +52,7 @@ const BROKEN_RULES = [
   ["repeats a tap under its old number", "viewer", "tap.number = this.#nextNumber();", ""],
   ["shows an overdue picture", "viewer", "this.#wasSilent = true;", ""],
   ["takes retry for an answer", "viewer", 'verdict === "retry"', "false"],
+  ["dials for a slow answer", "viewer", "judged && ", ""],
   ["evades the rate limit at another edge", "viewer", 'vote.state = "limited"', "this.#markLate(vote)"],
   ["dials while the tally is silent", "viewer", "this.#stale = segment.stale;", ""],
   ["closes a second connection that it needs", "viewer", "votes.length > 0", "false"],

@@ -50,8 +50,6 @@ export class Viewer {
   #timer;
   #number = 0;
   #lastSegmentAt = -Infinity;
-  /** When the first connection last settled a vote. */
-  #settledAt = -Infinity;
   /** The edge was too late with a tap or a picture, and counts as silent until it answers the Join that followed. */
   #doubted = false;
   /** Since the last Join or real segment. */
@@ -282,9 +280,9 @@ export class Viewer {
 
   #sendDueVotes() {
     const due = [...this.#votes].filter(([, vote]) => vote.due <= performance.now());
-    // An edge that is settling votes works through a backlog as fast as the bitrate cap lets it.
-    const settling = performance.now() < this.#settledAt + VOTE_RETRY_MS;
-    for (const [, vote] of due) if (!settling && vote.state && vote.state !== "limited") this.#markLate(vote);
+    // An edge that brings a picture says `retry` if it cannot place a vote. A slow answer only shows a crowd.
+    const judged = !this.#run || (this.#connection.secondOpen && this.#firstFailsVotes);
+    for (const [, vote] of due) if (judged && vote.state && vote.state !== "limited") this.#markLate(vote);
     this.#sendVotes(due);
   }
 
@@ -394,7 +392,7 @@ export class Viewer {
       } else if (verdict === "rate_limited") {
         if (vote) vote.state = "limited";
       } else {
-        if (onFirst) [this.#firstFailsVotes, this.#settledAt] = [false, performance.now()];
+        if (onFirst) this.#firstFailsVotes = false;
         this.#votes.delete(tag);
         if ((!this.#run || !onFirst) && !this.#wantsSecond()) this.#connection.succeed();
         vote?.resolve({ id: vote.id, verdict, host });
