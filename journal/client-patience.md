@@ -46,13 +46,19 @@ changes are in these figures too. Times count from the fault's start, until 99% 
 | A blackout of 1 s, one run | Not run again. An earlier run took 15.5 s | 3.25 s |
 | A blackout of 3 s, one run | | 4.5 s |
 
+These runs came before the rule for overdue pictures. A first form of it also took a real segment after bridges, and kept racing until the Join's answer. With it, and with further changes to
+the nodes, a blackout of 3 s took 8.75 s behind a queue and 6.75 s behind a policer, and one of 1 s took 3.0 s. So the rule now takes only the very first segment, and calls the race off.
+
 Tap to display for the viewers that a fault hit was 0.90 s at p99 in `peak-faults.toml`, and 1.00 s in `half-cut.toml`, in one run each at scale 0.002.
 
 With nothing open, the older attempt is still kept for 4 s. A deadline in its place made joins at a round trip of 210 ms take 1.70 s instead of 0.85, and at 600 ms with TLS 7.9 s instead of 3.0.
 
 ## Votes through two edges
 
-The same second connection takes the votes that the first fails. Each edge paced only its own bytes, so ten votes a second on a rung of 10 kbit/s went 280 bytes over the cap in 10 s.
+The same second connection takes the votes that the first fails. At first any vote without an answer for 1 s opened it. But in a finale on links that are short of packets every answer is that slow, and
+such a run broke down. While there is a run, only a `retry` now opens it.
+
+Each edge paced only its own bytes, so ten votes a second on a rung of 10 kbit/s went 280 bytes over the cap in 10 s.
 
 | Option | Verdict |
 |---|---|

@@ -78,8 +78,6 @@ class Client {
   void fail(Time now, const Error& error);
   // Starts the race, as a silence does.
   void suspect(Time now);
-  // Takes back the end of a silence. The race goes on at its own pace.
-  void keep_racing() { silent_ = true; }
   // An edge has served a request, so earlier failures are forgotten.
   void succeed();
   const protocol::Terms& terms() const { return terms_; }

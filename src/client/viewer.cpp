@@ -212,7 +212,7 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
 void Viewer::handle(Time now, const protocol::Joined& joined) {
   if (run_ != Run::asking || joined.request != request_) return;
   run_ = Run::served;
-  doubted_ = false;
+  doubted_ = was_silent_ = false;
   segment_ = joined.media.segment();
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = joined.layout.focus;
   if (!std::exchange(announced_, true)) tell(&ViewerListener::on_joined, now, joined.layout, joined.media);
@@ -259,11 +259,10 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   wire::Reader(message.substr(1)).get(start);
   const bool bridge = segment.layout.is_bridge();
   // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
-  if (!bridge && std::exchange(was_silent_, false) &&
+  if (std::exchange(was_silent_, false) && !bridge &&
       now - countdown_.due(now, cut_ms, segment_) > kOverdue) {
     // The way to the edge may come back much later, as TCP has backed off.
     doubted_ = true;
-    keep_racing();
     ask_to_join(now);
     return repeat_tap(now);
   }

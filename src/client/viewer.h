@@ -163,10 +163,9 @@ class Viewer final : public Client {
   Phase phase_ = Phase::voting;
   Run run_ = Run::none;
   bool announced_ = false;
-  // The edge was too late with a tap or a picture, and counts as silent until it answers the Join that
-  // followed.
+  // The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence.
   bool doubted_ = false;
-  // Since the last Join or real segment.
+  // Since the last Join or segment.
   bool was_silent_ = false;
   // The last segment said that the tally is silent, which it is for every edge.
   bool stale_ = false;

@@ -119,11 +119,6 @@ export class Connection {
     this.#owner.suspected();
   }
 
-  /** Takes back the end of a silence. The race goes on at its own pace. */
-  keepRacing() {
-    this.#silent = true;
-  }
-
   succeed() {
     if (!this.racing) this.#dialer.succeed();
   }

@@ -50,9 +50,9 @@ export class Viewer {
   #timer;
   #number = 0;
   #lastSegmentAt = -Infinity;
-  /** The edge was too late with a tap or a picture, and counts as silent until it answers the Join that followed. */
+  /** The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence. */
   #doubted = false;
-  /** Since the last Join or real segment. */
+  /** Since the last Join or segment. */
   #wasSilent = false;
   /** The last segment said that the tally is silent, which it is for every edge. */
   #stale = false;
@@ -326,7 +326,7 @@ export class Viewer {
       this.#listener.ended?.(message.code, message.next);
     } else if (message.type === "joined" && run?.request === message.request) {
       const first = !run.media;
-      this.#doubted = false;
+      this.#doubted = this.#wasSilent = false;
       Object.assign(run, { served: true, media: message.media });
       if (run.layout.focus === OWN_ROOM) run.layout = { ...run.layout, focus: message.layout.focus };
       if (first) this.#listener.joined?.(message.media);
@@ -347,11 +347,10 @@ export class Viewer {
     if (!segment.bridge && this.#wasSilent && this.countdown.lateMs(segment, segmentMs) > OVERDUE_MS) {
       // The way to the edge may come back much later, as TCP has backed off.
       this.#doubted = true;
-      this.#connection.keepRacing();
       this.#askToJoin(run);
       return this.#repeatTap();
     }
-    this.#wasSilent &&= segment.bridge;
+    this.#wasSilent = false;
     this.#stale = segment.stale;
     if (!this.#connection.secondOpen && !this.#wantsSecond()) this.#connection.succeed();
     run.nextIndex = segment.index + 1;
