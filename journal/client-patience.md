@@ -65,7 +65,8 @@ Each edge paced only its own bytes, so ten votes a second on a rung of 10 kbit/s
 | The first edge slows its pacer after each `retry` | The picture fell 1.5 s behind in a tally outage, where there is no second connection at all |
 | Votes say that they go through two edges, and the edge with the run pays for both (chosen) | No excess, and no cost to other viewers |
 
-The second edge answers faster than a thin rung has room for. After a long tally outage, a backlog of 175 votes still cost one viewer on 15 kbit/s a bridge, in 1 of 3,800 seeds.
+The first edge pays at most 5 s ahead. Without that bound, a backlog of 250 votes that was sent each second stopped its own answers for minutes. The second edge
+answers faster than a rung of 10 or 15 kbit/s has room for, so such a backlog can still pass the cap there.
 
 ## The countdown
 

@@ -10,6 +10,7 @@ constexpr size_t kMaxAnswers = 512;
 // TCP resends a lost packet after one round trip if three more have followed it, and otherwise after two or
 // more. So on a lossy path, the terms are repeated behind each segment in packets of their own.
 constexpr int kTrailers = 3;
+constexpr Duration kMostOwed = 5s;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
@@ -37,9 +38,11 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
   }
 }
 
-// Of a viewer's two connections, the one with the picture pays for both.
+// Of a viewer's two connections, the one with the picture pays for both. The other merges its answers to a
+// backlog that is sent each second, so paying for every sending would hold this one's back for minutes.
 void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
-  if (pacer_.started()) pacer_.sent_message(now, kAnswersFrameBytes + votes * kAnswerBytes);
+  if (pacer_.started() && pacer_.message_time(0) < now + kMostOwed)
+    pacer_.sent_message(now, kAnswersFrameBytes + votes * kAnswerBytes);
 }
 
 bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }
