@@ -3,7 +3,7 @@
 ## The problem
 
 With 32,000 thin viewers, the slowest machines of a fleet were full and broke promises. A profile of `peak.toml` at scale 0.004 put half of all CPU in the kernel.
-Most of the cells' time went to being woken, one message at a time, and a quarter of a mixer's to passing jobs of 0.1 ms to its worker and back.
+Nodes were woken for one message at a time, and a mixer passed even jobs of 0.1 ms to its worker and back.
 
 ## The choice
 
@@ -20,6 +20,8 @@ Against 0.2.0, in turn on a shared machine, 15 s of `peak.toml` without its fina
 | With all four | 12,651, 12,009, 12,939 | 0.79 to 0.80 s | About 0.088 s |
 
 The price is 20 ms on a vote's answer, whose limit is 250 ms. Any other call that passes a busy cell can wait up to 10 ms at each hop.
+In one run each of `bench/run votes`, a vote's CPU fell from 590 to 419 ns. Its client keeps a fixed number of batches in flight, and the rate fell from 9.9 to 7.2 million a second.
+At 3 million a second, the median answer took 48 ms in place of 23, and the p99 was 74 ms in place of 133.
 
 ## What was tried
 
