@@ -150,12 +150,13 @@ std::vector<NodeId> RemoteStream::unasked() const {
   return nodes;
 }
 
-// Those that may stand by. Mere lateness keeps a stream in its tier, or a wide battle's would send every
-// machine to its home.
+// Those that may stand by. A stream leaves its tier only once that has failed, or a wide battle's would send
+// every machine to its home.
 std::vector<NodeId> RemoteStream::candidates() const {
   std::vector<NodeId> nodes = unasked();
-  if (node_.healthy(upstream_))
-    std::erase_if(nodes, [&](NodeId id) { return is_relay(id) != is_relay(upstream_); });
+  const auto in_tier = [&](NodeId id) { return is_relay(id) == is_relay(upstream_); };
+  if (node_.healthy(upstream_) || std::ranges::any_of(nodes, in_tier))
+    std::erase_if(nodes, std::not_fn(in_tier));
   const Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
   if (node_.now() < shared.beaten + Upstreams::kSettle)
     std::ranges::stable_partition(nodes, [&](NodeId id) { return !has(shared.no_better, id); });
@@ -247,7 +248,10 @@ void RemoteStream::on_progress(Time next_due) {
 }
 
 void RemoteStream::on_deadline() {
-  if (upstream_ == NodeId::none) {
+  // Those below a relay may have ways that it lacks, so they are told before its sessions end.
+  const bool stranded = node_.self().role == Role::relay && late() &&
+                        node_.now() >= late_->since + kPatience && best_choice() == NodeId::none;
+  if (upstream_ == NodeId::none || stranded) {
     if (walk_.met_full) return give_up(Code::overloaded, upstreams_.note_all_full());
     upstreams_.note_late();
     if (best_choice() == NodeId::none) upstreams_.note_none_healthy();

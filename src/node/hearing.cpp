@@ -12,6 +12,8 @@ constexpr Duration kAwaited = 150ms;
 constexpr Duration kDeaf = 200ms;
 // TCP's resends are then so far apart that new connections come sooner.
 constexpr Duration kLongestDeafness = 10s;
+// About different machines, and within the time of doubt.
+constexpr size_t kFalseAlarms = 3;
 // After an outage, links come back one by one as TCP resends.
 constexpr Duration kDoubt = Hearing::kLoss;
 
@@ -24,7 +26,6 @@ void Hearing::set_fleet(const Fleet& fleet, NodeId self) {
     const bool afar = homes.machine_of(id) != homes.machine_of(self);
     peers_[id] = {member.role, afar ? std::optional(homes.machine_of(id)) : std::nullopt};
   }
-  several_ = homes.machines().size() > 3 ? 3 : 2;
 }
 
 void Hearing::heard(Time now, NodeId peer, Duration waited) {
@@ -46,7 +47,7 @@ void Hearing::heard(Time now, NodeId peer, Duration waited) {
   if (!false_alarm) return;
   false_alarms_[*machine] = now;
   absl::erase_if(false_alarms_, [&](const auto& alarm) { return alarm.second < now - kDoubt; });
-  if (false_alarms_.size() >= several_) doubt_until_ = now + kDoubt;
+  if (false_alarms_.size() >= kFalseAlarms) doubt_until_ = now + kDoubt;
 }
 
 Hearing::Verdict Hearing::judge(Time now, NodeId peer, Time last_heard, bool healthy) {
@@ -54,8 +55,7 @@ Hearing::Verdict Hearing::judge(Time now, NodeId peer, Time last_heard, bool hea
   Duration patience = kSilence;
   if (const auto found = peers_.find(peer); found != peers_.end() && found->second.machine) {
     if (healthy) awaited_.insert(*found->second.machine);
-    if (awaited_.size() >= several_ && now - last_from_afar_ >= kDeaf)
-      deaf_since_ = std::min(deaf_since_, now);
+    if (awaited_.size() > 1 && now - last_from_afar_ >= kDeaf) deaf_since_ = std::min(deaf_since_, now);
     if (deaf() && now < deaf_since_ + kLongestDeafness) return Verdict::fine;
     last_heard = std::max(last_heard, excused_until_);
     if (in_doubt(now)) patience = kDoubt;

@@ -28,7 +28,7 @@ class Hearing {
   // For a link in use, every few tens of milliseconds.
   Verdict judge(Time now, NodeId peer, Time last_heard, bool healthy);
 
-  // Several machines are awaited, and none is heard.
+  // More than one machine is awaited, and none is heard.
   bool deaf() const { return deaf_since_ != kNever; }
   bool in_doubt(Time now) const { return deaf() || now < doubt_until_; }
   Time last_heard(Role role) const { return by_role_[static_cast<size_t>(role)]; }
@@ -41,8 +41,6 @@ class Hearing {
   };
 
   absl::flat_hash_map<NodeId, Peer> peers_;
-  // How many machines are "several" in this fleet.
-  size_t several_ = 0;
   std::array<Time, kRoles.size()> by_role_{};
   Time last_from_afar_;
   // The machines that have been awaited in vain since then.
