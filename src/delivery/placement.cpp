@@ -47,21 +47,22 @@ std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, con
   const MachineNumber home = homes.home_of(nonce);
   const MachineNumber own = homes.machine_of(self.id());
   std::vector<NodeId> choices;
-  const auto add = [&](const std::vector<NodeId>& nodes) {
+  const auto add = [&](const std::vector<NodeId>& nodes, size_t up_to = SIZE_MAX) {
     for (const NodeId id : nodes) {
-      if (std::ranges::count(choices, id) == 0) choices.push_back(id);
+      if (choices.size() < up_to && std::ranges::count(choices, id) == 0) choices.push_back(id);
     }
   };
   if (self.role == Role::relay) {
     add(parent_relays(fleet, self.id(), rendition.battle, key));
   } else if (!asks_mixers(homes, self.id(), home, nonce)) {
-    add(homes.apart(own, Role::relay, key, kPair));
+    add(homes.near(own, Role::relay, key, 1));
+    add(fleet.own_relays(self.id()), kPair);
   }
   add(homes.near(home, Role::mixer, nonce, kPair));
   add(homes.apart(home, Role::mixer, nonce, kPair));
   add(homes.near(home, Role::mixer, key, kMostChoices));
   // For an edge that reaches none of the mixers.
-  if (self.role == Role::edge) add(homes.apart(own, Role::relay, key, kPair));
+  if (self.role == Role::edge) add(fleet.own_relays(self.id()));
   return choices;
 }
 

@@ -97,6 +97,7 @@ void RemoteStream::handle(NodeId from, const Refuse& message) {
   if (!is_transient(message.code) && message.code != Code::unsupported) return give_up(message.code);
   // A relay has asked every mixer already.
   if (message.code == Code::overloaded && is_relay(from)) return by_second ? void() : give_up(message.code);
+  if (message.code == Code::unavailable && is_relay(from)) upstreams_.note_stranded_relay();
   walk_.met_full |= message.code == Code::overloaded || message.code == kBusy;
   if (message.code == kBusy) walk_.busy.push_back(from);
   if (!has(walk_.asked, from)) walk_.asked.push_back(from);
@@ -155,8 +156,8 @@ std::vector<NodeId> RemoteStream::unasked() const {
 std::vector<NodeId> RemoteStream::candidates() const {
   std::vector<NodeId> nodes = unasked();
   const auto in_tier = [&](NodeId id) { return is_relay(id) == is_relay(upstream_); };
-  if (node_.healthy(upstream_) || std::ranges::any_of(nodes, in_tier))
-    std::erase_if(nodes, std::not_fn(in_tier));
+  const bool tier_works = node_.healthy(upstream_) || std::ranges::any_of(nodes, in_tier);
+  if (tier_works && !upstreams_.doubts_relays()) std::erase_if(nodes, std::not_fn(in_tier));
   const Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
   if (node_.now() < shared.beaten + Upstreams::kSettle)
     std::ranges::stable_partition(nodes, [&](NodeId id) { return !has(shared.no_better, id); });
@@ -288,7 +289,12 @@ bool RemoteStream::acts_on_lateness() {
   const Time now = node_.now();
   if (!node_.healthy(upstream_)) return true;
   const bool answers = upstreams_.answers(upstream_);
-  if (node_.in_doubt()) return false;
+  if (node_.in_doubt()) {
+    // Should the next choice have failed too, that is then known as soon.
+    if (const auto nodes = candidates(); !answers && !node_.hearing().deaf() && !nodes.empty())
+      upstreams_.answers(nodes.front());
+    return false;
+  }
   Upstreams::Lateness& shared = upstreams_.lateness(upstream_, rendition());
   if (!shared.scout || now >= shared.scouted + (1 + kReach) * kPatience) {
     shared.scout = rendition();

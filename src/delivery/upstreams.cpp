@@ -35,13 +35,15 @@ bool Upstreams::answers(NodeId peer) {
 // Upstreams that are heard are most likely waiting for an election, which is soon over.
 bool Upstreams::dry() const {
   const Time now = node_.now();
-  const Time heard = std::max(node_.hearing().last_heard(Role::relay), node_.hearing().last_heard(Role::mixer));
+  const Time heard =
+      std::max(node_.hearing().last_heard(Role::relay), node_.hearing().last_heard(Role::mixer));
   return none_healthy_ || segments_.dry(now, now > heard + deadline::kLateUpstream ? 0us : kPatience);
 }
 
 void Upstreams::note_late() {
   segments_.awaited(node_.now());
-  if (dry() || segments_.dry(node_.now(), deadline::kPlayerBuffer)) steady_from_ = node_.now() + deadline::kLongestSegment;
+  if (dry() || segments_.dry(node_.now(), deadline::kLateUpstream))
+    steady_from_ = node_.now() + kPatience / 2;
 }
 
 void Upstreams::note_segment() {

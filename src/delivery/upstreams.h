@@ -40,12 +40,15 @@ class Upstreams : public Part {
   }
   // Whether this node gets no segments at all, and has no sign that they are late everywhere.
   bool dry() const;
-  // Whether it has for a while had segments before a player would run out. After an outage further up, other
-  // nodes take up to a period longer to get theirs.
+  // Whether it has for a while had segments on time. After an outage further up, other nodes may take a
+  // little longer to get theirs.
   bool steady() const { return node_.now() >= steady_from_ && !dry(); }
   void note_late();
   void note_segment();
   void note_none_healthy() { none_healthy_ = true; }
+  // A relay has reached no mixer, which suggests that others may not either.
+  void note_stranded_relay() { relay_stranded_ = node_.now(); }
+  bool doubts_relays() const { return node_.now() < relay_stranded_ + 4 * kSettle; }
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
@@ -69,6 +72,7 @@ class Upstreams : public Part {
   Supply segments_;
   bool none_healthy_ = false;
   Time steady_from_;
+  Time relay_stranded_ = kLongAgo;
   Time full_since_;
   Time last_full_;
   uint64_t& refused_;

@@ -24,10 +24,9 @@ constexpr double kShedShare = 0.015;
 constexpr size_t kEdgesNamed = 2;
 // Viewers leave over this long, so that the other edges meet no herd.
 constexpr Duration kLeavingSpread = 2s;
-// While the edge is in doubt, those who race to it will mostly hear from their own edges again. It then
-// welcomes this share of its audience in a second, and at least so many.
-constexpr double kWelcomedInDoubt = 0.08;
-constexpr double kLeastWelcomed = 20;
+// Of its audience in a second, and at least so many.
+constexpr double kAdmittedInDoubt = 0.08;
+constexpr double kLeastAdmitted = 50;
 constexpr Duration kWelcomeEvery = 50ms;
 
 }  // namespace
@@ -86,12 +85,14 @@ void Audience::welcome(uint32_t number, Socket& socket) {
   if (!welcome_.pending()) welcome_waiting();
 }
 
+std::optional<size_t> Audience::connections_per_s() const {
+  if (!node_.in_doubt()) return std::nullopt;
+  return static_cast<size_t>(std::max(kLeastAdmitted, kAdmittedInDoubt * static_cast<double>(runs_)));
+}
+
 void Audience::welcome_waiting() {
-  const auto per_s =
-      static_cast<uint64_t>(std::max(kLeastWelcomed, kWelcomedInDoubt * static_cast<double>(runs_)));
-  while (!unwelcomed_.empty() && supplied() && upstreams_.steady() && !draining_ &&
-         has_room(1, 0, Newcomer::resuming) &&
-         (!node_.in_doubt() || welcomes_.take(node_.now(), per_s, 2 * kWelcomeEvery))) {
+  while (!unwelcomed_.empty() && !node_.in_doubt() && upstreams_.steady() && !draining_ &&
+         has_room(1, 0, Newcomer::resuming)) {
     unwelcomed_.extract(unwelcomed_.begin()).mapped()->send(protocol::framed(protocol::Ready{}));
   }
   if (!unwelcomed_.empty()) welcome_.set_in(kWelcomeEvery);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "delivery/subscriber.h"
-#include "edge/allowance.h"
 #include "edge/directions.h"
 #include "edge/pressure.h"
 #include "edge/vote_allowance.h"
@@ -64,6 +63,8 @@ class Audience : public Part {
   // An edge that gets no segments goes quiet and welcomes nobody. Its viewers then move if another edge is
   // better off, and nobody moves if none is.
   bool supplied() const { return !node_.hearing().deaf() && !upstreams_.dry(); }
+  // See Edge::connections_per_s.
+  std::optional<size_t> connections_per_s() const;
   // Says Ready to the viewer, as soon as this edge would take it.
   void welcome(uint32_t number, Socket& socket);
 
@@ -89,7 +90,6 @@ class Audience : public Part {
   double handshake_share_ = 0;
   const delivery::Upstreams& upstreams_;
   absl::btree_map<uint32_t, Socket*> unwelcomed_;
-  Allowance welcomes_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};
   Directions& directions_;
   Pressure pressure_{node_, [this] { shed_if_behind(); }};

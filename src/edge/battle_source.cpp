@@ -45,6 +45,13 @@ NodeId BattleSource::pick(const Watch& watch) const {
   return kStage;
 }
 
+bool BattleSource::cut_off(const BattleId& id) const {
+  const auto reached = [this](NodeId peer) { return peer != kStage && node_.healthy(peer); };
+  const Cell* cell = node_.fleet().find_cell(id.shard.cell);
+  return cell != nullptr && std::ranges::none_of(cell->members, reached) &&
+         std::ranges::none_of(choices_for(id), reached);
+}
+
 void BattleSource::watch(const BattleId& id, uint32_t viewers) {
   const auto [found, added] = watches_.try_emplace(id);
   if (!added) return;

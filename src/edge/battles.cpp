@@ -56,6 +56,8 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
   }
   if (waiting_ >= kMaxWaiting)
     return reply(Error{Code::overloaded, "too many requests are waiting for the stage"});
+  if (source_.cut_off(id))
+    return reply(Error{Code::unavailable, "this node cannot reach the battle's stage"});
   if (!entries_.contains(id) && !may_look_up(grant))
     return reply(Error{Code::rate_limited, "this room's tokens have named too many unknown battles"});
 

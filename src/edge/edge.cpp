@@ -79,6 +79,8 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
   return parts_->bulk.open(socket);
 }
 
+std::optional<size_t> Edge::connections_per_s() const { return parts_->audience.connections_per_s(); }
+
 void Edge::count_connections(size_t in_use, size_t most, double handshake_share) {
   parts_->audience.count_connections(in_use, most, handshake_share);
 }

@@ -24,6 +24,9 @@ class Edge {
   std::unique_ptr<Session> open_viewer(Socket& socket, Grant grant);
   std::unique_ptr<Session> open_host(Socket& socket, Grant grant);
   std::unique_ptr<Session> open_bulk(Socket& socket);
+  // How many new connections it takes in a second, if there is a limit. While it is in doubt, those who race
+  // to it will mostly hear from their own edges again. An ignored SYN costs one packet, and a move fifteen.
+  std::optional<size_t> connections_per_s() const;
   // For its load: the connections that a new one could not displace, and how many there may be. TLS
   // handshakes have taken that share of the loop's time since the last call.
   void count_connections(size_t in_use, size_t most, double handshake_share);

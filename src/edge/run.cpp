@@ -267,6 +267,8 @@ Time Run::advance(Time now) {
   const auto& head = current_.stream()->head();
   const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
   if (const Code code = obstacle(index); code != Code::ok) {
+    // The news of the end names the next battle, and may come by another way than the last segment.
+    if (code == Code::ended && started_ && battle().phase != Phase::ended) return now + Beat::kTick;
     end(code);
     return kNever;
   }
@@ -369,7 +371,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   const bool last = segment.last;
   if (picture) size_limit_ = segment.sizes;
   if (picture) sent_picture(now, &from == &target_);
-  if (last) end(Code::ended);
+  if (last && battle().phase == Phase::ended) end(Code::ended);
   return now;
 }
 

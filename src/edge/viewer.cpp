@@ -102,6 +102,9 @@ void Viewer::vote(const protocol::CastVote& request) {
 }
 
 void Viewer::answer_vote(uint16_t tag, VoteAnswer answer) {
+  // Any message may end a client's silence, so a quiet edge lets one pass. The vote will come again.
+  if (run_ && quiet_since_ != kNever && audience_.node().now() < quiet_since_ + deadline::kLongestSilence)
+    return;
   outlet_.queue_answer(tag, answer);
   wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
 }
@@ -154,8 +157,12 @@ Time Viewer::keep_alive(Time now) {
   if (!run_) return std::max(last_heard_, outlet_.last_beat()) + kIdleLimit;
   const Time silent_since =
       run_->started() ? outlet_.last_beat() : std::max(outlet_.last_beat(), run_->joined_at());
-  if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
-  if (!audience_.supplied()) {
+  const bool overdue = now >= silent_since + run_->hold_after();
+  const bool quiet = overdue && !audience_.supplied();
+  if (outlet_.last_beat() >= quiet_since_) quiet_since_ = kNever;
+  if (quiet) quiet_since_ = std::min(quiet_since_, now);
+  if (!overdue) return silent_since + run_->hold_after();
+  if (quiet) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);
     return now + deadline::kHoldAfter / 2;

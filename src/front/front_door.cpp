@@ -6,6 +6,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kCountPeriod = 500ms;
+constexpr size_t kRationsInSecond = 10;
 
 // No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
 // name in it for a page.
@@ -33,12 +34,19 @@ struct FrontDoor::Parts {
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
                  front::dispatch({edge, node, keys, files, limits, request, respond});
                }),
-        count(node, [this, &edge] {
-          edge.count_connections(server.connections_in_use(), server.max_connections(),
-                                 to_seconds(std::exchange(shaking, 0us)) / to_seconds(kCountPeriod));
-          count.set_in(kCountPeriod);
+        count(node,
+              [this, &edge] {
+                edge.count_connections(server.connections_in_use(), server.max_connections(),
+                                       to_seconds(std::exchange(shaking, 0us)) / to_seconds(kCountPeriod));
+                count.set_in(kCountPeriod);
+              }),
+        ration(node, [this, &edge] {
+          const std::optional<size_t> per_s = edge.connections_per_s();
+          server.ration(per_s ? std::optional(*per_s / kRationsInSecond) : std::nullopt);
+          ration.set_in(Duration(1s) / kRationsInSecond);
         }) {
     count.set_in(kCountPeriod);
+    ration.set_soon();
     node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
                          [this] { return files.open_files(); });
   }
@@ -51,6 +59,7 @@ struct FrontDoor::Parts {
   Timer spare_time;
   HttpServer server;
   Timer count;
+  Timer ration;
 };
 
 FrontDoor::FrontDoor(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)

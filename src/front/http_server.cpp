@@ -47,8 +47,8 @@ struct HttpServer::Parts {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
     refusal_options.request_time = kRefusalTime;
     if (options.tls) tls = load_tls(*options.tls);
-    poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
-                          [this](Descriptor socket) { accept(std::move(socket)); });
+    listener = &poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
+                                      [this](Descriptor socket) { accept(std::move(socket)); });
   }
 
   void want_turn() {
@@ -84,6 +84,7 @@ struct HttpServer::Parts {
   boost::asio::io_context& io;
   std::shared_ptr<Lobby> lobby;
   Poller poller;
+  Listener* listener;
 };
 
 HttpServer::HttpServer(boost::asio::io_context& io, HttpOptions options, HttpHandler handler)
@@ -98,6 +99,8 @@ size_t HttpServer::connections_in_use() const {
 }
 
 size_t HttpServer::max_connections() const { return parts_->options.max_connections; }
+
+void HttpServer::ration(std::optional<size_t> clients) { parts_->listener->ration(clients); }
 
 void HttpServer::shake_hands() { parts_->lobby->serve(); }
 

@@ -68,22 +68,31 @@ Listener::Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io, tc
 }
 
 void Listener::on_ready(uint32_t /*events*/) {
-  if (!tls_) return accept();
+  if (!tls_) return accept(kAcceptsPerTurn);
   poller_.watch(*this, socket_.get(), 0);
   wait_for_turn();
 }
 
 void Listener::on_deadline() {
-  if (!poller_.watch(*this, socket_.get(), EPOLLIN)) rest();
+  if (!rationed_ && !poller_.watch(*this, socket_.get(), EPOLLIN)) rest();
 }
 
 void Listener::take_turn(bool /*late*/) {
   on_deadline();
-  accept();
+  if (!rationed_) accept(kAcceptsPerTurn);
 }
 
-void Listener::accept() {
-  for (size_t count = 0; count < kAcceptsPerTurn; ++count) {
+// The kernel ignores a SYN while the queue is full.
+void Listener::ration(std::optional<size_t> clients) {
+  if (!std::exchange(rationed_, clients.has_value()) && !rationed_) return;
+  ::listen(socket_.get(), clients ? static_cast<int>(*clients) - 1 : tls_ ? kTlsQueue : kPlainQueue);
+  if (!clients) return on_deadline();
+  poller_.watch(*this, socket_.get(), 0);
+  accept(*clients);
+}
+
+void Listener::accept(size_t most) {
+  for (size_t count = 0; count < most; ++count) {
     Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!client) return errno == EAGAIN || errno == ECONNABORTED ? void() : rest();
     if (tls_ && is_stale(client)) {

@@ -16,15 +16,19 @@ class Listener final : public Pollable, private Lobby::Guest {
   Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io,
            boost::asio::ip::tcp::endpoint& endpoint, bool tls, std::function<void(Descriptor)> accepted);
 
+  // See HttpServer::ration.
+  void ration(std::optional<size_t> clients);
+
  private:
   void on_ready(uint32_t events) override;
   void on_deadline() override;
   void take_turn(bool late) override;
-  void accept();
+  void accept(size_t most);
   void rest();
 
   Poller& poller_;
   bool tls_;
+  bool rationed_ = false;
   Descriptor socket_;
   std::function<void(Descriptor)> accepted_;
 };

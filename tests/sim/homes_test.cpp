@@ -2,6 +2,7 @@
 #include "node/homes.h"
 
 #include "sim/live_battle.h"
+#include "stage/messages.h"
 
 namespace duelcast::test {
 namespace {
@@ -60,6 +61,41 @@ TEST_P(WideBattle, KeepsItsPaceWhenARelayInsideTheTreeLosesPower) {
   expect_picture_for(3s);
   for (size_t rank = 0; rank < 10; ++rank)
     EXPECT_EQ(sum(machine(rank), Role::edge, "segments_late_total"), 0);
+}
+
+TEST_P(WideBattle, ItsNewsAndItsAudienceTravelAlongTheTree) {
+  Shape shape = kHomes;
+  // One more edge for each viewer.
+  shape.settings.edge_viewers = 64;
+  start(shape);
+  const NodeId far = machine(9).with_role(Role::edge)[0];
+  std::set<NodeId> asked;
+  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId from, NodeId to, const Bytes& message) {
+    if (from == far && wire::decode<uint16_t>(message) == stage::ClientRequests::kType) asked.insert(to);
+  });
+  std::set<std::string> named;
+  for (int asker = 0; asker < 40; ++asker)
+    named.insert(cluster->edge(far)->edge.find_edges(battle, false)[0]);
+  cluster->run_for(1s);
+  cluster->sim().tap = tap;
+  EXPECT_GT(named.size(), 10);
+  EXPECT_THAT(asked, testing::IsEmpty());
+}
+
+TEST_P(WideBattle, EveryViewerHearsOfTheNextBattleThoughTheRelaysBringTheNewsLate) {
+  start(kHomes);
+  const BattleId next = cluster->create();
+  quiet = true;
+  for (const NodeId relay : cluster->with_role(Role::relay)) {
+    for (const NodeId member : cluster->with_role(Role::stage)) cluster->sim().block(member, relay, true);
+  }
+  ASSERT_TRUE(cluster->command(battle, command::End{next}));
+  cluster->run_for(3s);
+  for (const NodeId relay : cluster->with_role(Role::relay)) {
+    for (const NodeId member : cluster->with_role(Role::stage)) cluster->sim().block(member, relay, false);
+  }
+  cluster->run_for(3s);
+  for (const SimViewer* viewer : viewers) EXPECT_EQ(viewer->next_battle, next);
 }
 
 TEST_P(WideBattle, BreaksNoRunWhenItsHomeIsDrained) {

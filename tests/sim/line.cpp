@@ -29,7 +29,13 @@ Pipe::Pipe(Line& line, client::Slot slot, client::EdgeNumber edge)
       machines_(line.machines_),
       slot_(slot),
       edge_(edge_node(edge)),
-      tcp_(machines_.sim().network(), nullptr, machines_.sim().network().machine_of(edge_)) {}
+      tcp_(machines_.sim().network(), nullptr, machines_.sim().network().machine_of(edge_)) {
+  tcp_.admits = [this] {
+    EdgeProcess* process = machines_.edge(edge_);
+    const auto per_s = process != nullptr ? process->edge.connections_per_s() : std::nullopt;
+    return !per_s || process->door.take(machines_.sim().now(), *per_s, 100ms);
+  };
+}
 
 // The request and its answer follow the SYN and its answer.
 void Pipe::to_edge(Signal signal, std::string_view message) {

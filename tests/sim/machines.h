@@ -1,6 +1,7 @@
 // The nodes of a simulated fleet, with the real logic of their roles, their disks and what can befall them.
 #pragma once
 
+#include "edge/allowance.h"
 #include "edge/edge.h"
 #include "stage/results.h"
 #include "support/cells.h"
@@ -15,6 +16,7 @@ struct EdgeProcess {
   ~EdgeProcess();
 
   Edge edge;
+  Allowance door;
   std::vector<std::shared_ptr<Pipe>> pipes;
 };
 

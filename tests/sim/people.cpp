@@ -77,7 +77,8 @@ void SimViewer::on_segment(Time now, const client::Arrival& segment) {
                     fmt::join(header.counts, ":")));
 }
 
-void SimViewer::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> /*next*/) {
+void SimViewer::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {
+  next_battle = next;
   run_ends.push_back(code);
   if (code != Code::ok && code != Code::ended) machines_.note("a run ends: " + std::string(name_of(code)));
   if (after_run) after_run(code);

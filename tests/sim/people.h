@@ -33,6 +33,8 @@ class SimViewer final : private client::ViewerListener {
   std::vector<Segment> segments;
   std::vector<Code> switches;
   std::vector<Code> run_ends;
+  // As the last of those named it.
+  std::optional<BattleId> next_battle;
   std::map<VoteId, VoteAnswer> answers;
   size_t lost_connections = 0;
   // When the last real segment came.

@@ -28,15 +28,20 @@ void SimTcp::dial_again() {
 void SimTcp::send_leg(int leg, int timeouts) {
   if (ways_[dialler].abandoned || ways_[listener].abandoned) return;
   const auto delay = network_.carry(machines_[leg % 2], machines_[1 - leg % 2], set_up_);
-  if (delay == 0us) return finish_leg(leg);
-  if (delay) return after(*delay, [this, leg] { finish_leg(leg); });
+  if (delay == 0us) return finish_leg(leg, timeouts);
+  if (delay) return after(*delay, [=, this] { finish_leg(leg, timeouts); });
+  resend_leg(leg, timeouts);
+}
+
+void SimTcp::resend_leg(int leg, int timeouts) {
   after(backed_off(leg < kSynLegs ? kSynTimeout : kTimeout, timeouts), [this, leg, timeouts] {
     if (legs_done_ <= leg) send_leg(leg, timeouts + 1);
   });
 }
 
 // Every SYN is answered, but only the first answer leads on.
-void SimTcp::finish_leg(int leg) {
+void SimTcp::finish_leg(int leg, int timeouts) {
+  if (leg == 0 && admits && !admits()) return resend_leg(leg, timeouts);
   if (leg > 0 && leg < legs_done_) return;
   legs_done_ = std::max(legs_done_, leg + 1);
   if (leg + 1 < legs_) return send_leg(leg + 1, 0);

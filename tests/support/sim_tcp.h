@@ -27,6 +27,9 @@ class SimTcp {
   // That end sends and resends nothing more. It also ends a set-up.
   void abandon(End end);
 
+  // Whether the listener answers a SYN now.
+  std::function<bool()> admits;
+
   bool open() const { return legs_done_ == legs_; }
   // It is not set up yet, or waits to resend.
   bool stuck(End from) const { return !open() || !ways_[from].waiting.empty(); }
@@ -56,7 +59,8 @@ class SimTcp {
   };
 
   void send_leg(int leg, int timeouts);
-  void finish_leg(int leg);
+  void resend_leg(int leg, int timeouts);
+  void finish_leg(int leg, int timeouts);
   std::optional<Duration> transmit(End from, Traffic traffic, size_t bytes);
   void pass_in(End from, Duration delay, Passed passed);
   void resend_in(End from, Duration delay);
