@@ -79,10 +79,15 @@ export class Link {
     this.#watch();
   }
 
-  /** It counts as silent while it is doubted, whatever it says. */
-  doubt(doubted: boolean) {
-    this.#doubted = doubted;
-    this.#setSilent(doubted);
+  /** Until `trust`, no message ends a silence. That may begin at once. */
+  doubt(silent: boolean) {
+    this.#doubted = true;
+    this.#setSilent(silent);
+  }
+
+  trust() {
+    this.#doubted = false;
+    this.#hear();
   }
 
   /** Reads nothing and blames nobody until `wake`, like a suspended app. */
@@ -116,11 +121,16 @@ export class Link {
       this.#timer = afterReading(leftMs, () => this.#watch());
       return;
     }
-    if (this.open && !this.#idleMs)
+    if (this.open && !this.#idleMs && !this.#doubted)
       this.session.record.add("silence", { ...this.names, heardAt: this.#heardAt, limitMs });
     this.wasSilent = true;
     if (this.listener.silence) this.#setSilent(true);
     else this.drop(this.#idleMs ? "idle" : "silent");
+  }
+
+  #hear() {
+    this.#heardAt = now();
+    this.#setSilent(false);
   }
 
   #setSilent(silent: boolean) {
@@ -144,10 +154,7 @@ export class Link {
     const reader = new Reader(data);
     const type = reader.u8();
     if (type === Type.ready || type === Type.hold) record.add(type === Type.hold ? "hold" : "welcome", this.names);
-    if (this.#speaks(type)) {
-      this.#heardAt = now();
-      this.#setSilent(this.#doubted);
-    }
+    if (this.#speaks(type) && !this.#doubted) this.#hear();
     if (this.phone.release === "0.1.0" && type === Type.joined) this.terms.silenceMs = plan.segmentMs + 300;
     if (type === Type.goodbye) this.#onGoodbye(reader);
     else if (type === Type.terms) this.#onTerms({ silenceMs: reader.u16(), voteGapMs: reader.u16() });

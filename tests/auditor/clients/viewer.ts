@@ -64,7 +64,13 @@ export class Viewer {
     this.#random = session.random(client);
     const Way = habits.release ? OldRoute : Race;
     this.#route = new Way(session, client, "watch", token, (link) => this.#resume(link), habits);
-    this.#voter = new Voter(session, client, () => this.#link, this.#route);
+    this.#voter = new Voter(
+      session,
+      client,
+      () => this.#link,
+      this.#route,
+      () => this.shows.length > 0,
+    );
     if (this.#route instanceof Race) this.#route.aside = this.#voter;
     this.#countdown = new Countdown(session.plan.segmentMs, habits.behindMs);
     this.#route.connect();
@@ -111,14 +117,14 @@ export class Viewer {
       if (this.#tap !== tap) return;
       this.#giveUp(tap);
       if (this.habits.release) return this.#link?.drop("tap unanswered");
-      this.#joinAgain();
+      this.#joinAgain(true);
     });
   }
 
-  #joinAgain() {
+  #joinAgain(raceAtOnce: boolean) {
     this.#join();
     if (this.#tap) this.#sendSwitch(this.#tap);
-    if (this.#link?.open) this.#link.doubt(true);
+    if (this.#link?.open) this.#link.doubt(raceAtOnce);
   }
 
   #giveUp({ tap }: Tap) {
@@ -205,12 +211,12 @@ export class Viewer {
     const segment = { layout: reader.layout(), cut: readCut(reader) };
     const afterSilence = link.wasSilent && !isBridge(segment) && this.#joining === undefined;
     const overdue = afterSilence && now() - this.#countdown.dueAt(segment.cut.cutMs) > OVERDUE_MS;
-    if (afterSilence) link.wasSilent = false;
+    link.wasSilent = false;
     const ignored = this.#joining !== undefined || overdue;
     this.session.record.add(ignored ? "ignored" : "segment", { ...link.names, hash });
     // One that is ignored counts against the bitrate cap too.
     this.#segmentAt = now();
-    if (overdue) this.#joinAgain();
+    if (overdue) this.#joinAgain(false);
     if (ignored) return;
     // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
     if (this.habits.release === "0.1.0" || !isBridge(segment)) this.#layout = segment.layout;
@@ -228,7 +234,7 @@ export class Viewer {
     this.session.record.add("joinAnswer", { ...link.names, request, code, layout, overtaken });
     if (overtaken) return;
     this.#joining = undefined;
-    link.doubt(false);
+    link.trust();
     if (isTransient(code)) link.drop(code);
     else if (code !== "ok") this.#moveOn();
   }

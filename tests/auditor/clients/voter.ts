@@ -26,6 +26,7 @@ export class Voter {
     readonly client: string,
     readonly link: () => Link | undefined,
     readonly route: Route,
+    readonly hasRun: () => boolean,
   ) {}
 
   get done() {
@@ -63,7 +64,8 @@ export class Voter {
         clearTimeout(vote.repeat);
         vote.limited = false;
         vote.repeat = setTimeout(() => {
-          if (!vote.limited && now() - this.#settledAt >= REPEAT_MS) this.#onLate();
+          const firstFails = this.route.second && now() - this.#settledAt >= REPEAT_MS;
+          if (!vote.limited && (firstFails || !this.hasRun())) this.#onLate();
           this.#send(tag);
         }, REPEAT_MS);
       }
