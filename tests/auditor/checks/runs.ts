@@ -95,7 +95,10 @@ function expectQuiet(history: History, expect: Expect, { node, at: from }: Entry
 
 /** Whether a connection's edge had nothing to serve it with: the edge or its way to a role was lost, or the role itself. */
 function isStarved(history: History, link: number, from: number, to: number) {
-  return history.harmed(link, from, to) || history.inOutage(from, to);
+  // A slow stage cell is stopped whole for most of each second, and takes no chunk meanwhile.
+  const feeds = history.links.get(link)?.some(({ kind }) => kind === "chunk");
+  const stageStands = history.faults.some((fault) => fault.action === "slow" && overlaps(fault, from, to));
+  return (feeds && stageStands) || history.harmed(link, from, to) || history.inOutage(from, to);
 }
 
 export const runChecks: Record<string, Check> = {
