@@ -15,9 +15,10 @@ constexpr Duration kPatience = deadline::kVoteRetry;
 constexpr Duration kLate = World::kLinkSilence;
 constexpr Duration kRaceEvery = 100ms;
 constexpr Duration kLookBackEvery = 1s;
-// The budget: a copy every so often, and so much of that saved up.
-constexpr Duration kCopyCosts = 50ms;
-constexpr Duration kSavedUp = 3s;
+// The budget: a copy every so often, and so much of that saved up. A race that is won fills it again, so only
+// copies that find nothing use it up.
+constexpr Duration kCopyCosts = 500ms;
+constexpr Duration kSavedUp = 15s;
 
 }  // namespace
 
@@ -115,7 +116,8 @@ void BatchSender::copy(Flight& flight, size_t ways) {
   Route& route = *flight.route;
   const Time now = node_.now();
   Time& spent = spent_.try_emplace(route.lane.cell, kLongAgo).first->second;
-  if (spent > now) return;
+  // Looking back leaves half of it for races.
+  if (spent > (ways < route.ways.size() ? now - kSavedUp / 2 : now)) return;
   for (size_t step = 1; step <= ways; ++step) {
     const size_t way = (route.copied_to + step) % ways;
     const NodeId to = node_of(route, way);
@@ -179,6 +181,7 @@ void BatchSender::learn(const Flight& flight, NodeId from) {
   }
   // What has failed one lane has mostly failed the others.
   ++detours_;
+  spent_.erase(route.lane.cell);
   const size_t failed = route.best;
   for (auto& [key, other] : routes_) {
     if (!other.beside(route) || other.best != failed) continue;

@@ -124,7 +124,7 @@ TEST(Routing, AnOutageOfTheTallyAddsFewBatchesToAnEdges) {
   };
   const double usual = batches_in_ten_seconds();
   for (const NodeId member : rig.members()) rig.sim.pause(member, true);
-  EXPECT_LE(batches_in_ten_seconds(), usual + 60 + 10 * 20);
+  EXPECT_LE(batches_in_ten_seconds(), usual + 31 + 10 * 2);
 }
 
 // 48 machines, each with an edge and a relay, which makes three hubs.
