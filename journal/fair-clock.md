@@ -35,7 +35,8 @@ own to the edges and the tally, 105 simulated closes were at most 0.28 s late. W
 reaches nobody cannot complain in any design, and its viewers move within the grace. With three of four edges silent, 12 closes were on time and lost none of 970 votes.
 
 `BatchSender` remembered one failed relay, and each hop took up to 700 ms to give a batch back, so trying every way in turn would have outlasted a vote's patience. Now
-copies of one late batch race, on a budget, and nothing is given back.
+copies of one late batch race, on a budget, and nothing is given back. The budget began at 20 copies a second. We cut it to 2, suspecting the copies in two seeds whose full links
+never recovered from a blackout. It cost the stories nothing, but cured neither seed.
 
 ## What a break costs
 
