@@ -32,13 +32,22 @@ class Pressure {
   // Takes the share of a connection's packets that were lost, with each segment.
   void note_loss(Time now, std::optional<double> share) {
     if (share) loss_share_ += (*share - loss_share_) / kSegmentsRemembered;
+    if (share) hit_share_ += ((*share > 0 ? 1 : 0) - hit_share_) / kSegmentsRemembered;
+    if (hit_share_ > kJamShare) {
+      hit_share_ = 0;
+      jammed_at_ = now;
+    }
     if (loss_share_ <= kFullLossShare) return;
     loss_share_ = 0;
     full_at_ = now;
   }
-  // When it last needed fewer packets from a viewer whose own last loss was then. Others' losses alone never
-  // count against a viewer.
-  Time overloaded_at(Time lost_at) const { return std::max(behind_at_, std::min(full_at_, lost_at)); }
+  // When it last needed fewer packets from a viewer whose own last loss was then. Others' losses count
+  // against a viewer only in a jam.
+  Time overloaded_at(Time lost_at) const {
+    return std::max({behind_at_, jammed_at_, std::min(full_at_, lost_at)});
+  }
+  // Its own network drops packets, so further connections would only add to that.
+  bool jammed() const { return node_.now() < jammed_at_ + World::kLinkReset; }
   // It reads 0 while it is off.
   void set_on(bool on) {
     if (on == probe_.pending()) return;
@@ -58,6 +67,8 @@ class Pressure {
   static constexpr double kSegmentsRemembered = 512;
   // Well above what phones lose.
   static constexpr double kFullLossShare = 0.04;
+  // So many clean paths do not begin to lose packets at once for causes of their own.
+  static constexpr double kJamShare = 0.3;
 
   void measure() {
     const Time now = node_.now();
@@ -86,6 +97,8 @@ class Pressure {
   double loss_share_ = 0;
   Time behind_at_;
   Time full_at_;
+  double hit_share_ = 0;
+  Time jammed_at_;
   Duration was_busy_{};
   Time due_ = kNever;
   Timer probe_;

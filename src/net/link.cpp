@@ -12,6 +12,8 @@ namespace {
 
 // Leaves the choice of port to `connect`, which can reuse one port for many peers.
 using BindAddressOnly = asio::detail::socket_option::boolean<IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT>;
+// For its first six resends. Thousands of viewers may wait behind one lost packet.
+using ResendWithoutBackOff = asio::detail::socket_option::boolean<IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS>;
 
 std::string name_in(const Fleet& fleet, NodeId id) {
   const Member* member = fleet.find(id);
@@ -131,7 +133,9 @@ void Link::on_ping() {
 void Link::dial_if_due(Time now) {
   drop_dials([now](const DialPtr& dial) { return now - dial->started >= World::kLinkReset; });
   const Duration down = now - (healthy_ || !waiting_.empty() ? last_heard_ : failed_at_);
-  if (now - last_dial_ < LinkUse::dial_after(down, context_.node.in_doubt()) || has_dial(Dial::Step::greeting)) return;
+  if (now - last_dial_ < LinkUse::dial_after(down, context_.node.in_doubt()) ||
+      has_dial(Dial::Step::greeting))
+    return;
   const auto endpoint = context_.config.endpoints.find(peer_);
   if (endpoint == context_.config.endpoints.end()) return;
   last_dial_ = now;
@@ -211,6 +215,7 @@ void Link::attach(StreamPtr stream, std::string greeting) {
   ++sessions_;
   hear();
   resend_every_second(stream->socket.native_handle());
+  stream->socket.set_option(ResendWithoutBackOff(true));
   channel_ = std::make_shared<Channel>(std::move(stream), static_cast<Listener&>(*this), std::move(greeting));
   context_.sent_bytes += std::exchange(waiting_bytes_, 0) + sizeof(uint32_t) * waiting_.size();
   for (Bytes& message : std::exchange(waiting_, {})) channel_->push(std::move(message));
