@@ -25,18 +25,31 @@ include(cmake/dependencies.cmake)
 include(cmake/unity.cmake)
 include(cmake/web_files.cmake)
 
-file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
-list(FILTER core_sources EXCLUDE REGEX "src/cli/")
-add_library(duelcast_core STATIC ${core_sources})
-target_include_directories(duelcast_core PUBLIC src)
-target_compile_definitions(duelcast_core PUBLIC DUELCAST_VERSION="${PROJECT_VERSION}")
-target_link_libraries(duelcast_core PUBLIC duelcast_dependencies)
-compile_by_folder(duelcast_core)
+# Nothing compiles while an include points the wrong way.
+set(check_includes -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)
+file(GLOB_RECURSE checked_files CONFIGURE_DEPENDS src/*.h src/*.cpp tools/*.h tools/*.cpp)
+add_custom_command(OUTPUT includes.checked
+  COMMAND ${CMAKE_COMMAND} -DROOT=${PROJECT_SOURCE_DIR} ${check_includes}
+  COMMAND ${CMAKE_COMMAND} -E touch includes.checked
+  DEPENDS ${checked_files} cmake/libraries.cmake cmake/check_includes.cmake)
+add_custom_target(includes DEPENDS includes.checked)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-add_executable(duelcast ${cli_sources})
-target_link_libraries(duelcast PRIVATE duelcast_core)
-compile_by_folder(duelcast)
+function(library folder)
+  get_filename_component(name ${folder} NAME)
+  get_filename_component(parent ${folder} DIRECTORY)
+  list(TRANSFORM ARGN PREPEND duelcast_ OUTPUT_VARIABLE uses)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp)
+  add_library(duelcast_${name} STATIC ${sources})
+  target_include_directories(duelcast_${name} PUBLIC ${parent})
+  target_link_libraries(duelcast_${name} PUBLIC ${uses} duelcast_dependencies)
+  add_dependencies(duelcast_${name} includes)
+  compile_by_folder(duelcast_${name})
+endfunction()
+include(cmake/libraries.cmake)
+target_compile_definitions(duelcast_base PUBLIC DUELCAST_VERSION="${PROJECT_VERSION}")
+
+add_executable(duelcast $<TARGET_OBJECTS:duelcast_commands>)
+target_link_libraries(duelcast PRIVATE duelcast_commands)
 
 include(packaging/install.cmake)
 
@@ -44,7 +57,7 @@ file(GLOB bench_common_sources CONFIGURE_DEPENDS bench/common/*.cpp)
 add_library(bench_common STATIC EXCLUDE_FROM_ALL ${bench_common_sources})
 target_include_directories(bench_common PUBLIC bench)
 target_compile_definitions(bench_common PRIVATE DUELCAST_SOURCE="${PROJECT_SOURCE_DIR}")
-target_link_libraries(bench_common PUBLIC duelcast_core)
+target_link_libraries(bench_common PUBLIC duelcast_app duelcast_load duelcast_demo)
 
 # Each folder of bench/ with a main.cpp becomes FOLDER_bench, which its run script builds.
 file(GLOB bench_mains CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/bench bench/*/main.cpp)

@@ -27,7 +27,7 @@ pkg_check_modules(video REQUIRED IMPORTED_TARGET libavcodec libavformat libavuti
 find_library(YUV_LIBRARY yuv REQUIRED)
 target_link_libraries(duelcast_dependencies INTERFACE PkgConfig::video ${YUV_LIBRARY})
 find_path(UNIFONT_DIR unifont_upper.otf PATHS /usr/share/fonts/opentype/unifont REQUIRED)
-set_source_files_properties(src/media/h264/font.cpp PROPERTIES
+set_source_files_properties(src/common/media/h264/font.cpp PROPERTIES
   COMPILE_DEFINITIONS DUELCAST_UNIFONT_DIR="${UNIFONT_DIR}")
 
 # It replaces malloc, whose lists of free blocks are slow once they have left the cache. ASan brings its own.

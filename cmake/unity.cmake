@@ -21,6 +21,8 @@ function(compile_by_folder target)
   foreach(source ${sources})
     cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE path)
     cmake_path(GET path PARENT_PATH folder)
+    # The folders of these libraries are too small to pay for a file each.
+    string(REGEX REPLACE "^(src/(contracts|common|edge)|tools/client)/.*" "\\1" folder ${folder})
     string(MAKE_C_IDENTIFIER ${folder} group)
     names_defined_in(${source} names)
     list(JOIN names "|" any_name)
@@ -33,4 +35,4 @@ function(compile_by_folder target)
 endfunction()
 
 # The kernel's tcp_info, which it needs, clashes with the C library's.
-set_source_files_properties(src/front/channel.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(src/runtime/http/channel.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -1,4 +1,4 @@
-# Turns the files of web/ into a table of addresses and contents, for src/front/calls/player.cpp.
+# Turns the files of web/ into a table of addresses and contents, for src/edge/api/player.cpp.
 file(GLOB_RECURSE web_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/web web/*)
 list(FILTER web_files EXCLUDE REGEX "(^|/)(\\.|node_modules/)")
 set(web_table "")
@@ -9,4 +9,4 @@ foreach(name ${web_files})
   string(APPEND web_table "{\"/player/${name}\", \"${content}\"sv},  // NOLINT\n")
 endforeach()
 file(CONFIGURE OUTPUT generated/web_files.inc CONTENT "@web_table@" @ONLY)
-set_property(SOURCE src/front/calls/player.cpp PROPERTY INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/generated)
+set_property(SOURCE src/edge/api/player.cpp PROPERTY INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/generated)

@@ -5,7 +5,7 @@ include(GoogleTest)
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
 add_library(test_support STATIC ${support_sources})
 target_include_directories(test_support PUBLIC .)
-target_link_libraries(test_support PUBLIC duelcast_core GTest::gmock)
+target_link_libraries(test_support PUBLIC duelcast_app duelcast_load duelcast_demo GTest::gmock)
 compile_by_folder(test_support)
 target_compile_definitions(test_support PUBLIC
   DUELCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" DUELCAST_BINARY="${PROJECT_BINARY_DIR}/duelcast")
@@ -25,3 +25,9 @@ endforeach()
 file(GLOB planted_bugs CONFIGURE_DEPENDS sim/planted/*.patch)
 add_test(NAME planted_bugs_still_apply COMMAND git apply --check ${planted_bugs}
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+
+add_test(NAME a_wrong_include_is_refused
+  COMMAND ${CMAKE_COMMAND} -DROOT=${CMAKE_CURRENT_SOURCE_DIR}/fixtures/wrong-include ${check_includes})
+set_tests_properties(a_wrong_include_is_refused PROPERTIES
+  PASS_REGULAR_EXPRESSION "CMake Error.*src/edge/wrong.h may not include stage/stage.h"
+  FAIL_REGULAR_EXPRESSION "base/time.h")

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "front/descriptor.h"
-#include "server/fleet_file.h"
+#include "base/descriptor.h"
+#include "fleet/fleet_file.h"
 
 namespace duelcast::bench {
 

@@ -5,7 +5,7 @@
 
 #include "common/cluster.h"
 #include "common/report.h"
-#include "tools/feeder.h"
+#include "demo/feeder.h"
 
 namespace duelcast::bench {
 

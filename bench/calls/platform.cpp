@@ -4,7 +4,7 @@
 #include <set>
 
 #include "common/finale.h"
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
 #include "parts.h"
 
 namespace duelcast::bench {

@@ -1,9 +1,9 @@
 // How long a killed node takes to be ready again, with its disk and with an empty one.
 #include "common/finale.h"
 #include "common/process.h"
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
+#include "fleet/admin_client.h"
 #include "parts.h"
-#include "server/admin_client.h"
 
 namespace duelcast::bench {
 namespace {

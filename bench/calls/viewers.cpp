@@ -7,9 +7,9 @@
 #include "base/hash.h"
 #include "client/viewer.h"
 #include "common/finale.h"
-#include "front/battle_json.h"
-#include "media/synthetic/frames.h"
-#include "model/segment.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/model/segment.h"
+#include "contracts/protocol/battle_json.h"
 #include "parts.h"
 
 namespace duelcast::bench {

@@ -4,8 +4,8 @@
 
 #include <future>
 
+#include "demo/gateway.h"
 #include "load/random.h"
-#include "tools/gateway.h"
 
 namespace duelcast::bench {
 namespace {

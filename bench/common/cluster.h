@@ -1,8 +1,8 @@
 // A local cluster for one measurement, driven as a platform would drive it.
 #pragma once
 
-#include "server/local_cluster.h"
-#include "tools/gateway.h"
+#include "demo/gateway.h"
+#include "fleet/local_cluster.h"
 
 namespace duelcast::bench {
 

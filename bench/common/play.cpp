@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/files.h"
 #include "common/cluster.h"
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
 #include "load/notices.h"
-#include "server/files.h"
 
 namespace duelcast::bench {
 namespace {

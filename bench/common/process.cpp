@@ -8,7 +8,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 
-#include "server/admin_client.h"
+#include "fleet/admin_client.h"
 
 namespace duelcast::bench {
 

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <csignal>
 
-#include "server/files.h"
+#include "base/files.h"
 
 namespace duelcast::bench {
 

@@ -4,11 +4,11 @@
 
 #include <deque>
 
+#include "base/files.h"
 #include "client/net/network.h"
 #include "common/process.h"
-#include "front/frame_reader.h"
+#include "contracts/protocol/frame_reader.h"
 #include "recording.h"
-#include "server/files.h"
 #include "sides.h"
 
 namespace duelcast::bench {

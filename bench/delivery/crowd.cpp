@@ -5,14 +5,14 @@
 
 #include <deque>
 
+#include "base/descriptor.h"
 #include "base/hash.h"
 #include "client/net/network.h"
 #include "client/net/stream.h"
-#include "front/descriptor.h"
+#include "common/media/synthetic/frames.h"
+#include "common/media/tracks.h"
+#include "demo/gateway.h"
 #include "load/random.h"
-#include "media/synthetic/frames.h"
-#include "media/tracks.h"
-#include "tools/gateway.h"
 
 namespace duelcast::bench {
 namespace {

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <future>
 
-#include "model/media.h"
+#include "contracts/model/media.h"
 
 namespace duelcast::bench {
 

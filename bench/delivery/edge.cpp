@@ -3,8 +3,8 @@
 
 #include "client/net/upgrade.h"
 #include "common/cluster.h"
+#include "demo/feeder.h"
 #include "sides.h"
-#include "tools/feeder.h"
 
 namespace duelcast::bench {
 namespace {

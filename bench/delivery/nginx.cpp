@@ -7,8 +7,8 @@
 
 #include "client/net/network.h"
 #include "common/process.h"
+#include "fleet/self_signed.h"
 #include "recording.h"
-#include "server/self_signed.h"
 #include "sides.h"
 
 namespace duelcast::bench {

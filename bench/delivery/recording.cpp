@@ -4,11 +4,11 @@
 
 #include <fstream>
 
+#include "common/media/codec.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/protocol/frame.h"
 #include "crowd.h"
-#include "media/codec.h"
-#include "media/synthetic/frames.h"
-#include "protocol/frame.h"
-#include "tools/gateway.h"
+#include "demo/gateway.h"
 
 namespace duelcast::bench {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "model/media.h"
+#include "contracts/model/media.h"
 
 namespace duelcast::bench {
 

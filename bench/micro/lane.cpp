@@ -4,8 +4,8 @@
 #include <chrono>
 #include <random>
 
+#include "contracts/messages/vote_batch.h"
 #include "tally/lane_state.h"
-#include "tally/vote_batch.h"
 
 namespace duelcast {
 namespace {

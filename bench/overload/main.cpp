@@ -5,8 +5,8 @@
 #include "client/viewer.h"
 #include "common/finale.h"
 #include "common/play.h"
-#include "front/battle_json.h"
-#include "server/admin_client.h"
+#include "contracts/protocol/battle_json.h"
+#include "fleet/admin_client.h"
 
 namespace duelcast::bench {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "common/finale.h"
 #include "common/play.h"
-#include "server/admin_client.h"
+#include "fleet/admin_client.h"
 
 namespace duelcast::bench {
 namespace {

@@ -5,13 +5,13 @@
 #include <fstream>
 #include <thread>
 
+#include "base/files.h"
 #include "common/process.h"
 #include "common/report.h"
+#include "contracts/protocol/battle_json.h"
 #include "faults.h"
-#include "front/battle_json.h"
+#include "fleet/fleet_file.h"
 #include "samples.h"
-#include "server/files.h"
-#include "server/fleet_file.h"
 
 namespace duelcast::bench {
 namespace {

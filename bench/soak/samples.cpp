@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "server/files.h"
+#include "base/files.h"
 
 namespace duelcast::bench {
 namespace {

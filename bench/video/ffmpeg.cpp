@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "media/h264/geometry.h"
+#include "common/media/h264/geometry.h"
 
 namespace duelcast::bench {
 namespace {
@@ -26,7 +26,7 @@ double ffmpeg(const std::string& arguments) {
   return children_cpu_s() - before;
 }
 
-// The settings of media/h264/encoder.cpp, with a keyframe for each segment. x264's own rate control
+// The settings of common/media/h264/encoder.cpp, with a keyframe for each segment. x264's own rate control
 // stands in for ours, at the same bitrate.
 std::string encoder_options(const Media& media, Layout layout) {
   const size_t bits = 8 * media.segment_budget(layout.rung());

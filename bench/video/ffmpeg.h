@@ -1,7 +1,7 @@
 // The benchmark's uses of the ffmpeg program. Files are in the current folder.
 #pragma once
 
-#include "model/cut.h"
+#include "contracts/model/cut.h"
 
 namespace duelcast::bench {
 

@@ -6,13 +6,13 @@
 #include <random>
 
 #include "base/wire.h"
+#include "common/media/codec.h"
+#include "common/media/h264/chunk.h"
+#include "common/media/tracks.h"
 #include "common/report.h"
+#include "contracts/model/segment.h"
+#include "demo/video_file.h"
 #include "ffmpeg.h"
-#include "media/codec.h"
-#include "media/h264/chunk.h"
-#include "media/tracks.h"
-#include "model/segment.h"
-#include "tools/video_file.h"
 
 namespace duelcast::bench {
 namespace {

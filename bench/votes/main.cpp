@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/finale.h"
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
 #include "redis.h"
 
 namespace duelcast::bench {

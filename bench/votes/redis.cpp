@@ -9,7 +9,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
-#include "server/admin_client.h"
+#include "fleet/admin_client.h"
 
 namespace duelcast::bench {
 namespace {

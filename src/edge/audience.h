@@ -1,6 +1,6 @@
 #pragma once
 
-#include "delivery/subscriber.h"
+#include "common/delivery/subscriber.h"
 #include "edge/directions.h"
 #include "edge/pressure.h"
 #include "edge/vote_allowance.h"

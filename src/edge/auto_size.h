@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "model/deadlines.h"
-#include "model/layout.h"
+#include "contracts/model/deadlines.h"
+#include "contracts/model/layout.h"
 
 namespace duelcast {
 

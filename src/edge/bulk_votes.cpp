@@ -1,6 +1,6 @@
 #include "edge/bulk_votes.h"
 
-#include "protocol/frame.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast {
 namespace {

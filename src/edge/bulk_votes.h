@@ -1,7 +1,7 @@
 #pragma once
 
+#include "contracts/protocol/messages.h"
 #include "edge/voting.h"
-#include "protocol/messages.h"
 
 namespace duelcast {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "contracts/placement/homes.h"
 #include "edge/edge_loads.h"
-#include "node/homes.h"
 
 namespace duelcast {
 

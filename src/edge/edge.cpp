@@ -1,11 +1,11 @@
 #include "edge/edge.h"
 
-#include "delivery/subscriber.h"
+#include "common/delivery/subscriber.h"
 #include "edge/bulk_votes.h"
 #include "edge/directions.h"
+#include "edge/feed_forwarder.h"
 #include "edge/fetches.h"
 #include "edge/viewer.h"
-#include "stage/feed_forwarder.h"
 
 namespace duelcast {
 

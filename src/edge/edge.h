@@ -1,7 +1,8 @@
 #pragma once
 
-#include "edge/battles.h"
-#include "model/vote.h"
+#include "common/battles/battles.h"
+#include "contracts/model/vote.h"
+#include "runtime/http/session.h"
 
 namespace duelcast {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "node/homes.h"
-#include "node/link_use.h"
+#include "contracts/placement/homes.h"
+#include "runtime/node/link_use.h"
 
 namespace duelcast {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node.h"
+#include "runtime/node/node.h"
 
 namespace duelcast {
 

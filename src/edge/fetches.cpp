@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "node/homes.h"
-#include "protocol/frame.h"
+#include "contracts/placement/homes.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast {
 namespace {

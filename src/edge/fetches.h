@@ -1,7 +1,7 @@
 #pragma once
 
-#include "delivery/stream.h"
-#include "edge/battles.h"
+#include "common/battles/battles.h"
+#include "common/delivery/stream.h"
 #include "edge/edge.h"
 
 namespace duelcast {

@@ -1,9 +1,10 @@
 // Turns what a viewer asks for into a layout that its battle offers.
 #pragma once
 
-#include "delivery/messages.h"
-#include "edge/session.h"
-#include "protocol/messages.h"
+#include "contracts/messages/delivery.h"
+#include "contracts/model/grant.h"
+#include "contracts/protocol/messages.h"
+#include "runtime/http/session.h"
 
 namespace duelcast {
 

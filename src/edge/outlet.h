@@ -3,9 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/prefetch.h"
+#include "contracts/protocol/frame.h"
 #include "edge/beat.h"
 #include "edge/terms.h"
-#include "protocol/frame.h"
 
 namespace duelcast {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast {
 namespace {

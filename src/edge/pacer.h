@@ -1,6 +1,6 @@
 #pragma once
 
-#include "model/media.h"
+#include "contracts/model/media.h"
 
 namespace duelcast {
 

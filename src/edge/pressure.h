@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "node/node.h"
+#include "runtime/node/node.h"
 
 namespace duelcast {
 

@@ -3,9 +3,9 @@
 
 #include <bit>
 
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/messages.h"
 #include "edge/transit.h"
-#include "model/deadlines.h"
-#include "protocol/messages.h"
 
 namespace duelcast {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast {
 namespace {

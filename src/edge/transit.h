@@ -4,7 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "edge/pacer.h"
-#include "edge/session.h"
+#include "runtime/http/session.h"
 
 namespace duelcast {
 

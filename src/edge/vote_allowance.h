@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "contracts/model/deadlines.h"
 #include "edge/allowance.h"
-#include "model/deadlines.h"
-#include "node/node.h"
+#include "runtime/node/node.h"
 
 namespace duelcast {
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/hash.h"
-#include "edge/battles.h"
-#include "edge/session.h"
-#include "tally/vote_router.h"
+#include "common/battles/battles.h"
+#include "edge/vote_router.h"
+#include "runtime/http/session.h"
 
 namespace duelcast {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "log/replica.h"
-#include "stage/messages.h"
+#include "runtime/log/replica.h"
+#include "stage/member_messages.h"
 #include "stage/shard_state.h"
 
 namespace duelcast::stage {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "node/homes.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast::stage {
 namespace {

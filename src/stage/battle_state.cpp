@@ -1,7 +1,7 @@
 #include "stage/battle_state.h"
 
-#include "model/deadlines.h"
-#include "stage/rules.h"
+#include "common/battles/rules.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast::stage {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/replica.h"
+#include "runtime/log/replica.h"
 #include "stage/chunk_store.h"
 
 namespace duelcast::stage {

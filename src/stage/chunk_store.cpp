@@ -1,7 +1,7 @@
 #include "stage/chunk_store.h"
 
-#include "log/preference.h"
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
+#include "runtime/log/preference.h"
 
 namespace duelcast::stage {
 

@@ -5,9 +5,9 @@
 #include <bitset>
 #include <deque>
 
+#include "common/battles/outbox.h"
 #include "stage/battle_state.h"
-#include "stage/messages.h"
-#include "stage/outbox.h"
+#include "stage/member_messages.h"
 
 namespace duelcast::stage {
 

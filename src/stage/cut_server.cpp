@@ -1,7 +1,8 @@
 #include "stage/cut_server.h"
 
-#include "frozen/thaw.h"
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
+#include "runtime/node/peer_clocks.h"
+#include "stage/thaw.h"
 
 namespace duelcast::stage {
 namespace {
@@ -207,7 +208,7 @@ Time CutServer::time_of(const BattleId& id, Index index) const {
 }
 
 void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
-  const Aged cut_at = Aged::of(time_of(id, cut.header.index), node_);
+  const Aged cut_at = aged_moment(time_of(id, cut.header.index), node_);
   services_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at});
 }
 

@@ -1,6 +1,6 @@
 #include "stage/desk.h"
 
-#include "stage/rules.h"
+#include "common/battles/rules.h"
 
 namespace duelcast::stage {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "model/deadlines.h"
-#include "node/homes.h"
+#include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
 #include "stage/term.h"
 
 namespace duelcast::stage {

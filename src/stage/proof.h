@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include "model/battle.h"
-#include "model/vote.h"
-#include "node/node.h"
+#include "contracts/model/battle.h"
+#include "contracts/model/vote.h"
+#include "runtime/node/node.h"
 
 namespace duelcast::stage {
 

@@ -1,7 +1,7 @@
 #include "stage/reel.h"
 
 #include "base/wire.h"
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast::stage {
 namespace {

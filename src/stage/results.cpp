@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
-#include "frozen/thaw.h"
+#include "stage/thaw.h"
 
 namespace duelcast {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <span>
 
-#include "model/battle.h"
+#include "contracts/model/battle.h"
 
 struct sqlite3;
 

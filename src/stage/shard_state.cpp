@@ -1,8 +1,8 @@
 #include "stage/shard_state.h"
 
 #include "base/wire.h"
-#include "frozen/thaw.h"
-#include "stage/rules.h"
+#include "common/battles/rules.h"
+#include "stage/thaw.h"
 
 namespace duelcast::stage {
 namespace {

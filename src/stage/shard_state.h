@@ -4,9 +4,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/error.h"
-#include "log/replica.h"
+#include "contracts/messages/lane_report.h"
+#include "runtime/log/replica.h"
 #include "stage/battle_state.h"
-#include "tally/lane_report.h"
 
 namespace duelcast::stage {
 

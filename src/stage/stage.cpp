@@ -2,9 +2,9 @@
 
 #include <deque>
 
+#include "common/votes/vote_merger.h"
 #include "stage/chunk_share.h"
 #include "stage/leader.h"
-#include "tally/vote_merger.h"
 
 namespace duelcast {
 namespace stage {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/replica.h"
+#include "runtime/log/replica.h"
 #include "stage/results.h"
 
 namespace duelcast {

@@ -1,12 +1,12 @@
 // What a shard's log holds. An entry is its format, the leader's wall time and a list of steps.
 #pragma once
 
-#include "stage/commands.h"
+#include "contracts/messages/commands.h"
 #include "stage/timeline.h"
 
 namespace duelcast::stage {
 
-// Of entries and snapshots. Earlier formats are in src/frozen, and are still read.
+// Of entries and snapshots. Earlier formats are in src/contracts/frozen, and are still read.
 inline constexpr uint8_t kFormat = 3;
 
 // By lane of the ballot, and then by host number.
@@ -25,17 +25,6 @@ struct Run {
   std::vector<LogId> lanes;
   uint64_t key = 0;
   uint32_t window = 0;
-};
-struct OpenFeed {
-  BattleId battle;
-  HostNumber host = 0;
-  Feed feed;
-};
-// As an edge sends it. The log gets a TakeChunk in its place.
-struct AddChunk {
-  OpenFeed source;
-  uint64_t sequence = 0;
-  Bytes chunk;
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {

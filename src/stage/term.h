@@ -1,12 +1,12 @@
 #pragma once
 
+#include "common/battles/outbox.h"
 #include "stage/archive.h"
 #include "stage/chunk_copier.h"
-#include "stage/outbox.h"
+#include "stage/lane_choice.h"
+#include "stage/lane_watcher.h"
 #include "stage/proof.h"
 #include "stage/stage.h"
-#include "tally/lane_choice.h"
-#include "tally/lane_watcher.h"
 
 namespace duelcast::stage {
 

@@ -6,20 +6,12 @@
 
 #include <map>
 
-#include "model/cut.h"
-#include "node/fleet.h"
+#include "contracts/messages/stage.h"
+#include "contracts/model/cut.h"
+#include "contracts/placement/fleet.h"
 #include "stage/digest.h"
 
 namespace duelcast::stage {
-
-// One connection of a host.
-struct Feed {
-  NodeId edge = NodeId::none;
-  // The edge's own name for it.
-  uint64_t id = 0;
-  // Given out by the shard's log, from 1. Of a host's feeds, the one with the highest ticket is shown.
-  uint64_t ticket = 0;
-};
 
 // From 1 in each battle. 0 names no chunk.
 using ChunkNumber = uint64_t;

@@ -81,7 +81,7 @@ void CountReporter::watch(NodeId from, tally::Watch watch) {
   tally::Counts counts{.leading = leading()};
   for (const auto& lane : lanes_) add_all(counts, *lane, added);
   node_.send(from, counts);
-  heartbeat_timer_.set_by(node_.now() + kHeartbeat);
+  heartbeat_timer_.set_by(node_.now() + tally::Counts::kHeartbeat);
 }
 
 void CountReporter::recount(NodeId from, const tally::Recount& recount) {
@@ -159,10 +159,10 @@ void CountReporter::send_round() {
 void CountReporter::send_heartbeats() {
   const tally::Counts heartbeat{.leading = leading()};
   for (const auto& [to, watcher] : watchers_) {
-    const bool idle = node_.now() - watcher.last_sent >= kHeartbeat / 2;
+    const bool idle = node_.now() - watcher.last_sent >= tally::Counts::kHeartbeat / 2;
     if (idle && !heartbeat.leading.empty() && node_.healthy(to)) node_.send(to, heartbeat);
   }
-  if (!watchers_.empty()) heartbeat_timer_.set_in(kHeartbeat);
+  if (!watchers_.empty()) heartbeat_timer_.set_in(tally::Counts::kHeartbeat);
 }
 
 // A shard that has retired its last battle in a lane watches it no more, so its whole cell is told.

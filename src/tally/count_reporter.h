@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "log/replica.h"
-#include "tally/messages.h"
+#include "contracts/messages/tally.h"
+#include "runtime/log/replica.h"
 
 namespace duelcast {
 
@@ -13,7 +13,6 @@ class Lane;
 
 class CountReporter : public Part {
  public:
-  static constexpr Duration kHeartbeat = 200ms;
   static constexpr Duration kShowHoldings = 2s;
 
   CountReporter(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes);

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "log/replica.h"
+#include "runtime/log/replica.h"
 #include "tally/lane_state.h"
 
 namespace duelcast {

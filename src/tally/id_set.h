@@ -12,7 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
-#include "model/ids.h"
+#include "contracts/model/ids.h"
 #include "tally/blocks.h"
 
 namespace duelcast {

@@ -1,9 +1,9 @@
 #include "tally/lane.h"
 
-#include "frozen/thaw.h"
+#include "contracts/messages/vote_batch.h"
 #include "tally/count_reporter.h"
 #include "tally/tally.h"
-#include "tally/vote_batch.h"
+#include "tally/thaw.h"
 
 namespace duelcast {
 namespace {

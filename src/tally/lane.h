@@ -4,10 +4,10 @@
 
 #include <deque>
 
-#include "log/replica.h"
+#include "contracts/messages/tally.h"
+#include "runtime/log/replica.h"
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
-#include "tally/messages.h"
 
 namespace duelcast {
 

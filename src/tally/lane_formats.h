@@ -1,9 +1,9 @@
-// What a lane's log and snapshots hold. Earlier formats are in src/frozen.
+// What a lane's log and snapshots hold. Earlier formats are in src/contracts/frozen.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include "tally/lane_report.h"
+#include "contracts/messages/lane_report.h"
 
 namespace duelcast::tally {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "frozen/thaw.h"
-#include "tally/vote_batch.h"
+#include "contracts/messages/vote_batch.h"
+#include "tally/thaw.h"
 
 namespace duelcast {
 

@@ -9,9 +9,9 @@
 #include <deque>
 #include <map>
 
-#include "model/vote.h"
+#include "contracts/messages/tally.h"
+#include "contracts/model/vote.h"
 #include "tally/id_set.h"
-#include "tally/messages.h"
 
 namespace duelcast {
 

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "model/cut.h"
-#include "protocol/frame.h"
+#include "contracts/model/cut.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast {
 namespace {

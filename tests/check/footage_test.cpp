@@ -1,8 +1,8 @@
 #include "check/footage.h"
 
+#include "common/media/feed_size.h"
+#include "common/media/h264/chunk.h"
 #include "media/cuts.h"
-#include "media/feed_size.h"
-#include "media/h264/chunk.h"
 
 namespace duelcast::check {
 namespace {

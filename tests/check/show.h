@@ -8,10 +8,10 @@
 #include "check/packing.h"
 #include "check/witness.h"
 #include "client/fake_transport.h"
-#include "media/codec.h"
-#include "media/synthetic/frames.h"
-#include "media/tracks.h"
-#include "protocol/frame.h"
+#include "common/media/codec.h"
+#include "common/media/synthetic/frames.h"
+#include "common/media/tracks.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast::test {
 

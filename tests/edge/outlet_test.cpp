@@ -5,7 +5,7 @@
 #include <random>
 
 #include "check/meter.h"
-#include "node/fleet.h"
+#include "contracts/placement/fleet.h"
 
 namespace duelcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
 
 #include <gmock/gmock.h>
 

@@ -2,11 +2,11 @@
 
 #include <fstream>
 
+#include "common/media/synthetic/frames.h"
+#include "contracts/protocol/messages.h"
+#include "edge/api/call.h"
 #include "edge/vote_allowance.h"
-#include "front/calls/call.h"
 #include "front/door.h"
-#include "media/synthetic/frames.h"
-#include "protocol/messages.h"
 
 namespace duelcast::test {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "delivery/mixer.h"
+#include "mixer/mixer.h"
 #include "stage/stage.h"
 #include "tally/tally.h"
 

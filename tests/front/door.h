@@ -6,7 +6,7 @@
 
 #include <boost/json.hpp>
 
-#include "front/front_door.h"
+#include "edge/api/front_door.h"
 #include "front/openapi.h"
 #include "stage/results.h"
 #include "support/cells.h"

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "contracts/protocol/frame.h"
 #include "front/peer.h"
 #include "front/refusal.h"
-#include "protocol/frame.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,7 +1,7 @@
 // Mutated requests and messages, sent to a working edge.
+#include "common/media/synthetic/frames.h"
+#include "contracts/protocol/messages.h"
 #include "front/door.h"
-#include "media/synthetic/frames.h"
-#include "protocol/messages.h"
 #include "support/fuzzer.h"
 
 namespace duelcast::test {

@@ -4,11 +4,11 @@
 #include <fstream>
 #include <future>
 
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/test_picture.h"
+#include "contracts/model/segment.h"
+#include "contracts/protocol/messages.h"
 #include "front/door.h"
-#include "media/h264/chunk.h"
-#include "media/h264/test_picture.h"
-#include "model/segment.h"
-#include "protocol/messages.h"
 #include "stage/stage.h"
 
 namespace duelcast::test {

@@ -3,9 +3,9 @@
 #include <deque>
 #include <thread>
 
-#include "front/lobby.h"
 #include "front/peer.h"
-#include "node/metrics.h"
+#include "runtime/http/lobby.h"
+#include "runtime/node/metrics.h"
 
 namespace duelcast::test {
 namespace {

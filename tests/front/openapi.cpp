@@ -10,7 +10,7 @@
 #include <valijson/schema_parser.hpp>
 #include <valijson/validator.hpp>
 
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
 
 namespace duelcast::test {
 namespace {

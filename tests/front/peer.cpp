@@ -6,7 +6,7 @@
 
 #include <boost/beast/http/parser.hpp>
 
-#include "protocol/frame.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast::test {
 

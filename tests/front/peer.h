@@ -5,8 +5,8 @@
 
 #include <boost/asio/io_context.hpp>
 
-#include "front/frame_reader.h"
-#include "front/http_server.h"
+#include "contracts/protocol/frame_reader.h"
+#include "runtime/http/http_server.h"
 #include "support/system.h"
 
 namespace duelcast::test {

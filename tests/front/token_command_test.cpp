@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "fleet/fleet_plan.h"
 #include "server/command.h"
-#include "server/fleet_plan.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "front/tokens.h"
+#include "contracts/protocol/tokens.h"
 
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>

@@ -1,10 +1,10 @@
-#include "front/web_socket.h"
+#include "runtime/http/web_socket.h"
 
 #include <gmock/gmock.h>
 
+#include "contracts/protocol/frame.h"
 #include "front/peer.h"
-#include "node/metrics.h"
-#include "protocol/frame.h"
+#include "runtime/node/metrics.h"
 
 namespace duelcast::test {
 namespace {

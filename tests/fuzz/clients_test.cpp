@@ -1,11 +1,11 @@
 // What the clients and the load generator read: an edge's HTTP answers, and the files of a run.
 #include <gtest/gtest.h>
 
+#include "base/files.h"
 #include "check/packing.h"
 #include "client/net/upgrade.h"
 #include "fuzz/mutant_file.h"
 #include "load/part_record.h"
-#include "server/files.h"
 #include "support/fuzzer.h"
 
 namespace duelcast::test {

@@ -6,8 +6,8 @@
 #include <boost/asio/write.hpp>
 
 #include "base/wire.h"
-#include "net/channel.h"
-#include "net/handshake.h"
+#include "runtime/net/channel.h"
+#include "runtime/net/handshake.h"
 #include "support/fuzzer.h"
 
 namespace duelcast::test {

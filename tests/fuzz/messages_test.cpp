@@ -1,17 +1,18 @@
 // The binary formats: WebSocket frames, and the messages of clients and of nodes.
-#include "delivery/messages.h"
+#include "runtime/log/messages.h"
 
 #include <gtest/gtest.h>
 
 #include <boost/core/demangle.hpp>
 
-#include "front/frame_reader.h"
-#include "log/messages.h"
-#include "protocol/frame.h"
-#include "stage/messages.h"
+#include "contracts/messages/delivery.h"
+#include "contracts/messages/stage.h"
+#include "contracts/messages/tally.h"
+#include "contracts/messages/vote_batch.h"
+#include "contracts/protocol/frame.h"
+#include "contracts/protocol/frame_reader.h"
+#include "stage/member_messages.h"
 #include "support/fuzzer.h"
-#include "tally/messages.h"
-#include "tally/vote_batch.h"
 
 namespace duelcast::test {
 namespace {

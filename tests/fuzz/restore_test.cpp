@@ -2,13 +2,13 @@
 #include <gtest/gtest.h>
 
 #include "base/wire.h"
-#include "log/inspect.h"
-#include "log/records.h"
+#include "contracts/messages/vote_batch.h"
+#include "runtime/log/inspect.h"
+#include "runtime/log/records.h"
 #include "stage/shard_state.h"
 #include "support/fuzzer.h"
 #include "support/sim_disk.h"
 #include "tally/lane_state.h"
-#include "tally/vote_batch.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,9 +1,9 @@
 // Media tracks, and the records of a log's files.
-#include "log/records.h"
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/test_picture.h"
+#include "common/media/synthetic/frames.h"
 #include "media/cuts.h"
-#include "media/h264/chunk.h"
-#include "media/h264/test_picture.h"
-#include "media/synthetic/frames.h"
+#include "runtime/log/records.h"
 #include "support/fuzzer.h"
 
 namespace duelcast::test {

@@ -3,13 +3,13 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "base/files.h"
 #include "base/wire.h"
-#include "front/battle_json.h"
-#include "front/tokens.h"
+#include "contracts/protocol/battle_json.h"
+#include "contracts/protocol/tokens.h"
+#include "fleet/fleet_plan.h"
 #include "fuzz/mutant_file.h"
 #include "load/scenario.h"
-#include "server/files.h"
-#include "server/fleet_plan.h"
 #include "support/fuzzer.h"
 
 namespace duelcast::test {

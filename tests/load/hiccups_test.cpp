@@ -7,9 +7,9 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "client/net/network.h"
+#include "fleet/local_cluster.h"
 #include "load/private_network.h"
 #include "scenarios.h"
-#include "server/local_cluster.h"
 
 namespace duelcast::load {
 namespace {

@@ -6,7 +6,7 @@
 #include "client/net/http_client.h"
 #include "client/net/web_socket.h"
 #include "client/viewer.h"
-#include "server/local_cluster.h"
+#include "fleet/local_cluster.h"
 #include "support/system.h"
 
 namespace duelcast::client {

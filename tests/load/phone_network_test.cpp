@@ -10,8 +10,8 @@
 #include <csignal>
 #include <future>
 
+#include "contracts/protocol/frame.h"
 #include "load/private_network.h"
-#include "protocol/frame.h"
 #include "support/system.h"
 
 namespace duelcast::load {

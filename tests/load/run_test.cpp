@@ -6,9 +6,9 @@
 #include <boost/json.hpp>
 #include <future>
 
+#include "base/files.h"
+#include "fleet/local_cluster.h"
 #include "scenarios.h"
-#include "server/files.h"
-#include "server/local_cluster.h"
 
 namespace duelcast::load {
 namespace {

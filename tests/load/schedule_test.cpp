@@ -5,11 +5,11 @@
 #include <map>
 #include <set>
 
+#include "contracts/placement/homes.h"
+#include "fleet/fleet_plan.h"
 #include "load/roster.h"
 #include "load/tastes.h"
-#include "node/homes.h"
 #include "scenarios.h"
-#include "server/fleet_plan.h"
 
 namespace duelcast::load {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "fleet/fleet_plan.h"
 #include "load/excuses.h"
-#include "server/fleet_plan.h"
 
 namespace duelcast::load {
 namespace {

@@ -1,4 +1,4 @@
-#include "log/folder_disk.h"
+#include "runtime/log/folder_disk.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 // Executions that lose committed entries under simpler restart rules.
-#include "log/messages.h"
 #include "log/rig.h"
+#include "runtime/log/messages.h"
 
 namespace duelcast::test {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "log/leaders.h"
+#include "runtime/log/leaders.h"
 #include "support/cells.h"
 
 namespace duelcast::test {

@@ -1,9 +1,9 @@
 // Snapshots, trimming, flow control and disk trouble.
 #include "base/hash.h"
-#include "log/inspect.h"
-#include "log/messages.h"
-#include "log/records.h"
 #include "log/rig.h"
+#include "runtime/log/inspect.h"
+#include "runtime/log/messages.h"
+#include "runtime/log/records.h"
 
 namespace duelcast::test {
 namespace {

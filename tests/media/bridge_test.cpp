@@ -1,8 +1,8 @@
 #include "base/hash.h"
-#include "media/h264/geometry.h"
-#include "media/scoreboard.h"
-#include "media/synthetic/frames.h"
-#include "protocol/frame.h"
+#include "common/media/h264/geometry.h"
+#include "common/media/scoreboard.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/protocol/frame.h"
 #include "video.h"
 
 namespace duelcast::h264 {

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/wire.h"
-#include "media/codec.h"
-#include "model/segment.h"
+#include "common/media/codec.h"
+#include "contracts/model/segment.h"
 
 namespace duelcast {
 

@@ -1,9 +1,9 @@
 #include <set>
 
-#include "media/h264/backdrop.h"
-#include "media/h264/font.h"
-#include "media/h264/scaler.h"
-#include "media/scoreboard.h"
+#include "common/media/h264/backdrop.h"
+#include "common/media/h264/font.h"
+#include "common/media/h264/scaler.h"
+#include "common/media/scoreboard.h"
 #include "video.h"
 
 namespace duelcast::h264 {

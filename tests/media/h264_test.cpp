@@ -4,11 +4,11 @@ extern "C" {
 #include <libavutil/cpu.h>
 }
 
-#include "media/h264/chunk.h"
-#include "media/h264/geometry.h"
-#include "media/h264/golden.h"
-#include "media/h264/scaler.h"
-#include "media/tracks.h"
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/geometry.h"
+#include "common/media/h264/golden.h"
+#include "common/media/h264/scaler.h"
+#include "common/media/tracks.h"
 #include "video.h"
 
 namespace duelcast::h264 {

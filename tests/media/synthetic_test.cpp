@@ -1,7 +1,7 @@
+#include "common/media/synthetic/frames.h"
+#include "common/media/tracks.h"
+#include "contracts/protocol/frame.h"
 #include "cuts.h"
-#include "media/synthetic/frames.h"
-#include "media/tracks.h"
-#include "protocol/frame.h"
 
 namespace duelcast::synthetic {
 namespace {

@@ -9,9 +9,9 @@ extern "C" {
 }
 
 #include "base/hash.h"
-#include "media/h264/chunk.h"
-#include "media/h264/geometry.h"
-#include "media/h264/test_picture.h"
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/geometry.h"
+#include "common/media/h264/test_picture.h"
 #include "support/system.h"
 
 namespace duelcast::h264 {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/media/h264/picture.h"
 #include "cuts.h"
-#include "media/h264/picture.h"
 
 namespace duelcast::h264 {
 

@@ -1,6 +1,6 @@
-#include "tools/video_file.h"
+#include "demo/video_file.h"
 
-#include "media/h264/chunk.h"
+#include "common/media/h264/chunk.h"
 #include "support/system.h"
 #include "video.h"
 

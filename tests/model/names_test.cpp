@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "model/battle.h"
+#include "contracts/model/battle.h"
 
 namespace duelcast {
 namespace {

@@ -3,8 +3,8 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "net/handshake.h"
 #include "net/live_node.h"
+#include "runtime/net/handshake.h"
 
 namespace duelcast::test {
 namespace {

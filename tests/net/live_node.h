@@ -6,7 +6,7 @@
 #include <future>
 #include <thread>
 
-#include "net/real_world.h"
+#include "runtime/net/real_world.h"
 #include "support/sim.h"
 #include "support/system.h"
 

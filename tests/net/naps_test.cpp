@@ -1,4 +1,4 @@
-#include "net/naps.h"
+#include "runtime/net/naps.h"
 
 #include <gtest/gtest.h>
 

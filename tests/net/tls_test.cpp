@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "net/live_node.h"
-#include "net/tls_session.h"
+#include "runtime/net/tls_session.h"
 
 namespace duelcast::test {
 namespace {

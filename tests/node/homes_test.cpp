@@ -1,4 +1,4 @@
-#include "node/homes.h"
+#include "contracts/placement/homes.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <ranges>
 #include <set>
 
-#include "delivery/placement.h"
+#include "contracts/placement/placement.h"
 #include "support/machines.h"
 #include "support/sim.h"
 

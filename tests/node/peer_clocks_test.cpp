@@ -1,4 +1,4 @@
-#include "node/peer_clocks.h"
+#include "runtime/node/peer_clocks.h"
 
 #include <gmock/gmock.h>
 
@@ -22,7 +22,7 @@ struct Moment {
 struct Correspondent {
   Correspondent(Node& node, Sim& sim, NodeId peer)
       : clocks(node), timer(node, [this, &node, &sim, peer] {
-          node.send(peer, Moment{Aged::of(node.now(), node),
+          node.send(peer, Moment{aged_moment(node.now(), node),
                                  static_cast<uint64_t>(sim.now().time_since_epoch().count())});
           timer.set_in(100ms);
         }) {

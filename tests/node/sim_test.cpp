@@ -1,4 +1,4 @@
-// The simulated world keeps the contract of node/world.h.
+// The simulated world keeps the contract of runtime/node/world.h.
 #include "support/sim.h"
 
 #include <gmock/gmock.h>

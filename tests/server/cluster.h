@@ -5,8 +5,8 @@
 
 #include <boost/json.hpp>
 
+#include "fleet/local_cluster.h"
 #include "server/command.h"
-#include "server/local_cluster.h"
 
 namespace duelcast::test {
 

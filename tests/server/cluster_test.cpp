@@ -1,6 +1,6 @@
 #include "server/cluster.h"
 
-#include "server/files.h"
+#include "base/files.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,10 +1,10 @@
 // `duelcast fleet` only writes a file, so these machines' addresses are never dialled.
 #include <gmock/gmock.h>
 
-#include "node/homes.h"
+#include "base/files.h"
+#include "contracts/placement/homes.h"
+#include "fleet/fleet_file.h"
 #include "server/command.h"
-#include "server/files.h"
-#include "server/fleet_file.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,10 +1,10 @@
-#include "server/fleet_file.h"
+#include "fleet/fleet_file.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "server/files.h"
-#include "server/settings_keys.h"
+#include "base/files.h"
+#include "fleet/settings_keys.h"
 #include "support/system.h"
 
 namespace duelcast::test {

@@ -5,10 +5,10 @@
 
 #include <boost/json.hpp>
 
-#include "server/admin_client.h"
+#include "base/files.h"
+#include "fleet/admin_client.h"
+#include "fleet/fleet_plan.h"
 #include "server/command.h"
-#include "server/files.h"
-#include "server/fleet_plan.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,9 +1,9 @@
 #include <mutex>
 #include <thread>
 
-#include "front/http_server.h"
+#include "base/files.h"
+#include "runtime/http/http_server.h"
 #include "server/cluster.h"
-#include "server/files.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,10 +1,10 @@
 // Bridge renditions and the ages of cuts, on their way from the stage to an edge's streams.
 #include <gmock/gmock.h>
 
-#include "delivery/subscriber.h"
-#include "media/synthetic/frames.h"
-#include "model/deadlines.h"
-#include "protocol/frame.h"
+#include "common/delivery/subscriber.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/frame.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {

@@ -1,7 +1,7 @@
 // Chunks live in memory. They outlast every fault that their cell tolerates, and runs outlast the rest.
 #include <gmock/gmock.h>
 
-#include "log/preference.h"
+#include "runtime/log/preference.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {

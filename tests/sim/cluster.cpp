@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast::test {
 namespace {

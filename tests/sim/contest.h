@@ -1,7 +1,7 @@
 // A short battle whose viewers tap through its timed close.
 #pragma once
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {

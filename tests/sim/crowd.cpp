@@ -1,6 +1,6 @@
 #include "sim/crowd.h"
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast::test {
 

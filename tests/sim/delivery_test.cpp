@@ -1,7 +1,7 @@
 // Switching, mixing on demand and the delivery tree, on the whole simulated cluster.
 #include <gmock/gmock.h>
 
-#include "delivery/placement.h"
+#include "contracts/placement/placement.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "node/homes.h"
-#include "node/link_use.h"
+#include "contracts/placement/homes.h"
+#include "runtime/node/link_use.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {

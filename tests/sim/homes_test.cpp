@@ -1,8 +1,8 @@
 // A battle that is watched on every machine of a fleet which is wide enough for a tree of relays.
-#include "node/homes.h"
+#include "contracts/placement/homes.h"
 
+#include "contracts/messages/stage.h"
 #include "sim/live_battle.h"
-#include "stage/messages.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,5 +1,5 @@
 // Hosts that come and go and clocks that step, while a battle runs on the whole cluster.
-#include "media/synthetic/frames.h"
+#include "common/media/synthetic/frames.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {

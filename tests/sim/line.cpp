@@ -1,6 +1,6 @@
 #include "sim/line.h"
 
-#include "protocol/frame.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast::test {
 namespace {

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
-#include "delivery/mixer.h"
-#include "delivery/relay.h"
+#include "mixer/mixer.h"
+#include "relay/relay.h"
 #include "sim/line.h"
 #include "stage/stage.h"
 #include "tally/tally.h"

@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 #include "sim/level.h"
 
 namespace duelcast::test {

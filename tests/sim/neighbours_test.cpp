@@ -1,7 +1,7 @@
 // Nodes find far cells when they need them, and let go of them afterwards.
 #include <gtest/gtest.h>
 
-#include "node/homes.h"
+#include "contracts/placement/homes.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {

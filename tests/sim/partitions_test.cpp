@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {

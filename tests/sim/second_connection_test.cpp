@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "contracts/placement/ways.h"
 #include "sim/cluster.h"
-#include "tally/ways.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,8 +1,8 @@
 // What passes between shards and lanes, on the whole cluster: whom trouble reaches, and when vote IDs go.
 #include <gmock/gmock.h>
 
+#include "contracts/messages/tally.h"
 #include "sim/cluster.h"
-#include "tally/messages.h"
 
 namespace duelcast::test {
 namespace {

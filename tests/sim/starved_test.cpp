@@ -3,9 +3,9 @@
 
 #include <bit>
 
-#include "delivery/messages.h"
-#include "model/deadlines.h"
-#include "protocol/frame.h"
+#include "contracts/messages/delivery.h"
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/frame.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {

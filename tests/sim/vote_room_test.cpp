@@ -1,7 +1,7 @@
 // How battles share a tally cell's room for vote IDs, on the whole cluster.
 #include <gmock/gmock.h>
 
-#include "front/battle_json.h"
+#include "contracts/protocol/battle_json.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {

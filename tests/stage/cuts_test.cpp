@@ -1,5 +1,5 @@
 // What a mixer gets from the stage: cuts without chunks, their ages, and from which member.
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 #include "stage/rig.h"
 
 namespace duelcast::test {

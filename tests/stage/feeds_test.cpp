@@ -1,5 +1,5 @@
-#include "media/synthetic/frames.h"
-#include "stage/messages.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/messages/stage.h"
 #include "stage/rig.h"
 
 namespace duelcast::test {

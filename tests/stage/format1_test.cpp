@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "frozen/format2.h"
+#include "contracts/frozen/format2.h"
 #include "stage/shard_state.h"
 
 namespace duelcast::stage {

@@ -1,9 +1,10 @@
 #include <filesystem>
 
 #include "base/temp_folder.h"
-#include "stage/messages.h"
+#include "common/battles/rules.h"
+#include "contracts/messages/stage.h"
+#include "stage/member_messages.h"
 #include "stage/rig.h"
-#include "stage/rules.h"
 #include "stage/shard_state.h"
 
 namespace duelcast::test {

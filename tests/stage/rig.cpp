@@ -1,7 +1,7 @@
 #include "stage/rig.h"
 
-#include "media/synthetic/frames.h"
-#include "protocol/frame.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/protocol/frame.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {

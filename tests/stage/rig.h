@@ -3,13 +3,13 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/messages.h"
-#include "stage/cut_source.h"
-#include "stage/feed_forwarder.h"
+#include "common/battles/stage_client.h"
+#include "contracts/protocol/messages.h"
+#include "edge/feed_forwarder.h"
+#include "edge/vote_router.h"
+#include "mixer/cut_source.h"
 #include "stage/stage.h"
-#include "stage/stage_client.h"
 #include "support/cells.h"
-#include "tally/vote_router.h"
 
 namespace duelcast {
 

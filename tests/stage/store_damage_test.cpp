@@ -1,8 +1,8 @@
 #include <fstream>
 
-#include "server/files.h"
+#include "base/files.h"
+#include "common/battles/rules.h"
 #include "stage/rig.h"
-#include "stage/rules.h"
 #include "support/system.h"
 
 namespace duelcast::test {

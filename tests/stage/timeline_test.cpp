@@ -1,4 +1,4 @@
-#include "model/deadlines.h"
+#include "contracts/model/deadlines.h"
 #include "stage/rig.h"
 
 namespace duelcast::test {

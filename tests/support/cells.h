@@ -1,7 +1,7 @@
 // Founding cells in the simulator, whatever logic owns their replicas.
 #pragma once
 
-#include "log/replica.h"
+#include "runtime/log/replica.h"
 #include "support/sim.h"
 #include "support/sim_disk.h"
 

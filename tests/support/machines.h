@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "node/homes.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast::test {
 

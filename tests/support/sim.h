@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "node/node.h"
+#include "runtime/node/node.h"
 #include "support/sim_clock.h"
 #include "support/sim_network.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <random>
 
-#include "node/disk.h"
+#include "runtime/node/disk.h"
 
 namespace duelcast::test {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "node/link_use.h"
+#include "runtime/node/link_use.h"
 #include "support/sim_tcp.h"
 
 namespace duelcast::test {

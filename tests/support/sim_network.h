@@ -8,7 +8,7 @@
 #include <numeric>
 #include <optional>
 
-#include "node/fleet.h"
+#include "contracts/placement/fleet.h"
 
 namespace duelcast::test {
 
@@ -76,7 +76,7 @@ class SimNetwork {
   Duration lag{};
   Duration client_lag{};
   LinkBudget budget;
-  // TCP's back-off goes no further: see net/resends.h.
+  // TCP's back-off goes no further: see runtime/net/resends.h.
   Duration longest_resend = 1s;
 
  private:

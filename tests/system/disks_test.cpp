@@ -6,8 +6,8 @@
 
 #include <fstream>
 
+#include "base/files.h"
 #include "base/wire.h"
-#include "server/files.h"
 #include "stage/results.h"
 #include "system/fleet.h"
 

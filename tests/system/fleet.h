@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "server/local_cluster.h"
+#include "demo/gateway.h"
+#include "fleet/local_cluster.h"
 #include "support/system.h"
-#include "tools/gateway.h"
 
 namespace duelcast::test {
 

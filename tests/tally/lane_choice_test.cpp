@@ -1,4 +1,4 @@
-#include "tally/lane_choice.h"
+#include "stage/lane_choice.h"
 
 #include <gmock/gmock.h>
 

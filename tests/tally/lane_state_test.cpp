@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "contracts/messages/vote_batch.h"
 #include "tally/lane_formats.h"
-#include "tally/vote_batch.h"
 
 namespace duelcast {
 namespace {

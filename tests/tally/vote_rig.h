@@ -4,11 +4,11 @@
 
 #include <gmock/gmock.h>
 
+#include "common/votes/vote_merger.h"
+#include "edge/vote_router.h"
+#include "stage/lane_watcher.h"
 #include "support/cells.h"
-#include "tally/lane_watcher.h"
 #include "tally/tally.h"
-#include "tally/vote_merger.h"
-#include "tally/vote_router.h"
 
 namespace duelcast::test {
 

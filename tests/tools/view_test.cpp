@@ -1,10 +1,10 @@
-#include "tools/view.h"
+#include "demo/view.h"
 
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "tools/terminal.h"
+#include "demo/terminal.h"
 
 namespace duelcast::tools {
 namespace {

@@ -1,0 +1,24 @@
+# The project's libraries, and what each may include. `library(FOLDER USES...)` makes duelcast_NAME of a
+# folder, which may include the libraries that it uses and those below them. check_includes.cmake reads this too.
+library(src/base)
+library(src/contracts base)
+library(src/runtime contracts)
+library(src/common runtime)
+
+# One for each kind of process. None uses another.
+library(src/edge common)
+library(src/relay common)
+library(src/mixer common)
+library(src/stage common)
+library(src/tally common)
+
+library(src/fleet common)
+
+# No node runs these, and they use no role's code.
+library(tools/client runtime)
+library(tools/check client common)
+library(tools/load check fleet)
+library(tools/demo client common)
+
+library(src/app edge relay mixer stage tally fleet)
+library(tools/commands app load demo)

@@ -1,0 +1,172 @@
+#include "app/admin_port.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+#include <sstream>
+
+#include "base/crypto.h"
+#include "runtime/log/replica.h"
+
+namespace duelcast {
+namespace {
+
+namespace json = boost::json;
+using Verb = boost::beast::http::verb;
+
+constexpr size_t kMaxConnections = 256;
+
+double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+uint64_t resident_bytes() {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident;
+  return resident * getpagesize();
+}
+
+Replica* replica_of(const Node& node) {
+  for (Part* part : node.parts()) {
+    if (auto* replica = dynamic_cast<Replica*>(part)) return replica;
+  }
+  return nullptr;
+}
+
+json::value name_or_null(const Fleet& fleet, NodeId id) {
+  const Member* member = fleet.find(id);
+  return member != nullptr ? json::value(member->name) : json::value();
+}
+
+json::array logs_to_json(const Replica& replica, const Fleet& fleet) {
+  json::array logs;
+  for (const LogStatus& log : replica.status()) {
+    json::array waits_for;
+    for (const NodeId member : log.waits_for) waits_for.push_back(name_or_null(fleet, member));
+    logs.push_back(json::object{{"leader", name_or_null(fleet, log.leader)},
+                                {"term", log.term},
+                                {"commit", log.commit},
+                                {"lag", log.lag},
+                                {"voter", log.voter},
+                                {"waits_for", waits_for}});
+  }
+  return logs;
+}
+
+}  // namespace
+
+AdminPort::AdminPort(boost::asio::io_context& io, Node& node, const boost::asio::ip::tcp::endpoint& endpoint)
+    : Part(node),
+      sampler_(node, [this] { sample_cpu(); }),
+      server_(io, {.listen = endpoint, .max_connections = kMaxConnections},
+              [this](const HttpRequest& request, const Respond& respond) { handle(request, respond); }) {
+  Metrics& metrics = node.metrics();
+  metrics.gauge("cpu_seconds", "CPU that this process has used", cpu_seconds);
+  metrics.gauge("resident_bytes", "Memory that this process holds", resident_bytes);
+  metrics.gauge("ready", "1 if /readyz answers 200", [this] { return waits().empty() ? 1 : 0; });
+  metrics.gauge("fleet_file_refused", "1 while the fleet file on disk is not the one in force",
+                [this] { return fleet_trouble_.empty() ? 0 : 1; });
+  sample_cpu();
+}
+
+void AdminPort::sample_cpu() {
+  const double used = cpu_seconds();
+  const Time now = node_.now();
+  cores_ = (used - std::exchange(sampled_cpu_s_, used)) / to_seconds(now - std::exchange(sampled_, now));
+  sampler_.set_in(2s);
+}
+
+void AdminPort::handle(const HttpRequest& request, const Respond& respond) {
+  const std::string path = request.path();
+  const bool reads = request.method() == Verb::get;
+  if (reads && path == "/metrics") {
+    HttpResponse response = HttpResponse::text(node_.metrics().prometheus_text());
+    response.content_type = "text/plain; version=0.0.4; charset=utf-8";
+    respond(std::move(response));
+  } else if (reads && path == "/healthz") {
+    respond(HttpResponse::text("ok\n"));
+  } else if (reads && path == "/readyz") {
+    const std::vector<std::string> causes = waits();
+    respond(causes.empty() ? HttpResponse::text("ready\n")
+                           : HttpResponse::text(fmt::format("{}\n", fmt::join(causes, "; ")), 503));
+  } else if (reads && path == "/status") {
+    respond(HttpResponse::json(status(request)));
+  } else if (request.method() == Verb::post && path == "/loads") {
+    respond(HttpResponse::json(loads(request.message.body())));
+  } else if (request.method() == Verb::post && path == "/found") {
+    found(request, respond);
+  } else {
+    throw Refusal(Code::not_found,
+                  "this port has GET /metrics, /healthz, /readyz and /status, and POST /loads and /found");
+  }
+}
+
+void AdminPort::found(const HttpRequest& request, const Respond& respond) {
+  if (!same_secret(request.header("Authorization"), "Bearer " + secret_)) {
+    throw Refusal(Code::unauthorized, "founding needs the fleet's node secret");
+  }
+  Replica* replica = replica_of(node_);
+  if (replica == nullptr) throw Refusal(Code::unsupported, "only stage and tally nodes have a cell");
+  replica->found([respond](const Result<Epoch>& epoch) {
+    respond(epoch ? HttpResponse::json(json::object{{"epoch", *epoch}}) : HttpResponse::error(epoch.error()));
+  });
+}
+
+std::vector<std::string> AdminPort::waits() const {
+  if (stopping_) return {"the node is stopping"};
+  std::vector<std::string> causes;
+  for (const Part* part : node_.parts()) {
+    if (std::string cause = part->waiting_for(); !cause.empty()) causes.push_back(std::move(cause));
+  }
+  return causes;
+}
+
+uint64_t AdminPort::load_of(std::string_view battle) const {
+  const BattleId id = parse_battle_id(battle);
+  uint64_t load = 0;
+  for (const Part* part : node_.parts()) load += part->load_of(id);
+  return load;
+}
+
+json::array AdminPort::loads(const std::string& battles) const {
+  json::array loads;
+  std::istringstream words(battles);
+  for (std::string battle; words >> battle;) loads.emplace_back(load_of(battle));
+  return loads;
+}
+
+json::object AdminPort::status(const HttpRequest& request) const {
+  uint64_t load = 0;
+  for (const auto& parameter : request.url.params()) {
+    if (parameter.key == "battle") load += load_of(parameter.value);
+  }
+  json::array unreachable;
+  for (const auto& [id, member] : node_.fleet().members()) {
+    if (!node_.healthy(id)) unreachable.emplace_back(member.name);
+  }
+  const std::vector<std::string> causes = waits();
+  const Member& self = node_.self();
+  json::object status = {{"name", self.name},
+                         {"role", name_of(self.role)},
+                         {"version", DUELCAST_VERSION},
+                         {"pid", getpid()},
+                         {"wall_ms", node_.world().wall_ms()},
+                         {"ready", causes.empty()},
+                         {"draining", stopping_ || self.draining},
+                         {"waiting_for", json::array(causes.begin(), causes.end())},
+                         {"unreachable", unreachable},
+                         {"fleet_file_error", fleet_trouble_},
+                         {"mixers_short", node_.metrics().value("mixer_short") > 0},
+                         {"load", load},
+                         {"cores", cores_},
+                         {"resident_bytes", resident_bytes()}};
+  if (const Replica* replica = replica_of(node_)) {
+    status["cell"] = self.cell;
+    status["epoch"] = replica->id(0).epoch;
+    status["logs"] = logs_to_json(*replica, node_.fleet());
+  }
+  return status;
+}
+
+}  // namespace duelcast

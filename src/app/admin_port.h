@@ -1,0 +1,38 @@
+#pragma once
+
+#include "runtime/http/http_server.h"
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+// A node's port for operators: /metrics, /healthz, /readyz, /status and POST /found.
+class AdminPort : public Part {
+ public:
+  AdminPort(boost::asio::io_context& io, Node& node, const boost::asio::ip::tcp::endpoint& endpoint);
+
+  // Guards /found.
+  void set_secret(std::string secret) { secret_ = std::move(secret); }
+  // Why the fleet file on disk is not the one in force, or empty.
+  void set_fleet_trouble(std::string trouble) { fleet_trouble_ = std::move(trouble); }
+  void on_drain() override { stopping_ = true; }
+
+ private:
+  void handle(const HttpRequest& request, const Respond& respond);
+  void found(const HttpRequest& request, const Respond& respond);
+  uint64_t load_of(std::string_view battle) const;
+  boost::json::array loads(const std::string& battles) const;
+  std::vector<std::string> waits() const;
+  boost::json::object status(const HttpRequest& request) const;
+  void sample_cpu();
+
+  std::string secret_;
+  std::string fleet_trouble_;
+  bool stopping_ = false;
+  Timer sampler_;
+  Time sampled_;
+  double sampled_cpu_s_ = 0;
+  double cores_ = 0;
+  HttpServer server_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,136 @@
+#include "app/node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+
+#include "app/admin_port.h"
+#include "app/roles.h"
+#include "base/files.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kReloadPeriod = 500ms;
+constexpr Duration kDrainCheckPeriod = 20ms;
+
+net::Endpoint endpoint_of(const NodeEntry& node, uint16_t port) {
+  return {boost::asio::ip::make_address(node.address), port};
+}
+
+net::LinkConfig link_config(const FleetFile& file) {
+  net::LinkConfig config{.secret = file.secrets.node};
+  for (const NodeEntry& node : file.nodes)
+    config.endpoints[node.member.id()] = endpoint_of(node, node.link_port);
+  if (const auto& tls = file.link_tls) config.tls = mutual_tls(tls->cert, tls->key, tls->ca);
+  return config;
+}
+
+// A renewed certificate counts as an edit too.
+std::vector<std::filesystem::path> watched_files(const std::filesystem::path& path, const FleetFile& file) {
+  std::vector<std::filesystem::path> paths = {path};
+  for (const auto& tls : {file.client_tls, file.link_tls}) {
+    if (tls) paths.insert(paths.end(), {tls->cert, tls->key, tls->ca});
+  }
+  return paths;
+}
+
+class NodeProcess {
+ public:
+  NodeProcess(std::filesystem::path path, const std::string& name, const std::filesystem::path& data)
+      : path_(std::move(path)),
+        fleet_version_(version_of_files({path_})),
+        file_(FleetFile::load(path_)),
+        self_(file_.node(name)),
+        watched_(watched_files(path_, file_)),
+        world_(file_.fleet(), self_.member.id(), link_config(file_)),
+        signals_(world_.io(), SIGTERM, SIGINT),
+        admin_(world_.io(), world_.node(), endpoint_of(self_, self_.admin_port)),
+        role_(start_role(world_, file_, data / name)),
+        reload_timer_(world_.node(), [this] { reload_if_edited(); }),
+        drain_timer_(world_.node(), [this] { stop_if_drained(); }) {
+    admin_.set_secret(file_.secrets.node);
+  }
+
+  void run() {
+    spdlog::info("running as {}, version {}, admin at {}", name_of(self_.member.role), DUELCAST_VERSION,
+                 self_.admin_url());
+    // An edit during the start must not be missed.
+    if (version_of_files({path_}) == fleet_version_) fleet_version_ = version_of_files(watched_);
+    reload_timer_.set_in(kReloadPeriod);
+    signals_.async_wait([this](net::ErrorCode, int) { drain(); });
+    world_.run();
+  }
+
+ private:
+  void reload_if_edited() {
+    reload_timer_.set_in(kReloadPeriod);
+    const std::string version = version_of_files(watched_);
+    if (std::exchange(fleet_version_, version) == version) return;
+    try {
+      reload();
+      admin_.set_fleet_trouble("");
+      spdlog::info("took up the edited fleet file");
+    } catch (const std::runtime_error& error) {
+      admin_.set_fleet_trouble(error.what());
+      spdlog::error("keeps its fleet as it was: {}", error.what());
+    }
+  }
+
+  // Whatever can fail comes first.
+  void reload() {
+    FleetFile next = FleetFile::load(path_);
+    watched_ = watched_files(path_, next);
+    if (!next.node(self_.member.name).same_process(self_)) {
+      throw Refusal(Code::malformed, "a change of this node's role, cell, address or ports needs a restart");
+    }
+    file_.check_change(next);
+    net::LinkConfig links = link_config(next);
+    role_->configure(next);
+
+    file_ = std::move(next);
+    admin_.set_secret(file_.secrets.node);
+    world_.links().configure(std::move(links));
+    world_.node().change_fleet(file_.fleet());
+  }
+
+  void drain() {
+    spdlog::info("draining");
+    signals_.async_wait([this](net::ErrorCode, int) { world_.stop(); });
+    drain_deadline_ = world_.now() + kDrainLimit;
+    const std::span<Part* const> parts = world_.node().parts();
+    for (Part* part : std::vector(parts.begin(), parts.end())) part->on_drain();
+    drain_timer_.set_in(kDrainCheckPeriod);
+  }
+
+  void stop_if_drained() {
+    const bool drained = std::ranges::all_of(world_.node().parts(), &Part::drained);
+    if (!drained && world_.now() < drain_deadline_) return drain_timer_.set_in(kDrainCheckPeriod);
+    spdlog::info(drained ? "drained" : "stops before all its work is handed over");
+    world_.stop();
+  }
+
+  std::filesystem::path path_;
+  std::string fleet_version_;
+  FleetFile file_;
+  NodeEntry self_;
+  std::vector<std::filesystem::path> watched_;
+  RealWorld world_;
+  boost::asio::signal_set signals_;
+  AdminPort admin_;
+  std::unique_ptr<RunningRole> role_;
+  Timer reload_timer_;
+  Timer drain_timer_;
+  Time drain_deadline_;
+};
+
+}  // namespace
+
+void run_node(const std::filesystem::path& fleet, const std::string& name,
+              const std::filesystem::path& data) {
+  spdlog::set_default_logger(spdlog::default_logger()->clone(name));
+  raise_descriptor_limit();
+  NodeProcess(fleet, name, data).run();
+}
+
+}  // namespace duelcast

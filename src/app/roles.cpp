@@ -1,0 +1,111 @@
+#include "app/roles.h"
+
+#include <spdlog/spdlog.h>
+
+#include "app/webhook.h"
+#include "common/media/codec.h"
+#include "edge/api/front_door.h"
+#include "mixer/mixer.h"
+#include "relay/relay.h"
+#include "runtime/log/folder_disk.h"
+#include "stage/stage.h"
+#include "tally/tally.h"
+
+namespace duelcast {
+namespace {
+
+std::optional<Certificate> client_tls_files(const FleetFile& file) {
+  if (!file.client_tls) return std::nullopt;
+  return Certificate{file.client_tls->cert, file.client_tls->key};
+}
+
+FrontDoorOptions door_options(const FleetFile& file, const NodeEntry& self) {
+  const std::string& address = self.client_address.empty() ? self.address : self.client_address;
+  return {
+      {.listen = {boost::asio::ip::make_address(address), self.client_port}, .tls = client_tls_files(file)},
+      file.secrets.keys};
+}
+
+class RunningEdge : public RunningRole {
+ public:
+  RunningEdge(RealWorld& world, const FleetFile& file)
+      : tls_(file.client_tls.has_value()),
+        edge_(world.node()),
+        door_(world.io(), world.node(), edge_, door_options(file, file.node(world.node().self().name))) {}
+
+  void configure(const FleetFile& file) override {
+    if (file.client_tls.has_value() != tls_) {
+      throw Refusal(Code::malformed, "turning client_tls on or off needs a restart of each edge");
+    }
+    if (tls_) door_.set_tls(*client_tls_files(file));
+    door_.set_keys(file.secrets.keys);
+  }
+
+ private:
+  bool tls_;
+  Edge edge_;
+  FrontDoor door_;
+};
+
+class RunningStage : public RunningRole {
+ public:
+  RunningStage(RealWorld& world, const FleetFile& file, const std::filesystem::path& folder)
+      : disk_(folder),
+        results_(results_path(folder)),
+        webhook_(world.io(), world.node()),
+        stage_(world.node(), disk_, results_, std::bind_front(&WebhookSender::post, &webhook_)) {
+    RunningStage::configure(file);
+  }
+
+  void configure(const FleetFile& file) override {
+    const bool https = file.webhook && file.webhook->url.starts_with("https:");
+    webhook_.configure(file.webhook, https ? client_tls(file.webhook->ca) : nullptr);
+  }
+
+ private:
+  // In a subfolder, which the log's Disk does not list.
+  static std::string results_path(const std::filesystem::path& folder) {
+    create_directory(folder / "results");
+    return folder / "results" / "results.sqlite";
+  }
+
+  FolderDisk disk_;
+  ResultStore results_;
+  WebhookSender webhook_;
+  Stage stage_;
+};
+
+struct RunningTally : RunningRole {
+  RunningTally(Node& node, const std::filesystem::path& folder) : disk(folder), tally(node, disk) {}
+  FolderDisk disk;
+  Tally tally;
+};
+
+template <class Logic>
+struct Running : RunningRole {
+  explicit Running(Node& node) : logic(node) {}
+  Logic logic;
+};
+
+}  // namespace
+
+std::unique_ptr<RunningRole> start_role(RealWorld& world, const FleetFile& file,
+                                        const std::filesystem::path& folder) {
+  Node& node = world.node();
+  switch (node.self().role) {
+    case Role::edge:
+      return std::make_unique<RunningEdge>(world, file);
+    case Role::relay:
+      return std::make_unique<Running<Relay>>(node);
+    case Role::mixer:
+      if (const auto trouble = check_codecs()) spdlog::error("{}", *trouble);
+      return std::make_unique<Running<Mixer>>(node);
+    case Role::stage:
+      return std::make_unique<RunningStage>(world, file, folder);
+    case Role::tally:
+      return std::make_unique<RunningTally>(node, folder);
+  }
+  invariant_broken("a node has a known role", std::source_location::current());
+}
+
+}  // namespace duelcast

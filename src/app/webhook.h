@@ -1,0 +1,33 @@
+#pragma once
+
+#include "contracts/model/battle.h"
+#include "fleet/fleet_file.h"
+#include "runtime/net/http_call.h"
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+// Posts final tallies to the platform, signed as docs/integration.md describes. The stage does the
+// retrying.
+class WebhookSender {
+ public:
+  WebhookSender(boost::asio::io_context& io, Node& node);
+
+  // Without a webhook, every post counts as delivered. `tls` is needed for an https address.
+  void configure(std::optional<Webhook> webhook, TlsContext tls);
+  // `done` is called later. A post fails at once while too many are open.
+  void post(const Battle& battle, std::function<void(bool delivered)> done);
+
+ private:
+  boost::asio::io_context& io_;
+  Node& node_;
+  std::optional<Webhook> webhook_;
+  TlsContext tls_;
+  size_t open_ = 0;
+  uint64_t& delivered_;
+  uint64_t& failed_;
+  // The last failure logged, so that an outage takes one line.
+  std::string trouble_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,205 @@
+#include "common/battles/battles.h"
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+namespace {
+
+// No request waits for the stage much longer than a join or a tap can.
+using deadline::kTapAtEdge;
+
+constexpr Duration kSweepPeriod = 500ms;
+constexpr Duration kAskEvery = 100ms;
+constexpr size_t kMaxWaiting = 200'000;
+// A room is in one battle at a time.
+constexpr int kMaxGuesses = 16;
+// It ends the counting if two relays with different fleet files take each other for their parent.
+constexpr int64_t kMostViewers = 1'000'000'000;
+
+Error not_opened() { return {Code::forbidden, "the token does not open this battle"}; }
+
+bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test) {
+  return (grant == nullptr || grant->opens(battle)) && (!test || test(battle));
+}
+
+}  // namespace
+
+Battles::Entry::Entry(Battles& battles, const BattleId& id)
+    : ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
+
+Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
+    : node_(node),
+      listener_(listener),
+      source_(node, leaders, *this),
+      confirmations_(node.metrics().counter("edge_confirmations_total",
+                                            "Reads of a battle at its stage, made before a refusal")),
+      sweep_(node, [this] { sweep(); }) {
+  node.metrics().gauge("edge_battles", "Battles that this edge watches", [this] { return entries_.size(); });
+  node.metrics().gauge("edge_battle_waiters", "Requests waiting for a battle", [this] { return waiting_; });
+}
+
+const Battle* Battles::find(const BattleId& id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return nullptr;
+  found->second->last_used = node_.now();
+  return found->second->battle.get();
+}
+
+void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply) {
+  if (grant != nullptr && grant->battle && grant->battle != id) return reply(not_opened());
+  const Battle* battle = find(id);
+  if (battle != nullptr && serves(*battle, grant, test)) {
+    report(id);
+    return reply(Held(entries_[id]));
+  }
+  if (waiting_ >= kMaxWaiting)
+    return reply(Error{Code::overloaded, "too many requests are waiting for the stage"});
+  if (source_.cut_off(id))
+    return reply(Error{Code::unavailable, "this node cannot reach the battle's stage"});
+  if (!entries_.contains(id) && !may_look_up(grant))
+    return reply(Error{Code::rate_limited, "this room's tokens have named too many unknown battles"});
+
+  const Time now = node_.now();
+  EntryPtr& entry = entries_[id];
+  if (!entry) entry = std::make_shared<Entry>(*this, id);
+  entry->last_used = now;
+  entry->waiting.push_back({grant != nullptr ? std::optional(*grant) : std::nullopt, std::move(test),
+                            std::move(reply), now + kTapAtEdge, entry->questions + 1});
+  ++waiting_;
+  if (!entry->asking) entry->ask.set(std::max(now, entry->ask_from));
+  sweep_.set_by(now + kSweepPeriod);
+}
+
+// Only a room's token can name IDs that the platform never did.
+bool Battles::may_look_up(const Grant* grant) {
+  return grant == nullptr || grant->battle || ++guesses_[grant->room] <= kMaxGuesses;
+}
+
+void Battles::ask(const BattleId& id) {
+  const EntryPtr& entry = entries_.at(id);
+  if (entry->waiting.empty()) return;
+  entry->asking = true;
+  entry->ask_from = node_.now() + kAskEvery;
+  const uint64_t question = ++entry->questions;
+  if (!entry->battle) return source_.watch(id, entry->reported = viewers_here(id));
+  ++confirmations_;
+  source_.confirm(id, [this, asked = std::weak_ptr(entry), question](const auto& battle) {
+    if (const EntryPtr alive = asked.lock()) learn(alive, battle, question);
+  });
+}
+
+void Battles::add_viewers(const BattleId& id, int64_t more) {
+  if ((added_[id] += more) == 0) added_.erase(id);
+  report(id);
+}
+
+uint32_t Battles::viewers_here(const BattleId& id) const {
+  const auto entry = entries_.find(id);
+  const auto added = added_.find(id);
+  const int64_t holders = entry != entries_.end() ? entry->second.use_count() - 1 : 0;
+  return std::min(holders + (added != added_.end() ? added->second : 0), kMostViewers);
+}
+
+uint32_t Battles::viewers(const BattleId& id) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() ? found->second->viewers : 0;
+}
+
+// At once, so that a rush is known everywhere within milliseconds. Each report is for an eighth more or less,
+// so a million joins take about a hundred.
+void Battles::report(const BattleId& id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  const uint32_t viewers = viewers_here(id);
+  const auto [less, more] = std::minmax(viewers, found->second->reported);
+  if (more - less > 1 + less / 8) source_.count(id, found->second->reported = viewers);
+}
+
+void Battles::on_counted(const BattleId& id, uint32_t viewers) {
+  if (const auto found = entries_.find(id); found != entries_.end()) found->second->viewers = viewers;
+  if (listener_ != nullptr) listener_->on_counted(id, viewers);
+}
+
+void Battles::on_unserved(const BattleId& id) {
+  if (listener_ != nullptr) listener_->on_unserved(id);
+}
+
+// The stage says "unknown" through its log. A battle that it sends may be a deposed leader's old one.
+void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  const EntryPtr entry = found->second;
+  if (listener_ != nullptr && !battle) listener_->on_watched(id, battle);
+  if (!entry->battle) {
+    entry->asking = false;
+    if (battle && !entry->waiting.empty() && entry->waiting[0].grant)
+      --guesses_[entry->waiting[0].grant->room];
+    return learn(entry, battle, battle ? 0 : entry->questions);
+  }
+  if (battle) return learn(entry, battle, 0);
+  // The stage has lost the battle. Those who hold it keep what they have.
+  entries_.erase(found);
+  learn(entry, battle, entry->questions + 1);
+}
+
+void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question) {
+  if (battle && (!entry->battle || (*battle)->version > entry->battle->version)) {
+    entry->battle = *battle;
+    if (listener_ != nullptr) listener_->on_watched((*battle)->id, battle);
+  }
+  if (answered_question != 0) entry->asking = false;
+  std::vector<Waiter> due;
+  for (Waiter& waiter : std::exchange(entry->waiting, {})) {
+    const Grant* grant = waiter.grant ? &*waiter.grant : nullptr;
+    const bool decided =
+        waiter.question <= answered_question || (battle && serves(*entry->battle, grant, waiter.test));
+    (decided ? due : entry->waiting).push_back(std::move(waiter));
+  }
+  waiting_ -= due.size();
+  entry->ask.set(entry->asking || entry->waiting.empty() ? kNever : std::max(node_.now(), entry->ask_from));
+  for (const Waiter& waiter : due) {
+    if (!battle) {
+      waiter.reply(battle.error());
+    } else if (waiter.grant && !waiter.grant->opens(*entry->battle)) {
+      waiter.reply(not_opened());
+    } else {
+      waiter.reply(Held(entry));
+    }
+  }
+}
+
+void Battles::sweep() {
+  const Time now = node_.now();
+  guesses_.clear();
+  std::vector<BattleId> due;
+  std::vector<BattleId> changed;
+  for (const auto& [id, entry] : entries_) {
+    const bool idle = entry.use_count() == 1 && now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge);
+    if (idle || !entry->waiting.empty()) due.push_back(id);
+    if (entry->reported != viewers_here(id)) changed.push_back(id);
+  }
+  std::ranges::sort(changed);
+  for (const BattleId& id : changed) report(id);
+  std::ranges::sort(due);
+  std::vector<Reply<Held>> expired;
+  for (const BattleId& id : due) {
+    auto& waiting = entries_[id]->waiting;
+    if (waiting.empty()) {
+      source_.unwatch(id);
+      entries_.erase(id);
+      continue;
+    }
+    const auto patient =
+        std::ranges::find_if(waiting, [&](const Waiter& waiter) { return waiter.deadline > now; });
+    for (auto waiter = waiting.begin(); waiter != patient; ++waiter)
+      expired.push_back(std::move(waiter->reply));
+    waiting.erase(waiting.begin(), patient);
+  }
+  if (!entries_.empty()) sweep_.set_in(kSweepPeriod);
+  waiting_ -= expired.size();
+  for (const auto& reply : expired) reply(Error{Code::unavailable, "the battle's stage does not answer"});
+}
+
+}  // namespace duelcast

@@ -1,0 +1,95 @@
+#pragma once
+
+#include "common/battles/battle_source.h"
+#include "contracts/model/grant.h"
+
+namespace duelcast {
+
+// An edge's or a relay's copies of the battles in use there. Each is watched once, however many clients ask
+// for it.
+//
+// A copy may be old. A roster only grows, so an old copy can say yes, but only the stage can say no.
+class Battles : private BattleSource::Listener {
+ public:
+  struct Copy {
+    BattlePtr battle;
+    // On all edges together, roughly. It may stay 0 while one edge is enough for them.
+    uint32_t viewers = 0;
+  };
+  using Listener = BattleSource::Listener;
+  // Its battle follows the stage for as long as it is held. Each holder counts as a viewer.
+  using Held = std::shared_ptr<const Copy>;
+  // Whether a battle has the hosts or seats that a request names. An empty one always holds.
+  using Test = std::function<bool(const Battle&)>;
+
+  static Test offering(Layout layout) {
+    return [layout](const Battle& battle) { return offers(battle, layout); };
+  }
+
+  // A battle that nobody holds or finds for this long is no longer watched.
+  static constexpr Duration kKeep = 20s;
+
+  // `listener` hears what the source says, before those who wait for it.
+  Battles(Node& node, Leaders& leaders, Listener* listener = nullptr);
+
+  StageClient& stage() { return source_.stage(); }
+  // Null unless it is here already. Refuse nothing for what it lacks.
+  const Battle* find(const BattleId& id);
+  // Replies at once if the copy here passes `test` and `grant` opens it. A copy that fails `test`, and the
+  // errors `forbidden` and `unknown_battle`, come only once the stage has confirmed them, after this call. If
+  // it is silent, the error is transient. `grant` is null for the platform, or if it has been checked.
+  void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
+
+  // Counts viewers who hold no copy here. They must be taken off again.
+  void add_viewers(const BattleId& id, int64_t more);
+  // Those who hold a copy and those who were added.
+  uint32_t viewers_here(const BattleId& id) const;
+  // See Copy::viewers.
+  uint32_t viewers(const BattleId& id) const;
+
+ private:
+  struct Waiter {
+    std::optional<Grant> grant;
+    Test test;
+    Reply<Held> reply;
+    Time deadline;
+    // The first question to the stage that is asked after the request came.
+    uint64_t question = 0;
+  };
+  // All who wait for a battle share one question at a time, so refusals cost the stage little.
+  struct Entry : Copy {
+    Entry(Battles& battles, const BattleId& id);
+
+    Time last_used;
+    std::vector<Waiter> waiting;
+    // `viewers_here`, as the source was last told.
+    uint32_t reported = 0;
+    uint64_t questions = 0;
+    bool asking = false;
+    Time ask_from;
+    Timer ask;
+  };
+  using EntryPtr = std::shared_ptr<Entry>;
+
+  bool may_look_up(const Grant* grant);
+  void ask(const BattleId& id);
+  void report(const BattleId& id);
+  void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
+  void on_counted(const BattleId& id, uint32_t viewers) override;
+  void on_unserved(const BattleId& id) override;
+  void learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question);
+  void sweep();
+
+  Node& node_;
+  Listener* listener_;
+  BattleSource source_;
+  absl::flat_hash_map<BattleId, EntryPtr> entries_;
+  absl::flat_hash_map<BattleId, int64_t> added_;
+  // By room: the battles that its tokens have named since the last sweep, and that are not known to exist.
+  absl::flat_hash_map<std::string, int> guesses_;
+  size_t waiting_ = 0;
+  uint64_t& confirmations_;
+  Timer sweep_;
+};
+
+}  // namespace duelcast

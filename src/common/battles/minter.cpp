@@ -1,0 +1,49 @@
+#include "common/battles/minter.h"
+
+#include "contracts/placement/homes.h"
+
+namespace duelcast::stage {
+namespace {
+
+Error no_shard() { return {Code::unavailable, "no stage cell is known to be working"}; }
+
+}  // namespace
+
+Minter::Minter(Node& node, Leaders& leaders, Duration patience)
+    : node_(node), leaders_(leaders), patience_(patience) {
+  leaders.listen([this](CellNumber /*cell*/) {
+    if (!orders_.empty()) serve_.set_soon();
+  });
+}
+
+void Minter::mint(uint64_t nonce, Reply<BattleId> reply) {
+  orders_.push_back({nonce, node_.now() + patience_, std::move(reply)});
+  serve_.set_soon();
+}
+
+std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce) {
+  const Homes& homes = node_.fleet().homes();
+  for (const CellNumber number : homes.cells_near(homes.home_of(nonce), Role::stage)) {
+    const Cell& cell = *node_.fleet().find_cell(number);
+    for (LogNumber step = 0; step < cell.logs && !cell.draining; ++step) {
+      const LogId shard{leaders_.epoch(number), number,
+                        static_cast<LogNumber>((nonce % cell.logs + step) % cell.logs)};
+      if (leaders_.has_room(shard)) return BattleId{shard, nonce};
+      if (leaders_.awaits_news(number)) return std::nullopt;
+    }
+  }
+  return no_shard();
+}
+
+void Minter::serve() {
+  for (Order& order : std::exchange(orders_, {})) {
+    if (const auto result = try_mint(order.nonce); result || node_.now() >= order.deadline) {
+      order.reply(result.value_or(no_shard()));
+    } else {
+      orders_.push_back(std::move(order));
+      serve_.set_by(node_.now() + World::kLinkSilence);
+    }
+  }
+}
+
+}  // namespace duelcast::stage

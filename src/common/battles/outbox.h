@@ -1,0 +1,42 @@
+#pragma once
+
+#include "runtime/node/node.h"
+
+namespace duelcast::stage {
+
+// Gathers the items for each peer into one Batch (contracts/messages/stage.h), which leaves at the end of the
+// turn, or once it is large.
+template <class Batch>
+class Outbox {
+ public:
+  explicit Outbox(Node& node) : node_(node), timer_(node, [this] { flush(); }) {}
+
+  void send(NodeId to, const Batch::Item& item) {
+    Waiting& waiting = waiting_[to];
+    ++waiting.count;
+    wire::Writer(waiting.items).put(item);
+    if (waiting.items.size() >= kLargeBytes) flush(to, waiting_.extract(to).mapped());
+    timer_.set_soon();
+  }
+
+ private:
+  static constexpr size_t kLargeBytes = 256 << 10;
+
+  struct Waiting {
+    uint64_t count = 0;
+    std::string items;
+  };
+
+  void flush() {
+    for (const auto& [to, waiting] : std::exchange(waiting_, {})) flush(to, waiting);
+  }
+  void flush(NodeId to, const Waiting& waiting) {
+    node_.world().send(to, Bytes(wire::encode(Batch::kType, waiting.count) + waiting.items));
+  }
+
+  Node& node_;
+  absl::btree_map<NodeId, Waiting> waiting_;
+  Timer timer_;
+};
+
+}  // namespace duelcast::stage

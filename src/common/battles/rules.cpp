@@ -1,0 +1,193 @@
+#include "common/battles/rules.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "common/media/codec.h"
+
+namespace duelcast::stage {
+namespace {
+
+constexpr size_t kMaxIdBytes = 128;
+constexpr size_t kMaxNameBytes = 128;
+constexpr size_t kMaxReferenceBytes = 256;
+constexpr uint32_t kMaxVotingMs = 24 * 3'600'000;
+constexpr uint32_t kMaxResultMs = 3'600'000;
+
+template <class... Words>
+void require(bool holds, Code code, const Words&... words) {
+  if (!holds) throw Refusal(code, absl::StrCat(words...));
+}
+
+void check_length(const char* what, const std::string& text, size_t limit) {
+  require(text.size() <= limit, Code::malformed, what, " has ", text.size(), " bytes, and the limit is ",
+          limit);
+}
+
+void check_host(const HostSpec& host) {
+  require(!host.id.empty(), Code::malformed, "a host's id is empty");
+  check_length("a host's id", host.id, kMaxIdBytes);
+  check_length("a host's name", host.name, kMaxNameBytes);
+  check_length("a host's room", host.room, kMaxIdBytes);
+}
+
+void check_rooms_differ(const HostSpec& a, const HostSpec& b, Code code) {
+  require(a.room.empty() || a.room != b.room, code, "hosts '", a.id, "' and '", b.id, "' share the room '",
+          a.room, "'");
+}
+
+void check_spec(const BattleSpec& spec) {
+  require(spec.hosts.size() >= 2 && spec.hosts.size() <= kSeats, Code::malformed,
+          "a battle has six seats and starts with 2 to 6 hosts, not ", spec.hosts.size());
+  for (size_t i = 0; i < spec.hosts.size(); ++i) {
+    const HostSpec& host = spec.hosts[i];
+    check_host(host);
+    for (const HostSpec& earlier : std::span(spec.hosts).first(i)) {
+      require(earlier.id != host.id, Code::malformed, "two hosts have the id '", host.id, "'");
+      check_rooms_differ(earlier, host, Code::malformed);
+    }
+  }
+  check_length("the reference", spec.reference, kMaxReferenceBytes);
+  require(spec.voting_ms > 0 && spec.voting_ms <= kMaxVotingMs, Code::malformed,
+          "voting_s must be above 0 and at most 86400 (24 hours)");
+  require(spec.result_ms <= kMaxResultMs, Code::malformed, "result_s must be at most 3600");
+  require(spec.focuses != 0 && spec.focuses >> kFocuses == 0, Code::malformed,
+          "focuses must name one or more known focuses");
+  require(spec.sizes != 0, Code::malformed, "sizes must name one or more sizes");
+  const Codec* codec = find_codec(spec.media);
+  require(codec != nullptr, Code::unsupported, "this build has no codec ", static_cast<int>(spec.media.codec),
+          " of version ", spec.media.codec_version);
+  codec->check_media(spec.media);
+}
+
+// One overload for each command.
+struct Amendment {
+  Battle& battle;
+  WallMs now;
+
+  bool operator()(const command::Create& create) const {
+    require(create.spec == battle.spec, Code::conflict, "a battle with other settings has this ID");
+    return false;
+  }
+
+  bool operator()(const command::Read& /*read*/) const { return false; }
+
+  bool operator()(const command::SeatHost& command) const {
+    const HostSpec& spec = command.host;
+    const Host* known = find_host(battle, spec.id);
+    if (known != nullptr) {
+      require(!known->removed, Code::forbidden, "host '", spec.id, "' was removed from this battle");
+      // Names are in the pictures of kept cuts, which must not change.
+      require(known->spec == spec, Code::conflict, "host '", spec.id, "' has another name or room here");
+      if (known->seat) return false;
+    }
+    require_running();
+    const Seat seat = seat_for(spec);
+    if (known == nullptr) {
+      require(battle.hosts.size() < kMaxHosts, Code::conflict, "a battle can have ", kMaxHosts,
+              " hosts in all, those who left included");
+      battle.hosts.push_back({spec});
+      if (battle.outcome != Outcome::lost) battle.points.emplace_back();
+    }
+    host(spec.id).seat = seat;
+    battle.seats_used |= 1U << seat;
+    return true;
+  }
+
+  bool operator()(const command::UnseatHost& command) const {
+    Host& leaving = host(command.host);
+    if (!leaving.seat && (leaving.removed || !command.remove)) return false;
+    require_running();
+    leaving.seat.reset();
+    leaving.removed = command.remove;
+    return true;
+  }
+
+  bool operator()(const command::BlankHost& command) const {
+    Host& target = host(command.host);
+    if (target.blanked == command.blanked) return false;
+    require_running();
+    target.blanked = command.blanked;
+    return true;
+  }
+
+  bool operator()(const command::Close& /*close*/) const {
+    if (battle.phase != Phase::voting) return false;
+    battle.phase = Phase::counting;
+    battle.closed_ms = now;
+    return true;
+  }
+
+  bool operator()(const command::NameNext& command) const {
+    check_next(battle.id, command.next);
+    if (command.next == battle.next) return false;
+    require_running();
+    battle.next = command.next;
+    return true;
+  }
+
+  bool operator()(const command::End& end) const {
+    check_next(battle.id, end.next);
+    const bool names_next = battle.phase != Phase::ended && end.next && (*this)(command::NameNext{end.next});
+    return (*this)(command::Close{}) || names_next;
+  }
+
+  bool operator()(const command::TakeDown& /*take_down*/) const {
+    if (battle.taken_down) return false;
+    (*this)(command::Close{});
+    battle.phase = Phase::ended;
+    battle.taken_down = true;
+    return true;
+  }
+
+  void require_running() const { require(battle.phase != Phase::ended, Code::ended, "the battle has ended"); }
+
+  Host& host(const std::string& id) const {
+    const Host* found = find_host(battle, id);
+    require(found != nullptr, Code::unknown_host, "the battle has no host '", id.substr(0, kMaxIdBytes), "'");
+    return battle.hosts[found - battle.hosts.data()];
+  }
+
+  Seat seat_for(const HostSpec& spec) const {
+    unsigned taken = 0;
+    for (const Host& other : battle.hosts) {
+      if (!other.seat) continue;
+      check_rooms_differ(other.spec, spec, Code::conflict);
+      taken |= 1U << *other.seat;
+    }
+    const Seat lowest = std::countr_one(taken);
+    require(lowest < kSeats, Code::conflict, "all six seats are taken");
+    return lowest;
+  }
+};
+
+}  // namespace
+
+void check_command(const command::Command& command) {
+  if (const auto* create = std::get_if<command::Create>(&command)) check_spec(create->spec);
+  if (const auto* seat = std::get_if<command::SeatHost>(&command)) check_host(seat->host);
+}
+
+void check_next(const BattleId& battle, const std::optional<BattleId>& next) {
+  require(next != battle, Code::malformed, "a battle cannot name itself as the next");
+}
+
+Battle new_battle(const BattleId& id, const BattleSpec& spec, WallMs now) {
+  Battle battle{.id = id, .version = 1, .spec = spec, .created_ms = now};
+  for (const HostSpec& host : spec.hosts) Amendment{battle, now}(command::SeatHost{host});
+  return battle;
+}
+
+bool amend(Battle& battle, const command::Command& command, WallMs now) {
+  const bool changed = std::visit(Amendment{battle, now}, command);
+  if (changed) ++battle.version;
+  return changed;
+}
+
+const Host* find_host(const Battle& battle, std::string_view id) {
+  const auto found = std::ranges::find_if(battle.hosts, [&](const Host& host) { return host.spec.id == id; });
+  return found == battle.hosts.end() ? nullptr : &*found;
+}
+
+}  // namespace duelcast::stage

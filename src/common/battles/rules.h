@@ -1,0 +1,24 @@
+// What commands may say, and what they do to a battle. Refusals are thrown.
+#pragma once
+
+#include "base/error.h"
+#include "contracts/messages/commands.h"
+
+namespace duelcast::stage {
+
+// The checks that need no battle. A leader makes them before it proposes, since codecs differ between builds.
+void check_command(const command::Command& command);
+void check_next(const BattleId& battle, const std::optional<BattleId>& next);
+
+// A battle in its first version, without its ballot.
+Battle new_battle(const BattleId& id, const BattleSpec& spec, WallMs now);
+
+// Runs a command on an existing battle, and says whether that changed it. A refusal changes nothing.
+bool amend(Battle& battle, const command::Command& command, WallMs now);
+
+inline Error no_such_battle() { return {Code::unknown_battle, "no battle has this ID"}; }
+
+// Null if the battle never had that host.
+const Host* find_host(const Battle& battle, std::string_view id);
+
+}  // namespace duelcast::stage

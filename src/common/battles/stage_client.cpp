@@ -1,0 +1,231 @@
+#include "common/battles/stage_client.h"
+
+#include <algorithm>
+
+#include "common/battles/minter.h"
+#include "common/battles/routes.h"
+#include "common/battles/unlisted.h"
+
+namespace duelcast {
+
+using namespace stage;
+
+namespace {
+
+constexpr Duration kDeadline = 3s;
+constexpr Duration kWatchRetry = 100ms;
+// Beyond this many open calls, a new one is refused as overloaded.
+constexpr size_t kMaxCalls = 65'536;
+constexpr size_t kMaxPage = 1000;
+
+}  // namespace
+
+class StageClient::Calls {
+ public:
+  Calls(Node& node, Leaders& leaders, Watcher& watcher)
+      : minter(node, leaders, kDeadline), node_(node), watcher_(watcher), channel_(node, leaders, *this) {
+    node.metrics().gauge("stage_calls_open", "Commands that wait for a stage",
+                         [this] { return calls_.size(); });
+  }
+
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
+    start(Ask{battle, 0, std::move(command)}, [reply = std::move(reply)](Result<Battles> result) {
+      reply(result ? Result<BattlePtr>(result->front()) : result.error());
+    });
+  }
+
+  // Goes from shard to shard. It asks for one battle more than the page takes, whose ID is the next cursor.
+  void list(BattleId from, size_t limit, Page page, Reply<Page> reply) {
+    const List request{from, 0, limit + 1 - page.battles.size()};
+    start(request, [=, this](const Result<Battles>& result) mutable {
+      if (!result) return reply(result.error());
+      page.battles.insert(page.battles.end(), result->begin(), result->end());
+      const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1);
+      if (page.battles.size() > limit) {
+        page.cursor = to_string(page.battles.back()->id);
+        page.battles.pop_back();
+      } else if (next) {
+        return list({*next, 0}, limit, std::move(page), std::move(reply));
+      }
+      reply(std::move(page));
+    });
+  }
+
+  // The first shard at or after that place.
+  std::optional<LogId> shard_from(CellNumber cell, LogNumber log) const {
+    const auto& cells = node_.fleet().cells();
+    for (auto it = cells.lower_bound(cell); it != cells.end(); ++it) {
+      const LogId shard{0, it->first, it->first == cell ? log : LogNumber{0}};
+      if (channel_.exists(shard)) return shard;
+    }
+    return std::nullopt;
+  }
+
+  void watch(const BattleId& battle, uint32_t viewers) {
+    if (!watches_.emplace(battle, Watching{0, viewers}).second) return;
+    channel_.send(Watch{battle, viewers});
+    if (!channel_.exists(battle.shard))
+      later([=, this] { end_watch(battle, unlisted(node_.fleet(), battle.shard)); });
+  }
+
+  void count(const BattleId& battle, uint32_t viewers) {
+    if (const auto found = watches_.find(battle); found != watches_.end())
+      channel_.send(Count{battle, found->second.viewers = viewers});
+  }
+
+  bool has_leader(const BattleId& battle) { return channel_.route(battle.shard) != NodeId::none; }
+
+  void unwatch(const BattleId& battle) {
+    if (watches_.erase(battle) != 0) channel_.send(Unwatch{battle});
+  }
+
+  void later(std::function<void()> action) {
+    later_.push_back(std::move(action));
+    later_timer_.set_soon();
+  }
+
+  void resend(const LogId& shard) {
+    for (const auto& [number, call] : calls_) {
+      if (call.route == shard) call.send();
+    }
+    for_route(watches_, shard, [&](const BattleId& battle, const Watching& watching) {
+      channel_.send(Watch{battle, watching.viewers});
+    });
+  }
+
+  bool needs(const LogId& shard) const {
+    return has_route(watches_, shard) ||
+           std::ranges::any_of(calls_, [&](const auto& call) { return call.second.route == shard; });
+  }
+
+  void receive(Answer answer) {
+    if (answer.battle) return finish(answer.request, Battles{share(*answer.battle)});
+    if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
+    const auto found = calls_.find(answer.request);
+    if (found == calls_.end()) return;
+    found->second.trouble = std::move(answer.error.message);
+    found->second.timer.set_by(node_.now() + kWatchRetry);
+  }
+
+  void receive(Listed listed) {
+    Battles battles;
+    for (Battle& battle : listed.battles) battles.push_back(share(battle));
+    finish(listed.request, std::move(battles));
+  }
+
+  void receive(Watched watched) {
+    if (!watched.battle) return end_watch(watched.id, no_such_battle());
+    const auto found = watches_.find(watched.id);
+    if (found == watches_.end() || watched.battle->version <= found->second.version) return;
+    found->second.version = watched.battle->version;
+    watcher_.on_watched(watched.id, share(*watched.battle));
+  }
+
+  void receive(Counted counted) {
+    if (watches_.contains(counted.id)) watcher_.on_counted(counted.id, counted.viewers);
+  }
+
+  Minter minter;
+
+ private:
+  using Battles = std::vector<BattlePtr>;
+
+  struct Watching {
+    // The one that the watcher has.
+    uint64_t version = 0;
+    uint32_t viewers = 0;
+  };
+  struct Call {
+    Call(Calls& calls, uint64_t number) : timer(calls.node_, [&calls, number] { calls.retry(number); }) {}
+
+    LogId route;
+    std::function<void()> send;
+    Reply<Battles> reply;
+    Time deadline;
+    std::string trouble = "no leader of the battle's stage answered in time";
+    Timer timer;
+  };
+
+  static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
+
+  void end_watch(const BattleId& battle, const Error& why) {
+    if (watches_.erase(battle) != 0) watcher_.on_watched(battle, why);
+  }
+
+  void start(auto request, Reply<Battles> reply) {
+    if (!channel_.exists(shard_of(request)))
+      return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
+    if (calls_.size() >= kMaxCalls) {
+      return later([reply] { reply(Error{Code::overloaded, "too many commands wait at this edge"}); });
+    }
+    request.request = ++last_call_;
+    Call& call = calls_.try_emplace(last_call_, *this, last_call_).first->second;
+    call.route = Routes::any_epoch(shard_of(request));
+    call.send = [this, request = std::move(request)] { channel_.send(request); };
+    call.reply = std::move(reply);
+    call.deadline = node_.now() + kDeadline;
+    call.timer.set(call.deadline);
+    call.send();
+  }
+
+  void retry(uint64_t number) {
+    Call& call = calls_.at(number);
+    if (node_.now() >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
+    call.timer.set(call.deadline);
+    call.send();
+  }
+
+  void finish(uint64_t number, Result<Battles> result) {
+    if (const auto call = calls_.extract(number)) call.mapped().reply(std::move(result));
+  }
+
+  Node& node_;
+  Watcher& watcher_;
+  Channel<ClientRequests, ClientReplies> channel_;
+  // It starts at random, so that an answer for this node's previous life matches no call.
+  uint64_t last_call_ = node_.world().random() >> 1U;
+  std::map<uint64_t, Call> calls_;
+  absl::btree_map<BattleId, Watching, ByRoute> watches_;
+  std::vector<std::function<void()>> later_;
+  Timer later_timer_{node_, [this] {
+                       for (const auto& action : std::exchange(later_, {})) action();
+                     }};
+};
+
+StageClient::StageClient(Node& node, Leaders& leaders, Watcher& watcher)
+    : calls_(std::make_unique<Calls>(node, leaders, watcher)) {}
+
+StageClient::~StageClient() = default;
+
+void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
+  calls_->minter.mint(nonce, std::move(reply));
+}
+
+void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
+  calls_->run(battle, std::move(command), std::move(reply));
+}
+
+void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {
+  BattleId from;
+  try {
+    if (!cursor.empty()) from = parse_battle_id(cursor);
+  } catch (const Refusal&) {
+    return calls_->later([reply] {
+      reply(Error{Code::malformed, "the cursor is not one that a page gave"});
+    });
+  }
+  const std::optional<LogId> shard = calls_->shard_from(from.shard.cell, from.shard.log);
+  if (!shard) return calls_->later([reply] { reply(Page{}); });
+  const uint64_t nonce = *shard == Routes::any_epoch(from.shard) ? from.nonce : 0;
+  calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), {}, std::move(reply));
+}
+
+void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watch(battle, viewers); }
+
+void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->count(battle, viewers); }
+
+bool StageClient::has_leader(const BattleId& battle) { return calls_->has_leader(battle); }
+
+void StageClient::unwatch(const BattleId& battle) { calls_->unwatch(battle); }
+
+}  // namespace duelcast

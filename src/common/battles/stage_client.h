@@ -1,0 +1,47 @@
+#pragma once
+
+#include "contracts/messages/commands.h"
+#include "runtime/log/leaders.h"
+
+namespace duelcast {
+
+// An edge's way to the stages. It follows leaders and repeats requests by itself. No callback runs before the
+// call that takes it has returned.
+class StageClient {
+ public:
+  struct Page {
+    std::vector<BattlePtr> battles;
+    // Empty on the last page.
+    std::string cursor;
+  };
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    // Gets the battle, and again after each change of its version. An error ends the watch.
+    virtual void on_watched(const BattleId& id, const Result<BattlePtr>& battle) = 0;
+    // Its audience on all edges together, roughly. It comes first if it needs more than one edge.
+    virtual void on_counted(const BattleId& /*id*/, uint32_t /*viewers*/) {}
+  };
+
+  StageClient(Node& node, Leaders& leaders, Watcher& watcher);
+  ~StageClient();
+
+  // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
+  void mint(uint64_t nonce, Reply<BattleId> reply);
+  // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
+  // The battles that have not ended.
+  void list(const std::string& cursor, size_t limit, Reply<Page> reply);
+
+  // `viewers` are this watcher's part of the audience.
+  void watch(const BattleId& battle, uint32_t viewers = 0);
+  void count(const BattleId& battle, uint32_t viewers);
+  bool has_leader(const BattleId& battle);
+  void unwatch(const BattleId& battle);
+
+ private:
+  class Calls;
+  std::unique_ptr<Calls> calls_;
+};
+
+}  // namespace duelcast

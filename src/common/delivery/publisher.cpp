@@ -1,0 +1,171 @@
+#include "common/delivery/publisher.h"
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+#include "runtime/node/peer_clocks.h"
+
+namespace duelcast::delivery {
+
+namespace {
+
+// A node pushes at most this often, so that a peer's segments share packets. First segments and fetches do
+// not wait, since a viewer is waiting for them.
+constexpr Duration kPushEvery = 15ms;
+
+}  // namespace
+
+class Publisher::Subscription : public Reader, public Due {
+ public:
+  Subscription(Publisher& publisher, NodeId peer, const Subscribe& request)
+      : publisher_(publisher),
+        peer_(peer),
+        heads_only_(request.standby || request.rendition.layout.is_bridge()),
+        next_(request.demand.from) {}
+
+  bool brings(Index index) const { return confirmed_ && stream()->coming(index); }
+
+  void want(Index index) {
+    if (std::ranges::find(wanted_, index) == wanted_.end()) wanted_.push_back(index);
+  }
+
+  void on_change() override {
+    if (!served_ || !wanted_.empty() || !pushing_.empty() || stream()->refusal() != Code::ok) return serve();
+    if (!Due::is_linked()) publisher_.due_.push_back(*this);
+    publisher_.push_.set_by(std::max(publisher_.node_.now(), publisher_.pushed_ + kPushEvery));
+  }
+
+  // It may destroy this subscription.
+  void serve() {
+    Due::unlink();
+    Stream& source = *stream();
+    const Rendition rendition = source.rendition();
+    if (source.refusal() != Code::ok) {
+      publisher_.node_.send(peer_, Refuse{rendition, std::nullopt, source.refusal()});
+      publisher_.subscriptions_.erase(Key{peer_, rendition});
+      return;
+    }
+    if (!confirmed_ && !source.current()) return;
+    if (!source.head()) return;
+    const Index newest = source.head()->newest;
+    if (heads_only_ || interest().resting) {
+      if (!confirmed_ || next_ <= newest) confirm(source, newest + 1);
+    } else if (!confirmed_) {
+      confirm(source, next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1);
+    }
+    // After an outage only the newest segment is pushed. Those who want the ones before it fetch them.
+    if (next_ + 1 < newest) next_ = newest;
+    for (; next_ <= newest; ++next_) {
+      pushing_.push_back(next_);
+      source.get(next_);
+    }
+    bool gave_up = false;
+    std::erase_if(pushing_, [&](Index index) {
+      // A mixer drops a picture that has waited too long, and only a fetch asks for that again.
+      if (index == newest || source.find(index) != nullptr) return answer(source, index);
+      const bool too_old = source.cut_at(index) < publisher_.node_.now() - deadline::kYoungestBridge;
+      gave_up |= too_old;
+      return too_old;
+    });
+    // The head tells the subscriber how old the missing pictures are.
+    if (gave_up) confirm(source, pushing_.empty() ? next_ : pushing_.front());
+    next_ = std::max(next_, newest + 1);
+    std::erase_if(wanted_, [&](Index index) { return answer(source, index); });
+  }
+
+ private:
+  void confirm(const Stream& source, Index from) {
+    const Head& head = *source.head();
+    const Aged cut = aged_moment(head.cut_at, publisher_.node_);
+    publisher_.node_.send(peer_, Subscribed{source.rendition(), head.newest, head.last, head.segment_ms, cut,
+                                            from, heads_only_});
+    confirmed_ = true;
+    next_ = from;
+  }
+
+  bool answer(Stream& source, Index index) {
+    if (const Stored* segment = source.get(index)) {
+      publisher_.node_.world().send(peer_, publisher_.delivery(source.rendition(), index, *segment));
+      served_ = true;
+      return true;
+    }
+    const Code code = source.refusal(index);
+    if (code == Code::out_of_window) publisher_.node_.send(peer_, Refuse{source.rendition(), index, code});
+    return code != Code::ok;
+  }
+
+  Publisher& publisher_;
+  NodeId peer_;
+  bool heads_only_;
+  bool confirmed_ = false;
+  bool served_ = false;
+  Index next_;
+  // What is still to be sent unasked, and what was fetched.
+  std::vector<Index> pushing_;
+  std::vector<Index> wanted_;
+};
+
+Publisher::Publisher(Node& node, Streams& streams, std::function<void()> requested)
+    : Part(node), streams_(streams), requested_(std::move(requested)), push_(node, [this] { push(); }) {
+  node.on<Subscribe>([this](NodeId from, const Subscribe& message) { on_subscribe(from, message); });
+  node.on<Fetch>([this](NodeId from, const Fetch& message) { on_fetch(from, message); });
+  node.on<Poll>([this](NodeId from, const Poll& poll) {
+    const auto found = subscriptions_.find(Key{from, poll.rendition});
+    if (found != subscriptions_.end() && found->second->brings(poll.index))
+      node_.send(from, Coming{poll.rendition});
+  });
+  node.on<Interested>([this](NodeId from, const Interested& message) {
+    const auto found = subscriptions_.find(Key{from, message.rendition});
+    if (found != subscriptions_.end()) found->second->set_interest(message.interest);
+  });
+  node.on<Ping>([this](NodeId from, Ping /*ping*/) { node_.send(from, Pong{}); });
+  node.on<Unsubscribe>([this](NodeId from, const Unsubscribe& message) {
+    subscriptions_.erase(Key{from, message.rendition});
+  });
+  node.metrics().gauge("subscriptions", "Renditions being sent to other nodes, counted once for each",
+                       [this] { return subscriptions_.size(); });
+}
+
+Publisher::~Publisher() = default;
+
+void Publisher::push() {
+  pushed_ = node_.now();
+  while (!due_.empty()) static_cast<Subscription&>(due_.front()).serve();
+}
+
+void Publisher::on_peer_reset(NodeId peer) {
+  auto next = subscriptions_.lower_bound(Key{peer, {}});
+  while (next != subscriptions_.end() && next->first.first == peer) next = subscriptions_.erase(next);
+}
+
+void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
+  if (!message.rendition.layout.exists()) throw Refusal(Code::malformed, "a subscription names no layout");
+  requested_();
+  auto& slot = subscriptions_[Key{from, message.rendition}];
+  slot = std::make_unique<Subscription>(*this, from, message);
+  Subscription& subscription = *slot;
+  Demand demand = message.demand;
+  // A relay's next subscriber is likely to want the newest segment, which then costs no second request.
+  if (node_.self().role == Role::relay) demand.from = 0;
+  subscription.open(streams_, message.rendition, demand);
+  subscription.serve();
+}
+
+void Publisher::on_fetch(NodeId from, const Fetch& message) {
+  requested_();
+  const auto found = subscriptions_.find(Key{from, message.rendition});
+  if (found == subscriptions_.end()) return;
+  found->second->want(message.index);
+  found->second->serve();
+}
+
+const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const Stored& segment) {
+  if (packed_.empty() || packed_for_ != std::pair(rendition, index)) {
+    packed_for_ = {rendition, index};
+    packed_ = pack(Deliver{rendition, index, segment.last, segment.mixer, aged_moment(segment.cut_at, node_),
+                           segment.sizes, segment.frame.bytes});
+  }
+  return packed_;
+}
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "common/delivery/stream.h"
+
+namespace duelcast::delivery {
+
+// Serves a mixer's or a relay's streams to the nodes below it.
+class Publisher : public Part {
+ public:
+  // `requested` is called for each subscription and fetch.
+  Publisher(Node& node, Streams& streams, std::function<void()> requested);
+  ~Publisher() override;
+
+  void on_peer_reset(NodeId peer) override;
+  uint64_t load_of(const BattleId& battle) const override { return streams_.readers_of(battle); }
+
+ private:
+  class Subscription;
+  using Due = boost::intrusive::list_base_hook<boost::intrusive::tag<Publisher>,
+                                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  using Key = std::pair<NodeId, Rendition>;
+
+  void push();
+  void on_subscribe(NodeId from, const Subscribe& message);
+  void on_fetch(NodeId from, const Fetch& message);
+  const Bytes& delivery(const Rendition& rendition, Index index, const Stored& segment);
+
+  Streams& streams_;
+  std::function<void()> requested_;
+  // The subscriptions that have news for the next push.
+  boost::intrusive::list<Due, boost::intrusive::base_hook<Due>, boost::intrusive::constant_time_size<false>>
+      due_;
+  Timer push_;
+  Time pushed_;
+  absl::btree_map<Key, std::unique_ptr<Subscription>> subscriptions_;
+  // A segment goes to all its subscribers in a row, so it is packed once.
+  std::pair<Rendition, Index> packed_for_;
+  Bytes packed_;
+};
+
+}  // namespace duelcast::delivery

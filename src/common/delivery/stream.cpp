@@ -1,0 +1,248 @@
+#include "common/delivery/stream.h"
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// Enough for a viewer who resumes here after its edge has gone silent.
+constexpr Index kKeptNewest = 4;
+
+// How long a fetched segment, or an unread stream, waits for another reader. Those who share a gap may cross
+// it at different times.
+Duration kept_idle(const Rendition& rendition) {
+  return rendition.layout.is_bridge() ? deadline::kInterruption : deadline::kOldestPicture;
+}
+
+}  // namespace
+
+void Reader::open(Streams& streams, const Rendition& rendition, Demand demand) {
+  close();
+  auto& stream = streams.streams_[rendition];
+  if (!stream) stream = streams.make_(rendition);
+  stream_ = stream.get();
+  demand_ = demand;
+  stream_->add(*this);
+}
+
+void Reader::set_interest(Interest interest) {
+  if (interest == demand_.interest) return;
+  stream_->count(std::exchange(demand_.interest, interest), -1);
+  stream_->count(interest, 1);
+  stream_->note_rest();
+}
+
+void Reader::close() {
+  if (stream_ != nullptr) std::exchange(stream_, nullptr)->remove(*this);
+}
+
+Stream::Stream(Streams& streams, const Rendition& rendition)
+    : node_(streams.node_), streams_(streams), rendition_(rendition), timer_(node_, [this] { on_timer(); }) {}
+
+Stream::~Stream() {
+  for (const auto& [index, segment] : segments_) streams_.cached_bytes_ -= segment.frame.bytes.size();
+}
+
+const Stored* Stream::find(Index index) const {
+  const auto found = segments_.find(index);
+  return found == segments_.end() ? nullptr : &found->second;
+}
+
+void Stream::prefetch_newest() const {
+  const size_t count = std::min<size_t>(segments_.size(), kKeptNewest + 2);
+  if (count > 0) prefetch(&*segments_.nth(segments_.size() - count), count * sizeof *segments_.begin());
+}
+
+bool Stream::current() const {
+  return unasked_from_ && (head_->last || node_.now() - head_->cut_at < deadline::kOldestPicture);
+}
+
+Time Stream::cut_at(Index index) const {
+  if (const Stored* segment = find(index)) return segment->cut_at;
+  if (!head_ || index > head_->newest) return kNever;
+  // Cuts are due a period apart or more, but this one may have been almost a period late.
+  return head_->cut_at -
+         head_->period() * std::max<int64_t>(static_cast<int64_t>(head_->newest - index) - 1, 0);
+}
+
+const Stored* Stream::get(Index index) {
+  const Stored* segment = find(index);
+  if (segment == nullptr && unasked_from_ && index < *unasked_from_ && index >= window_from_ &&
+      fetching_.insert(index).second) {
+    fetch(index);
+  }
+  return segment;
+}
+
+Code Stream::refusal(Index index) const {
+  if (index < window_from_) return Code::out_of_window;
+  if (head_ && head_->last && index > head_->newest) return Code::ended;
+  return refusal_;
+}
+
+void Stream::accepted(Head head, Index from) {
+  if (!head_ || head.newest >= head_->newest) head_ = head;
+  head_moved_ = node_.now();
+  unasked_from_ = from;
+  refusal_ = Code::ok;
+  notify();
+}
+
+void Stream::interrupted() {
+  unasked_from_.reset();
+  fetching_.clear();
+}
+
+void Stream::refused(Code code, Duration remember) {
+  halt();
+  // The answer to a weaker demand does not hold for a reader that has come since.
+  if (code == Code::overloaded && demand().need > started_for_) return begin();
+  refusal_ = code;
+  refused_until_ = node_.now() + remember;
+  timer_.set_in(remember);
+  notify();
+}
+
+void Stream::store(Index index, Stored segment) {
+  fetching_.erase(index);
+  const size_t size = segment.frame.bytes.size();
+  const Head head{index, segment.last, head_ ? head_->segment_ms : uint16_t{0}, segment.cut_at};
+  if (!segments_.emplace(index, std::move(segment)).second) return;
+  streams_.cached_bytes_ += size;
+  if (head_ && index > head_->newest) {
+    head_ = head;
+    head_moved_ = node_.now();
+  }
+  // Whatever is missing below this index was skipped or dropped, and has to be fetched.
+  if (unasked_from_) unasked_from_ = std::max(*unasked_from_, index + 1);
+  trim(notify());
+}
+
+void Stream::out_of_window(Index index) {
+  window_from_ = std::max(window_from_, index + 1);
+  fetching_.erase(fetching_.begin(), fetching_.upper_bound(index));
+  notify();
+}
+
+Interest Stream::interest() const { return {static_cast<uint32_t>(viewers_), fixed_readers_ > 0, resting_}; }
+
+void Stream::count(Interest interest, int sign) {
+  viewers_ += sign * int64_t{interest.viewers};
+  fixed_readers_ += interest.fixed ? sign : 0;
+  awake_readers_ += interest.resting ? 0 : sign;
+}
+
+void Stream::note_rest() {
+  if (!readers_.empty() && std::exchange(resting_, awake_readers_ == 0) != (awake_readers_ == 0))
+    on_rest_changed();
+}
+
+Demand Stream::demand() const {
+  Demand strongest{.need = Need::enlarging, .from = kNoIndex, .interest = interest()};
+  for (const Reader& reader : readers_) {
+    strongest.need = std::max(strongest.need, reader.demand_.need);
+    strongest.insist |= reader.demand_.insist;
+    strongest.from = std::min(strongest.from, reader.demand_.from);
+  }
+  return strongest;
+}
+
+void Stream::add(Reader& reader) {
+  readers_.push_back(reader);
+  count(reader.interest(), 1);
+  note_rest();
+  if (started_) return;
+  if (node_.now() >= refused_until_ || reader.demand_.need > started_for_) {
+    refusal_ = Code::ok;
+    begin();
+  } else {
+    timer_.set(refused_until_);
+  }
+}
+
+// An unread stream costs nothing until its next segment is mixed, so it lingers for a part of the period. A
+// segment that waited in a burst came late, so the next cut may be well under a period away.
+void Stream::remove(Reader& reader) {
+  readers_.erase(readers_.iterator_to(reader));
+  count(reader.interest(), -1);
+  note_rest();
+  if (!readers_.empty() || !started_) return;
+  timer_.set(head_ ? head_moved_ + head_->period() / 2 : node_.now());
+}
+
+void Stream::begin() {
+  const Demand strongest = demand();
+  started_ = true;
+  started_for_ = strongest.need;
+  timer_.cancel();
+  start(strongest);
+}
+
+void Stream::halt() {
+  started_ = false;
+  head_.reset();
+  interrupted();
+}
+
+void Stream::on_timer() {
+  if (!readers_.empty()) {
+    if (!started_) begin();
+  } else if (started_) {
+    stop();
+    halt();
+    timer_.set_in(segments_.empty() ? 0us : kept_idle(rendition_));
+  } else {
+    streams_.streams_.erase(Rendition(rendition_));
+  }
+}
+
+Index Stream::notify() {
+  Index wanted = kNoIndex;
+  for (auto next = readers_.begin(); next != readers_.end();) {
+    Reader& reader = *next++;
+    wanted = std::min(wanted, reader.oldest_wanted());
+    reader.on_change();
+  }
+  return wanted;
+}
+
+void Stream::trim(Index wanted) {
+  const Index newest = segments_.rbegin()->first;
+  for (auto next = segments_.begin(); next->first < wanted && next->first + kKeptNewest <= newest;) {
+    if (node_.now() - next->second.arrived < kept_idle(rendition_)) {
+      ++next;
+    } else {
+      streams_.cached_bytes_ -= next->second.frame.bytes.size();
+      next = segments_.erase(next);
+    }
+  }
+}
+
+Streams::Streams(Node& node, Make make) : node_(node), make_(std::move(make)) {
+  node.metrics().gauge("renditions", "Renditions in the cache", [this] { return streams_.size(); });
+  node.metrics().gauge("cached_segment_bytes", "Bytes of cached segments", [this] { return cached_bytes_; });
+}
+
+Stream* Streams::find(const Rendition& rendition) const {
+  const auto found = streams_.find(rendition);
+  return found == streams_.end() ? nullptr : found->second.get();
+}
+
+std::vector<Stream*> Streams::all() const {
+  std::vector<Stream*> streams;
+  streams.reserve(streams_.size());
+  for (const auto& [rendition, stream] : streams_) streams.push_back(stream.get());
+  std::ranges::sort(streams, {}, &Stream::rendition);
+  return streams;
+}
+
+size_t Streams::readers_of(const BattleId& battle) const {
+  size_t readers = 0;
+  for (const auto& [rendition, stream] : streams_)
+    readers += rendition.battle == battle ? stream->readers() : 0;
+  return readers;
+}
+
+}  // namespace duelcast::delivery

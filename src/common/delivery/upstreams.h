@@ -1,0 +1,82 @@
+#pragma once
+
+#include "contracts/messages/delivery.h"
+#include "contracts/model/deadlines.h"
+#include "runtime/node/peer_clocks.h"
+#include "runtime/node/supply.h"
+
+namespace duelcast::delivery {
+
+// What a node's streams know about the nodes above them. Lateness is judged once for each of those, however
+// many streams it feeds.
+class Upstreams : public Part {
+ public:
+  // What is known of one upstream's late streams from one shard, which mostly share their cause.
+  struct Lateness {
+    // The one stream that asks after its segment and tries a second upstream, and since when.
+    std::optional<Rendition> scout;
+    Time scouted = kLongAgo;
+    // When the upstream last said that the scout's segment is coming.
+    Time promised = kLongAgo;
+    // When a second upstream last proved to be ahead, and those that were tried before it.
+    Time beaten = kLongAgo;
+    std::vector<NodeId> no_better;
+  };
+
+  // A late stream looks this often. Its first look only pings.
+  static constexpr Duration kLook = deadline::kLateUpstream / 2;
+  // The longest that a refusal is remembered, and the least that a stream stays where it has moved.
+  static constexpr Duration kSettle = 2s;
+  // How long a stream waits for an upstream that is at work, or for a second that is no further.
+  static constexpr Duration kPatience = kSettle / 2;
+  // The least that a refusal is remembered.
+  static constexpr Duration kRetry = 300ms;
+
+  explicit Upstreams(Node& node);
+
+  // Whether it has answered pings promptly since the last look. It is pinged again for the next.
+  bool answers(NodeId peer);
+  Lateness& lateness(NodeId peer, const Rendition& rendition) {
+    return contacts_[peer].lateness[rendition.battle.shard];
+  }
+  // Whether this node gets no segments at all, and has no sign that they are late everywhere.
+  bool dry() const;
+  // Whether it has for a while had segments on time. After an outage further up, other nodes may take a
+  // little longer to get theirs.
+  bool steady() const { return node_.now() >= steady_from_ && !dry(); }
+  void note_late();
+  void note_segment();
+  void note_none_healthy() { none_healthy_ = true; }
+  // A relay has reached no mixer, which suggests that others may not either.
+  void note_stranded_relay() { relay_stranded_ = node_.now(); }
+  bool doubts_relays() const { return node_.now() < relay_stranded_ + 4 * kSettle; }
+  // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
+  Duration note_all_full();
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override { contacts_.erase(peer); }
+
+  PeerClocks clocks{node_};
+  uint64_t& moves;
+  uint64_t& second_asks;
+
+ private:
+  struct Contact {
+    // Of the ping that is out.
+    Time pinged = kNever;
+    Time answered;
+    Time answering_since;
+    absl::flat_hash_map<LogId, Lateness> lateness;
+  };
+
+  absl::flat_hash_map<NodeId, Contact> contacts_;
+  Supply segments_;
+  bool none_healthy_ = false;
+  Time steady_from_;
+  Time relay_stranded_ = kLongAgo;
+  Time full_since_;
+  Time last_full_;
+  uint64_t& refused_;
+};
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,50 @@
+// The two codecs behind one interface. Every method is thread-safe.
+#pragma once
+
+#include "contracts/model/cut.h"
+
+namespace duelcast {
+
+// One cut's decoded inputs, shared by all its layouts. Decoding happens once, on the first mix.
+class Scene {
+ public:
+  virtual ~Scene() = default;
+  // The tracks of the layout's segment, whose encoding takes at most `budget` bytes. They depend on the cut,
+  // the layout and the budget alone. A bridge reads no chunk, and may exceed a budget that is too small.
+  virtual std::vector<Track> mix(Layout layout, size_t budget) = 0;
+};
+
+class Codec {
+ public:
+  virtual ~Codec() = default;
+
+  // Throws Refusal for settings that this codec cannot keep to.
+  void check_media(const Media& media) const;
+  // Throws Refusal(bad_chunk or too_large) for a chunk that an edge should not forward. Cheap: it decodes no
+  // video.
+  void check_chunk(const Media& media, HostNumber host, std::string_view chunk) const;
+  // Cheap: the work is in Scene::mix.
+  virtual std::shared_ptr<Scene> open(CutPtr cut) const = 0;
+  // What a player needs before the segments of a size. Empty for the synthetic codec.
+  virtual Bytes init_segment(const Media& media, Size size) const = 0;
+  // Estimates of the CPU for one index, for admission: once for a cut, and for each of its layouts.
+  virtual Duration decode_cost(const Cut& cut) const = 0;
+  virtual Duration mix_cost(const Media& media, Layout layout) const = 0;
+
+ private:
+  // The checks that differ between codecs. Both throw Refusal.
+  virtual void check_rungs(const Media& media) const = 0;
+  virtual void check_video(const Media& media, HostNumber host, std::string_view video) const = 0;
+};
+
+// Null if this build would not make the same bytes as that codec and version.
+const Codec* find_codec(const Media& media);
+
+// Mixes a golden segment and compares its hash. Returns what is wrong, or nothing if this machine makes the
+// reference bytes. A mixer calls it at start: after a failure, find_codec gives null for that codec.
+std::optional<std::string> check_codecs();
+
+// A whole segment (contracts/model/segment.h), within Media::segment_budget.
+Bytes make_segment(Scene& scene, const Cut& cut, Layout layout);
+
+}  // namespace duelcast

@@ -1,0 +1,38 @@
+#include "common/media/feed_size.h"
+
+#include <algorithm>
+
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/geometry.h"
+#include "common/media/h264/scaler.h"
+
+namespace duelcast {
+
+// The picture will be encoded a second time, so it gets the next rung's bitrate.
+protocol::FeedSize feed_size_for(const Media& media, size_t rung) {
+  const h264::Rect bounds = h264::picture_bounds(rung);
+  return {static_cast<uint16_t>(bounds.width), static_cast<uint16_t>(bounds.height),
+          media.rung_bits_per_s[std::min(rung + 1, kRungs - 1)]};
+}
+
+Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures) {
+  constexpr int kShortestSide = 16;
+  const int width = pictures.at(0).width();
+  const int height = pictures[0].height();
+  const double scale = std::min(1.0 * size.short_side / std::min(width, height),
+                                1.0 * size.long_side / std::max(width, height));
+  const auto scaled = [&](int side) {
+    return std::max(h264::even(static_cast<int>(side * scale)), kShortestSide);
+  };
+  for (h264::Picture& picture : pictures) {
+    if (scale >= 1) break;
+    const h264::Picture smaller = h264::Picture::allocate(scaled(width), scaled(height));
+    h264::scale_to_fill(scale < 0.5 ? h264::halved(picture) : picture, smaller);
+    picture = smaller;
+  }
+  media.rung_bits_per_s.back() =
+      std::clamp(size.bits_per_s, media.rung_bits_per_s.front(), media.rung_bits_per_s.back());
+  return h264::make_chunk(media, pictures);
+}
+
+}  // namespace duelcast

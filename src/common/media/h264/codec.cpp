@@ -1,0 +1,188 @@
+#include "common/media/h264/codec.h"
+
+#include <mimalloc.h>
+
+#include "base/error.h"
+#include "common/media/h264/backdrop.h"
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/cmaf.h"
+#include "common/media/h264/scaler.h"
+#include "common/media/h264/tile_store.h"
+#include "common/media/tracks.h"
+
+namespace duelcast::h264 {
+namespace {
+
+// The last step of the ladder fits this with room to spare, at any size, duration and frame rate.
+constexpr uint32_t kMinBitsPerS = 100'000;
+
+// For admission, as measured by bench/video.
+constexpr int kDecodedPixelsPerMicrosecond = 750;
+constexpr int kDecodedBytesPerMicrosecond = 16;
+constexpr Duration kBridgeCost = 6ms;
+constexpr int kMixedPixelsPerMicrosecond = 90;
+
+enum class Detail : uint8_t { moving, still, no_pictures, black };
+
+struct Step {
+  Detail detail;
+  int finest_quantiser;
+};
+
+// The encoder's cap is not a guarantee, so a segment that comes out too large is made again one step down.
+constexpr Step kLadder[] = {{Detail::moving, 26},
+                            {Detail::moving, 40},
+                            {Detail::still, 40},
+                            {Detail::no_pictures, 26},
+                            {Detail::black, 51}};
+
+// The coarsest at which text can still be read.
+constexpr int kBridgeQuantiser = 46;
+
+struct BridgeStep {
+  BridgeText shown;
+  // Its usual bytes beside those of the other steps, by which hopeless ones are skipped.
+  size_t weight;
+};
+
+// The bars alone are small enough for the way back to live at any size, duration and bitrate.
+constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74},  {{8, false}, 55},
+                                        {{4, false}, 42},      {{2, false}, 33}, {{0, false}, 23},
+                                        {{.status = false}, 0}};
+
+Encoding encoding_of(const Media& media, Size size) {
+  const Rect bounds = picture_bounds(size);
+  return {bounds.width, bounds.height, media.fps, Packing::fragment, panel_bounds(size).height};
+}
+
+// Every index allocates and frees some 100 MB of pictures. By default they go back to the kernel before the
+// next index, and faulting them in again takes a sixth of the CPU.
+void keep_freed_memory() {
+#ifndef __SANITIZE_ADDRESS__
+  constexpr int kKeptMs = 10'000;
+  mi_option_set(mi_option_decommit_delay, kKeptMs);
+  mi_option_set(mi_option_segment_decommit_delay, kKeptMs);
+#endif
+}
+
+class VideoScene final : public Scene {
+ public:
+  explicit VideoScene(CutPtr cut)
+      : cut_(std::move(cut)), frames_(cut_->media.frames_in(cut_->header.index)), store_(*cut_) {}
+
+  std::vector<Track> mix(Layout layout, size_t budget) override {
+    const size_t room = track_room(budget);
+    if (layout.is_bridge()) return {{TrackKind::video, Bytes(make_bridge(layout.size, room))}};
+    store_.share_decoding();
+    for (const Step step : kLadder) {
+      std::string fragment = make_fragment(layout, step, room);
+      if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}};
+    }
+    invariant_broken("a black picture fits the lowest bitrate", std::source_location::current());
+  }
+
+ private:
+  // A still picture with as much text as fits. It is repeated once, since H.264 forbids two keyframes in a
+  // row with the same number, and a fresh encoder always gives the same.
+  std::string make_bridge(Size size, size_t room) const {
+    Encoding encoding = encoding_of(cut_->media, size);
+    encoding.sharp_rows = 0;
+    encoding.finest = kBridgeQuantiser;
+    std::string fragment;
+    size_t tried_weight = 0;
+    for (const BridgeStep step : kBridgeLadder) {
+      if (fragment.size() * step.weight > room * tried_weight) continue;
+      tried_weight = step.weight;
+      const auto still = [picture = draw_bridge(*cut_, size, step.shown)](size_t /*k*/) { return picture; };
+      fragment =
+          cmaf_fragment(cut_->media, cut_->header.index, encoding, encode(encoding, 2, INT_MAX, still));
+      if (fragment.size() <= room) break;
+    }
+    return fragment;
+  }
+
+  std::string make_fragment(Layout layout, Step step, size_t bytes) {
+    const Detail detail = step.detail;
+    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
+    Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
+    if (detail == Detail::black) canvas.fill(kBlack);
+    const auto draw_frame = [&](size_t k) {
+      if (detail == Detail::moving || (detail == Detail::still && k == 0)) {
+        for (const PlacedTile& tile : tiles) draw_picture(canvas.part(tile.picture), tile, k);
+      }
+      return canvas;
+    };
+    Encoding encoding = encoding_of(cut_->media, layout.size);
+    encoding.finest = step.finest_quantiser;
+    return cmaf_fragment(
+        cut_->media, cut_->header.index, encoding,
+        encode(encoding, frames_, bytes - std::min(bytes, fragment_overhead(frames_)), draw_frame));
+  }
+
+  void draw_picture(const Picture& target, const PlacedTile& tile, size_t k) {
+    const Clip& clip =
+        tile.shared ? store_.scaled(tile.seat, tile.picture) : store_.source_for(tile.seat, tile.picture);
+    const auto shown = [&](size_t frame) { return frame * clip.size() / frames_; };
+    if (clip.empty() || (k > 0 && shown(k) == shown(k - 1))) return;
+    if (tile.shared) {
+      target.copy_from(clip[shown(k)]);
+    } else {
+      scale_to_fill(clip[shown(k)], target);
+    }
+  }
+
+  CutPtr cut_;
+  size_t frames_;
+  TileStore store_;
+};
+
+class VideoCodec final : public Codec {
+ public:
+  std::shared_ptr<Scene> open(CutPtr cut) const override {
+    static std::once_flag tuned;
+    std::call_once(tuned, keep_freed_memory);
+    return std::make_shared<VideoScene>(std::move(cut));
+  }
+  Bytes init_segment(const Media& media, Size size) const override {
+    return Bytes(cmaf_init(encoding_of(media, size)));
+  }
+  // A seated host with no chunk is about to send one.
+  Duration decode_cost(const Cut& cut) const override {
+    const Media& media = cut.media;
+    const Rect largest = picture_bounds(kRungs - 1);
+    Duration cost{};
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if (cut.header.seating[seat] == kNoHost || cut.tiles[seat].state == TileState::blanked) continue;
+      const Bytes& chunk = cut.tiles[seat].chunk;
+      const size_t pixels =
+          chunk.empty() ? media.frames_in(0) * largest.width * largest.height : pixels_in(chunk.view());
+      const size_t bytes = chunk.empty() ? media.segment_budget(kRungs - 1) : chunk.size();
+      cost += Duration(pixels / kDecodedPixelsPerMicrosecond + bytes / kDecodedBytesPerMicrosecond);
+    }
+    return cost;
+  }
+  Duration mix_cost(const Media& media, Layout layout) const override {
+    const Rect bounds = picture_bounds(layout.size);
+    if (layout.is_bridge()) return kBridgeCost;
+    return Duration(media.frames_in(0) * bounds.width * bounds.height / kMixedPixelsPerMicrosecond);
+  }
+
+ private:
+  void check_rungs(const Media& media) const override {
+    if (media.rung_bits_per_s[0] < kMinBitsPerS) {
+      throw Refusal(Code::malformed, "rungs_kbit must be at least 100 for H.264");
+    }
+  }
+  void check_video(const Media& media, HostNumber /*host*/, std::string_view video) const override {
+    read_frames(media, video);
+  }
+};
+
+}  // namespace
+
+const Codec& codec() {
+  static const VideoCodec codec;
+  return codec;
+}
+
+}  // namespace duelcast::h264

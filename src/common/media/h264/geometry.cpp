@@ -1,0 +1,83 @@
+#include "common/media/h264/geometry.h"
+
+#include <algorithm>
+
+namespace duelcast::h264 {
+namespace {
+
+constexpr std::array<int, kRungs> kShortSides = {288, 360, 540, 720};
+constexpr std::array<int, kRungs> kTextHeights = {16, 16, 24, 32};
+
+void add_row(std::vector<Rect>& tiles, Rect row, int count) {
+  for (int i = 0; i < count; ++i) tiles.push_back(column_of(row, i, count));
+}
+
+std::vector<Rect> grid(Rect area, int count, bool landscape) {
+  const int most_in_row = landscape ? 4 : 2;
+  const int rows = (count + most_in_row - 1) / most_in_row;
+  std::vector<Rect> tiles;
+  for (int row = 0; row < rows; ++row) {
+    const int columns = (count + rows - 1) / rows;
+    add_row(tiles, row_of(area, row, rows), std::min(columns, count - row * columns));
+  }
+  return tiles;
+}
+
+// The small tiles take the last quarter: the bottom one in portrait, and the right one in landscape.
+std::vector<Rect> focused(Rect area, int big, int small, bool landscape) {
+  const Rect quarter = landscape ? column_of(area, 3, 4) : row_of(area, 3, 4);
+  if (small > 0 && landscape) area.width -= quarter.width;
+  if (small > 0 && !landscape) area.height -= quarter.height;
+  std::vector<Rect> tiles;
+  add_row(tiles, area, big);
+  for (int i = 0; i < small; ++i) {
+    tiles.push_back(landscape ? row_of(quarter, i, small) : column_of(quarter, i, small));
+  }
+  return tiles;
+}
+
+}  // namespace
+
+Rect picture_bounds(Size size) {
+  const int side = kShortSides[size % kRungs];
+  return size < kRungs ? Rect{0, 0, side, side * 16 / 9} : Rect{0, 0, side * 16 / 9, side};
+}
+
+Rect panel_bounds(Size size) { return row_of(picture_bounds(size), 0, size < kRungs ? 6 : 4); }
+
+int text_height(Size size) { return kTextHeights[size % kRungs]; }
+
+std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header) {
+  const SeatList seats = tile_seats(layout.focus, header.seating, header.counts);
+  if (seats.empty()) return {};
+  Rect area = picture_bounds(layout.size);
+  area.y = panel_bounds(layout.size).height;
+  area.height -= area.y;
+  const int count = static_cast<int>(seats.size());
+  const int big = layout.focus == kLeaderFocus ? 1 : static_cast<int>(named_seats(layout.focus).size());
+  const std::vector<Rect> rects =
+      big == 0 ? grid(area, count, layout.landscape()) : focused(area, big, count - big, layout.landscape());
+
+  const int strip = text_height(layout.size);
+  std::vector<PlacedTile> tiles;
+  for (int i = 0; i < count; ++i) {
+    const auto [x, y, width, height] = rects[i];
+    tiles.push_back({.seat = seats[i],
+                     .picture = {x, y, width, height - strip},
+                     .strip = {x, y + height - strip, width, strip},
+                     .shared = big == 2 || (big == 1 && i > 0)});
+  }
+  return tiles;
+}
+
+Rect column_of(Rect rect, int index, int count) {
+  const int left = even(rect.width * index / count);
+  return {rect.x + left, rect.y, even(rect.width * (index + 1) / count) - left, rect.height};
+}
+
+Rect row_of(Rect rect, int index, int count) {
+  const int top = even(rect.height * index / count);
+  return {rect.x, rect.y + top, rect.width, even(rect.height * (index + 1) / count) - top};
+}
+
+}  // namespace duelcast::h264

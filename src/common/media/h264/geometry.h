@@ -1,0 +1,33 @@
+// Where things are in a picture. Players map taps to seats by these rules, which docs/media.md states.
+#pragma once
+
+#include "common/media/h264/picture.h"
+#include "contracts/model/cut.h"
+
+namespace duelcast::h264 {
+
+inline constexpr std::array<Colour, kSeats> kSeatColours = {rgb(220, 40, 40),  rgb(40, 100, 230),
+                                                            rgb(30, 150, 50),  rgb(200, 140, 0),
+                                                            rgb(170, 50, 210), rgb(0, 160, 170)};
+
+Rect picture_bounds(Size size);
+// The status line and the vote bar, above the tiles.
+Rect panel_bounds(Size size);
+int text_height(Size size);
+
+struct PlacedTile {
+  Seat seat = 0;
+  // A tile is the host's picture above a strip with its name.
+  Rect picture;
+  Rect strip;
+  // Whether other layouts of this size show the seat at the same scale.
+  bool shared = false;
+};
+
+std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header);
+
+// Part `index` of `count` equal parts, side by side or one above the other.
+Rect column_of(Rect rect, int index, int count);
+Rect row_of(Rect rect, int index, int count);
+
+}  // namespace duelcast::h264

@@ -1,0 +1,68 @@
+#include "common/media/h264/golden.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "base/hash.h"
+#include "base/wire.h"
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/codec.h"
+#include "common/media/h264/test_picture.h"
+#include "common/media/tracks.h"
+
+namespace duelcast::h264 {
+
+uint64_t golden_hash() {
+  const auto cut = std::make_shared<Cut>(Cut{
+      .media = {.codec = CodecKind::h264, .fps = 8, .rung_bits_per_s = {100'000, 200'000, 400'000, 800'000}},
+      .header = {.index = 123'456,
+                 .flags = CutHeader::kStale,
+                 .countdown = 151,
+                 .seating = {0, 1, 2, kNoHost, kNoHost, kNoHost},
+                 .counts = {7, 1'234'567, 0}},
+      .tiles = {Tile{TileState::live, "Zoë 🎤"}, Tile{TileState::held, "小明"},
+                Tile{TileState::placeholder, "سلام"}}});
+  for (HostNumber host = 0; host < 2; ++host) {
+    Clip pictures;
+    for (uint64_t frame = 0; frame < 4; ++frame) pictures.push_back(test_picture(320, 240, host, frame));
+    cut->tiles[host].chunk = make_chunk(cut->media, pictures);
+  }
+  const Layout layout{seat_focus(0), 0};
+  return hash64(make_segment(*codec().open(cut), *cut, layout).view(),
+                hash64(codec().init_segment(cut->media, layout.size).view()));
+}
+
+uint64_t overflow_hash() {
+  Picture noise = Picture::allocate(64, 64);
+  auto frames =
+      encode({.width = 64, .height = 64, .packing = Packing::chunk, .finest = 10}, 3, 1 << 20, [&](size_t k) {
+        for (int at = 0; at < 64 * 64 * 3 / 2; ++at) noise.planes[0].data[at] = mix64(k, at);
+        return noise;
+      });
+  // The same PPS with scaling lists of 255 in place of 16, which make every coefficient too large.
+  boost::replace_first(frames[0], "\x68\xef\x3c\xb0", "\x68\xef\x3c\xe1\x34\x42\x68\x84\xd4\x26\xb0");
+  uint64_t hash = 0;
+  decode_chunk({}, video_chunk(wire::encode(frames)).view(), frames.size(), false,
+               [&](const Picture& picture) {
+                 noise.copy_from(picture);
+                 hash = hash64({reinterpret_cast<const char*>(noise.planes[0].data), 64 * 64 * 3 / 2}, hash);
+               });
+  return hash;
+}
+
+std::optional<std::string> find_difference() {
+  try {
+    if (const uint64_t hash = golden_hash(); hash != kGoldenHash) {
+      return fmt::format(
+          "the golden segment's hash is {:#x}, so x264, FFmpeg or the font differs from Debian 12's", hash);
+    }
+    if (overflow_hash() != kOverflowHash)
+      return "the decoder does not treat a damaged chunk as x86-64 mixers do";
+  } catch (const Refusal& refusal) {
+    return refusal.what();
+  }
+  return std::nullopt;
+}
+
+}  // namespace duelcast::h264

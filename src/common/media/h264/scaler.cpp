@@ -1,0 +1,63 @@
+#include "common/media/h264/scaler.h"
+
+#include <libyuv/planar_functions.h>
+#include <libyuv/rotate.h>
+#include <libyuv/scale.h>
+
+#include <algorithm>
+
+namespace duelcast::h264 {
+namespace {
+
+// Rows are scaled in bands, so that the steps in between stay in the CPU's cache.
+constexpr int kBand = 64;
+
+// Writes row `y` of the source stretched to `height` rows. Pixel centres line up, in 256ths of a row.
+void stretch_row(const Plane& source, int y, int height, uint8_t* target) {
+  const int position =
+      std::clamp((2 * y + 1) * source.height * 128 / height - 128, 0, (source.height - 1) * 256);
+  const int above = position / 256;
+  libyuv::InterpolatePlane(source.row(above), 0, source.row(std::min(above + 1, source.height - 1)), 0,
+                           target, 0, source.width, 1, position % 256);
+}
+
+void scale_plane(const Plane& source, const Plane& target) {
+  thread_local std::vector<uint8_t> scratch;
+  scratch.resize(kBand * (2 * source.width + target.width));
+  const Plane rows{scratch.data(), source.width};
+  for (int top = 0; top < target.height; top += kBand) {
+    const int count = std::min(kBand, target.height - top);
+    const bool same_width = source.width == target.width;
+    for (int y = 0; y < count; ++y) {
+      stretch_row(source, top + y, target.height, same_width ? target.row(top + y) : rows.row(y));
+    }
+    if (same_width) continue;
+    const Plane columns{rows.row(kBand), kBand, kBand, source.width};
+    const Plane stretched{columns.row(source.width), kBand};
+    libyuv::TransposePlane(rows.data, rows.stride, columns.data, kBand, source.width, count);
+    for (int x = 0; x < target.width; ++x) stretch_row(columns, x, target.width, stretched.row(x));
+    libyuv::TransposePlane(stretched.data, kBand, target.row(top), target.stride, count, target.width);
+  }
+}
+
+}  // namespace
+
+Picture halved(const Picture& source) {
+  Picture half = Picture::allocate(even(source.width() / 2), even(source.height() / 2));
+  for (size_t i = 0; i < half.planes.size(); ++i) {
+    const Plane& to = half.planes[i];
+    libyuv::ScalePlane(source.planes[i].data, source.planes[i].stride, 2 * to.width, 2 * to.height, to.data,
+                       to.stride, to.width, to.height, libyuv::kFilterBox);
+  }
+  return half;
+}
+
+void scale_to_fill(const Picture& source, const Picture& target) {
+  const int width = std::clamp(even(source.height() * target.width() / target.height()), 2, source.width());
+  const int height = std::clamp(even(source.width() * target.height() / target.width()), 2, source.height());
+  const Picture centre =
+      source.part({even((source.width() - width) / 2), even((source.height() - height) / 2), width, height});
+  for (size_t i = 0; i < target.planes.size(); ++i) scale_plane(centre.planes[i], target.planes[i]);
+}
+
+}  // namespace duelcast::h264

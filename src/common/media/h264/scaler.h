@@ -1,0 +1,17 @@
+// Scaling that gives the same pixels on every CPU. libyuv's own scaler does not at most ratios, so this one
+// takes from it only steps with one exact answer: the mean of 2x2 pixels, a blend of two rows, and
+// transposing.
+#pragma once
+
+#include "common/media/h264/picture.h"
+
+namespace duelcast::h264 {
+
+// Half as wide and high, rounded down to even numbers.
+Picture halved(const Picture& source);
+
+// Fills `target` with the largest centred part of `source` that has its shape. It is bilinear, so a source of
+// more than twice the size should be halved first.
+void scale_to_fill(const Picture& source, const Picture& target);
+
+}  // namespace duelcast::h264

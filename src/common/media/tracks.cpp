@@ -1,0 +1,39 @@
+#include "common/media/tracks.h"
+
+#include "contracts/protocol/frame.h"
+
+namespace duelcast {
+namespace {
+
+// Of bitrate x duration, where another segment has 95. A minute of bridges then passes in under 5 s.
+constexpr size_t kBridgePercent = 8;
+
+}  // namespace
+
+size_t segment_room(const Media& media, Layout layout) {
+  const size_t budget = media.segment_budget(layout.rung()) * (layout.is_bridge() ? kBridgePercent : 95) / 95;
+  size_t room = budget;
+  while (room > 0 && room + protocol::frame_header_size(room) > budget) --room;
+  return room;
+}
+
+size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header) {
+  const size_t room = segment_room(media, layout);
+  return room - std::min(room, wire::encode(Segment::kType, layout, header).size());
+}
+
+std::string_view video_track(std::string_view tracks) {
+  wire::Reader reader(tracks);
+  for (auto left = reader.get<uint64_t>(); left > 0; --left) {
+    const auto kind = reader.get<TrackKind>();
+    const auto data = reader.get<std::string_view>();
+    if (kind == TrackKind::video) return data;
+  }
+  throw Refusal(Code::malformed, "there is no video track");
+}
+
+Bytes video_chunk(std::string video) {
+  return Bytes(wire::encode(std::vector<Track>{{TrackKind::video, Bytes(std::move(video))}}));
+}
+
+}  // namespace duelcast

@@ -1,0 +1,32 @@
+// The list of tracks in a chunk or a segment, and the room that a segment has for it.
+#pragma once
+
+#include <bit>
+
+#include "contracts/model/cut.h"
+
+namespace duelcast {
+
+constexpr size_t varint_size(uint64_t value) { return (std::bit_width(value | 1U) + 6) / 7; }
+
+// The most bytes that fit in `room` together with their length.
+constexpr size_t bytes_within(size_t room) {
+  if (room == 0) return 0;
+  const size_t size = room - varint_size(room);
+  return size + 1 + varint_size(size + 1) <= room ? size + 1 : size;
+}
+
+// The most that a lone track's data may take in an encoded list of `budget` bytes.
+constexpr size_t track_room(size_t budget) { return budget < 2 ? 0 : bytes_within(budget - 2); }
+
+// The most that a segment may take without its WebSocket header. A bridge takes more if its codec needs it.
+size_t segment_room(const Media& media, Layout layout);
+// What that leaves for the encoded list of tracks.
+size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header);
+
+// The first video track of an encoded list, without copying. Throws Refusal(malformed) if there is none.
+std::string_view video_track(std::string_view tracks);
+// A chunk of one video track.
+Bytes video_chunk(std::string video);
+
+}  // namespace duelcast

@@ -1,0 +1,54 @@
+#include "common/votes/vote_merger.h"
+
+#include "contracts/messages/vote_batch.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kLongestWindow = 10ms;
+
+}  // namespace
+
+VoteMerger::VoteMerger(Node& node, Leaders& leaders)
+    : Part(node),
+      sender_(node, leaders),
+      window_(
+          node, [] { return kLongestWindow; },
+          [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
+  node.on<tally::Votes>([this](NodeId from, const tally::Votes& votes) { take(from, votes); });
+  node.metrics().gauge(std::string(name_of(node.self().role)) + "_waiting_votes",
+                       "Votes that wait for a lane.", [this] { return waiting_; });
+}
+
+void VoteMerger::take(NodeId from, const tally::Votes& votes) {
+  const auto [shard, count] = summarize(votes.batch.view());
+  if (waiting_ >= kMaxWaitingVotes) {
+    return node_.send(from, tally::Answers{votes.request, std::vector<VoteAnswer>(count)});
+  }
+  Batch& batch = window_.batch_for({shard, votes.lane});
+  batch.bytes.append(votes.batch.view());
+  batch.votes += count;
+  batch.shares.push_back({from, votes.request, count});
+  const Member* sender = node_.fleet().find(from);
+  if (sender == nullptr || sender->role != Role::edge) batch.start = tally::Start::direct;
+  batch.bulk &= votes.bulk;
+  waiting_ += count;
+  window_.added(count);
+}
+
+void VoteMerger::send(const LogId& lane, Batch& batch) {
+  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, batch.start, batch.bulk,
+               [this, shares = std::move(batch.shares)](auto answers) { settle(shares, answers); });
+}
+
+// If no answers have come, the senders' patience has ended too.
+void VoteMerger::settle(std::span<const Share> shares, std::span<const VoteAnswer> answers) {
+  for (const Share& share : shares) {
+    const auto own = answers.first(std::min(share.votes, answers.size()));
+    if (!own.empty()) node_.send(share.sender, tally::Answers{share.request, {own.begin(), own.end()}});
+    answers = answers.subspan(own.size());
+    waiting_ -= share.votes;
+  }
+}
+
+}  // namespace duelcast

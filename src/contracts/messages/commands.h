@@ -1,0 +1,41 @@
+// What the platform can ask of a battle. Each command is safe to repeat.
+#pragma once
+
+#include <variant>
+
+#include "contracts/model/battle.h"
+
+namespace duelcast::command {
+
+struct Create {
+  BattleSpec spec;
+};
+struct Read {};
+// Seats a new or returning host in the lowest free seat.
+struct SeatHost {
+  HostSpec host;
+};
+struct UnseatHost {
+  std::string host;
+  // A moderator's removal: see Host::removed.
+  bool remove = false;
+};
+struct BlankHost {
+  std::string host;
+  bool blanked = true;
+};
+struct Close {};
+// Closes the battle, and ends it as soon as the picture has shown the result.
+struct End {
+  std::optional<BattleId> next;
+};
+// Closes the battle, stops its picture at once and withdraws its kept cuts.
+struct TakeDown {};
+// The battle that viewers are sent to at the end, or none. It need not exist yet.
+struct NameNext {
+  std::optional<BattleId> next;
+};
+
+using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext>;
+
+}  // namespace duelcast::command

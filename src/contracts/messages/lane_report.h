@@ -1,0 +1,62 @@
+#pragma once
+
+#include <span>
+
+#include "base/wire.h"
+#include "contracts/model/battle.h"
+
+namespace duelcast {
+
+// One lane's committed points for one battle. Reports may repeat or come out of order.
+struct LaneReport {
+  enum class State : uint8_t {
+    open,
+    sealed,
+    // Votes that the lane had committed are gone.
+    lost,
+    // Not sealed, but out of room for the battle's IDs.
+    full,
+  };
+  uint64_t serial = 0;
+  State state = State::open;
+  // By host number. It may be shorter than the roster.
+  std::vector<Points> points;
+};
+
+// Reports travel, and lie in the stage's log, encoded one after another. Throws Refusal if they are
+// malformed.
+void for_each_report(const Bytes& reports, auto visit) {
+  LaneReport report;
+  for (wire::Reader reader(reports); !reader.rest().empty();) {
+    reader.get(report);
+    visit(std::as_const(report));
+  }
+}
+
+// Every vote is worth a point at least, so a battle's points in a lane tell how many of its IDs they cover.
+inline uint64_t position_of(std::span<const Points> points) {
+  uint64_t position = 0;
+  for (const Points& host : points) position += host.total();
+  return position;
+}
+
+// How far a stage has taken a battle's votes from a lane.
+struct Standing {
+  Poll poll;
+  uint64_t position = 0;
+};
+
+// What a stage asks of a lane. Each order states a committed fact, so it may come late, or twice.
+struct LaneOrders {
+  // The battle has closed there. The IDs beyond are not in the final.
+  std::vector<Standing> seal;
+  // The stage has more than was reported. Either the report was old, or the lane has lost votes.
+  std::vector<Standing> audit;
+  std::vector<Poll> expire;
+  // Every battle of the shard with a lower serial has expired.
+  std::vector<Poll> forget_below;
+
+  bool empty() const { return seal.empty() && audit.empty() && expire.empty() && forget_below.empty(); }
+};
+
+}  // namespace duelcast

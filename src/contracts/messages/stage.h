@@ -1,0 +1,163 @@
+// What stages and their clients say to each other. Each kind of client has one message type for each
+// direction, which carries all that it has for a peer in one turn.
+#pragma once
+
+#include "base/error.h"
+#include "contracts/messages/basics.h"
+#include "contracts/messages/commands.h"
+#include "contracts/model/cut.h"
+#include "contracts/placement/fleet.h"
+
+namespace duelcast::stage {
+
+template <uint16_t Type, class... Items>
+struct Batch {
+  static constexpr uint16_t kType = Type;
+  using Item = std::variant<Items...>;
+  std::vector<Item> items;
+};
+
+// The sender cannot serve that shard now, and the client must repeat its requests and subscriptions.
+struct NotLeader {
+  LogId shard;
+};
+
+// StageClient.
+
+struct Ask {
+  BattleId battle;
+  uint64_t request = 0;
+  command::Command command;
+};
+struct Answer {
+  uint64_t request = 0;
+  Error error;
+  std::optional<Battle> battle;
+  uint64_t ticket = 0;
+};
+// The shard's battles that have not ended, from this nonce on.
+struct List {
+  BattleId battle;
+  uint64_t request = 0;
+  uint64_t limit = 0;
+};
+struct Listed {
+  uint64_t request = 0;
+  std::vector<Battle> battles;
+};
+struct Watch {
+  BattleId battle;
+  // Those that the watcher serves, itself or through others.
+  uint32_t viewers = 0;
+};
+// Sent when they have changed by much.
+struct Count {
+  BattleId battle;
+  uint32_t viewers = 0;
+};
+struct Unwatch {
+  BattleId battle;
+};
+// Empty if the battle is unknown.
+struct Watched {
+  BattleId id;
+  std::optional<Battle> battle;
+};
+// The sum of all watchers' viewers.
+struct Counted {
+  BattleId id;
+  uint32_t viewers = 0;
+};
+
+// Nobody waits for a stream of these: if the leader fails, the next one announces itself.
+using ClientRequests = Batch<200 | kNotice, Ask, List, Watch, Unwatch, Count>;
+using ClientReplies = Batch<201 | kReply, NotLeader, Answer, Listed, Watched, Counted>;
+
+// CutSource.
+
+struct Follow {
+  BattleId battle;
+  // Tells this subscription's cuts from those of an earlier one.
+  uint64_t subscription = 0;
+  // Empty for the newest.
+  std::optional<Index> next;
+};
+struct Unfollow {
+  BattleId battle;
+};
+struct Fetch {
+  BattleId battle;
+  Index index = 0;
+  bool chunks = true;
+};
+// The highest rung that a follower needs hosts' pictures for. Until it says so, it needs none.
+struct UseRung {
+  BattleId battle;
+  uint8_t rung = 0;
+};
+struct CutSent {
+  BattleId battle;
+  // 0 for a fetch.
+  uint64_t subscription = 0;
+  // A held tile has no chunk if the subscription's previous cut brought it.
+  Cut cut;
+  Aged cut_at;
+};
+struct CutRefused {
+  BattleId battle;
+  std::optional<Index> index;
+  Code code = Code::ok;
+};
+
+using CutRequests = Batch<210, Follow, Unfollow, Fetch, UseRung>;
+using CutReplies = Batch<211, NotLeader, CutSent, CutRefused>;
+
+// FeedForwarder. A feed reads the battle, which gives it a ticket, and then opens under that ticket. So an
+// opening that comes late or twice cannot displace a newer feed.
+
+// One connection of a host.
+struct Feed {
+  NodeId edge = NodeId::none;
+  // The edge's own name for it.
+  uint64_t id = 0;
+  // Given out by the shard's log, from 1. Of a host's feeds, the one with the highest ticket is shown.
+  uint64_t ticket = 0;
+};
+
+// These are also steps of a shard's log: see stage/steps.h.
+namespace step {
+
+struct OpenFeed {
+  BattleId battle;
+  HostNumber host = 0;
+  Feed feed;
+};
+// As an edge sends it. The log gets a TakeChunk in its place.
+struct AddChunk {
+  OpenFeed source;
+  uint64_t sequence = 0;
+  Bytes chunk;
+};
+
+}  // namespace step
+
+struct FeedNews {
+  uint64_t feed = 0;
+  // 0 if it is about the feed itself.
+  uint64_t sequence = 0;
+  Code code = Code::ok;
+};
+
+// Comes with the news of each chunk.
+struct FeedRung {
+  uint64_t feed = 0;
+  uint8_t rung = 0;
+};
+
+using FeedRequests = Batch<220, Ask, step::OpenFeed, step::AddChunk>;
+using FeedReplies = Batch<221, NotLeader, Answer, FeedNews, FeedRung>;
+
+inline const LogId& shard_of(const auto& request) { return request.battle.shard; }
+inline const LogId& shard_of(const step::AddChunk& request) { return request.source.battle.shard; }
+
+}  // namespace duelcast::stage

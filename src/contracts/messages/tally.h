@@ -1,0 +1,112 @@
+// What the tally says to other nodes. A changed format takes a new type number.
+#pragma once
+
+#include "contracts/messages/basics.h"
+#include "contracts/messages/lane_report.h"
+#include "contracts/model/answer_list.h"
+
+namespace duelcast::tally {
+
+// To a lane's leader, or to a relay or a stage member that passes them on. See ways.h.
+struct Votes {
+  static constexpr uint16_t kType = 300;
+  uint64_t request = 0;
+  LogId lane;
+  // See vote_batch.h.
+  Bytes batch;
+  // It has no vote that was cast alone, so it is refused first.
+  bool bulk = false;
+};
+struct Answers {
+  static constexpr uint16_t kType = 301;
+  uint64_t request = 0;
+  // One for each vote. None means that this node does not lead the lane.
+  std::vector<VoteAnswer> answers;
+
+  void write(wire::Writer& writer) const {
+    writer.put(request);
+    write_answers(writer, answers);
+  }
+  void read(wire::Reader& reader) {
+    reader.get(request);
+    read_answers(reader, answers);
+  }
+};
+
+// A shard and a lane that share a battle. No others talk.
+struct Pair {
+  LogId shard;
+  LogId lane;
+
+  auto operator<=>(const Pair&) const = default;
+};
+// From a shard's leader to an edge, which casts a blank vote in each lane. See stage/proof.h.
+struct CastBlanks {
+  static constexpr uint16_t kType = 320 | kNotice;
+  LogId shard;
+  std::vector<LogId> lanes;
+  VoteId id;
+};
+
+// From a stage node to the members of a tally cell. It replaces the sender's last, and brings all counts of
+// the pairs that are new in it.
+struct Watch {
+  static constexpr uint16_t kType = 310;
+  std::vector<Pair> pairs;
+};
+// Asks any replica for all its counts of lanes whose leader is silent.
+struct Recount {
+  static constexpr uint16_t kType = 311;
+  std::vector<LogId> lanes;
+};
+// A stretch of a lane's log, as it bears on one shard.
+struct Reach {
+  Pair pair;
+  // 0 if it starts at the beginning.
+  uint64_t after = 0;
+  uint64_t index = 0;
+};
+struct Counts {
+  static constexpr uint16_t kType = 312;
+  // A watcher hears from a tally node at least this often.
+  static constexpr Duration kHeartbeat = 200ms;
+  struct Group {
+    Reach reach;
+    // Of each battle that has changed in that stretch. See for_each_report.
+    Bytes reports;
+  };
+  // Many votes wait for these counts to be confirmed.
+  bool urgent = false;
+  // The lanes that the sender leads, and whose counts are current with this message.
+  std::vector<LogId> leading;
+  std::vector<Group> groups;
+  // Lanes of a Recount whose cell has been founded anew.
+  std::vector<LogId> lost;
+  // The last blank vote that the counts so far reach to.
+  std::vector<std::pair<Pair, VoteId>> blanks;
+};
+// The shards have committed these counts, except as the orders say.
+struct Confirm {
+  static constexpr uint16_t kType = 313;
+  struct Item {
+    Reach reach;
+    LaneOrders orders;
+  };
+  std::vector<Item> items;
+};
+// From a stage node to a lane's leader. It may be lost.
+struct Orders {
+  static constexpr uint16_t kType = 314;
+  LogId lane;
+  LaneOrders orders;
+};
+// Every few seconds from a lane's leader to each shard that it keeps anything of. Orders say what may go.
+struct Holdings {
+  static constexpr uint16_t kType = 315 | kNotice;
+  Pair pair;
+  uint64_t forgotten_below = 0;
+  // The battles that have not expired.
+  std::vector<uint64_t> serials;
+};
+
+}  // namespace duelcast::tally

@@ -1,0 +1,121 @@
+// A battle as the platform asks for it, and as its stage reports it.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "contracts/model/media.h"
+
+namespace duelcast {
+
+enum class Phase : uint8_t { voting = 0, counting = 1, result = 2, ended = 3 };
+
+// All three strings are the platform's own.
+struct HostSpec {
+  std::string id;
+  std::string name;
+  std::string room;
+
+  bool operator==(const HostSpec&) const = default;
+};
+
+struct BattleSpec {
+  std::vector<HostSpec> hosts;
+  Media media;
+  // Voting closes after this much of the timeline, or earlier on command.
+  uint32_t voting_ms = 300'000;
+  // The picture shows the result for this long, and then the battle ends.
+  uint32_t result_ms = 10'000;
+  // The focuses and sizes that viewers may ask for, one bit each.
+  uint64_t focuses = (1ULL << kFocuses) - 1;
+  uint8_t sizes = 0xff;
+  // The platform's own ID for the battle.
+  std::string reference;
+
+  bool operator==(const BattleSpec&) const = default;
+};
+
+struct Host {
+  HostSpec spec;
+  // Empty once the host has left.
+  std::optional<Seat> seat;
+  bool blanked = false;
+  // Removed by a moderator: its token no longer connects, and it cannot be seated again.
+  bool removed = false;
+};
+
+struct Points {
+  uint64_t free = 0;
+  uint64_t gift = 0;
+
+  uint64_t total() const { return free + gift; }
+  bool operator==(const Points&) const = default;
+};
+
+// A battle as the tally knows it. A shard numbers its battles upwards, so a lane can refuse all those that it
+// has forgotten by keeping one number.
+struct Poll {
+  LogId shard;
+  uint64_t serial = 0;
+
+  auto operator<=>(const Poll&) const = default;
+  template <class H>
+  friend H AbslHashValue(H hash, const Poll& poll) {
+    return H::combine(std::move(hash), poll.shard, poll.serial);
+  }
+};
+
+// Where a battle's votes go. A hash of the vote ID under `key` picks the lane.
+struct Ballot {
+  Poll poll;
+  std::vector<LogId> lanes;
+  uint64_t key = 0;
+
+  // The number of lanes, if it is not one of them.
+  size_t position_of(const LogId& lane) const { return std::ranges::find(lanes, lane) - lanes.begin(); }
+};
+
+// A final is `lost` when a lane's disks lost counted votes. No number is published then. One that is
+// `capped` has every acknowledged vote, but others were answered Verdict::full.
+enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2, capped = 3 };
+
+// Committed state only.
+struct Battle {
+  BattleId id;
+  // Rises with every change, apart from `newest` and the running `points`.
+  uint64_t version = 0;
+  // As created. `hosts` below is the roster now.
+  BattleSpec spec;
+  Ballot ballot;
+  // By host number.
+  std::vector<Host> hosts;
+  // One bit for each seat that has ever had a host.
+  uint8_t seats_used = 0;
+  Phase phase = Phase::voting;
+  bool taken_down = false;
+  // The index of the newest cut, if there is one. It is the last once the battle has ended.
+  std::optional<Index> newest;
+  Outcome outcome = Outcome::pending;
+  // By host number: the final tally if the outcome is exact or capped, and the bar until then.
+  std::vector<Points> points;
+  WallMs created_ms = 0;
+  // When voting closed, or 0.
+  WallMs closed_ms = 0;
+  std::optional<BattleId> next;
+};
+
+using BattlePtr = std::shared_ptr<const Battle>;
+
+// Whether viewers may ask for a layout: the battle allows it, and it names no seat that was never used.
+inline bool offers(const Battle& battle, Layout layout) {
+  if (!layout.valid() || (battle.spec.focuses >> layout.focus & 1U) == 0 ||
+      (battle.spec.sizes >> layout.size & 1U) == 0) {
+    return false;
+  }
+  for (const Seat seat : named_seats(layout.focus)) {
+    if ((battle.seats_used >> seat & 1U) == 0) return false;
+  }
+  return true;
+}
+
+}  // namespace duelcast

@@ -1,0 +1,55 @@
+// A cut is the agreed input of one index of one battle. A segment is a pure function of a cut and a layout.
+#pragma once
+
+#include "contracts/model/battle.h"
+
+namespace duelcast {
+
+enum class TileState : uint8_t { live = 0, held = 1, placeholder = 2, blanked = 3 };
+
+// What a cut tells apps. Every segment of the index carries it.
+struct CutHeader {
+  Index index = 0;
+  Phase phase = Phase::voting;
+  uint8_t flags = 0;
+  WallMs cut_ms = 0;
+  // The time that the countdown shows at the start of this segment, in segments.
+  uint64_t countdown = 0;
+  // The battle's version, which tells an app when to read the battle again.
+  uint64_t version = 0;
+  Seating seating{};
+  // Points by host number, hosts who left included. In the result phase they are the final, unless kLost.
+  std::vector<uint64_t> counts;
+
+  // A lane is silent, so the counts may be frozen.
+  static constexpr uint8_t kStale = 1;
+  // The battle's last index.
+  static constexpr uint8_t kLast = 2;
+  static constexpr uint8_t kLost = 4;
+  // The battle cannot take votes, so its countdown stands still.
+  static constexpr uint8_t kClockStopped = 8;
+  bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  bool operator==(const CutHeader&) const = default;
+};
+
+struct Tile {
+  TileState state = TileState::placeholder;
+  std::string name;
+  // As the host sent it, for a live or held tile. A held tile shows its last frame.
+  Bytes chunk;
+};
+
+// Without its chunks, a cut is enough for a bridge.
+enum class Chunks : uint8_t { included = 0, left_out = 1, gone = 2 };
+
+struct Cut {
+  Media media;
+  CutHeader header;
+  // By seat.
+  std::array<Tile, kSeats> tiles;
+  Chunks chunks = Chunks::included;
+};
+
+using CutPtr = std::shared_ptr<const Cut>;
+
+}  // namespace duelcast

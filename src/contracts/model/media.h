@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "contracts/model/layout.h"
+
+namespace duelcast {
+
+enum class CodecKind : uint8_t { synthetic = 0, h264 = 1 };
+
+// A battle's media settings, fixed at its creation.
+struct Media {
+  CodecKind codec = CodecKind::synthetic;
+  // Version 1 differs only in that its synthetic bridges have no padding.
+  uint16_t codec_version = 2;
+  uint16_t segment_ms = 500;
+  uint8_t fps = 30;
+  std::array<uint32_t, kRungs> rung_bits_per_s = {300'000, 600'000, 1'200'000, 2'500'000};
+  // Synthetic only: the CPU spent on one second of a top-rung rendition.
+  uint32_t mix_cpu_us = 200;
+
+  Duration segment() const { return std::chrono::milliseconds(segment_ms); }
+  // The most that a segment takes with its WebSocket framing: 95% of bitrate x duration.
+  size_t segment_budget(size_t rung) const {
+    return uint64_t{rung_bits_per_s[rung]} * segment_ms * 95 / 800'000;
+  }
+  // Twice the top rung's bytes for one segment, and room for headers.
+  size_t max_chunk_bytes() const { return uint64_t{rung_bits_per_s.back()} * segment_ms / 4000 + 1024; }
+  // Frames are numbered along the timeline, so segments differ by one when fps x duration is not whole.
+  uint64_t first_frame(Index index) const { return index * segment_ms * fps / 1000; }
+  size_t frames_in(Index index) const { return first_frame(index + 1) - first_frame(index); }
+
+  bool operator==(const Media&) const = default;
+};
+
+enum class TrackKind : uint8_t { video = 0 };
+
+// A chunk is an encoded list of tracks, and so is the body of a segment. Readers skip unknown kinds.
+struct Track {
+  TrackKind kind = TrackKind::video;
+  Bytes data;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "contracts/model/ids.h"
+
+namespace duelcast {
+
+struct Vote {
+  VoteId id;
+  HostNumber host = 0;
+  // 0 for a free vote, which is worth one point. Otherwise the points of a gift.
+  uint32_t gift = 0;
+
+  uint64_t points() const { return gift == 0 ? 1 : gift; }
+};
+
+// The numbers and names are public: see docs/protocol.md.
+enum class Verdict : uint8_t {
+  counted = 0,
+  already_counted = 1,
+  closed = 2,
+  // The IDs are forgotten, so the vote may or may not be in the final.
+  expired = 3,
+  // Not an answer: the vote may or may not be saved. Send it again under the same ID.
+  retry = 4,
+  unknown_host = 5,
+  unknown_battle = 6,
+  forbidden = 7,
+  rate_limited = 8,
+  // The battle has used up its room for IDs, so this one is not in the final, and never will be.
+  full = 9,
+};
+
+struct VoteAnswer {
+  Verdict verdict = Verdict::retry;
+  // Whom the vote counts for, if it is counted or already counted.
+  HostNumber host = kNoHost;
+  // The ID was first counted with `points`, and not with those of this vote. 0 means that they are not known.
+  bool other_points = false;
+  uint32_t points = 0;
+
+  // A viewer is told only the verdict and the host. See answer_list.h for the rest.
+  void write(auto& writer) const { writer.put(std::pair(verdict, host)); }
+  void read(auto& reader) {
+    reader.get(verdict);
+    reader.get(host);
+  }
+  bool saved() const { return verdict == Verdict::counted || verdict == Verdict::already_counted; }
+  bool operator==(const VoteAnswer&) const = default;
+};
+
+}  // namespace duelcast

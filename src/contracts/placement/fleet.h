@@ -1,0 +1,99 @@
+// The fleet as protocol logic sees it: who exists, in which role and cell. Addresses and secrets are the
+// server's business.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/time.h"
+#include "contracts/model/ids.h"
+
+namespace duelcast {
+
+class Homes;
+
+// A hash of the node's name, so it survives edits of the fleet file. Never 0.
+enum class NodeId : uint32_t { none = 0 };
+
+NodeId node_id(std::string_view name);
+
+enum class Role : uint8_t { edge, relay, mixer, stage, tally };
+inline constexpr std::array kRoles = {Role::edge, Role::relay, Role::mixer, Role::stage, Role::tally};
+std::string_view name_of(Role role);
+
+struct Member {
+  std::string name;
+  Role role = Role::edge;
+  // Stage and tally nodes only.
+  CellNumber cell = 0;
+  // Takes no new work.
+  bool draining = false;
+  // Edges only: where clients connect, such as "http://127.0.0.1:7000".
+  std::string url;
+  // Nodes that name the same one fail together, and talk without a network. Empty for one of its own.
+  std::string machine;
+
+  NodeId id() const { return node_id(name); }
+};
+
+struct Cell {
+  // Unique among stage and tally cells together.
+  CellNumber number = 0;
+  Role role = Role::stage;
+  // Its shards or lanes. Neither their count nor the members ever change.
+  LogNumber logs = 1;
+  bool draining = false;
+  // Filled in by Fleet, in name order.
+  std::vector<NodeId> members;
+};
+
+// What an operator can set for the whole fleet. docs/configuration.md describes each.
+struct Settings {
+  uint32_t edge_viewers = 18'000;
+  uint32_t edge_mbit_per_s = 600;
+  uint32_t mixer_threads = 1;
+  uint32_t mixer_mbit_per_s = 2000;
+  uint32_t lanes_per_battle = 6;
+  uint32_t tally_vote_ids = 120'000'000;
+  Duration cut_window = 15s;
+  Duration keep_vote_ids = 120s;
+  Duration keep_results = std::chrono::days(30);
+  uint32_t viewer_switches_per_s = 20;
+  uint32_t viewer_votes_per_s = 30;
+  uint32_t viewer_sockets = 16;
+  // The least that a log grows between snapshots. Its files and its tail in memory scale with it.
+  uint32_t log_snapshot_bytes = 16U << 20U;
+};
+
+// Immutable. A reload makes a new one.
+class Fleet {
+ public:
+  // Throws Refusal if names collide, a node names no cell of its role, or a cell has not 1, 3 or 5 members.
+  Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells, Settings settings = {});
+
+  const Member* find(NodeId id) const;
+  const Cell* find_cell(CellNumber number) const;
+  const absl::btree_map<NodeId, Member>& members() const { return members_; }
+  const absl::btree_map<CellNumber, Cell>& cells() const { return cells_; }
+  std::span<const NodeId> with_role(Role role) const { return by_role_[static_cast<size_t>(role)]; }
+  const Homes& homes() const { return *homes_; }
+  const Settings& settings() const { return settings_; }
+
+  // The relays that take an edge's votes, the best first.
+  std::vector<NodeId> own_relays(NodeId edge) const;
+
+ private:
+  absl::btree_map<NodeId, Member> members_;
+  absl::btree_map<CellNumber, Cell> cells_;
+  std::array<std::vector<NodeId>, kRoles.size()> by_role_;
+  std::shared_ptr<const Homes> homes_;
+  Settings settings_;
+};
+
+using FleetPtr = std::shared_ptr<const Fleet>;
+
+}  // namespace duelcast

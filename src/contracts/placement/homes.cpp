@@ -1,0 +1,151 @@
+#include "contracts/placement/homes.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace duelcast {
+namespace {
+
+// A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
+constexpr double kEdgeShare = 1.0 / 64;
+
+// The lowest wins.
+uint64_t score(uint64_t key, NodeId node) { return mix64(key, static_cast<uint32_t>(node)); }
+
+uint64_t best_score(uint64_t key, std::span<const NodeId> nodes) {
+  uint64_t best = UINT64_MAX;
+  for (const NodeId node : nodes) best = std::min(best, score(key, node));
+  return best;
+}
+
+// Appends the best of `nodes` until `ranked` has `count`.
+void add_best(std::vector<NodeId>& ranked, std::span<const NodeId> nodes, uint64_t key, size_t count) {
+  const auto by_score = [key](NodeId node) { return score(key, node); };
+  const size_t before = ranked.size();
+  ranked.resize(std::min(count, before + nodes.size()));
+  std::ranges::partial_sort_copy(nodes, std::span(ranked).subspan(before), {}, by_score, by_score);
+}
+
+// The place that is `step`-th nearest to the gap before `next`, on a circle of `size`.
+size_t outwards(size_t next, size_t step, size_t size) {
+  return (step % 2 == 0 ? next + step / 2 : next + size - 1 - step / 2) % size;
+}
+
+}  // namespace
+
+size_t edges_for_audience(double viewers, const Settings& settings) {
+  return 1 + static_cast<size_t>(viewers / (kEdgeShare * std::max(settings.edge_viewers, 1U)));
+}
+
+Homes::Homes(const Fleet& fleet) {
+  absl::btree_map<std::pair<uint64_t, std::string>, std::vector<const Member*>> circle;
+  for (const auto& [id, member] : fleet.members()) {
+    const std::string& name = member.machine.empty() ? member.name : member.machine;
+    circle[{hash64(name), name}].push_back(&member);
+  }
+  for (const auto& [place, members] : circle) {
+    const MachineNumber machine = machines_.size();
+    Site& site = machines_.emplace_back(Site{place.second});
+    for (const Member* member : members) {
+      const NodeId id = member->id();
+      OfRole& role = roles_[static_cast<size_t>(member->role)];
+      machine_of_[id] = machine;
+      if (member->role == Role::edge) edges_.push_back(id);
+      if (member->draining) {
+        role.draining.push_back(id);
+        continue;
+      }
+      if (site.with_role(member->role).empty()) role.machines.push_back(machine);
+      site.nodes[static_cast<size_t>(member->role)].push_back(id);
+    }
+  }
+  for (const auto& [number, cell] : fleet.cells()) {
+    OfRole& role = roles_[static_cast<size_t>(cell.role)];
+    (cell.draining ? role.draining_cells : role.cells).push_back(number);
+  }
+}
+
+MachineNumber Homes::home_of(uint64_t nonce) const {
+  if (edges_.empty()) return nonce % std::max<size_t>(machines_.size(), 1);
+  std::pair best(UINT64_MAX, edges_.front());
+  for (const NodeId edge : edges_) best = std::min(best, {score(nonce, edge), edge});
+  return machine_of(best.second);
+}
+
+uint64_t Homes::nonce_at(MachineNumber home, uint64_t seed) const {
+  std::vector<NodeId> own;
+  std::ranges::copy_if(edges_, std::back_inserter(own),
+                       [&](NodeId edge) { return machine_of(edge) == home; });
+  for (uint64_t attempt = 0;; ++attempt) {
+    const uint64_t nonce = mix64(seed, attempt);
+    const uint64_t best = best_score(nonce, own);
+    // A losing nonce is found out within a few edges.
+    if (own.empty() || std::ranges::none_of(edges_, [&](NodeId edge) { return score(nonce, edge) < best; }))
+      return nonce;
+  }
+}
+
+// Without `machine` itself.
+std::vector<MachineNumber> Homes::by_distance(MachineNumber machine, Role role, size_t count) const {
+  const std::vector<MachineNumber>& all = of(role).machines;
+  const size_t next = std::ranges::upper_bound(all, machine) - all.begin();
+  const bool among = next > 0 && all[next - 1] == machine;
+  std::vector<MachineNumber> others(std::min(count, all.size() - (among ? 1 : 0)));
+  for (size_t step = 0; step < others.size(); ++step)
+    others[step] = all[outwards(next, among && step % 2 == 1 ? step + 2 : step, all.size())];
+  return others;
+}
+
+std::vector<MachineNumber> Homes::neighbours(MachineNumber machine, Role role) const {
+  return by_distance(machine, role, kNeighbours);
+}
+
+std::vector<MachineNumber> Homes::around(MachineNumber machine, Role role, uint64_t key, size_t count) const {
+  std::vector<MachineNumber> order = by_distance(machine, role, std::max(count, kNeighbours));
+  // By their edges where they have any, so that all roles agree, and a larger machine comes first more often.
+  std::ranges::sort(
+      std::span(order).first(std::min(order.size(), kNeighbours)), {}, [&](MachineNumber other) {
+        const Site& site = machines_[other];
+        return best_score(key, site.with_role(site.with_role(Role::edge).empty() ? role : Role::edge));
+      });
+  if (std::ranges::binary_search(of(role).machines, machine)) order.insert(order.begin(), machine);
+  order.resize(std::min(order.size(), count));
+  return order;
+}
+
+std::vector<NodeId> Homes::near(MachineNumber machine, Role role, uint64_t key, size_t count) const {
+  std::vector<NodeId> nodes;
+  for (const MachineNumber next : around(machine, role, key, count))
+    add_best(nodes, machines_[next].with_role(role), key, count);
+  add_best(nodes, of(role).draining, key, count);
+  return nodes;
+}
+
+std::vector<NodeId> Homes::apart(MachineNumber machine, Role role, uint64_t key, size_t count) const {
+  std::vector<NodeId> nodes;
+  for (const MachineNumber next : around(machine, role, key, count))
+    add_best(nodes, machines_[next].with_role(role), key, nodes.size() + 1);
+  if (nodes.size() == count) return nodes;
+  const absl::flat_hash_set<NodeId> firsts(nodes.begin(), nodes.end());
+  for (const NodeId node : near(machine, role, key, count)) {
+    if (nodes.size() < count && !firsts.contains(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<CellNumber> Homes::cells_near(MachineNumber machine, Role role) const {
+  const std::vector<CellNumber>& cells = of(role).cells;
+  // Stretches are counted in machines with edges, since only those are homes.
+  const std::vector<MachineNumber>& homes = of(Role::edge).machines;
+  const size_t place = std::ranges::lower_bound(homes, machine) - homes.begin();
+  const size_t own = place * cells.size() / std::max<size_t>(homes.size(), 1);
+  std::vector<CellNumber> order(cells.size());
+  for (size_t step = 0; step < cells.size(); ++step) order[step] = cells[(own + step) % cells.size()];
+  std::ranges::copy(of(role).draining_cells, std::back_inserter(order));
+  return order;
+}
+
+}  // namespace duelcast

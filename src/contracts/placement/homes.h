@@ -1,0 +1,82 @@
+// Which machine does a battle's work, and which machines stand in for it. Every node works this out alone,
+// from the fleet file.
+//
+// The machines stand round a circle, in the order of a hash of their names. Work that its home cannot take
+// goes to the home's neighbours, so a node has as few peers in a large fleet as in a small one.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "contracts/placement/fleet.h"
+
+namespace duelcast {
+
+// A place on the circle. It lasts until the fleet changes.
+using MachineNumber = size_t;
+
+// Over how many edges an audience is spread. The fleet may have fewer.
+size_t edges_for_audience(double viewers, const Settings& settings);
+
+class Homes {
+ public:
+  // Half of them lie on each side. They share a dead machine's work.
+  static constexpr size_t kNeighbours = 6;
+
+  struct Site {
+    std::string name;
+    // By role, without those that drain.
+    std::array<std::vector<NodeId>, kRoles.size()> nodes;
+
+    std::span<const NodeId> with_role(Role role) const { return nodes[static_cast<size_t>(role)]; }
+  };
+
+  explicit Homes(const Fleet& fleet);
+
+  std::span<const Site> machines() const { return machines_; }
+  // Of a node of the fleet.
+  MachineNumber machine_of(NodeId node) const { return machine_of_.at(node); }
+
+  // The machine of the edge that wins the nonce by rendezvous hashing. So a machine's share of the battles is
+  // its share of the edges, and adding or removing it moves no others.
+  MachineNumber home_of(uint64_t nonce) const;
+  // A nonce with that home, the same for the same seed. Any nonce, if the machine has no edge.
+  uint64_t nonce_at(MachineNumber home, uint64_t seed) const;
+
+  // The nearest other machines that have the role.
+  std::vector<MachineNumber> neighbours(MachineNumber machine, Role role) const;
+  // The first `count` machines that have the role: `machine` itself, its neighbours in an order that depends
+  // on `key`, and then the others by distance.
+  std::vector<MachineNumber> around(MachineNumber machine, Role role, uint64_t key, size_t count) const;
+  // The first `count` nodes on those machines, one machine after another. Draining nodes come last.
+  std::vector<NodeId> near(MachineNumber machine, Role role, uint64_t key, size_t count) const;
+  // The same, but with one node of every machine before the second of any, so that few fail together.
+  std::vector<NodeId> apart(MachineNumber machine, Role role, uint64_t key, size_t count) const;
+  // A battle's nodes at its home, and then at its fallback homes.
+  std::vector<NodeId> ranked(const BattleId& battle, Role role, size_t count) const {
+    return near(home_of(battle.nonce), role, battle.nonce, count);
+  }
+
+  // The role's cells, the machine's own first and the draining ones last. In the order of their numbers,
+  // cells serve equal stretches of the circle, wherever their members run.
+  std::vector<CellNumber> cells_near(MachineNumber machine, Role role) const;
+
+ private:
+  struct OfRole {
+    // In the circle's order.
+    std::vector<MachineNumber> machines;
+    std::vector<NodeId> draining;
+    std::vector<CellNumber> cells;
+    std::vector<CellNumber> draining_cells;
+  };
+
+  const OfRole& of(Role role) const { return roles_[static_cast<size_t>(role)]; }
+  std::vector<MachineNumber> by_distance(MachineNumber machine, Role role, size_t count) const;
+
+  std::vector<Site> machines_;
+  absl::flat_hash_map<NodeId, MachineNumber> machine_of_;
+  std::array<OfRole, kRoles.size()> roles_;
+  // Draining ones too, so that their battles go to the same fallbacks as if they had died.
+  std::vector<NodeId> edges_;
+};
+
+}  // namespace duelcast

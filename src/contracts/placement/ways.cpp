@@ -1,0 +1,72 @@
+#include "contracts/placement/ways.h"
+
+#include <algorithm>
+
+#include "contracts/placement/homes.h"
+
+namespace duelcast::tally {
+namespace {
+
+// A lane's leader hears from at most so many relays directly, and from one hub for each stretch of the rest.
+constexpr size_t kDirectRelays = 40;
+constexpr size_t kMachinesOfHub = 16;
+constexpr size_t kHubChoices = 3;
+constexpr size_t kStageChoices = 2;
+
+// A home's battles use its first two tally cells: see LaneChoice.
+bool is_near(const Fleet& fleet, NodeId node, CellNumber cell) {
+  const size_t relays = fleet.with_role(Role::relay).size();
+  const std::vector<CellNumber> cells = fleet.homes().cells_near(fleet.homes().machine_of(node), Role::tally);
+  const bool own = std::ranges::find(cells, cell) - cells.begin() < 2;
+  return relays <= kDirectRelays || (own && 2 * relays <= kDirectRelays * cells.size());
+}
+
+// The cells have different hubs in each stretch of the circle.
+std::vector<NodeId> hubs_of(const Fleet& fleet, NodeId relay, CellNumber cell) {
+  const size_t machines = fleet.homes().machines().size();
+  const size_t stretches = (machines + kMachinesOfHub - 1) / kMachinesOfHub;
+  const size_t stretch = fleet.homes().machine_of(relay) * stretches / machines;
+  const size_t hub = stretch * machines / stretches + cell % (machines / stretches);
+  std::vector<NodeId> hubs = fleet.homes().apart(hub, Role::relay, cell, kHubChoices);
+  // A machine with a member of the cell has its share of these votes already.
+  const Cell* listed = fleet.find_cell(cell);
+  const auto machine_of = [&](NodeId id) { return fleet.homes().machine_of(id); };
+  std::ranges::stable_partition(hubs, [&](NodeId id) {
+    return listed == nullptr || std::ranges::count(listed->members, machine_of(id), machine_of) == 0;
+  });
+  return hubs;
+}
+
+// A stretch's edges agree on them, so that a lane's leader hears from one member of each stage cell.
+std::vector<NodeId> stage_members_for(const Fleet& fleet, NodeId edge, CellNumber cell) {
+  const std::vector<CellNumber> near = fleet.homes().cells_near(fleet.homes().machine_of(edge), Role::stage);
+  if (near.empty()) return {};
+  std::vector<NodeId> members = fleet.find_cell(near.front())->members;
+  std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(cell % members.size()));
+  members.resize(std::min(members.size(), kStageChoices));
+  return members;
+}
+
+std::vector<NodeId> ways_of_edge(const Fleet& fleet, NodeId edge, CellNumber cell, Start start) {
+  std::vector<NodeId> ways = fleet.own_relays(edge);
+  if (start == Start::direct) {
+    ways.insert(ways.begin(), kLeader);
+  } else if (ways.empty() || is_near(fleet, edge, cell)) {
+    ways.push_back(kLeader);
+  }
+  std::ranges::copy(stage_members_for(fleet, edge, cell), std::back_inserter(ways));
+  return ways;
+}
+
+}  // namespace
+
+std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, Start start) {
+  const Role role = fleet.find(from)->role;
+  if (role == Role::edge) return ways_of_edge(fleet, from, cell, start);
+  if (role != Role::relay || start == Start::direct || is_near(fleet, from, cell)) return {kLeader};
+  std::vector<NodeId> hubs = hubs_of(fleet, from, cell);
+  std::ranges::replace(hubs, from, kLeader);
+  return hubs;
+}
+
+}  // namespace duelcast::tally

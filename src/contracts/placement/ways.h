@@ -1,0 +1,22 @@
+// The ways from a node to a tally cell's lanes. The fleet file fixes them, so no failure widens a node's
+// peers.
+#pragma once
+
+#include "contracts/placement/fleet.h"
+
+namespace duelcast::tally {
+
+// Stands for whichever member leads the lane.
+inline constexpr NodeId kLeader = NodeId::none;
+
+// Whether a batch goes straight to the lane's leader, or first to a node that merges it with others.
+enum class Start : uint8_t { direct, merged };
+
+// The best first.
+//
+// An edge has the leader, the relays of its own and the nearest machines, and last its own stage cell. So
+// votes have a way wherever the stage could hear that they have none. A relay reaches a far cell through a
+// *hub*, which takes its stretch's votes for that cell. A hub and a stage member have only the leader.
+std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, Start start);
+
+}  // namespace duelcast::tally

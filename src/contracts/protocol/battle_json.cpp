@@ -1,0 +1,228 @@
+#include "contracts/protocol/battle_json.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json/parser.hpp>
+
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/json_reader.h"
+
+namespace duelcast {
+namespace {
+
+namespace json = boost::json;
+
+constexpr auto kPhases = std::to_array<std::string_view>({"voting", "counting", "result", "ended"});
+constexpr auto kOutcomes = std::to_array<std::string_view>({"pending", "exact", "lost", "capped"});
+constexpr auto kCodecs = std::to_array<std::string_view>({"synthetic", "h264"});
+constexpr auto kVerdicts =
+    std::to_array<std::string_view>({"counted", "already_counted", "closed", "expired", "retry",
+                                     "unknown_host", "unknown_battle", "forbidden", "rate_limited", "full"});
+
+template <class Enum>
+std::string_view name_in(std::span<const std::string_view> names, Enum value) {
+  const auto number = static_cast<size_t>(value);
+  return number < names.size() ? names[number] : "unknown";
+}
+
+template <class Enum>
+Enum read_name(const JsonReader& reader, std::span<const std::string_view> names) {
+  const auto found = std::ranges::find(names, reader.text());
+  if (found == names.end()) reader.refuse(fmt::format("must be one of {}", fmt::join(names, ", ")));
+  return static_cast<Enum>(found - names.begin());
+}
+
+json::value from_thousandths(uint32_t thousandths) {
+  if (thousandths % 1000 == 0) return thousandths / 1000;
+  return thousandths / 1000.0;
+}
+
+template <class Value>
+json::value or_null(const std::optional<Value>& value) {
+  return value ? json::value(*value) : json::value();
+}
+
+template <class Name>
+json::array list_bits(uint64_t bits, size_t count, Name name) {
+  json::array names;
+  for (size_t number = 0; number < count; ++number) {
+    if ((bits >> number & 1U) != 0) names.emplace_back(name(number));
+  }
+  return names;
+}
+
+uint64_t read_bits(const JsonReader& list, size_t count, uint8_t (*parse)(std::string_view)) {
+  uint64_t bits = 0;
+  for (const JsonReader& item : list.items(1, count)) bits |= 1ULL << item.parsed(parse);
+  return bits;
+}
+
+json::object media_to_json(const Media& media) {
+  json::array rungs;
+  for (const uint32_t bits : media.rung_bits_per_s) rungs.push_back(from_thousandths(bits));
+  return {{"codec", name_in(kCodecs, media.codec)}, {"codec_version", media.codec_version},
+          {"segment_ms", media.segment_ms},         {"fps", media.fps},
+          {"rungs_kbit", std::move(rungs)},         {"mix_cpu_ms", from_thousandths(media.mix_cpu_us)}};
+}
+
+// The codec checks the rest.
+Media read_media(const JsonReader& reader) {
+  Media media;
+  if (const auto codec = reader.find("codec")) media.codec = read_name<CodecKind>(*codec, kCodecs);
+  if (const auto version = reader.find("codec_version")) media.codec_version = version->whole(1, 0xffff);
+  if (const auto duration = reader.find("segment_ms")) media.segment_ms = duration->whole(250, 1000);
+  if (const auto fps = reader.find("fps")) media.fps = fps->whole(1, 60);
+  if (const auto rungs = reader.find("rungs_kbit")) {
+    std::ranges::transform(rungs->items(kRungs, kRungs), media.rung_bits_per_s.begin(),
+                           &JsonReader::thousandths);
+  }
+  if (const auto cost = reader.find("mix_cpu_ms")) media.mix_cpu_us = cost->thousandths();
+  return media;
+}
+
+json::object host_to_json(const HostSpec& host) {
+  return {{"id", host.id}, {"name", host.name}, {"room", host.room}};
+}
+
+HostSpec read_host(std::string id, const JsonReader& reader) {
+  HostSpec host{.id = std::move(id)};
+  const auto name = reader.find("name");
+  host.name = name ? name->text() : host.id;
+  if (const auto room = reader.find("room")) host.room = room->text();
+  return host;
+}
+
+// What a spec and a battle have in common.
+void write_settings(const BattleSpec& spec, json::object& out) {
+  out["reference"] = spec.reference;
+  out["voting_s"] = from_thousandths(spec.voting_ms);
+  out["result_s"] = from_thousandths(spec.result_ms);
+  out["media"] = media_to_json(spec.media);
+  out["focuses"] = list_bits(spec.focuses, kFocuses, focus_name);
+  out["sizes"] = list_bits(spec.sizes, kSizes, size_name);
+}
+
+BattleSpec read_settings(const JsonReader& reader) {
+  BattleSpec spec;
+  if (const auto reference = reader.find("reference")) spec.reference = reference->text();
+  if (const auto voting = reader.find("voting_s")) spec.voting_ms = voting->thousandths();
+  if (const auto result = reader.find("result_s")) spec.result_ms = result->thousandths();
+  if (const auto media = reader.find("media")) spec.media = read_media(*media);
+  if (const auto focuses = reader.find("focuses")) spec.focuses = read_bits(*focuses, kFocuses, parse_focus);
+  if (const auto sizes = reader.find("sizes")) spec.sizes = read_bits(*sizes, kSizes, parse_size);
+  return spec;
+}
+
+json::array roster_to_json(const Battle& battle, bool with_points) {
+  json::array hosts;
+  for (const Host& host : battle.hosts) {
+    const size_t number = hosts.size();
+    json::object out = host_to_json(host.spec);
+    out["number"] = number;
+    out["seat"] = or_null(host.seat);
+    out["blanked"] = host.blanked;
+    out["removed"] = host.removed;
+    if (with_points) {
+      const Points points = number < battle.points.size() ? battle.points[number] : Points{};
+      out["points"] = points.total();
+      out["free_points"] = points.free;
+      out["gift_points"] = points.gift;
+    }
+    hosts.emplace_back(std::move(out));
+  }
+  return hosts;
+}
+
+}  // namespace
+
+json::value parse_json(std::string_view text) {
+  if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+  if (text.empty()) throw Refusal(Code::malformed, "the body is empty, and must be JSON");
+  json::parser parser;
+  boost::system::error_code error;
+  const size_t used = parser.write(text, error);
+  if (error) {
+    throw Refusal(Code::malformed, fmt::format("the body is not JSON: {} at byte {}", error.message(), used));
+  }
+  return parser.release();
+}
+
+json::object spec_to_json(const BattleSpec& spec) {
+  json::object out;
+  json::array& hosts = out["hosts"].emplace_array();
+  for (const HostSpec& host : spec.hosts) hosts.emplace_back(host_to_json(host));
+  write_settings(spec, out);
+  return out;
+}
+
+BattleSpec spec_from_json(const json::value& json) {
+  const JsonReader reader(json);
+  reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "next"});
+  if (const auto media = reader.find("media")) {
+    media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
+  }
+  BattleSpec spec = read_settings(reader);
+  for (const JsonReader& host : reader.at("hosts").items(2, kSeats)) {
+    host.allow_only({"id", "name", "room"});
+    spec.hosts.push_back(read_host(host.at("id").text(), host));
+  }
+  return spec;
+}
+
+HostSpec host_from_json(std::string id, const json::value& json) {
+  const JsonReader reader(json);
+  reader.allow_only({"name", "room"});
+  return read_host(std::move(id), reader);
+}
+
+json::object battle_to_json(const Battle& battle, bool running_points) {
+  json::object out{{"id", to_string(battle.id)},
+                   {"version", battle.version},
+                   {"phase", name_of(battle.phase)},
+                   {"taken_down", battle.taken_down},
+                   {"outcome", name_of(battle.outcome)},
+                   {"newest_index", or_null(battle.newest)},
+                   {"next", battle.next ? json::value(to_string(*battle.next)) : json::value()},
+                   {"created_ms", battle.created_ms},
+                   {"closed_ms", battle.closed_ms != 0 ? json::value(battle.closed_ms) : json::value()}};
+  out["hosts"] = roster_to_json(
+      battle, battle.outcome == Outcome::pending ? running_points : battle.outcome != Outcome::lost);
+  out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
+  write_settings(battle.spec, out);
+  out["grace_s"] = from_thousandths(deadline::kGrace / 1ms);
+  return out;
+}
+
+Battle battle_from_json(const json::value& json) {
+  const JsonReader reader(json);
+  Battle battle{.id = reader.at("id").parsed(parse_battle_id),
+                .version = reader.at("version").whole(),
+                .spec = read_settings(reader),
+                .phase = read_name<Phase>(reader.at("phase"), kPhases),
+                .taken_down = reader.at("taken_down").boolean(),
+                .outcome = read_name<Outcome>(reader.at("outcome"), kOutcomes),
+                .created_ms = reader.at("created_ms").whole()};
+  if (const auto newest = reader.find("newest_index")) battle.newest = newest->whole();
+  if (const auto next = reader.find("next")) battle.next = next->parsed(parse_battle_id);
+  if (const auto closed = reader.find("closed_ms")) battle.closed_ms = closed->whole();
+  for (const JsonReader& seat : reader.at("seats_used").items(0, kSeats)) {
+    battle.seats_used |= 1U << seat.whole(0, kSeats - 1);
+  }
+  for (const JsonReader& entry : reader.at("hosts").items(0, kMaxHosts)) {
+    Host host{read_host(entry.at("id").text(), entry), std::nullopt, entry.at("blanked").boolean(),
+              entry.at("removed").boolean()};
+    if (const auto seat = entry.find("seat")) host.seat = seat->whole(0, kSeats - 1);
+    battle.hosts.push_back(std::move(host));
+    if (entry.find("points")) {
+      battle.points.push_back({entry.at("free_points").whole(), entry.at("gift_points").whole()});
+    }
+  }
+  return battle;
+}
+
+std::string_view name_of(Phase phase) { return name_in(kPhases, phase); }
+std::string_view name_of(Outcome outcome) { return name_in(kOutcomes, outcome); }
+std::string_view name_of(Verdict verdict) { return name_in(kVerdicts, verdict); }
+
+}  // namespace duelcast

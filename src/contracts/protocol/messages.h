@@ -1,0 +1,200 @@
+// The WebSocket messages of docs/protocol.md. Each is its type byte, then its fields in the wire encoding.
+#pragma once
+
+#include "base/wire.h"
+#include "contracts/model/answer_list.h"
+#include "contracts/model/segment.h"
+#include "contracts/model/vote.h"
+
+namespace duelcast::protocol {
+
+template <class Message>
+std::string encode(const Message& message) {
+  return wire::encode(Message::kType, message);
+}
+
+// From an edge to any client. Type 1 is Segment.
+
+// The edge is alive, with nothing else to send.
+struct Hold {
+  static constexpr uint8_t kType = 2;
+};
+// The edge closes the connection after it.
+struct Goodbye {
+  static constexpr uint8_t kType = 3;
+  Code code = Code::ok;
+  std::string message;
+  // Where to go on after a transient code, the best first.
+  std::vector<std::string> edges;
+};
+// Holds for the connection until the next one.
+struct Terms {
+  static constexpr uint8_t kType = 4;
+  // How long the client bears a silence before it races another edge.
+  uint16_t silence_ms = 0;
+  // A vote waits this long at most for a segment or a Hold, and then goes with all others that wait.
+  uint16_t vote_gap_ms = 0;
+
+  bool operator==(const Terms&) const = default;
+};
+// This edge would take the client now. It comes once on a viewer's or host's connection.
+struct Ready {
+  static constexpr uint8_t kType = 5;
+};
+
+// From a viewer.
+
+// As a focus in Join: the host of the token's room, or the grid if there is none.
+inline constexpr Focus kOwnRoomFocus = 255;
+// Added to a size in Join or Switch: the edge picks the rung, up to this one.
+inline constexpr Size kAutoSize = 0x80;
+inline constexpr uint16_t kNoLastSegment = 0xffff;
+
+struct Join {
+  static constexpr uint8_t kType = 16;
+  uint16_t request = 0;
+  BattleId battle;
+  Layout layout;
+  // Set to resume a run.
+  std::optional<Index> next_index;
+  // Since the last segment on an earlier connection.
+  uint16_t last_segment_age_ms = kNoLastSegment;
+};
+struct Switch {
+  static constexpr uint8_t kType = 17;
+  uint16_t tap = 0;
+  Layout layout;
+  // Since the tap, if it was first sent on an earlier connection.
+  uint16_t age_ms = 0;
+};
+struct CastVote {
+  static constexpr uint8_t kType = 18;
+  uint16_t tag = 0;
+  BattleId battle;
+  VoteId id;
+  HostNumber host = 0;
+};
+struct Leave {
+  static constexpr uint8_t kType = 19;
+};
+struct CastVotes {
+  static constexpr uint8_t kType = 25;
+  // So many fit the largest message that a viewer may send.
+  static constexpr size_t kMost = 7;
+  std::vector<CastVote> votes;
+  // The viewer sends them through another edge too, whose answers need room under its bitrate cap.
+  bool doubled = false;
+
+  void write(wire::Writer& writer) const {
+    writer.put(votes);
+    if (doubled) writer.put(doubled);
+  }
+  void read(wire::Reader& reader) {
+    reader.get(votes);
+    if (!reader.rest().empty()) reader.get(doubled);
+  }
+};
+
+// To a viewer.
+
+// Comes just before the first segment of the run.
+struct Joined {
+  static constexpr uint8_t kType = 20;
+  uint16_t request = 0;
+  Layout layout;
+  Media media;
+};
+struct JoinRefused {
+  static constexpr uint8_t kType = 21;
+  uint16_t request = 0;
+  Code code = Code::ok;
+};
+// With Code::ok, the next segment is the first in the new layout.
+struct Switched {
+  static constexpr uint8_t kType = 22;
+  uint16_t tap = 0;
+  Code code = Code::ok;
+};
+struct VoteAnswers {
+  static constexpr uint8_t kType = 23;
+  struct Item {
+    uint16_t tag = 0;
+    VoteAnswer answer;
+  };
+  std::vector<Item> items;
+};
+struct RunEnded {
+  static constexpr uint8_t kType = 24;
+  Code code = Code::ok;
+  std::optional<BattleId> next;
+};
+
+// From a host.
+
+struct StartFeed {
+  static constexpr uint8_t kType = 32;
+  BattleId battle;
+};
+struct Chunk {
+  static constexpr uint8_t kType = 33;
+  uint32_t number = 0;
+  // An encoded list of tracks.
+  Bytes chunk;
+};
+
+// To a host.
+
+struct FeedStarted {
+  static constexpr uint8_t kType = 34;
+  HostNumber host = 0;
+  Media media;
+  uint32_t max_chunk_bytes = 0;
+};
+struct ChunkAnswer {
+  static constexpr uint8_t kType = 35;
+  uint32_t number = 0;
+  Code code = Code::ok;
+  std::string message;
+};
+// The largest picture that is of use now, either way up, and a bitrate that is enough for it. A feed starts
+// with no such limit.
+struct FeedSize {
+  static constexpr uint8_t kType = 36;
+  uint16_t short_side = 0;
+  uint16_t long_side = 0;
+  uint32_t bits_per_s = 0;
+
+  bool operator==(const FeedSize&) const = default;
+};
+
+// Between a platform's back end and an edge.
+
+struct BulkVotes {
+  static constexpr uint8_t kType = 48;
+  struct Group {
+    BattleId battle;
+    std::vector<VoteId> ids;
+    std::vector<HostNumber> hosts;
+    // Empty if all are free votes.
+    std::vector<uint32_t> gifts;
+  };
+  uint32_t batch = 0;
+  std::vector<Group> groups;
+};
+// One answer for each vote, in the order of the batch.
+struct BulkAnswers {
+  static constexpr uint8_t kType = 49;
+  uint32_t batch = 0;
+  std::vector<VoteAnswer> answers;
+
+  void write(wire::Writer& writer) const {
+    writer.put(batch);
+    write_answers(writer, answers);
+  }
+  void read(wire::Reader& reader) {
+    reader.get(batch);
+    read_answers(reader, answers);
+  }
+};
+
+}  // namespace duelcast::protocol

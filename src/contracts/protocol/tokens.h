@@ -1,0 +1,40 @@
+// The credentials of docs/protocol.md. No error message repeats one.
+#pragma once
+
+#include "contracts/model/grant.h"
+
+namespace duelcast {
+
+struct TokenKey {
+  // The token's `kid` header.
+  std::string id;
+  std::string secret;
+};
+
+// Every listed key is accepted, so rotating is adding the new one and later removing the old.
+struct Keys {
+  std::vector<std::string> platform;
+  // The first one signs.
+  std::vector<TokenKey> tokens;
+};
+
+enum class TokenRole : uint8_t { viewer, host };
+
+struct Claims {
+  TokenRole role = TokenRole::viewer;
+  Grant grant;
+  // Seconds since 1970.
+  int64_t expires_s = 0;
+};
+
+// A JWT, signed with HS256.
+std::string sign_token(const TokenKey& key, const Claims& claims);
+// Throws Refusal(unauthorized).
+Claims check_token(const Keys& keys, std::string_view token, WallMs now);
+bool is_platform_key(const Keys& keys, std::string_view credential);
+
+// Opens one battle's HLS addresses. It is the same for all viewers and edges, so that caches can share them.
+std::string sign_battle(const Keys& keys, const BattleId& battle);
+bool is_battle_signature(const Keys& keys, const BattleId& battle, std::string_view signature);
+
+}  // namespace duelcast

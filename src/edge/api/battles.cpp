@@ -1,0 +1,126 @@
+// Creating, reading and changing battles.
+#include "common/battles/rules.h"
+#include "contracts/protocol/battle_json.h"
+#include "contracts/protocol/json_reader.h"
+#include "edge/api/call.h"
+
+namespace duelcast::front {
+namespace {
+
+namespace json = boost::json;
+
+Reply<BattlePtr> answer_with_battle(const Respond& respond) {
+  return then<BattlePtr>(
+      respond, [respond](const BattlePtr& battle) { respond(HttpResponse::json(battle_to_json(*battle))); });
+}
+
+void run(const Call& call, command::Command command) {
+  call.edge.stage().run(call.battle_id(), std::move(command), answer_with_battle(call.respond));
+}
+
+// A key in the body of a call that takes none is a mistake, and ignoring it would hide that.
+void run_plain(const Call& call, command::Command command) {
+  const json::value body = call.body();
+  if (!body.is_object() || !body.get_object().empty())
+    throw Refusal(Code::malformed, "this call takes no body");
+  run(call, std::move(command));
+}
+
+const std::string& host_id(const Call& call) { return call.arguments.at(1); }
+
+void mint(const Call& call) {
+  const json::value body = call.body();
+  const JsonReader reader(body);
+  reader.allow_only({"after"});
+  const auto after = reader.find("after");
+  call.edge.mint(after ? std::optional(after->parsed(parse_battle_id)) : std::nullopt,
+                 then<BattleId>(call.respond, [respond = call.respond](const BattleId& id) {
+                   respond(HttpResponse::json(json::object{{"id", to_string(id)}}));
+                 }));
+}
+
+std::optional<BattleId> next_in(const JsonReader& body) {
+  const auto next = body.find("next");
+  return next ? std::optional(next->parsed(parse_battle_id)) : std::nullopt;
+}
+
+void create(const Call& call) {
+  const json::value body = call.body();
+  const command::Create command{spec_from_json(body)};
+  const command::NameNext naming{next_in(JsonReader(body))};
+  if (!naming.next) return run(call, command);
+  stage::check_next(call.battle_id(), naming.next);
+  const auto name = [&stage = call.edge.stage(), respond = call.respond, naming](const BattlePtr& battle) {
+    stage.run(battle->id, naming, answer_with_battle(respond));
+  };
+  call.edge.stage().run(call.battle_id(), command, then<BattlePtr>(call.respond, name));
+}
+
+void read(const Call& call) {
+  if (call.from_platform()) return run(call, command::Read{});
+  call.with_battle([respond = call.respond](const BattlePtr& battle) {
+    respond(HttpResponse::json(battle_to_json(*battle, false)));
+  });
+}
+
+void list(const Call& call) {
+  const size_t limit = parse_whole("limit", call.request.query("limit").value_or("100"), 1, 1000);
+  const auto answer = [respond = call.respond](const StageClient::Page& page) {
+    json::object body;
+    json::array& battles = body["battles"].emplace_array();
+    for (const BattlePtr& battle : page.battles) battles.emplace_back(battle_to_json(*battle));
+    body["cursor"] = page.cursor.empty() ? json::value() : json::value(page.cursor);
+    respond(HttpResponse::json(std::move(body)));
+  };
+  call.edge.stage().list(call.request.query("cursor").value_or(""), limit,
+                         then<StageClient::Page>(call.respond, answer));
+}
+
+void seat(const Call& call) { run(call, command::SeatHost{host_from_json(host_id(call), call.body())}); }
+void unseat(const Call& call) { run_plain(call, command::UnseatHost{host_id(call), false}); }
+void remove(const Call& call) { run_plain(call, command::UnseatHost{host_id(call), true}); }
+void blank(const Call& call) { run_plain(call, command::BlankHost{host_id(call), true}); }
+void unblank(const Call& call) { run_plain(call, command::BlankHost{host_id(call), false}); }
+void close(const Call& call) { run_plain(call, command::Close{}); }
+void take_down(const Call& call) { run_plain(call, command::TakeDown{}); }
+
+template <class Command>
+void run_with_next(const Call& call) {
+  const json::value body = call.body();
+  const JsonReader reader(body);
+  reader.allow_only({"next"});
+  run(call, Command{next_in(reader)});
+}
+
+void edges(const Call& call) {
+  const bool for_host = call.claims && call.claims->role == TokenRole::host;
+  call.if_allowed([&edge = call.edge, respond = call.respond, id = call.battle_id(), for_host] {
+    const std::vector<std::string> urls = edge.find_edges(id, for_host);
+    respond(HttpResponse::json(json::object{{"edges", json::array(urls.begin(), urls.end())}}));
+  });
+}
+
+}  // namespace
+
+std::span<const Route> battle_routes() {
+  using boost::beast::http::verb;
+  static constexpr auto kRoutes = std::to_array<Route>({
+      {verb::post, "/v1/battle-ids", kPlatform, mint},
+      {verb::get, "/v1/battles", kPlatform, list},
+      {verb::put, "/v1/battles/{battle}", kPlatform, create},
+      {verb::get, "/v1/battles/{battle}", kAnyone, read},
+      {verb::get, "/v1/battles/{battle}/edges", kAnyone, edges},
+      {verb::put, "/v1/battles/{battle}/hosts/{host}", kPlatform, seat},
+      {verb::delete_, "/v1/battles/{battle}/hosts/{host}", kPlatform, unseat},
+      {verb::post, "/v1/battles/{battle}/hosts/{host}/blank", kPlatform, blank},
+      {verb::post, "/v1/battles/{battle}/hosts/{host}/unblank", kPlatform, unblank},
+      {verb::post, "/v1/battles/{battle}/hosts/{host}/remove", kPlatform, remove},
+      {verb::post, "/v1/battles/{battle}/close", kPlatform, close},
+      {verb::post, "/v1/battles/{battle}/end", kPlatform, run_with_next<command::End>},
+      {verb::put, "/v1/battles/{battle}/next", kPlatform, run_with_next<command::NameNext>},
+      {verb::post, "/v1/battles/{battle}/take-down", kPlatform, take_down},
+  });
+  return kRoutes;
+}
+
+}  // namespace duelcast::front

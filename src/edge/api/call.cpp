@@ -1,0 +1,139 @@
+#include "edge/api/call.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include <boost/locale/encoding_utf.hpp>
+#include <charconv>
+
+#include "contracts/protocol/battle_json.h"
+
+namespace duelcast::front {
+namespace {
+
+using boost::beast::http::verb;
+
+// A pattern's segment is plain, or {NAME} with an optional suffix.
+bool match(std::string_view pattern, std::span<const std::string> segments,
+           std::vector<std::string>& arguments) {
+  arguments.clear();
+  for (const std::string& segment : segments) {
+    if (pattern.empty()) return false;
+    const std::string_view part = pattern.substr(1, pattern.find('/', 1) - 1);
+    pattern.remove_prefix(1 + part.size());
+    if (!part.starts_with('{')) {
+      if (part != segment) return false;
+      continue;
+    }
+    const std::string_view suffix = part.substr(part.find('}') + 1);
+    if (segment.size() <= suffix.size() || !segment.ends_with(suffix)) return false;
+    arguments.push_back(segment.substr(0, segment.size() - suffix.size()));
+  }
+  return pattern.empty();
+}
+
+const Route& find_route(Call& call) {
+  const auto path = call.request.url.segments();
+  const std::vector<std::string> segments(path.begin(), path.end());
+  std::vector<std::string_view> other_methods;
+  for (const Route& route : routes()) {
+    if (!match(route.path, segments, call.arguments)) continue;
+    if (route.method == call.request.method()) return route;
+    other_methods.emplace_back(to_string(route.method));
+  }
+  if (other_methods.empty()) throw Refusal(Code::not_found, "no call has this address");
+  throw Refusal(Code::unsupported, fmt::format("this address takes {}", fmt::join(other_methods, " or ")));
+}
+
+std::string credential_of(const HttpRequest& request) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  const std::string given(request.header("Authorization"));
+  if (absl::StartsWithIgnoreCase(given, kScheme)) {
+    return std::string(absl::StripAsciiWhitespace(given.substr(kScheme.size())));
+  }
+  if (auto token = request.query("token")) return std::move(*token);
+  throw Refusal(Code::unauthorized,
+                "send a key or a token, as \"Authorization: Bearer ...\" or as ?token=...");
+}
+
+void check_caller(Call& call, uint8_t allowed) {
+  const std::string credential = credential_of(call.request);
+  if (!is_platform_key(call.keys, credential))
+    call.claims = check_token(call.keys, credential, call.node.world().wall_ms());
+  const Callers caller = call.from_platform()                   ? kPlatform
+                         : call.claims->role == TokenRole::host ? kHost
+                                                                : kViewer;
+  if ((allowed & caller) != 0) return;
+  std::vector<std::string_view> needs;
+  if ((allowed & kPlatform) != 0) needs.emplace_back("the platform's key");
+  if ((allowed & kViewer) != 0) needs.emplace_back("a viewer's token");
+  if ((allowed & kHost) != 0) needs.emplace_back("a host's token");
+  throw Refusal(Code::forbidden, fmt::format("this call needs {}", fmt::join(needs, " or ")));
+}
+
+HttpResponse preflight() {
+  return {.status = 204,
+          .headers =
+              "Access-Control-Allow-Methods: GET, POST, PUT, DELETE\r\n"
+              "Access-Control-Allow-Headers: Authorization, Content-Type, Range\r\n"
+              "Access-Control-Max-Age: 86400\r\n"};
+}
+
+}  // namespace
+
+std::string Call::credential() const { return credential_of(request); }
+
+boost::json::value Call::body() const {
+  const std::string& text = request.message.body();
+  return text.empty() ? boost::json::value(boost::json::object_kind) : parse_json(text);
+}
+
+void Call::with_battle(std::function<void(const BattlePtr&)> next, Battles::Test test) const {
+  edge.battle(battle_id(), claims ? &claims->grant : nullptr, std::move(test),
+              then<BattlePtr>(respond, std::move(next)));
+}
+
+void Call::if_allowed(std::function<void()> next) const {
+  if (from_platform() || claims->grant.battle == battle_id()) return next();
+  with_battle([next = std::move(next)](const BattlePtr& /*battle*/) { next(); });
+}
+
+uint64_t parse_whole(std::string_view what, std::string_view text, uint64_t least, uint64_t most) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || number < least || number > most) {
+    throw Refusal(Code::malformed, fmt::format("{} must be a whole number from {} to {}", what, least, most));
+  }
+  return number;
+}
+
+const std::vector<Route>& routes() {
+  static const std::vector<Route> all = [] {
+    std::vector<Route> joined;
+    for (const auto group :
+         {socket_routes(), segment_routes(), hls_routes(), vote_routes(), battle_routes()}) {
+      joined.insert(joined.end(), group.begin(), group.end());
+    }
+    return joined;
+  }();
+  return all;
+}
+
+void dispatch(Call call) {
+  const HttpRequest& request = call.request;
+  if (request.method() == verb::options) return call.respond(preflight());
+  if (request.method() == verb::get && request.url.encoded_path().starts_with("/player")) {
+    return call.respond(player_file(request));
+  }
+  const Route& route = find_route(call);
+  if (route.callers != kPublic) check_caller(call, route.callers);
+  for (const std::string& argument : call.arguments) {
+    if (boost::locale::conv::utf_to_utf<char>(argument) != argument) {
+      throw Refusal(Code::malformed, "the address must be percent-encoded UTF-8");
+    }
+  }
+  route.handle(call);
+}
+
+}  // namespace duelcast::front

@@ -1,0 +1,76 @@
+#include "edge/api/front_door.h"
+
+#include "edge/api/call.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kCountPeriod = 500ms;
+constexpr size_t kRationsInSecond = 10;
+
+// No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
+// name in it for a page.
+HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time) {
+  options.metrics = &metrics;
+  // It fires behind every segment that is due, so handshakes get less of the loop as the viewers need more.
+  options.want_spare_time = [&spare_time] { spare_time.set_soon(); };
+  options.headers += "Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\n";
+  return options;
+}
+
+}  // namespace
+
+struct FrontDoor::Parts {
+  Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
+      : keys(std::move(options.keys)),
+        limits(node),
+        spare_time(node,
+                   [this, &node] {
+                     const Time start = node.now();
+                     server.shake_hands();
+                     shaking += node.now() - start;
+                   }),
+        server(io, for_clients(std::move(options.http), node.metrics(), spare_time),
+               [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
+                 front::dispatch({edge, node, keys, files, limits, request, respond});
+               }),
+        count(node,
+              [this, &edge] {
+                edge.count_connections(server.connections_in_use(), server.max_connections(),
+                                       to_seconds(std::exchange(shaking, 0us)) / to_seconds(kCountPeriod));
+                count.set_in(kCountPeriod);
+              }),
+        ration(node, [this, &edge] {
+          const std::optional<size_t> per_s = edge.connections_per_s();
+          server.ration(per_s ? std::optional(*per_s / kRationsInSecond) : std::nullopt);
+          ration.set_in(Duration(1s) / kRationsInSecond);
+        }) {
+    count.set_in(kCountPeriod);
+    ration.set_soon();
+    node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
+                         [this] { return files.open_files(); });
+  }
+
+  Keys keys;
+  front::FrameFiles files;
+  front::TokenLimits limits;
+  // Since the last count.
+  Duration shaking{};
+  Timer spare_time;
+  HttpServer server;
+  Timer count;
+  Timer ration;
+};
+
+FrontDoor::FrontDoor(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
+    : parts_(std::make_unique<Parts>(io, node, edge, std::move(options))) {}
+
+FrontDoor::~FrontDoor() = default;
+
+boost::asio::ip::tcp::endpoint FrontDoor::endpoint() const { return parts_->server.endpoint(); }
+
+void FrontDoor::set_keys(Keys keys) { parts_->keys = std::move(keys); }
+
+void FrontDoor::set_tls(const Certificate& certificate) { parts_->server.set_tls(certificate); }
+
+}  // namespace duelcast

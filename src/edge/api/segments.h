@@ -1,0 +1,11 @@
+#pragma once
+
+#include "edge/api/call.h"
+
+namespace duelcast::front {
+
+// Both throw Refusal(unsupported) for a battle of another codec.
+void require_h264(const Battle& battle);
+Bytes init_segment(const Battle& battle, Size size);
+
+}  // namespace duelcast::front

@@ -1,0 +1,40 @@
+// The three WebSockets.
+#include "edge/api/call.h"
+#include "runtime/http/web_socket.h"
+
+namespace duelcast::front {
+namespace {
+
+void upgrade(const Call& call, OpenSession open_session) {
+  call.respond(upgrade_to_web_socket(call.request, call.files, std::move(open_session)));
+}
+
+void watch(const Call& call) {
+  upgrade(call, [&edge = call.edge, &limits = call.limits, grant = call.claims->grant](Socket& socket) {
+    return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant));
+  });
+}
+
+void feed(const Call& call) {
+  upgrade(call, [&edge = call.edge, grant = call.claims->grant](Socket& socket) {
+    return edge.open_host(socket, grant);
+  });
+}
+
+void bulk(const Call& call) {
+  upgrade(call, [&edge = call.edge](Socket& socket) { return edge.open_bulk(socket); });
+}
+
+}  // namespace
+
+std::span<const Route> socket_routes() {
+  using boost::beast::http::verb;
+  static constexpr auto kRoutes = std::to_array<Route>({
+      {verb::get, "/v1/watch", kViewer, watch},
+      {verb::get, "/v1/feed", kHost, feed},
+      {verb::get, "/v1/votes", kPlatform, bulk},
+  });
+  return kRoutes;
+}
+
+}  // namespace duelcast::front

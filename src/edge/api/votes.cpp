@@ -1,0 +1,67 @@
+// One vote or gift over HTTP.
+#include "common/battles/rules.h"
+#include "contracts/protocol/battle_json.h"
+#include "contracts/protocol/json_reader.h"
+#include "edge/api/call.h"
+
+namespace duelcast::front {
+namespace {
+
+HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vote = {}) {
+  switch (answer.verdict) {
+    case Verdict::retry:
+      return HttpResponse::error(
+          {Code::unavailable, "the vote may not be saved: send it again under the same ID"});
+    case Verdict::unknown_host:
+      return HttpResponse::error({Code::unknown_host, "this host takes no votes in this battle"});
+    case Verdict::unknown_battle:
+      return HttpResponse::error({Code::unknown_battle, "no battle has this ID"});
+    case Verdict::forbidden:
+      return HttpResponse::error({Code::forbidden, "this vote is not allowed"});
+    case Verdict::rate_limited:
+      return HttpResponse::error(
+          {Code::rate_limited, "too many votes: send it again later under the same ID"});
+    default:
+      break;
+  }
+  boost::json::object body{{"verdict", name_of(answer.verdict)}, {"host", nullptr}, {"points", nullptr}};
+  if (answer.saved()) {
+    // The ID was first sent for a host who is too new for this copy of the battle.
+    if (answer.host >= battle.hosts.size()) return response_to({Verdict::retry}, battle);
+    body["host"] = battle.hosts[answer.host].spec.id;
+    if (const uint64_t points = answer.other_points ? answer.points : vote.points(); points != 0)
+      body["points"] = points;
+  }
+  return HttpResponse::json(std::move(body));
+}
+
+void cast(const Call& call) {
+  const boost::json::value body = call.body();
+  const JsonReader reader(body);
+  reader.allow_only({"id", "host", "points"});
+  Vote vote{reader.at("id").parsed(parse_vote_id)};
+  if (const auto points = reader.find("points")) {
+    if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may send points");
+    vote.gift = points->whole(1, std::numeric_limits<uint32_t>::max());
+  }
+  if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
+    return call.respond(response_to({Verdict::rate_limited}, {}));
+  const std::string id = reader.at("host").text();
+  const auto send = [&edge = call.edge, respond = call.respond, vote, id](const BattlePtr& battle) {
+    const Host* host = stage::find_host(*battle, id);
+    if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
+    edge.vote(battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
+              [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); });
+  };
+  call.with_battle(send, [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; });
+}
+
+}  // namespace
+
+std::span<const Route> vote_routes() {
+  static constexpr Route kRoute{boost::beast::http::verb::post, "/v1/battles/{battle}/votes",
+                                kPlatform | kViewer, cast};
+  return {&kRoute, 1};
+}
+
+}  // namespace duelcast::front

@@ -1,0 +1,22 @@
+// The operator's side of the nodes' admin ports.
+#pragma once
+
+#include <map>
+
+#include "fleet/fleet_file.h"
+#include "runtime/net/http_call.h"
+
+namespace duelcast {
+
+// A GET on each of these nodes, many at a time.
+std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vector<std::string>& names,
+                                          const std::string& target, Duration limit = 2s);
+
+// Calls `attempt` until it gives an empty text. After the limit it throws the last text.
+void repeat_until_done(Duration limit, const std::function<std::string()>& attempt);
+// Tries until all of these cells are founded, and gives their epochs. `check` is called between attempts.
+std::map<CellNumber, Epoch> found_cells(
+    const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
+    const std::function<void()>& check = [] {});
+
+}  // namespace duelcast

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <map>
+
+#include "base/files.h"
+#include "base/time.h"
+
+namespace duelcast {
+
+// The node processes that this process has started, by name. Each dies with the thread that started it.
+class Children {
+ public:
+  struct Options {
+    std::filesystem::path binary;
+    std::filesystem::path fleet;
+    // Created, and locked against a second owner.
+    std::filesystem::path data;
+    // Each node logs to NAME.log in the data folder. Otherwise they share this process's standard error.
+    bool log_files = false;
+    // Each node's group is its NodeId, by which a firewall can tell its sockets. That needs root.
+    bool own_groups = false;
+  };
+
+  explicit Children(Options options);
+  ~Children();
+
+  // Does nothing if the node runs.
+  void start(const std::string& name);
+  // 0 if the node is down.
+  pid_t pid(const std::string& name);
+  void signal(const std::string& name, int number);
+  // Signals the node, which is then not started again.
+  void dismiss(const std::string& name, int number);
+  // Blocks until the node is down. Gives its exit status, or 128 plus the signal that ended it.
+  int wait(const std::string& name);
+  // Each at most once a second.
+  void restart_dead();
+
+  // Those that were started and not dismissed.
+  std::vector<std::string> wanted() const;
+  std::filesystem::path log_path(const std::string& name) const { return options_.data / (name + ".log"); }
+
+ private:
+  struct Child {
+    pid_t pid = 0;
+    int status = 0;
+    bool wanted = false;
+    std::chrono::steady_clock::time_point started;
+  };
+
+  static void reap(Child& child, int flags);
+  pid_t spawn(const std::string& name) const;
+
+  Options options_;
+  OpenFile lock_;
+  std::map<std::string, Child> children_;
+};
+
+// Turns SIGINT and SIGTERM into an answer for a supervising loop. Make it before any thread.
+class StopSignals {
+ public:
+  StopSignals();
+  // Whether one came within the span.
+  bool wait(Duration span) const;
+
+ private:
+  sigset_t signals_{};
+};
+
+}  // namespace duelcast

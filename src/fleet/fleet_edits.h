@@ -1,0 +1,15 @@
+// Changes that a running fleet can follow. A `name` is a node's, a machine's, or a cell's number. Each throws
+// Refusal(malformed) if it cannot be done.
+#pragma once
+
+#include "fleet/fleet_plan.h"
+
+namespace duelcast {
+
+// A cell drains as a whole, so a machine's stage and tally nodes are left as they are.
+void set_draining(FleetFile& file, const std::string& name, bool draining);
+void remove_drained(FleetFile& file, const std::string& name);
+// The nodes keep their names and ports, which is how an empty node takes a dead member's place.
+void replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
+
+}  // namespace duelcast

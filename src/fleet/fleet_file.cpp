@@ -1,0 +1,81 @@
+#include "fleet/fleet_file.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "base/crypto.h"
+
+namespace duelcast {
+namespace {
+
+std::string url_of(std::string_view scheme, std::string_view address, uint16_t port) {
+  if (address.find(':') != std::string_view::npos) return fmt::format("{}://[{}]:{}", scheme, address, port);
+  return fmt::format("{}://{}:{}", scheme, address, port);
+}
+
+std::string new_secret() { return absl::BytesToHexString(random_bytes(32)); }
+
+}  // namespace
+
+std::string NodeEntry::admin_url() const { return url_of("http", address, admin_port); }
+
+std::string NodeEntry::default_client_url(bool tls) const {
+  const bool everywhere = client_address == "0.0.0.0" || client_address == "::";
+  return url_of(tls ? "https" : "http", client_address.empty() || everywhere ? address : client_address,
+                client_port);
+}
+
+bool NodeEntry::same_process(const NodeEntry& other) const {
+  const auto fixed = [](const NodeEntry& node) {
+    return std::tie(node.member.role, node.member.cell, node.address, node.link_port, node.admin_port,
+                    node.client_port, node.client_address);
+  };
+  return fixed(*this) == fixed(other);
+}
+
+Secrets Secrets::generate() { return {new_secret(), {{new_secret()}, {{"key1", new_secret()}}}}; }
+
+FleetPtr FleetFile::fleet() const {
+  std::vector<Member> members;
+  members.reserve(nodes.size());
+  for (const NodeEntry& node : nodes)
+    members.emplace_back(node.member).machine = node.machine.empty() ? node.address : node.machine;
+  return std::make_shared<Fleet>(members, cells, settings);
+}
+
+const NodeEntry* FleetFile::find(std::string_view name) const {
+  const auto found =
+      std::ranges::find(nodes, name, [](const NodeEntry& node) -> auto& { return node.member.name; });
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+const NodeEntry& FleetFile::node(std::string_view name) const {
+  const NodeEntry* found = find(name);
+  if (found == nullptr)
+    throw Refusal(Code::malformed, fmt::format("the fleet has no node named \"{}\"", name));
+  return *found;
+}
+
+std::vector<std::string> FleetFile::edge_urls() const {
+  std::vector<std::string> urls;
+  for (const NodeEntry& node : nodes) {
+    if (node.member.role == Role::edge) urls.push_back(node.member.url);
+  }
+  return urls;
+}
+
+void FleetFile::check_change(const FleetFile& next) const {
+  const FleetPtr before = fleet();
+  const FleetPtr after = next.fleet();
+  for (const auto& [number, cell] : before->cells()) {
+    const Cell* kept = after->find_cell(number);
+    if (kept != nullptr &&
+        (kept->role != cell.role || kept->logs != cell.logs || kept->members != cell.members)) {
+      throw Refusal(
+          Code::malformed,
+          fmt::format("cell {} cannot change its role, logs or members: add a cell instead", number));
+    }
+  }
+}
+
+}  // namespace duelcast

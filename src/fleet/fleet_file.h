@@ -1,0 +1,84 @@
+// The one file that describes a fleet. docs/configuration.md describes its keys.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/error.h"
+#include "contracts/placement/fleet.h"
+#include "contracts/protocol/tokens.h"
+
+namespace duelcast {
+
+struct NodeEntry {
+  Member member;
+  // `duelcast machine` starts the nodes that name it.
+  std::string machine;
+  // An IP address. The node listens on it and dials from it.
+  std::string address = "127.0.0.1";
+  uint16_t link_port = 0;
+  uint16_t admin_port = 0;
+  // Edges only. `member.url` defaults to the node's address and this port.
+  uint16_t client_port = 0;
+  // Edges only: the IP address on which clients are served, if not `address`.
+  std::string client_address;
+
+  // Such as "http://127.0.0.1:7002".
+  std::string admin_url() const;
+  std::string default_client_url(bool tls) const;
+  // Whether a running node can go on under the other entry.
+  bool same_process(const NodeEntry& other) const;
+};
+
+struct Secrets {
+  // Proved by both ends of every link, and guards the admin port's commands.
+  std::string node;
+  Keys keys;
+
+  static Secrets generate();
+};
+
+// PEM files.
+struct TlsFiles {
+  std::filesystem::path cert;
+  std::filesystem::path key;
+  // Links only: the authority that signed every node's certificate.
+  std::filesystem::path ca;
+};
+
+struct Webhook {
+  std::string url;
+  std::string secret;
+  // Trusted in place of the system's authorities, if set.
+  std::filesystem::path ca;
+};
+
+struct FleetFile {
+  static constexpr int kVersion = 1;
+
+  std::vector<NodeEntry> nodes;
+  std::vector<Cell> cells;
+  Settings settings;
+  Secrets secrets;
+  std::optional<TlsFiles> client_tls;
+  std::optional<TlsFiles> link_tls;
+  std::optional<Webhook> webhook;
+
+  // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
+  // paths in the file count from its folder.
+  static FleetFile load(const std::filesystem::path& path);
+  // Replaces the file atomically and durably. A new file is readable by its owner only.
+  void save(const std::filesystem::path& path) const;
+
+  // Throws Refusal as Fleet's constructor does.
+  FleetPtr fleet() const;
+  // Throws Refusal for an unknown name.
+  const NodeEntry& node(std::string_view name) const;
+  // Null for an unknown name.
+  const NodeEntry* find(std::string_view name) const;
+  std::vector<std::string> edge_urls() const;
+  // Throws Refusal if running nodes cannot go from this file to `next`.
+  void check_change(const FleetFile& next) const;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,193 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/url/parse.hpp>
+
+#include "base/toml_reader.h"
+#include "fleet/fleet_file.h"
+#include "fleet/settings_keys.h"
+
+namespace duelcast {
+namespace {
+
+constexpr size_t kRealSecretLength = 32;
+constexpr size_t kRealSecretVariety = 8;
+
+std::string read_name(TomlReader& table, std::string_view key) {
+  std::string name = table.text(key);
+  const auto plain = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, plain)) {
+    table.refuse(key, "must be 1 to 64 letters, digits, hyphens or underscores");
+  }
+  return name;
+}
+
+Role read_role(TomlReader& table) {
+  const std::string name = table.text("role");
+  for (const Role role : kRoles) {
+    if (name_of(role) == name) return role;
+  }
+  table.refuse("role", fmt::format("must be edge, relay, mixer, stage or tally, not \"{}\"", name));
+}
+
+std::string read_url(TomlReader& table, std::optional<std::string> fallback = {}) {
+  std::string text = table.text("url", std::move(fallback));
+  const auto url = boost::urls::parse_absolute_uri(text);
+  if (!url || (url->scheme() != "http" && url->scheme() != "https") || url->encoded_host().empty()) {
+    table.refuse("url", "must be an http:// or https:// address");
+  }
+  return text;
+}
+
+class FleetReader {
+ public:
+  explicit FleetReader(const std::filesystem::path& path) : folder_(absolute(path).parent_path()) {
+    TomlReader::read_file(path, [this](TomlReader& top) { read_top(top); });
+  }
+
+  FleetFile file;
+
+ private:
+  void read_top(TomlReader& top) {
+    if (const int64_t version = top.integer("version", 1, INT32_MAX); version != FleetFile::kVersion) {
+      top.refuse("version", fmt::format("is {}, but this release reads {}", version, FleetFile::kVersion));
+    }
+    top.table("settings", [this](TomlReader& table) { read_settings(table); });
+    top.table("client_tls", [this](TomlReader& table) {
+      file.client_tls = {read_path(table, "cert"), read_path(table, "key")};
+    });
+    top.table("link_tls", [this](TomlReader& table) {
+      file.link_tls = {read_path(table, "cert"), read_path(table, "key"), read_path(table, "ca")};
+    });
+    top.tables("cell", [this](TomlReader& table) { read_cell(table); });
+    top.tables("node", [this](TomlReader& table) { read_node(table); });
+    // After the nodes, whose addresses decide how good a secret must be.
+    top.table("secrets", [this](TomlReader& table) { read_secrets(table); });
+    top.table("webhook", [this](TomlReader& table) {
+      file.webhook = {read_url(table), check_secret(table, "secret", table.text("secret")),
+                      table.has("ca") ? read_path(table, "ca") : ""};
+    });
+    if (!top.has("secrets")) top.refuse("secrets", "is missing");
+  }
+
+  void read_settings(TomlReader& table) {
+    for (const SettingKey& key : kSettingKeys) {
+      if (table.has(key.name)) key.set(file.settings, table.integer(key.name, key.low, key.high));
+    }
+  }
+
+  void read_cell(TomlReader& table) {
+    Cell cell;
+    cell.number = table.integer("number", 1, UINT16_MAX);
+    if (std::ranges::count(file.cells, cell.number, &Cell::number) > 0)
+      table.refuse("number", "is used twice");
+    cell.role = read_role(table);
+    if (cell.role != Role::stage && cell.role != Role::tally) table.refuse("role", "must be stage or tally");
+    cell.logs = table.integer("logs", 1, kMaxLogs);
+    cell.draining = table.flag("draining");
+    file.cells.push_back(cell);
+  }
+
+  void read_node(TomlReader& table) {
+    NodeEntry node;
+    Member& member = node.member;
+    member.name = read_name(table, "name");
+    if (!names_.insert(member.name).second)
+      table.refuse("name", fmt::format("\"{}\" is used twice", member.name));
+    member.role = read_role(table);
+    member.draining = table.flag("draining");
+    node.machine = table.text("machine", "");
+    node.address = read_address(table, "address", node.address);
+    if (boost::asio::ip::make_address(node.address).is_unspecified()) {
+      table.refuse("address", "must be one that other nodes can dial");
+    }
+    node.link_port = read_port(table, "link_port", node.address);
+    node.admin_port = read_port(table, "admin_port", node.address);
+    if (member.role == Role::stage || member.role == Role::tally) {
+      member.cell = table.integer("cell", 1, UINT16_MAX);
+      const auto cell = std::ranges::find(file.cells, member.cell, &Cell::number);
+      if (cell == file.cells.end() || cell->role != member.role) {
+        table.refuse("cell", fmt::format("must be the number of a {} cell", name_of(member.role)));
+      }
+    } else if (member.role == Role::edge) {
+      const std::string address = read_address(table, "client_address", node.address);
+      if (address != node.address) node.client_address = address;
+      node.client_port = read_port(table, "client_port", address);
+      member.url = read_url(table, node.default_client_url(file.client_tls.has_value()));
+    }
+    file.nodes.push_back(std::move(node));
+  }
+
+  void read_secrets(TomlReader& table) {
+    file.secrets.node = check_secret(table, "node", table.text("node"));
+    Keys& keys = file.secrets.keys;
+    keys.platform = table.texts("platform_keys");
+    for (const std::string& key : keys.platform) check_secret(table, "platform_keys", key);
+    table.tables("token_keys", [&](TomlReader& key) {
+      const std::string id = read_name(key, "id");
+      if (std::ranges::count(keys.tokens, id, &TokenKey::id) > 0) key.refuse("id", "is used twice");
+      keys.tokens.push_back({id, check_secret(key, "secret", key.text("secret"))});
+    });
+    if (keys.platform.empty()) table.refuse("platform_keys", "needs a key");
+    if (keys.tokens.empty()) table.refuse("token_keys", "needs a key");
+  }
+
+  std::string check_secret(TomlReader& table, std::string_view key, std::string secret) const {
+    if (secret.empty() || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
+      table.refuse(key, "must be printable ASCII without spaces, and not empty");
+    }
+    const bool real = secret.size() >= kRealSecretLength &&
+                      std::set(secret.begin(), secret.end()).size() >= kRealSecretVariety;
+    if (!real && !outside_address_.empty()) {
+      table.refuse(key,
+                   fmt::format("must be {} or more random characters, as the fleet listens beyond loopback "
+                               "(on {}): `openssl rand -hex 32` makes one",
+                               kRealSecretLength, outside_address_));
+    }
+    return secret;
+  }
+
+  std::string read_address(TomlReader& table, std::string_view key, const std::string& fallback) {
+    const std::string text = table.text(key, fallback);
+    boost::system::error_code error;
+    const auto address = boost::asio::ip::make_address(text, error);
+    if (error) table.refuse(key, fmt::format("must be an IP address, not \"{}\"", text));
+    if (!address.is_loopback()) outside_address_ = text;
+    return address.to_string();
+  }
+
+  uint16_t read_port(TomlReader& table, std::string_view key, const std::string& address) {
+    const uint16_t port = table.integer(key, 1, UINT16_MAX);
+    // Every machine has a wildcard address of its own.
+    if (!boost::asio::ip::make_address(address).is_unspecified() && !ports_.emplace(address, port).second) {
+      table.refuse(key, fmt::format("{} is used twice on {}", port, address));
+    }
+    return port;
+  }
+
+  std::filesystem::path read_path(TomlReader& table, std::string_view key) const {
+    const std::string text = table.text(key);
+    if (text.empty()) table.refuse(key, "must name a file");
+    return folder_ / text;
+  }
+
+  std::filesystem::path folder_;
+  std::set<std::string> names_;
+  std::set<std::pair<std::string, uint16_t>> ports_;
+  std::string outside_address_;
+};
+
+}  // namespace
+
+FleetFile FleetFile::load(const std::filesystem::path& path) {
+  FleetFile file = FleetReader(path).file;
+  try {
+    file.fleet();
+  } catch (const Refusal& refusal) {
+    throw Refusal(Code::malformed, fmt::format("{}: {}", path.string(), refusal.what()));
+  }
+  return file;
+}
+
+}  // namespace duelcast

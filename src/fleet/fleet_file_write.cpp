@@ -1,0 +1,105 @@
+// toml++ sorts a table's keys, so the order that people read is laid out here, and it writes the values.
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "base/files.h"
+#include "fleet/fleet_file.h"
+#include "fleet/settings_keys.h"
+
+namespace duelcast {
+namespace {
+
+class FleetWriter {
+ public:
+  FleetWriter(const FleetFile& file, std::filesystem::path folder) : folder_(std::move(folder)) {
+    put("version", FleetFile::kVersion);
+    begin("[settings]");
+    for (const SettingKey& key : kSettingKeys) put(key.name, key.get(file.settings));
+    put_secrets(file.secrets);
+    if (file.client_tls) put_certificate("[client_tls]", *file.client_tls);
+    if (file.link_tls) put_certificate("[link_tls]", *file.link_tls);
+    if (file.webhook) put_webhook(*file.webhook);
+    for (const Cell& cell : file.cells) put_cell(cell);
+    for (const NodeEntry& node : file.nodes) put_node(node, file.client_tls.has_value());
+  }
+
+  std::string text() const { return out_.str(); }
+
+ private:
+  void begin(std::string_view header) { out_ << '\n' << header << '\n'; }
+
+  template <class Value>
+  void put(std::string_view key, const Value& value) {
+    out_ << toml::toml_formatter(toml::table{{key, value}}, toml::format_flags::none) << '\n';
+  }
+
+  // Files beside the fleet file stay relative to it, so that the folder can be copied to other machines.
+  void put_path(std::string_view key, const std::filesystem::path& path) {
+    if (path.empty()) return;
+    const std::filesystem::path relative = absolute(path).lexically_relative(folder_);
+    put(key, (*relative.begin() == ".." ? absolute(path) : relative).string());
+  }
+
+  void put_secrets(const Secrets& secrets) {
+    begin("[secrets]");
+    put("node", secrets.node);
+    toml::array platform;
+    platform.insert(platform.end(), secrets.keys.platform.begin(), secrets.keys.platform.end());
+    put("platform_keys", platform);
+    for (const TokenKey& key : secrets.keys.tokens) {
+      begin("[[secrets.token_keys]]");
+      put("id", key.id);
+      put("secret", key.secret);
+    }
+  }
+
+  void put_certificate(std::string_view header, const TlsFiles& certificate) {
+    begin(header);
+    put_path("cert", certificate.cert);
+    put_path("key", certificate.key);
+    put_path("ca", certificate.ca);
+  }
+
+  void put_webhook(const Webhook& webhook) {
+    begin("[webhook]");
+    put("url", webhook.url);
+    put("secret", webhook.secret);
+    put_path("ca", webhook.ca);
+  }
+
+  void put_cell(const Cell& cell) {
+    begin("[[cell]]");
+    put("number", cell.number);
+    put("role", name_of(cell.role));
+    put("logs", cell.logs);
+    if (cell.draining) put("draining", true);
+  }
+
+  void put_node(const NodeEntry& node, bool tls) {
+    const Member& member = node.member;
+    begin("[[node]]");
+    put("name", member.name);
+    put("role", name_of(member.role));
+    if (member.cell != 0) put("cell", member.cell);
+    if (!node.machine.empty()) put("machine", node.machine);
+    put("address", node.address);
+    put("link_port", node.link_port);
+    put("admin_port", node.admin_port);
+    if (!node.client_address.empty()) put("client_address", node.client_address);
+    if (member.role == Role::edge) put("client_port", node.client_port);
+    if (!member.url.empty() && member.url != node.default_client_url(tls)) put("url", member.url);
+    if (member.draining) put("draining", true);
+  }
+
+  std::filesystem::path folder_;
+  std::ostringstream out_;
+};
+
+}  // namespace
+
+void FleetFile::save(const std::filesystem::path& path) const {
+  replace_file(path, FleetWriter(*this, absolute(path).parent_path()).text());
+}
+
+}  // namespace duelcast

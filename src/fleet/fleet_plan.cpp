@@ -1,0 +1,221 @@
+#include "fleet/fleet_plan.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "common/media/codec.h"
+#include "contracts/placement/homes.h"
+#include "contracts/placement/placement.h"
+
+namespace duelcast {
+namespace {
+
+// Below the range from which Linux picks the ports of outgoing connections.
+constexpr uint16_t kFirstPort = 7000;
+
+// What one node or cell is planned to carry. docs/operations.md lists these.
+constexpr double kEdgeFill = 0.8;
+constexpr double kEdgeVotesPerS = 25'000;
+constexpr double kNodeKbit = 400'000;
+constexpr double kRenditionsPerBattle = 20;
+constexpr double kMixerRenditions = 4000;
+constexpr double kHostsPerBattle = 3.75;
+constexpr double kCellBattles = 2500;
+constexpr double kCellVotesPerS = 1'000'000;
+// So that a cell's links do not grow with the fleet.
+constexpr double kStageCellHomes = 8;
+constexpr double kTallyCellHomes = 16;
+// The part of a mixer's bitrate that counts each rendition once: it has room to spare up to 60%, and a
+// rendition goes to about three nodes.
+constexpr double kMixerFill = 0.2;
+
+double renditions_of(const WantedLoad& load) {
+  return std::min(load.viewers, load.battles * kRenditionsPerBattle);
+}
+
+size_t enough_for(std::initializer_list<double> needs) { return std::max(1.0, std::ceil(std::max(needs))); }
+
+// The worst case is the largest machine among the smallest.
+double edge_fill(std::span<const FleetMachine> machines) {
+  if (machines.size() < 2) return kEdgeFill;
+  std::vector<double> cores;
+  for (const FleetMachine& machine : machines) cores.push_back(machine.cores);
+  std::ranges::sort(cores);
+  const auto heirs = std::span(cores).first(std::min(cores.size() - 1, Homes::kNeighbours));
+  const double left = std::accumulate(heirs.begin(), heirs.end(), 0.0);
+  return std::min(kEdgeFill, left / (left + cores.back()));
+}
+
+size_t serving_on(const FleetFile& file, const FleetMachine& machine, Role role) {
+  return std::ranges::count_if(file.nodes, [&](const NodeEntry& node) {
+    return node.address == machine.address && node.member.role == role && !node.member.draining;
+  });
+}
+
+bool placed(const NodeEntry& node) { return node.link_port != 0; }
+
+void add_nodes(FleetFile& file, Role role, size_t count, CellNumber cell = 0) {
+  for (size_t number = 0; count > 0; ++number) {
+    const std::string name = fmt::format("{}{}", name_of(role), number);
+    if (file.find(name) != nullptr) continue;
+    file.nodes.push_back({{name, role, cell}});
+    --count;
+  }
+}
+
+void grow_role(FleetFile& file, Role role, size_t wanted) {
+  const size_t present = std::ranges::count_if(
+      file.nodes, [=](const NodeEntry& node) { return node.member.role == role && !node.member.draining; });
+  if (present < wanted) add_nodes(file, role, wanted - present);
+}
+
+void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumber logs) {
+  const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
+  for (size_t present = std::ranges::count_if(file.cells, serves); present < wanted; ++present) {
+    const CellNumber number =
+        1 + (file.cells.empty() ? 0 : std::ranges::max(file.cells, {}, &Cell::number).number);
+    file.cells.push_back({number, role, logs});
+    add_nodes(file, role, size, number);
+  }
+}
+
+void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint16_t)>& is_free) {
+  uint16_t next = kFirstPort;
+  const auto take = [&] {
+    for (; next < UINT16_MAX; ++next) {
+      if (is_free(next)) return next++;
+    }
+    throw std::runtime_error(fmt::format("no port is free on {}", node.address));
+  };
+  if (node.member.role == Role::edge) {
+    node.client_port = take();
+    node.member.url = node.default_client_url(file.client_tls.has_value());
+  }
+  node.link_port = take();
+  node.admin_port = take();
+}
+
+}  // namespace
+
+double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s) {
+  const Codec& codec = *find_codec(media);
+  Size size = 0;
+  while (size + 1U < kRungs && media.rung_bits_per_s[size] < bits_per_s) ++size;
+  const Cut one_host{media, {.seating = {0, kNoHost, kNoHost, kNoHost, kNoHost, kNoHost}}};
+  return (battles * kHostsPerBattle * to_seconds(codec.decode_cost(one_host)) +
+          renditions * to_seconds(codec.mix_cost(media, {kGridFocus, size}))) /
+         to_seconds(media.segment());
+}
+
+double mixing_threads(const WantedLoad& load) {
+  const double cores =
+      load.codec == CodecKind::synthetic
+          ? renditions_of(load) * load.mix_cpu_ms / 1000
+          : mixing_cores({.codec = load.codec}, load.battles, renditions_of(load), load.viewer_kbit * 1000);
+  return cores / delivery::kSpareShare;
+}
+
+FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
+                     FleetShape shape) {
+  const double fill = edge_fill(machines);
+  const double renditions = renditions_of(load);
+  const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
+  shape.edges = 1 + enough_for({load.viewers / (fill * settings.edge_viewers),
+                                load.viewers * load.viewer_kbit / (fill * 1000 * settings.edge_mbit_per_s),
+                                load.votes_per_s / kEdgeVotesPerS});
+  const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
+  shape.relays = enough_for({2, homes});
+  shape.mixers =
+      1 + enough_for({homes - 1, renditions / kMixerRenditions,
+                      renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
+                      feeds_kbit / kNodeKbit, mixing_threads(load) / settings.mixer_threads});
+  shape.stage_cells =
+      enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
+  shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});
+  return shape;
+}
+
+void grow(FleetFile& file, const FleetShape& shape) {
+  grow_role(file, Role::edge, shape.edges);
+  grow_role(file, Role::relay, shape.relays);
+  grow_role(file, Role::mixer, shape.mixers);
+  grow_cells(file, Role::stage, shape.stage_cells, shape.cell_size, shape.shards);
+  grow_cells(file, Role::tally, shape.tally_cells, shape.cell_size, shape.lanes);
+}
+
+void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines) {
+  struct Use {
+    double nodes = 0;
+    std::map<Role, double> serving;
+    std::set<CellNumber> cells;
+    std::set<uint16_t> ports;
+  };
+  std::map<std::string, Use> by_address;
+  const auto note = [&](const NodeEntry& node) {
+    Use& use = by_address[node.address];
+    ++use.nodes;
+    if (!node.member.draining) ++use.serving[node.member.role];
+    if (node.member.cell != 0) use.cells.insert(node.member.cell);
+    use.ports.insert({node.link_port, node.admin_port, node.client_port});
+  };
+  for (const NodeEntry& node : file.nodes) {
+    if (placed(node)) note(node);
+  }
+  for (NodeEntry& node : file.nodes) {
+    if (placed(node)) continue;
+    const auto best = std::ranges::min_element(machines, {}, [&](const FleetMachine& machine) {
+      Use& use = by_address[machine.address];
+      const Role role = node.member.role;
+      const double edges = use.serving[Role::edge];
+      const bool completes_a_home = (role == Role::relay || role == Role::mixer) && use.serving[role] == 0;
+      return std::tuple(use.cells.contains(node.member.cell), completes_a_home ? -edges : 0,
+                        node.member.cell == 0 ? (use.serving[role] + 0.5) / machine.cores : 0,
+                        (use.nodes + 0.5) / machine.cores);
+    });
+    if (best == machines.end()) throw Refusal(Code::malformed, "the fleet has no machines");
+    if (by_address[best->address].cells.contains(node.member.cell)) {
+      throw Refusal(
+          Code::malformed,
+          fmt::format("too few machines: each member of cell {} needs one of its own", node.member.cell));
+    }
+    node.machine = best->name;
+    node.address = best->address;
+    give_ports(file, node, [&](uint16_t port) { return !by_address[node.address].ports.contains(port); });
+    note(node);
+  }
+}
+
+void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines) {
+  for (const FleetMachine& machine : machines) {
+    if (serving_on(file, machine, Role::edge) < 2 || serving_on(file, machine, Role::relay) > 0) continue;
+    add_nodes(file, Role::relay, 1);
+    place_on_machines(file, {machine});
+  }
+}
+
+void place_on_loopback(FleetFile& file) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io;
+  std::random_device random;
+  // From 127.1.0.0 to 127.250.255.0, which leaves room above for the largest fleet.
+  uint32_t next = 0x7f01'0000 + (random() % (250 * 256) << 8U);
+  for (NodeEntry& node : file.nodes) {
+    if (placed(node)) continue;
+    next += next % 256 == 254 ? 3 : 1;
+    const boost::asio::ip::address_v4 address(next);
+    node.address = address.to_string();
+    give_ports(file, node, [&](uint16_t port) {
+      boost::system::error_code error;
+      return !tcp::acceptor(io, tcp::v4()).bind({address, port}, error);
+    });
+  }
+}
+
+}  // namespace duelcast

@@ -1,0 +1,63 @@
+// Deciding which nodes a fleet has, and where they run.
+#pragma once
+
+#include "contracts/model/media.h"
+#include "fleet/fleet_file.h"
+
+namespace duelcast {
+
+// How many nodes a fleet has. They are named "edge0", "relay0", "mixer0", "stage0", "tally0" and so on, cell
+// after cell.
+struct FleetShape {
+  size_t edges = 2;
+  size_t relays = 2;
+  size_t mixers = 2;
+  size_t stage_cells = 1;
+  size_t tally_cells = 1;
+  size_t cell_size = 3;
+  // The logs of each stage cell, and of each tally cell.
+  LogNumber shards = 3;
+  LogNumber lanes = 6;
+};
+
+struct WantedLoad {
+  double viewers = 0;
+  double battles = 0;
+  double votes_per_s = 0;
+  // The mean of what viewers receive, and what a host sends.
+  double viewer_kbit = 1200;
+  double feed_kbit = 2500;
+  CodecKind codec = CodecKind::h264;
+  // Synthetic only: for one second of one rendition.
+  double mix_cpu_ms = 0.2;
+};
+
+// By the codec's own estimates, which admission uses too. Each rendition has the lowest rung that reaches
+// `bits_per_s`.
+double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s);
+// The mixing threads that a load needs in all, with every viewer at the size that it asks for.
+double mixing_threads(const WantedLoad& load);
+
+struct FleetMachine {
+  std::string name;
+  std::string address;
+  // Only their ratios matter.
+  uint32_t cores = 1;
+};
+
+// An estimate, with a spare of each role that has no cells, and with room on its neighbours for the viewers
+// of any machine. The cells' sizes come from `shape`.
+FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
+                     FleetShape shape);
+
+// Adds nodes and cells, not yet placed, until the file has that many that are not draining.
+void grow(FleetFile& file, const FleetShape& shape);
+// Deals each role's unplaced nodes to the machines by their cores. A machine with edges gets a relay and a
+// mixer before any gets a second. Throws Refusal if two members of a cell would have to share a machine.
+void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines);
+// Adds a relay to each of these machines that has several edges and none, so that they share their fetches.
+void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines);
+// Gives each unplaced node a random loopback address of its own, and ports that are free there.
+void place_on_loopback(FleetFile& file);
+
+}  // namespace duelcast

@@ -1,0 +1,125 @@
+#include "mixer/cut_cache.h"
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// Nobody asks for the picture of an older cut.
+using deadline::kOldestPicture;
+
+bool settles(const Cut& cut, Layout layout) { return layout.is_bridge() || cut.chunks != Chunks::left_out; }
+
+}  // namespace
+
+CutCache::CutCache(Node& node, Leaders& leaders, Moved moved)
+    : node_(node),
+      source_(node, leaders, *this),
+      moved_(std::move(moved)),
+      sweep_(node, [this] { sweep(); }) {
+  node.metrics().gauge("mixer_battles", "Battles whose cuts this mixer follows",
+                       [this] { return battles_.size(); });
+}
+
+CutCache::Followed& CutCache::follow(const BattleId& battle) {
+  const auto [place, added] = battles_.try_emplace(battle);
+  if (added) source_.follow(battle);
+  place->second.last_used = node_.now();
+  sweep_.set_by(node_.now() + kOldestPicture / 2);
+  return place->second;
+}
+
+void CutCache::hold(const BattleId& battle) { ++follow(battle).holders; }
+
+void CutCache::release(const BattleId& battle) {
+  const auto found = battles_.find(battle);
+  if (found == battles_.end()) return;
+  --found->second.holders;
+  found->second.last_used = node_.now();
+}
+
+const MixInput* CutCache::newest(const BattleId& battle) const {
+  const auto found = battles_.find(battle);
+  return found == battles_.end() || !found->second.newest.cut ? nullptr : &found->second.newest;
+}
+
+void CutCache::get(const Rendition& rendition, Index index, Got got) {
+  Followed& followed = follow(rendition.battle);
+  Waiter waiter{rendition.layout, std::move(got)};
+  const auto kept = followed.kept.find(index);
+  if (kept != followed.kept.end() && settles(*kept->second.cut, waiter.layout))
+    return waiter.give(input_of(kept->second));
+  source_.fetch(rendition.battle, index, !waiter.layout.is_bridge());
+  followed.waiting[index].push_back(std::move(waiter));
+}
+
+void CutCache::Waiter::give(const MixInput& input) const {
+  const bool usable = layout.is_bridge() || input.cut->chunks == Chunks::included;
+  got(usable ? Code::ok : Code::out_of_window, input);
+}
+
+MixInput CutCache::input_of(Kept& kept) {
+  auto scene = kept.scene.lock();
+  if (!scene) {
+    const Codec& codec = *find_codec(kept.cut->media);
+    kept.scene = scene = codec.open(kept.cut);
+    kept.decoding = codec.decode_cost(*kept.cut);
+    kept.charged = std::make_shared<bool>();
+  }
+  return {kept.cut, scene, kept.cut_at, kept.decoding, kept.charged};
+}
+
+void CutCache::refuse(Followed& followed, Index index, Code code) {
+  if (const auto waiting = followed.waiting.extract(index)) {
+    for (const Waiter& waiter : waiting.mapped()) waiter.got(code, {});
+  }
+}
+
+void CutCache::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) {
+  const auto found = battles_.find(battle);
+  if (found == battles_.end()) return;
+  if (find_codec(cut->media) == nullptr) return drop(battle, Code::unsupported);
+  Followed& followed = found->second;
+  const Index index = cut->header.index;
+  Kept& kept = followed.kept[index];
+  if (!kept.cut || kept.cut->chunks == Chunks::left_out) kept = {cut, {}, node_.now(), cut_at};
+  const MixInput input = input_of(kept);
+  const bool newer = live && (!followed.newest.cut || index > followed.newest.cut->header.index);
+  if (newer) followed.newest = input;
+  if (auto waiting = followed.waiting.extract(index)) {
+    for (Waiter& waiter : waiting.mapped())
+      settles(*input.cut, waiter.layout) ? waiter.give(input)
+                                         : followed.waiting[index].push_back(std::move(waiter));
+  }
+  if (newer) moved_(battle, Code::ok);
+}
+
+void CutCache::on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) {
+  const auto found = battles_.find(battle);
+  if (found == battles_.end()) return;
+  if (index && (code == Code::out_of_window || code == Code::ended))
+    return refuse(found->second, *index, code);
+  drop(battle, code);
+}
+
+void CutCache::drop(BattleId battle, Code code) {
+  source_.unfollow(battle);
+  Followed followed = std::move(battles_.extract(battle).mapped());
+  moved_(battle, code);
+  while (!followed.waiting.empty()) refuse(followed, followed.waiting.begin()->first, code);
+}
+
+void CutCache::sweep() {
+  const Time old = node_.now() - kOldestPicture;
+  std::vector<BattleId> idle;
+  for (auto& [battle, followed] : battles_) {
+    if (followed.holders == 0 && followed.last_used < old) idle.push_back(battle);
+    absl::erase_if(followed.kept, [&, newest = followed.newest.cut.get()](const auto& entry) {
+      return entry.second.arrived < old && entry.second.cut.get() != newest;
+    });
+  }
+  for (const BattleId& battle : idle) drop(battle, Code::timeout);
+  if (!battles_.empty()) sweep_.set_in(kOldestPicture / 2);
+}
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+
+#include "mixer/cut_source.h"
+#include "mixer/mix_queue.h"
+
+namespace duelcast::delivery {
+
+// The recent cuts of the battles that a mixer works on, each fetched and decoded once for all its layouts.
+class CutCache : private CutSource::Listener {
+ public:
+  using Got = std::function<void(Code, const MixInput&)>;
+  // The battle has a new newest cut, or a code that ends the following.
+  using Moved = std::function<void(const BattleId&, Code)>;
+
+  CutCache(Node& node, Leaders& leaders, Moved moved);
+
+  // A battle is followed while it is held or waited for, and a moment longer.
+  void hold(const BattleId& battle);
+  void release(const BattleId& battle);
+  void use_rung(const BattleId& battle, uint8_t rung) { source_.use_rung(battle, rung); }
+  // Null until the first has come.
+  const MixInput* newest(const BattleId& battle) const;
+  // Calls back once, at once if the cut is here. A bridge's may lack its chunks.
+  void get(const Rendition& rendition, Index index, Got got);
+
+ private:
+  struct Kept {
+    CutPtr cut;
+    std::weak_ptr<Scene> scene;
+    Time arrived;
+    Time cut_at;
+    // As in MixInput.
+    Duration decoding{};
+    std::shared_ptr<bool> charged;
+  };
+  struct Waiter {
+    Layout layout;
+    Got got;
+
+    void give(const MixInput& input) const;
+  };
+  struct Followed {
+    size_t holders = 0;
+    Time last_used;
+    // Decoded frames are large, so only the newest cut's outlive their jobs.
+    MixInput newest;
+    absl::btree_map<Index, Kept> kept;
+    absl::btree_map<Index, std::vector<Waiter>> waiting;
+  };
+
+  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) override;
+  void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) override;
+  Followed& follow(const BattleId& battle);
+  void drop(BattleId battle, Code code);
+  void sweep();
+  static MixInput input_of(Kept& kept);
+  static void refuse(Followed& followed, Index index, Code code);
+
+  Node& node_;
+  CutSource source_;
+  Moved moved_;
+  std::map<BattleId, Followed> battles_;
+  Timer sweep_;
+};
+
+}  // namespace duelcast::delivery

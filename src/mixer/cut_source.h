@@ -1,0 +1,43 @@
+#pragma once
+
+#include "contracts/model/cut.h"
+#include "runtime/log/leaders.h"
+
+namespace duelcast {
+
+// A mixer's way to the stages: committed cuts, from a shard's leader or else from any member that is current.
+// It repeats requests by itself, keeps no cuts, and never calls the listener from within a call below.
+class CutSource : public Part {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // `live` if it comes from `follow`. The same cut may come twice. `cut_at` is on this node's clock, and is
+    // kLongAgo or earlier for a cut from before a restart, or one that is more than a few seconds old.
+    virtual void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) = 0;
+    // With an index it answers fetches with and without chunks alike: ended (past the last index) or
+    // out_of_window. Without one it ends the following: unknown_battle, taken_down, ended, or unavailable if
+    // this node's fleet lacks the battle's shard.
+    virtual void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) = 0;
+  };
+
+  CutSource(Node& node, Leaders& leaders, Listener& listener);
+  ~CutSource() override;
+
+  // Brings the newest cut at once, and then every later one, without gaps while their chunks are kept.
+  // After the last cut, fetches work for `deadline::kCutsKept`, and then `ended` ends the following.
+  void follow(const BattleId& battle);
+  // Brings one cut of a followed battle. An index that is not cut yet is ignored, as following brings it.
+  // A cut whose chunks are `included` or `gone` answers every fetch of its index.
+  void fetch(const BattleId& battle, Index index, bool chunks = true);
+  // Says up to which rung this mixer needs the hosts' pictures of a followed battle.
+  void use_rung(const BattleId& battle, uint8_t rung);
+  // Also drops the battle's open fetches.
+  void unfollow(const BattleId& battle);
+
+ private:
+  class Followed;
+  std::unique_ptr<Followed> followed_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,124 @@
+#include "mixer/mix_budget.h"
+
+#include <bitset>
+#include <cmath>
+
+#include "common/media/codec.h"
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// Queueing and sending a segment, whatever its codec.
+constexpr Duration kOverhead = 20us;
+
+double insisted_share(Need need) {
+  constexpr std::array kByNeed = {0.7, 0.8, 0.85, 0.95};
+  return kByNeed[std::min(static_cast<size_t>(need), kByNeed.size() - 1)];
+}
+
+int64_t per_second(const Media& media, Duration cost) { return cost.count() * 1000 / media.segment_ms; }
+
+}  // namespace
+
+double MixCost::share_of(MixLimits limits) const {
+  return std::max(static_cast<double>(cpu_us) / 1e6 / limits.threads,
+                  static_cast<double>(bits) / limits.bits_per_s);
+}
+
+MixCost MixBudget::Account::cost_at(size_t rung) const {
+  MixCost sum{uses.empty() ? 0 : per_second(media, decoding)};
+  std::bitset<kFocuses * kSizes> mixed;
+  for (const auto& [held, use] : uses) {
+    if (use.interest.resting) continue;
+    Layout layout = held;
+    if (!use.interest.fixed) layout.size -= layout.rung() - std::min(layout.rung(), rung);
+    sum.bits += use.copies * media.rung_bits_per_s[layout.rung()];
+    if (!mixed[layout.number()]) sum.cpu_us += per_second(media, cost_of(media, layout));
+    mixed[layout.number()] = true;
+  }
+  return sum;
+}
+
+Duration MixBudget::cost_of(const Media& media, Layout layout) {
+  return find_codec(media)->mix_cost(media, layout) + kOverhead;
+}
+
+// The layouts that an audience asks for grow about as its square root.
+bool MixBudget::is_fair(Need need, double viewers, double own, double used) {
+  return own <= std::sqrt(1 + viewers) * (insisted_share(need) - used);
+}
+
+bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration decoding, Demand demand,
+                       MixLimits limits) const {
+  static const Account none;
+  const auto found = accounts_.find(rendition.battle);
+  const bool first = found == accounts_.end();
+  const Account& account = first ? none : found->second;
+  const size_t rung = rendition.layout.rung();
+  const bool enlarging = demand.need == Need::enlarging;
+  if (enlarging && rung > account.top_rung) return false;
+
+  // Viewers who move down free more than they take, however full the mixer is.
+  for (Layout larger = rendition.layout; demand.need == Need::running && larger.rung() < kRungs - 1;) {
+    ++larger.size;
+    const auto use = account.uses.find(larger);
+    if (use != account.uses.end() && !use->second.interest.fixed && rung <= account.top_rung &&
+        larger.rung() > account.top_rung)
+      return true;
+  }
+
+  // It will go to as many nodes as the battle's other renditions do.
+  int64_t copies = first ? 1 : 0;
+  for (const auto& [layout, use] : account.uses) copies += use.copies;
+  MixCost added{per_second(media, cost_of(media, rendition.layout) + (first ? decoding : 0us)),
+                copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
+  // Viewers who move up free the size that they leave, which a raise of their limit has counted on.
+  if (enlarging && rung > 0) {
+    const Layout smaller{rendition.layout.focus, static_cast<Size>(rendition.layout.size - 1)};
+    const auto use = account.uses.find(smaller);
+    if (use != account.uses.end() && !use->second.interest.fixed && !use->second.interest.resting) {
+      added = added - MixCost{per_second(media, cost_of(media, smaller)),
+                              int64_t{use->second.copies} * media.rung_bits_per_s[rung - 1]};
+    }
+  }
+  const MixCost own = account.cost + added;
+  const double used = (total_ + added).share_of(limits);
+  if (!demand.insist) {
+    // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
+    // burst's first segment to its last, that one must not be late.
+    const Duration burst = Duration(own.cpu_us * media.segment_ms / 1000) - account.decoding;
+    return used <= kSpareShare && (first || burst <= deadline::kLateUpstream * limits.threads);
+  }
+  // An idle mixer takes anything, or a costly rendition could never be watched. What can shrink can be taken
+  // back.
+  if (accounts_.empty() || (!demand.interest.fixed && used <= kSpareShare)) return true;
+  if (demand.need == Need::running || (first && !enlarging)) return used <= insisted_share(demand.need);
+  return is_fair(demand.need, account.viewers + demand.interest.viewers, own.share_of(limits), used);
+}
+
+void MixBudget::set(const Rendition& rendition, const Media& media, Duration decoding, Use use) {
+  Account& account = accounts_[rendition.battle];
+  const auto [place, added] = account.uses.try_emplace(rendition.layout, use);
+  if (!added && place->second == use && account.decoding == decoding) return;
+  place->second = use;
+  account.media = media;
+  account.decoding = decoding;
+  settle(account);
+}
+
+void MixBudget::remove(const Rendition& rendition) {
+  Account& account = accounts_.at(rendition.battle);
+  account.uses.erase(rendition.layout);
+  settle(account);
+  if (account.uses.empty()) accounts_.erase(rendition.battle);
+}
+
+void MixBudget::settle(Account& account) {
+  const MixCost before = std::exchange(account.cost, account.cost_at(kRungs - 1));
+  total_ = total_ + account.cost - before;
+  account.viewers = 0;
+  for (const auto& [layout, use] : account.uses) account.viewers += use.interest.viewers;
+}
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "contracts/messages/delivery.h"
+#include "contracts/placement/placement.h"
+
+namespace duelcast::delivery {
+
+struct MixLimits {
+  // Over their measured slowdown.
+  double threads = 0;
+  double bits_per_s = 0;
+};
+
+// Of each second.
+struct MixCost {
+  int64_t cpu_us = 0;
+  int64_t bits = 0;
+
+  MixCost operator+(MixCost other) const { return {cpu_us + other.cpu_us, bits + other.bits}; }
+  MixCost operator-(MixCost other) const { return {cpu_us - other.cpu_us, bits - other.bits}; }
+  // Of the nearer limit.
+  double share_of(MixLimits limits) const;
+};
+
+// Decides which renditions a mixer takes on, from the CPU that they cost and the bytes that it sends.
+//
+// A mixer has room to spare up to a share of its threads and its bitrate, and while the battle's segments,
+// which all fall due at the same moment, stay a short burst. Beyond that a rendition should try other mixers.
+// One that insists gets a larger share, and a running one the largest, which is the slack for taking over
+// from a dead mixer.
+//
+// A battle that insists may have only a multiple of the room that is left, which grows with its audience. So
+// busy battles end up with shares in that proportion, and there is room for one that has yet to come.
+class MixBudget {
+ public:
+  struct Use {
+    // The nodes that it is sent to.
+    int64_t copies = 1;
+    Interest interest;
+
+    bool operator==(const Use&) const = default;
+  };
+  // What one battle has of this mixer.
+  struct Account {
+    Media media;
+    Duration decoding{};
+    absl::btree_map<Layout, Use> uses;
+    MixCost cost;
+    double viewers = 0;
+    // For automatic sizes. SizeLimits sets both.
+    uint8_t top_rung = kRungs - 1;
+    Time held_until;
+
+    // Once the viewers who can have moved down to that rung.
+    MixCost cost_at(size_t rung) const;
+  };
+
+  static Duration cost_of(const Media& media, Layout layout);
+  // Whether a battle may have its `own` share of a mixer of which `used` is taken in all.
+  static bool is_fair(Need need, double viewers, double own, double used);
+
+  // `decoding` is the cost of the battle's newest cut.
+  bool admits(const Rendition& rendition, const Media& media, Duration decoding, Demand demand,
+              MixLimits limits) const;
+  // Adds a rendition, or brings its figures up to date.
+  void set(const Rendition& rendition, const Media& media, Duration decoding, Use use);
+  void remove(const Rendition& rendition);
+
+  MixCost total() const { return total_; }
+  absl::btree_map<BattleId, Account>& accounts() { return accounts_; }
+
+ private:
+  void settle(Account& account);
+
+  absl::btree_map<BattleId, Account> accounts_;
+  MixCost total_;
+};
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,100 @@
+#include "mixer/mix_queue.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "contracts/protocol/frame.h"
+
+namespace duelcast::delivery {
+namespace {
+
+// Cheap jobs share one trip to a worker.
+constexpr Duration kBatchCost = 2ms;
+// A job this short costs little more than waking a worker and passing its memory between two cores.
+constexpr Duration kBriefJob = 250us;
+constexpr Duration kMemory = 3s;
+// The estimates count as this much evidence, so that one slow job decides nothing.
+constexpr double kPriorS = std::chrono::duration<double>(kMemory).count() / 10;
+
+}  // namespace
+
+MixQueue::MixQueue(Node& node) : node_(node), dispatch_(node, [this] { dispatch(); }) {
+  node.metrics().gauge("mix_queue_jobs", "Segments waiting for a mixing thread", [this] {
+    return std::transform_reduce(waiting_.begin(), waiting_.end(), size_t{0}, std::plus(), std::ranges::size);
+  });
+}
+
+void MixQueue::push(Urgency urgency, Job job) {
+  waiting_[static_cast<size_t>(urgency)].push_back(std::move(job));
+  dispatch_.set_soon();
+}
+
+double MixQueue::slowdown() const {
+  const double kept = std::exp(-to_seconds(node_.now() - measured_) / to_seconds(kMemory));
+  return (taken_s_ * kept + kPriorS) / (estimated_s_ * kept + kPriorS);
+}
+
+void MixQueue::measure(Duration estimated, Duration taken) {
+  const Duration since = node_.now() - std::exchange(measured_, node_.now());
+  const double kept = std::exp(-to_seconds(since) / to_seconds(kMemory));
+  estimated_s_ = estimated_s_ * kept + to_seconds(estimated);
+  // A pause of the whole process says nothing about its speed.
+  taken_s_ = taken_s_ * kept + to_seconds(std::min(taken, 4 * estimated + kBatchCost));
+}
+
+std::vector<MixQueue::Job> MixQueue::take_batch() {
+  std::vector<Job> batch;
+  Duration cost{};
+  bridges_first_ = !bridges_first_;
+  const size_t first = bridges_first_ ? static_cast<size_t>(Urgency::bridge) : 0;
+  for (size_t i = 0; i < waiting_.size(); ++i) {
+    auto& queue = waiting_[(first + i) % waiting_.size()];
+    while (!queue.empty() && (batch.empty() || cost + queue.front().cost <= kBatchCost)) {
+      Job job = std::move(queue.front());
+      queue.pop_front();
+      if (!job.still_wanted()) continue;
+      cost += job.cost;
+      batch.push_back(std::move(job));
+    }
+  }
+  return batch;
+}
+
+void MixQueue::dispatch() {
+  struct Batch {
+    std::vector<Job> jobs;
+    std::vector<Bytes> frames;
+  };
+  while (running_ < node_.settings().mixer_threads) {
+    const auto batch = std::make_shared<Batch>(Batch{take_batch()});
+    if (batch->jobs.empty()) return;
+    ++running_;
+    const auto mix = [batch] {
+      for (const Job& job : batch->jobs) {
+        std::string frame;
+        protocol::append_frame(frame, make_segment(*job.input.scene, *job.input.cut, job.layout).view());
+        batch->frames.emplace_back(std::move(frame));
+      }
+    };
+    const auto done = [this, batch, began = node_.now()] {
+      --running_;
+      Duration estimated{};
+      for (const Job& job : batch->jobs) {
+        const bool decoded = !job.layout.is_bridge() && !std::exchange(*job.input.charged, true);
+        estimated += job.cost + (decoded ? job.input.decoding : 0us);
+      }
+      measure(estimated, node_.now() - began);
+      dispatch();
+      for (size_t i = 0; i < batch->jobs.size(); ++i) batch->jobs[i].done(batch->frames[i]);
+    };
+    const auto brief = [](const Job& job) { return job.cost + job.input.decoding <= kBriefJob; };
+    // The loop is one thread, so it can stand in for no more than that.
+    if (node_.settings().mixer_threads == 1 && std::ranges::all_of(batch->jobs, brief)) {
+      node_.world().mix_briefly(mix, done);
+    } else {
+      node_.world().work(Workers::mixing, mix, done);
+    }
+  }
+}
+
+}  // namespace duelcast::delivery

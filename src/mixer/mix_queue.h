@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "common/media/codec.h"
+#include "runtime/node/node.h"
+
+namespace duelcast::delivery {
+
+// A cut that is ready to mix.
+struct MixInput {
+  CutPtr cut;
+  std::shared_ptr<Scene> scene;
+  Time cut_at;
+  // An estimate, and whether a job has been charged with it.
+  Duration decoding{};
+  std::shared_ptr<bool> charged;
+};
+
+// Runs a mixer's jobs on its worker threads, the most urgent first. Admission bounds its length.
+class MixQueue {
+ public:
+  // A cold rendition goes first: otherwise it would lose the race against its viewers' old layout every time.
+  // Bridges take turns with all the rest: while a viewer waits for one, its pictures are mixed in vain.
+  enum class Urgency : uint8_t { cold, live, backlog, bridge };
+  struct Job {
+    MixInput input;
+    Layout layout;
+    Duration cost{};
+    // Asked when the job's turn comes. If it says no, `done` is not called.
+    std::function<bool()> still_wanted;
+    // Gets the segment in its WebSocket frame.
+    std::function<void(Bytes)> done;
+  };
+
+  explicit MixQueue(Node& node);
+
+  void push(Urgency urgency, Job job);
+  // How much longer recent jobs took than their estimates.
+  double slowdown() const;
+
+ private:
+  std::vector<Job> take_batch();
+  void dispatch();
+  void measure(Duration estimated, Duration taken);
+
+  Node& node_;
+  std::array<std::deque<Job>, 4> waiting_;
+  bool bridges_first_ = false;
+  size_t running_ = 0;
+  double estimated_s_ = 0;
+  double taken_s_ = 0;
+  Time measured_;
+  Timer dispatch_;
+};
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,219 @@
+#include "mixer/mixer.h"
+
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/frame.h"
+
+namespace duelcast {
+
+using namespace delivery;
+
+namespace {
+
+constexpr size_t kMaxAudits = 256;
+
+}  // namespace
+
+class Mixer::MixedStream : public Stream {
+ public:
+  MixedStream(Mixer& mixer, const Rendition& rendition)
+      : Stream(mixer.streams_, rendition), mixer_(mixer), soon_(node_, [this] { advance(); }) {}
+
+  // Catches up with the battle's newest cut and with the fetches. The first cut tells what the stream costs.
+  void advance() {
+    const MixInput* latest = mixer_.cuts_.newest(rendition().battle);
+    if (latest == nullptr || !admit(*latest)) return;
+    const CutPtr cut = latest->cut;
+    const Index newest = cut->header.index;
+    if (!head() || head()->newest < newest) {
+      accepted({newest, cut->header.has(CutHeader::kLast), cut->media.segment_ms, latest->cut_at},
+               newest + 1);
+    }
+    for (const Index index : std::exchange(asked_, {})) {
+      mixer_.cuts_.get(rendition(), index,
+                       [this, life = Life(life_), index](Code code, const MixInput& input) {
+                         if (life.expired()) return;
+                         code == Code::ok ? mix(input) : out_of_window(index);
+                       });
+    }
+  }
+
+  bool coming(Index index) const override { return head() && index <= head()->newest; }
+
+  void refuse(Code code) {
+    stop();
+    refused(code, 0us);
+  }
+
+ private:
+  // Expires when the stream stops, which voids its callbacks.
+  using Life = std::weak_ptr<void>;
+
+  void start(Demand /*demand*/) override {
+    life_ = std::make_shared<char>();
+    cold_ = true;
+    mixer_.started_[rendition().battle].push_back(this);
+    mixer_.cuts_.hold(rendition().battle);
+    soon_.set_soon();
+  }
+
+  void stop() override {
+    life_.reset();
+    soon_.cancel();
+    asked_.clear();
+    if (std::exchange(admitted_, false)) mixer_.budget_.remove(rendition());
+    mixer_.cuts_.release(rendition().battle);
+    auto& siblings = mixer_.started_[rendition().battle];
+    std::erase(siblings, this);
+    if (siblings.empty()) mixer_.started_.erase(rendition().battle);
+  }
+
+  void fetch(Index index) override {
+    asked_.push_back(index);
+    soon_.set_soon();
+  }
+
+  void on_rest_changed() override {
+    if (const MixInput* latest = mixer_.cuts_.newest(rendition().battle); latest != nullptr && admitted_)
+      account(*latest);
+  }
+
+  // Bridges are few and cheap, and viewers who need them are running already.
+  bool admit(const MixInput& latest) {
+    if (rendition().layout.is_bridge()) return true;
+    const Media& media = latest.cut->media;
+    if (!admitted_) {
+      // A cold battle's renditions are admitted faster than its cuts come.
+      for (MixedStream* sibling : mixer_.started_[rendition().battle]) {
+        if (sibling->admitted_) sibling->account(latest);
+      }
+      const auto fits = [&](Demand asked) {
+        return mixer_.budget_.admits(rendition(), media, latest.decoding, asked, mixer_.limits());
+      };
+      Demand asked = demand();
+      if (asked.insist) mixer_.size_limits_.note_shortage();
+      if (!fits(asked)) {
+        ++mixer_.declined_;
+        const bool insisted = std::exchange(asked.insist, true);
+        // A larger size is to insist even in vain, since it may be due room that others have.
+        const bool enlarging = asked.need == Need::enlarging;
+        if (enlarging && insisted) mixer_.size_limits_.note_too_large(rendition());
+        refuse(!insisted && (enlarging || fits(asked)) ? kBusy : Code::overloaded);
+        return false;
+      }
+    }
+    admitted_ = true;
+    account(latest);
+    mixer_.cuts_.use_rung(rendition().battle, mixer_.size_limits_.useful_rung(rendition().battle));
+    return true;
+  }
+
+  void account(const MixInput& latest) {
+    mixer_.budget_.set(rendition(), latest.cut->media, latest.decoding,
+                       {static_cast<int64_t>(readers()), interest()});
+  }
+
+  void mix(const MixInput& input) {
+    using enum MixQueue::Urgency;
+    const Index index = input.cut->header.index;
+    // Were late pictures kept in the queue, a slow mixer would finish each just when it is too old to show.
+    const Time late = input.cut_at + std::max(head()->period(), deadline::kOldestPicture / 2);
+    const auto urgency = rendition().layout.is_bridge() ? bridge
+                         : std::exchange(cold_, false)  ? cold
+                         : node_.now() < late           ? live
+                                                        : backlog;
+    const auto still_wanted = [this, life = Life(life_), index, until = urgency == live ? late : kNever] {
+      if (life.expired()) return false;
+      const bool wanted = readers() > 0 && node_.now() < until;
+      if (!wanted) abandoned(index);
+      return wanted;
+    };
+    const Layout layout = rendition().layout;
+    const auto done = [this, &mixer = mixer_, layout, life = Life(life_), index,
+                       last = input.cut->header.has(CutHeader::kLast), cut_at = input.cut_at](Bytes frame) {
+      ++mixer.mixed_;
+      if (layout.is_bridge()) ++mixer.bridged_;
+      if (life.expired()) return;
+      const SizeLimit sizes = admitted_ ? mixer.size_limits_.of(rendition()) : SizeLimit{};
+      store(index, {{std::move(frame)}, node_.id(), last, node_.now(), cut_at, sizes});
+    };
+    mixer_.queue_.push(urgency,
+                       {input, layout, MixBudget::cost_of(input.cut->media, layout), still_wanted, done});
+  }
+
+  Mixer& mixer_;
+  std::shared_ptr<void> life_;
+  bool admitted_ = false;
+  bool cold_ = true;
+  std::vector<Index> asked_;
+  Timer soon_;
+};
+
+Mixer::Mixer(Node& node)
+    : node_(node),
+      leaders_(node),
+      cuts_(node, leaders_, [this](const BattleId& battle, Code code) { on_battle_moved(battle, code); }),
+      queue_(node),
+      requests_(node.metrics().counter("origin_requests_total",
+                                       "Subscriptions and fetches that reached this mixer")),
+      mixed_(node.metrics().counter(R"(segments_mixed_total{for="viewers"})", "Segments mixed")),
+      bridged_(
+          node.metrics().counter("bridges_mixed_total", "The bridges among the segments mixed for viewers")),
+      audited_(node.metrics().counter(R"(segments_mixed_total{for="audit"})", "Segments mixed")),
+      declined_(node.metrics().counter("renditions_declined_total",
+                                       "Renditions sent on for lack of CPU or bitrate")),
+      streams_(
+          node,
+          [this](const Rendition& rendition) { return std::make_unique<MixedStream>(*this, rendition); }),
+      publisher_(node, streams_, [this] { count_request(); }) {
+  node.on<Audit>([this](NodeId from, const Audit& audit) { on_audit(from, audit); });
+  node.metrics().gauge("origin_requests_peak_per_s",
+                       "The most subscriptions and fetches in any second so far",
+                       [this] { return peak_requests_; });
+  node.metrics().gauge(
+      "mixer_load_share", "The share of the mixing threads that admitted renditions take",
+      [this] { return static_cast<double>(budget_.total().cpu_us) / 1e6 / limits().threads; });
+  node.metrics().gauge("mixer_bits_per_s",
+                       "The sum of the admitted renditions' bitrates, once for each subscriber",
+                       [this] { return budget_.total().bits; });
+}
+
+MixLimits Mixer::limits() const {
+  return {node_.settings().mixer_threads / queue_.slowdown(), node_.settings().mixer_mbit_per_s * 1e6};
+}
+
+void Mixer::on_battle_moved(const BattleId& battle, Code code) {
+  const auto found = started_.find(battle);
+  if (found == started_.end()) return;
+  // A copy, because a refused stream leaves the list.
+  for (MixedStream* stream : std::vector(found->second))
+    code == Code::ok ? stream->advance() : stream->refuse(code);
+}
+
+void Mixer::on_audit(NodeId from, const Audit& audit) {
+  if (!audit.rendition.layout.exists()) throw Refusal(Code::malformed, "an audit names no layout");
+  if (audits_ >= kMaxAudits) return node_.send(from, Audited{audit.request, Code::overloaded});
+  ++audits_;
+  const auto reply = [this, from, request = audit.request](Code code, Bytes segment) {
+    --audits_;
+    node_.send(from, Audited{request, code, std::move(segment)});
+  };
+  const Layout layout = audit.rendition.layout;
+  cuts_.get(audit.rendition, audit.index, [this, reply, layout](Code code, const MixInput& input) {
+    if (code != Code::ok) return reply(code, {});
+    const auto done = [this, reply](const Bytes& frame) {
+      ++audited_;
+      reply(Code::ok, protocol::frame_payload(frame));
+    };
+    queue_.push(MixQueue::Urgency::backlog,
+                {input, layout, MixBudget::cost_of(input.cut->media, layout), [] { return true; }, done});
+  });
+}
+
+void Mixer::count_request() {
+  ++requests_;
+  recent_requests_.push_back(node_.now());
+  while (recent_requests_.front() <= node_.now() - 1s) recent_requests_.pop_front();
+  peak_requests_ = std::max(peak_requests_, recent_requests_.size());
+}
+
+}  // namespace duelcast

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "mixer/mix_budget.h"
+#include "runtime/node/node.h"
+
+namespace duelcast::delivery {
+
+// Makes room on a mixer by limiting the automatic sizes of its battles, first of those that cost most for
+// each viewer, and lifts the limits again.
+//
+// A load alone proves no shortage, since a battle fills one mixer before it spills to the next. A rendition
+// that insists has found no room to spare on any.
+class SizeLimits {
+ public:
+  SizeLimits(Node& node, MixBudget& budget, std::function<MixLimits()> limits);
+
+  // A rendition has insisted here.
+  void note_shortage();
+  // A larger automatic size has insisted in vain, so its battle waits for a raise.
+  void note_too_large(const Rendition& rendition);
+  // The rendition must be admitted.
+  SizeLimit of(const Rendition& rendition) const;
+  // The highest rung that hosts' pictures are needed for. The battle must have an admitted rendition.
+  uint8_t useful_rung(const BattleId& battle) const;
+
+ private:
+  void on_tick();
+  // Returns the cost of all battles once their viewers have moved.
+  MixCost lower(bool pressed);
+  void raise_one(MixCost planned, bool pressed);
+  void lower_one(MixBudget::Account& account);
+
+  Node& node_;
+  MixBudget& budget_;
+  std::function<MixLimits()> limits_;
+  Time short_until_;
+  Time next_raise_;
+  uint64_t& lowerings_;
+  Timer tick_{node_, [this] { on_tick(); }};
+};
+
+}  // namespace duelcast::delivery

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "common/battles/battles.h"
+
+namespace duelcast {
+
+// A relay's copies of battles, which it serves to the edges and relays below it.
+class NewsRelay : public Part, private Battles::Listener {
+ public:
+  NewsRelay(Node& node, Leaders& leaders);
+
+  void on_peer_reset(NodeId peer) override;
+
+ private:
+  struct Watchers {
+    // Null until the battle is known.
+    Battles::Held copy;
+    // Each one's viewers.
+    absl::btree_map<NodeId, uint32_t> below;
+  };
+
+  void take(NodeId from, const stage::Watch& watch);
+  void take(NodeId from, const stage::Count& count);
+  void take(NodeId from, const stage::Unwatch& unwatch);
+  void take(NodeId from, const news::Confirm& confirm);
+  void greet(NodeId to, const BattleId& id, const Result<Battles::Held>& copy);
+  void tell(const BattleId& id, const news::Replies::Item& item);
+
+  void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
+  void on_counted(const BattleId& id, uint32_t viewers) override;
+  void on_unserved(const BattleId& id) override;
+
+  Battles battles_;
+  stage::Outbox<news::Replies> outbox_{node_};
+  std::map<BattleId, Watchers> watchers_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,186 @@
+#include "runtime/http/http_connection.h"
+
+#include <fmt/format.h>
+
+#include <boost/url/parse.hpp>
+
+namespace duelcast::front {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr size_t kMaxHeaderBytes = 16 * 1024;
+// More pipelined requests than this wait for other clients' turns.
+constexpr size_t kRequestsPerTurn = 16;
+// About what OpenSSL keeps during a handshake, and what Beast adds to each header.
+constexpr size_t kHandshakeBytes = 48 * 1024;
+constexpr size_t kFieldBytes = 96;
+
+std::string head_of(const HttpResponse& response, bool keep_alive, std::string_view shared_headers) {
+  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+  std::string head = fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, reason, response.headers);
+  if (!response.upgrade) {
+    const auto out = std::back_inserter(head);
+    if (response.status != 204) fmt::format_to(out, "Content-Length: {}\r\n", response.body.size());
+    if (!response.content_type.empty()) fmt::format_to(out, "Content-Type: {}\r\n", response.content_type);
+    fmt::format_to(out, "Cache-Control: {}\r\nConnection: {}\r\n{}", response.cache_control,
+                   keep_alive ? "keep-alive" : "close", shared_headers);
+  }
+  return head + "\r\n";
+}
+
+}  // namespace
+
+HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOptions& options,
+                               const HttpHandler& handler, Lobby& lobby)
+    : Connection(poller, std::move(channel)), Guest(lobby), options_(options), handler_(handler) {
+  poller_.set_deadline(*this, options_.request_time);
+}
+
+void HttpConnection::on_readable() {
+  if (!handshaking()) return read();
+  pause_reading(true);
+  wait_for_turn();
+}
+
+void HttpConnection::take_turn(bool late) {
+  if (!open()) return;
+  if (late) {
+    lobby_.count_refusal();
+    return drop();
+  }
+  pause_reading(false);
+  read();
+  if (open()) hold(kept_bytes());
+}
+
+void HttpConnection::on_bytes(std::span<char> bytes) {
+  input_.append(bytes.data(), bytes.size());
+  on_progress();
+}
+
+// A client may stop sending before it has read its responses.
+void HttpConnection::on_end() {
+  if (exchange_ || blocked() || (!parser_ && !input_.empty())) return pause_reading(true);
+  drop();
+}
+
+void HttpConnection::on_progress() {
+  if (handshaking()) return;
+  set_idle(false);
+  send_response();
+  for (size_t served = 0; open() && !exchange_ && !blocked(); ++served) {
+    if (upgrade_) return std::exchange(upgrade_, nullptr)(poller_, release(), std::move(input_));
+    if (input_.empty() || !parse()) break;
+    handle(std::exchange(parser_, nullptr)->get());
+    if (served == kRequestsPerTurn) {
+      poller_.revisit(*this);
+      break;
+    }
+  }
+  if (input_.empty()) input_.shrink_to_fit();
+  if (!open()) {
+    std::string().swap(input_);
+    parser_.reset();
+    return hold(queued());
+  }
+  pause_reading(input_.size() > kMaxHeaderBytes);
+  if (used_ && input_.empty() && !parser_ && !exchange_ && !blocked()) set_idle(true);
+  hold(kept_bytes());
+}
+
+size_t HttpConnection::kept_bytes() const {
+  size_t bytes = (handshaking() ? kHandshakeBytes : 0) + (input_.empty() ? 0 : input_.capacity()) + queued();
+  if (!parser_) return bytes;
+  bytes += sizeof(Parser) + parser_->get().target().size() + parser_->get().body().capacity();
+  for (const auto& field : parser_->get())
+    bytes += kFieldBytes + field.name_string().size() + field.value().size();
+  return bytes;
+}
+
+void HttpConnection::on_deadline() {
+  if (!open() || !parser_) return drop();
+  refuse({Code::malformed,
+          fmt::format("the request took over {:g} s to arrive", to_seconds(options_.request_time))});
+}
+
+// Whether a request is whole.
+bool HttpConnection::parse() {
+  if (!parser_) {
+    parser_ = std::make_unique<Parser>();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(options_.max_body_bytes);
+    if (std::exchange(used_, true)) poller_.set_deadline(*this, options_.request_time);
+  }
+  const bool had_header = parser_->is_header_done();
+  boost::system::error_code error;
+  std::string_view rest = input_;
+  while (!error && !rest.empty() && !parser_->is_done()) {
+    rest.remove_prefix(parser_->put(boost::asio::buffer(rest), error));
+  }
+  input_.erase(0, input_.size() - rest.size());
+  if (parser_->is_done() && !error) return true;
+
+  if (error == http::error::body_limit) {
+    refuse({Code::too_large, fmt::format("a body may have at most {} bytes", options_.max_body_bytes)});
+  } else if (error == http::error::header_limit ||
+             (error == http::error::need_more && input_.size() > kMaxHeaderBytes)) {
+    refuse({Code::too_large, fmt::format("the headers may have at most {} bytes", kMaxHeaderBytes)});
+  } else if (error && error != http::error::need_more) {
+    refuse({Code::malformed, "the request is not valid HTTP/1.1: " + error.message()});
+  } else if (!had_header && parser_->is_header_done() &&
+             boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+    write("HTTP/1.1 100 Continue\r\n\r\n");
+  }
+  return false;
+}
+
+void HttpConnection::handle(const HttpRequest::Message& message) {
+  poller_.set_deadline(*this, options_.idle_time);
+  // One that makes progress goes to the back of those who may be turned away.
+  hold(0);
+  exchange_ =
+      std::make_shared<Exchange>(Exchange{*this, message.keep_alive(), message.method() == http::verb::head});
+  const Respond respond = [weak = std::weak_ptr(exchange_)](HttpResponse response) {
+    if (const auto exchange = weak.lock()) exchange->connection.respond(std::move(response));
+  };
+  handling_ = true;
+  try {
+    const auto url = boost::urls::parse_origin_form(message.target());
+    if (!url) throw Refusal(Code::malformed, "the address must be a path and a query, percent-encoded");
+    handler_({message, *url}, respond);
+  } catch (const Refusal& refusal) {
+    respond(HttpResponse::error(refusal.error()));
+  }
+  handling_ = false;
+  send_response();
+}
+
+// The caller may be the edge, with thousands more to answer, so a late response waits for its turn.
+void HttpConnection::respond(HttpResponse response) {
+  if (exchange_->response) return;
+  exchange_->response = std::move(response);
+  if (!handling_) poller_.revisit(*this);
+}
+
+void HttpConnection::send_response() {
+  if (!exchange_ || !exchange_->response) return;
+  const std::shared_ptr<Exchange> exchange = std::exchange(exchange_, nullptr);
+  HttpResponse& response = *exchange->response;
+  const bool keep_alive = exchange->keep_alive && !response.closes;
+  std::string head = head_of(response, keep_alive, options_.headers);
+  if (response.upgrade) {
+    upgrade_ = std::bind_front(std::move(response.upgrade), std::move(head));
+    return;
+  }
+  write(head, exchange->head_only ? Bytes() : response.body);
+  if (!keep_alive) finish();
+}
+
+void HttpConnection::refuse(const Error& error) {
+  const HttpResponse response = HttpResponse::error(error);
+  write(head_of(response, false, options_.headers), response.body);
+  finish();
+}
+
+}  // namespace duelcast::front

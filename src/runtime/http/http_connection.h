@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/beast/http/parser.hpp>
+
+#include "runtime/http/connection.h"
+#include "runtime/http/http_server.h"
+#include "runtime/http/lobby.h"
+
+namespace duelcast::front {
+
+// Reads requests, and has one answered at a time.
+class HttpConnection final : public Connection, private Lobby::Guest {
+ public:
+  // `options`, `handler` and `lobby` outlive it.
+  HttpConnection(Poller& poller, Channel channel, const HttpOptions& options, const HttpHandler& handler,
+                 Lobby& lobby);
+
+ private:
+  using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
+  // The request whose response is due.
+  struct Exchange {
+    HttpConnection& connection;
+    bool keep_alive = false;
+    bool head_only = false;
+    std::optional<HttpResponse> response;
+  };
+
+  void take_turn(bool late) override;
+  void turn_away() override { drop(); }
+  void on_readable() override;
+  void on_bytes(std::span<char> bytes) override;
+  void on_end() override;
+  void on_progress() override;
+  void on_deadline() override;
+
+  bool parse();
+  void handle(const HttpRequest::Message& message);
+  void respond(HttpResponse response);
+  void send_response();
+  size_t kept_bytes() const;
+  void refuse(const Error& error);
+
+  const HttpOptions& options_;
+  const HttpHandler& handler_;
+  std::string input_;
+  std::unique_ptr<Parser> parser_;
+  std::shared_ptr<Exchange> exchange_;
+  std::function<void(Poller&, Channel, std::string early)> upgrade_;
+  bool used_ = false;
+  bool handling_ = false;
+};
+
+}  // namespace duelcast::front

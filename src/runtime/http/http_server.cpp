@@ -1,0 +1,109 @@
+#include "runtime/http/http_server.h"
+
+#include <sys/resource.h>
+
+#include <boost/asio/post.hpp>
+
+#include "runtime/http/http_connection.h"
+#include "runtime/http/listener.h"
+#include "runtime/net/tls.h"
+
+namespace duelcast {
+namespace {
+
+using boost::asio::ip::tcp;
+using namespace front;
+
+// Past the limit, this many connections at once are kept long enough to be told so. The rest are just closed.
+constexpr size_t kMaxRefusing = 64;
+constexpr Duration kRefusalTime = 1s;
+
+// Leaves room for links, files and FrameFiles.
+size_t connections_that_fit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur - std::min<size_t>(1200, limit.rlim_cur / 2);
+}
+
+// Clients resume with tickets, so the server keeps nothing for those that have left.
+TlsContext load_tls(const Certificate& certificate) {
+  TlsContext context = server_tls(certificate.chain_file, certificate.key_file);
+  SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context->native_handle(), 1);
+  return context;
+}
+
+}  // namespace
+
+struct HttpServer::Parts {
+  Parts(boost::asio::io_context& io, HttpOptions given, HttpHandler handler)
+      : options(std::move(given)),
+        handler(std::move(handler)),
+        metrics(options.metrics != nullptr ? *options.metrics : unread_metrics),
+        refused(metrics.counter("client_connections_refused_total", "Connections turned away at the limit.")),
+        io(io),
+        lobby(std::make_shared<Lobby>(metrics, options.max_unfinished_bytes, [this] { want_turn(); })),
+        poller(io, metrics) {
+    if (options.max_connections == 0) options.max_connections = connections_that_fit();
+    refusal_options.request_time = kRefusalTime;
+    if (options.tls) tls = load_tls(*options.tls);
+    listener = &poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
+                                      [this](Descriptor socket) { accept(std::move(socket)); });
+  }
+
+  void want_turn() {
+    if (options.want_spare_time) return options.want_spare_time();
+    boost::asio::post(io, [weak = std::weak_ptr(lobby)] {
+      if (const auto alive = weak.lock()) alive->serve();
+    });
+  }
+
+  void accept(Descriptor socket) {
+    const size_t connections = poller.traffic().connections;
+    // Browsers keep a connection open after asking where to connect. It must not cost a viewer its place.
+    const bool full = connections >= options.max_connections && !lobby->make_room();
+    if (full) ++refused;
+    if (full && connections >= options.max_connections + kMaxRefusing) return;
+    poller.make<HttpConnection>(Channel(std::move(socket), tls ? tls->native_handle() : nullptr),
+                                full ? refusal_options : options, full ? refuse : handler, *lobby);
+  }  // The poller owns it.
+
+  HttpOptions options;
+  HttpHandler handler;
+  HttpOptions refusal_options = options;
+  HttpHandler refuse = [](const HttpRequest& /*request*/, const Respond& respond) {
+    HttpResponse response =
+        HttpResponse::error({Code::overloaded, "this node has no room for more connections"});
+    response.closes = true;
+    respond(std::move(response));
+  };
+  TlsContext tls;
+  Metrics unread_metrics;
+  Metrics& metrics;
+  uint64_t& refused;
+  boost::asio::io_context& io;
+  std::shared_ptr<Lobby> lobby;
+  Poller poller;
+  Listener* listener;
+};
+
+HttpServer::HttpServer(boost::asio::io_context& io, HttpOptions options, HttpHandler handler)
+    : parts_(std::make_unique<Parts>(io, std::move(options), std::move(handler))) {}
+
+HttpServer::~HttpServer() = default;
+
+tcp::endpoint HttpServer::endpoint() const { return parts_->options.listen; }
+
+size_t HttpServer::connections_in_use() const {
+  return parts_->poller.traffic().connections - parts_->lobby->idle();
+}
+
+size_t HttpServer::max_connections() const { return parts_->options.max_connections; }
+
+void HttpServer::ration(std::optional<size_t> clients) { parts_->listener->ration(clients); }
+
+void HttpServer::shake_hands() { parts_->lobby->serve(); }
+
+void HttpServer::set_tls(const Certificate& certificate) { parts_->tls = load_tls(certificate); }
+
+}  // namespace duelcast

@@ -1,0 +1,112 @@
+#include "runtime/http/listener.h"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/net/resends.h"
+
+namespace duelcast::front {
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr size_t kAcceptsPerTurn = 32;
+// The kernel lowers it to its own limit.
+constexpr int kPlainQueue = 65535;
+// About a second of handshakes. The kernel ignores further clients, who turn to other edges. Refusing them
+// too would take the whole core, as each comes back at once.
+constexpr int kTlsQueue = 2048;
+// Bounds the kernel's memory for a client that does not read, and leaves a fast link its full window.
+constexpr int kMaxUnsentKernelBytes = 256 * 1024;
+// The kernel drops a client that takes no bytes for this long.
+constexpr int kMaxStallMs = 120'000;
+
+// Accepted sockets inherit the options.
+tcp::acceptor listen_on(boost::asio::io_context& io, const tcp::endpoint& endpoint, int queue) {
+  try {
+    tcp::acceptor acceptor(io, endpoint);
+    acceptor.non_blocking(true);
+    for (const auto& [option, value] : {std::pair{TCP_NODELAY, 1},
+                                        {TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes},
+                                        {TCP_USER_TIMEOUT, kMaxStallMs}}) {
+      ::setsockopt(acceptor.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
+    }
+    net::resend_every_second(acceptor.native_handle());
+    // Others take each lost packet for congestion, which stalls a phone.
+    if (::setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) {
+      spdlog::warn(
+          "viewers on lossy links will stall more often, as BBR cannot be had: load the kernel module "
+          "tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control");
+    }
+    ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor.listen(queue);
+    return acceptor;
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", endpoint.address().to_string(),
+                                         endpoint.port(), error.code().message()));
+  }
+}
+
+// Whether the client has given up, or is about to.
+bool is_stale(const Descriptor& client) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(client.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_state != TCP_ESTABLISHED || info.tcpi_last_data_recv * 1ms > Lobby::kLongestWait;
+}
+
+}  // namespace
+
+Listener::Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io, tcp::endpoint& endpoint,
+                   bool tls, std::function<void(Descriptor)> accepted)
+    : Guest(lobby), poller_(poller), tls_(tls), accepted_(std::move(accepted)) {
+  tcp::acceptor acceptor = listen_on(io, endpoint, tls ? kTlsQueue : kPlainQueue);
+  endpoint = acceptor.local_endpoint();
+  socket_ = Descriptor(acceptor.release());
+  on_deadline();
+}
+
+void Listener::on_ready(uint32_t /*events*/) {
+  if (!tls_) return accept(kAcceptsPerTurn);
+  poller_.watch(*this, socket_.get(), 0);
+  wait_for_turn();
+}
+
+void Listener::on_deadline() {
+  if (!rationed_ && !poller_.watch(*this, socket_.get(), EPOLLIN)) rest();
+}
+
+void Listener::take_turn(bool /*late*/) {
+  on_deadline();
+  if (!rationed_) accept(kAcceptsPerTurn);
+}
+
+// The kernel ignores a SYN while the queue is full.
+void Listener::ration(std::optional<size_t> clients) {
+  if (!std::exchange(rationed_, clients.has_value()) && !rationed_) return;
+  ::listen(socket_.get(), clients ? static_cast<int>(*clients) - 1 : tls_ ? kTlsQueue : kPlainQueue);
+  if (!clients) return on_deadline();
+  poller_.watch(*this, socket_.get(), 0);
+  accept(*clients);
+}
+
+void Listener::accept(size_t most) {
+  for (size_t count = 0; count < most; ++count) {
+    Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!client) return errno == EAGAIN || errno == ECONNABORTED ? void() : rest();
+    if (tls_ && is_stale(client)) {
+      lobby_.count_refusal();
+    } else {
+      accepted_(std::move(client));
+    }
+  }
+}
+
+// Out of descriptors or memory, the socket stays ready and would spin the loop.
+void Listener::rest() {
+  poller_.watch(*this, socket_.get(), 0);
+  poller_.set_deadline(*this, 100ms);
+}
+
+}  // namespace duelcast::front

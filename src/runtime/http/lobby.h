@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <chrono>
+#include <functional>
+
+#include "base/time.h"
+#include "runtime/node/metrics.h"
+
+namespace duelcast::front {
+
+// What one server's HTTP connections share. Anybody can open one, so the lobby bounds the time and the memory
+// that they take together, and sends away those that have waited longest.
+class Lobby {
+ public:
+  class Guest {
+   public:
+    explicit Guest(Lobby& lobby) : lobby_(lobby) {}
+    Guest(const Guest&) = delete;
+    Guest& operator=(const Guest&) = delete;
+    virtual ~Guest() { leave(); }
+
+   protected:
+    // `late` if it has waited too long for a handshake.
+    virtual void take_turn(bool late) = 0;
+    // Only for one that is idle or holds memory.
+    virtual void turn_away() {}
+
+    // Has `take_turn` called later.
+    void wait_for_turn();
+    // It keeps this much for a handshake, a request or a response that is unfinished. Any guest may be turned
+    // away before this returns.
+    void hold(size_t bytes);
+    void set_idle(bool idle);
+    void leave();
+
+    Lobby& lobby_;
+
+   private:
+    friend class Lobby;
+    using Hook =
+        boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+    // Among the idle, or among those who wait for a turn.
+    Hook waiting_;
+    Hook holding_;
+    std::chrono::steady_clock::time_point since_;
+    size_t bytes_ = 0;
+    bool idle_ = false;
+  };
+
+  // Well within a client's patience, so that no handshake is made for one that has given up.
+  static constexpr Duration kLongestWait = 1s;
+
+  // `want_turn` asks for a call of `serve`.
+  Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_turn);
+
+  // Works on handshakes for a moment.
+  void serve();
+  void count_refusal() { ++refused_handshakes_; }
+  // Sends away the guest that has been idle longest, if there is one.
+  bool make_room();
+  size_t idle() const { return idle_count_; }
+
+ private:
+  template <Guest::Hook Guest::*kHook>
+  using List = boost::intrusive::list<Guest, boost::intrusive::member_hook<Guest, Guest::Hook, kHook>,
+                                      boost::intrusive::constant_time_size<false>>;
+
+  static void turn_away(Guest& guest);
+
+  size_t most_bytes_;
+  std::function<void()> want_turn_;
+  uint64_t& refused_handshakes_;
+  uint64_t& displaced_;
+  size_t bytes_ = 0;
+  size_t idle_count_ = 0;
+  // Each has the longest there first.
+  List<&Guest::waiting_> idle_;
+  List<&Guest::waiting_> line_;
+  List<&Guest::holding_> holding_;
+};
+
+}  // namespace duelcast::front

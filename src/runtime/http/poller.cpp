@@ -1,0 +1,126 @@
+#include "runtime/http/poller.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <csignal>
+
+namespace duelcast::front {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kSweepPeriod = 200ms;
+
+}  // namespace
+
+auto Poller::callback(void (Poller::*step)()) {
+  return [self = std::weak_ptr(self_), step](auto... /*error*/) {
+    if (const auto poller = self.lock()) ((*poller)->*step)();
+  };
+}
+
+Poller::Poller(boost::asio::io_context& io, Metrics& metrics)
+    : epoll_(io, ::epoll_create1(EPOLL_CLOEXEC)),
+      sweeper_(io),
+      traffic_{
+          metrics.counter("client_sent_bytes_total", "Bytes sent to clients, before TLS."),
+          metrics.counter("client_readers_dropped_total", "Clients dropped because their queue was full.")} {
+  metrics.gauge("client_connections", "Open client connections, HTTP and WebSocket.",
+                [this] { return traffic_.connections; });
+  metrics.gauge("client_backlog_bytes", "Bytes queued for clients whose sockets are full.",
+                [this] { return traffic_.backlog_bytes; });
+  // sendfile cannot pass MSG_NOSIGNAL.
+  std::signal(SIGPIPE, SIG_IGN);
+  epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, callback(&Poller::poll));
+}
+
+Poller::~Poller() {
+  while (!settled_.empty() || !unsettled_.empty()) {
+    (settled_.empty() ? unsettled_ : settled_).pop_front_and_dispose(std::default_delete<Pollable>());
+  }
+}
+
+bool Poller::watch(Pollable& pollable, int descriptor, uint32_t events) {
+  if (events == pollable.events_) return true;
+  const int operation = events == 0 ? EPOLL_CTL_DEL : pollable.events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  epoll_event event{events, {&pollable}};
+  if (::epoll_ctl(epoll_.native_handle(), operation, descriptor, &event) != 0) return false;
+  pollable.events_ = events;
+  if (events == 0) {
+    for (epoll_event& fetched : unhandled_) {
+      if (fetched.data.ptr == &pollable) fetched.data.ptr = nullptr;
+    }
+  }
+  return true;
+}
+
+void Poller::set_deadline(Pollable& pollable, Duration delay) {
+  pollable.deadline_ = Clock::now() + delay;
+  if (!pollable.timed_.is_linked()) timed_.push_back(pollable);
+  sweep_later();
+}
+
+void Poller::revisit(Pollable& pollable) {
+  if (unsettled_.empty()) boost::asio::post(epoll_.get_executor(), callback(&Poller::settle));
+  pollable.owned_.unlink();
+  unsettled_.push_back(pollable);
+}
+
+void Poller::poll() {
+  if (unhandled_.empty()) {
+    const int count = ::epoll_wait(epoll_.native_handle(), events_.data(), std::ssize(events_), 0);
+    unhandled_ = std::span(events_).first(std::max(count, 0));
+  }
+  const auto end = Clock::now() + kTurn;
+  while (!unhandled_.empty()) {
+    const epoll_event event = unhandled_.front();
+    unhandled_ = unhandled_.subspan(1);
+    if (event.data.ptr != nullptr) static_cast<Pollable*>(event.data.ptr)->on_ready(event.events);
+    if (Clock::now() >= end) break;
+  }
+  if (unhandled_.empty()) {
+    epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, callback(&Poller::poll));
+  } else {
+    boost::asio::post(epoll_.get_executor(), callback(&Poller::poll));
+  }
+}
+
+void Poller::sweep_later() {
+  if (std::exchange(sweeping_, true)) return;
+  sweeper_.expires_after(kSweepPeriod);
+  sweeper_.async_wait(callback(&Poller::sweep));
+}
+
+void Poller::sweep() {
+  const auto now = Clock::now();
+  std::vector<Pollable*> due;
+  for (Pollable& pollable : timed_) {
+    if (pollable.deadline_ <= now) due.push_back(&pollable);
+  }
+  const auto end = Clock::now() + kTurn;
+  for (Pollable* pollable : due) {
+    if (Clock::now() >= end) return boost::asio::post(epoll_.get_executor(), callback(&Poller::sweep));
+    clear_deadline(*pollable);
+    pollable->on_deadline();
+  }
+  sweeping_ = false;
+  if (!timed_.empty()) sweep_later();
+}
+
+void Poller::settle() {
+  const auto end = Clock::now() + kTurn;
+  List<&Pollable::owned_> batch;
+  batch.swap(unsettled_);
+  while (!batch.empty()) {
+    Pollable& pollable = batch.front();
+    batch.pop_front();
+    settled_.push_back(pollable);
+    if (!pollable.on_revisit()) delete &pollable;
+    if (Clock::now() >= end) break;
+  }
+  if (!batch.empty() && unsettled_.empty())
+    boost::asio::post(epoll_.get_executor(), callback(&Poller::settle));
+  unsettled_.splice(unsettled_.begin(), batch);
+}
+
+}  // namespace duelcast::front

@@ -1,0 +1,63 @@
+// The seam between an edge's logic and its client sockets.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace duelcast {
+
+// A framed segment that many sockets send.
+struct SharedFrame {
+  Bytes bytes;
+  // For the transport, to keep its own form of these bytes for as long as they live.
+  mutable std::shared_ptr<void> transport_copy;
+};
+
+// How the bytes that were sent to a client have fared.
+struct Flight {
+  // As Socket::unsent.
+  size_t unsent = 0;
+  // Rises whenever the network has lost something. A resend that proves needless, as when a slow reader
+  // acknowledges late, is taken off again.
+  uint32_t resends = 0;
+  // For how long, in all, some bytes have been unacknowledged.
+  Duration waited{};
+  Duration least_round_trip{};
+  // Of `unsent`, what has arrived behind a lost packet.
+  size_t reordered = 0;
+  uint32_t packets = 0;
+  // TCP is in the middle of resending.
+  bool recovering = false;
+};
+
+// A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+  // Sends whole WebSocket frames: `frames`, and then `shared` if given.
+  virtual void send(std::string_view frames, const SharedFrame* shared = nullptr) = 0;
+  // Bytes that the client's machine has not acknowledged.
+  virtual size_t unsent() = 0;
+  virtual Flight flight() { return {unsent()}; }
+  // Has TCP find the path's speed afresh, up to this.
+  virtual void probe_speed(uint64_t /*most_bytes_per_s*/) {}
+  // Equal for clients behind one address.
+  virtual uint8_t address_hash() const { return 0; }
+  // Closes after what was sent. No more messages come, and the session is destroyed later.
+  virtual void close() = 0;
+};
+
+// The logic of one client connection. The transport owns it, and destroys it when the connection is gone.
+class Session {
+ public:
+  virtual ~Session() = default;
+  // One whole binary message. If this throws Refusal, the transport says Goodbye and closes.
+  virtual void on_message(std::string_view message) = 0;
+  // The largest message to accept now.
+  virtual size_t max_message_bytes() const = 0;
+};
+
+}  // namespace duelcast

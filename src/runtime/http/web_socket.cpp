@@ -1,0 +1,144 @@
+#include "runtime/http/web_socket.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/sha.h>
+
+#include <boost/beast/websocket/rfc6455.hpp>
+
+#include "contracts/protocol/frame.h"
+#include "contracts/protocol/frame_reader.h"
+#include "runtime/http/connection.h"
+
+namespace duelcast::front {
+namespace {
+
+using boost::beast::websocket::close_code;
+
+std::string control_frame(Opcode opcode, std::string_view payload) {
+  std::string frame{static_cast<char>(0x80U | static_cast<uint8_t>(opcode)),
+                    static_cast<char>(payload.size())};
+  return frame.append(payload);
+}
+
+std::string close_frame(close_code code) {
+  return control_frame(Opcode::close, std::string{static_cast<char>(code >> 8U), static_cast<char>(code)});
+}
+
+close_code close_code_for(Code code) {
+  if (code == Code::too_large) return close_code::too_big;
+  if (code == Code::malformed) return close_code::protocol_error;
+  if (code == Code::unsupported) return close_code::unknown_data;
+  return is_transient(code) ? close_code::try_again_later : close_code::policy_error;
+}
+
+class WebSocket final : public Connection, public Socket {
+ public:
+  WebSocket(Poller& poller, Channel channel, FrameFiles& files)
+      : Connection(poller, std::move(channel)), files_(files) {}
+  // The session may use its socket as it goes.
+  ~WebSocket() override {
+    drop();
+    session_.reset();
+  }
+
+  void start(const OpenSession& open_session, std::string head, std::span<char> early) {
+    head_ = &head;
+    try {
+      session_ = open_session(*this);
+    } catch (const Refusal& refusal) {
+      return say_goodbye(refusal);
+    }
+    if (head_ != nullptr) say({});
+    on_bytes(early);
+  }
+
+  void send(std::string_view frames, const SharedFrame* shared) override {
+    if (shared == nullptr) return say(frames);
+    if (frames.empty() && head_ == nullptr && plain() && !blocked()) {
+      if (const auto file = files_.file_for(*shared)) return write_file(*file, shared->bytes);
+    }
+    say(frames, shared->bytes);
+  }
+
+  size_t unsent() override { return unacknowledged(); }
+  Flight flight() override { return Connection::flight(); }
+  void probe_speed(uint64_t most) override { Connection::probe_speed(most); }
+  uint8_t address_hash() const override { return Connection::address_hash(); }
+
+  void close() override {
+    say(close_frame(close_code::normal));
+    finish();
+  }
+
+ private:
+  void on_bytes(std::span<char> bytes) override {
+    // Of pings that arrive together, RFC 6455 lets us answer only the last.
+    std::string pong;
+    try {
+      while (open()) {
+        const auto message = reader_.next(bytes, session_->max_message_bytes());
+        if (!message) break;
+        if (message->opcode == Opcode::binary) session_->on_message(message->payload);
+        if (message->opcode == Opcode::ping) pong = control_frame(Opcode::pong, message->payload);
+        if (message->opcode == Opcode::close) close();
+        if (message->opcode == Opcode::text)
+          throw Refusal(Code::unsupported, "messages must be binary, not text");
+      }
+    } catch (const Refusal& refusal) {
+      say_goodbye(refusal);
+    }
+    if (!pong.empty()) write(pong);
+  }
+
+  void on_progress() override {
+    if (!open()) session_.reset();
+  }
+
+  void say(std::string_view frames, const Bytes& body = {}) {
+    write(head_ == nullptr ? frames : std::exchange(head_, nullptr)->append(frames), body);
+  }
+
+  void say_goodbye(const Refusal& refusal) {
+    say(protocol::framed(protocol::Goodbye{refusal.code(), refusal.what()}) +
+        close_frame(close_code_for(refusal.code())));
+    finish();
+  }
+
+  FrameFiles& files_;
+  // The upgrade's response, until the first write.
+  std::string* head_ = nullptr;
+  FrameReader reader_{FrameReader::From::client};
+  std::unique_ptr<Session> session_;
+};
+
+static_assert(sizeof(WebSocket) <= 160, "an edge holds tens of thousands of these");
+
+std::string accept_key(std::string_view key) {
+  const std::string text = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+  std::string digest(SHA_DIGEST_LENGTH, 0);
+  SHA1(reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+       reinterpret_cast<unsigned char*>(digest.data()));
+  return absl::Base64Escape(digest);
+}
+
+}  // namespace
+
+HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session) {
+  const std::string_view key = request.header("Sec-WebSocket-Key");
+  if (!boost::beast::websocket::is_upgrade(request.message) || key.size() != 24) {
+    throw Refusal(Code::malformed, "this address takes only a WebSocket handshake");
+  }
+  if (request.header("Sec-WebSocket-Version") != "13") {
+    return HttpResponse::error({Code::unsupported, "the WebSocket version must be 13"})
+        .with_header("Sec-WebSocket-Version", "13");
+  }
+  HttpResponse response{.status = 101, .headers = "Upgrade: websocket\r\nConnection: Upgrade\r\n"};
+  response.with_header("Sec-WebSocket-Accept", accept_key(key));
+  response.upgrade = [&files, open_session = std::move(open_session)](std::string head, Poller& poller,
+                                                                      Channel channel, std::string early) {
+    poller.make<WebSocket>(std::move(channel), files).start(open_session, std::move(head), early);
+  };
+  return response;
+}
+
+}  // namespace duelcast::front

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "runtime/http/frame_files.h"
+#include "runtime/http/http_server.h"
+#include "runtime/http/session.h"
+
+namespace duelcast::front {
+
+// May throw Refusal, which the client gets as a Goodbye.
+using OpenSession = std::function<std::unique_ptr<Session>(Socket&)>;
+
+// The response that turns the request's connection into a session's Socket. Throws Refusal if the request is
+// not a WebSocket handshake. `files` must outlive the server.
+HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session);
+
+}  // namespace duelcast::front

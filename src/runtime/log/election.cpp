@@ -1,0 +1,133 @@
+// Standing and voting. A voter wins with a majority of the cell that counts voters only, and anyone wins with
+// the votes of all members, each under the nonce that it had when the candidate stood.
+#include "runtime/log/log.h"
+
+namespace duelcast::raft {
+namespace {
+
+// Members stand this far apart, in the log's order of preference, so that votes seldom split.
+constexpr Duration kTurn = 20ms;
+constexpr Duration kPreVoteTimeout = 75ms;
+// Doubles with each lost election, for disks whose sync takes longer.
+constexpr Duration kVoteTimeout = 150ms;
+constexpr unsigned kMaxDoublings = 3;
+// A member that has heard its leader this lately refuses pre-votes.
+constexpr Duration kLoyalty = kElectionTimeout - 100ms;
+
+}  // namespace
+
+size_t Log::rank_of(NodeId member) const {
+  return std::ranges::find(preference_, member) - preference_.begin();
+}
+
+Duration Log::turn_to_stand(NodeId former_leader) const {
+  const size_t rank = rank_of(node_.id());
+  const size_t turn =
+      rank - (rank_of(former_leader) < rank ? 1 : 0) + (context_.draining() ? preference_.size() : 0);
+  return kTurn * static_cast<int>(turn) + 2ms;
+}
+
+Duration Log::random_span(Duration span) const {
+  return span + Duration(node_.world().random() % span.count());
+}
+
+void Log::start() { election_timer_.set_by(node_.now() + turn_to_stand(NodeId::none)); }
+
+void Log::on_election_timer() {
+  leader_ = nullptr;
+  if (context_.wal.works() && context_.wal.saved(ballot_ticket_)) {
+    stand(State::pre_candidate);
+  } else {
+    election_timer_.set_in(random_span(kVoteTimeout));
+  }
+}
+
+void Log::stand(State state) {
+  const bool pre_vote = state == State::pre_candidate;
+  state_ = state;
+  leader_ = nullptr;
+  grants_.clear();
+  if (pre_vote) {
+    election_timer_.set_in(random_span(kPreVoteTimeout));
+  } else {
+    set_ballot({term() + 1, true});
+    election_timer_.set_in(random_span(kVoteTimeout * (1U << std::min(lost_elections_++, kMaxDoublings))));
+    context_.count("log_elections_total", "Elections in which this node stood.");
+  }
+  for (Peer& peer : context_.peers) {
+    grants_.push_back({peer.nonce});
+    if (!node_.healthy(peer.id)) continue;
+    peer.outbox.vote_requests.push_back(
+        {number_, term() + (pre_vote ? 1 : 0), entries_.last(), pre_vote, voter_});
+  }
+  context_.work.set_soon();
+  count_votes();
+}
+
+bool Log::would_grant(const VoteRequest& request) const {
+  if (!context_.wal.works() || request.last < entries_.last()) return false;
+  if (!request.pre_vote) return request.term == term() && !ballot_.voted && leader_ == nullptr;
+  const bool loyal =
+      state_ == State::leader || (leader_ != nullptr && node_.now() < leader_heard_ + kLoyalty);
+  return request.term > term() && !loyal;
+}
+
+void Log::receive(Peer& from, const VoteRequest& request) {
+  if (!request.pre_vote) meet_term(request.term);
+  if (!would_grant(request)) {
+    from.outbox.vote_replies.push_back({number_, term(), request.pre_vote, false, voter_});
+  } else if (request.pre_vote) {
+    from.outbox.vote_replies.push_back({number_, request.term, true, true, voter_});
+    make_room_for(from, request);
+  } else {
+    set_ballot({term(), true});
+    become_follower();
+    chosen_ = &from;
+    election_timer_.set_in(random_span(kElectionTimeout));
+  }
+}
+
+// Of two members that stand at once, the weaker withdraws.
+void Log::make_room_for(const Peer& candidate, const VoteRequest& request) {
+  const auto theirs = std::tuple(request.voter, request.last, rank_of(node_.id()));
+  const auto ours = std::tuple(voter_, entries_.last(), rank_of(candidate.id));
+  if (state_ == State::pre_candidate && theirs > ours) state_ = State::follower;
+}
+
+void Log::send_saved_vote() {
+  if (chosen_ == nullptr || !context_.wal.saved(ballot_ticket_)) return;
+  std::exchange(chosen_, nullptr)->outbox.vote_replies.push_back({number_, term(), false, true, voter_});
+  if (leader_ == nullptr) election_timer_.set_in(random_span(kElectionTimeout));
+}
+
+void Log::receive(Peer& from, const VoteReply& reply) {
+  if (!reply.granted) {
+    meet_term(reply.term);
+    return;
+  }
+  const bool awaited = reply.pre_vote ? state_ == State::pre_candidate && reply.term == term() + 1
+                                      : state_ == State::candidate && reply.term == term();
+  if (!awaited) return;
+  // The other votes may be older than what this member has promised and then lost in a restart.
+  if (!reply.pre_vote && from.nonce != grants_[from.number].nonce) return;
+  grants_[from.number] = {from.nonce, true, reply.voter};
+  count_votes();
+}
+
+void Log::count_votes() {
+  const size_t voters = 1 + std::ranges::count_if(grants_, &Grant::voter);
+  const bool by_majority = voter_ && voters >= context_.majority();
+  const bool by_all = std::ranges::all_of(grants_, &Grant::granted);
+  if (!by_majority && !by_all) return;
+  if (state_ == State::pre_candidate) {
+    stand(State::candidate);
+  } else if (context_.wal.saved(ballot_ticket_)) {
+    become_leader(by_all);
+  }
+}
+
+void Log::receive(Peer& /*from*/, const TakeOver& take_over) {
+  if (meet_term(take_over.term) && context_.wal.works()) stand(State::candidate);
+}
+
+}  // namespace duelcast::raft

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "runtime/log/types.h"
+
+namespace duelcast::raft {
+
+// The part of a log that is in memory: the entries after `base`.
+class Entries {
+ public:
+  Position base() const { return base_; }
+  Position last() const { return position(base_.index + slots_.size()); }
+  // From the base to the last entry.
+  Position position(LogIndex index) const {
+    return index == base_.index ? base_ : Position{at(index).term, index};
+  }
+  const Entry& at(LogIndex index) const { return slot(index).entry; }
+  Ticket ticket(LogIndex index) const { return slot(index).ticket; }
+  Time proposed(LogIndex index) const { return slot(index).proposed; }
+  bool holds(Position place) const {
+    return place.index >= base_.index && place.index <= last().index && position(place.index) == place;
+  }
+  // The bytes of all entries ever appended, up to this one. Only differences mean something.
+  uint64_t offset(LogIndex index) const { return index <= base_.index ? base_offset_ : slot(index).end; }
+  uint64_t bytes_after(LogIndex index) const { return offset(last().index) - offset(index); }
+
+  // The last index at which this log can agree with one that holds `other`. It may lie before the base.
+  LogIndex last_candidate(Position other) const {
+    LogIndex index = std::min(other.index, last().index);
+    while (index > 0 && index >= base_.index && position(index).term > other.term) --index;
+    return index;
+  }
+
+  void append(Entry entry, Ticket ticket, Time proposed = kLongAgo) {
+    const uint64_t end = offset(last().index) + entry.data.size() + sizeof(Slot);
+    slots_.push_back({std::move(entry), ticket, end, proposed});
+  }
+  void drop_after(LogIndex index) { slots_.resize(index - base_.index); }
+  void drop_first() {
+    base_ = position(base_.index + 1);
+    base_offset_ = slots_.front().end;
+    slots_.pop_front();
+  }
+  void restart_at(Position base) {
+    base_offset_ = offset(last().index);
+    slots_.clear();
+    base_ = base;
+  }
+
+ private:
+  struct Slot {
+    Entry entry;
+    Ticket ticket = 0;
+    uint64_t end = 0;
+    // On this node's clock.
+    Time proposed;
+  };
+
+  const Slot& slot(LogIndex index) const {
+    invariant(index - base_.index - 1 < slots_.size(), "an entry in use is in memory");
+    return slots_[index - base_.index - 1];
+  }
+
+  Position base_;
+  uint64_t base_offset_ = 0;
+  std::deque<Slot> slots_;
+};
+
+}  // namespace duelcast::raft

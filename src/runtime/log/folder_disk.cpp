@@ -1,0 +1,127 @@
+#include "runtime/log/folder_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+namespace duelcast {
+namespace {
+
+namespace fs = std::filesystem;
+
+ssize_t checked(ssize_t result, const char* action, const fs::path& path) {
+  if (result >= 0) return result;
+  const int error = errno;
+  throw std::system_error(error, std::generic_category(),
+                          std::string("cannot ") + action + " " + path.string());
+}
+
+}  // namespace
+
+class FolderDisk::OpenFile {
+ public:
+  OpenFile(fs::path path, int flags)
+      : path_(std::move(path)),
+        descriptor_(checked(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile() { ::close(descriptor_); }
+
+  void lock() const {
+    checked(::flock(descriptor_, LOCK_EX | LOCK_NB), "share with another running node the folder", path_);
+  }
+  void sync() const { checked(::fsync(descriptor_), "sync", path_); }
+  void sync_data() const { checked(::fdatasync(descriptor_), "sync", path_); }
+
+  std::string read() const {
+    std::string bytes(fs::file_size(path_), '\0');
+    size_t size = 0;
+    while (const size_t got =
+               checked(::read(descriptor_, bytes.data() + size, bytes.size() - size), "read", path_)) {
+      size += got;
+    }
+    bytes.resize(size);
+    return bytes;
+  }
+
+  void write(std::span<iovec> rest) const {
+    while (!rest.empty()) {
+      size_t written =
+          checked(::writev(descriptor_, rest.data(), std::min<size_t>(rest.size(), IOV_MAX)), "write", path_);
+      for (; !rest.empty() && written >= rest.front().iov_len; rest = rest.subspan(1))
+        written -= rest.front().iov_len;
+      if (written > 0)
+        rest.front() = {static_cast<char*>(rest.front().iov_base) + written, rest.front().iov_len - written};
+    }
+  }
+
+ private:
+  fs::path path_;
+  int descriptor_;
+};
+
+FolderDisk::FolderDisk(fs::path path, Access access) : path_(std::move(path)) {
+  if (access == Access::own && fs::create_directories(path_)) OpenFile(path_ / "..", O_DIRECTORY).sync();
+  folder_ = std::make_unique<OpenFile>(path_, O_DIRECTORY);
+  if (access == Access::own) folder_->lock();
+}
+
+FolderDisk::~FolderDisk() = default;
+
+std::vector<std::string> FolderDisk::list() {
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(path_)) {
+    if (entry.is_regular_file()) names.push_back(entry.path().filename());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+Bytes FolderDisk::read(const std::string& name) { return Bytes(OpenFile(path_ / name, O_RDONLY).read()); }
+
+void FolderDisk::append(const std::string& name, std::span<const Bytes> pieces) {
+  std::vector<iovec> vectors;
+  vectors.reserve(pieces.size());
+  for (const Bytes& piece : pieces) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
+  OpenFile(path_ / name, O_WRONLY | O_APPEND | O_CREAT).write(vectors);
+}
+
+void FolderDisk::sync(const std::string& name) {
+  OpenFile(path_ / name, O_WRONLY).sync_data();
+  if (is_durable(name)) return;
+  folder_->sync();
+  const std::scoped_lock lock(mutex_);
+  durable_names_.insert(name);
+}
+
+void FolderDisk::truncate(const std::string& name, size_t size) {
+  fs::resize_file(path_ / name, size);
+  sync(name);
+}
+
+void FolderDisk::rename(const std::string& from, const std::string& to) {
+  forget(from);
+  fs::rename(path_ / from, path_ / to);
+  folder_->sync();
+}
+
+void FolderDisk::remove(const std::string& name) {
+  forget(name);
+  if (fs::remove(path_ / name)) folder_->sync();
+}
+
+bool FolderDisk::is_durable(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return durable_names_.contains(name);
+}
+
+void FolderDisk::forget(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  durable_names_.erase(name);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <set>
+
+#include "runtime/node/disk.h"
+
+namespace duelcast {
+
+// The regular files of a real folder.
+class FolderDisk : public Disk {
+ public:
+  enum class Access : uint8_t { own, look };
+
+  // `own` creates the folder and locks it against a second process. `look` does neither, and is for reading.
+  // Throws std::system_error.
+  explicit FolderDisk(std::filesystem::path path, Access access = Access::own);
+  FolderDisk(const FolderDisk&) = delete;
+  FolderDisk& operator=(const FolderDisk&) = delete;
+  ~FolderDisk() override;
+
+  std::vector<std::string> list() override;
+  Bytes read(const std::string& name) override;
+  void append(const std::string& name, std::span<const Bytes> pieces) override;
+  void sync(const std::string& name) override;
+  void truncate(const std::string& name, size_t size) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+
+ private:
+  class OpenFile;
+
+  bool is_durable(const std::string& name);
+  void forget(const std::string& name);
+
+  std::filesystem::path path_;
+  std::unique_ptr<OpenFile> folder_;
+  // Syncing these files again needs no sync of the folder.
+  std::set<std::string> durable_names_;
+  std::mutex mutex_;
+};
+
+}  // namespace duelcast

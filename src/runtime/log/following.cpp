@@ -1,0 +1,125 @@
+// Copying the leader's log or snapshot.
+#include "runtime/log/log.h"
+
+namespace duelcast::raft {
+namespace {
+
+// A member with more than this left to apply would stall the log if it took over.
+constexpr size_t kMaxUnappliedBytesToLead = 4U << 20U;
+// A machine restores this much well within an election timeout.
+constexpr size_t kLargeSnapshotBytes = 8U << 20U;
+
+}  // namespace
+
+bool Log::hear_leader(Peer& from, Term term) {
+  if (!meet_term(term)) {
+    from.outbox.acks.push_back({number_, ballot_.term});
+    return false;
+  }
+  invariant(state_ != State::leader, "a term has one leader");
+  state_ = State::follower;
+  leader_ = &from;
+  leader_heard_ = node_.now();
+  lost_elections_ = 0;
+  election_timer_.set_in(kElectionTimeout + turn_to_stand(from.id));
+  return true;
+}
+
+void Log::learn_commit(LogIndex commit) {
+  leader_commit_ = commit;
+  commit_ = std::max(commit_, std::min(commit, agreed_));
+}
+
+void Log::receive(Peer& from, const Beat& beat) {
+  if (!hear_leader(from, beat.term)) return;
+  keep_after_ = beat.keep_after;
+  learn_commit(beat.commit);
+}
+
+void Log::receive(Peer& from, Append append) {
+  if (append.proposed.size() != append.entries.size())
+    throw Refusal(Code::malformed, "an entry comes without its age");
+  if (!hear_leader(from, append.term)) return;
+  const bool continues = append.previous.index < entries_.base().index || entries_.holds(append.previous);
+  if (!continues || (!context_.wal.works() && !append.entries.empty())) {
+    const LogIndex hint = std::max(entries_.last_candidate(append.previous), entries_.base().index);
+    from.outbox.rejects.push_back({number_, term(), append.previous.index, entries_.position(hint)});
+    return;
+  }
+  LogIndex index = append.previous.index;
+  for (Entry& entry : append.entries) {
+    ++index;
+    if (index <= entries_.base().index || entries_.holds({entry.term, index})) continue;
+    drop_after(index - 1);
+    const Aged& proposed = append.proposed[index - append.previous.index - 1];
+    this->append(std::move(entry), context_.clocks.place(from.id, proposed));
+  }
+  // New entries are answered when they are synced.
+  ack_due_ = ack_due_ || append.entries.empty() || index <= synced_;
+  agreed_ = std::max({agreed_, index, entries_.base().index});
+  learn_commit(append.commit);
+}
+
+void Log::drop_after(LogIndex index) {
+  invariant(index >= commit_, "a committed entry is never replaced");
+  entries_.drop_after(index);
+  synced_ = std::min(synced_, index);
+  if (!voter_ && admission_ && admission_->place.index > index) admission_.reset();
+}
+
+void Log::receive(Peer& from, const SnapshotPart& part) {
+  if (!hear_leader(from, part.term)) return;
+  ack_due_ = true;
+  if (auto whole = receiver_.add(part)) received_ = std::move(whole);
+}
+
+bool Log::awaits_large_snapshot() const {
+  return receiver_.received_bytes() >= kLargeSnapshotBytes && (receiver_.under_way() || received_);
+}
+
+// It is kept until a save succeeds, so a failing disk costs no second transfer.
+void Log::save_received_snapshot() {
+  if (!received_ || snapshot_file_.busy()) return;
+  if (received_->last.index <= commit_) {
+    received_.reset();
+    agreed_ = std::max(agreed_, commit_);
+    return;
+  }
+  snapshot_file_.save(*received_, term(), [this, snapshot = *received_] { install(snapshot); });
+}
+
+void Log::install(Snapshot snapshot) {
+  const Position last = snapshot.last;
+  context_.work.set_soon();
+  ack_due_ = true;
+  agreed_ = std::max(agreed_, last.index);
+  // It may have won an election during the save, and then it holds these entries.
+  if (state_ == State::leader) commit_ = std::max(commit_, last.index);
+  if (last.index <= commit_) return;
+  if (entries_.holds(last)) {
+    while (entries_.base() != last) entries_.drop_first();
+  } else {
+    drop_after(commit_);
+    entries_.restart_at(last);
+  }
+  synced_ = std::max(synced_, last.index);
+  commit_ = applied_ = last.index;
+  snapshot_offset_ = entries_.offset(last.index);
+  to_restore_ = std::move(snapshot.pieces);
+  context_.count("log_snapshots_installed_total", "Snapshots taken over from a leader.");
+}
+
+Ack Log::own_state() const {
+  const size_t in_reach = 1 + std::ranges::count_if(context_.peers, [this](const Peer& peer) {
+                            return context_.takes_part(peer);
+                          });
+  const bool fit = caught_up() && !context_.draining() && in_reach >= context_.majority() &&
+                   entries_.offset(commit_) - entries_.offset(applied_) < kMaxUnappliedBytesToLead;
+  return {number_, term(), agreed_, std::min(agreed_, synced_), receiver_.received_bytes(), voter_, fit};
+}
+
+void Log::acknowledge() {
+  if (std::exchange(ack_due_, false) && leader_ != nullptr) leader_->outbox.acks.push_back(own_state());
+}
+
+}  // namespace duelcast::raft

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+// What one node knows of other cells: their epochs, and who leads each log. It watches a cell from the first
+// question about it until there has been none for a few seconds. A new leader announces itself to the
+// watchers, so nobody polls. One for each node.
+class Leaders : public Part {
+ public:
+  // Whoever waits for news of a cell, or holds a subscription there, asks about it this often.
+  static constexpr Duration kAskEvery = 1s;
+
+  explicit Leaders(Node& node);
+
+  // NodeId::none if no leader is known or its link is unhealthy. The log's epoch is not compared.
+  NodeId leader(const LogId& log);
+  // Whom to ask for committed state: the leader, or else a healthy member that is current.
+  NodeId reader(const LogId& log);
+  // Whether the log has a leader, which has not said that it is crowded.
+  bool has_room(const LogId& log);
+  // The watch is so new that a member's first word may still be on its way.
+  bool awaits_news(CellNumber cell);
+  // 0 until a member has told.
+  Epoch epoch(CellNumber cell);
+  // Members are in reach, and none has that epoch: the cell may have been founded anew.
+  bool doubts_epoch(CellNumber cell);
+  // These cells are watched without questions, so that their first use finds them known. It replaces the
+  // last.
+  void keep(std::vector<CellNumber> cells);
+  // `changed` is called whenever one of the answers above may have changed for that cell.
+  void listen(std::function<void(CellNumber)> changed);
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override;
+
+ private:
+  struct Source {
+    bool subscribed = false;
+    Epoch epoch = 0;
+    // For each log, the term in which this member says it leads, or 0.
+    std::vector<uint64_t> terms;
+    std::vector<uint8_t> current;
+    std::vector<uint8_t> crowded;
+
+    bool knows_a_leader() const { return std::ranges::any_of(current, std::identity()); }
+  };
+  struct Watch {
+    Epoch epoch = 0;
+    Time began;
+    // Since the last renewal.
+    bool asked = false;
+    std::map<NodeId, Source> members;
+  };
+
+  Watch* watch(CellNumber cell);
+  void subscribe(Watch& watch);
+  void renew();
+  // Runs `change` on what is known of a watched member, and tells the listeners.
+  void update(NodeId member, const std::function<void(Watch&, Source&)>& change);
+
+  std::map<CellNumber, Watch> watches_;
+  std::vector<std::function<void(CellNumber)>> listeners_;
+  std::vector<CellNumber> kept_;
+  Timer renew_{node_, [this] { renew(); }};
+};
+
+}  // namespace duelcast

@@ -1,0 +1,198 @@
+#pragma once
+
+#include "contracts/model/grant.h"
+#include "runtime/log/context.h"
+#include "runtime/log/snapshot_file.h"
+#include "runtime/log/snapshot_transfer.h"
+
+namespace duelcast::raft {
+
+// One member's copy of one log: Raft, with rules for members whose disk may be old or empty.
+//
+// Every start is as a non-voter, which copies the log but counts toward no majority. It becomes a voter
+// through an entry that names its nonce: a `rejoin` once that is synced here and committed by the others, or
+// the `opening` of a leader that all members elected, once that is synced here.
+//
+// log.cpp has the state that all roles share. The roles are in election.cpp, following.cpp and leading.cpp.
+class Log {
+ public:
+  Log(Context& context, LogNumber number, Machine& machine, StoredLog stored);
+
+  void receive(Peer& from, const Beat& beat);
+  void receive(Peer& from, Append append);
+  void receive(Peer& from, const SnapshotPart& part);
+  void receive(Peer& from, const Ack& ack);
+  void receive(Peer& from, const Reject& reject);
+  void receive(Peer& from, const VoteRequest& request);
+  void receive(Peer& from, const VoteReply& reply);
+  void receive(Peer& from, const TakeOver& take_over);
+  void on_reset(const Peer& peer);
+  void on_restart(const Peer& peer);
+
+  // The cell is founded, and this node has saved that.
+  void start();
+  void tick();
+  // Acts on what has been received, proposed and saved since the last call.
+  void advance();
+  // Gives the machine a bounded share of the committed entries, and returns whether more are waiting.
+  bool apply();
+  // Takes a snapshot if one is due, or if the log holds back the trimming of `crowded` files, and saves it
+  // once it is ripe.
+  void consider_snapshot(bool crowded);
+  // Hands over to a member that should lead this log rather than this one, and returns whether it did.
+  bool give_way();
+
+  LogIndex propose(Bytes command);
+  bool leads() const { return serving_; }
+  bool caught_up() const { return voter_ && applied() >= admission_->place; }
+  bool current() const { return serving_ || (leader_ != nullptr && caught_up()); }
+  Time proposed(LogIndex index) const { return entries_.proposed(index); }
+  LogIndex in_machine() const { return to_restore_ ? 0 : applied_; }
+  bool handing_over() const;
+  bool awaits_large_snapshot() const;
+  size_t backlog() const { return entries_.bytes_after(applied_); }
+  size_t memory_bytes() const { return entries_.bytes_after(0); }
+  // How much the log may grow from one snapshot to the next.
+  size_t snapshot_interval_bytes() const;
+  Term term() const { return ballot_.term; }
+  LogStatus status() const;
+
+ private:
+  enum class State : uint8_t { follower, pre_candidate, candidate, leader };
+
+  // What a leader knows of one follower.
+  struct Progress {
+    LogIndex next = 1;
+    LogIndex synced = 0;
+    // Where the logs agree is unknown, so only empty appends go out.
+    bool probing = false;
+    std::optional<SnapshotSender> snapshot;
+    bool voter = false;
+    // The entry that names its nonce, or 0.
+    LogIndex admission = 0;
+    // Since the last answer that counted toward keeping the lead.
+    unsigned silent_ticks = 0;
+    Time fit_since = kNever;
+  };
+  // What a candidate knows of one member.
+  struct Grant {
+    // As it was known when the candidate stood.
+    Nonce nonce = 0;
+    bool granted = false;
+    bool voter = false;
+  };
+  struct OwnAdmission {
+    Position place;
+    Kind kind = Kind::rejoin;
+  };
+
+  struct Ripening {
+    Position last;
+    uint64_t offset = 0;
+    Time taken;
+    Outline outline;
+  };
+
+  // log.cpp
+  Position applied() const { return entries_.position(applied_); }
+  void set_ballot(Ballot ballot);
+  // Follows a newer term, and returns whether `term` is the current one.
+  bool meet_term(Term term);
+  void become_follower();
+  void append(Entry entry, Time proposed);
+  void note_synced();
+  void note_admission();
+  void trim_memory();
+  bool snapshot_due(bool crowded) const;
+
+  // election.cpp
+  size_t rank_of(NodeId member) const;
+  Duration turn_to_stand(NodeId former_leader) const;
+  Duration random_span(Duration span) const;
+  void on_election_timer();
+  void stand(State state);
+  bool would_grant(const VoteRequest& request) const;
+  void make_room_for(const Peer& candidate, const VoteRequest& request);
+  void count_votes();
+  void send_saved_vote();
+
+  // following.cpp
+  bool hear_leader(Peer& from, Term term);
+  void learn_commit(LogIndex commit);
+  void drop_after(LogIndex index);
+  void save_received_snapshot();
+  void install(Snapshot snapshot);
+  Ack own_state() const;
+  void acknowledge();
+
+  // leading.cpp
+  void become_leader(bool by_all);
+  void tick_as_leader();
+  void advance_as_leader();
+  void advance_commit();
+  void probe(const Peer& peer);
+  void replicate(const Peer& peer);
+  void send_entries(const Peer& peer);
+  void send_snapshot(const Peer& peer);
+  bool link_has_room(const Peer& peer) const;
+  Append append_after(LogIndex index) const;
+  LogIndex needed_by_followers() const;
+  Peer* successor(size_t ranks, Duration fit_for);
+  void hand_over(Peer& peer);
+
+  Context& context_;
+  Node& node_;
+  Machine& machine_;
+  // The members, the one that should lead first.
+  std::vector<NodeId> preference_;
+
+  const LogNumber number_;
+  State state_ = State::follower;
+  bool voter_ = false;
+  // Between the machine's on_lead and on_follow.
+  bool serving_ = false;
+  bool ack_due_ = false;
+  std::optional<OwnAdmission> admission_;
+
+  Ballot ballot_;
+  Ticket ballot_ticket_ = kFirstTicket;
+  Entries entries_;
+  LogIndex synced_;
+  LogIndex commit_;
+  LogIndex applied_;
+  LogIndex keep_after_ = 0;
+  SnapshotFile snapshot_file_;
+  uint64_t snapshot_offset_ = 0;
+  // Oldest first.
+  std::deque<Ripening> ripening_;
+  // How much the log grew while the saved snapshot ripened, which bounds what it left out.
+  size_t left_out_bytes_ = 0;
+  // The machine gets these before any entry.
+  std::optional<std::vector<Bytes>> to_restore_;
+
+  Timer election_timer_{node_, [this] { on_election_timer(); }};
+  std::vector<Grant> grants_;
+  unsigned lost_elections_ = 0;
+  // Is told of this member's vote once the ballot is saved.
+  Peer* chosen_ = nullptr;
+
+  // Null unless another member leads.
+  Peer* leader_ = nullptr;
+  Time leader_heard_;
+  LogIndex leader_commit_ = 0;
+  LogIndex agreed_ = 0;
+  SnapshotReceiver receiver_;
+  std::optional<Snapshot> received_;
+
+  std::vector<Progress> progress_;
+  LogIndex opening_ = 0;
+  Time handed_over_;
+  // The last Append that was encoded, which the next follower most likely needs too.
+  struct {
+    LogIndex first = 0;
+    LogIndex last = 0;
+    Bytes message;
+  } encoded_;
+};
+
+}  // namespace duelcast::raft

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "runtime/log/founding.h"
+#include "runtime/log/log.h"
+
+namespace duelcast::raft {
+
+// Drives all the logs of one node: routes their messages, merges their pulses and their writes, and tells
+// the cell's watchers which of them it leads.
+class CellMember {
+ public:
+  CellMember(Node& node, Disk& disk, Stored stored, const std::vector<Machine*>& machines);
+
+  Context& context() { return context_; }
+  Founding& founding() { return founding_; }
+  std::deque<Log>& logs() { return logs_; }
+  void on_peer_reset(NodeId id);
+  void set_crowded(LogNumber log, bool crowded) { crowded_[log] = crowded ? 1 : 0; }
+
+ private:
+  Peer* find_peer(NodeId id);
+  // Null unless the sender is a member in this epoch.
+  Peer* admit(NodeId from, Epoch epoch, bool from_leader);
+  bool all_are_empty_or_in(Epoch epoch) const;
+  template <class Message>
+  void route(Peer& from, Message message);
+  void on_pulse(NodeId from, const Pulse& pulse);
+  void tick();
+  void work();
+  void spread_leaders();
+  void send_pulses();
+  void consider_snapshots();
+  void announce();
+
+  Node& node_;
+  Timer work_{node_, [this] { work(); }};
+  Timer tick_{node_, [this] { tick(); }};
+  Wal wal_;
+  Context context_;
+  Founding founding_;
+  std::deque<Log> logs_;
+  bool started_ = false;
+  bool pulse_due_ = false;
+  // Rotates, so that no log always has the first claim on a full link.
+  size_t first_log_ = 0;
+  Time next_handover_;
+  absl::btree_set<NodeId> watchers_;
+  CellNews news_;
+  std::vector<uint8_t> crowded_;
+};
+
+}  // namespace duelcast::raft

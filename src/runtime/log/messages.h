@@ -1,0 +1,136 @@
+// What the members of a cell send to each other, and to the nodes that watch the cell.
+#pragma once
+
+#include "runtime/log/types.h"
+#include "runtime/node/link_use.h"
+#include "runtime/node/peer_clocks.h"
+
+namespace duelcast::raft {
+
+struct Beat {
+  LogNumber log = 0;
+  Term term = 0;
+  LogIndex commit = 0;
+  // Some member still needs the entries after this one, so a successor should have them too.
+  LogIndex keep_after = 0;
+};
+
+// A follower's whole state, so that any one replaces all before it.
+struct Ack {
+  LogNumber log = 0;
+  Term term = 0;
+  // Its log equals the leader's up to here in memory, and up to `synced` on disk.
+  LogIndex agreed = 0;
+  LogIndex synced = 0;
+  uint64_t snapshot_bytes = 0;
+  bool voter = false;
+  // It could take over without a stall.
+  bool fit_to_lead = false;
+};
+
+struct Reject {
+  LogNumber log = 0;
+  Term term = 0;
+  // The `previous` index of the refused Append, and the follower's last entry that may agree.
+  LogIndex previous = 0;
+  Position hint;
+};
+
+struct VoteRequest {
+  LogNumber log = 0;
+  // In a pre-vote, the term that the candidate would start.
+  Term term = 0;
+  Position last;
+  bool pre_vote = false;
+  bool voter = false;
+};
+
+struct VoteReply {
+  LogNumber log = 0;
+  // The request's term if granted, and otherwise the sender's.
+  Term term = 0;
+  bool pre_vote = false;
+  bool granted = false;
+  bool voter = false;
+};
+
+// The leader has sent its whole log and stepped down.
+struct TakeOver {
+  LogNumber log = 0;
+  Term term = 0;
+};
+
+// Everything small that one member has for another, for all their logs.
+struct Pulse {
+  static constexpr uint16_t kType = 100;
+  Epoch epoch = 0;
+  Nonce nonce = 0;
+  bool disk_works = true;
+  bool starved = false;
+  std::vector<Beat> beats;
+  std::vector<Reject> rejects;
+  std::vector<Ack> acks;
+  std::vector<VoteRequest> vote_requests;
+  std::vector<VoteReply> vote_replies;
+  std::vector<TakeOver> take_overs;
+
+  bool empty() const {
+    return beats.empty() && rejects.empty() && acks.empty() && vote_requests.empty() &&
+           vote_replies.empty() && take_overs.empty();
+  }
+};
+
+// Says nothing about its receiver, so one encoding serves all followers.
+struct Append {
+  static constexpr uint16_t kType = 101;
+  Epoch epoch = 0;
+  LogNumber log = 0;
+  Term term = 0;
+  Position previous;
+  LogIndex commit = 0;
+  std::vector<Entry> entries;
+  // One for each entry.
+  std::vector<Aged> proposed;
+};
+
+// The next bytes of a snapshot's pieces, laid end to end.
+struct SnapshotPart {
+  static constexpr uint16_t kType = 102;
+  Epoch epoch = 0;
+  LogNumber log = 0;
+  Term term = 0;
+  Position last;
+  uint64_t offset = 0;
+  // Only at offset 0.
+  std::vector<uint64_t> piece_sizes;
+  // None spans two pieces.
+  std::vector<Bytes> slices;
+};
+
+struct AskEmpty {
+  static constexpr uint16_t kType = 110;
+  uint64_t round = 0;
+};
+struct IsEmpty {
+  static constexpr uint16_t kType = 111;
+  uint64_t round = 0;
+};
+
+// Lasts until the session ends. A watcher repeats it to keep the session.
+struct WatchCell {
+  static constexpr uint16_t kType = 120 | kNotice;
+};
+// Sent to a new watcher, and to all at each change.
+struct CellNews {
+  static constexpr uint16_t kType = 121 | kReply;
+  Epoch epoch = 0;
+  // For each log, the term in which the sender leads it, or 0.
+  std::vector<Term> terms;
+  // For each log, whether the sender is current: see Replica::current.
+  std::vector<uint8_t> current;
+  // For each log that the sender leads, whether it wants no new work.
+  std::vector<uint8_t> crowded;
+  bool operator==(const CellNews&) const = default;
+};
+
+}  // namespace duelcast::raft

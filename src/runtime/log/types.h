@@ -1,0 +1,61 @@
+// The values that the log's memory, messages and files share.
+#pragma once
+
+#include "runtime/log/replica.h"
+
+namespace duelcast::raft {
+
+using Term = uint64_t;
+// Drawn at each start of a node.
+using Nonce = uint64_t;
+// Names one group commit. They are saved in order, and the first also saves what was found at the start.
+using Ticket = uint64_t;
+inline constexpr Ticket kFirstTicket = 1;
+
+// An entry's place. The order is Raft's "more up to date".
+struct Position {
+  Term term = 0;
+  LogIndex index = 0;
+  auto operator<=>(const Position&) const = default;
+};
+
+enum class Kind : uint8_t {
+  command,
+  // A leader's first entry. After an election by all members it admits them all, and otherwise nobody.
+  opening,
+  // Admits one member, once it is committed.
+  rejoin,
+};
+
+struct Admission {
+  NodeId node = NodeId::none;
+  Nonce nonce = 0;
+  bool operator==(const Admission&) const = default;
+};
+
+struct Entry {
+  Term term = 0;
+  Kind kind = Kind::command;
+  // A command's bytes, or else an encoded vector of Admission.
+  Bytes data;
+};
+
+// A member votes once in a term, and not even again for the same candidate, who may have restarted since.
+struct Ballot {
+  Term term = 0;
+  bool voted = false;
+  auto operator<=>(const Ballot&) const = default;
+};
+
+struct Snapshot {
+  Position last;
+  std::vector<Bytes> pieces;
+
+  size_t bytes() const {
+    size_t total = 0;
+    for (const Bytes& piece : pieces) total += piece.size();
+    return total;
+  }
+};
+
+}  // namespace duelcast::raft

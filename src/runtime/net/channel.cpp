@@ -1,0 +1,157 @@
+#include "runtime/net/channel.h"
+
+#include <boost/container/static_vector.hpp>
+#include <cstring>
+
+namespace duelcast::net {
+namespace {
+
+constexpr size_t kHeader = sizeof(uint32_t);
+constexpr size_t kInputBytes = size_t{64} << 10U;
+// Below this, copying a message is cheaper than giving it a place in a gathered write.
+constexpr size_t kCopyBelow = 2048;
+// Asio passes no more to one system call.
+constexpr size_t kMaxPieces = 64;
+
+}  // namespace
+
+Channel::Channel(StreamPtr stream, Listener& listener, std::string greeting)
+    : stream_(std::move(stream)),
+      listener_(listener),
+      tail_(std::move(greeting)),
+      queued_(tail_.size()),
+      input_(std::make_unique_for_overwrite<char[]>(kInputBytes)) {
+  ErrorCode seen_at_first_read;
+  stream_->socket.non_blocking(true, seen_at_first_read);
+}
+
+void Channel::push_header(uint32_t header) {
+  tail_.append(reinterpret_cast<const char*>(&header), kHeader);
+  queued_ += kHeader;
+}
+
+void Channel::push(Bytes message) {
+  push_header(static_cast<uint32_t>(message.size()));
+  queued_ += message.size();
+  if (message.size() < kCopyBelow) {
+    tail_ += message.view();
+  } else {
+    seal_tail();
+    pieces_.push_back(std::move(message));
+  }
+}
+
+void Channel::seal_tail() {
+  if (!tail_.empty()) pieces_.emplace_back(std::exchange(tail_, {}));
+}
+
+void Channel::flush() {
+  while (queued_ > 0 && !writing_) {
+    seal_tail();
+    if (stream_->tls && !first_encrypted_) {
+      if (encrypt()) continue;
+      return;
+    }
+    boost::container::static_vector<asio::const_buffer, kMaxPieces> buffers;
+    for (size_t i = 0; i < std::min(first_encrypted_ ? 1 : kMaxPieces, pieces_.size()); ++i) {
+      buffers.emplace_back(pieces_[i].data(), pieces_[i].size());
+    }
+    // Writing at once spares the loop a turn for the completion. A failure recurs in the write below.
+    ErrorCode unwritten;
+    written(stream_->socket.write_some(buffers, unwritten));
+    if (!unwritten) continue;
+    writing_ = true;
+    stream_->socket.async_write_some(buffers,
+                                     [this, self = shared_from_this()](ErrorCode error, size_t bytes) {
+                                       if (!stream_->is_open()) return;
+                                       if (error) return listener_.on_broken(error.message());
+                                       writing_ = false;
+                                       written(bytes);
+                                       flush();
+                                     });
+  }
+}
+
+// Sends the first pieces as one batch of records. It fails only on a session that the reading side gives up.
+bool Channel::encrypt() {
+  boost::container::static_vector<std::string_view, kMaxPieces> plain;
+  for (size_t i = 0; i < std::min(kMaxPieces, pieces_.size()); ++i) plain.push_back(pieces_[i].view());
+  const TlsSession::Sealed sealed = stream_->tls->seal({plain.data(), plain.size()});
+  written(sealed.plain);
+  ErrorCode recurs;
+  const std::string_view rest =
+      sealed.wire.substr(stream_->socket.write_some(asio::buffer(sealed.wire), recurs));
+  if (!rest.empty()) {
+    pieces_.push_front(Bytes::copy(rest));
+    queued_ += rest.size();
+    first_encrypted_ = true;
+  }
+  return sealed.plain > 0;
+}
+
+void Channel::written(size_t bytes) {
+  queued_ -= bytes;
+  while (bytes > 0 && bytes >= pieces_.front().size()) {
+    bytes -= pieces_.front().size();
+    pieces_.pop_front();
+    first_encrypted_ = false;
+  }
+  if (bytes > 0) pieces_.front() = pieces_.front().slice(bytes);
+}
+
+bool Channel::has_input() const {
+  ErrorCode error;
+  return stream_->socket.available(error) > 0;
+}
+
+// The rest of an unfinished message goes straight to its buffer, and what follows it to the input.
+void Channel::read() {
+  const std::array buffers = {asio::buffer(message_.get() + message_filled_, message_size_ - message_filled_),
+                              asio::buffer(input_.get() + input_size_, kInputBytes - input_size_)};
+  stream_->async_read_some(buffers, [this, self = shared_from_this()](ErrorCode error, size_t bytes) {
+    if (!stream_->is_open()) return;
+    if (error) return listener_.on_broken(error == asio::error::eof ? "it hung up" : error.message());
+    received(bytes);
+    if (stream_->is_open()) read();
+  });
+}
+
+void Channel::received(size_t bytes) {
+  listener_.on_input(bytes, message_ != nullptr);
+  const size_t for_message = std::min(bytes, message_size_ - message_filled_);
+  message_filled_ += for_message;
+  input_size_ += bytes - for_message;
+  if (message_) deliver_if_whole();
+  split_frames();
+}
+
+void Channel::split_frames() {
+  std::string_view rest(input_.get(), input_size_);
+  while (rest.size() >= kHeader && stream_->is_open()) {
+    uint32_t header = 0;
+    std::memcpy(&header, rest.data(), kHeader);
+    rest.remove_prefix(kHeader);
+    if (header == static_cast<uint32_t>(Signal::ping)) {
+      listener_.on_ping();
+    } else if (header <= kMaxMessage) {
+      message_ = std::make_shared_for_overwrite<char[]>(header);
+      message_size_ = header;
+      message_filled_ = rest.copy(message_.get(), header);
+      rest.remove_prefix(message_filled_);
+      deliver_if_whole();
+    } else if (header != static_cast<uint32_t>(Signal::pong)) {
+      listener_.on_broken("it sent a message over the size limit");
+    }
+  }
+  std::memmove(input_.get(), rest.data(), rest.size());
+  input_size_ = rest.size();
+}
+
+void Channel::deliver_if_whole() {
+  if (message_filled_ < message_size_) return;
+  const std::string_view view(message_.get(), message_size_);
+  message_size_ = message_filled_ = 0;
+  listener_.on_message(Bytes(std::exchange(message_, nullptr), view));
+}
+
+}  // namespace duelcast::net

@@ -1,0 +1,35 @@
+// One HTTP or HTTPS request on a connection of its own, for webhooks and the operator's commands.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "runtime/net/tls.h"
+
+namespace duelcast {
+
+struct HttpCall {
+  std::string url;
+  // With a body it is a POST, and otherwise a GET.
+  std::optional<std::string> body;
+  std::vector<std::pair<std::string, std::string>> headers;
+  Duration limit = 2s;
+  // Needed for an https URL.
+  TlsContext tls;
+};
+
+struct HttpAnswer {
+  unsigned status = 0;
+  std::string body;
+};
+
+// Replies later, with `timeout` or `unavailable` if no whole answer came.
+void call_http(boost::asio::io_context& io, HttpCall call, Reply<HttpAnswer> reply);
+// Makes the calls, many at a time, and blocks until all are over.
+std::vector<Result<HttpAnswer>> call_http(const std::vector<HttpCall>& calls);
+
+}  // namespace duelcast

@@ -1,0 +1,29 @@
+#include "runtime/net/http_connection.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+namespace duelcast::net {
+
+asio::awaitable<void> HttpConnection::open(const std::vector<Endpoint>& endpoints, asio::ssl::context* tls,
+                                           const std::string& host) {
+  co_await asio::async_connect(stream_.socket, endpoints, asio::use_awaitable);
+  stream_.socket.set_option(asio::ip::tcp::no_delay(true));
+  if (tls == nullptr) co_return;
+  co_await stream_.start_tls(*tls, TlsSession::Side::client, host);
+}
+
+asio::awaitable<Response> HttpConnection::exchange(const Request& request, size_t most_body_bytes) {
+  namespace http = boost::beast::http;
+  // Beast reads only as much as the buffer has room for, which is 512 bytes unless it is given more.
+  buffer_.reserve(32 << 10);
+  co_await http::async_write(stream_, request, asio::use_awaitable);
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(most_body_bytes);
+  co_await http::async_read(stream_, buffer_, parser, asio::use_awaitable);
+  co_return parser.release();
+}
+
+}  // namespace duelcast::net

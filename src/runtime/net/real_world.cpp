@@ -1,0 +1,117 @@
+#include "runtime/net/real_world.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+#include <thread>
+
+#include "base/crypto.h"
+
+namespace duelcast {
+namespace {
+
+// Under a flood of input, timers and writes get their turn after this long.
+constexpr Duration kBatchLimit = 2ms;
+constexpr std::array kPoolNames = {"log", "bulk", "mixing"};
+
+}  // namespace
+
+RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
+    : node_(*this, std::move(fleet), id),
+      links_(io_, node_, std::move(config)),
+      naps_(net::Naps::gap_of(node_.self().role)) {
+  for (size_t i = 0; i < pools_.size(); ++i) {
+    node_.metrics().gauge(fmt::format("worker_jobs{{workers=\"{}\"}}", kPoolNames[i]),
+                          "Jobs that wait for a worker thread or run on one",
+                          [&pool = pools_[i]] { return static_cast<double>(pool.open_jobs); });
+  }
+  node_.metrics().gauge("loop_longest_turn_seconds", "The event loop's longest turn since the start",
+                        [this] { return to_seconds(longest_turn_); });
+}
+
+// Time daemons slew the plain monotonic clock too, by up to 1 in 12, which would change a battle's length and
+// pace.
+Time RealWorld::now() {
+  timespec raw{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
+  return Time(std::chrono::seconds(raw.tv_sec) + Duration(raw.tv_nsec / 1000)) + missed.total();
+}
+
+WallMs RealWorld::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+uint64_t RealWorld::random() {
+  uint64_t value = 0;
+  if (random_.empty()) random_ = random_bytes(64 * sizeof value);
+  std::memcpy(&value, random_.data() + random_.size() - sizeof value, sizeof value);
+  random_.resize(random_.size() - sizeof value);
+  return value;
+}
+
+void RealWorld::work(Workers workers, std::function<void()> job, std::function<void()> done) {
+  Pool& pool = pool_of(workers);
+  if (const size_t size = workers == Workers::mixing ? node_.settings().mixer_threads : 1;
+      pool.size != size) {
+    if (pool.threads) pool.threads->join();
+    pool.threads.emplace(pool.size = size);
+  }
+  ++pool.open_jobs;
+  post(*pool.threads, [this, &pool, job = std::move(job), done = std::move(done)]() mutable {
+    std::exchange(job, nullptr)();
+    post(io_, [&pool, done = std::move(done)] {
+      --pool.open_jobs;
+      done();
+    });
+  });
+}
+
+void RealWorld::mix_briefly(std::function<void()> job, std::function<void()> done) {
+  post(io_, [job = std::move(job), done = std::move(done)] {
+    job();
+    done();
+  });
+}
+
+void RealWorld::run() {
+  const absl::Cleanup stop = [this] { stop_workers(); };
+  while (!io_.stopped()) turn();
+  links_.flush();
+}
+
+// The wait for input carries the next timer as its timeout. That takes no system call of its own, and timers
+// within a millisecond of each other share a wake-up.
+void RealWorld::turn() {
+  const Time start = now();
+  node_.run_timers();
+  links_.flush();
+  const Duration in_timers = now() - start;
+
+  if (caught_up_) nap();
+  io_.run_one_for(std::min(node_.next_timer(), start + 1h) - now());
+  const Time woken = now();
+  // Input gets at least as long as the timers took, so neither can starve the other.
+  const Time limit = woken + std::max(kBatchLimit, in_timers);
+  do {
+    caught_up_ = io_.poll_one() == 0;
+  } while (!caught_up_ && now() < limit);
+  const Duration taken = in_timers + (now() - woken);
+  node_.add_busy(taken);
+  longest_turn_ = std::max(longest_turn_, taken);
+}
+
+// It is deaf to sockets and workers, so it is skipped while answers wait for a sync or a mix.
+void RealWorld::nap() {
+  if (pool_of(Workers::log).open_jobs > 0 || pool_of(Workers::mixing).open_jobs > 0) return;
+  const Time from = now();
+  const Duration to_timer = std::min(node_.next_timer(), from + 1h) - from;
+  if (to_timer <= 0us) return;
+  const Duration to_look = naps_.next_look(from, node_.busy()) - from;
+  std::this_thread::sleep_for(
+      std::min<Duration>(to_look, std::chrono::ceil<std::chrono::milliseconds>(to_timer)));
+}
+
+void RealWorld::stop_workers() {
+  for (Pool& pool : pools_) pool.threads.reset();
+}
+
+}  // namespace duelcast

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "runtime/net/links.h"
+#include "runtime/net/naps.h"
+
+namespace duelcast {
+
+// The World of a server process: one node on one event loop, with real links, threads and clocks.
+class RealWorld : public World {
+ public:
+  // Listens at once, and throws if it cannot.
+  RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config);
+
+  boost::asio::io_context& io() { return io_; }
+  Node& node() { return node_; }
+  net::Links& links() { return links_; }
+
+  // Returns after `stop`, once the jobs that had begun are over. The node's logic may then be destroyed.
+  void run();
+  // Any thread may call it.
+  void stop() { io_.stop(); }
+
+  Time now() override;
+  WallMs wall_ms() override;
+  uint64_t random() override;
+  void send(NodeId to, Bytes message) override { links_.send(to, std::move(message)); }
+  size_t queued(NodeId to) override { return links_.queued(to); }
+  bool healthy(NodeId peer) override { return links_.healthy(peer); }
+  void work(Workers workers, std::function<void()> job, std::function<void()> done) override;
+  void mix_briefly(std::function<void()> job, std::function<void()> done) override;
+
+ private:
+  struct Pool {
+    // Started at the first job, as most roles need one kind or none.
+    std::optional<boost::asio::thread_pool> threads;
+    size_t size = 0;
+    size_t open_jobs = 0;
+  };
+
+  void turn();
+  void nap();
+  Pool& pool_of(Workers workers) { return pools_[static_cast<size_t>(workers)]; }
+  void stop_workers();
+
+  boost::asio::io_context io_{1};
+  Node node_;
+  net::Links links_;
+  std::array<Pool, 3> pools_;
+  std::string random_;
+  Duration longest_turn_{};
+  net::Naps naps_;
+  // The last turn ended for want of input.
+  bool caught_up_ = false;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,71 @@
+#include "runtime/net/tls.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include <boost/asio/ip/address.hpp>
+
+#include "base/error.h"
+
+namespace duelcast {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+TlsContext make_context() {
+  auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  // A client offers a key for the first, and P-384 costs both ends ten times as much. An OpenSSL that lacks
+  // one of these keeps its own list.
+  if (SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256:P-384:P-521") != 1) ERR_clear_error();
+  return context;
+}
+
+void check(const boost::system::error_code& error, std::string_view what, const std::filesystem::path& path) {
+  if (!error) return;
+  throw Refusal(Code::malformed, fmt::format("cannot use the TLS {} {}: {}", what, path.string(),
+                                             exists(path) ? error.message() : "there is no such file"));
+}
+
+void trust(ssl::context& context, const std::filesystem::path& ca) {
+  boost::system::error_code error;
+  check(context.load_verify_file(ca, error), "authority", ca);
+}
+
+}  // namespace
+
+TlsContext server_tls(const std::filesystem::path& cert, const std::filesystem::path& key) {
+  TlsContext context = make_context();
+  boost::system::error_code error;
+  check(context->use_certificate_chain_file(cert, error), "certificate", cert);
+  check(context->use_private_key_file(key, ssl::context::pem, error), "key", key);
+  return context;
+}
+
+TlsContext client_tls(const std::filesystem::path& ca) {
+  TlsContext context = make_context();
+  context->set_verify_mode(ssl::verify_peer);
+  if (ca.empty()) {
+    context->set_default_verify_paths();
+  } else {
+    trust(*context, ca);
+  }
+  return context;
+}
+
+TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::path& key,
+                      const std::filesystem::path& ca) {
+  TlsContext context = server_tls(cert, key);
+  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  trust(*context, ca);
+  return context;
+}
+
+void expect_host(SSL* session, const std::string& host) {
+  SSL_set1_host(session, host.c_str());
+  boost::system::error_code is_a_name;
+  boost::asio::ip::make_address(host, is_a_name);
+  if (is_a_name) SSL_set_tlsext_host_name(session, host.c_str());
+}
+
+}  // namespace duelcast

@@ -1,0 +1,56 @@
+// What the silences of a node's links mean, taken together. The real links and the simulator's share it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+
+#include "contracts/placement/fleet.h"
+
+namespace duelcast {
+
+// One silent peer has failed. When many fall silent at once, the fault is more likely this node's or the
+// network's, and replacing them would only add to it. So the node is *in doubt* while it hears no other
+// machine, and for a while after several that seemed gone have spoken again. The dead never count as that,
+// however many they are.
+class Hearing {
+ public:
+  // A link in use that brings nothing for the first span is `silent`, and after the second it is `lost`.
+  static constexpr Duration kSilence = 350ms;
+  static constexpr Duration kLoss = 1500ms;
+  enum class Verdict : uint8_t { fine, silent, lost };
+
+  void set_fleet(const Fleet& fleet, NodeId self);
+
+  // Any input. `waited` is for how long this session had been in use without any.
+  void heard(Time now, NodeId peer, Duration waited);
+  // For a link in use, every few tens of milliseconds.
+  Verdict judge(Time now, NodeId peer, Time last_heard, bool healthy);
+
+  // More than one machine is awaited, and none is heard.
+  bool deaf() const { return deaf_since_ != kNever; }
+  bool in_doubt(Time now) const { return deaf() || now < doubt_until_; }
+  Time last_heard(Role role) const { return by_role_[static_cast<size_t>(role)]; }
+
+ private:
+  struct Peer {
+    Role role;
+    // Empty on this node's own machine.
+    std::optional<size_t> machine;
+  };
+
+  absl::flat_hash_map<NodeId, Peer> peers_;
+  std::array<Time, kRoles.size()> by_role_{};
+  Time last_from_afar_;
+  // The machines that have been awaited in vain since then.
+  absl::flat_hash_set<size_t> awaited_;
+  // When each last spoke after a silence.
+  absl::flat_hash_map<size_t, Time> false_alarms_;
+  Time deaf_since_ = kNever;
+  // The end of the last deafness that was not the peers' fault.
+  Time excused_until_;
+  Time doubt_until_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+
+// A monotonic clock misses a pause of its VM, after which old cuts would pass as young. The wall clock then
+// jumps, but it also steps. So a jump counts only with a second sign of a pause: a session ends, or a peer's
+// clock has leapt ahead. A pause too short to count fits in the margin of `bar_fresh`.
+class MissedTime {
+ public:
+  // Call it at each turn, with the two clocks.
+  void look(Time now, WallMs wall_ms) {
+    const Duration apart = 1ms * static_cast<int64_t>(wall_ms) - (now.time_since_epoch() - total_);
+    const Duration jump = apart - std::exchange(apart_, apart);
+    // No run outlasts a longer pause.
+    if (jump < kLeast || jump > deadline::kCutsKept) return;
+    jumped_ = now;
+    jump_ = jump;
+  }
+  // Call it on a second sign.
+  void confirm(Time now, WallMs wall_ms) {
+    look(now, wall_ms);
+    if (now < std::exchange(jumped_, kLongAgo) + kLeast) total_ += std::min(jump_, kMost);
+  }
+  // What a world adds to its clock.
+  Duration total() const { return total_; }
+
+ private:
+  static constexpr Duration kLeast = deadline::kOldestPicture;
+  // Enough to make every cut old, also those that queued until the peers gave up. So a mistake costs little.
+  static constexpr Duration kMost = 2 * deadline::kOldestPicture;
+
+  Duration apart_{};
+  Time jumped_ = kLongAgo;
+  Duration jump_{};
+  Duration total_{};
+};
+
+}  // namespace duelcast

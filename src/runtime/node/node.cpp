@@ -1,0 +1,88 @@
+#include "runtime/node/node.h"
+
+#include "runtime/node/complaints.h"
+
+namespace duelcast {
+
+void Timer::set(Time when) {
+  unlink();
+  when_ = when;
+  if (when == kNever) return;
+  auto& timers = node_.timers_[when];
+  if (!timers) timers = std::make_unique<Node::Timers>();
+  timers->push_back(*this);
+}
+
+void Timer::set_in(Duration delay) { set(node_.now() + delay); }
+
+void Timer::set_by(Time when) {
+  if (!pending() || when < when_) set(when);
+}
+
+void Timer::set_soon() { set_by(node_.now()); }
+
+Part::Part(Node& node) : node_(node) { node_.parts_.push_back(this); }
+
+Part::~Part() { std::erase(node_.parts_, this); }
+
+Node::Node(World& world, FleetPtr fleet, NodeId id) : world_(world), fleet_(std::move(fleet)), id_(id) {
+  hearing_.set_fleet(*fleet_, id_);
+  metrics_.gauge("in_doubt", "1 while so many peers are or were silent that this node moves no work",
+                 [this] { return in_doubt() ? 1 : 0; });
+}
+
+void Node::receive(NodeId from, const Bytes& message) {
+  wire::Reader reader(message);
+  const auto handler = handlers_.find(reader.get<uint16_t>());
+  if (handler != handlers_.end()) handler->second(from, reader);
+}
+
+Time Node::next_timer() {
+  while (!timers_.empty() && timers_.begin()->second->empty()) timers_.erase(timers_.begin());
+  return timers_.empty() ? kNever : timers_.begin()->first;
+}
+
+// Each of the next three owners gets one step further, so none of these loads waits for another.
+void Node::prefetch_due(Time now) const {
+  constexpr size_t kBeforeTimer = 48;
+  constexpr size_t kAfterTimer = 960;
+  int place = 0;
+  for (auto next = timers_.begin(); next != timers_.end() && next->first <= now; ++next) {
+    for (const Timer& timer : *next->second) {
+      if (++place == 3) return prefetch_around(&timer, kBeforeTimer, kAfterTimer);
+      if (timer.owner_ != nullptr)
+        timer.owner_->prefetch_parts(place == 1 ? Prefetching::Reach::far : Prefetching::Reach::near);
+    }
+  }
+}
+
+Time Node::run_timers() {
+  const Time start = now();
+  world_.missed.look(start, world_.wall_ms());
+  while (next_timer() <= start) {
+    Timer& timer = timers_.begin()->second->front();
+    timer.unlink();
+    if (timer.owner_ != nullptr) prefetch_due(start);
+    timer.fire_();
+  }
+  return next_timer();
+}
+
+void Node::peer_health_changed(NodeId peer) {
+  complain_about_cell_of(*this, peer);
+  for (Part* part : parts_) part->on_peer_health(peer);
+}
+
+void Node::peer_reset(NodeId peer) {
+  world_.missed.confirm(now(), world_.wall_ms());
+  for (Part* part : parts_) part->on_peer_reset(peer);
+}
+
+void Node::change_fleet(FleetPtr fleet) {
+  invariant(fleet->find(id_) != nullptr, "a node stays in its fleet");
+  fleet_ = std::move(fleet);
+  hearing_.set_fleet(*fleet_, id_);
+  for (Part* part : parts_) part->on_fleet_change();
+}
+
+}  // namespace duelcast

@@ -1,0 +1,67 @@
+#include "runtime/node/peer_clocks.h"
+
+#include "runtime/node/link_use.h"
+
+namespace duelcast {
+namespace {
+
+// So even a clock that is off by 1 in 12 adds under 100 ms to an age, and steady clocks cost no message.
+constexpr Duration kSeemsLate = 50ms;
+constexpr Duration kAskGap = 500ms;
+
+struct AskClock {
+  static constexpr uint16_t kType = 20 | kReply;
+  uint64_t asked_us = 0;
+};
+struct ClockReading {
+  static constexpr uint16_t kType = 21 | kReply;
+  uint64_t asked_us = 0;
+  uint64_t read_us = 0;
+};
+
+uint64_t reading(Time now) { return now.time_since_epoch().count(); }
+
+// So that no message can make the sums overflow.
+Duration bounded(uint64_t us) { return Duration(std::min(us, uint64_t{1} << 60U)); }
+
+}  // namespace
+
+Aged aged_moment(Time moment, const Node& node) {
+  const Time now = node.now();
+  return {static_cast<uint64_t>((now - std::min(moment, now)).count()), reading(now),
+          static_cast<uint32_t>(node.world().wall_ms() - reading(now) / 1000)};
+}
+
+PeerClocks::PeerClocks(Node& node) : Part(node) {
+  node.on<AskClock>([this](NodeId from, AskClock ask) {
+    node_.send(from, ClockReading{ask.asked_us, reading(node_.now())});
+  });
+  node.on<ClockReading>([this](NodeId from, ClockReading answer) {
+    const auto peer = peers_.find(from);
+    if (peer == peers_.end()) return;
+    peer->second.lead = std::max(peer->second.lead, bounded(answer.asked_us) - bounded(answer.read_us));
+  });
+}
+
+Time PeerClocks::place(NodeId from, const Aged& aged) {
+  Time now = node_.now();
+  const auto lead_now = [&] { return now.time_since_epoch() - bounded(aged.sent_us); };
+  Peer& peer = peers_.try_emplace(from, Peer{lead_now(), aged.apart_ms}).first->second;
+  if (lead_now() < peer.lead - kSeemsLate) {
+    node_.world().missed.confirm(now, node_.world().wall_ms());
+    now = node_.now();
+  }
+  const Duration lead = lead_now();
+  // A wall clock that has counted a pause explains the very first message after it, before any answer can.
+  const Duration missed =
+      1ms * static_cast<int32_t>(aged.apart_ms - std::exchange(peer.apart_ms, aged.apart_ms));
+  peer.lead = std::min(peer.lead + (missed > kSeemsLate ? missed : 0us), lead);
+  const Duration waited = lead - peer.lead;
+  if (waited > kSeemsLate && now >= peer.asked + kAskGap) {
+    peer.asked = now;
+    node_.send(from, AskClock{reading(now)});
+  }
+  return now - waited - bounded(aged.age_us);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,36 @@
+// Carries moments from one node's monotonic clock to another's.
+#pragma once
+
+#include "contracts/messages/basics.h"
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+Aged aged_moment(Time moment, const Node& node);
+
+// A message that waited in a cut link or at a frozen node is older than it says. Its wait shows against the
+// quickest message of the same session. A clock that drifts, or that has missed a pause, looks just like a
+// wait, so a peer whose messages seem late is asked for its clock: no answer is made before its question.
+// One for each node.
+class PeerClocks : public Part {
+ public:
+  explicit PeerClocks(Node& node);
+
+  // The moment on this node's clock, for a message that has just come from `peer`.
+  Time place(NodeId peer, const Aged& aged);
+
+  // The peer may come back with another clock.
+  void on_peer_reset(NodeId peer) override { peers_.erase(peer); }
+
+ private:
+  struct Peer {
+    // This node's clock on arrival less the peer's on sending, for a message that does not wait.
+    Duration lead;
+    uint32_t apart_ms = 0;
+    Time asked = kLongAgo;
+  };
+
+  absl::flat_hash_map<NodeId, Peer> peers_;
+};
+
+}  // namespace duelcast

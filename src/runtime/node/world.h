@@ -1,0 +1,53 @@
+// All that protocol logic may ask of the outside. The server and the simulator each implement it.
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "contracts/placement/fleet.h"
+#include "runtime/node/hearing.h"
+#include "runtime/node/missed_time.h"
+
+namespace duelcast {
+
+// `log` and `bulk` are one thread each, so their jobs run in order. `mixing` is a pool.
+enum class Workers : uint8_t { log, bulk, mixing };
+
+// A link is a run of sessions. Within a session, messages arrive whole, once and in order. A message is lost
+// only if its session ends, and then both sides hear of a reset before any message of the next session.
+// No call below calls back into the node before it returns.
+class World {
+ public:
+  // A link in use that brings nothing for this long is unhealthy, and after the second span it is reset. A
+  // node that is in doubt waits longer.
+  static constexpr Duration kLinkSilence = Hearing::kSilence;
+  static constexpr Duration kLinkReset = Hearing::kLoss;
+
+  virtual ~World() = default;
+
+  // It includes `missed.total()`.
+  virtual Time now() = 0;
+  virtual WallMs wall_ms() = 0;
+  virtual uint64_t random() = 0;
+
+  // Opens a session if there is none. If that fails, or the link's queue is over its bound, the session ends.
+  virtual void send(NodeId to, Bytes message) = 0;
+  // Bytes for a peer that have not left this process.
+  virtual size_t queued(NodeId to) = 0;
+  // False from a failed session or a silence until the peer is heard again. The world keeps probing it.
+  virtual bool healthy(NodeId peer) = 0;
+
+  // Runs `job` on a worker thread, and then `done` on the node's thread. A job touches no node state.
+  virtual void work(Workers workers, std::function<void()> job, std::function<void()> done) = 0;
+  // For a mixing job that is not worth the trip to a worker. The node's own thread may run it, between
+  // inputs.
+  virtual void mix_briefly(std::function<void()> job, std::function<void()> done) {
+    work(Workers::mixing, std::move(job), std::move(done));
+  }
+
+  // The node keeps it up to date.
+  MissedTime missed;
+};
+
+}  // namespace duelcast

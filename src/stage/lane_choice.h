@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+
+#include "runtime/log/leaders.h"
+
+namespace duelcast {
+
+// Picks the lanes of a stage node's new battles. All lanes of a battle are in one tally cell.
+//
+// The shards share a circle in their order, and so do the tally cells. A shard's battles go in turn to the
+// cells at its stretch and to the next ones round. So the cells get equal shares, a cell gets at most half of
+// a shard's battles, and a stage node deals with few cells however many there are.
+class LaneChoice : public Part {
+ public:
+  LaneChoice(Node& node, Leaders& leaders);
+
+  // For the shard's battle of that number. Empty if no tally cell is known to be founded, or its epoch is in
+  // doubt.
+  std::vector<LogId> pick(LogNumber shard, uint64_t turn);
+
+  void on_fleet_change() override { watch_.set_soon(); }
+
+ private:
+  // All tally cells, in the order of preference for that battle.
+  std::vector<const Cell*> cells_for(LogNumber shard, uint64_t turn) const;
+  // Whether some lane has a leader. One election does not make a cell sick.
+  bool works(const Cell& cell);
+  // Has Leaders watch the cells that come first, before a battle needs them.
+  void watch();
+
+  Leaders& leaders_;
+  // The cells that come first for some battle. They also stand in for each other.
+  std::set<CellNumber> own_;
+  Timer watch_{node_, [this] { watch(); }};
+};
+
+}  // namespace duelcast

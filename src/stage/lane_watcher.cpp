@@ -1,0 +1,167 @@
+#include "stage/lane_watcher.h"
+
+#include <algorithm>
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kFreshFor = 5 * tally::Counts::kHeartbeat / 2;
+constexpr Duration kWatchTick = 100ms;
+
+}  // namespace
+
+LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
+    : Part(node),
+      leaders_(leaders),
+      confirm_timer_(node, [this] { confirm(); }),
+      flush_timer_(node, [this] { flush(); }),
+      tick_timer_(node, [this] { tick(); }) {
+  node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
+  node.on<tally::Holdings>([this](NodeId from, const tally::Holdings& holdings) { take(from, holdings); });
+  tick_timer_.set_soon();
+}
+
+void LaneWatcher::watch(const LogId& shard, Listener& listener) { shards_[shard] = &listener; }
+
+void LaneWatcher::unwatch(const LogId& shard) {
+  shards_.erase(shard);
+  for (auto& [cell, dealings] : cells_) {
+    const auto own = [&](const auto& entry) { return entry.first.shard == shard; };
+    if (absl::erase_if(dealings.pairs, own) > 0) announce(dealings);
+  }
+}
+
+void LaneWatcher::add(const Ballot& ballot, bool just_created) {
+  for (const LogId& lane : ballot.lanes) {
+    Dealings& dealings = cells_[lane.cell];
+    Dealings::Use& use = dealings.pairs[{ballot.poll.shard, lane}];
+    if (use.battles++ > 0) continue;
+    if (just_created) use.begun = node_.now();
+    announce(dealings);
+    flush_timer_.set_soon();
+  }
+}
+
+void LaneWatcher::remove(const Ballot& ballot) {
+  for (const LogId& lane : ballot.lanes) {
+    Dealings& dealings = cells_.at(lane.cell);
+    const tally::Pair pair{ballot.poll.shard, lane};
+    if (--dealings.pairs.at(pair).battles > 0) continue;
+    dealings.pairs.erase(pair);
+    announce(dealings);
+  }
+}
+
+tally::Watch LaneWatcher::Dealings::watch() const {
+  tally::Watch watch;
+  for (const auto& [pair, use] : pairs) watch.pairs.push_back(pair);
+  return watch;
+}
+
+// Every change is sent, so that a pair that is dropped and added again gets all its counts again.
+void LaneWatcher::announce(const Dealings& dealings) {
+  for (const NodeId member : dealings.told) node_.send(member, dealings.watch());
+}
+
+bool LaneWatcher::fresh(const Ballot& ballot) const {
+  return std::ranges::all_of(ballot.lanes, [&](const LogId& lane) {
+    return heard_within({ballot.poll.shard, lane}, kFreshFor);
+  });
+}
+
+bool LaneWatcher::heard_within(const tally::Pair& pair, Duration span) const {
+  const Time since = node_.now() - span;
+  const auto heard = heard_.find(pair.lane);
+  return (heard != heard_.end() && heard->second > since) ||
+         cells_.at(pair.lane.cell).pairs.at(pair).begun > since;
+}
+
+void LaneWatcher::seal(const LogId& lane, const Standing& standing) {
+  orders_[lane].seal.push_back(standing);
+  flush_timer_.set_soon();
+}
+
+void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
+  for (const LogId& lane : counts.leading) heard_[lane] = node_.now();
+  for (const tally::Counts::Group& group : counts.groups) {
+    const auto shard = shards_.find(group.reach.pair.shard);
+    if (shard == shards_.end()) continue;
+    for_each_report(group.reports, [](const LaneReport& /*checked*/) {});
+    shard->second->on_reports(group, counts.urgent, [this, from, reach = group.reach](LaneOrders orders) {
+      confirms_[from].items.push_back({reach, std::move(orders)});
+      confirm_timer_.set_soon();
+    });
+  }
+  for (const auto& [pair, id] : counts.blanks) {
+    if (const auto shard = shards_.find(pair.shard); shard != shards_.end())
+      shard->second->on_blank(pair.lane, id);
+  }
+  for (const LogId& lane : counts.lost) {
+    for (const auto& [shard, listener] : shards_) listener->on_lost(lane);
+  }
+}
+
+void LaneWatcher::take(NodeId from, const tally::Holdings& holdings) {
+  const LogId& asked = holdings.pair.shard;
+  for (const auto& [shard, listener] : shards_) {
+    if (shard.cell != asked.cell || shard.log != asked.log) continue;
+    // The battles from before this cell was founded anew are all gone.
+    const LaneOrders orders =
+        shard == asked ? listener->review(holdings) : LaneOrders{.forget_below = {{asked, UINT64_MAX}}};
+    if (!orders.empty()) node_.send(from, tally::Orders{holdings.pair.lane, orders});
+  }
+}
+
+void LaneWatcher::confirm() {
+  for (const auto& [member, confirm] : std::exchange(confirms_, {})) node_.send(member, confirm);
+}
+
+void LaneWatcher::flush() {
+  absl::erase_if(cells_, [](const auto& entry) { return entry.second.pairs.empty(); });
+  for (auto& [number, dealings] : cells_) {
+    const Cell* cell = node_.fleet().find_cell(number);
+    if (cell == nullptr) continue;
+    // So that the members' sessions last, and the leaders are known when a seal is due.
+    leaders_.epoch(number);
+    for (const NodeId member : cell->members) {
+      if (node_.healthy(member) && dealings.told.insert(member).second) node_.send(member, dealings.watch());
+    }
+  }
+  for (auto& [lane, orders] : std::exchange(orders_, {})) {
+    const NodeId leader = leaders_.leader(lane);
+    if (leader != NodeId::none) node_.send(leader, tally::Orders{lane, std::move(orders)});
+  }
+}
+
+// A leader that this node cannot hear may be holding answers. Its followers know the counts too.
+void LaneWatcher::recount_silent_lanes() {
+  for (const auto& [cell, dealings] : cells_) {
+    absl::btree_set<LogId> silent;
+    for (const auto& [pair, use] : dealings.pairs) {
+      if (!heard_within(pair, World::kLinkSilence)) silent.insert(pair.lane);
+    }
+    if (silent.empty()) continue;
+    for (const NodeId member : dealings.told) {
+      if (node_.healthy(member)) node_.send(member, tally::Recount{{silent.begin(), silent.end()}});
+    }
+  }
+}
+
+void LaneWatcher::tick() {
+  flush();
+  recount_silent_lanes();
+  absl::erase_if(heard_, [this](const auto& entry) { return node_.now() - entry.second >= kFreshFor; });
+  tick_timer_.set_in(kWatchTick);
+}
+
+void LaneWatcher::on_peer_health(NodeId /*peer*/) { flush_timer_.set_soon(); }
+
+void LaneWatcher::on_peer_reset(NodeId peer) {
+  for (auto& [cell, dealings] : cells_) {
+    if (dealings.told.erase(peer) > 0) flush_timer_.set_soon();
+  }
+}
+
+void LaneWatcher::on_fleet_change() { flush_timer_.set_soon(); }
+
+}  // namespace duelcast

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "contracts/messages/tally.h"
+#include "runtime/log/leaders.h"
+
+namespace duelcast {
+
+// A stage node's way to the lanes of the battles whose shards it leads.
+class LaneWatcher : public Part {
+ public:
+  // To be called once the shard's log has the reports, with what the lane must do about those that it did not
+  // take as they were. Voters' answers wait for that.
+  using Committed = std::function<void(LaneOrders orders)>;
+
+  // A shard's leader.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
+    // It comes after the reports of all votes that reached the lane before it.
+    virtual void on_blank(const LogId& /*lane*/, const VoteId& /*id*/) {}
+    // The lane's cell has been founded anew. It is told again and again.
+    virtual void on_lost(const LogId& lane) = 0;
+    virtual LaneOrders review(const tally::Holdings& holdings) = 0;
+  };
+
+  LaneWatcher(Node& node, Leaders& leaders);
+
+  void watch(const LogId& shard, Listener& listener);
+  void unwatch(const LogId& shard);
+  // While a battle is added, its lanes give all their counts of its shard, and then each change. The lanes of
+  // one that is `just_created`, if its shard used none of them, are fresh for that shard until they can
+  // answer.
+  void add(const Ballot& ballot, bool just_created);
+  void remove(const Ballot& ballot);
+  // Whether each lane of an added battle has a leader that was heard lately, so that its reports are current.
+  bool fresh(const Ballot& ballot) const;
+
+  // Best effort: a lane that misses it is told when it next reports the battle.
+  void seal(const LogId& lane, const Standing& standing);
+
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
+  void on_fleet_change() override;
+
+ private:
+  // With one tally cell.
+  struct Dealings {
+    struct Use {
+      size_t battles = 0;
+      // When a new battle began it.
+      Time begun = Time::min();
+    };
+    absl::btree_map<tally::Pair, Use> pairs;
+    // The members whose current session has been sent the pairs.
+    absl::btree_set<NodeId> told;
+
+    tally::Watch watch() const;
+  };
+
+  bool heard_within(const tally::Pair& pair, Duration span) const;
+  void take(NodeId from, const tally::Counts& counts);
+  void take(NodeId from, const tally::Holdings& holdings);
+  void confirm();
+  void announce(const Dealings& dealings);
+  void flush();
+  void recount_silent_lanes();
+  void tick();
+
+  Leaders& leaders_;
+  absl::btree_map<LogId, Listener*> shards_;
+  absl::btree_map<CellNumber, Dealings> cells_;
+  // When each lane's leader was last heard.
+  absl::btree_map<LogId, Time> heard_;
+  // Emptied at the end of each turn of the loop.
+  absl::btree_map<LogId, LaneOrders> orders_;
+  absl::btree_map<NodeId, tally::Confirm> confirms_;
+  Timer confirm_timer_;
+  Timer flush_timer_;
+  Timer tick_timer_;
+};
+
+}  // namespace duelcast

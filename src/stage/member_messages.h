@@ -1,0 +1,50 @@
+// What the members of a stage cell say to each other.
+#pragma once
+
+#include "contracts/messages/stage.h"
+#include "stage/digest.h"
+#include "stage/results.h"
+
+namespace duelcast::stage {
+
+struct StoredMarks {
+  static constexpr uint16_t kType = 230;
+  std::map<LogId, uint64_t> marks;
+  WallMs wall_ms = 0;
+};
+struct AskResults {
+  static constexpr uint16_t kType = 231;
+  LogId shard;
+  uint64_t after = 0;
+};
+// All the kept results above `after`, up to `mark`.
+struct ResultPage {
+  static constexpr uint16_t kType = 232;
+  LogId shard;
+  uint64_t after = 0;
+  uint64_t mark = 0;
+  std::vector<StoredResult> results;
+};
+
+struct CopyChunk {
+  // The sender's own name for the copy.
+  uint64_t number = 0;
+  Digest digest;
+  Bytes chunk;
+};
+struct ChunkHeld {
+  uint64_t number = 0;
+};
+struct AskChunk {
+  Digest digest;
+};
+struct ChunkAnswered {
+  Digest digest;
+  // Empty if the sender lacks it.
+  Bytes chunk;
+};
+
+using ChunkCopies = Batch<240, CopyChunk, ChunkHeld>;
+using ChunkSearches = Batch<241, AskChunk, ChunkAnswered>;
+
+}  // namespace duelcast::stage

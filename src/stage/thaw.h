@@ -1,0 +1,23 @@
+// Converts what earlier releases stored on a stage node. See contracts/frozen/thaw.h.
+#pragma once
+
+#include "contracts/frozen/thaw.h"
+#include "stage/reel.h"
+#include "stage/shard_state.h"
+
+namespace duelcast::frozen {
+
+Battle thaw(const format1::Battle& old);
+BattleId thaw(const format1::BattleId& old);
+
+// Format 1 has two steps that no leader proposes any more.
+using ThawedStep = std::variant<stage::Step, stage::step::AddChunk, stage::step::FinalizeSealed>;
+ThawedStep thaw(const format1::Step& old);
+stage::Step thaw(const format2::Step& old);
+stage::ShardBooks thaw(const format1::ShardBooks& old);
+// `next_chunk` gives the digest of each chunk that the snapshot holds, in order.
+stage::BattleState thaw(const format1::BattleState& old, const std::function<stage::Digest()>& next_chunk);
+stage::BattleState thaw(const format2::BattleState& old);
+stage::Reel thaw(const format2::Reel& old);
+
+}  // namespace duelcast::frozen

@@ -1,0 +1,55 @@
+#include "tally/thaw.h"
+
+#include "contracts/messages/vote_batch.h"
+
+namespace duelcast::frozen {
+namespace {
+
+struct Thaw : ModelThaw<Thaw> {
+  using ModelThaw::of;
+
+  static Standing of(const format2::Standing& old) {
+    return {.poll = of(old.poll), .position = old.position};
+  }
+  static tally::SavedLane::Box of(const format1::SavedBox& old) {
+    return {.poll = of(old.poll), .status = old.status, .points = of(old.points), .pieces = old.pieces};
+  }
+};
+
+}  // namespace
+
+tally::EntryHead thaw(const format1::LaneHead& old) {
+  format2::LaneHead head{.full = old.full, .expire = old.expire, .forget_below = old.forget_below};
+  for (const format1::Poll& poll : old.seal) head.seal.push_back({poll, tally::kWhereItStands});
+  return thaw(head);
+}
+
+tally::EntryHead thaw(const format2::LaneHead& old) {
+  return {.share = old.full ? tally::kNoShare : UINT32_MAX,
+          .orders = {.seal = Thaw::of(old.seal),
+                     .audit = Thaw::of(old.audit),
+                     .expire = Thaw::of(old.expire),
+                     .forget_below = Thaw::of(old.forget_below)}};
+}
+
+Bytes thaw_votes(std::string_view old) {
+  using Tag = format1::VoteTag;
+  BatchWriter batch;
+  format1::Poll poll;
+  for (wire::Reader reader(old); !reader.rest().empty();) {
+    const auto tag = reader.get<uint8_t>();
+    if ((tag & Tag::kShard) != 0) reader.get(poll.shard);
+    if ((tag & Tag::kSerial) != 0) reader.get(poll.serial);
+    const auto id = reader.get<format1::VoteId>();
+    batch.add(Thaw::of(poll), {.id = {.low = id.low, .high = id.high},
+                               .host = static_cast<HostNumber>(tag & Tag::kHost),
+                               .gift = (tag & Tag::kGift) != 0 ? reader.get<uint32_t>() : 0});
+  }
+  return batch.take();
+}
+
+tally::SavedLane thaw(const format1::SavedLane& old) {
+  return {.marks = Thaw::of(old.marks), .battles = Thaw::of(old.battles)};
+}
+
+}  // namespace duelcast::frozen

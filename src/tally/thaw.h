@@ -1,0 +1,15 @@
+// Converts what earlier releases stored on a tally node. See contracts/frozen/thaw.h.
+#pragma once
+
+#include "contracts/frozen/thaw.h"
+#include "tally/lane_formats.h"
+
+namespace duelcast::frozen {
+
+tally::EntryHead thaw(const format1::LaneHead& old);
+tally::EntryHead thaw(const format2::LaneHead& old);
+// The votes of an entry of format 1 or 2, as a batch.
+Bytes thaw_votes(std::string_view old);
+tally::SavedLane thaw(const format1::SavedLane& old);
+
+}  // namespace duelcast::frozen

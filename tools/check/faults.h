@@ -1,0 +1,82 @@
+// What the owner of a run did to the system, and whom it touched. Times are wall times.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <vector>
+
+#include "base/time.h"
+#include "contracts/model/ids.h"
+
+namespace duelcast::check {
+
+inline constexpr WallMs kStillOpen = std::numeric_limits<WallMs>::max() / 2;
+// A fault still counts as touching its viewers this long after it.
+inline constexpr Duration kAfterFault = 5s;
+
+// A minority's failure interrupts a viewer for no longer, however long it lasts.
+inline constexpr Duration kMinorityInterrupts = 2s;
+// What clocks may differ by.
+inline constexpr WallMs kSkewMs = 100;
+
+constexpr WallMs to_ms(Duration span) { return span / 1ms; }
+// Zero if `to` comes first.
+constexpr Duration between(WallMs from, WallMs to) {
+  return std::chrono::milliseconds(to - std::min(from, to));
+}
+
+// Some battles, or all.
+struct Scope {
+  bool all = true;
+  std::vector<CellNumber> stage_cells;
+  // Of the battles' IDs, sorted.
+  std::vector<uint64_t> nonces;
+
+  bool holds(const BattleId& battle) const;
+  bool operator==(const Scope&) const = default;
+};
+
+struct Fault {
+  enum class Kind : uint8_t {
+    // The stage reaches no tally cell's majority.
+    tally,
+    // All edges or a stage cell's majority are gone, or the edges have no way to the stage.
+    role,
+    // One tally cell among several is without its majority, or the edges have no way to a cell.
+    lanes,
+    // All relays or mixers are gone or out of reach, while voting goes on.
+    picture,
+    // No packet passes between machines, or between edges and clients.
+    blackout,
+    // The rest are no outages. Every packet between machines is delayed.
+    lag,
+    // These two count only for the close. A stage shard or a lane has no leader.
+    spell,
+    // At some moment in this time, a member that has returned takes its shards or lanes back.
+    handover,
+    // Nodes fail, or cannot reach others, and every cell keeps its majority.
+    minority,
+  };
+  Kind kind = Kind::tally;
+  WallMs from = 0;
+  WallMs until = kStillOpen;
+  Scope battles;
+  // The edges that failed, as the clients number them.
+  std::vector<uint32_t> edges;
+
+  bool is_outage() const { return kind < Kind::lag; }
+  bool stops_voting() const { return kind == Kind::spell || (is_outage() && kind != Kind::picture); }
+  // Whether it, or the 5 s after it, overlaps the span.
+  bool overlaps(WallMs first, WallMs last) const {
+    return from <= last && first <= until + to_ms(kAfterFault);
+  }
+  bool took(uint32_t edge) const;
+  bool operator==(const Fault&) const = default;
+};
+
+bool tally_is_out(const std::vector<Fault>& faults, WallMs at);
+// The service bar leaves out an outage or a lag, and the 5 s after it. This gives the end of the last such
+// time in a wait, which may lie beyond the wait, or else `from`.
+WallMs timed_from(const std::vector<Fault>& faults, const BattleId& battle, WallMs from, WallMs until);
+
+}  // namespace duelcast::check

@@ -1,0 +1,65 @@
+#include "check/own_link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "contracts/protocol/messages.h"
+
+namespace duelcast::check {
+namespace {
+
+// The time to read what waited in the receive buffer, and in the edge's, during a stall. A slow link also
+// needs the time to carry that much of its rung.
+constexpr Duration kAfterStall = 1s;
+// TCP reopens its window, starts slowly on that second of the top rung, and may have a loss to repair.
+constexpr int kTripsAfterStall = 8;
+// A slow link counts as a stall for this long after the viewer has asked for a rung that fits.
+constexpr Duration kAfterSlow = 5s;
+// An automatic size has this long to find one.
+constexpr Duration kToStepDown = 3s;
+
+}  // namespace
+
+void OwnLink::set_stalled(Time now, bool stalled) {
+  if (stalled == (stall_ended_ == kNever)) return;
+  stall_ended_ = stalled ? kNever : now;
+  buffered_ = buffered_ || stalled;
+  // No rung can change for a viewer that takes nothing.
+  if (!fits(bits_per_s_)) slow_until_ = std::max(slow_until_, now + (automatic_ ? kToStepDown : kAfterSlow));
+}
+
+void OwnLink::ask(Time now, const Media& media, Layout asked) {
+  automatic_ = (asked.size & protocol::kAutoSize) != 0;
+  if (!fits(media.rung_bits_per_s[automatic_ ? 0 : asked.rung()])) {
+    slow_until_ = kNever;
+  } else if (slow_until_ == kNever || (!fits(bits_per_s_) && !automatic_)) {
+    slow_until_ = now + kAfterSlow;
+  }
+}
+
+void OwnLink::carry(Time now, uint32_t bits_per_s) {
+  const bool fitted = fits(std::exchange(bits_per_s_, bits_per_s));
+  if (!fits(bits_per_s + bits_per_s / 10)) tight_at_ = now;
+  if (automatic_ && fitted && !fits(bits_per_s_)) slow_until_ = std::max(slow_until_, now + kToStepDown);
+}
+
+bool OwnLink::backlog(Time now) const {
+  const Duration at_its_speed = bytes_per_s_ == 0 ? 0us : kAfterStall * bits_per_s_ / 8 / bytes_per_s_;
+  const Duration reading = kAfterStall + std::min(at_its_speed, kAfterStall) + kTripsAfterStall * round_trip_;
+  return slow_until_ >= now || (buffered_ && stall_ended_ >= now - reading);
+}
+
+Duration OwnLink::held_twice(Time from, Time now) const {
+  return path_ == nullptr ? 0us : path_->held_twice(from, now);
+}
+
+Time OwnLink::interrupted_until(Time from, Time now) const {
+  const Duration lost = held_twice(from, now);
+  return std::min(std::max({from, stall_ended_, slow_until_}), now - lost) + lost;
+}
+
+bool OwnLink::troubled_since(Time from) const {
+  return down_since(from) || tight_at_ >= from || (path_ != nullptr && path_->last_drop() >= from);
+}
+
+}  // namespace duelcast::check

@@ -1,0 +1,444 @@
+#include "check/witness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::check {
+namespace {
+
+// A segment that comes this soon after its cut is on time. At 5%, a viewer who is just short of needing a
+// bridge takes kRepayment to get there.
+constexpr Duration kOnTime = 1s;
+constexpr Duration kRepayment = 20 * (deadline::kOldestPicture - kOnTime);
+// A rung below this has longer for the way back to live.
+constexpr uint32_t kLowBitsPerS = 300'000;
+// The time to read what a connection held back in a blackout, once it flows again.
+constexpr Duration kFlush = 1s;
+
+Time countdown_end(const CutHeader& header, Time shown, Duration segment) {
+  if (header.phase != Phase::voting || header.countdown == 0) return Time::min();
+  return shown + segment * static_cast<int64_t>(header.countdown);
+}
+
+// Whether a layout is the one that was asked for, or one that the request left to the edge.
+bool satisfies(Layout given, Layout asked) {
+  const Layout wanted{asked.focus, static_cast<Size>(asked.size & ~protocol::kAutoSize)};
+  if (given.focus != asked.focus && asked.focus != protocol::kOwnRoomFocus) return false;
+  if (asked.size == wanted.size) return given.size == wanted.size;
+  given.size &= ~protocol::kAutoSize;
+  return given.landscape() == wanted.landscape() && given.rung() <= wanted.rung();
+}
+
+}  // namespace
+
+void Witness::set_path(const Path* path, Duration round_trip) {
+  link_.set_path(path, round_trip);
+  round_trip_ms_ = round_trip / 1ms;
+  if (path != nullptr) packets_ = std::make_unique<Packets>();
+}
+
+void Witness::prefetch_parts(Prefetching::Reach reach) const {
+  if (reach == Prefetching::Reach::near) meter_.prefetch_history();
+}
+
+void Witness::set_stalled(Time now, bool stalled) {
+  meter();
+  if (stalled && !link_.down_since(now)) stalls_.push_back({now, link_.interrupted_until(Time{}, now)});
+  link_.set_stalled(now, stalled);
+}
+
+void Witness::give_up_on_final(Time now) {
+  if (std::exchange(awaits_final_, false) && timed(now - 5s, now) == 5s) {
+    ++recorder_.record().timings.final_on_screen.infinite;
+  }
+}
+
+bool Witness::low_rung() const { return rate_.bits_per_s < kLowBitsPerS; }
+
+// It lasts until the viewer is live again, which the way back to live bounds.
+bool Witness::own_interruption(Time from) const {
+  return link_.down_since(last_index_ ? std::min(from, last_live_) : from);
+}
+
+std::optional<Duration> Witness::timed(Time from, Time until) const {
+  return impaired_ || own_interruption(from) ? std::nullopt : recorder_.timed_part(battle_, from, until);
+}
+
+std::optional<Witness::Blackout> Witness::last_blackout(Time now) const {
+  const Fault* blackout = recorder_.last_blackout(now);
+  if (blackout == nullptr) return std::nullopt;
+  const Time ended = blackout->until > recorder_.wall(now) ? now : recorder_.time(blackout->until);
+  const Duration length = ended - recorder_.time(blackout->from);
+  return Blackout{ended, ended + way_back_limit(length, 1ms * round_trip_ms_, low_rung())};
+}
+
+// As after a stall, a connection that lived through a blackout brings what it held back all at once.
+bool Witness::blackout_backlog(Time now) const {
+  const auto blackout = last_blackout(now);
+  if (!blackout || connection_.since > blackout->ended || now > blackout->limit + kStragglerExtra)
+    return false;
+  return last_segment_ < blackout->ended || now <= resumed_ + kFlush;
+}
+
+// The stragglers' time is only for a viewer that is not back yet.
+bool Witness::blackout_excuses(const client::Tap& tap, Time now) const {
+  const auto blackout = last_blackout(now);
+  return blackout && std::min(tap.at, last_live_) <= blackout->limit + kCrowdExtra &&
+         tap.at <= blackout->limit + kStragglerExtra;
+}
+
+void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, client::Intent intent) {
+  battle_ = battle;
+  battle_record_ = &recorder_.record().battles[battle];
+  layout_ = layout;
+  joining_ = intent;
+  player_ = {};
+  last_index_.reset();
+  countdown_ends_ = Time::min();
+  bridging_ = awaits_final_ = saw_last_ = false;
+}
+
+void Witness::on_joined(Time now, Layout layout, const Media& media) {
+  if (!satisfies(layout, layout_)) {
+    scores().violate(Promise::gapless, to_string(battle_) + " was joined in another layout");
+  }
+  if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = layout.focus;
+  media_ = media;
+  meter_.learn(media);
+  rate_ = Rate::of(media, layout.rung());
+  link_.ask(now, media, layout_);
+}
+
+void Witness::on_segment(Time now, const client::Arrival& segment) {
+  if (!std::exchange(connection_.served, true) || !last_index_) {
+    keep_earliest(battle_record_->close.edges[connection_.edge], recorder_.wall(now));
+  }
+  rate_ = Rate::of(*media_, segment.layout.rung());
+  link_.carry(now, rate_.bits_per_s);
+  if (const auto blackout = last_blackout(now); blackout && last_segment_ < blackout->ended) resumed_ = now;
+  meter();
+  if (!last_index_) {
+    last_picture_ = last_live_ = on_time_at_ = now;
+    recorder_.record().runs.add(recorder_.wall(now), 0, 1);
+  }
+  if (IndexRecord* index = recorder_.receive(now, battle_, *battle_record_, *media_, segment)) {
+    age_ = now - recorder_.time(index->cut_from);
+    least_age_ = last_index_ ? std::min(least_age_, age_) : age_;
+    segment.layout.is_bridge() ? take_bridge(now, *index) : take_picture(now, segment, *index);
+  }
+  // Only a bridge or an unreadable segment leaves a switch open.
+  check_switch(now, segment, now);
+  if ((layout_.size & protocol::kAutoSize) != 0 && timed(now, now)) {
+    Timings& timings = recorder_.record().timings;
+    timings.auto_bits_asked += media_->rung_bits_per_s[layout_.rung()];
+    timings.auto_bits_given += segment.layout.is_bridge() ? 0 : rate_.bits_per_s;
+  }
+  check_order(segment);
+  last_segment_ = now;
+}
+
+void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord& index) {
+  const Time cut = now - age_;
+  const bool late = age_ > kOnTime;
+  const bool held_up = late && link_.held_up(cut, now);
+  if (held_up) {
+    scores().excuse(Promise::bar_fresh, Excuse::own_link);
+  } else if (late && blackout_backlog(now)) {
+    scores().excuse(Promise::bar_fresh, Excuse::blackout);
+  } else if (recorder_.tally_is_out(now)) {
+    scores().excuse(Promise::bar_fresh, Excuse::tally_out);
+  } else {
+    const Duration lost = late ? link_.held_twice(cut, now) : 0us;
+    note_late_read(Promise::bar_fresh);
+    if (lost > 0us) scores().excuse(Promise::bar_fresh, Excuse::lost_packets);
+    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost - unread_));
+  }
+  const Player::Showing showing = player_.play(now, media_->segment());
+  time_segment(now, showing, index);
+  time_join(now, Code::ok);
+  time_taps_displayed_by(now);
+  check_switch(now, segment, showing.at);
+
+  // Only the backlog of a viewer's own stall makes the player wait longer.
+  const Time shown = std::min(showing.at, now + deadline::kOldestPicture + Player::kBuffer);
+  countdown_ends_ = held_up || (late && blackout_backlog(now))
+                        ? Time::min()
+                        : countdown_end(index.header, shown, media_->segment());
+  if (now - recorder_.time(index.cut_by) <= deadline::kFreshBar) {
+    check_way_back(now);
+    last_live_ = now;
+    on_time_at_ = age_ <= kOnTime ? cut : std::max(on_time_at_, cut - kRepayment);
+  }
+  last_picture_ = now;
+  bridging_ = false;
+}
+
+void Witness::take_bridge(Time now, IndexRecord& index) {
+  ++recorder_.record().bridges_received;
+  keep_earliest(index.first_bridged, recorder_.wall(now));
+  player_.pass_over();
+  countdown_ends_ = std::min(countdown_ends_, countdown_end(index.header, now, media_->segment()));
+  if (std::exchange(bridging_, true)) return;
+  if (const Time since = on_time_at_ - kAfterFault; link_.troubled_since(since)) {
+    return scores().excuse(Promise::gapless,
+                           link_.down_since(since) ? Excuse::own_link : Excuse::lost_packets);
+  }
+  plead({.kind = Plea::Kind::bridge, .edge = connection_.edge}, on_time_at_, now);
+}
+
+void Witness::check_way_back(Time now) {
+  const Time due = last_live_ + media_->segment();
+  if (now <= due) return;
+  const Plea wait{.kind = Plea::Kind::wait_for_picture,
+                  .from = recorder_.wall(due),
+                  .until = recorder_.wall(now),
+                  .edge = connection_.edge,
+                  .own_ms = static_cast<uint32_t>((link_.interrupted_until(due, now) - due) / 1ms),
+                  .round_trip_ms = round_trip_ms_,
+                  .low_rung = low_rung()};
+  if (wait.excess(wait.from + wait.own_ms) > 0us) plead(wait, due, now);
+}
+
+void Witness::plead(Plea plea, Time from, Time until) {
+  const bool wait = plea.kind == Plea::Kind::wait_for_picture;
+  const auto round = [&](Time time, bool up) {
+    return (recorder_.wall(time) / Plea::kStepMs + (up ? 1 : 0)) * Plea::kStepMs;
+  };
+  plea.from = round(from, wait);
+  plea.until = round(until, !wait);
+  plea.lost_edge = former_.served && former_.lost >= from - media_->segment() ? former_.edge : plea.edge;
+  ++battle_record_->pleas[plea];
+}
+
+void Witness::check_order(const client::Arrival& segment) {
+  const bool next = !last_index_ || (segment.index == *last_index_ + 1 && !saw_last_);
+  const bool bridge = segment.layout.is_bridge() && last_index_;
+  const Layout shown{bridge ? layout_.focus : segment.layout.focus, segment.layout.size};
+  scores().expect(Promise::gapless, next && satisfies(shown, layout_), [&] {
+    const std::string name = describe(battle_, segment.index);
+    if (!next) return fmt::format("{} came after segment {}", name, *last_index_);
+    return fmt::format("{} has focus {} and size {}, not {} and {}", name, segment.layout.focus,
+                       segment.layout.size, layout_.focus, layout_.size);
+  });
+  last_index_ = segment.index;
+  saw_last_ = (segment.flags & CutHeader::kLast) != 0;
+}
+
+void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord& index) {
+  const bool is_final = index.header.phase == Phase::result && std::exchange(awaits_final_, false);
+  if (index.header.phase == Phase::voting) awaits_final_ = true;
+  const auto wait = timed(last_picture_, now);
+  if (!wait) return;
+  Timings& timings = recorder_.record().timings;
+  const Duration stall = std::min(showing.stall, *wait + Player::kBuffer);
+  timings.watched_us += (media_->segment() + stall).count();
+  timings.stalled_us += stall.count();
+  const WallMs shown = recorder_.wall(showing.at);
+  for (const uint32_t captured : index.live_frames) {
+    timings.camera_to_screen.add(std::chrono::milliseconds(static_cast<int32_t>(shown - captured)));
+  }
+  if (is_final) battle_record_->finals_shown.add(shown, 0, 1);
+}
+
+void Witness::time_join(Time now, Code code) {
+  const auto intent = std::exchange(joining_, {});
+  const auto wait = intent ? timed(intent->scheduled, now) : std::nullopt;
+  if (!wait) return;
+  // A join that the battle's end or the viewer's leaving overtook has waited until then.
+  const bool refused = code != Code::ok && code != Code::ended;
+  const auto add = [&](Histogram& waits) { refused ? void(++waits.infinite) : waits.add(*wait); };
+  add(recorder_.record().timings.join);
+  if ((intent->marks & kAfterEnd) != 0) add(recorder_.record().timings.join_after_end);
+}
+
+void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/) {
+  const bool over = code == Code::ok || code == Code::ended || code == Code::taken_down;
+  time_join(now, over ? Code::ended : code);
+  time_taps_displayed_by(kNever);
+  switching_.reset();
+  countdown_ends_ = Time::min();
+  meter();
+  if (!last_index_) return;
+  Timings& timings = recorder_.record().timings;
+  recorder_.record().runs.add(recorder_.wall(now), 1, 1);
+  const bool undisturbed =
+      !impaired_ && !own_interruption(last_picture_) && !recorder_.in_outage(battle_, now, now);
+  if (!over && link_.interrupted_until(last_segment_, now) - last_segment_ > deadline::kInterruption) {
+    scores().excuse(Promise::gapless, Excuse::own_link);
+  } else if (!over || (code == Code::ended && !saw_last_ && undisturbed)) {
+    ++timings.broken_runs;
+    if (code == Code::out_of_window) {
+      scores().violate(Promise::gapless, describe(battle_, *last_index_ + 1) + " never came");
+    }
+  }
+  if (code == Code::ok && !saw_last_) {
+    check_way_back(now);
+    const Duration stall = std::min(player_.stall_at(now), timed(last_picture_, now).value_or(0us));
+    timings.watched_us += stall.count();
+    timings.stalled_us += stall.count();
+  }
+  last_index_.reset();
+}
+
+void Witness::on_connection_lost(Time now, const Error& /*error*/) {
+  meter();
+  link_.lose_connection();
+  if (connection_.lost != kNever) return;
+  connection_.lost = now;
+  if (connection_.served) former_ = connection_;
+}
+
+void Witness::on_tap(Time now, const client::Tap& tap) {
+  newest_tap_ = tap.number;
+  link_.ask(now, *media_, tap.layout);
+}
+
+void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
+  check_answer(now, tap, code);
+  if (code == Code::ok) {
+    switching_ = tap;
+    return;
+  }
+  if (tap.number == newest_tap_) {
+    link_.ask(now, *media_, layout_);
+    if (code == Code::superseded) {
+      scores().violate(Promise::switching, "a tap was superseded, but no other followed it");
+    }
+  }
+  time_tap({tap, code, now, now});
+}
+
+void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
+  const bool from_edge = connection_.lost == kNever && connection_.heard == now;
+  const Duration wait = now - tap.at - (from_edge ? unread_ : 0us);
+  if (from_edge) note_late_read(Promise::switching);
+  const bool given_up =
+      !from_edge && (code == Code::timeout || (code == Code::superseded && wait >= deadline::kTapAtClient));
+  // An edge that the viewer reached by its own deadline had the time to answer.
+  const bool had_time = connection_.lost >= now && connection_.since <= tap.at + deadline::kTapAtEdge;
+  const Connection& blamed = had_time || !former_.served ? connection_ : former_;
+  // A failure counts if nothing has come since, whether the connection was kept or not.
+  const Time since = std::min(tap.at, std::max(blamed.heard, last_segment_));
+
+  const bool late = wait > deadline::kSwitch;
+  const bool own_delay = late && now - link_.interrupted_until(tap.at, now) <= deadline::kSwitch;
+  const bool own_failure = given_up && link_.interrupted_until(since, now) > since;
+  if ((late || given_up) && blackout_excuses(tap, now))
+    return scores().excuse(Promise::switching, Excuse::blackout);
+  if (own_delay || own_failure) {
+    scores().excuse(Promise::switching, link_.down_since(since) ? Excuse::own_link : Excuse::lost_packets);
+  }
+  scores().expect(Promise::switching, !late || own_delay, [&] {
+    return fmt::format("a tap in {} was answered after {:.3f} s", to_string(battle_), to_seconds(wait));
+  });
+  if (given_up && !own_failure) plead({.kind = Plea::Kind::tap_given_up, .edge = blamed.edge}, since, now);
+}
+
+void Witness::check_switch(Time now, const client::Arrival& segment, Time displayed) {
+  const auto tap = std::exchange(switching_, {});
+  if (!tap) return;
+  layout_ = tap->layout;
+  if (satisfies(segment.layout, layout_)) {
+    answered_.push_back({*tap, Code::ok, now, displayed});
+    return;
+  }
+  scores().violate(Promise::switching,
+                   describe(battle_, segment.index) + " is not in the layout switched to");
+  time_tap({*tap, Code::unknown_layout, now, now});
+}
+
+void Witness::time_taps_displayed_by(Time by) {
+  std::erase_if(answered_, [&](const TimedTap& answered) {
+    if (answered.displayed <= by) time_tap(answered);
+    return answered.displayed <= by;
+  });
+}
+
+void Witness::time_tap(const TimedTap& answered) {
+  Timings& timings = recorder_.record().timings;
+  if (impaired_) return timings.impaired.add(answered);
+  const Time scheduled = answered.tap.intent.scheduled;
+  if (timed(scheduled, answered.displayed) != answered.displayed - scheduled)
+    return timings.in_outage.add(answered);
+  if (diverted_) return diverted_(answered);
+  timings.add_tap(answered, {});
+}
+
+void Witness::on_vote(Time now, const client::Cast& cast) {
+  recorder_.vote_sent(cast);
+  const bool shows_time = now < countdown_ends_ || (client_ != nullptr && client_->countdown(now) > 0us);
+  const bool timely = cast.battle == battle_ && shows_time;
+  const bool goes_on = std::exchange(last_vote_timely_, timely) && timely_.back().battle == battle_.nonce;
+  if (timely && !goes_on) timely_.push_back({battle_.nonce, now});
+  if (timely) timely_.back().until = now;
+}
+
+Standing Witness::standing(const client::Cast& cast) const {
+  const Time tapped = cast.first_sent;
+  const bool timely = std::ranges::any_of(timely_, [&](const TimelyVotes& votes) {
+    return votes.battle == cast.battle.nonce && votes.from <= tapped && tapped <= votes.until;
+  });
+  return {.timed = !impaired_ && !link_.down_since(tapped),
+          .timely = timely,
+          .link_failed = link_failure_after(tapped)};
+}
+
+Time Witness::link_failure_after(Time from) const {
+  if (!link_.down_since(from)) return kNever;
+  const auto stall = std::ranges::lower_bound(stalls_, from, {}, &Stall::began);
+  return stall != stalls_.end() && stall->sound_since < from ? stall->began : from;
+}
+
+void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
+  recorder_.vote_answered(now, cast, answer, standing(cast));
+}
+
+// Less is within what clocks may differ by anyway.
+void Witness::note_late_read(Promise promise) {
+  if (unread_ > between(0, kSkewMs)) scores().excuse(promise, Excuse::read_late);
+}
+
+void Witness::on_bytes(Time now, size_t bytes) {
+  take_bytes(now, bytes);
+  if (connection_.lost != kNever || connection_.since == kNever) {
+    connection_ = {client_ == nullptr ? 0 : client_->edge(), now};
+  }
+  connection_.heard = now;
+}
+
+// A message is metered once it has been handled, because a segment may change the rate in force.
+void Witness::take_bytes(Time now, size_t bytes) {
+  meter();
+  read_at_ = now;
+  recorder_.record().bytes_received += bytes;
+  unmetered_bytes_ = bytes;
+  unread_ = recorder_.unread_for(now);
+  if (packets_) std::ranges::copy(link_.path()->pieces(bytes), std::back_inserter(packets_->unmetered));
+}
+
+void Witness::meter() {
+  if (unmetered_bytes_ == 0) return;
+  const uint32_t bytes = std::exchange(unmetered_bytes_, 0);
+  const Rate rate = std::max(std::exchange(metered_rate_, rate_), rate_);
+  const std::vector<Piece> pieces = packets_ ? std::exchange(packets_->unmetered, {}) : std::vector<Piece>();
+  // No bitrate is in force before a viewer's first join.
+  if (!media_) return;
+  if (link_.backlog(read_at_ - unread_)) return scores().excuse(Promise::bitrate, Excuse::own_link);
+  if (blackout_backlog(read_at_ - unread_)) return scores().excuse(Promise::bitrate, Excuse::blackout);
+  note_late_read(Promise::bitrate);
+  using Windows = Meter::Windows;
+  const bool lossy = link_.loses_packets();
+  auto excess = meter_.add(read_at_, bytes, rate, lossy ? Windows::long_ones : Windows::all, unread_);
+  for (const Piece& piece : pieces) {
+    const auto burst = packets_->meter.add(piece.at, piece.bytes, rate, Windows::short_ones);
+    if (burst && lossy) excess = burst;
+  }
+  scores().expect(Promise::bitrate, !excess, [&] {
+    return fmt::format("in {}, {}{}", to_string(battle_), *excess, impaired_ ? ", on a bad link" : "");
+  });
+}
+
+}  // namespace duelcast::check

@@ -1,0 +1,181 @@
+// What viewers and hosts share: a connection that is kept up over a list of edges, and a second one that
+// races it when it falls silent. It does no I/O and reads no clock. The owner passes events in with the time,
+// and after any call asks next_wake() when to call on_wake.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/messages.h"
+
+namespace duelcast::client {
+
+// The owner's number for an edge's address.
+using EdgeNumber = uint32_t;
+// The best first, and never empty. Many clients may share one list.
+using Edges = std::shared_ptr<const std::vector<EdgeNumber>>;
+
+// Names one of a client's WebSockets.
+using Slot = uint8_t;
+inline constexpr Slot kSlots = 2;
+
+// Both sockets may be open at once, even to one edge. No call below calls back into the client before it
+// returns.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  // Starts to connect, with the owner's path and token. Client::on_open or Client::on_closed follows.
+  virtual void connect(Slot slot, EdgeNumber edge) = 0;
+  // One binary message, on an open socket.
+  virtual void send(Slot slot, std::string_view message) = 0;
+  // Abandons the connection or the attempt at once, and frees the slot. No more of its events may come.
+  virtual void disconnect(Slot slot) = 0;
+  // Nothing if the address is of no use.
+  virtual std::optional<EdgeNumber> edge_at(const std::string& url) = 0;
+};
+
+class Client {
+ public:
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  virtual ~Client() = default;
+
+  // From the transport.
+  void on_open(Time now, Slot slot);
+  void on_message(Time now, Slot slot, std::string_view message);
+  // The connection or the attempt is gone. Pass the code of an HTTP refusal: a lasting one stops the client.
+  void on_closed(Time now, Slot slot, Code code = Code::unavailable);
+
+  // kNever if nothing is due. Waking early or twice is harmless, so an owner may keep an earlier wake-up.
+  Time next_wake() const;
+  void on_wake(Time now);
+
+  // For later connections. Once it is in use, the first edge has no priority.
+  void set_edges(Edges edges) { edges_ = std::move(edges); }
+  // While the client itself does not read, it blames no edge for silence.
+  void set_stalled(Time now, bool stalled);
+  // Drops the connection, connects again at once and resumes, as after a change of network.
+  void reconnect(Time now);
+
+  // It has an open connection, which may be silent.
+  bool connected() const { return first().open(); }
+  // That connection is silent, and another edge races it.
+  bool racing() const { return silent_ && patience(); }
+  // The edge in use, or the last one tried.
+  EdgeNumber edge() const { return edge_; }
+
+ protected:
+  // `seed` spreads the clients of a lost edge over the others.
+  Client(Transport& transport, Edges edges, uint64_t seed);
+
+  // Connects, unless it is connected or trying.
+  void start(Time now);
+  void stop();
+  // Leaves the open connection, and tries another edge or stops if the error is a lasting one.
+  void fail(Time now, const Error& error);
+  // Starts the race, as a silence does.
+  void suspect(Time now);
+  // An edge has served a request, so earlier failures are forgotten.
+  void succeed();
+  const protocol::Terms& terms() const { return terms_; }
+  // Starts the silence rule afresh.
+  void expect_answer(Time now) { heard_ = now; }
+  // A deadline for the edge, put off while this client does not read and until it has read what waited.
+  Time excused(Time deadline) const;
+  bool stalled_since(Time since) const { return stall_ended_ > since; }
+
+  // On the first connection, if it is open.
+  void send_bytes(std::string_view message);
+  template <class Message>
+  void send(const Message& message) {
+    send_bytes(protocol::encode(message));
+  }
+  void send_on_both(std::string_view message);
+  bool second_open() const { return second().open(); }
+  // Puts off the closing of a second connection that is not wanted just now.
+  void keep_second(Time now);
+  // Opens, replaces or closes the second connection, as is now due.
+  void tend_second(Time now);
+
+  // On each connection that becomes the first.
+  virtual void opened(Time now) = 0;
+  // Any message but Goodbye and Terms. It may throw Refusal(malformed).
+  virtual void received(Time now, uint8_t type, std::string_view message) = 0;
+  // An open connection is gone, and another will be used.
+  virtual void lost(Time now, const Error& error) = 0;
+  virtual bool goes_on_after(Code code) { return is_transient(code); }
+  virtual void stopped(Time now, const Error& error) = 0;
+  virtual void counted(Time /*now*/, size_t /*bytes*/, bool /*on_first*/) {}
+  // How long the edge may be silent now, if it owes anything.
+  virtual std::optional<Duration> patience() const { return terms_.silence_ms * 1ms; }
+  virtual bool ends_silence(uint8_t /*type*/) const { return true; }
+  // The race begins.
+  virtual void suspected(Time /*now*/) {}
+  // Whether it needs a second connection, or another one, although the first is not silent.
+  virtual bool wants_second() const { return false; }
+  virtual void second_opened(Time /*now*/) {}
+  // Any message but Goodbye. It may throw Refusal(malformed).
+  virtual void second_received(Time /*now*/, uint8_t /*type*/, std::string_view /*message*/) {}
+  virtual Time next_deadline() const = 0;
+  virtual void run_deadlines(Time now) = 0;
+
+ private:
+  // A socket that has won a race is not used until the loss of the other has been told.
+  enum class State : uint8_t { free, opening, won, open };
+  struct Socket {
+    bool open() const { return state == State::open; }
+
+    Time began;
+    EdgeNumber edge = 0;
+    State state = State::free;
+  };
+
+  Slot second_slot() const { return 1 - first_slot_; }
+  const Socket& first() const { return sockets_[first_slot_]; }
+  const Socket& second() const { return sockets_[second_slot()]; }
+  bool idle() const { return !connected() && next_attempt_ == kNever; }
+
+  void connect(Time now, EdgeNumber edge);
+  void drop(Slot slot);
+  void adopt(Time now, Slot slot);
+  void take(Time now, Slot slot, std::string_view message);
+  void lose(Time now, Slot slot, const Error& error);
+  void rest(Time now, Code code);
+  void change_over(Time now);
+  void try_another(Time now);
+  std::optional<EdgeNumber> next_edge();
+  void prefer(const std::vector<std::string>& urls);
+  Time silence_deadline() const;
+  Time second_deadline() const;
+  Duration jittered(Duration longest);
+  uint64_t random();
+
+  Transport& transport_;
+  Edges edges_;
+  // The edges that are left to try in this round, the next one last.
+  std::vector<EdgeNumber> round_;
+  // The first is the connection in use, or else the older attempt.
+  std::array<Socket, kSlots> sockets_;
+  uint64_t seed_;
+  Time heard_;
+  Time patient_until_;
+  Time next_attempt_ = kNever;
+  Time second_kept_until_;
+  Time stall_ended_;
+  // The longest wait after the last failure, or zero if an edge has served since.
+  Duration rest_{};
+  // The longest that the newest attempt has before it is replaced, or zero likewise.
+  Duration turn_{};
+  // The least that a connection has taken to open on this path.
+  std::optional<Duration> handshake_;
+  protocol::Terms terms_;
+  EdgeNumber edge_ = 0;
+  Slot first_slot_ = 0;
+  bool silent_ = false;
+  bool stalled_ = false;
+};
+
+}  // namespace duelcast::client

@@ -1,0 +1,194 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <cmath>
+
+#include "base/files.h"
+#include "commands/options.h"
+#include "fleet/fleet_edits.h"
+
+namespace duelcast {
+namespace {
+
+// A mixer's threads share the decoding of a battle, so a few large mixers do better than many small ones.
+constexpr double kMostMixerThreads = 8;
+
+struct FleetOptions {
+  std::filesystem::path path;
+  std::vector<std::string> machines;
+  std::filesystem::path machines_file;
+  FleetShape shape{.cell_size = 5, .shards = 5, .lanes = 5};
+  WantedLoad load;
+  std::string codec;
+  std::vector<std::string> drain;
+  std::vector<std::string> undrain;
+  std::vector<std::string> remove;
+  std::vector<std::pair<std::string, std::string>> replace;
+};
+
+// "NAME=ADDRESS", or a name or address to look up. "@CORES" may follow, and gives 0 if it does not.
+FleetMachine parse_machine(const std::string& text) {
+  const std::vector<std::string> sized = absl::StrSplit(text, absl::MaxSplits('@', 1));
+  uint32_t cores = 0;
+  if (sized.size() > 1 && (!absl::SimpleAtoi(sized[1], &cores) || cores == 0))
+    throw Refusal(Code::malformed, fmt::format("machine \"{}\" needs a number of cores after the @", text));
+  const std::pair<std::string, std::string> parts = absl::StrSplit(sized[0], absl::MaxSplits('=', 1));
+  const std::string& host = parts.second.empty() ? parts.first : parts.second;
+  boost::asio::io_context io;
+  boost::system::error_code error;
+  const auto found = boost::asio::ip::tcp::resolver(io).resolve(host, "0", {}, error);
+  if (error)
+    throw Refusal(Code::malformed, fmt::format("cannot find machine \"{}\": {}", host, error.message()));
+  return {parts.first, found.begin()->endpoint().address().to_string(), cores};
+}
+
+// Those that have a node which is not draining. The file has no sizes, so they count as alike.
+std::vector<FleetMachine> machines_in(const FleetFile& file) {
+  std::vector<FleetMachine> machines;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.machine.empty() || node.member.draining) continue;
+    if (std::ranges::count(machines, node.machine, &FleetMachine::name) == 0)
+      machines.push_back({node.machine, node.address});
+  }
+  return machines;
+}
+
+// New nodes go on the machines that are named, or else on those of the file.
+std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetFile& file) {
+  std::vector<std::string> names = options.machines;
+  if (!options.machines_file.empty()) {
+    const std::string text = read_whole_file(options.machines_file);
+    absl::string_view rest = text;
+    absl::ConsumePrefix(&rest, "\xEF\xBB\xBF");
+    for (const auto name : absl::StrSplit(rest, absl::ByAnyChar(" ,\t\r\n"), absl::SkipEmpty()))
+      names.emplace_back(name);
+  }
+  std::vector<FleetMachine> machines;
+  std::ranges::transform(names, std::back_inserter(machines), parse_machine);
+  if (machines.empty()) return machines_in(file);
+  const auto unsized = std::ranges::count(machines, 0U, &FleetMachine::cores);
+  if (unsized != 0 && unsized != std::ssize(machines))
+    throw Refusal(Code::malformed, "give the cores of every machine, or of none");
+  for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
+  return machines;
+}
+
+// A count that is given wins over the estimate. With neither, an existing file keeps what it has.
+FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file,
+                        std::vector<FleetMachine> machines) {
+  const uint32_t smallest = machines.empty() ? 1 : std::ranges::min(machines, {}, &FleetMachine::cores).cores;
+  for (const FleetMachine& old : machines_in(file)) {
+    if (std::ranges::count(machines, old.name, &FleetMachine::name) == 0)
+      machines.push_back({old.name, old.address, smallest});
+  }
+  const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
+  const FleetShape estimated = shape_for(options.load, file.settings, machines, options.shape);
+  FleetShape shape = options.shape;
+  for (const auto& [flag, count] : {std::pair{"--edges", &FleetShape::edges},
+                                    {"--relays", &FleetShape::relays},
+                                    {"--mixers", &FleetShape::mixers},
+                                    {"--stage-cells", &FleetShape::stage_cells},
+                                    {"--tally-cells", &FleetShape::tally_cells}}) {
+    if (command.count(flag) == 0) shape.*count = estimate || file.nodes.empty() ? estimated.*count : 0;
+  }
+  return shape;
+}
+
+void print_summary(const FleetFile& file, const std::filesystem::path& path) {
+  const FleetPtr fleet = file.fleet();
+  std::set<std::string> machines;
+  for (const NodeEntry& node : file.nodes) machines.insert(node.address);
+  std::vector<std::string> counts;
+  counts.reserve(kRoles.size());
+  for (const Role role : kRoles)
+    counts.push_back(fmt::format("{} {}", fleet->with_role(role).size(), name_of(role)));
+  fmt::print("Wrote {}: {} nodes on {} machines ({})\n", path.string(), file.nodes.size(), machines.size(),
+             fmt::join(counts, ", "));
+}
+
+void write_fleet(const CLI::App& command, const FleetOptions& options) {
+  FleetFile file =
+      exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
+  for (const auto& [old, fresh] : options.replace) replace_machine(file, old, parse_machine(fresh));
+  for (const std::string& name : options.drain) set_draining(file, name, true);
+  for (const std::string& name : options.undrain) set_draining(file, name, false);
+  const size_t edges_before = file.edge_urls().size();
+  const size_t cells_before = file.cells.size();
+  const std::vector<FleetMachine> machines = machines_for(options, file);
+  const double threads = std::ceil(mixing_threads(options.load));
+  if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
+    file.settings.mixer_threads = static_cast<uint32_t>(
+        std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));
+  }
+  grow(file, wanted_shape(command, options, file, machines));
+  std::string new_cells;
+  for (size_t i = cells_before; i < file.cells.size(); ++i)
+    new_cells += fmt::format(" {}", file.cells[i].number);
+  place_on_machines(file, machines);
+  if (file.edge_urls().size() > edges_before && command.count("--relays") == 0)
+    add_missing_relays(file, machines);
+  for (const std::string& name : options.remove) remove_drained(file, name);
+  file.save(options.path);
+
+  print_summary(file, options.path);
+  if (threads > 0 && options.load.codec == CodecKind::h264) {
+    fmt::print("H.264 at that load needs {} mixing threads, each with a core. The fleet has {}.\n", threads,
+               file.fleet()->with_role(Role::mixer).size() * file.settings.mixer_threads);
+  }
+  for (const FleetMachine& machine : machines) {
+    if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
+    fmt::print("No node is needed on {}\n", machine.name);
+  }
+  fmt::print("Copy it to every machine{}.\n",
+             new_cells.empty() ? "" : ", start the nodes, then run `duelcast found" + new_cells + "`");
+}
+
+}  // namespace
+
+void add_fleet(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("fleet", "Write a fleet file for a list of machines, or change one");
+  auto options = std::make_shared<FleetOptions>();
+  command.add_option("file", options->path, "The fleet file")->required();
+  command
+      .add_option(
+          "--machines", options->machines,
+          "Where new nodes go: host names, addresses or NAME=ADDRESS, each with @CORES if they differ")
+      ->delimiter(',');
+  command.add_option("--machines-file", options->machines_file, "The same, one a line");
+  const auto add_load = [&](const std::string& name, double& value, const std::string& help) {
+    command.add_option(name, value, help)
+        ->check(CLI::Range(0.0, 1e8))
+        ->capture_default_str()
+        ->group("Wanted load");
+  };
+  add_load("--viewers", options->load.viewers, "Viewers at once");
+  add_load("--battles", options->load.battles, "Battles at once");
+  add_load("--votes-per-s", options->load.votes_per_s, "Votes a second at the peak");
+  add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
+  add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
+  add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one synthetic rendition");
+  command.add_option("--codec", options->codec, "The battles' codec: h264, or synthetic with --mix-cpu-ms")
+      ->check(CLI::IsMember({"h264", "synthetic"}))
+      ->group("Wanted load");
+  add_shape_options(command, options->shape);
+  const auto add_edit = [&](const std::string& name, auto& value, const std::string& help) {
+    return command.add_option(name, value, help)->group("Changes");
+  };
+  add_edit("--drain", options->drain, "Nodes, machines or cell numbers that take no new work")
+      ->delimiter(',');
+  add_edit("--undrain", options->undrain, "The same, taking work again")->delimiter(',');
+  add_edit("--remove", options->remove, "The same, once drained and idle")->delimiter(',');
+  add_edit("--replace", options->replace, "OLD NEW: moves a dead machine's nodes to a new one");
+  command.callback([&command, options] {
+    if (options->codec.empty() ? command.count("--mix-cpu-ms") > 0 : options->codec == "synthetic")
+      options->load.codec = CodecKind::synthetic;
+    write_fleet(command, *options);
+  });
+}
+
+}  // namespace duelcast

@@ -1,0 +1,97 @@
+#include "runtime/log/inspect.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "base/wire.h"
+#include "commands/commands.h"
+#include "common/media/synthetic/frames.h"
+#include "contracts/model/segment.h"
+#include "contracts/protocol/battle_json.h"
+#include "runtime/log/folder_disk.h"
+
+namespace duelcast {
+namespace {
+
+struct InspectOptions {
+  std::filesystem::path path;
+  bool all = false;
+};
+
+void print_header(const Segment& segment) {
+  const CutHeader& header = segment.header;
+  std::vector<std::string> seats;
+  for (const HostNumber host : header.seating) seats.push_back(host == kNoHost ? "-" : std::to_string(host));
+  fmt::print("layout     {}\nindex      {}\nphase      {}{}{}{}\n", to_string(segment.layout), header.index,
+             name_of(header.phase), (header.flags & CutHeader::kStale) != 0 ? ", stale" : "",
+             (header.flags & CutHeader::kLast) != 0 ? ", last" : "",
+             (header.flags & CutHeader::kLost) != 0 ? ", result lost" : "");
+  fmt::print("cut_ms     {}\ncountdown  {} segments\nversion    {}\nseating    {}\ncounts     {}\n",
+             header.cut_ms, header.countdown, header.version, fmt::join(seats, " "),
+             fmt::join(header.counts, " "));
+}
+
+std::string describe(const synthetic::MixedTile& tile) {
+  static constexpr std::array kStates = {"live", "held", "placeholder", "blanked"};
+  if (tile.host == kNoHost) return fmt::format("[seat {} empty]", tile.seat);
+  return fmt::format("[host {} {} #{}, {} points]", tile.host, kStates.at(static_cast<size_t>(tile.state)),
+                     tile.frame_number, tile.points);
+}
+
+void print_video(std::string_view track, bool all) {
+  // The second word of a CMAF fragment names its first box.
+  if (track.size() >= 8 && (track.substr(4, 4) == "moof" || track.substr(4, 4) == "styp")) {
+    fmt::print("  an H.264 CMAF fragment\n");
+    return;
+  }
+  size_t number = 0;
+  const size_t frames = synthetic::read_mixed_track(track, [&](const synthetic::MixedFrame& frame) {
+    if (number++ > 0 && !all) return;
+    fmt::print("  frame {}:", number - 1);
+    for (const synthetic::MixedTile& tile : frame.tiles) fmt::print(" {}", describe(tile));
+    fmt::print("\n");
+  });
+  fmt::print("  {} synthetic frames, with good checksums\n", frames);
+}
+
+void print_segment(const Bytes& bytes, bool all) {
+  wire::Reader reader(bytes);
+  if (reader.get<uint8_t>() != Segment::kType) throw Refusal(Code::malformed, "its first byte is not 1");
+  const auto segment = reader.get<Segment>();
+  if (!segment.layout.exists() || segment.header.phase > Phase::ended) {
+    throw Refusal(Code::malformed, "its layout or phase is unknown");
+  }
+  print_header(segment);
+  for (const Track& track : segment.tracks) {
+    fmt::print("track      kind {}, {} bytes\n", static_cast<int>(track.kind), track.data.size());
+    if (track.kind == TrackKind::video) print_video(track.data.view(), all);
+  }
+}
+
+void inspect(const InspectOptions& options) {
+  if (is_directory(options.path)) {
+    FolderDisk disk(options.path, FolderDisk::Access::look);
+    fmt::print("{}", describe_logs(disk, options.all));
+    return;
+  }
+  const Bytes bytes(read_whole_file(options.path));
+  try {
+    print_segment(bytes, options.all);
+  } catch (const Refusal& refusal) {
+    throw Refusal(Code::malformed,
+                  fmt::format("{} is not a sound segment: {}", options.path.string(), refusal.what()));
+  }
+}
+
+}  // namespace
+
+void add_inspect(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("inspect", "Decode a segment file, or a node's data folder");
+  auto options = std::make_shared<InspectOptions>();
+  command.add_option("path", options->path, "The file or folder")->required();
+  command.add_flag("--all", options->all, "List every frame, or every log entry");
+  command.callback([options] { inspect(*options); });
+}
+
+}  // namespace duelcast

@@ -1,0 +1,74 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "base/error.h"
+#include "commands/commands.h"
+
+namespace duelcast {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+void add_commands(CLI::App& app) {
+  add_up(app);
+  add_node(app);
+  add_machine(app);
+  add_fleet(app);
+  add_found(app);
+  add_status(app);
+  add_inspect(app);
+  add_host(app);
+  add_watch(app);
+  add_vote(app);
+  add_demo(app);
+  add_token(app);
+  add_load(app);
+}
+
+int fail(const std::exception& error, int status) {
+  std::cerr << "duelcast: " << error.what() << '\n';
+  return status;
+}
+
+int run(int argc, char** argv) {
+  // Both then come as errors of the write.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("duelcast"));
+  spdlog::cfg::load_env_levels();
+
+  CLI::App app("Mixes and delivers live host battles.", "duelcast");
+  app.set_version_flag("--version", DUELCAST_VERSION);
+  app.require_subcommand(1);
+  add_commands(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::RuntimeError& exit) {
+    return exit.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    std::cerr << "duelcast: " << error.what() << " (see --help)\n";
+    return kBadInput;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace duelcast
+
+int main(int argc, char** argv) {
+  using namespace duelcast;
+  try {
+    return run(argc, argv);
+  } catch (const Refusal& refusal) {
+    return fail(refusal, refusal.code() == Code::malformed ? kBadInput : kFailed);
+  } catch (const std::exception& error) {
+    return fail(error, kFailed);
+  }
+}

@@ -1,0 +1,63 @@
+#include "demo/crowd.h"
+
+#include <algorithm>
+
+namespace duelcast::tools {
+namespace {
+
+constexpr size_t kVoters = 20;
+constexpr Duration kRound = 100ms;
+constexpr size_t kRoundsOfAFavourite = 30;
+
+}  // namespace
+
+Crowd::Voter::Voter(Gateway& gateway, const client::Edges& edges, const std::string& token,
+                    client::ViewerListener& listener)
+    : socket(gateway.network(), "/v1/watch", token), viewer(socket, edges, random_number(), listener) {
+  socket.drive(viewer);
+}
+
+Crowd::Crowd(Gateway& gateway, const BattleId& battle, const Keys& keys, size_t hosts)
+    : battle_(battle),
+      hosts_(hosts),
+      alarm_(gateway.network(), [this](Time now) { vote(now); }),
+      random_(random_number()) {
+  const client::Edges edges = gateway.find_edges(battle, own_token(keys, battle));
+  client::ViewerListener& listener = *this;
+  for (size_t i = 0; i < kVoters; ++i)
+    voters_.emplace_back(gateway, edges, own_token(keys, battle), listener);
+  alarm_.set(client::steady_now());
+}
+
+bool Crowd::finished() const {
+  return closed_ &&
+         std::ranges::all_of(voters_, [](const Voter& voter) { return voter.viewer.open_votes() == 0; });
+}
+
+std::vector<uint64_t> Crowd::acknowledged() const {
+  std::vector<uint64_t> counts(hosts_);
+  for (const auto& [id, host] : saved_) ++counts.at(host);
+  return counts;
+}
+
+// Half of the votes go to a favourite that changes, so that the lead does too.
+void Crowd::vote(Time now) {
+  if (closed_) return;
+  const size_t favourite = rounds_++ / kRoundsOfAFavourite;
+  for (Voter& voter : voters_) {
+    const HostNumber host = (random_() % 2 == 0 ? favourite : random_()) % hosts_;
+    voter.viewer.vote(now, battle_, random_vote_id(), host);
+    voter.socket.review_deadline();
+  }
+  alarm_.set(now + kRound);
+}
+
+void Crowd::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
+  closed_ = closed_ || answer.verdict == Verdict::closed;
+  if (!answer.saved() || !saved_.emplace(cast.vote.id, answer.host).second || random_() % 20 != 0) return;
+  // As if the answer had been lost.
+  ++repeats_;
+  voters_[random_() % kVoters].viewer.resend(now, cast);
+}
+
+}  // namespace duelcast::tools

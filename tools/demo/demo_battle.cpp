@@ -1,0 +1,113 @@
+#include "demo/demo_battle.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "common/media/scoreboard.h"
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/battle_json.h"
+
+namespace duelcast::tools {
+namespace {
+
+constexpr Size kSize = 1;
+constexpr std::array<Focus, 6> kTour = {seat_focus(0), seat_focus(1), pair_focus(2, 3),
+                                        kLeaderFocus,  seat_focus(3), kGridFocus};
+constexpr Duration kTapPeriod = 1700ms;
+// For a machine that is busy with other work.
+constexpr Duration kSlack = 30s;
+
+BattleSpec demo_spec(CodecKind codec, Duration voting) {
+  BattleSpec spec{
+      .media = {.codec = codec}, .voting_ms = static_cast<uint32_t>(voting / 1ms), .result_ms = 2000};
+  for (const std::string name : {"Red", "Blue", "Green", "Amber"}) {
+    const size_t number = spec.hosts.size();
+    spec.hosts.push_back({fmt::format("host-{}", number), name, fmt::format("room-{}", number)});
+  }
+  return spec;
+}
+
+BattleId create(Gateway& gateway, const std::string& key, const BattleSpec& spec) {
+  const auto minted = gateway.call({.method = "POST", .target = "/v1/battle-ids", .bearer = key});
+  const BattleId id = parse_battle_id(minted.at("id").as_string());
+  gateway.call(
+      {.method = "PUT", .target = battle_path(id), .bearer = key, .body = serialize(spec_to_json(spec))});
+  return id;
+}
+
+}  // namespace
+
+DemoBattle::DemoBattle(Gateway& gateway, Screen& screen, const Keys& keys, CodecKind codec, Duration voting)
+    : gateway_(gateway),
+      screen_(screen),
+      platform_key_(keys.platform.at(0)),
+      spec_(demo_spec(codec, voting)),
+      id_(create(gateway, platform_key_, spec_)),
+      viewer_token_(own_token(keys, id_)),
+      crowd_(gateway, id_, keys, spec_.hosts.size()),
+      watcher_(gateway, screen, id_, viewer_token_, {kGridFocus, kSize}),
+      tap_alarm_(gateway.network(), [this](Time now) { switch_layout(now); }) {
+  for (const HostSpec& host : spec_.hosts) feeders_.emplace_back(gateway, id_, own_token(keys, id_, host.id));
+  tap_alarm_.set(client::steady_now() + kTapPeriod);
+}
+
+void DemoBattle::switch_layout(Time now) {
+  if (watcher_.end()) return;
+  watcher_.switch_to({kTour[taps_++ % kTour.size()], kSize});
+  tap_alarm_.set(now + kTapPeriod);
+}
+
+void DemoBattle::wait_for(const std::function<bool()>& done, Duration limit) {
+  const auto broken = [&] { return watcher_.end() && watcher_.end()->code != Code::ended; };
+  if (!gateway_.run_until([&] { return done() || broken(); }, limit + kSlack)) {
+    throw std::runtime_error("the battle has stopped moving");
+  }
+  if (broken()) throw std::runtime_error(watcher_.end()->message);
+}
+
+void DemoBattle::play_for(Duration picture) {
+  const size_t segments = picture / spec_.media.segment();
+  wait_for([&] { return watcher_.totals().segments >= segments || watcher_.end(); }, picture);
+}
+
+void DemoBattle::finish(bool others_vote) {
+  wait_for([&] { return watcher_.end() && crowd_.finished(); },
+           1ms * (spec_.voting_ms + spec_.result_ms) + deadline::kGrace);
+  const Watcher::Totals& totals = watcher_.totals();
+  screen_.say(fmt::format(
+      "The viewer got {} segments with {} gaps, and made {} switches ({} refused). The slowest took {} ms to "
+      "arrive.",
+      totals.segments, totals.gaps, totals.switches, totals.refused_switches, totals.longest_switch / 1ms));
+  if (totals.gaps > 0) throw std::runtime_error("the viewer's run had a gap");
+  if (std::ranges::any_of(feeders_, [](const Feeder& feeder) { return feeder.saved_chunks() == 0; })) {
+    throw std::runtime_error("a host's picture never arrived");
+  }
+  check_result(others_vote);
+}
+
+void DemoBattle::check_result(bool others_vote) {
+  const Battle battle =
+      battle_from_json(gateway_.call({.target = battle_path(id_), .bearer = platform_key_}));
+  if (battle.outcome != Outcome::exact) throw std::runtime_error("the battle has no exact result");
+  const std::vector<uint64_t> acknowledged = crowd_.acknowledged();
+  bool agrees = true;
+  uint64_t from_others = 0;
+  screen_.say(fmt::format("  {:<8}{:>14}{:>14}{:>14}", "Host", "Final tally", "On screen", "Acknowledged"));
+  for (size_t host = 0; host < acknowledged.size(); ++host) {
+    const uint64_t points = battle.points.at(host).total();
+    const uint64_t shown = watcher_.view().header.counts.at(host);
+    screen_.say(fmt::format("  {:<8}{:>14}{:>14}{:>14}", spec_.hosts[host].name, points_text(points),
+                            points_text(shown), points_text(acknowledged[host])));
+    agrees = agrees && points == shown && points >= acknowledged[host];
+    from_others += points - acknowledged[host];
+  }
+  if (!agrees || (from_others > 0 && !others_vote)) {
+    throw std::runtime_error("the final tally differs from the acknowledged votes");
+  }
+  screen_.say(
+      fmt::format("The result is exact. {} votes were sent twice, and each counted once.", crowd_.repeats()));
+  if (from_others > 0) screen_.say(fmt::format("{} more votes came from outside the demo.", from_others));
+}
+
+}  // namespace duelcast::tools

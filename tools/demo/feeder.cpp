@@ -1,0 +1,80 @@
+#include "demo/feeder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/media/feed_size.h"
+#include "common/media/h264/test_picture.h"
+#include "common/media/synthetic/frames.h"
+
+namespace duelcast::tools {
+
+Feeder::Feeder(Gateway& gateway, const BattleId& battle, const std::string& token,
+               std::unique_ptr<VideoFile> video)
+    : video_(std::move(video)),
+      socket_(gateway.network(), "/v1/feed", token),
+      host_(socket_, gateway.find_edges(battle, token), random_number(), *this),
+      alarm_(gateway.network(), [this](Time now) { send_due(now); }) {
+  socket_.drive(host_);
+  host_.feed(client::steady_now(), battle);
+}
+
+void Feeder::on_feed_started(Time now, const protocol::FeedStarted& feed) {
+  size_ = feed_size_for(feed.media);
+  if (feed_) return;
+  if (video_ && feed.media.codec != CodecKind::h264) {
+    host_.close();
+    end_ = {Code::malformed, "a video needs a battle whose codec is h264"};
+    return;
+  }
+  feed_ = feed;
+  start_ = now;
+  prepare_next();
+}
+
+void Feeder::on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& answer) {
+  if (answer.code == Code::ok) {
+    ++saved_chunks_;
+  } else if (answer.code != Code::superseded && answer.code != Code::ended) {
+    spdlog::warn("chunk {} was refused ({}): {}", answer.number, name_of(answer.code), answer.message);
+  }
+}
+
+void Feeder::on_connection_lost(Time /*now*/, const Error& error) {
+  spdlog::warn("trying another edge: {}", error.message);
+}
+
+void Feeder::on_stopped(Time /*now*/, const Error& error) {
+  end_ = error;
+  alarm_.set(kNever);
+}
+
+void Feeder::prepare_next() {
+  next_ = std::async(std::launch::async,
+                     [this, index = index_, size = size_] { return make_chunk(index, size); });
+  alarm_.set(start_ + feed_->media.segment() * static_cast<int64_t>(index_));
+}
+
+void Feeder::send_due(Time now) {
+  if (next_.wait_for(0s) != std::future_status::ready) return alarm_.set(now + 5ms);
+  host_.send_chunk(next_.get());
+  // A host that has fallen behind goes on from now. Catching up would only flood the battle's queue.
+  const Duration period = feed_->media.segment();
+  start_ = std::max(start_, now - period * static_cast<int64_t>(++index_));
+  prepare_next();
+}
+
+Bytes Feeder::make_chunk(Index index, protocol::FeedSize size) {
+  const Media& media = feed_->media;
+  const uint64_t first = media.first_frame(index);
+  if (media.codec == CodecKind::synthetic) {
+    return synthetic::make_chunk(media, feed_->host, first, media.frames_in(index), random_number()).chunk;
+  }
+  if (video_) return chunk_within(media, size, video_->clip(media, index));
+  h264::Clip clip;
+  for (size_t k = 0; k < media.frames_in(index); ++k) {
+    clip.push_back(h264::test_picture(360, 640, feed_->host, first + k));
+  }
+  return chunk_within(media, size, std::move(clip));
+}
+
+}  // namespace duelcast::tools

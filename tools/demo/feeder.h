@@ -1,0 +1,49 @@
+// A host that sends a chunk in every period, until its feed is over.
+#pragma once
+
+#include <future>
+
+#include "client/host.h"
+#include "client/net/web_socket.h"
+#include "demo/gateway.h"
+#include "demo/video_file.h"
+
+namespace duelcast::tools {
+
+class Feeder final : client::HostListener {
+ public:
+  // Without a video it sends synthetic frames or the test picture, as the battle's codec asks.
+  Feeder(Gateway& gateway, const BattleId& battle, const std::string& token,
+         std::unique_ptr<VideoFile> video = {});
+
+  const std::optional<protocol::FeedStarted>& feed() const { return feed_; }
+  // Why the feed is over, once it is.
+  const std::optional<Error>& end() const { return end_; }
+  uint64_t saved_chunks() const { return saved_chunks_; }
+
+ private:
+  void on_feed_started(Time now, const protocol::FeedStarted& feed) override;
+  void on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) override;
+  void on_feed_size(Time /*now*/, const protocol::FeedSize& size) override { size_ = size; }
+  void on_connection_lost(Time now, const Error& error) override;
+  void on_stopped(Time now, const Error& error) override;
+
+  void prepare_next();
+  void send_due(Time now);
+  Bytes make_chunk(Index index, protocol::FeedSize size);
+
+  std::unique_ptr<VideoFile> video_;
+  client::WebSocket socket_;
+  client::Host host_;
+  client::Alarm alarm_;
+  std::optional<protocol::FeedStarted> feed_;
+  protocol::FeedSize size_;
+  std::optional<Error> end_;
+  uint64_t saved_chunks_ = 0;
+  Time start_;
+  Index index_ = 0;
+  // Made on another thread, so that encoding does not hold up the connection. Its destructor waits for that.
+  std::future<Bytes> next_;
+};
+
+}  // namespace duelcast::tools

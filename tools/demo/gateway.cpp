@@ -1,0 +1,73 @@
+#include "demo/gateway.h"
+
+#include <boost/json/value_to.hpp>
+
+#include "base/crypto.h"
+#include "contracts/protocol/battle_json.h"
+
+namespace duelcast::tools {
+namespace {
+
+constexpr Duration kPatience = 8s;
+constexpr Duration kRetryPause = 200ms;
+
+}  // namespace
+
+uint64_t random_number() {
+  return std::bit_cast<uint64_t>(wire::decode<std::array<char, 8>>(random_bytes(8)));
+}
+
+std::string own_token(const Keys& keys, const BattleId& battle, const std::string& host) {
+  // Viewers who share a token share its limits.
+  const std::string subject = host.empty() ? std::to_string(random_number()) : host;
+  return sign_token(keys.tokens.at(0),
+                    {.role = host.empty() ? TokenRole::viewer : TokenRole::host,
+                     .grant = {.battle = battle, .host = subject},
+                     .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
+}
+
+Gateway::Gateway(const std::filesystem::path& ca, size_t connections_per_edge)
+    : signals_(io_, SIGINT, SIGTERM), network_(io_, {.ca = ca}), http_(network_, connections_per_edge) {
+  signals_.async_wait([this](auto error, int) { interrupted_ = !error; });
+}
+
+bool Gateway::run_until(const std::function<bool()>& done, Duration limit) {
+  const Time deadline = client::steady_now() + limit;
+  while (!done()) {
+    if (interrupted_) throw Interrupted();
+    if (client::steady_now() >= deadline) return false;
+    io_.run_one_until(deadline);
+  }
+  return true;
+}
+
+void Gateway::send(client::HttpRequest request, Reply<boost::json::value> reply) {
+  attempt(std::move(request), std::move(reply), client::steady_now() + kPatience);
+}
+
+void Gateway::attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline) {
+  const client::EdgeNumber edge = (*edges_)[failures_ % edges_->size()];
+  http_.send(edge, request, [=, this](Result<client::HttpAnswer> answer) {
+    if (answer) return reply(parse_json(answer->body));
+    if (!is_transient(answer.error().code) || client::steady_now() >= deadline) return reply(answer.error());
+    ++failures_;
+    auto pause = std::make_shared<boost::asio::steady_timer>(io_, kRetryPause);
+    pause->async_wait([this, pause, request, reply, deadline](auto) { attempt(request, reply, deadline); });
+  });
+}
+
+boost::json::value Gateway::call(client::HttpRequest request) {
+  std::optional<Result<boost::json::value>> answer;
+  send(std::move(request), [&](Result<boost::json::value> result) { answer = std::move(result); });
+  run_until([&] { return answer.has_value(); });
+  if (answer->has_error()) throw Refusal(answer->error().code, answer->error().message);
+  return **answer;
+}
+
+client::Edges Gateway::find_edges(const BattleId& battle, const std::string& token) {
+  const auto answer = call({.target = battle_path(battle) + "/edges", .bearer = token});
+  const auto urls = boost::json::value_to<std::vector<std::string>>(answer.at("edges"));
+  return urls.empty() ? edges_ : network_.edges_of(urls);
+}
+
+}  // namespace duelcast::tools

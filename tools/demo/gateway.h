@@ -1,0 +1,55 @@
+// The event loop and the HTTP calls of a command that talks to edges.
+#pragma once
+
+#include <boost/asio/signal_set.hpp>
+#include <boost/json/value.hpp>
+
+#include "client/net/http_client.h"
+#include "contracts/protocol/tokens.h"
+
+namespace duelcast::tools {
+
+// SIGINT or SIGTERM came.
+struct Interrupted : std::runtime_error {
+  Interrupted() : std::runtime_error("interrupted") {}
+};
+
+// From the system's secure source.
+uint64_t random_number();
+inline VoteId random_vote_id() { return {random_number(), random_number()}; }
+
+// A token for a day, signed with a fleet's own key: a viewer's, or that of the host with this ID.
+std::string own_token(const Keys& keys, const BattleId& battle, const std::string& host = {});
+
+inline std::string battle_path(const BattleId& battle) { return "/v1/battles/" + to_string(battle); }
+
+class Gateway {
+ public:
+  explicit Gateway(const std::filesystem::path& ca = {}, size_t connections_per_edge = 32);
+
+  void set_edges(const std::vector<std::string>& urls) { edges_ = network_.edges_of(urls); }
+  client::Network& network() { return network_; }
+
+  // Runs the loop until `done` holds, which it returns, or the limit passes. Throws Interrupted.
+  bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::years(1));
+
+  // After a transient error it tries the next edge, for some seconds.
+  void send(client::HttpRequest request, Reply<boost::json::value> reply);
+  // The same, running the loop meanwhile. Throws Refusal.
+  boost::json::value call(client::HttpRequest request);
+  // Where the battle's clients should connect.
+  client::Edges find_edges(const BattleId& battle, const std::string& token);
+
+ private:
+  void attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline);
+
+  boost::asio::io_context io_;
+  boost::asio::signal_set signals_;
+  client::Network network_;
+  client::HttpClient http_;
+  client::Edges edges_;
+  size_t failures_ = 0;
+  bool interrupted_ = false;
+};
+
+}  // namespace duelcast::tools

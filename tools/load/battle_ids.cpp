@@ -1,0 +1,28 @@
+#include "load/battle_ids.h"
+
+#include "contracts/placement/homes.h"
+
+namespace duelcast::load {
+
+BattleIds::BattleIds(const Fleet& fleet, const std::vector<PlannedBattle>& plan, uint64_t key,
+                     const std::map<CellNumber, Epoch>& epochs)
+    : key_(key), ids_(plan.size()) {
+  const Homes& homes = fleet.homes();
+  for (BattleNumber first = 0; first < plan.size() && plan[first].rank == first + 1; ++first) {
+    const MachineNumber home = homes.home_of(mix64(key, first));
+    const Cell& cell = *fleet.find_cell(homes.cells_near(home, Role::stage).at(0));
+    for (std::optional<BattleNumber> battle = first; battle; battle = plan[*battle].next) {
+      const uint64_t nonce = battle == first ? mix64(key, first) : homes.nonce_at(home, mix64(key, *battle));
+      ids_[*battle] = {{epochs.at(cell.number), cell.number, static_cast<LogNumber>(nonce % cell.logs)},
+                       nonce};
+    }
+  }
+}
+
+std::vector<uint64_t> BattleIds::nonces() const {
+  std::vector<uint64_t> nonces(ids_.size());
+  std::ranges::transform(ids_, nonces.begin(), &BattleId::nonce);
+  return nonces;
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,127 @@
+#include "load/machine_meter.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/json.hpp>
+#include <condition_variable>
+#include <fstream>
+#include <sstream>
+
+#include "base/json_text.h"
+#include "client/net/network.h"
+#include "fleet/admin_client.h"
+
+namespace duelcast::load {
+namespace {
+
+constexpr double kMbitPerByte = 8e-6;
+constexpr Duration kMetricsLimit = 500ms;
+
+struct NodeFigure {
+  std::string_view name;
+  const char* metric;
+  // For each unit that a counter grows. It is 0 for a gauge.
+  double rate;
+};
+constexpr auto kNodeFigures =
+    std::to_array<NodeFigure>({{"cores", "duelcast_cpu_seconds", 1},
+                               {"link_mbit", "duelcast_link_sent_bytes_total", kMbitPerByte},
+                               {"client_mbit", "duelcast_client_sent_bytes_total", kMbitPerByte},
+                               {"pings", "duelcast_link_pings_total", 1},
+                               {"links", "duelcast_links_open", 0},
+                               {"viewers", "duelcast_viewers", 0}});
+
+// The numbers on the last line of a kernel's table that starts with `label`, or zeros.
+std::array<double, 12> row_of(const char* table, const std::string& label) {
+  std::array<double, 12> numbers{};
+  std::ifstream file(table);
+  for (std::string line; std::getline(file, line);) {
+    line.erase(0, line.find_first_not_of(' '));
+    if (!line.starts_with(label)) continue;
+    std::istringstream rest(line.substr(label.size()));
+    for (double& number : numbers) rest >> number;
+  }
+  return numbers;
+}
+
+// Lets a thread sleep for the span. False if it was told to stop.
+bool pause_for(Duration span, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
+  return !stop.stop_requested();
+}
+
+}  // namespace
+
+MachineMeter::MachineMeter(const FleetFile& fleet, Options options)
+    : fleet_(fleet),
+      options_(std::move(options)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+std::map<int64_t, Reading> MachineMeter::take_seconds() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(seconds_, {});
+}
+
+Reading MachineMeter::totals() const {
+  const auto link = row_of("/proc/net/dev", options_.interface + ":");
+  const auto tcp = row_of("/proc/net/snmp", "Tcp:");
+  const auto cpu = row_of("/proc/stat", "cpu ");
+  const auto [user, nice, system, irq, softirq] = std::tuple(cpu[0], cpu[1], cpu[2], cpu[5], cpu[6]);
+  Reading all = {
+      {"packets_in", link[1]},
+      {"packets_out", link[9]},
+      {"mbit_in", link[0] * kMbitPerByte},
+      {"mbit_out", link[8] * kMbitPerByte},
+      {"tcp_dials", tcp[4]},
+      {"tcp_resent", tcp[11]},
+      {"busy_cores", (user + nice + system + irq + softirq) / static_cast<double>(sysconf(_SC_CLK_TCK))}};
+  all.merge(options_.totals());
+  return all;
+}
+
+// What a node did in a second in which it gave no answer is counted in a later one.
+void MachineMeter::add_nodes(double passed_s, Reading& figures) {
+  const std::vector<Result<HttpAnswer>> answers =
+      ask_nodes(fleet_, options_.nodes, "/metrics", kMetricsLimit);
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const NodeEntry& node = fleet_.node(options_.nodes[i]);
+    figures["silent_nodes"] += answers[i] ? 0 : 1;
+    if (!answers[i]) continue;
+    const Reading metrics = parse_metrics(answers[i]->body);
+    for (const auto& [name, metric, rate] : kNodeFigures) {
+      const auto now = metrics.find(metric);
+      if (now == metrics.end()) continue;
+      const double before = std::exchange(last_metrics_[node.member.name][metric], now->second);
+      figures[fmt::format("{}_{}", name_of(node.member.role), name)] +=
+          rate == 0 ? now->second : std::max(now->second - before, 0.0) * rate / passed_s;
+    }
+  }
+}
+
+void MachineMeter::run(const std::stop_token& stop) {
+  const auto wall = [this] { return 1ms * static_cast<int64_t>(client::wall_now()) + options_.clock_offset; };
+  std::ofstream file(options_.file, std::ios::app);
+  Reading last;
+  for (Duration read_at{}; pause_for(1s - wall() % 1s, stop);) {
+    const Duration now = wall();
+    if (now / 1s <= read_at / 1s) continue;
+    const Duration before = std::exchange(read_at, now);
+    const double passed_s = to_seconds(now - before);
+    Reading figures = totals();
+    for (auto& [key, value] : figures) value = (value - std::exchange(last[key], value)) / passed_s;
+    add_nodes(passed_s, figures);
+    if (before == 0s) continue;
+    // A thread that was held up gives the same rates to each second that it missed.
+    for (int64_t second = before / 1s; second < now / 1s; ++second) {
+      file << json_text({{"wall_s", second}, {"figures", boost::json::value_from(figures)}}) << '\n'
+           << std::flush;
+      const std::scoped_lock lock(mutex_);
+      seconds_[second] = figures;
+    }
+  }
+}
+
+}  // namespace duelcast::load

@@ -1,0 +1,47 @@
+// All that one part hands to the merge.
+#pragma once
+
+#include "check/record.h"
+#include "contracts/placement/fleet.h"
+#include "load/tap_log.h"
+
+namespace duelcast::load {
+
+// What the records of one run have in common.
+struct RunIdentity {
+  // Of the scenario as scaled.
+  uint64_t scenario_hash = 0;
+  WallMs start_ms = 0;
+  uint32_t parts = 1;
+  uint16_t segment_ms = 500;
+  // Of the whole fleet, edges in the order of their numbers.
+  std::vector<std::string> edge_names;
+  std::map<Role, uint64_t> nodes;
+
+  bool operator==(const RunIdentity&) const = default;
+};
+
+inline constexpr const char* kHeldTaps = "taps held until there was a picture";
+
+struct PartRecord {
+  RunIdentity run;
+  // From 1.
+  uint32_t part = 1;
+  check::Record record;
+  TapLog taps;
+  // How long after its scheduled time each action was performed.
+  check::Histogram lateness;
+  // What the service bar does not judge but a reader wants to know, such as lost connections, by name.
+  std::map<std::string, uint64_t> incidents;
+  // This process's own, from time 0 to the last close: running, and waiting for a core.
+  double cpu_s = 0;
+  double starved_s = 0;
+  // Of the segments that its viewers received, those from the edges of other machines.
+  uint64_t segments_across = 0;
+
+  std::string pack() const;
+  // Throws Refusal.
+  static PartRecord unpack(std::string_view bytes);
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "client/net/web_socket.h"
+#include "load/phone_link.h"
+
+namespace duelcast::load {
+
+// The links of one part's viewers. Each viewer connects from an address of its own, whose packets pass
+// through a tun device both ways. A thread carries them, so that a busy part does not disturb the links.
+class PhoneNetwork {
+ public:
+  static constexpr int kPacketBytes = 1400;
+
+  // Only inside a PrivateNetwork. Throws if the system refuses.
+  PhoneNetwork(const Scenario::Viewers& path, uint32_t part);
+
+  // Packets that were passed on more than 50 ms after their time.
+  uint64_t late_packets() const { return late_packets_; }
+
+ private:
+  friend class Phone;
+
+  struct Slot {
+    // Kept after its viewer has left, for the connection's last packets.
+    std::unique_ptr<PhoneLink> link;
+    bool taken = false;
+  };
+
+  size_t take_slot(uint64_t seed);
+  void take_packet(std::string_view bytes);
+  void carry(const std::stop_token& stop);
+
+  const Scenario::Viewers& path_;
+  uint32_t first_address_;
+  front::Descriptor device_;
+  // Guards the slots and their links.
+  std::mutex mutex_;
+  std::vector<Slot> slots_;
+  size_t next_slot_ = 0;
+  std::multimap<Time, std::string> on_the_way_;
+  std::atomic<uint64_t> late_packets_ = 0;
+  std::jthread thread_;
+};
+
+// One viewer's place in that network, which it keeps across its connections.
+class Phone final : public check::Path {
+ public:
+  // The socket's later connections take the link.
+  Phone(PhoneNetwork& network, client::WebSocket& socket, uint64_t seed);
+  Phone(const Phone&) = delete;
+  Phone& operator=(const Phone&) = delete;
+  ~Phone() override;
+
+  // Puts a second socket on the same link.
+  void share_with(client::WebSocket& socket) const;
+  void ask_for(uint32_t bits_per_s);
+  // Call it after the checks have seen a message.
+  void forget_message();
+
+  std::vector<check::Piece> pieces(size_t bytes) const override;
+  Duration held_twice(Time from, Time until) const override;
+  Time last_drop() const override;
+
+ private:
+  uint32_t address() const { return network_.first_address_ + slot_; }
+  PhoneLink& link() const { return *network_.slots_[slot_].link; }
+  PacketLog& received() const { return link().use(client::steady_now(), socket_.local_port()); }
+  // As the link counts, where the SYN comes first.
+  uint64_t message_end() const { return socket_.message_end() + 1; }
+
+  PhoneNetwork& network_;
+  const client::WebSocket& socket_;
+  size_t slot_;
+};
+
+}  // namespace duelcast::load

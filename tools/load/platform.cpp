@@ -1,0 +1,131 @@
+#include "load/platform.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/battle_json.h"
+
+namespace duelcast::load {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kTokenSlack = 1h;
+
+std::string host_id(HostNumber host) { return fmt::format("host{}", host); }
+std::string room(Rank rank, HostNumber host) { return fmt::format("room{}-{}", rank, host); }
+
+client::Edges edges_near(Share share) {
+  const std::vector<uint16_t> numbers = share.territory.edges_near(share.part);
+  return std::make_shared<const std::vector<client::EdgeNumber>>(numbers.begin(), numbers.end());
+}
+
+// The run cannot go on without these answers.
+const std::string& body_of(const Result<client::HttpAnswer>& answer, std::string_view task) {
+  if (answer) return answer->body;
+  throw Refusal(answer.error().code, fmt::format("cannot {}: {}", task, answer.error().message));
+}
+
+}  // namespace
+
+Platform::Platform(client::Network& network, const FleetFile& fleet, const Scenario& scenario,
+                   const std::vector<PlannedBattle>& plan, Share share, const BattleIds& ids,
+                   const std::vector<bool>& far_edges)
+    : network_(network),
+      fleet_(fleet),
+      scenario_(scenario),
+      plan_(plan),
+      share_(share),
+      all_edges_(network.edges_of(fleet.edge_urls())),
+      near_edges_(edges_near(share)),
+      api_(network, near_edges_),
+      ids_(ids),
+      created_(plan.size()) {
+  std::vector<client::EdgeNumber> own;
+  for (const client::EdgeNumber edge : *near_edges_) {
+    if (!far_edges[edge]) network.set_own(own.emplace_back(edge));
+  }
+  own_edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(own));
+}
+
+// A battle that a call will close must not close by itself first, however long the setup takes.
+BattleSpec Platform::spec(BattleNumber battle) const {
+  const PlannedBattle& planned = plan_[battle];
+  const bool starting = battle < scenario_.battles.count;
+  const Duration voting = planned.timed ? zero_ + planned.close - deadline::kGrace - client::steady_now()
+                                        : planned.close - planned.start + (starting ? kLongestSetup : 0s);
+  const Duration segment = scenario_.media.segment();
+  BattleSpec spec{.media = scenario_.media};
+  spec.voting_ms = std::max<int64_t>(1, (voting + segment - 1us) / segment) * scenario_.media.segment_ms;
+  for (HostNumber host = 0; host < planned.hosts; ++host) {
+    spec.hosts.push_back({host_id(host), fmt::format("Host {}", host), room(planned.rank, host)});
+  }
+  return spec;
+}
+
+void Platform::when_created(BattleNumber battle, std::function<void()> then) {
+  if (created_[battle]) return then();
+  auto& waiting = waiting_[battle];
+  waiting.push_back(std::move(then));
+  if (waiting.size() > 1) return;
+
+  client::HttpRequest call = request(owns(battle) ? "PUT" : "GET", battle);
+  if (owns(battle)) {
+    const BattleSpec wanted = spec(battle);
+    on_create(id(battle), wanted);
+    json::object body = spec_to_json(wanted);
+    if (const auto next = plan_[battle].next) body["next"] = to_string(id(*next));
+    call.body = json::serialize(body);
+  }
+  const auto done = [this, battle](auto answer) {
+    body_of(answer, "create a battle");
+    created_[battle] = true;
+    const auto waited = waiting_.extract(battle);
+    for (const auto& waiter : waited.mapped()) waiter();
+  };
+  api_.call(std::move(call), done, owns(battle) ? Code::ok : Code::unknown_battle);
+}
+
+std::string Platform::sign(TokenRole role, Grant grant) const {
+  const int64_t expires_s = client::wall_now() / 1000 + (scenario_.duration + kTokenSlack) / 1s;
+  return sign_token(fleet_.secrets.keys.tokens.front(), {role, std::move(grant), expires_s});
+}
+
+std::string Platform::viewer_token(Rank rank, uint64_t viewer) const {
+  return sign(TokenRole::viewer, {.room = room(rank, 0), .host = fmt::format("{:x}", viewer)});
+}
+
+std::string Platform::host_token(BattleNumber battle, HostNumber host) const {
+  return sign(TokenRole::host, {.battle = id(battle), .host = host_id(host)});
+}
+
+void Platform::find_edges(BattleNumber battle, const std::string& token,
+                          std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first) {
+  client::HttpRequest call = request("GET", battle, "/edges");
+  call.bearer = token;
+  api_.call(
+      std::move(call),
+      [this, first, then = std::move(then)](auto answer) {
+        const json::value found = parse_json(body_of(answer, "find an edge"));
+        client::Edges named = network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges")));
+        then(stays_ ? own_first(named, first) : std::move(named));
+      },
+      Code::ok, first);
+}
+
+// The machine's edges: those that were named, then the one that was asked, and then the others.
+client::Edges Platform::own_first(const client::Edges& named, std::optional<client::EdgeNumber> asked) const {
+  std::vector<client::EdgeNumber> edges = *own_edges_;
+  std::ranges::stable_sort(edges, {}, [&](client::EdgeNumber edge) {
+    return std::pair(std::ranges::find(*named, edge), edge != asked);
+  });
+  return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
+}
+
+client::HttpRequest Platform::request(std::string method, BattleNumber battle, std::string_view rest) const {
+  return {std::move(method), fmt::format("/v1/battles/{}{}", to_string(id(battle)), rest), key()};
+}
+
+}  // namespace duelcast::load

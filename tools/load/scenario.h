@@ -1,0 +1,141 @@
+// A scenario file, as docs/scenario-format.md defines it.
+#pragma once
+
+#include <algorithm>
+#include <filesystem>
+#include <optional>
+
+#include "contracts/model/media.h"
+#include "contracts/placement/fleet.h"
+
+namespace duelcast::load {
+
+// A battle's place by audience, from 1.
+using Rank = uint32_t;
+
+struct Ranks {
+  Rank first = 1;
+  Rank last = 1;
+
+  bool holds(Rank rank) const { return rank >= first && rank <= last; }
+  bool operator==(const Ranks&) const = default;
+};
+
+struct Event {
+  enum class Kind : uint8_t {
+    storm,
+    flip,
+    burst,
+    end,
+    join,
+    drop_viewers,
+    drop_hosts,
+    kill,
+    restart,
+    pause,
+    cut,
+    apart,
+    blackout,
+    lag
+  };
+  enum class Target : uint8_t { leader, any };
+  enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine };
+  enum class Pick : uint8_t { one, minority, majority, all };
+  enum class Disk : uint8_t { intact, old, empty };
+
+  Kind kind = Kind::storm;
+  Duration at{};
+  // Empty for all of them.
+  std::optional<Ranks> battles;
+  uint64_t count = 1;
+  Duration over{};
+  Target to = Target::leader;
+  Duration outage = 5s;
+  // What a lag adds each way.
+  Duration delay = 150ms;
+  Role role = Role::edge;
+  // The roles that the victims of `apart` cannot reach.
+  std::vector<duelcast::Role> from;
+  Pick pick = Pick::one;
+  Disk disk = Disk::intact;
+
+  // Whether it befalls some nodes.
+  bool is_fault() const { return kind >= Kind::kill && !is_hiccup(); }
+  // Whether it befalls the whole network.
+  bool is_hiccup() const { return kind >= Kind::blackout; }
+  // A machine that crashes has lost its power, and so closes no connection.
+  bool needs_firewall() const {
+    return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role == Role::machine);
+  }
+  // Whether it is a fault that can hit nodes of this role.
+  bool hits(duelcast::Role victim) const;
+};
+
+std::string_view name_of(Event::Kind kind);
+
+struct Scenario {
+  struct Battles {
+    uint32_t count = 40'000;
+    std::array<double, 5> host_mix = {30, 10, 35, 5, 20};
+    uint32_t top_hosts = 0;
+    Duration length = 300s;
+    double timed_share = 0.5;
+  };
+  struct Hosts {
+    double late_share = 0;
+    Duration late = 500ms;
+    double drop_share = 0;
+    Duration drop = 3s;
+  };
+  struct Viewers {
+    uint32_t count = 8'000'000;
+    double battle_skew = 1.1;
+    double focus_skew = 1.5;
+    double size_skew = 1.5;
+    Duration stay = 180s;
+    double switches_per_s = 33'333;
+    double auto_share = 0;
+    Duration round_trip{};
+    double loss_share = 0;
+    double link_ratio = 0;
+    double slow_share = 0;
+    double slow_ratio = 0.7;
+    double stall_share = 0;
+    Duration stall = 4s;
+
+    // Whether their packets are delayed, dropped or queued.
+    bool has_path() const { return round_trip > 0s || loss_share > 0 || link_ratio > 0; }
+  };
+  struct Votes {
+    double per_s = 100'000;
+    double gift_share = 0;
+    Duration timeout = 1s;
+    double duplicate_share = 0;
+    double elsewhere_share = 0.5;
+  };
+
+  // Tells the records of this file and scale from others.
+  uint64_t hash = 0;
+  uint64_t seed = 1;
+  double scale = 1;
+  Duration duration = 60s;
+  std::string profile = "thin";
+  Media media;
+  Battles battles;
+  Hosts hosts;
+  Viewers viewers;
+  Votes votes;
+  // By time, and then in file order.
+  std::vector<Event> events;
+
+  bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
+  bool has_hiccups() const { return std::ranges::any_of(events, &Event::is_hiccup); }
+  // By when the last battle has closed and the last outage is over.
+  Duration calm_from() const;
+  Ranks ranks_of(const Event& event) const { return event.battles.value_or(Ranks{1, battles.count}); }
+};
+
+// Throws Refusal, naming the line and the key. Events that start after the run are left out, with a warning.
+Scenario read_scenario(const std::filesystem::path& file, double scale);
+
+}  // namespace duelcast::load

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "fleet/children.h"
+#include "fleet/local_cluster.h"
+#include "load/hiccups.h"
+#include "load/machine_meter.h"
+#include "load/orders.h"
+#include "load/part_process.h"
+#include "load/run.h"
+
+namespace duelcast::load {
+
+// The process was told to stop.
+struct Interrupted : std::runtime_error {
+  Interrupted() : std::runtime_error("interrupted") {}
+};
+
+// One machine's side of a run: its nodes, its parts, and what is done to them. Make it before any thread.
+class Site {
+ public:
+  Site(const Scenario& scenario, const RunOptions& options);
+
+  const RunOptions& options() const { return options_; }
+  // The same on all machines of one run.
+  uint64_t digest() const;
+  // By the clock of the fleet's first node, once the nodes are ready.
+  WallMs wall_now() const { return client::wall_now() + clock_offset_ / 1ms; }
+  // Once the parts have started.
+  const BattleIds& ids() const { return *ids_; }
+
+  // Whether it notes the figures of each second.
+  bool metered() const { return !options_.local() || scenario_.has_hiccups(); }
+
+  Answer obey(const Order& order);
+  // Call it at least ten times a second. It throws Interrupted.
+  void idle(Duration span = {});
+
+ private:
+  void take(const order::StartNodes& order, Answer& answer);
+  void take(const order::AwaitNodes& order, Answer& answer);
+  void take(const order::StartParts& order, Answer& answer);
+  void take(const order::Look& order, Answer& answer);
+  void take(const order::SetZero& order, Answer& answer);
+  void take(const order::CopyDisks& order, Answer& answer);
+  void take(const order::Tell& order, Answer& answer);
+  void take(const order::Sample& order, Answer& answer);
+  void take(const order::Meter& order, Answer& answer);
+  void take(const order::Survey& order, Answer& answer);
+  void take(const order::Change& order, Answer& answer);
+  void take(const order::Finish& order, Answer& answer);
+  void take(const order::Abandon& order, Answer& answer);
+
+  // Leaves the process with one thread, and no child.
+  void clear();
+  void note_dead_nodes(Answer& answer);
+  Reading parts_totals();
+  std::string interface() const;
+
+  std::vector<std::string> own(std::vector<std::string> names) const;
+  // Its nodes that run and can be reached.
+  std::vector<std::string> healthy() const;
+  void replace_disk(const std::string& name, Event::Disk disk);
+  std::filesystem::path old_disk(const std::string& name) const;
+  std::filesystem::path notices() const { return options_.folder / "notices.jsonl"; }
+
+  const Scenario& scenario_;
+  const RunOptions& options_;
+  std::vector<PlannedBattle> plan_;
+  std::vector<std::string> nodes_;
+  std::vector<std::string> failed_;
+  StopSignals stop_;
+  std::optional<Firewall> firewall_;
+  std::optional<LocalCluster> cluster_;
+  std::optional<UsageMeter> meter_;
+  Duration clock_offset_{};
+  std::optional<BattleIds> ids_;
+  std::deque<PartProcess> parts_;
+  std::optional<Hiccups> hiccups_;
+  std::optional<MachineMeter> machine_meter_;
+};
+
+}  // namespace duelcast::load

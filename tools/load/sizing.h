@@ -1,0 +1,26 @@
+#pragma once
+
+#include "fleet/local_cluster.h"
+#include "load/scenario.h"
+
+namespace duelcast::load {
+
+struct Sizing {
+  FleetShape shape;
+  uint32_t mixer_threads = 1;
+  size_t parts = 1;
+};
+
+// Enough nodes and parts for a scenario's connections and bytes, and more as far as the cores make them
+// useful.
+Sizing size_for(const Scenario& scenario, size_t cores);
+
+// A part's pace in the setup. On a fleet, a join also takes a dozen packets of some machine's link.
+constexpr size_t joins_per_second(bool local) { return local ? 4000 : 1000; }
+
+// How long the parts of a run should need to open the battles and seat the viewers, and at least how
+// long before time 0 a timed battle must be created. Empty if no battle is timed, as time 0 can then wait for
+// them.
+std::optional<Duration> setup_time(const Scenario& scenario, size_t parts, bool local);
+
+}  // namespace duelcast::load

@@ -1,0 +1,63 @@
+// What a run costs the nodes.
+#pragma once
+
+#include <map>
+
+#include "fleet/fleet_file.h"
+
+namespace duelcast::load {
+
+// One node's metrics, by name with labels.
+using Reading = std::map<std::string, double, std::less<>>;
+Reading parse_metrics(const std::string& text);
+
+struct FleetUsage {
+  // From time 0 to the last close.
+  std::map<Role, double> cpu_s;
+  std::map<Role, double> pings;
+  // Open at the last close.
+  std::map<Role, double> links;
+  double link_bytes = 0;
+  double client_bytes = 0;
+  // The rest includes the setup. Memory is the sum of the role's nodes' peaks.
+  std::map<Role, double> peak_rss_bytes;
+  double segments_mixed = 0;
+  double origin_requests = 0;
+  double origin_requests_peak_per_s = 0;
+
+  void add(const FleetUsage& other);
+};
+
+// Adds up the nodes' counters across restarts.
+class UsageMeter {
+ public:
+  // Of all nodes.
+  explicit UsageMeter(const FleetFile& fleet);
+  // Where `pid_of` is not 0, CPU and memory come from the kernel, and otherwise from the nodes' own metrics.
+  UsageMeter(const FleetFile& fleet, std::vector<std::string> names,
+             std::function<int(const std::string&)> pid_of);
+
+  // Adds what these nodes have done since their last sample. One that does not answer is skipped.
+  void sample(const std::vector<std::string>& names);
+  void sample_all() { sample(names_); }
+  // Whether the next samples are between time 0 and the last close.
+  void set_running(bool running) { running_ = running; }
+  // Its counters start from 0 again.
+  void forget(const std::string& name) { last_.erase(name); }
+
+  const FleetUsage& usage() const { return usage_; }
+
+ private:
+  void add(const std::string& name, Reading reading);
+
+  const FleetFile& fleet_;
+  std::function<int(const std::string&)> pid_of_;
+  std::vector<std::string> names_;
+  std::map<std::string, Reading> last_;
+  std::map<std::string, double> peak_rss_;
+  std::map<std::string, double> links_;
+  FleetUsage usage_;
+  bool running_ = false;
+};
+
+}  // namespace duelcast::load

@@ -1,0 +1,152 @@
+#include "load/victims.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/value_to.hpp>
+#include <ranges>
+
+#include "contracts/protocol/battle_json.h"
+#include "runtime/net/http_call.h"
+
+namespace duelcast::load {
+namespace {
+
+constexpr size_t kFewestMachines = 3;
+// They fit the body that an admin port takes.
+constexpr size_t kBattlesInACall = 1000;
+
+struct Candidate {
+  uint64_t load = 0;
+  std::string name;
+};
+// A cell's healthy members, or those of a role that has no cells.
+using Group = std::vector<Candidate>;
+
+bool replicated(Role role) { return role == Role::stage || role == Role::tally; }
+
+uint64_t load_on(const Loads& loads, const std::string& name, Ranks ranks) {
+  uint64_t sum = 0;
+  if (!loads.contains(name)) return 0;
+  for (const auto& [rank, load] : loads.at(name)) sum += ranks.holds(rank) ? load : 0;
+  return sum;
+}
+
+// The busiest first, both within and among the groups.
+std::vector<Group> serving(Role role, std::map<CellNumber, Group> by_cell) {
+  std::vector<Group> groups;
+  for (auto& [cell, group] : by_cell) {
+    std::ranges::stable_sort(group, std::greater(), &Candidate::load);
+    groups.push_back(std::move(group));
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](const Group& group) { return group.front().load; });
+  if (groups.front().front().load == 0) return groups;
+  std::erase_if(groups, [](const Group& group) { return group.front().load == 0; });
+  if (!replicated(role)) std::erase_if(groups.front(), [](const Candidate& node) { return node.load == 0; });
+  return groups;
+}
+
+size_t share_of(size_t nodes, Event::Pick pick) {
+  if (pick == Event::Pick::all) return nodes;
+  if (pick == Event::Pick::majority) return nodes / 2 + 1;
+  return pick == Event::Pick::one ? 1 : std::max<size_t>(1, (nodes - 1) / 2);
+}
+
+// A local run names none. It has as many as a cell has members, with each role's nodes dealt out in turn.
+std::vector<std::vector<const Member*>> machines_of(const FleetFile& fleet) {
+  std::map<std::string, std::vector<const Member*>> named;
+  for (const NodeEntry& node : fleet.nodes) named[node.machine].push_back(&node.member);
+  if (!named.contains("")) {
+    const auto members = named | std::views::values;
+    return {members.begin(), members.end()};
+  }
+  std::map<CellNumber, size_t> cell_sizes;
+  size_t count = kFewestMachines;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (replicated(node.member.role)) count = std::max(count, ++cell_sizes[node.member.cell]);
+  }
+  std::vector<std::vector<const Member*>> machines(count);
+  std::map<Role, size_t> dealt;
+  for (const NodeEntry& node : fleet.nodes)
+    machines[dealt[node.member.role]++ % count].push_back(&node.member);
+  return machines;
+}
+
+// The home of a battle is the machine whose mixers do the most for it.
+std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const FleetFile& fleet,
+                                       const std::set<std::string>& failed, const Loads& loads) {
+  struct Machine {
+    // On its mixers, and on all.
+    std::pair<uint64_t, uint64_t> load;
+    std::vector<std::string> healthy;
+  };
+  std::vector<Machine> machines;
+  for (const auto& members : machines_of(fleet)) {
+    Machine machine;
+    for (const Member* member : members) {
+      const uint64_t load = load_on(loads, member->name, ranks);
+      machine.load.first += member->role == Role::mixer ? load : 0;
+      machine.load.second += load;
+      if (!failed.contains(member->name)) machine.healthy.push_back(member->name);
+    }
+    if (!machine.healthy.empty()) machines.push_back(std::move(machine));
+  }
+  if (machines.empty()) throw std::runtime_error("no machine is healthy");
+  std::ranges::stable_sort(machines, std::greater(), &Machine::load);
+  if (machines.front().load.second > 0) {
+    std::erase_if(machines, [](const Machine& machine) { return machine.load.second == 0; });
+  }
+  machines.resize(share_of(machines.size(), pick));
+  std::vector<std::string> victims;
+  for (const Machine& machine : machines) std::ranges::copy(machine.healthy, std::back_inserter(victims));
+  return victims;
+}
+
+}  // namespace
+
+Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
+             std::span<const BattleId> battles) {
+  std::vector<HttpCall> calls;
+  for (size_t first = 0; first < battles.size(); first += kBattlesInACall) {
+    std::string body;
+    for (const BattleId& id : battles.subspan(first, std::min(kBattlesInACall, battles.size() - first))) {
+      body += to_string(id) + '\n';
+    }
+    for (const std::string& name : names)
+      calls.push_back({fleet.node(name).admin_url() + "/loads", body, {}, 1s});
+  }
+  const std::vector<Result<HttpAnswer>> answers = call_http(calls);
+  Loads loads;
+  for (size_t call = 0; call < calls.size(); ++call) {
+    if (!answers[call] || answers[call]->status != 200) continue;
+    Rank rank = call / names.size() * kBattlesInACall;
+    for (const auto load : value_to<std::vector<uint64_t>>(parse_json(answers[call]->body))) {
+      ++rank;
+      if (load > 0) loads[names[call % names.size()]][rank] = load;
+    }
+  }
+  return loads;
+}
+
+std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
+                                      const std::set<std::string>& failed, const Loads& loads) {
+  if (fault.role == Event::Role::machine) return pick_machines(fault.pick, ranks, fleet, failed, loads);
+  std::vector<std::string> victims;
+  for (const Role role : {Role::edge, Role::relay, Role::mixer, Role::stage, Role::tally}) {
+    if (!fault.hits(role)) continue;
+    if (fault.role == Event::Role::other && fleet.fleet()->with_role(role).empty()) continue;
+    std::map<CellNumber, Group> by_cell;
+    for (const NodeEntry& node : fleet.nodes) {
+      const Member& member = node.member;
+      if (member.role != role || failed.contains(member.name)) continue;
+      by_cell[member.cell].push_back({load_on(loads, member.name, ranks), member.name});
+    }
+    if (by_cell.empty()) throw std::runtime_error(fmt::format("no {} is healthy", name_of(role)));
+    for (const Group& group : serving(role, std::move(by_cell))) {
+      for (size_t i = 0; i < share_of(group.size(), fault.pick); ++i) victims.push_back(group[i].name);
+      if (fault.pick == Event::Pick::one) break;
+    }
+  }
+  return victims;
+}
+
+}  // namespace duelcast::load
