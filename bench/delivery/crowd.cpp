@@ -8,7 +8,7 @@
 #include "base/descriptor.h"
 #include "base/hash.h"
 #include "client/net/network.h"
-#include "client/net/stream.h"
+#include "client/net/polled_socket.h"
 #include "common/media/synthetic/frames.h"
 #include "common/media/tracks.h"
 #include "demo/gateway.h"
@@ -106,7 +106,7 @@ class Crowd::Thread {
 
     Thread& thread;
     Layout layout;
-    client::Stream stream;
+    client::PolledSocket stream;
     std::unique_ptr<Talk> talk;
     std::optional<Index> next;
     std::string unsent;

@@ -42,7 +42,7 @@ std::string explain(Code code) {
 
 FeedHub::FeedHub(Node& own_node, Leaders& leaders)
     : node(own_node),
-      channel(node, leaders, *this),
+      caller(node, leaders, *this),
       chunks_saved(node.metrics().counter("chunks_saved_total", "Hosts' chunks that a stage has taken")),
       chunks_refused(node.metrics().counter("chunks_refused_total", "Hosts' chunks that were refused")),
       chunks_superseded(
@@ -114,7 +114,7 @@ bool HostSession::unanswered() const { return asked_ <= hub_.node.now() - kElect
 void HostSession::send_chunks() {
   for (const Unsaved& unsaved : unsaved_) {
     if (unsaved.sequence <= sent_sequence_) continue;
-    hub_.channel.send(step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk});
+    hub_.caller.send(step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk});
     await_answer();
   }
 }
@@ -147,8 +147,8 @@ size_t HostSession::max_message_bytes() const {
 }
 
 void HostSession::resend() {
-  if (state_ == State::reading) hub_.channel.send(Ask{battle(), source_.feed.id, command::Read{}});
-  if (state_ == State::opening || feeding()) hub_.channel.send(source_);
+  if (state_ == State::reading) hub_.caller.send(Ask{battle(), source_.feed.id, command::Read{}});
+  if (state_ == State::opening || feeding()) hub_.caller.send(source_);
   if (state_ == State::reading || state_ == State::opening) await_answer();
   sent_sequence_ = 0;
   send_chunks();
@@ -202,7 +202,7 @@ void HostSession::end(Code code, const std::string& message) {
 void HostSession::start(const BattleId& battle) {
   if (grant_.battle && grant_.battle != battle)
     return end(Code::forbidden, "the token is for another battle");
-  if (!hub_.channel.exists(battle.shard)) {
+  if (!hub_.caller.exists(battle.shard)) {
     const Error why = unlisted(hub_.node.fleet(), battle.shard);
     return end(why.code, why.message);
   }

@@ -28,7 +28,7 @@ class FeedHub {
   Node& node;
   // Of any stage's answers.
   Supply answers;
-  Channel<FeedRequests, FeedReplies> channel;
+  ShardCaller<FeedRequests, FeedReplies> caller;
   // By Feed::id.
   absl::btree_map<uint64_t, HostSession*> sessions;
   uint64_t& chunks_saved;

@@ -42,7 +42,7 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered) {
-  if (votes.size() != 1) return cast(std::array{Run{&ballot, votes.size()}}, votes, std::move(answered));
+  if (votes.size() != 1) return cast(std::array{Stretch{&ballot, votes.size()}}, votes, std::move(answered));
   if (ballot.lanes.empty()) return refuse(1, std::move(answered));
   cast_alone(ballot.poll, ballot.lanes[lane_of(ballot, votes[0].id)], votes[0], std::move(answered));
 }
@@ -56,13 +56,13 @@ void VoteRouter::cast_alone(const Poll& poll, const LogId& lane, const Vote& vot
   lone_window_.added(1);
 }
 
-void VoteRouter::cast(std::span<const Run> runs, std::span<const Vote> votes, Answered answered) {
+void VoteRouter::cast(std::span<const Stretch> runs, std::span<const Vote> votes, Answered answered) {
   if (votes.empty() || !has_room(runs) ||
-      std::ranges::any_of(runs, [](const Run& run) { return run.ballot->lanes.empty(); })) {
+      std::ranges::any_of(runs, [](const Stretch& run) { return run.ballot->lanes.empty(); })) {
     return refuse(votes.size(), std::move(answered));
   }
   Ticket next{open_call(votes.size(), std::move(answered)), 0};
-  for (const Run& run : runs) {
+  for (const Stretch& run : runs) {
     add_run(*run.ballot, votes.subspan(next.place, run.votes), next);
     next.place += run.votes;
   }
@@ -70,10 +70,10 @@ void VoteRouter::cast(std::span<const Run> runs, std::span<const Vote> votes, An
   bulk_window_.added(votes.size());
 }
 
-bool VoteRouter::has_room(std::span<const Run> runs) const {
+bool VoteRouter::has_room(std::span<const Stretch> runs) const {
   if (waiting_ < kMaxWaitingBulkVotes) return true;
   return waiting_ < (kMaxWaitingBulkVotes + kMaxWaitingVotes) / 2 &&
-         std::ranges::all_of(runs, [this](const Run& run) {
+         std::ranges::all_of(runs, [this](const Stretch& run) {
            const auto found = under_way_.find(run.ballot->poll.shard);
            return found == under_way_.end() || found->second < kShardReserve;
          });

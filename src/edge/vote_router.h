@@ -24,7 +24,7 @@ class VoteRouter : public Part {
   static constexpr size_t kShardReserve = 20'000;
 
   // So many votes in a row are for one battle.
-  struct Run {
+  struct Stretch {
     const Ballot* ballot;
     size_t votes;
   };
@@ -34,7 +34,7 @@ class VoteRouter : public Part {
   // The caller has checked the hosts. `answered` is called once, never before this returns. A vote that no
   // lane has answered in about a second, or that finds the queue full, gets Verdict::retry.
   void cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered);
-  void cast(std::span<const Run> runs, std::span<const Vote> votes, Answered answered);
+  void cast(std::span<const Stretch> runs, std::span<const Vote> votes, Answered answered);
 
   bool drained() const override { return waiting_ == 0; }
   void on_fleet_change() override { relays_ = node_.fleet().own_relays(node_.id()); }
@@ -59,7 +59,7 @@ class VoteRouter : public Part {
     std::vector<Answered> answered;
   };
 
-  bool has_room(std::span<const Run> runs) const;
+  bool has_room(std::span<const Stretch> runs) const;
   uint32_t open_call(size_t votes, Answered answered);
   void finish_call(uint32_t number);
   void refuse(size_t votes, Answered answered);

@@ -58,7 +58,7 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
   // So that no route moves meanwhile.
   routes_.reserve(routes_.size() + groups.size());
   if (!forget_routes_.pending()) forget_routes_.set_in(Battles::kKeep / 4);
-  std::vector<VoteRouter::Run> runs;
+  std::vector<VoteRouter::Stretch> runs;
   runs.reserve(groups.size());
   size_t place = 0;
   for (const Group& group : groups) {

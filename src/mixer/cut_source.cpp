@@ -15,7 +15,7 @@ class CutSource::Followed {
   Followed(Node& node, Leaders& leaders, Listener& listener)
       : listener_(listener),
         clocks_(node),
-        channel_(node, leaders, *this, &Leaders::reader),
+        caller_(node, leaders, *this, &Leaders::reader),
         refuse_(node, [this, &node] {
           for (const BattleId& battle : std::exchange(unknown_, {})) {
             receive(CutRefused{battle, {}, unlisted(node.fleet(), battle.shard).code});
@@ -26,7 +26,7 @@ class CutSource::Followed {
     const auto [found, added] = battles_.try_emplace(battle);
     if (!added) return;
     subscribe(battle, found->second);
-    if (channel_.exists(battle.shard)) return;
+    if (caller_.exists(battle.shard)) return;
     unknown_.push_back(battle);
     refuse_.set_soon();
   }
@@ -36,17 +36,17 @@ class CutSource::Followed {
     if (found == battles_.end()) return;
     Following& following = found->second;
     if (following.next && index >= following.next && !following.over) return;
-    if (following.fetches.emplace(index, chunks).second) channel_.send(Fetch{battle, index, chunks});
+    if (following.fetches.emplace(index, chunks).second) caller_.send(Fetch{battle, index, chunks});
   }
 
   void use_rung(const BattleId& battle, uint8_t rung) {
     const auto found = battles_.find(battle);
     if (found != battles_.end() && std::exchange(found->second.rung, rung) != rung)
-      channel_.send(UseRung{battle, rung});
+      caller_.send(UseRung{battle, rung});
   }
 
   void unfollow(const BattleId& battle) {
-    if (const auto entry = battles_.extract(battle)) channel_.send(entry.mapped().member, Unfollow{battle});
+    if (const auto entry = battles_.extract(battle)) caller_.send(entry.mapped().member, Unfollow{battle});
   }
 
   void resend(const LogId& shard) { for_route(battles_, shard, std::bind_front(&Followed::subscribe, this)); }
@@ -100,16 +100,16 @@ class CutSource::Followed {
   };
 
   void subscribe(const BattleId& battle, Following& following) {
-    const NodeId former = std::exchange(following.member, channel_.route(battle.shard));
-    if (former != following.member) channel_.send(former, Unfollow{battle});
+    const NodeId former = std::exchange(following.member, caller_.route(battle.shard));
+    if (former != following.member) caller_.send(former, Unfollow{battle});
     following.subscription = ++last_subscription_;
-    channel_.send(Follow{battle, following.subscription, following.next});
-    if (following.rung) channel_.send(UseRung{battle, *following.rung});
+    caller_.send(Follow{battle, following.subscription, following.next});
+    if (following.rung) caller_.send(UseRung{battle, *following.rung});
     send_fetches(battle, following);
   }
 
   void send_fetches(const BattleId& battle, const Following& following) {
-    for (const auto& [index, chunks] : following.fetches) channel_.send(Fetch{battle, index, chunks});
+    for (const auto& [index, chunks] : following.fetches) caller_.send(Fetch{battle, index, chunks});
   }
 
   void advance(const BattleId& battle, Following& following, const Cut& cut) {
@@ -134,7 +134,7 @@ class CutSource::Followed {
 
   Listener& listener_;
   PeerClocks clocks_;
-  Channel<CutRequests, CutReplies> channel_;
+  ShardCaller<CutRequests, CutReplies> caller_;
   std::map<BattleId, Following, ByRoute> battles_;
   uint64_t last_subscription_ = 0;
   // Followed battles whose shard is not in this node's fleet, which may be old.

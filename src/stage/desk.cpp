@@ -37,7 +37,7 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered) 
     ++refused_;
     return answered(Error{Code::overloaded, "too many commands wait for the battle's shard"}, 0);
   }
-  step::Run step{.battle = id, .command = std::move(command)};
+  step::RunCommand step{.battle = id, .command = std::move(command)};
   if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));
   // If the battle is retired before this step applies, the step is refused and so starts nothing.
   step.searched = term_.state.books().retired;
@@ -72,12 +72,12 @@ void Desk::on_feed(const Feed& feed, uint64_t sequence, Code code) {
   term_.services.feeds.send(feed.edge, FeedNews{feed.id, sequence, code});
 }
 
-void Desk::search(step::Run step, Answered answered) {
+void Desk::search(step::RunCommand step, Answered answered) {
   Archive& archive = term_.services.archive;
   step.searched = archive.stored(term_.shard);
   archive.find(step.battle, term_.guard([=, this](const Result<BattlePtr>& found) {
     if (!found) return answered(found.error(), 0);
-    step::Run admitted = step;
+    step::RunCommand admitted = step;
     try {
       if (*found) {
         check_on_stored(**found, step.command);
@@ -92,7 +92,7 @@ void Desk::search(step::Run step, Answered answered) {
   }));
 }
 
-void Desk::admit(step::Run& step, const BattleSpec& spec) {
+void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
   if (term_.state.battles().size() + waiting_.size() >= kMaxBattles || term_.backlog() >= kCreateBacklog) {
     ++refused_;
     throw Refusal(Code::overloaded, "the shard of this ID is full: create the battle under a new ID");
@@ -103,7 +103,7 @@ void Desk::admit(step::Run& step, const BattleSpec& spec) {
   step.window = term_.node.settings().cut_window / spec.media.segment() + 1;
 }
 
-void Desk::propose(step::Run step, Answered answered) {
+void Desk::propose(step::RunCommand step, Answered answered) {
   step.request = ++last_request_;
   waiting_.emplace(step.request, std::move(answered));
   term_.propose(std::move(step));

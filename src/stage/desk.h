@@ -21,10 +21,10 @@ class Desk : public Observer {
   void on_feed(const Feed& feed, uint64_t sequence, Code code) override;
 
  private:
-  void search(step::Run step, Answered answered);
+  void search(step::RunCommand step, Answered answered);
   // Fills in what the leader picks for a new battle, or throws Refusal.
-  void admit(step::Run& step, const BattleSpec& spec);
-  void propose(step::Run step, Answered answered);
+  void admit(step::RunCommand& step, const BattleSpec& spec);
+  void propose(step::RunCommand step, Answered answered);
   bool crowded() const;
   void tell_room();
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "stage/announcer.h"
-#include "stage/audience.h"
 #include "stage/cutter.h"
 #include "stage/janitor.h"
+#include "stage/watchers.h"
 
 namespace duelcast::stage {
 
@@ -38,13 +38,13 @@ class Leader {
     } else if constexpr (std::is_same_v<Request, step::AddChunk>) {
       desk_.add_chunk(request);
     } else {
-      audience_.take(from, request);
+      watchers_.take(from, request);
     }
   }
 
-  void inquire(const BattleId& id) { audience_.inquire(id); }
+  void inquire(const BattleId& id) { watchers_.inquire(id); }
   void forget(NodeId peer) {
-    audience_.forget(peer);
+    watchers_.forget(peer);
     callers_.erase(callers_.lower_bound({peer, 0}), callers_.upper_bound({peer, UINT16_MAX}));
   }
   // Has every client of this term ask again, which it would not do if this node were elected again.
@@ -60,8 +60,8 @@ class Leader {
   Janitor janitor_{term_};
   Announcer announcer_{term_};
   Desk desk_{term_};
-  Audience audience_{term_, desk_, cuts_};
-  std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &audience_};
+  Watchers watchers_{term_, desk_, cuts_};
+  std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &watchers_};
   // By node and kind of client, until its session ends.
   std::map<std::pair<NodeId, uint16_t>, std::function<void()>> callers_;
 };

@@ -35,7 +35,7 @@ class ShardState::Applier {
 
   void operator()(const Step& step) { std::visit(*this, step); }
 
-  void operator()(const step::Run& step) {
+  void operator()(const step::RunCommand& step) {
     Result<const Battle*> result;
     try {
       Staged* staged = look_up(shard_.by_id_, step.battle);
@@ -203,7 +203,7 @@ class ShardState::Applier {
     }
   }
 
-  Staged& create(const step::Run& step) {
+  Staged& create(const step::RunCommand& step) {
     // The battle may be among the results that the leader did not search.
     if (step.searched < books_.retired)
       throw Refusal(Code::unavailable, "the stage is still gathering its stored results");

@@ -14,7 +14,7 @@ using LanePoints = std::vector<std::vector<Points>>;
 
 namespace step {
 
-struct Run {
+struct RunCommand {
   // The leader's own name for whoever waits for the answer.
   uint64_t request = 0;
   BattleId battle;
@@ -83,8 +83,8 @@ struct Retire {
 
 }  // namespace step
 
-using Step =
-    std::variant<step::Run, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count, step::CloseVoting,
-                 step::Finalize, step::Notified, step::Settle, step::Retire, step::LoseChunk>;
+using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                          step::LoseChunk>;
 
 }  // namespace duelcast::stage

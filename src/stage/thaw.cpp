@@ -27,7 +27,7 @@ struct Thaw : ModelThaw<Thaw> {
     return std::visit([](const auto& item) -> Live { return of(item); }, old);
   }
 
-  static step::Run of(const format1::Run& old) {
+  static step::RunCommand of(const format1::Run& old) {
     return {.request = old.request,
             .battle = of(old.battle),
             .command = one_of<command::Command>(old.command),

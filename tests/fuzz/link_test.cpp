@@ -6,17 +6,17 @@
 #include <boost/asio/write.hpp>
 
 #include "base/wire.h"
-#include "runtime/net/channel.h"
 #include "runtime/net/handshake.h"
+#include "runtime/net/link_connection.h"
 #include "support/fuzzer.h"
 
 namespace duelcast::test {
 namespace {
 
-using net::Channel;
+using net::LinkConnection;
 using net::asio::ip::tcp;
 
-class LinkFuzz : public testing::Test, public Channel::Listener {
+class LinkFuzz : public testing::Test, public LinkConnection::Listener {
  protected:
   static constexpr NodeId kSelf{1};
   static constexpr NodeId kPeer{2};
@@ -29,7 +29,7 @@ class LinkFuzz : public testing::Test, public Channel::Listener {
     peer_.set_option(tcp::socket::linger(true, 0));
     net::asio::write(peer_, net::asio::buffer(input));
     peer_.shutdown(tcp::socket::shutdown_send);
-    return std::make_shared<net::Stream>(acceptor_.accept(), nullptr);
+    return std::make_shared<net::AsyncSocket>(acceptor_.accept(), nullptr);
   }
 
   void run() {
@@ -59,7 +59,7 @@ class LinkFuzz : public testing::Test, public Channel::Listener {
   net::asio::io_context io_;
   tcp::acceptor acceptor_{io_, {net::asio::ip::address_v4::loopback(), 0}};
   tcp::socket peer_{io_};
-  std::shared_ptr<Channel> channel_;
+  std::shared_ptr<LinkConnection> channel_;
   std::vector<std::string> messages_;
   std::string cause_;
 };
@@ -76,18 +76,18 @@ TEST_F(LinkFuzz, NobodyWithoutTheSecretIsLetInOrBelieved) {
 
 TEST_F(LinkFuzz, OnlyWholeFramesBecomeMessages) {
   const auto framed = [](const std::string& text) { return wire::encode<uint32_t>(text.size()) + text; };
-  const std::string sample = framed("one") + wire::encode(Channel::Signal::ping) + framed("") +
-                             wire::encode(Channel::Signal::pong) + framed(std::string(300, 'x'));
+  const std::string sample = framed("one") + wire::encode(LinkConnection::Signal::ping) + framed("") +
+                             wire::encode(LinkConnection::Signal::pong) + framed(std::string(300, 'x'));
   fuzz({sample}, 2000, [&](const std::string& input) {
     messages_.clear();
-    channel_ = std::make_shared<Channel>(stream_with(input), *this, "");
+    channel_ = std::make_shared<LinkConnection>(stream_with(input), *this, "");
     channel_->start();
     run();
 
     std::vector<std::string> whole;
     for (wire::Reader reader(input); reader.rest().size() >= sizeof(uint32_t);) {
       const auto size = reader.get<uint32_t>();
-      if (size >= static_cast<uint32_t>(Channel::Signal::pong)) continue;
+      if (size >= static_cast<uint32_t>(LinkConnection::Signal::pong)) continue;
       if (size > reader.rest().size()) break;
       whole.emplace_back(reader.take(size));
     }

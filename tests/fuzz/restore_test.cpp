@@ -70,7 +70,7 @@ TEST(Fuzz, ShardSnapshots) {
   const BattleSpec spec{.hosts = {{"ana", "Ana", "r1"}, {"bo", "Bo", "r2"}}};
   ShardState shard;
   for (const Step& step :
-       {Step{step::Run{.battle = id, .command = command::Create{spec}, .window = 4}},
+       {Step{step::RunCommand{.battle = id, .command = command::Create{spec}, .window = 4}},
         Step{step::TakeChunk{{id, 0, {.ticket = 1}}, 1, {1, 2}}}, Step{step::MakeCut{1}}}) {
     shard.apply(Bytes(wire::encode(kFormat, WallMs{9}, step)), {}, {});
   }

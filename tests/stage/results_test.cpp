@@ -147,10 +147,10 @@ TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
   ShardState state;
   for (uint64_t serial = 1; serial <= ShardState::kMaxUnnotified + 2; ++serial) {
     const std::string entry = wire::encode(kFormat, WallMs{9},
-                                           Step(step::Run{.battle = {{1, 1, 0}, serial},
-                                                          .command = command::Create{small_spec()},
-                                                          .searched = serial,
-                                                          .window = 4}),
+                                           Step(step::RunCommand{.battle = {{1, 1, 0}, serial},
+                                                                 .command = command::Create{small_spec()},
+                                                                 .searched = serial,
+                                                                 .window = 4}),
                                            Step(step::Finalize{.serial = serial, .notify = true}),
                                            Step(step::Settle{serial}), Step(step::Retire{serial}));
     state.apply(Bytes(entry), {}, {&observer, 1});
@@ -183,7 +183,7 @@ TEST(Snapshot, HoldsOnlyTheDigestsOfTheWindow) {
     apply(state, step::MakeCut{1});
   };
   ShardState state;
-  apply(state, step::Run{.battle = id, .command = command::Create{small_spec()}, .window = 4});
+  apply(state, step::RunCommand{.battle = id, .command = command::Create{small_spec()}, .window = 4});
   for (uint64_t sequence = 1; sequence <= 20; ++sequence) advance(state, sequence);
   ShardState restored;
   restored.restore(state.snapshot(), {});

@@ -37,7 +37,7 @@ void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent
 }
 
 void Viewer::ask_to_join(Time now) {
-  run_ = Run::asking;
+  run_ = RunState::asking;
   asked_at_ = now;
   was_silent_ = false;
   accepted_.reset();
@@ -58,7 +58,7 @@ bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
 }
 
 void Viewer::leave(Time now) {
-  if (run_ != Run::none) send(protocol::Leave{});
+  if (run_ != RunState::none) send(protocol::Leave{});
   end_run(now, Code::ok);
   tend_second(now);
 }
@@ -69,7 +69,7 @@ void Viewer::close(Time now) {
 }
 
 void Viewer::end_run(Time now, Code code, std::optional<BattleId> next) {
-  if (std::exchange(run_, Run::none) == Run::none) return;
+  if (std::exchange(run_, RunState::none) == RunState::none) return;
   next_index_.reset();
   accepted_.reset();
   countdown_ = {};
@@ -119,7 +119,7 @@ void Viewer::send_all_votes(Time now) {
 
 void Viewer::opened(Time now) {
   doubted_ = first_fails_votes_ = false;
-  if (run_ != Run::none) ask_to_join(now);
+  if (run_ != RunState::none) ask_to_join(now);
   send_all_votes(now);
   repeat_tap(now);
 }
@@ -144,7 +144,7 @@ void Viewer::give_up_tap(Time now) {
   }
   doubted_ = true;
   suspect(now);
-  if (run_ != Run::none) ask_to_join(now);
+  if (run_ != RunState::none) ask_to_join(now);
   repeat_tap(now);
 }
 
@@ -200,7 +200,7 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
     case protocol::VoteAnswers::kType:
       return handle_answers(now, fields, /*on_first=*/true);
     case protocol::RunEnded::kType:
-      if (const auto ended = wire::decode<protocol::RunEnded>(fields); run_ == Run::served) {
+      if (const auto ended = wire::decode<protocol::RunEnded>(fields); run_ == RunState::served) {
         end_run(now, ended.code, ended.next);
       }
       return;
@@ -210,8 +210,8 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
 }
 
 void Viewer::handle(Time now, const protocol::Joined& joined) {
-  if (run_ != Run::asking || joined.request != request_) return;
-  run_ = Run::served;
+  if (run_ != RunState::asking || joined.request != request_) return;
+  run_ = RunState::served;
   doubted_ = was_silent_ = false;
   segment_ = joined.media.segment();
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = joined.layout.focus;
@@ -219,7 +219,7 @@ void Viewer::handle(Time now, const protocol::Joined& joined) {
 }
 
 void Viewer::handle(Time now, const protocol::JoinRefused& refused) {
-  if (run_ != Run::asking || refused.request != request_) return;
+  if (run_ != RunState::asking || refused.request != request_) return;
   if (is_transient(refused.code)) {
     fail(now, {refused.code, "the edge refused the join"});
   } else {
@@ -237,7 +237,7 @@ void Viewer::handle(Time now, const protocol::Switched& switched) {
   }
   // An edge that turns down a resume ends its tap too, but the tap is still open for the next edge.
   const bool with_join = switched.code == Code::ended || switched.code == Code::not_watching;
-  if (!with_join || run_ != Run::asking) answer_tap(now, switched.tap, switched.code);
+  if (!with_join || run_ != RunState::asking) answer_tap(now, switched.tap, switched.code);
 }
 
 void Viewer::answer_tap(Time now, uint16_t sent_as, Code code) {
@@ -251,7 +251,7 @@ void Viewer::answer_tap(Time now, uint16_t sent_as, Code code) {
 
 void Viewer::handle_segment(Time now, std::string_view message) {
   last_segment_ = now;
-  if (run_ != Run::served) return;
+  if (run_ != RunState::served) return;
   Arrival segment{.bytes = message};
   WallMs cut_ms = 0;
   uint64_t countdown = 0;
@@ -291,7 +291,7 @@ void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
     } else {
       if (on_first) first_fails_votes_ = false;
       const auto cast = votes_.take(tag);
-      if ((run_ == Run::none || !on_first) && !wants_second()) succeed();
+      if ((run_ == RunState::none || !on_first) && !wants_second()) succeed();
       if (cast) tell(&ViewerListener::on_vote_answered, now, *cast, answer);
     }
   }
@@ -299,7 +299,7 @@ void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
 
 // Without a run the edge sends no Hold, so only a late vote shows that it is gone.
 std::optional<Duration> Viewer::patience() const {
-  return run_ == Run::none ? std::nullopt : Client::patience();
+  return run_ == RunState::none ? std::nullopt : Client::patience();
 }
 
 // Unless a segment or a Hold comes first.
@@ -328,7 +328,7 @@ void Viewer::send_due_votes(Time now) {
     OpenVotes::Entry* open = votes_.find(entry.tag);
     // An edge that brings a picture says `retry` if it cannot place a vote. A slow answer only shows a crowd.
     if (open != nullptr && open->state != VoteState::limited &&
-        (run_ == Run::none || (second_open() && first_fails_votes_)))
+        (run_ == RunState::none || (second_open() && first_fails_votes_)))
       mark_late(now, *open);
   }
   send_votes(now, std::ranges::stable_partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {

@@ -104,7 +104,7 @@ class Viewer final : public Client {
   bool clock_stopped() const { return countdown_.stopped(); }
 
  private:
-  enum class Run : uint8_t { none, asking, served };
+  enum class RunState : uint8_t { none, asking, served };
   // A tap has a new number in each run of an edge that it is sent to, so that no earlier answer fits it.
   struct OpenTap {
     Tap tap;
@@ -161,7 +161,7 @@ class Viewer final : public Client {
   uint16_t next_tap_ = 0;
   Layout layout_;
   Phase phase_ = Phase::voting;
-  Run run_ = Run::none;
+  RunState run_ = RunState::none;
   bool announced_ = false;
   // The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence.
   bool doubted_ = false;

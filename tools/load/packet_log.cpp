@@ -17,7 +17,7 @@ void PacketLog::add(Time now, uint64_t begin, uint64_t end, Time arrives) {
   split(begin);
   split(end);
   for (auto place = runs_.lower_bound(begin); place != runs_.end() && place->first < end; ++place) {
-    Run& run = place->second;
+    Packets& run = place->second;
     if (run.arrived != kNever) continue;
     run.arrived = arrives;
     if (arrives == kNever && run.drops++ == 0) run.first_dropped = now;
@@ -29,7 +29,7 @@ void PacketLog::add(Time now, uint64_t begin, uint64_t end, Time arrives) {
 void PacketLog::split(uint64_t offset) {
   const auto after = runs_.lower_bound(offset);
   if (after == runs_.begin()) return;
-  Run& run = std::prev(after)->second;
+  Packets& run = std::prev(after)->second;
   if (run.end <= offset) return;
   runs_.emplace_hint(after, offset, run);
   run.end = offset;

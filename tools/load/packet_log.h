@@ -29,7 +29,7 @@ class PacketLog {
   std::vector<Span> held_twice() const;
 
  private:
-  struct Run {
+  struct Packets {
     uint64_t end = 0;
     Time arrived = kNever;
     Time first_dropped = kNever;
@@ -39,7 +39,7 @@ class PacketLog {
   void split(uint64_t offset);
 
   // By their first bytes, with no gap up to `end_`.
-  std::map<uint64_t, Run> runs_;
+  std::map<uint64_t, Packets> runs_;
   std::deque<Span> held_;
   uint64_t end_ = 0;
 };

@@ -7,10 +7,10 @@
 
 #include "check/footage.h"
 #include "check/packing.h"
-#include "load/audience.h"
 #include "load/excuses.h"
 #include "load/owned_battles.h"
 #include "load/sizing.h"
+#include "load/viewer_pool.h"
 
 namespace duelcast::load {
 namespace {
@@ -85,7 +85,7 @@ class Part {
                  recorder_,     record_,
                  phones_.get(), edges_away_from(fleet, options.machine)},
         battles_(context_),
-        audience_(context_, options.share, key_),
+        pool_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
@@ -208,18 +208,18 @@ class Part {
 
   void seat_viewers(const std::vector<Action>& arrivals) {
     const size_t total = arrivals.size();
-    const size_t before = audience_.served();
+    const size_t before = pool_.served();
     const size_t pace = joins_per_second(options_.machine.empty());
     const double gap_s = std::ceil(static_cast<double>(total) / pace) * to_seconds(kShortestRamp) / total;
     Time next = steady_now();
     size_t arrived = 0;
     set_up("viewers are watching", total, [&](Time now) {
       next = std::max(next, now - kReviewEvery);
-      for (; arrived < std::min(total, audience_.served() - before + kJoinsAtOnce) && next <= now;
+      for (; arrived < std::min(total, pool_.served() - before + kJoinsAtOnce) && next <= now;
            next += from_seconds(gap_s)) {
-        audience_.perform(now, arrivals[arrived++]);
+        pool_.perform(now, arrivals[arrived++]);
       }
-      return audience_.served() - before;
+      return pool_.served() - before;
     });
   }
 
@@ -278,7 +278,7 @@ class Part {
   void perform(Time now, const Action& action) {
     record_.lateness.add(now - (context_.zero + action.at));
     if (action.kind == Action::Kind::close) return battles_.close(action.battle);
-    if (action.kind != Action::Kind::drop_host) return audience_.perform(now, action);
+    if (action.kind != Action::Kind::drop_host) return pool_.perform(now, action);
     battles_.drop_host(action.battle, action.host, context_.zero + action.until);
   }
 
@@ -299,7 +299,7 @@ class Part {
   // one.
   void sample_mixers() {
     const size_t mixers = record_.run.nodes[Role::mixer];
-    const std::optional<Audience::Seen> seen = audience_.sample(random_);
+    const std::optional<ViewerPool::Seen> seen = pool_.sample(random_);
     if (!seen || mixers < 2) return;
     for (const size_t rank : {0U, options_.machine.empty() ? 1 + random_.below(mixers - 1) : 1}) {
       const std::string rest =
@@ -315,11 +315,10 @@ class Part {
     const Time calm = context_.zero + context_.scenario.calm_from();
     run_until(kReviewEvery, [&](Time now) {
       read_notices(now);
-      audience_.wind_down(now, now >= calm + kLastWatch);
-      return now >= calm + kLastAnswers ||
-             (audience_.idle() && audience_.open_votes() + battles_.reading() == 0);
+      pool_.wind_down(now, now >= calm + kLastWatch);
+      return now >= calm + kLastAnswers || (pool_.idle() && pool_.open_votes() + battles_.reading() == 0);
     });
-    audience_.dismiss_all(steady_now());
+    pool_.dismiss_all(steady_now());
     battles_.read_finals_again();
     const Time deadline = steady_now() + kLastWatch;
     run_until(kReviewEvery, [&](Time now) { return now >= deadline || battles_.reading() == 0; });
@@ -350,7 +349,7 @@ class Part {
   std::unique_ptr<PhoneNetwork> phones_;
   Context context_;
   OwnedBattles battles_;
-  Audience audience_;
+  ViewerPool pool_;
   NoticeReader notices_;
   Time next_notices_;
   Random random_;

@@ -14,9 +14,9 @@ constexpr size_t kTapsKept = 256;
 
 }  // namespace
 
-ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
-    : audience_(audience),
-      context_(audience.context_),
+ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
+    : pool_(pool),
+      context_(pool.context_),
       random_(arrival.draw),
       socket_(context_.network, "/v1/watch",
               context_.platform.viewer_token(context_.plan[arrival.battle].rank, arrival.draw)),
@@ -24,7 +24,7 @@ ScriptedViewer::ScriptedViewer(Audience& audience, const Action& arrival)
       viewer_(socket_, context_.platform.all_edges(), random_.next(), *this, &witness_),
       alarm_(context_.network, [this](Time now) { on_alarm(now); }),
       battle_(arrival.battle),
-      layout_(audience.tastes_.for_join(context_.plan[battle_].hosts, random_)) {
+      layout_(pool.tastes_.for_join(context_.plan[battle_].hosts, random_)) {
   const Scenario& scenario = context_.scenario;
   socket_.drive(viewer_, this);
   viewer_.set_vote_timeout(scenario.votes.timeout);
@@ -79,9 +79,9 @@ void ScriptedViewer::join() {
 
 void ScriptedViewer::leave(Time now) {
   viewer_.close(now);
-  for (const client::Cast& cast : viewer_.take_votes()) audience_.bulk_.send(parcel_of(cast));
+  for (const client::Cast& cast : viewer_.take_votes()) pool_.bulk_.send(parcel_of(cast));
   if (detour_) {
-    for (const client::Cast& cast : detour_->take_votes()) audience_.bulk_.send(parcel_of(cast));
+    for (const client::Cast& cast : detour_->take_votes()) pool_.bulk_.send(parcel_of(cast));
   }
   // A join that never got as far as asking an edge is a wait too.
   if (state_ != State::arriving && state_ != State::moving) return;
@@ -99,7 +99,7 @@ void ScriptedViewer::tap(Time now, const Action& action) {
   if (dropped() || !viewer_.watching() || state_ == State::moving) return hold(action, kHeldTaps);
   Layout wanted = viewer_.wanted_layout();
   wanted.size &= ~protocol::kAutoSize;
-  const Layout layout = audience_.tastes_.for_switch(action, wanted, planned.hosts);
+  const Layout layout = pool_.tastes_.for_switch(action, wanted, planned.hosts);
   // With an automatic size, a new focus comes in the size that it now receives.
   const bool keeps_size = automatic_ && outlet_ && layout.size == wanted.size;
   const Layout expected{layout.focus, keeps_size ? outlet_->layout.size : layout.size};
@@ -162,9 +162,9 @@ BulkVoter::Parcel ScriptedViewer::parcel_of(const client::Cast& cast) const {
 }
 
 bool ScriptedViewer::take_resend(Time now, const client::Cast& cast) {
-  if (!audience_.goes_elsewhere()) return false;
+  if (!pool_.goes_elsewhere()) return false;
   if (!phone_) {
-    audience_.bulk_.send(parcel_of(cast));
+    pool_.bulk_.send(parcel_of(cast));
     return true;
   }
   const auto answered = [this](Time at, const client::Cast& resent, VoteAnswer answer) {
@@ -177,7 +177,7 @@ bool ScriptedViewer::take_resend(Time now, const client::Cast& cast) {
 }
 
 void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
-  audience_.answered(now, parcel_of(cast), answer, weak_from_this());
+  pool_.answered(now, parcel_of(cast), answer, weak_from_this());
   if (answer.verdict == Verdict::closed) {
     if (cast.battle == viewer_.battle()) learn_of_close(now);
   } else if (!answer.saved()) {
@@ -186,7 +186,7 @@ void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAn
 }
 
 void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
-  if (!std::exchange(served_, true)) ++audience_.served_;
+  if (!std::exchange(served_, true)) ++pool_.served_;
   if (context_.far_edges[viewer_.edge()]) ++context_.record.segments_across;
   if (state_ == State::moving) return;
   wish_.reset();
@@ -196,14 +196,14 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (segment.phase == Phase::counting) learn_of_close(now);
   if (segment.phase >= Phase::result) return move_on(now, check::kAfterEnd);
   if (held_.empty() || segment.layout.is_bridge()) return;
-  for (const Action& action : std::exchange(held_, {})) audience_.perform(now, action);
+  for (const Action& action : std::exchange(held_, {})) pool_.perform(now, action);
 }
 
 void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet) {
   if (outlet == outlet_) return;
   const uint64_t at_us = context_.elapsed(now).count();
-  if (outlet_) audience_.receptions_.end(*outlet_, at_us);
-  if (outlet) audience_.receptions_.begin(*outlet, at_us);
+  if (outlet_) pool_.receptions_.end(*outlet_, at_us);
+  if (outlet) pool_.receptions_.begin(*outlet, at_us);
   outlet_ = outlet;
 }
 
@@ -228,7 +228,7 @@ void ScriptedViewer::move_on(Time now, uint8_t marks) {
   if (!wish_) wish_ = {now, marks};
   context_.platform.when_created(next, [this, next, alive = weak_from_this()] {
     if (alive.expired()) return;
-    layout_ = audience_.tastes_.for_join(context_.plan[next].hosts, random_);
+    layout_ = pool_.tastes_.for_join(context_.plan[next].hosts, random_);
     battle_ = next;
     join();
   });
@@ -271,9 +271,9 @@ void ScriptedViewer::on_alarm(Time now) {
   alarm_.set_by(std::min(widen_at_, move_on_at_));
 }
 
-std::optional<Audience::Seen> ScriptedViewer::newest() const {
+std::optional<ViewerPool::Seen> ScriptedViewer::newest() const {
   if (!outlet_ || state_ != State::voting) return std::nullopt;
-  return Audience::Seen{battle_, outlet_->layout, index_};
+  return ViewerPool::Seen{battle_, outlet_->layout, index_};
 }
 
 }  // namespace duelcast::load

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "load/audience.h"
 #include "load/bad_link.h"
 #include "load/detour.h"
+#include "load/viewer_pool.h"
 
 namespace duelcast::load {
 
@@ -11,7 +11,7 @@ class ScriptedViewer final : public client::ViewerListener,
                              private Prefetching,
                              public std::enable_shared_from_this<ScriptedViewer> {
  public:
-  ScriptedViewer(Audience& audience, const Action& arrival);
+  ScriptedViewer(ViewerPool& pool, const Action& arrival);
 
   // Asks where to connect, and joins.
   void arrive(Time scheduled, client::EdgeNumber edge);
@@ -27,7 +27,7 @@ class ScriptedViewer final : public client::ViewerListener,
   // Its rank's last battle is over.
   bool finished() const { return state_ == State::finished; }
   size_t open_votes() const { return viewer_.open_votes() + (detour_ ? detour_->open_votes() : 0); }
-  std::optional<Audience::Seen> newest() const;
+  std::optional<ViewerPool::Seen> newest() const;
 
  private:
   enum class State : uint8_t { arriving, voting, awaiting_final, moving, finished };
@@ -57,7 +57,7 @@ class ScriptedViewer final : public client::ViewerListener,
   void log_tap(const check::TimedTap& timed);
   BulkVoter::Parcel parcel_of(const client::Cast& cast) const;
 
-  Audience& audience_;
+  ViewerPool& pool_;
   Context& context_;
   Random random_;
   client::WebSocket socket_;

@@ -42,10 +42,10 @@ class Routes : public Part {
 // A client's link to all shards. `client.receive([from,] reply)` gets each reply, and `client.resend(shard)`
 // must repeat the requests that are still open there. `client.needs(shard)` tells whether there are any.
 template <class Requests, class Replies>
-class Channel {
+class ShardCaller {
  public:
   template <class Client>
-  Channel(Node& node, Leaders& leaders, Client& client, Routes::Pick pick = &Leaders::leader)
+  ShardCaller(Node& node, Leaders& leaders, Client& client, Routes::Pick pick = &Leaders::leader)
       : routes_(
             node, leaders, pick, [&client](const LogId& shard) { client.resend(shard); },
             [&client](const LogId& shard) { return client.needs(shard); }),

@@ -23,7 +23,7 @@ constexpr size_t kMaxPage = 1000;
 class StageClient::Calls {
  public:
   Calls(Node& node, Leaders& leaders, Watcher& watcher)
-      : minter(node, leaders, kDeadline), node_(node), watcher_(watcher), channel_(node, leaders, *this) {
+      : minter(node, leaders, kDeadline), node_(node), watcher_(watcher), caller_(node, leaders, *this) {
     node.metrics().gauge("stage_calls_open", "Commands that wait for a stage",
                          [this] { return calls_.size(); });
   }
@@ -56,27 +56,27 @@ class StageClient::Calls {
     const auto& cells = node_.fleet().cells();
     for (auto it = cells.lower_bound(cell); it != cells.end(); ++it) {
       const LogId shard{0, it->first, it->first == cell ? log : LogNumber{0}};
-      if (channel_.exists(shard)) return shard;
+      if (caller_.exists(shard)) return shard;
     }
     return std::nullopt;
   }
 
   void watch(const BattleId& battle, uint32_t viewers) {
     if (!watches_.emplace(battle, Watching{0, viewers}).second) return;
-    channel_.send(Watch{battle, viewers});
-    if (!channel_.exists(battle.shard))
+    caller_.send(Watch{battle, viewers});
+    if (!caller_.exists(battle.shard))
       later([=, this] { end_watch(battle, unlisted(node_.fleet(), battle.shard)); });
   }
 
   void count(const BattleId& battle, uint32_t viewers) {
     if (const auto found = watches_.find(battle); found != watches_.end())
-      channel_.send(Count{battle, found->second.viewers = viewers});
+      caller_.send(Count{battle, found->second.viewers = viewers});
   }
 
-  bool has_leader(const BattleId& battle) { return channel_.route(battle.shard) != NodeId::none; }
+  bool has_leader(const BattleId& battle) { return caller_.route(battle.shard) != NodeId::none; }
 
   void unwatch(const BattleId& battle) {
-    if (watches_.erase(battle) != 0) channel_.send(Unwatch{battle});
+    if (watches_.erase(battle) != 0) caller_.send(Unwatch{battle});
   }
 
   void later(std::function<void()> action) {
@@ -89,7 +89,7 @@ class StageClient::Calls {
       if (call.route == shard) call.send();
     }
     for_route(watches_, shard, [&](const BattleId& battle, const Watching& watching) {
-      channel_.send(Watch{battle, watching.viewers});
+      caller_.send(Watch{battle, watching.viewers});
     });
   }
 
@@ -153,7 +153,7 @@ class StageClient::Calls {
   }
 
   void start(auto request, Reply<Battles> reply) {
-    if (!channel_.exists(shard_of(request)))
+    if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
       return later([reply] { reply(Error{Code::overloaded, "too many commands wait at this edge"}); });
@@ -161,7 +161,7 @@ class StageClient::Calls {
     request.request = ++last_call_;
     Call& call = calls_.try_emplace(last_call_, *this, last_call_).first->second;
     call.route = Routes::any_epoch(shard_of(request));
-    call.send = [this, request = std::move(request)] { channel_.send(request); };
+    call.send = [this, request = std::move(request)] { caller_.send(request); };
     call.reply = std::move(reply);
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
@@ -181,7 +181,7 @@ class StageClient::Calls {
 
   Node& node_;
   Watcher& watcher_;
-  Channel<ClientRequests, ClientReplies> channel_;
+  ShardCaller<ClientRequests, ClientReplies> caller_;
   // It starts at random, so that an answer for this node's previous life matches no call.
   uint64_t last_call_ = node_.world().random() >> 1U;
   std::map<uint64_t, Call> calls_;

@@ -18,17 +18,17 @@ constexpr size_t kNonceBytes = 16;
 constexpr size_t kProofBytes = 32;
 constexpr size_t kHelloBytes = kMagic.size() + sizeof kLinkVersion + 2 * sizeof(NodeId) + kNonceBytes;
 
-asio::awaitable<std::string> receive(Stream& stream, size_t size) {
+asio::awaitable<std::string> receive(AsyncSocket& stream, size_t size) {
   std::string bytes(size, 0);
   co_await asio::async_read(stream, asio::buffer(bytes), asio::use_awaitable);
   co_return bytes;
 }
 
-asio::awaitable<void> send(Stream& stream, std::string bytes) {
+asio::awaitable<void> send(AsyncSocket& stream, std::string bytes) {
   co_await asio::async_write(stream, asio::buffer(bytes), asio::use_awaitable);
 }
 
-asio::awaitable<void> prepare(Stream& stream, TlsSession::Side side) {
+asio::awaitable<void> prepare(AsyncSocket& stream, TlsSession::Side side) {
   stream.socket.set_option(asio::ip::tcp::no_delay(true));
   // Packets from an address to itself never leave the machine.
   const bool one_machine =
@@ -53,7 +53,7 @@ void check_proof(std::string_view shown, std::string_view wanted) {
 
 }  // namespace
 
-asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, NodeId self, NodeId peer) {
+asio::awaitable<std::string> send_hello(AsyncSocket& stream, std::string secret, NodeId self, NodeId peer) {
   co_await prepare(stream, TlsSession::Side::client);
   const std::string hello =
       std::string(kMagic) + wire::encode(kLinkVersion, self, peer) + random_bytes(kNonceBytes);
@@ -64,13 +64,13 @@ asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, Node
   co_return proof_of("dialler", secret, transcript);
 }
 
-asio::awaitable<bool> send_proof(Stream& stream, std::string proof) {
+asio::awaitable<bool> send_proof(AsyncSocket& stream, std::string proof) {
   co_await send(stream, std::move(proof));
   const std::string verdict = co_await receive(stream, 1);
   co_return verdict[0] == kWelcome;
 }
 
-asio::awaitable<Hello> read_hello(Stream& stream, NodeId self) {
+asio::awaitable<Hello> read_hello(AsyncSocket& stream, NodeId self) {
   co_await prepare(stream, TlsSession::Side::server);
   Hello hello;
   hello.bytes = co_await receive(stream, kHelloBytes);
@@ -86,7 +86,7 @@ asio::awaitable<Hello> read_hello(Stream& stream, NodeId self) {
   co_return hello;
 }
 
-asio::awaitable<void> challenge(Stream& stream, std::string secret, const Hello& hello) {
+asio::awaitable<void> challenge(AsyncSocket& stream, std::string secret, const Hello& hello) {
   const std::string nonce = random_bytes(kNonceBytes);
   const std::string transcript = hello.bytes + nonce;
   co_await send(stream, nonce + proof_of("listener", secret, transcript));

@@ -13,7 +13,7 @@
 #include <boost/asio/awaitable.hpp>
 
 #include "contracts/placement/fleet.h"
-#include "runtime/net/stream.h"
+#include "runtime/net/async_socket.h"
 
 namespace duelcast::net {
 
@@ -22,15 +22,15 @@ inline constexpr char kWelcome = 'W';
 inline constexpr char kYield = 'Y';
 
 // The dialler's steps. The first gives the proof that the second sends, which tells whether it was welcome.
-asio::awaitable<std::string> send_hello(Stream& stream, std::string secret, NodeId self, NodeId peer);
-asio::awaitable<bool> send_proof(Stream& stream, std::string proof);
+asio::awaitable<std::string> send_hello(AsyncSocket& stream, std::string secret, NodeId self, NodeId peer);
+asio::awaitable<bool> send_proof(AsyncSocket& stream, std::string proof);
 
 // The listener's steps, up to its verdict.
 struct Hello {
   NodeId peer = NodeId::none;
   std::string bytes;
 };
-asio::awaitable<Hello> read_hello(Stream& stream, NodeId self);
-asio::awaitable<void> challenge(Stream& stream, std::string secret, const Hello& hello);
+asio::awaitable<Hello> read_hello(AsyncSocket& stream, NodeId self);
+asio::awaitable<void> challenge(AsyncSocket& stream, std::string secret, const Hello& hello);
 
 }  // namespace duelcast::net

@@ -6,7 +6,7 @@
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
 
-#include "runtime/net/stream.h"
+#include "runtime/net/async_socket.h"
 
 namespace duelcast::net {
 
@@ -25,7 +25,7 @@ class HttpConnection {
   void close() { stream_.close(); }
 
  private:
-  Stream stream_;
+  AsyncSocket stream_;
   boost::beast::flat_buffer buffer_;
 };
 

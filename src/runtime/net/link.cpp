@@ -25,7 +25,7 @@ std::string name_in(const Fleet& fleet, NodeId id) {
 Link::Link(LinkContext& context, NodeId peer) : context_(context), peer_(peer) {}
 
 Link::~Link() {
-  if (channel_) channel_->close();
+  if (connection_) connection_->close();
   for (const DialPtr& dial : dials_) dial->stream->close();
 }
 
@@ -40,9 +40,9 @@ bool Link::send(Bytes message) {
   wake(now);
   use_.sent(message, now, connected());
   overflowed_ = overflowed_ || queued() + message.size() > kMaxQueued;
-  if (!overflowed_ && channel_) {
+  if (!overflowed_ && connection_) {
     context_.sent_bytes += sizeof(uint32_t) + message.size();
-    channel_->push(std::move(message));
+    connection_->push(std::move(message));
   } else if (!overflowed_) {
     if (waiting_.empty()) last_heard_ = now;
     waiting_bytes_ += message.size();
@@ -54,45 +54,45 @@ bool Link::send(Bytes message) {
 void Link::flush() {
   needs_flush_ = false;
   if (overflowed_) end_session("its queue is full");
-  if (channel_) {
-    channel_->flush();
+  if (connection_) {
+    connection_->flush();
   } else {
     dial_if_due(context_.node.now());
   }
 }
 
 Time Link::check(Time now, Duration stalled) {
-  if (channel_ && healthy_ && use_.idle(now) && now >= use_.closes_at()) end_session("it is idle");
+  if (connection_ && healthy_ && use_.idle(now) && now >= use_.closes_at()) end_session("it is idle");
   const bool probing = !healthy_ && listed();
-  if (!probing && !use_.in_use(now)) return channel_ && healthy_ ? use_.closes_at() : kNever;
+  if (!probing && !use_.in_use(now)) return connection_ && healthy_ ? use_.closes_at() : kNever;
   last_heard_ = std::min(now, last_heard_ + stalled);
-  if (channel_ && now - last_heard_ >= World::kLinkSilence && channel_->has_input()) last_heard_ = now;
+  if (connection_ && now - last_heard_ >= World::kLinkSilence && connection_->has_input()) last_heard_ = now;
 
   const auto verdict = context_.node.hearing().judge(now, peer_, last_heard_, healthy_);
-  if (verdict == Hearing::Verdict::lost && (channel_ || !waiting_.empty())) {
+  if (verdict == Hearing::Verdict::lost && (connection_ || !waiting_.empty())) {
     end_session("it is silent");
   } else if (verdict != Hearing::Verdict::fine && healthy_) {
     log_trouble("it is silent");
     set_healthy(false);
   }
 
-  if (!channel_) {
+  if (!connection_) {
     dial_if_due(now);
   } else if (use_.ping_due(now, now - last_sent_, now - last_heard_, context_.node.in_doubt())) {
     use_.pinged();
-    signal(Channel::Signal::ping, now);
+    signal(LinkConnection::Signal::ping, now);
   }
   const Time silent_at = last_heard_ + World::kLinkSilence;
   return std::min(now + kCheckPeriod, silent_at > now ? silent_at : kNever);
 }
 
-void Link::signal(Channel::Signal signal, Time now) {
-  if (channel_->queued() > 0) return;
+void Link::signal(LinkConnection::Signal signal, Time now) {
+  if (connection_->queued() > 0) return;
   last_sent_ = now;
   ++context_.pings;
   context_.sent_bytes += sizeof signal;
-  channel_->push(signal);
-  channel_->flush();
+  connection_->push(signal);
+  connection_->flush();
 }
 
 void Link::hear() {
@@ -125,7 +125,7 @@ void Link::on_message(const Bytes& message) {
 
 // While the link is in use here, this side's own pings are the answer.
 void Link::on_ping() {
-  if (!use_.in_use(last_heard_)) signal(Channel::Signal::pong, last_heard_);
+  if (!use_.in_use(last_heard_)) signal(LinkConnection::Signal::pong, last_heard_);
 }
 
 // A fresh dial finds a healed path sooner than TCP's backed-off retries. Earlier ones go on meanwhile, or a
@@ -139,7 +139,7 @@ void Link::dial_if_due(Time now) {
   const auto endpoint = context_.config.endpoints.find(peer_);
   if (endpoint == context_.config.endpoints.end()) return;
   last_dial_ = now;
-  auto stream = std::make_shared<Stream>(asio::ip::tcp::socket(context_.io), context_.config.tls);
+  auto stream = std::make_shared<AsyncSocket>(asio::ip::tcp::socket(context_.io), context_.config.tls);
   dials_.push_back(std::make_shared<Dial>(Dial{std::move(stream), now}));
   asio::co_spawn(context_.io, run_dial(dials_.back(), endpoint->second), rethrow);
 }
@@ -163,7 +163,7 @@ asio::awaitable<void> Link::run_dial(DialPtr dial, Endpoint to) {
 asio::awaitable<bool> Link::shake_hands(DialPtr dial, Endpoint to) {
   const auto dropped = [&] { return std::ranges::count(dials_, dial) == 0; };
   if (dropped()) co_return false;
-  Stream& stream = *dial->stream;
+  AsyncSocket& stream = *dial->stream;
   const NodeId self = context_.node.id();
   stream.socket.open(to.protocol());
   stream.socket.set_option(BindAddressOnly(true));
@@ -205,7 +205,7 @@ bool Link::has_dial(Dial::Step at_least) const {
 bool Link::admit(StreamPtr stream, uint64_t sessions_at_hello) {
   if (sessions_ != sessions_at_hello) return false;
   if (context_.node.id() < peer_ && has_dial(Dial::Step::proved)) return false;
-  if (channel_) end_session("it has connected anew");
+  if (connection_) end_session("it has connected anew");
   attach(std::move(stream), {kWelcome});
   return true;
 }
@@ -216,22 +216,23 @@ void Link::attach(StreamPtr stream, std::string greeting) {
   hear();
   resend_every_second(stream->socket.native_handle());
   stream->socket.set_option(ResendWithoutBackOff(true));
-  channel_ = std::make_shared<Channel>(std::move(stream), static_cast<Listener&>(*this), std::move(greeting));
+  connection_ =
+      std::make_shared<LinkConnection>(std::move(stream), static_cast<Listener&>(*this), std::move(greeting));
   context_.sent_bytes += std::exchange(waiting_bytes_, 0) + sizeof(uint32_t) * waiting_.size();
-  for (Bytes& message : std::exchange(waiting_, {})) channel_->push(std::move(message));
+  for (Bytes& message : std::exchange(waiting_, {})) connection_->push(std::move(message));
   last_sent_ = last_heard_;
   use_.opened(last_heard_);
   context_.watch();
-  channel_->start();
-  channel_->flush();
+  connection_->start();
+  connection_->flush();
   set_healthy(true);
 }
 
 void Link::end_session(const std::string& cause) {
   const Time now = context_.node.now();
-  const bool idle = channel_ && healthy_ && use_.idle(now);
+  const bool idle = connection_ && healthy_ && use_.idle(now);
   use_.heard();
-  if (channel_) std::exchange(channel_, nullptr)->close();
+  if (connection_) std::exchange(connection_, nullptr)->close();
   waiting_.clear();
   waiting_bytes_ = 0;
   overflowed_ = false;

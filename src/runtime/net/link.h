@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "runtime/net/channel.h"
 #include "runtime/net/handshake.h"
+#include "runtime/net/link_connection.h"
 #include "runtime/node/link_use.h"
 #include "runtime/node/node.h"
 
@@ -31,10 +31,10 @@ struct LinkContext {
 };
 
 // This node's side of its link to one peer: sessions, health and dialling, as World describes them.
-class Link : private Channel::Listener {
+class Link : private LinkConnection::Listener {
  public:
   // More than this in the queue ends the session.
-  static constexpr size_t kMaxQueued = Channel::kMaxMessage;
+  static constexpr size_t kMaxQueued = LinkConnection::kMaxMessage;
   static constexpr Duration kCheckPeriod = 50ms;
 
   Link(LinkContext& context, NodeId peer);
@@ -52,9 +52,9 @@ class Link : private Channel::Listener {
   void end_session(const std::string& cause);
 
   bool healthy() const { return healthy_; }
-  bool connected() const { return channel_ != nullptr; }
+  bool connected() const { return connection_ != nullptr; }
   bool listed() const { return context_.config.endpoints.contains(peer_); }
-  size_t queued() const { return channel_ ? channel_->queued() : waiting_bytes_; }
+  size_t queued() const { return connection_ ? connection_->queued() : waiting_bytes_; }
   uint64_t sessions() const { return sessions_; }
 
  private:
@@ -74,7 +74,7 @@ class Link : private Channel::Listener {
   // Call it before anything that may put the link in use.
   void wake(Time now);
   void hear();
-  void signal(Channel::Signal signal, Time now);
+  void signal(LinkConnection::Signal signal, Time now);
   void dial_if_due(Time now);
   asio::awaitable<void> run_dial(DialPtr dial, Endpoint to);
   asio::awaitable<bool> shake_hands(DialPtr dial, Endpoint to);
@@ -87,7 +87,7 @@ class Link : private Channel::Listener {
 
   LinkContext& context_;
   NodeId peer_;
-  std::shared_ptr<Channel> channel_;
+  std::shared_ptr<LinkConnection> connection_;
   std::vector<DialPtr> dials_;
   // Messages of a session that has no connection yet.
   std::vector<Bytes> waiting_;

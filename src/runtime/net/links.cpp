@@ -132,7 +132,7 @@ asio::awaitable<void> Links::accept() {
       spdlog::warn("cannot accept a link: {}", error.message());
       rest.expires_after(100ms);
       co_await rest.async_wait(asio::use_awaitable);
-    } else if (auto stream = std::make_shared<Stream>(std::move(socket), context_.config.tls);
+    } else if (auto stream = std::make_shared<AsyncSocket>(std::move(socket), context_.config.tls);
                greetings_ < kMaxGreetings) {
       ++greetings_;
       asio::co_spawn(context_.io, greet(std::move(stream)), rethrow);
@@ -166,7 +166,7 @@ asio::awaitable<void> Links::greet(StreamPtr stream) {
   --greetings_;
 }
 
-void Links::log_refusal(const Stream& stream, std::string_view cause) {
+void Links::log_refusal(const AsyncSocket& stream, std::string_view cause) {
   ++refusals_;
   if (context_.node.now() - last_refusal_logged_ < 5s) return;
   last_refusal_logged_ = context_.node.now();

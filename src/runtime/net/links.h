@@ -28,7 +28,7 @@ class Links {
   void declare_gauges();
   asio::awaitable<void> accept();
   asio::awaitable<void> greet(StreamPtr stream);
-  void log_refusal(const Stream& stream, std::string_view cause);
+  void log_refusal(const AsyncSocket& stream, std::string_view cause);
 
   LinkContext context_;
   asio::ip::tcp::acceptor acceptor_;

@@ -24,8 +24,8 @@ WebSocket::~WebSocket() {
 
 void WebSocket::connect(Slot slot, EdgeNumber edge) {
   const Address& address = network_.address(edge);
-  links_[slot] =
-      std::make_unique<Link>(network_, edge, Stream::Tuning{receive_buffer_, network_.random(), source_});
+  links_[slot] = std::make_unique<Link>(network_, edge,
+                                        PolledSocket::Tuning{receive_buffer_, network_.random(), source_});
   Link& link = *links_[slot];
   link.upgrade = std::make_unique<Upgrade>(network_.random());
   link.unsent = link.upgrade->request(address, path_, token_);

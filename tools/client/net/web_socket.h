@@ -2,7 +2,7 @@
 
 #include "base/prefetch.h"
 #include "client/net/network.h"
-#include "client/net/stream.h"
+#include "client/net/polled_socket.h"
 #include "client/net/upgrade.h"
 
 namespace duelcast::client {
@@ -62,11 +62,11 @@ class WebSocket final : public Transport {
 
   // An attempt, or the connection once it has no upgrade.
   struct Link {
-    Link(Network& network, EdgeNumber to, Stream::Tuning tuning)
+    Link(Network& network, EdgeNumber to, PolledSocket::Tuning tuning)
         : stream(network.address(to), network.tls(), tuning) {}
     void flush();
 
-    Stream stream;
+    PolledSocket stream;
     FrameReader reader{FrameReader::From::server};
     std::unique_ptr<Upgrade> upgrade;
     std::string unsent;

@@ -1,4 +1,4 @@
-#include "runtime/net/channel.h"
+#include "runtime/net/link_connection.h"
 
 #include <boost/container/static_vector.hpp>
 #include <cstring>
@@ -15,7 +15,7 @@ constexpr size_t kMaxPieces = 64;
 
 }  // namespace
 
-Channel::Channel(StreamPtr stream, Listener& listener, std::string greeting)
+LinkConnection::LinkConnection(StreamPtr stream, Listener& listener, std::string greeting)
     : stream_(std::move(stream)),
       listener_(listener),
       tail_(std::move(greeting)),
@@ -25,12 +25,12 @@ Channel::Channel(StreamPtr stream, Listener& listener, std::string greeting)
   stream_->socket.non_blocking(true, seen_at_first_read);
 }
 
-void Channel::push_header(uint32_t header) {
+void LinkConnection::push_header(uint32_t header) {
   tail_.append(reinterpret_cast<const char*>(&header), kHeader);
   queued_ += kHeader;
 }
 
-void Channel::push(Bytes message) {
+void LinkConnection::push(Bytes message) {
   push_header(static_cast<uint32_t>(message.size()));
   queued_ += message.size();
   if (message.size() < kCopyBelow) {
@@ -41,11 +41,11 @@ void Channel::push(Bytes message) {
   }
 }
 
-void Channel::seal_tail() {
+void LinkConnection::seal_tail() {
   if (!tail_.empty()) pieces_.emplace_back(std::exchange(tail_, {}));
 }
 
-void Channel::flush() {
+void LinkConnection::flush() {
   while (queued_ > 0 && !writing_) {
     seal_tail();
     if (stream_->tls && !first_encrypted_) {
@@ -73,7 +73,7 @@ void Channel::flush() {
 }
 
 // Sends the first pieces as one batch of records. It fails only on a session that the reading side gives up.
-bool Channel::encrypt() {
+bool LinkConnection::encrypt() {
   boost::container::static_vector<std::string_view, kMaxPieces> plain;
   for (size_t i = 0; i < std::min(kMaxPieces, pieces_.size()); ++i) plain.push_back(pieces_[i].view());
   const TlsSession::Sealed sealed = stream_->tls->seal({plain.data(), plain.size()});
@@ -89,7 +89,7 @@ bool Channel::encrypt() {
   return sealed.plain > 0;
 }
 
-void Channel::written(size_t bytes) {
+void LinkConnection::written(size_t bytes) {
   queued_ -= bytes;
   while (bytes > 0 && bytes >= pieces_.front().size()) {
     bytes -= pieces_.front().size();
@@ -99,13 +99,13 @@ void Channel::written(size_t bytes) {
   if (bytes > 0) pieces_.front() = pieces_.front().slice(bytes);
 }
 
-bool Channel::has_input() const {
+bool LinkConnection::has_input() const {
   ErrorCode error;
   return stream_->socket.available(error) > 0;
 }
 
 // The rest of an unfinished message goes straight to its buffer, and what follows it to the input.
-void Channel::read() {
+void LinkConnection::read() {
   const std::array buffers = {asio::buffer(message_.get() + message_filled_, message_size_ - message_filled_),
                               asio::buffer(input_.get() + input_size_, kInputBytes - input_size_)};
   stream_->async_read_some(buffers, [this, self = shared_from_this()](ErrorCode error, size_t bytes) {
@@ -116,7 +116,7 @@ void Channel::read() {
   });
 }
 
-void Channel::received(size_t bytes) {
+void LinkConnection::received(size_t bytes) {
   listener_.on_input(bytes, message_ != nullptr);
   const size_t for_message = std::min(bytes, message_size_ - message_filled_);
   message_filled_ += for_message;
@@ -125,7 +125,7 @@ void Channel::received(size_t bytes) {
   split_frames();
 }
 
-void Channel::split_frames() {
+void LinkConnection::split_frames() {
   std::string_view rest(input_.get(), input_size_);
   while (rest.size() >= kHeader && stream_->is_open()) {
     uint32_t header = 0;
@@ -147,7 +147,7 @@ void Channel::split_frames() {
   input_size_ = rest.size();
 }
 
-void Channel::deliver_if_whole() {
+void LinkConnection::deliver_if_whole() {
   if (message_filled_ < message_size_) return;
   const std::string_view view(message_.get(), message_size_);
   message_size_ = message_filled_ = 0;

@@ -1,4 +1,4 @@
-#include "client/net/stream.h"
+#include "client/net/polled_socket.h"
 
 #include <netinet/tcp.h>
 #include <openssl/err.h>
@@ -28,7 +28,7 @@ void bind_source(int descriptor, uint32_t address) {
 
 }  // namespace
 
-Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tuning)
+PolledSocket::PolledSocket(const Address& address, boost::asio::ssl::context& tls, Tuning tuning)
     : descriptor_(
           socket(address.endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   if (descriptor_ < 0) return;
@@ -55,35 +55,35 @@ Stream::Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tu
   expect_host(session_, address.host);
 }
 
-Stream::~Stream() {
+PolledSocket::~PolledSocket() {
   SSL_free(session_);
   close(descriptor_);
 }
 
-std::optional<size_t> Stream::read(std::span<char> into) {
+std::optional<size_t> PolledSocket::read(std::span<char> into) {
   const std::optional<size_t> size = outcome(session_ ? SSL_read(session_, into.data(), into.size())
                                                       : recv(descriptor_, into.data(), into.size(), 0));
   plain_bytes_ += size.value_or(0);
   return size;
 }
 
-uint16_t Stream::local_port() const {
+uint16_t PolledSocket::local_port() const {
   boost::asio::ip::tcp::endpoint local;
   socklen_t size = local.capacity();
   getsockname(descriptor_, local.data(), &size);
   return local.port();
 }
 
-uint64_t Stream::bytes_read() const {
+uint64_t PolledSocket::bytes_read() const {
   return session_ ? BIO_number_read(SSL_get_rbio(session_)) - SSL_pending(session_) : plain_bytes_;
 }
 
-std::optional<size_t> Stream::write(std::string_view bytes) {
+std::optional<size_t> PolledSocket::write(std::string_view bytes) {
   return outcome(session_ ? SSL_write(session_, bytes.data(), bytes.size())
                           : send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
 }
 
-std::optional<size_t> Stream::outcome(ssize_t result) const {
+std::optional<size_t> PolledSocket::outcome(ssize_t result) const {
   if (result > 0) return result;
   if (!session_) return result < 0 && errno == EAGAIN ? std::optional<size_t>(0) : std::nullopt;
   const int error = SSL_get_error(session_, result);
@@ -92,7 +92,7 @@ std::optional<size_t> Stream::outcome(ssize_t result) const {
   return std::nullopt;
 }
 
-std::optional<std::string> Stream::certificate_problem() const {
+std::optional<std::string> PolledSocket::certificate_problem() const {
   if (!session_ || SSL_get_verify_result(session_) == X509_V_OK) return std::nullopt;
   return X509_verify_cert_error_string(SSL_get_verify_result(session_));
 }

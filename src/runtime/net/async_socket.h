@@ -17,14 +17,14 @@ using Endpoint = asio::ip::tcp::endpoint;
 using ErrorCode = boost::system::error_code;
 
 // A TCP connection, with TLS once `start_tls` has ended. Asio's and Beast's algorithms take it as a stream.
-class Stream {
+class AsyncSocket {
  public:
   using executor_type = asio::any_io_executor;
 
-  Stream(asio::ip::tcp::socket opened, TlsContext context)
+  AsyncSocket(asio::ip::tcp::socket opened, TlsContext context)
       : socket(std::move(opened)), context(std::move(context)) {}
-  Stream(const Stream&) = delete;
-  Stream& operator=(const Stream&) = delete;
+  AsyncSocket(const AsyncSocket&) = delete;
+  AsyncSocket& operator=(const AsyncSocket&) = delete;
 
   executor_type get_executor() { return socket.get_executor(); }
 
@@ -89,7 +89,7 @@ class Stream {
   std::string unsent_;
 };
 
-using StreamPtr = std::shared_ptr<Stream>;
+using StreamPtr = std::shared_ptr<AsyncSocket>;
 
 // Ends a coroutine so that a bug in it stops the process, where `detached` would hide it.
 inline void rethrow(const std::exception_ptr& failure) {

@@ -1,10 +1,11 @@
-#include "runtime/net/stream.h"
+#include "runtime/net/async_socket.h"
 
 #include <boost/asio/use_awaitable.hpp>
 
 namespace duelcast::net {
 
-asio::awaitable<void> Stream::start_tls(asio::ssl::context& with, TlsSession::Side side, std::string host) {
+asio::awaitable<void> AsyncSocket::start_tls(asio::ssl::context& with, TlsSession::Side side,
+                                             std::string host) {
   TlsSession& session = tls.emplace(with.native_handle(), side);
   if (!host.empty()) expect_host(session.handle(), host);
   wire_ = std::make_unique_for_overwrite<char[]>(kWireBytes);
@@ -19,7 +20,7 @@ asio::awaitable<void> Stream::start_tls(asio::ssl::context& with, TlsSession::Si
   }
 }
 
-std::string_view Stream::open(size_t bytes) {
+std::string_view AsyncSocket::open(size_t bytes) {
   if (bytes == 0 || !tls) return {};
   const std::span<char> plain = tls->open({wire_.get(), bytes});
   return {plain.data(), plain.size()};

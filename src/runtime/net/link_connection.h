@@ -3,12 +3,12 @@
 #include <deque>
 
 #include "base/bytes.h"
-#include "runtime/net/stream.h"
+#include "runtime/net/async_socket.h"
 
 namespace duelcast::net {
 
 // One session's connection after its handshake. A frame is a 32-bit length and a message, or a Signal alone.
-class Channel : public std::enable_shared_from_this<Channel> {
+class LinkConnection : public std::enable_shared_from_this<LinkConnection> {
  public:
   enum class Signal : uint32_t { ping = 0xffff'ffff, pong = 0xffff'fffe };
 
@@ -26,7 +26,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   static constexpr size_t kMaxMessage = size_t{128} << 20U;
 
   // `greeting` goes out ahead of the frames.
-  Channel(StreamPtr stream, Listener& listener, std::string greeting);
+  LinkConnection(StreamPtr stream, Listener& listener, std::string greeting);
 
   void start() { read(); }
   void close() { stream_->close(); }

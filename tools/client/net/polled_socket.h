@@ -9,7 +9,7 @@
 namespace duelcast::client {
 
 // A non-blocking TCP connection, with TLS if its address asks for it.
-class Stream {
+class PolledSocket {
  public:
   struct Tuning {
     // The kernel's receive buffer, or 0 for its default.
@@ -21,10 +21,10 @@ class Stream {
   };
 
   // Starts to connect. If the process has no descriptor left, it has -1 and is gone at once.
-  Stream(const Address& address, boost::asio::ssl::context& tls, Tuning tuning);
-  Stream(const Stream&) = delete;
-  Stream& operator=(const Stream&) = delete;
-  ~Stream();
+  PolledSocket(const Address& address, boost::asio::ssl::context& tls, Tuning tuning);
+  PolledSocket(const PolledSocket&) = delete;
+  PolledSocket& operator=(const PolledSocket&) = delete;
+  ~PolledSocket();
 
   int descriptor() const { return descriptor_; }
   // Both give 0 if they would block, and nothing once the connection is gone.

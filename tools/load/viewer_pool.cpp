@@ -1,10 +1,10 @@
-#include "load/audience.h"
+#include "load/viewer_pool.h"
 
 #include "load/scripted_viewer.h"
 
 namespace duelcast::load {
 
-Audience::Audience(Context& context, Share share, uint64_t key)
+ViewerPool::ViewerPool(Context& context, Share share, uint64_t key)
     : context_(context),
       key_(key),
       random_(context.scenario.seed, share.part),
@@ -17,9 +17,9 @@ Audience::Audience(Context& context, Share share, uint64_t key)
             }),
       duplicate_alarm_(context.network, [this](Time now) { send_duplicates(now); }) {}
 
-Audience::~Audience() = default;
+ViewerPool::~ViewerPool() = default;
 
-void Audience::perform(Time now, const Action& action) {
+void ViewerPool::perform(Time now, const Action& action) {
   switch (action.kind) {
     case Action::Kind::arrive: {
       dismiss(now, action.slot);
@@ -38,11 +38,11 @@ void Audience::perform(Time now, const Action& action) {
   }
 }
 
-void Audience::dismiss(Time now, Slot slot) {
+void ViewerPool::dismiss(Time now, Slot slot) {
   if (const auto place = viewers_.extract(slot)) place.mapped()->leave(now);
 }
 
-void Audience::vote(Time now, const Action& action, ScriptedViewer& viewer) {
+void ViewerPool::vote(Time now, const Action& action, ScriptedViewer& viewer) {
   const VoteId id{mix64(key_, action.draw), action.draw};
   if (action.gift == 0) return viewer.vote(now, action, id);
   const Vote gift{id, action.host, action.gift};
@@ -53,8 +53,8 @@ void Audience::vote(Time now, const Action& action, ScriptedViewer& viewer) {
   });
 }
 
-void Audience::answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer,
-                        std::weak_ptr<ScriptedViewer> voter) {
+void ViewerPool::answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer,
+                          std::weak_ptr<ScriptedViewer> voter) {
   const Scenario::Votes& votes = context_.scenario.votes;
   if (parcel.cast.duplicate || !answer.saved()) return;
   if (!Random(parcel.cast.vote.id.high).chance(votes.duplicate_share)) return;
@@ -63,7 +63,7 @@ void Audience::answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer,
   duplicate_alarm_.set_by(now + votes.timeout);
 }
 
-void Audience::send_duplicates(Time now) {
+void ViewerPool::send_duplicates(Time now) {
   for (; !duplicates_.empty() && duplicates_.front().due <= now; duplicates_.pop_front()) {
     const Duplicate& duplicate = duplicates_.front();
     const auto voter = duplicate.voter.lock();
@@ -73,7 +73,7 @@ void Audience::send_duplicates(Time now) {
   if (!duplicates_.empty()) duplicate_alarm_.set(duplicates_.front().due);
 }
 
-void Audience::wind_down(Time now, bool overdue) {
+void ViewerPool::wind_down(Time now, bool overdue) {
   absl::erase_if(viewers_, [&](const auto& place) {
     ScriptedViewer& viewer = *place.second;
     if (!overdue && !viewer.impaired()) return false;
@@ -83,22 +83,22 @@ void Audience::wind_down(Time now, bool overdue) {
   });
 }
 
-void Audience::dismiss_all(Time now) {
+void ViewerPool::dismiss_all(Time now) {
   for (const auto& [slot, viewer] : viewers_) viewer->leave(now);
   viewers_.clear();
 }
 
-bool Audience::idle() const {
+bool ViewerPool::idle() const {
   return std::ranges::all_of(viewers_, [](const auto& viewer) { return viewer.second->finished(); });
 }
 
-size_t Audience::open_votes() const {
+size_t ViewerPool::open_votes() const {
   size_t open = bulk_.open_votes() + duplicates_.size();
   for (const auto& [slot, viewer] : viewers_) open += viewer->open_votes();
   return open;
 }
 
-std::optional<Audience::Seen> Audience::sample(Random& random) const {
+std::optional<ViewerPool::Seen> ViewerPool::sample(Random& random) const {
   auto place = std::next(viewers_.begin(), random.below(viewers_.size()));
   for (size_t left = viewers_.size(); left > 0; --left, ++place) {
     if (place == viewers_.end()) place = viewers_.begin();

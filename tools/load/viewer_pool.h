@@ -9,7 +9,7 @@ namespace duelcast::load {
 class ScriptedViewer;
 
 // One part's viewers, and their votes wherever those go.
-class Audience {
+class ViewerPool {
  public:
   struct Seen {
     BattleNumber battle = 0;
@@ -17,8 +17,8 @@ class Audience {
     Index index = 0;
   };
 
-  Audience(Context& context, Share share, uint64_t key);
-  ~Audience();
+  ViewerPool(Context& context, Share share, uint64_t key);
+  ~ViewerPool();
 
   // Any action but those of hosts and battles.
   void perform(Time now, const Action& action);

@@ -1,4 +1,4 @@
-#include "stage/audience.h"
+#include "stage/watchers.h"
 
 #include <ranges>
 
@@ -11,14 +11,14 @@ constexpr Duration kRetry = 200ms;
 
 }  // namespace
 
-Audience::Audience(Term& term, Desk& desk, CutServer& cuts)
+Watchers::Watchers(Term& term, Desk& desk, CutServer& cuts)
     : term_(term), desk_(desk), cuts_(cuts), retry_(term.node, [this] {
         for (const BattleId& id : std::exchange(unresolved_, {})) resolve(id);
       }) {
   for (const BattleId& id : cuts.lacking()) inquire(id);
 }
 
-void Audience::take(NodeId from, const Watch& watch) {
+void Watchers::take(NodeId from, const Watch& watch) {
   const Staged* staged = term_.state.find(watch.battle);
   if (staged == nullptr || staged->sequence == 0) {
     Subscribers& subscribers = subscribers_[watch.battle];
@@ -30,14 +30,14 @@ void Audience::take(NodeId from, const Watch& watch) {
   term_.services.clients.send(from, Watched{watch.battle, staged->battle});
 }
 
-void Audience::take(NodeId from, const Count& count) {
+void Watchers::take(NodeId from, const Count& count) {
   update(count.battle, [&](Subscribers& subscribers) {
     if (subscribers.watchers.contains(from)) subscribers.watchers[from] = count.viewers;
     recount(count.battle, subscribers);
   });
 }
 
-void Audience::take(NodeId from, const Unwatch& unwatch) {
+void Watchers::take(NodeId from, const Unwatch& unwatch) {
   update(unwatch.battle, [&](Subscribers& subscribers) {
     subscribers.watchers.erase(from);
     recount(unwatch.battle, subscribers);
@@ -45,7 +45,7 @@ void Audience::take(NodeId from, const Unwatch& unwatch) {
 }
 
 // Only a battle's width depends on it, so most battles' is never told.
-void Audience::recount(const BattleId& id, Subscribers& subscribers) {
+void Watchers::recount(const BattleId& id, Subscribers& subscribers) {
   uint64_t sum = 0;
   for (const uint32_t viewers : std::views::values(subscribers.watchers)) sum += viewers;
   const auto viewers = static_cast<uint32_t>(std::min<uint64_t>(sum, UINT32_MAX));
@@ -58,18 +58,18 @@ void Audience::recount(const BattleId& id, Subscribers& subscribers) {
     term_.services.clients.send(watcher, Counted{id, viewers});
 }
 
-void Audience::inquire(const BattleId& id) {
+void Watchers::inquire(const BattleId& id) {
   if (!cuts_.lacks(id) || term_.state.find(id) != nullptr) return;
   subscribers_[id].followed = true;
   resolve(id);
 }
 
-void Audience::forget(NodeId peer) {
+void Watchers::forget(NodeId peer) {
   for (auto& [id, subscribers] : subscribers_) subscribers.watchers.erase(peer);
   std::erase_if(subscribers_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void Audience::on_change(const Staged& staged) {
+void Watchers::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   if (staged.sequence != 0) return dismiss(battle.id, &battle);
   update(battle.id, [&](Subscribers& subscribers) {
@@ -79,12 +79,12 @@ void Audience::on_change(const Staged& staged) {
   });
 }
 
-void Audience::on_chunk(const Staged& staged, Seat seat) {
+void Watchers::on_chunk(const Staged& staged, Seat seat) {
   const Feed& feed = staged.timeline.seats[seat].feed;
   term_.services.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id)});
 }
 
-void Audience::resolve(const BattleId& id) {
+void Watchers::resolve(const BattleId& id) {
   if (!subscribers_.contains(id)) return;
   const uint64_t read = subscribers_[id].read = ++last_read_;
   desk_.run(id, command::Read{}, [this, id, read](const Result<const Battle*>& result, uint64_t /*ticket*/) {
@@ -97,7 +97,7 @@ void Audience::resolve(const BattleId& id) {
   });
 }
 
-void Audience::dismiss(const BattleId& id, const Battle* battle) {
+void Watchers::dismiss(const BattleId& id, const Battle* battle) {
   const auto entry = subscribers_.extract(id);
   if (!entry) return;
   const ClientReplies::Item news = Watched{id, battle != nullptr ? std::optional(*battle) : std::nullopt};
@@ -106,7 +106,7 @@ void Audience::dismiss(const BattleId& id, const Battle* battle) {
 }
 
 // Changes a battle's subscribers, if it has any, and drops the entry if none is left.
-void Audience::update(const BattleId& id, const std::function<void(Subscribers&)>& change) {
+void Watchers::update(const BattleId& id, const std::function<void(Subscribers&)>& change) {
   const auto found = subscribers_.find(id);
   if (found == subscribers_.end()) return;
   change(found->second);

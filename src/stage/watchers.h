@@ -9,9 +9,9 @@ namespace duelcast::stage {
 
 // A leader's subscribers: edges and relays that watch battles, and whoever asks for one that is not in
 // memory.
-class Audience : public Observer {
+class Watchers : public Observer {
  public:
-  Audience(Term& term, Desk& desk, CutServer& cuts);
+  Watchers(Term& term, Desk& desk, CutServer& cuts);
 
   void take(NodeId from, const Watch& watch);
   void take(NodeId from, const Count& count);
