@@ -80,5 +80,47 @@ TEST_F(SlowLink, ThatFitsIsExcusedAfterAStallOnlyWhileItReadsWhatWaited) {
   EXPECT_FALSE(burst_is_excused(kGrid));
 }
 
+TEST_F(SlowLink, AHoldIsAStallThatEndsByItself) {
+  play(2);
+  witness_.hold(now_, now_ + 2s);
+  now_ += 2s;
+  EXPECT_TRUE(burst_is_excused(kGrid));
+  play(4);
+  EXPECT_FALSE(burst_is_excused(kGrid));
+}
+
+TEST_F(SlowLink, ADipIsAStallForAFixedSizeUntilFiveSecondsAfterIt) {
+  play(2);
+  witness_.begin_dip(now_, 12'000 / 8);
+  play(20);
+  witness_.end_dip(now_);
+  play(9);
+  EXPECT_TRUE(burst_is_excused(kGrid));
+  play(2);
+  EXPECT_FALSE(burst_is_excused(kGrid));
+}
+
+TEST_F(SlowLink, ADipGivesAnAutomaticSizeThreeSecondsOnce) {
+  join_at(0, {kGridFocus, kGrid.size | protocol::kAutoSize});
+  play(2);
+  witness_.begin_dip(now_, 12'000 / 8);
+  play(5);
+  EXPECT_TRUE(burst_is_excused(kGrid));
+  play(4, kLowest);
+  play(1);
+  EXPECT_FALSE(burst_is_excused(kGrid));
+}
+
+TEST_F(SlowLink, ADipAndFifteenSecondsAreLeftOutOfTheAutomaticShare) {
+  join_at(0, {kGridFocus, kGrid.size | protocol::kAutoSize});
+  witness_.begin_dip(now_, 12'000 / 8);
+  play(20, kLowest);
+  witness_.end_dip(now_);
+  play(32, kLowest);
+  const check::Timings timings = findings().timings;
+  EXPECT_EQ(timings.auto_bits_asked, 2 * 15'000);
+  EXPECT_EQ(timings.auto_bits_given, 2 * 10'000);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -41,6 +41,64 @@ TEST(PhoneLink, SendsAtAMultipleOfTheHighestBitrateBehindAQueue) {
   EXPECT_EQ(link.carry(kStart + 10ms, {.bytes = 1000}), kStart + 315ms);
 }
 
+TEST(PhoneLink, AShortQueueDropsSooner) {
+  const Scenario::Viewers path{.link_ratio = 1, .queue = 15ms};
+  PhoneLink link(path, 1);
+  link.ask_for(800'000);
+  for (const Time arrives : {kStart + 10ms, kStart + 20ms, kNever})
+    EXPECT_EQ(link.carry(kStart, {.bytes = 1000}), arrives);
+}
+
+TEST(PhoneLink, APolicerLetsABucketThroughFastAndThenKeepsTheSpeed) {
+  const Scenario::Viewers path{.link_ratio = 1, .bucket_bytes = 2000};
+  PhoneLink link(path, 1);
+  link.ask_for(800'000);
+  for (const Time arrives : {kStart + 1ms, kStart + 2ms, kNever})
+    EXPECT_EQ(link.carry(kStart, {.bytes = 1000}), arrives);
+  for (const Time arrives : {kStart + 11ms, kNever})
+    EXPECT_EQ(link.carry(kStart + 10ms, {.bytes = 1000}), arrives);
+}
+
+TEST(PhoneLink, JitterKeepsTheOrder) {
+  const Scenario::Viewers path{.jitter = 20ms};
+  PhoneLink link(path, 1);
+  Time last;
+  Duration longest{};
+  for (Time now = kStart; now < kStart + 1s; now += 1ms) {
+    const Time arrives = link.carry(now, {});
+    EXPECT_GE(arrives, std::exchange(last, arrives));
+    longest = std::max(longest, arrives - now);
+  }
+  EXPECT_GT(longest, 19ms);
+  EXPECT_LE(longest, 20ms);
+}
+
+TEST(PhoneLink, BurstsOfLossTakeTheirShareOfTheTime) {
+  const Scenario::Viewers path{.loss_share = 0.1, .burst = 30ms};
+  PhoneLink link(path, 1);
+  int lost = 0;
+  int bursts = 0;
+  bool losing = false;
+  for (Time now = kStart; now < kStart + 300s; now += 1ms) {
+    const bool was_losing = std::exchange(losing, link.carry(now, {}) == kNever);
+    lost += losing ? 1 : 0;
+    bursts += losing && !was_losing ? 1 : 0;
+  }
+  EXPECT_NEAR(lost, 30'000, 4000);
+  EXPECT_NEAR(bursts, 1000, 130);
+}
+
+TEST(PhoneLink, ADipAndAHoldEndByThemselves) {
+  const Scenario::Viewers path;
+  PhoneLink link(path, 1);
+  link.dip(kStart + 1s, 10'000);
+  EXPECT_EQ(link.carry(kStart, {.bytes = 1000}), kStart + 100ms);
+  EXPECT_EQ(link.carry(kStart + 1s, {.bytes = 1000}), kStart + 1s);
+  link.hold(kStart + 3s);
+  for (const bool up : {false, true}) EXPECT_EQ(link.carry(kStart + 2s, {.up = up}), kStart + 3s);
+  EXPECT_EQ(link.carry(kStart + 4s, {}), kStart + 4s);
+}
+
 // A connection whose sequence numbers are about to wrap.
 class LoggedLink : public testing::Test {
  protected:

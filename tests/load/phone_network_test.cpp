@@ -134,6 +134,11 @@ TEST_P(RealLink, DelaysAndPacesPacketsBelowTcp) {
   EXPECT_EQ(last_drop_, Time::min());
 }
 
+TEST_P(RealLink, AProxyHidesThePathFromTheSender) {
+  for (const Download& one : download({.round_trip = 100ms, .proxy_share = 1}, 0)) expect_logged(one, 100ms);
+  EXPECT_GT(sender_.tcpi_snd_mss, PhoneNetwork::kPacketBytes);
+}
+
 TEST_P(RealLink, TcpRepairsWhatTheLinkLoses) {
   bool overtaken = false;
   for (const Download& one : download({.round_trip = 10ms, .loss_share = 0.04}, 0)) {

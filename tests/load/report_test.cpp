@@ -187,6 +187,12 @@ TEST_F(Report, APhonesPathSetsTheLimits) {
   EXPECT_DOUBLE_EQ(at_number("/limits/stall_share"), 0.02);
 }
 
+TEST_F(Report, APolicerCountsAsAPathThatLosesPackets) {
+  scenario_.viewers.link_ratio = 2;
+  scenario_.viewers.bucket_bytes = 16'000;
+  EXPECT_DOUBLE_EQ(at_number("/limits/stall_share"), 0.02);
+}
+
 TEST_F(Report, AutomaticSizesMustGetNineTenthsOfTheirBitrateOnALinkWithRoom) {
   scenario_.viewers.auto_share = 1;
   second().record.timings.auto_bits_asked = 100;

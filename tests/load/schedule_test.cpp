@@ -218,6 +218,17 @@ TEST(Schedule, ViewersDropAtOnceAndComeBackSpreadOut) {
   EXPECT_EQ(drops[500].until, 4s);
 }
 
+TEST(Schedule, DipsAreSpreadOutAndEachLastsItsTime) {
+  const auto dips = actions_of(
+      scenario_of(kQuiet + kNoVotes +
+                  "event = [{kind = 'dip', at_s = 1, count = 4, for_s = 2, over_s = 4, ratio = 0.5}]"),
+      Kind::dip);
+  ASSERT_EQ(dips.size(), 4);
+  EXPECT_EQ(dips.back().at, 4s);
+  EXPECT_EQ(dips.back().until, 6s);
+  EXPECT_EQ(dips.back().ratio, 0.5);
+}
+
 TEST(Tastes, ASwitchAlwaysChangesTheLayoutAndReachesAllOfThem) {
   const Tastes tastes({});
   const Layout current{seat_focus(0), 2};

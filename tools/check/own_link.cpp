@@ -17,34 +17,70 @@ constexpr int kTripsAfterStall = 8;
 constexpr Duration kAfterSlow = 5s;
 // An automatic size has this long to find one.
 constexpr Duration kToStepDown = 3s;
+// And this long to come back after a dip.
+constexpr Duration kAfterDip = 15s;
 
 }  // namespace
 
 void OwnLink::set_stalled(Time now, bool stalled) {
   if (stalled == (stall_ended_ == kNever)) return;
-  stall_ended_ = stalled ? kNever : now;
+  stall_ended_ = stalled ? kNever : std::max(now, held_until_);
   buffered_ = buffered_ || stalled;
   // No rung can change for a viewer that takes nothing.
   if (!fits(bits_per_s_)) slow_until_ = std::max(slow_until_, now + (automatic_ ? kToStepDown : kAfterSlow));
 }
 
-void OwnLink::ask(Time now, const Media& media, Layout asked) {
-  automatic_ = (asked.size & protocol::kAutoSize) != 0;
-  if (!fits(media.rung_bits_per_s[automatic_ ? 0 : asked.rung()])) {
+void OwnLink::hold(Time now, Time until) {
+  held_until_ = std::max(held_until_, until);
+  if (stall_ended_ == kNever) return;
+  set_stalled(now, true);
+  set_stalled(now, false);
+}
+
+void OwnLink::begin_dip(Time now, uint32_t bytes_per_s) {
+  dip_ended_ = kNever;
+  dip_bytes_per_s_ = bytes_per_s;
+  refit(now);
+  slow_until_ = std::max(slow_until_, now + kToStepDown);
+}
+
+void OwnLink::end_dip(Time now) {
+  dip_ended_ = now;
+  dip_bytes_per_s_ = 0;
+  refit(now);
+}
+
+bool OwnLink::dipped(Time now) const { return dip_ended_ >= now - kAfterDip; }
+
+uint32_t OwnLink::speed() const {
+  const auto [low, high] = std::minmax(bytes_per_s_, dip_bytes_per_s_);
+  return low == 0 ? high : low;
+}
+
+void OwnLink::refit(Time now) {
+  if (!fits(least_bits_per_s_)) {
     slow_until_ = kNever;
   } else if (slow_until_ == kNever || (!fits(bits_per_s_) && !automatic_)) {
     slow_until_ = now + kAfterSlow;
   }
 }
 
+void OwnLink::ask(Time now, const Media& media, Layout asked) {
+  automatic_ = (asked.size & protocol::kAutoSize) != 0;
+  least_bits_per_s_ = media.rung_bits_per_s[automatic_ ? 0 : asked.rung()];
+  refit(now);
+}
+
 void OwnLink::carry(Time now, uint32_t bits_per_s) {
   const bool fitted = fits(std::exchange(bits_per_s_, bits_per_s));
   if (!fits(bits_per_s + bits_per_s / 10)) tight_at_ = now;
-  if (automatic_ && fitted && !fits(bits_per_s_)) slow_until_ = std::max(slow_until_, now + kToStepDown);
+  // A dip gives that time only once.
+  if (automatic_ && dip_ended_ != kNever && fitted && !fits(bits_per_s_))
+    slow_until_ = std::max(slow_until_, now + kToStepDown);
 }
 
 bool OwnLink::backlog(Time now) const {
-  const Duration at_its_speed = bytes_per_s_ == 0 ? 0us : kAfterStall * bits_per_s_ / 8 / bytes_per_s_;
+  const Duration at_its_speed = speed() == 0 ? 0us : kAfterStall * bits_per_s_ / 8 / speed();
   const Duration reading = kAfterStall + std::min(at_its_speed, kAfterStall) + kTripsAfterStall * round_trip_;
   return slow_until_ >= now || (buffered_ && stall_ended_ >= now - reading);
 }

@@ -10,6 +10,10 @@ class OwnLink {
  public:
   // It does not read, or has dropped off the network.
   void set_stalled(Time now, bool stalled);
+  // Its packets are held until then, which is a stall too.
+  void hold(Time now, Time until);
+  void begin_dip(Time now, uint32_t bytes_per_s);
+  void end_dip(Time now);
   void set_speed(uint32_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void set_path(const Path* path, Duration round_trip) {
     path_ = path;
@@ -23,6 +27,8 @@ class OwnLink {
 
   const Path* path() const { return path_; }
   bool loses_packets() const { return path_ != nullptr && path_->last_drop() != Time::min(); }
+  // Whether an automatic size may still be low because of a dip.
+  bool dipped(Time now) const;
   // Whether bytes that are read now may have waited in the receive buffer.
   bool backlog(Time now) const;
   // Whether it kept a segment of this age from arriving sooner.
@@ -38,15 +44,24 @@ class OwnLink {
   bool troubled_since(Time from) const;
 
  private:
-  bool fits(uint32_t bits_per_s) const { return bytes_per_s_ == 0 || bytes_per_s_ >= bits_per_s / 8; }
+  // After a change of its speed or of the viewer's wish.
+  void refit(Time now);
+  // In bytes a second, or 0 for no limit.
+  uint32_t speed() const;
+  bool fits(uint32_t bits_per_s) const { return speed() == 0 || speed() >= bits_per_s / 8; }
 
   const Path* path_ = nullptr;
   Duration round_trip_{};
-  // Both are kNever while it lasts.
+  // These three are kNever while it lasts.
+  Time dip_ended_ = Time::min();
   Time stall_ended_ = Time::min();
   Time slow_until_ = Time::min();
   Time tight_at_ = Time::min();
+  Time held_until_ = Time::min();
   uint32_t bytes_per_s_ = 0;
+  uint32_t dip_bytes_per_s_ = 0;
+  // The lowest that the viewer's wish allows.
+  uint32_t least_bits_per_s_ = 0;
   // Of the last segment.
   uint32_t bits_per_s_ = 0;
   bool buffered_ = false;

@@ -44,10 +44,24 @@ void Witness::prefetch_parts(Prefetching::Reach reach) const {
   if (reach == Prefetching::Reach::near) meter_.prefetch_history();
 }
 
-void Witness::set_stalled(Time now, bool stalled) {
+void Witness::begin_interruption(Time now) {
   meter();
-  if (stalled && !link_.down_since(now)) stalls_.push_back({now, link_.interrupted_until(Time{}, now)});
+  if (!link_.down_since(now)) stalls_.push_back({now, link_.interrupted_until(Time{}, now)});
+}
+
+void Witness::set_stalled(Time now, bool stalled) {
+  stalled ? begin_interruption(now) : meter();
   link_.set_stalled(now, stalled);
+}
+
+void Witness::hold(Time now, Time until) {
+  begin_interruption(now);
+  link_.hold(now, until);
+}
+
+void Witness::begin_dip(Time now, uint32_t bytes_per_s) {
+  begin_interruption(now);
+  link_.begin_dip(now, bytes_per_s);
 }
 
 void Witness::give_up_on_final(Time now) {
@@ -131,7 +145,7 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
   }
   // Only a bridge or an unreadable segment leaves a switch open.
   check_switch(now, segment, now);
-  if ((layout_.size & protocol::kAutoSize) != 0 && timed(now, now)) {
+  if ((layout_.size & protocol::kAutoSize) != 0 && !link_.dipped(now) && timed(now, now)) {
     Timings& timings = recorder_.record().timings;
     timings.auto_bits_asked += media_->rung_bits_per_s[layout_.rung()];
     timings.auto_bits_given += segment.layout.is_bridge() ? 0 : rate_.bits_per_s;

@@ -24,6 +24,11 @@ class Witness final : public client::ViewerListener {
   void set_slow(uint32_t bytes_per_s) { link_.set_speed(bytes_per_s); }
   // It does not read, or has dropped off the network.
   void set_stalled(Time now, bool stalled);
+  // Its packets are held until then.
+  void hold(Time now, Time until);
+  // Its link slows down to this, and recovers.
+  void begin_dip(Time now, uint32_t bytes_per_s);
+  void end_dip(Time now) { link_.end_dip(now); }
   // For an owner that groups taps later, with Timings::add_tap: it gets all but `impaired` and `in_outage`.
   void divert_taps(std::function<void(const TimedTap&)> take) { diverted_ = std::move(take); }
   // It has waited in vain for the final.
@@ -78,6 +83,7 @@ class Witness final : public client::ViewerListener {
     Time until = Time::min();
   };
 
+  void begin_interruption(Time now);
   void take_picture(Time now, const client::Arrival& segment, IndexRecord& index);
   void take_bridge(Time now, IndexRecord& index);
   void check_order(const client::Arrival& segment);

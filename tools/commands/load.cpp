@@ -90,7 +90,7 @@ void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
   run.fleet = FleetFile::load(run.fleet_path);
   refuse_if(run.machines().contains(""), "every node in the fleet file needs a machine");
   refuse_if(!run.machines().contains(run.machine), "neither the fleet file nor --players has " + run.machine);
-  refuse_if(scenario.viewers.has_path(), "round_trip_ms, loss_share and link_ratio need --local");
+  refuse_if(scenario.has_phones(), "phone paths, dips and holds need --local");
   refuse_if(run.running && scenario.has_faults(), "no fault can be carried out on nodes that are --running");
   refuse_if(geteuid() != 0 && std::ranges::any_of(scenario.events, &load::Event::needs_firewall),
             "faults that drop packets need root on every machine");

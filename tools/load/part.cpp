@@ -77,9 +77,8 @@ class Part {
                   edges_away_from(fleet, options.machine)),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
         record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
-        phones_(scenario.viewers.has_path()
-                    ? std::make_unique<PhoneNetwork>(scenario.viewers, options.share.part)
-                    : nullptr),
+        phones_(scenario.has_phones() ? std::make_unique<PhoneNetwork>(scenario.viewers, options.share.part)
+                                      : nullptr),
         context_{scenario,      schedule_.battles(),
                  network_,      platform_,
                  recorder_,     record_,

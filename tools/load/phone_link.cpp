@@ -6,22 +6,47 @@ namespace {
 // A viewer may try several edges at once, and gives up on an attempt without a word.
 constexpr size_t kConnectionsKept = 16;
 constexpr Duration kSpansLast = 120s;
+// The link behind a policer is so many times as fast.
+constexpr int kBehindPolicer = 10;
+constexpr double kLongestGapS = 1e9;
 
 }  // namespace
 
 Time PhoneLink::carry(Time now, const Packet& packet) {
-  const Time arrives = pass(now, packet.up ? up_busy_until_ : down_busy_until_, packet.bytes);
+  const Time arrives = pass(now, packet.up ? up_ : down_, packet.bytes);
   if (arrives == kNever) last_drop_ = now;
   log(now, packet, arrives);
   return arrives;
 }
 
-Time PhoneLink::pass(Time now, Time& busy_until, size_t bytes) {
-  if (busy_until > now + kQueue) return kNever;
-  const double bytes_per_s = path_.link_ratio * asked_ / 8;
-  const Duration sending = bytes_per_s == 0 ? 0s : from_seconds(static_cast<double>(bytes) / bytes_per_s);
-  busy_until = std::max(busy_until, now) + sending;
-  return random_.chance(path_.loss_share) ? kNever : busy_until + path_.round_trip / 2;
+Time PhoneLink::pass(Time now, Way& way, size_t bytes) {
+  const double bytes_per_s = now < dip_until_ ? dip_bytes_per_s_ : path_.link_ratio * asked_ / 8;
+  const auto time_for = [&](double size) { return bytes_per_s == 0 ? 0s : from_seconds(size / bytes_per_s); };
+  Duration sending = time_for(static_cast<double>(bytes));
+  if (path_.bucket_bytes > 0) {
+    const Time full_at = std::max(way.full_at, now) + sending;
+    if (full_at > now + time_for(path_.bucket_bytes)) return kNever;
+    way.full_at = full_at;
+    sending /= kBehindPolicer;
+  }
+  if (way.busy_until > now + path_.queue) return kNever;
+  way.busy_until = std::max(way.busy_until, now) + sending;
+  if (loses(now)) return kNever;
+  const Duration jitter = path_.jitter > 0s ? from_seconds(random_.unit() * to_seconds(path_.jitter)) : 0s;
+  way.last_arrival =
+      std::max({way.busy_until + path_.round_trip / 2 + jitter, way.last_arrival, held_until_});
+  return way.last_arrival;
+}
+
+bool PhoneLink::loses(Time now) {
+  if (path_.burst == 0s || path_.loss_share == 0) return random_.chance(path_.loss_share);
+  const double burst_s = to_seconds(path_.burst);
+  const double gap_s = std::min(burst_s * (1 - path_.loss_share) / path_.loss_share, kLongestGapS);
+  while (!burst_ || burst_->until <= now) {
+    const Time from = (burst_ ? burst_->until : now) + from_seconds(random_.exponential(gap_s));
+    burst_ = {from, from + from_seconds(random_.exponential(burst_s))};
+  }
+  return burst_->from <= now;
 }
 
 void PhoneLink::log(Time now, const Packet& packet, Time arrives) {

@@ -6,12 +6,10 @@
 
 namespace duelcast::load {
 
-// One viewer's link: in each direction a queue, then random loss, then half of the round trip. It does no
-// I/O.
+// One viewer's link: in each direction a policer, a queue, losses, and then half of the round trip with its
+// jitter. It does no I/O.
 class PhoneLink {
  public:
-  static constexpr Duration kQueue = 300ms;
-
   struct Packet {
     // From the viewer.
     bool up = false;
@@ -28,6 +26,13 @@ class PhoneLink {
 
   // The speed follows the highest bitrate so far.
   void ask_for(uint32_t bits_per_s) { asked_ = std::max(asked_, bits_per_s); }
+  // Its speed until then.
+  void dip(Time until, double bytes_per_s) {
+    dip_until_ = until;
+    dip_bytes_per_s_ = bytes_per_s;
+  }
+  // No packet that is sent from now on arrives before then.
+  void hold(Time until) { held_until_ = std::max(held_until_, until); }
   // When the packet arrives, or kNever.
   Time carry(Time now, const Packet& packet);
 
@@ -47,16 +52,27 @@ class PhoneLink {
     Direction up;
     Direction down;
   };
+  struct Way {
+    // When its policer's bucket will be full, and its queue empty.
+    Time full_at;
+    Time busy_until;
+    Time last_arrival;
+  };
 
-  Time pass(Time now, Time& busy_until, size_t bytes);
+  Time pass(Time now, Way& way, size_t bytes);
+  bool loses(Time now);
   std::vector<PacketLog::Span> spans() const;
   void log(Time now, const Packet& packet, Time arrives);
 
   const Scenario::Viewers& path_;
   Random random_;
-  // When each queue will be empty.
-  Time up_busy_until_;
-  Time down_busy_until_;
+  Way up_;
+  Way down_;
+  // The burst of losses that goes on or comes next, both ways.
+  std::optional<PacketLog::Span> burst_;
+  Time held_until_;
+  Time dip_until_;
+  double dip_bytes_per_s_ = 0;
   Time last_drop_ = Time::min();
   std::map<uint16_t, Connection> connections_;
   // Those of the connections that were in use before.

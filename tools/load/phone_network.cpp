@@ -38,7 +38,8 @@ size_t PhoneNetwork::take_slot(uint64_t seed) {
   for (size_t tried = 0; tried < kSlots; ++tried) {
     const size_t slot = next_slot_++ % kSlots;
     if (slots_[slot].taken) continue;
-    slots_[slot] = {std::make_unique<PhoneLink>(path_, seed), true};
+    slots_[slot] = {std::make_unique<PhoneLink>(path_, seed), true,
+                    Random(seed, 1).chance(path_.proxy_share)};
     return slot;
   }
   throw std::runtime_error("a part has more viewers than addresses: raise --parts");
@@ -59,7 +60,22 @@ void PhoneNetwork::take_packet(std::string_view bytes) {
   const std::scoped_lock lock(mutex_);
   if (address >= kSlots || !slots_[address].link) return;
   const Time arrives = slots_[address].link->carry(client::steady_now(), packet);
-  if (arrives != kNever) on_the_way_.emplace(arrives, bytes);
+  if (arrives == kNever) return;
+  std::string& carried = on_the_way_.emplace(arrives, bytes)->second;
+  if (slots_[address].proxied) reroute(carried, up);
+}
+
+void PhoneNetwork::reroute(std::string& bytes, bool up) {
+  const auto ip = header_at<iphdr>(bytes, 0);
+  auto tcp = header_at<tcphdr>(bytes, ip.ihl * 4UL);
+  uint16_t& port = up ? tcp.dest : tcp.source;
+  const Proxy::Endpoint far(boost::asio::ip::address_v4(ntohl(up ? ip.daddr : ip.saddr)), ntohs(port));
+  const uint16_t swapped = htons(up ? proxy_.port_for(far) : proxy_.port_behind(far).value_or(far.port()));
+  // The checksum is updated as in RFC 1624.
+  uint32_t sum = (UINT16_MAX - tcp.check) + (UINT16_MAX - std::exchange(port, swapped)) + swapped;
+  while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16U);
+  tcp.check = UINT16_MAX - sum;
+  bytes.replace(ip.ihl * 4UL, sizeof tcp, reinterpret_cast<const char*>(&tcp), sizeof tcp);
 }
 
 void PhoneNetwork::carry(const std::stop_token& stop) {
@@ -96,6 +112,16 @@ void Phone::share_with(client::WebSocket& socket) const { socket.set_source(addr
 void Phone::ask_for(uint32_t bits_per_s) {
   const std::scoped_lock lock(network_.mutex_);
   link().ask_for(bits_per_s);
+}
+
+void Phone::dip(Time until, double bytes_per_s) {
+  const std::scoped_lock lock(network_.mutex_);
+  link().dip(until, bytes_per_s);
+}
+
+void Phone::hold(Time until) {
+  const std::scoped_lock lock(network_.mutex_);
+  link().hold(until);
 }
 
 void Phone::forget_message() {

@@ -6,6 +6,7 @@
 #include "base/descriptor.h"
 #include "client/net/web_socket.h"
 #include "load/phone_link.h"
+#include "load/proxy.h"
 
 namespace duelcast::load {
 
@@ -28,10 +29,13 @@ class PhoneNetwork {
     // Kept after its viewer has left, for the connection's last packets.
     std::unique_ptr<PhoneLink> link;
     bool taken = false;
+    bool proxied = false;
   };
 
   size_t take_slot(uint64_t seed);
   void take_packet(std::string_view bytes);
+  // Swaps the edge's port in a packet for the proxy's, or back, so that the viewer knows of no proxy.
+  void reroute(std::string& bytes, bool up);
   void carry(const std::stop_token& stop);
 
   const Scenario::Viewers& path_;
@@ -43,6 +47,7 @@ class PhoneNetwork {
   size_t next_slot_ = 0;
   std::multimap<Time, std::string> on_the_way_;
   std::atomic<uint64_t> late_packets_ = 0;
+  Proxy proxy_;
   std::jthread thread_;
 };
 
@@ -57,7 +62,10 @@ class Phone final : public check::Path {
 
   // Puts a second socket on the same link.
   void share_with(client::WebSocket& socket) const;
+  // As in PhoneLink.
   void ask_for(uint32_t bits_per_s);
+  void dip(Time until, double bytes_per_s);
+  void hold(Time until);
   // Call it after the checks have seen a message.
   void forget_message();
 

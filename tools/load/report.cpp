@@ -33,10 +33,10 @@ Limits limits_of(const Scenario& scenario, bool faults) {
   const Scenario::Viewers& path = scenario.viewers;
   const double r = to_seconds(path.round_trip);
   Limits limits;
-  if (faults || path.loss_share > 0) {
+  if (faults || path.lose_packets()) {
     limits = {.join = 1.5, .camera = 3.0, .stall_share = 0.015, .vote = 1.5, .final = 3.0, .mixed = 1.15};
   }
-  if (path.loss_share > 0) {
+  if (path.lose_packets()) {
     limits.tap = 1.2 + 3 * r;
     limits.join = 1.5 + 5 * r;
     limits.vote = 0.75 + 2 * r;

@@ -216,8 +216,7 @@ std::set<std::string> RunOptions::machines() const {
 }
 
 std::optional<RunResult> play_run(const Scenario& scenario, const RunOptions& options) {
-  const bool shapes =
-      scenario.viewers.has_path() || std::ranges::any_of(scenario.events, &Event::needs_firewall);
+  const bool shapes = scenario.has_phones() || std::ranges::any_of(scenario.events, &Event::needs_firewall);
   std::optional<PrivateNetwork> network;
   if (options.local() && shapes) network.emplace();
   Site site(scenario, options);

@@ -16,8 +16,9 @@ namespace {
 
 using Kind = Event::Kind;
 
-constexpr std::array kKinds = {"storm", "flip",    "burst", "end", "join",  "drop_viewers", "drop_hosts",
-                               "kill",  "restart", "pause", "cut", "apart", "blackout",     "lag"};
+constexpr std::array kKinds = {"storm", "flip",  "burst",      "end",  "join",    "drop_viewers",
+                               "dip",   "hold",  "drop_hosts", "kill", "restart", "pause",
+                               "cut",   "apart", "blackout",   "lag"};
 constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine"};
 constexpr double kLongestS = 86'000;
 constexpr double kShortestS = 0.001;
@@ -102,6 +103,12 @@ void read_viewers(TomlReader& table, Scenario::Viewers& viewers) {
   read_time(table, "round_trip_ms", viewers.round_trip);
   read_share(table, "loss_share", viewers.loss_share);
   viewers.link_ratio = table.number("link_ratio", 0, 1e6, viewers.link_ratio);
+  read_time(table, "queue_ms", viewers.queue);
+  viewers.bucket_bytes = 1000 * table.number("bucket_kb", 0, 1e6, 0);
+  if (viewers.bucket_bytes > 0 && viewers.link_ratio == 0) table.refuse("bucket_kb", "needs a link_ratio");
+  read_time(table, "jitter_ms", viewers.jitter);
+  read_time(table, "burst_ms", viewers.burst);
+  read_share(table, "proxy_share", viewers.proxy_share);
   read_share(table, "slow_share", viewers.slow_share);
   viewers.slow_ratio = table.number("slow_ratio", 0, 100, viewers.slow_ratio);
   read_share(table, "stall_share", viewers.stall_share);
@@ -170,13 +177,15 @@ Event read_event(TomlReader& table, const Scenario& scenario) {
       table.refuse("battles", "must be two whole ranks, the lower one first");
     }
   }
-  if (takes("count", {storm, burst, join, drop_viewers})) {
+  if (takes("count", {storm, burst, join, drop_viewers, dip, hold})) {
     event.count = table.integer("count", 0, event.kind == join ? kMostViewers : 1'000'000'000'000, 1);
   }
-  if (takes("over_s", {storm, burst, end, join, drop_viewers})) read_time(table, "over_s", event.over);
+  if (takes("over_s", {storm, burst, end, join, drop_viewers, dip, hold}))
+    read_time(table, "over_s", event.over);
   if (takes("to", {storm})) event.to = choice<Event::Target>(table, "to", std::array{"leader", "any"});
-  if (takes("for_s", {drop_viewers, drop_hosts, restart, pause, cut, apart, blackout, lag}))
+  if (takes("for_s", {drop_viewers, dip, hold, drop_hosts, restart, pause, cut, apart, blackout, lag}))
     read_time(table, "for_s", event.outage, event.is_hiccup() ? kShortestS : 0);
+  if (takes("ratio", {dip})) event.ratio = table.number("ratio", 0.001, 1e6, event.ratio);
   if (takes("delay_ms", {lag})) read_time(table, "delay_ms", event.delay);
   if (takes("role", {kill, restart, pause, cut, apart}))
     event.role = choice<Event::Role>(table, "role", kEventRoles);

@@ -29,6 +29,8 @@ struct Event {
     end,
     join,
     drop_viewers,
+    dip,
+    hold,
     drop_hosts,
     kill,
     restart,
@@ -51,6 +53,8 @@ struct Event {
   Duration over{};
   Target to = Target::leader;
   Duration outage = 5s;
+  // A link's speed in a dip, as a multiple of the bitrate that its viewer asked for.
+  double ratio = 0.7;
   // What a lag adds each way.
   Duration delay = 150ms;
   Role role = Role::edge;
@@ -63,6 +67,8 @@ struct Event {
   bool is_fault() const { return kind >= Kind::kill && !is_hiccup(); }
   // Whether it befalls the whole network.
   bool is_hiccup() const { return kind >= Kind::blackout; }
+  // Whether it befalls some viewers' paths.
+  bool needs_phones() const { return kind == Kind::dip || kind == Kind::hold; }
   // A machine that crashes has lost its power, and so closes no connection.
   bool needs_firewall() const {
     return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role == Role::machine);
@@ -98,13 +104,17 @@ struct Scenario {
     Duration round_trip{};
     double loss_share = 0;
     double link_ratio = 0;
+    Duration queue = 300ms;
+    double bucket_bytes = 0;
+    Duration jitter{};
+    Duration burst{};
+    double proxy_share = 0;
     double slow_share = 0;
     double slow_ratio = 0.7;
     double stall_share = 0;
     Duration stall = 4s;
 
-    // Whether their packets are delayed, dropped or queued.
-    bool has_path() const { return round_trip > 0s || loss_share > 0 || link_ratio > 0; }
+    bool lose_packets() const { return loss_share > 0 || bucket_bytes > 0; }
   };
   struct Votes {
     double per_s = 100'000;
@@ -130,6 +140,11 @@ struct Scenario {
 
   bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
   bool has_hiccups() const { return std::ranges::any_of(events, &Event::is_hiccup); }
+  // Whether viewers' packets are delayed, dropped, queued or proxied.
+  bool has_phones() const {
+    return viewers.round_trip + viewers.jitter > 0s || viewers.loss_share > 0 || viewers.link_ratio > 0 ||
+           viewers.proxy_share > 0 || std::ranges::any_of(events, &Event::needs_phones);
+  }
   // By when the last battle has closed and the last outage is over.
   Duration calm_from() const;
   Ranks ranks_of(const Event& event) const { return event.battles.value_or(Ranks{1, battles.count}); }

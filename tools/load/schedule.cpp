@@ -186,10 +186,14 @@ std::optional<Action> Schedule::play(const Event& event, uint64_t done, uint64_t
     const bool any = event.to == Event::Target::any;
     return tap(any ? Action::Kind::switch_to_any : Action::Kind::switch_to_leader, *slot);
   }
-  return Action{.kind = Action::Kind::drop_viewer,
+  const Duration spread = from_seconds(to_seconds(event.over) * done / event.count);
+  return Action{.kind = event.kind == Event::Kind::dip    ? Action::Kind::dip
+                        : event.kind == Event::Kind::hold ? Action::Kind::hold
+                                                          : Action::Kind::drop_viewer,
                 .slot = *slot,
                 .battle = battle_of(*slot),
-                .until = event.at + event.outage + from_seconds(to_seconds(event.over) * done / event.count)};
+                .ratio = static_cast<float>(event.ratio),
+                .until = event.at + event.outage + spread};
 }
 
 std::optional<Action> Schedule::churn() {

@@ -24,6 +24,8 @@ struct Action {
     vote_background,
     vote_burst,
     drop_viewer,
+    dip,
+    hold,
     drop_host,
     close,
   };
@@ -41,7 +43,9 @@ struct Action {
   uint32_t gift = 0;
   // The viewers of the battle, for a switch.
   uint32_t audience = 0;
-  // When a drop ends.
+  // Of a dip.
+  float ratio = 0;
+  // When a drop, a dip or a hold ends.
   Duration until{};
   // Seeds the action's own random choices, and differs for every action.
   uint64_t draw = 0;

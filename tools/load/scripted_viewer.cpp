@@ -94,6 +94,20 @@ void ScriptedViewer::drop(Time now, Time until) {
   receive_from(now, {});
 }
 
+void ScriptedViewer::dip(Time now, Time until, double ratio) {
+  const Layout asked = viewer_.watching() ? viewer_.wanted_layout() : layout_;
+  const double bytes_per_s =
+      std::clamp(ratio * context_.scenario.media.rung_bits_per_s[asked.rung()] / 8, 1.0, 1e9);
+  phone_->dip(until, bytes_per_s);
+  witness_.begin_dip(now, static_cast<uint32_t>(bytes_per_s));
+  alarm_.set_by(dip_ends_ = until);
+}
+
+void ScriptedViewer::hold_packets(Time now, Time until) {
+  phone_->hold(until);
+  witness_.hold(now, until);
+}
+
 void ScriptedViewer::tap(Time now, const Action& action) {
   const PlannedBattle& planned = context_.plan[battle_];
   if (dropped() || !viewer_.watching() || state_ == State::moving) return hold(action, kHeldTaps);
@@ -259,6 +273,7 @@ void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
 }
 
 void ScriptedViewer::on_alarm(Time now) {
+  if (now >= dip_ends_) witness_.end_dip(std::exchange(dip_ends_, kNever));
   if (now >= widen_at_) {
     widen_at_ = kNever;
     if (!viewer_.connected() || viewer_.racing()) viewer_.set_edges(context_.platform.all_edges());
@@ -268,7 +283,7 @@ void ScriptedViewer::on_alarm(Time now) {
     if (waited_in_vain) witness_.give_up_on_final(now);
     move_on(now, waited_in_vain ? check::kAfterEnd : 0);
   }
-  alarm_.set_by(std::min(widen_at_, move_on_at_));
+  alarm_.set_by(std::min({widen_at_, move_on_at_, dip_ends_}));
 }
 
 std::optional<ViewerPool::Seen> ScriptedViewer::newest() const {

@@ -21,6 +21,8 @@ class ScriptedViewer final : public client::ViewerListener,
   void vote(Time now, const Action& action, const VoteId& id);
   bool resend(Time now, const client::Cast& cast);
   void drop(Time now, Time until);
+  void dip(Time now, Time until, double ratio);
+  void hold_packets(Time now, Time until);
   void give_up_on_final(Time now) { witness_.give_up_on_final(now); }
 
   bool impaired() const { return link_ && link_->impaired(); }
@@ -71,6 +73,7 @@ class ScriptedViewer final : public client::ViewerListener,
   std::optional<client::Intent> wish_;
   Time move_on_at_ = kNever;
   Time widen_at_ = kNever;
+  Time dip_ends_ = kNever;
   BattleNumber battle_;
   Layout layout_;
   State state_ = State::arriving;

@@ -120,7 +120,7 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
       std::max(feed_bits_per_s / kEasyFeedBitsPerS, scenario.battles.count / kEasyBattles), cores / 8.0);
   shape.tally_cells = count(1, demand.actions_per_s / kEasyVotesPerS, cores / 8.0);
   shape.cell_size = cell_size(scenario);
-  const double carrying = scenario.viewers.has_path() ? bits_per_s / kEasyPhoneBitsPerS : 0;
+  const double carrying = scenario.has_phones() ? bits_per_s / kEasyPhoneBitsPerS : 0;
   sizing.parts = count(connections / kMostConnections,
                        std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
   return sizing;

@@ -30,6 +30,10 @@ void ViewerPool::perform(Time now, const Action& action) {
       return dismiss(now, action.slot);
     case Action::Kind::drop_viewer:
       return viewers_.at(action.slot)->drop(now, context_.zero + action.until);
+    case Action::Kind::dip:
+      return viewers_.at(action.slot)->dip(now, context_.zero + action.until, action.ratio);
+    case Action::Kind::hold:
+      return viewers_.at(action.slot)->hold_packets(now, context_.zero + action.until);
     case Action::Kind::vote_background:
     case Action::Kind::vote_burst:
       return vote(now, action, *viewers_.at(action.slot));
