@@ -8,7 +8,6 @@ find_package(SQLite3 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(hashes REQUIRED IMPORTED_TARGET libxxhash libdeflate)
-pkg_check_modules(jwt REQUIRED IMPORTED_TARGET libjwt)
 
 add_library(duelcast_dependencies INTERFACE)
 target_link_libraries(duelcast_dependencies INTERFACE
@@ -18,7 +17,6 @@ target_link_libraries(duelcast_dependencies INTERFACE
   absl::flat_hash_map absl::flat_hash_set absl::btree absl::strings
   spdlog::spdlog
   SQLite::SQLite3
-  PkgConfig::jwt
   tomlplusplus::tomlplusplus
   PkgConfig::hashes)
 

@@ -115,5 +115,6 @@ ending some runs when an edge stays late.
 - The connection limit first refused whoever came last. But a browser keeps its connection after asking where to connect, so a
   storm of joins could have filled an edge with idle HTTP. Those now give way.
 - cpp-jwt was the first pick for tokens. Its source compares signatures with `==` and indexes a table with a signed byte, so the
-  edge uses libjwt. That library's getters read a claim of the wrong type as absent, which would turn a token with a bad `battle`
-  into one for its whole room. The claims go through the project's strict JSON reader instead.
+  edge took libjwt. That library's getters read a claim of the wrong type as absent, which would turn a token with a bad `battle`
+  into one for its whole room, so the claims went through the project's strict JSON reader. Its parser then refused a valid token with half an
+  emoji in a claim that the edge never reads. What it still did was base64 and one HMAC, which Abseil and OpenSSL now do.

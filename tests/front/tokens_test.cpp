@@ -41,12 +41,23 @@ TEST(Tokens, CarryTheirClaims) {
 }
 
 TEST(Tokens, OfOtherLibrariesAreAccepted) {
-  for (const char* claims : {R"({"role":"viewer","room":"r","exp":2000,"iat":1,"nbf":1001,"sub":7})",
-                             R"({"role":"viewer","room":"r","exp":2000.25,"battle":null})"}) {
+  for (const char* claims :
+       {R"({"role":"viewer","room":"r","exp":2000,"iat":1,"nbf":1001,"sub":7})",
+        R"({"role":"viewer","room":"r","exp":2000,"aud":"duelcast"})",
+        R"({"role":"viewer","room":"r","exp":253402300799,"aud":["chat","duelcast"]})",
+        R"({"role":"viewer","room":"r","exp":2000,"name":"Ana \ud83d","x":"\uDE00\ud83d\n"})",
+        R"({"role":"viewer","room":"r","exp":2000,"x":["\u0000",18446744073709551616]})",
+        "{\"role\":\"viewer\",\"room\":\"r\",\"exp\":2000,\"name\":\"Ana \xf0\x9f\"}",
+        R"({"role":"viewer","room":"r","exp":2000.25,"battle":null})"}) {
     const Grant grant = check_token(kKeys, foreign_token(claims), kNow).grant;
     EXPECT_EQ(grant.room, "r");
     EXPECT_FALSE(grant.battle);
   }
+}
+
+TEST(Tokens, KeepAWholeEmojiAndTextThatLooksLikeHalfOfOne) {
+  const std::string token = foreign_token(R"({"role":"viewer","room":"\ud83d\ude00\\ud83d","exp":2000})");
+  EXPECT_EQ(check_token(kKeys, token, kNow).grant.room, "😀\\ud83d");
 }
 
 TEST(Tokens, AreOneViewerHoweverTheyAreSpelt) {
@@ -92,6 +103,11 @@ TEST(Tokens, AreRefusedWithTheCauseAndNeverRepeated) {
       {foreign_token(R"({"role":"viewer","room":"r","exp":"2000"})"), "exp must be a number"},
       {foreign_token(R"({"role":"viewer","room":"r","exp":1000})"), "expired"},
       {foreign_token(R"({"role":"viewer","room":"r","exp":2000,"nbf":1500})"), "nbf"},
+      {foreign_token(R"({"role":"viewer","room":"r","exp":1800000000000})"), "exp must be in seconds"},
+      {foreign_token(R"({"role":"viewer","room":"r","exp":2000,"aud":"chat"})"), "aud"},
+      {foreign_token(R"({"role":"viewer","room":"r","exp":2000,"aud":["chat"]})"), "aud"},
+      {foreign_token(good, R"({"alg":"HS256","kid":"new","crit":["b64"]})"), "crit"},
+      {foreign_token("[]"), "not a JSON object"},
       {foreign_token(R"({"role":"platform","room":"r","exp":2000})"), "viewer or host"},
       {foreign_token(R"({"role":"host","room":"r","exp":2000})"), "sub"},
       {foreign_token(R"({"role":"viewer","exp":2000})"), "a battle or a room"},

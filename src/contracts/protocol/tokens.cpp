@@ -1,59 +1,101 @@
-// libjwt rather than cpp-jwt, which compares signatures in variable time.
+// The JWT libraries at hand refuse claims that other services put in, or compare signatures in variable time.
 #include "contracts/protocol/tokens.h"
 
 #include <absl/strings/escaping.h>
-#include <jwt.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "base/crypto.h"
 #include "base/hash.h"
+#include "base/json_text.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
 
 namespace duelcast {
 namespace {
 
-using Jwt = std::unique_ptr<jwt_t, decltype(&jwt_free)>;
-using OwnedText = std::unique_ptr<char, decltype(&std::free)>;
-
-const unsigned char* bytes_of(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
+// The year 2001 in milliseconds, and beyond the year 30,000 in seconds.
+constexpr double kLatestExpiryS = 1e12;
 
 void demand(bool holds, const char* problem) {
   if (!holds) throw Refusal(Code::unauthorized, problem);
 }
 
-// With no secret, the signature is not checked.
-Jwt decode(const std::string& token, std::string_view secret) {
-  jwt_t* decoded = nullptr;
-  jwt_decode(&decoded, token.c_str(), bytes_of(secret), static_cast<int>(secret.size()));
-  return {decoded, jwt_free};
+// Which half of a UTF-16 surrogate pair the escape at this place is: 1, 2, or 0 for neither.
+int surrogate_at(const std::string& json, size_t at) {
+  uint32_t unit = 0;
+  if (at + 6 > json.size() || json.compare(at, 2, "\\u") != 0 ||
+      !absl::SimpleHexAtoi(json.substr(at + 2, 4), &unit))
+    return 0;
+  return unit < 0xd800 || unit > 0xdfff ? 0 : unit < 0xdc00 ? 1 : 2;
 }
 
-std::string text(const char* value) { return value != nullptr ? value : ""; }
+// A name that was cut short in JavaScript or Java can end in half an emoji, which the parser would refuse.
+void replace_lone_surrogates(std::string& json) {
+  for (size_t at = json.find('\\'); at != std::string::npos; at = json.find('\\', at + 2)) {
+    const int half = surrogate_at(json, at);
+    if (half == 1 && surrogate_at(json, at + 6) == 2) {
+      at += 6;
+    } else if (half != 0) {
+      json.replace(at + 2, 4, "fffd");
+    }
+  }
+}
 
-Jwt verify(const Keys& keys, const std::string& token) {
-  const Jwt unchecked = decode(token, {});
-  demand(unchecked && token.find('\0') == std::string::npos,
+// Null unless the part holds JSON.
+boost::json::value decode(const std::string& part) {
+  std::string json;
+  if (!absl::WebSafeBase64Unescape(part, &json)) return {};
+  replace_lone_surrogates(json);
+  boost::json::parse_options options;
+  options.allow_invalid_utf8 = true;
+  boost::system::error_code unreadable;
+  return boost::json::parse(json, unreadable, {}, options);
+}
+
+std::string signature_of(const TokenKey& key, const std::string& signed_part) {
+  return absl::WebSafeBase64Escape(hmac_sha256(key.secret, signed_part));
+}
+
+// Gives the claims, which are not parsed unless the signature is right.
+boost::json::value verify(const Keys& keys, const std::string& token) {
+  const std::vector<std::string> parts = absl::StrSplit(token, absl::MaxSplits('.', 3));
+  boost::json::value decoded = parts.size() == 3 ? decode(parts[0]) : nullptr;
+  demand(decoded.is_object() && token.find('\0') == std::string::npos,
          "the credential is neither a platform key nor a JWT");
-  demand(text(jwt_get_header(unchecked.get(), "alg")) == "HS256", "the token must be signed with HS256");
+  boost::json::object& header = decoded.get_object();
+  demand(header["alg"] == "HS256", "the token must be signed with HS256");
+  demand(!header.contains("crit"), "the token's crit header asks for an unknown extension");
   const auto key =
-      std::ranges::find(keys.tokens, text(jwt_get_header(unchecked.get(), "kid")), &TokenKey::id);
+      std::ranges::find_if(keys.tokens, [&](const TokenKey& key) { return header["kid"] == key.id.c_str(); });
   demand(key != keys.tokens.end(), "the token's kid header names no known key");
-  Jwt checked = decode(token, key->secret);
-  demand(checked && jwt_get_alg(checked.get()) == JWT_ALG_HS256, "the token's signature is wrong");
-  return checked;
+  const std::string unpadded = parts[2].substr(0, parts[2].find_last_not_of('=') + 1);
+  demand(same_secret(signature_of(*key, parts[0] + "." + parts[1]), unpadded),
+         "the token's signature is wrong");
+  boost::json::value claims = decode(parts[1]);
+  demand(claims.is_object(), "the token's claims are not a JSON object");
+  return claims;
+}
+
+// RFC 7519, section 4.1.3.
+bool is_for_us(const boost::json::value* audience) {
+  if (audience == nullptr || audience->is_null()) return true;
+  const boost::json::value us = "duelcast";
+  return audience->is_array() ? std::ranges::count(audience->get_array(), us) > 0 : *audience == us;
 }
 
 Claims read_claims(const JsonReader& reader, double now_s) {
   const JsonReader expiry = reader.at("exp");
   if (expiry.number() <= now_s) expiry.refuse("has passed, so it has expired");
+  if (expiry.number() >= kLatestExpiryS) expiry.refuse("must be in seconds, not milliseconds");
   // The platform's clock may be a little ahead of this one.
   if (const auto start = reader.find("nbf"); start && start->number() > now_s + 60)
     start->refuse("has not come");
-  Claims claims{.expires_s = static_cast<int64_t>(std::min(expiry.number(), 1e18))};
+  Claims claims{.expires_s = static_cast<int64_t>(expiry.number())};
 
   const JsonReader role = reader.at("role");
   if (role.text() == "host") {
@@ -76,35 +118,30 @@ std::string battle_signature(const TokenKey& key, const BattleId& battle) {
 }  // namespace
 
 std::string sign_token(const TokenKey& key, const Claims& claims) {
-  jwt_t* token = nullptr;
-  invariant(jwt_new(&token) == 0, "there is memory for a token");
-  const Jwt owner(token, jwt_free);
-  if (jwt_set_alg(token, JWT_ALG_HS256, bytes_of(key.secret), static_cast<int>(key.secret.size())) != 0) {
-    throw Refusal(Code::malformed, "the signing key is empty");
-  }
+  if (key.secret.empty()) throw Refusal(Code::malformed, "the signing key is empty");
+  boost::json::object body{{"exp", claims.expires_s}};
   const auto add = [&](const char* name, const std::string& value) {
-    if (!value.empty() && jwt_add_grant(token, name, value.c_str()) != 0) {
+    if (boost::locale::conv::utf_to_utf<char>(value) != value) {
       throw Refusal(Code::malformed, std::string("a token's ") + name + " must be UTF-8");
     }
+    if (!value.empty()) body[name] = value;
   };
-  jwt_add_header(token, "kid", key.id.c_str());
-  jwt_add_grant_int(token, "exp", claims.expires_s);
   add("role", claims.role == TokenRole::host ? "host" : "viewer");
   add("battle", claims.grant.battle ? to_string(*claims.grant.battle) : "");
   add("room", claims.grant.room);
   add("sub", claims.grant.host);
-  const OwnedText encoded(jwt_encode_str(token), std::free);
-  invariant(encoded != nullptr, "there is memory for a token");
-  return encoded.get();
+  const boost::json::object header{{"alg", "HS256"}, {"kid", key.id}, {"typ", "JWT"}};
+  const std::string signed_part =
+      absl::WebSafeBase64Escape(json_text(header)) + "." + absl::WebSafeBase64Escape(json_text(body));
+  return signed_part + "." + signature_of(key, signed_part);
 }
 
 Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
-  const Jwt checked = verify(keys, std::string(token));
-  // libjwt's own getters read a claim of the wrong type as absent, which could widen a token.
-  const OwnedText text(jwt_get_grants_json(checked.get(), nullptr), std::free);
-  invariant(text != nullptr, "there is memory for a token");
+  const boost::json::value body = verify(keys, std::string(token));
+  demand(is_for_us(body.get_object().if_contains("aud")),
+         "the token's aud must be \"duelcast\", list it, or be left out");
   try {
-    Claims claims = read_claims(JsonReader(parse_json(text.get())), static_cast<double>(now) / 1000);
+    Claims claims = read_claims(JsonReader(body), static_cast<double>(now) / 1000);
     // Only the signed part counts, so that another spelling of the signature makes no other viewer.
     claims.grant.token = hash64(token.substr(0, token.find('.', token.find('.') + 1)));
     return claims;
