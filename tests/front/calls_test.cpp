@@ -274,6 +274,8 @@ TEST_F(Door, BadCallsNameTheirCause) {
       {"GET", "/v1/battles/xyz", "", "400 malformed: a battle ID must be"},
       {"GET", unknown, "", "404 unknown_battle"},
       {"GET", "/v1/battles?limit=0", "", "400 malformed: limit must be a whole number from 1"},
+      {"GET", "/v1/battles?room=a", "", "400 malformed: this call's query takes no \"room\""},
+      {"POST", "/v1/battle-ids?after=a", "", "400 malformed: this call's query takes no \"after\""},
       {"GET", "/v1/battles?cursor=%FF", "", "400 malformed"},
       {"PUT", unknown, R"({"hosts": [{"id": "a"}, {"id": "a"}]})", "400 malformed: two hosts"},
       {"PUT", battle, R"({"hosts": [{"id": "a"}, {"id": "b"}]})", "409 conflict"},
@@ -395,6 +397,15 @@ TEST_F(Door, ThePlayersFilesAreServedAsTheyAreAndNothingElse) {
     EXPECT_EQ(get("/player/" + (name == "index.html" ? "" : name)).body(),
               std::string(std::istreambuf_iterator(file), {}));
   }
+}
+
+TEST_F(Door, ATrailerIsNoHeaderAndThePlayerTakesAnyQuery) {
+  Peer peer(loop, door->endpoint());
+  const std::string start = "POST /v1/battle-ids HTTP/1.1\r\nTransfer-Encoding: chunked\r\n";
+  const std::string key = std::string("Authorization: Bearer ") + kKey + "\r\n";
+  EXPECT_EQ(peer.call(start + "\r\n0\r\n" + key + "\r\n").result_int(), 401);
+  EXPECT_EQ(peer.call(start + key + "\r\n0\r\nDigest: x\r\n\r\n").result_int(), 200);
+  EXPECT_EQ(peer.call(request_text("GET", "/player/?a[]=1")).result_int(), 200);
 }
 
 }  // namespace

@@ -296,5 +296,26 @@ TEST(Listening, OnATakenPortNamesThePort) {
                   HasSubstr("cannot listen on 127.0.0.1:" + std::to_string(first.endpoint().port()))));
 }
 
+TEST_P(Http, AnAddressMayHoldWhatBrowsersLeaveUnescaped) {
+  start();
+  Peer peer = connect();
+  EXPECT_EQ(peer.call(request_text("GET", "/a[b]?a[]=1&q={x|y}^`\\%20%zz5%")).body(), "/a[b]{x|y}^`\\ %zz5%");
+}
+
+TEST_P(Http, ABodyInAnUnknownCodingIsRefusedAndNeverReadAsARequest) {
+  start();
+  for (const std::string head : {"1.1\r\nTransfer-Encoding: gzip", "1.1\r\nTransfer-Encoding: gzip, chunked",
+                                 "1.1\r\nTransfer-Encoding: gzip\r\nTransfer-Encoding: chunked",
+                                 "1.1\r\nTransfer-Encoding: identity\r\nContent-Length: 0",
+                                 "1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked"}) {
+    Peer peer = connect();
+    const Response refused = peer.call("POST / HTTP/" + head + "\r\n\r\n" + request_text("GET", "/later"));
+    EXPECT_EQ(refused.result_int(), 400) << head;
+    EXPECT_THAT(refused.body(), HasSubstr("Transfer-Encoding")) << head;
+    EXPECT_EQ(peer.rest(), "");
+  }
+  EXPECT_TRUE(waiting.empty());
+}
+
 }  // namespace
 }  // namespace duelcast::test

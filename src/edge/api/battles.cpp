@@ -106,7 +106,7 @@ std::span<const Route> battle_routes() {
   using boost::beast::http::verb;
   static constexpr auto kRoutes = std::to_array<Route>({
       {verb::post, "/v1/battle-ids", kPlatform, mint},
-      {verb::get, "/v1/battles", kPlatform, list},
+      {verb::get, "/v1/battles", kPlatform, list, {"limit", "cursor"}},
       {verb::put, "/v1/battles/{battle}", kPlatform, create},
       {verb::get, "/v1/battles/{battle}", kAnyone, read},
       {verb::get, "/v1/battles/{battle}/edges", kAnyone, edges},

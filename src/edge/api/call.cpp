@@ -72,6 +72,16 @@ void check_caller(Call& call, uint8_t allowed) {
   throw Refusal(Code::forbidden, fmt::format("this call needs {}", fmt::join(needs, " or ")));
 }
 
+// Players and caches add keys of their own to what they fetch. Elsewhere an unknown key is a mistake.
+void check_query(const HttpRequest& request, const Route& route) {
+  if (route.method == verb::get && route.callers != kPlatform) return;
+  for (const auto& parameter : request.url.params()) {
+    const std::string& key = parameter.key;
+    if (key.empty() || key == "token" || std::ranges::count(route.query, key) > 0) continue;
+    throw Refusal(Code::malformed, fmt::format("this call's query takes no \"{}\"", key.substr(0, 20)));
+  }
+}
+
 HttpResponse preflight() {
   return {.status = 204,
           .headers =
@@ -128,6 +138,7 @@ void dispatch(Call call) {
   }
   const Route& route = find_route(call);
   if (route.callers != kPublic) check_caller(call, route.callers);
+  check_query(request, route);
   for (const std::string& argument : call.arguments) {
     if (boost::locale::conv::utf_to_utf<char>(argument) != argument) {
       throw Refusal(Code::malformed, "the address must be percent-encoded UTF-8");

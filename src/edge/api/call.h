@@ -65,6 +65,8 @@ struct Route {
   std::string_view path;
   uint8_t callers;
   void (*handle)(const Call&);
+  // The keys of its query, besides `token`, if it is checked for others.
+  std::array<std::string_view, 2> query{};
 };
 
 std::span<const Route> battle_routes();

@@ -1,5 +1,6 @@
 #include "runtime/http/http_connection.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <boost/url/parse.hpp>
@@ -27,6 +28,33 @@ std::string head_of(const HttpResponse& response, bool keep_alive, std::string_v
                    keep_alive ? "keep-alive" : "close", shared_headers);
   }
   return head + "\r\n";
+}
+
+// With any other coding, the body's end is unknown, and the body could pass for another request.
+bool coding_is_known(const HttpRequest::Message& message) {
+  const size_t codings = message.count(http::field::transfer_encoding);
+  return codings == 0 || (codings == 1 && message.version() == 11 &&
+                          boost::beast::iequals(message[http::field::transfer_encoding], "chunked"));
+}
+
+// Browsers leave some characters as they are which RFC 3986 wants escaped, and in a query a lone "%" too.
+std::string escape_rest(std::string_view target) {
+  const size_t query = target.find('?');
+  std::string escaped;
+  escaped.reserve(target.size());
+  for (size_t at = 0; at < target.size(); ++at) {
+    const char letter = target[at];
+    const bool lone_percent = letter == '%' && at > query &&
+                              (at + 2 >= target.size() || !absl::ascii_isxdigit(target[at + 1]) ||
+                               !absl::ascii_isxdigit(target[at + 2]));
+    if (lone_percent || (!absl::ascii_isalnum(letter) &&
+                         std::string_view("[\\]^`{|}").find(letter) != std::string_view::npos)) {
+      fmt::format_to(std::back_inserter(escaped), "%{:02X}", static_cast<uint8_t>(letter));
+    } else {
+      escaped += letter;
+    }
+  }
+  return escaped;
 }
 
 }  // namespace
@@ -119,6 +147,8 @@ bool HttpConnection::parse() {
     rest.remove_prefix(parser_->put(boost::asio::buffer(rest), error));
   }
   input_.erase(0, input_.size() - rest.size());
+  if (parser_->is_header_done() && !coding_is_known(parser_->get()))
+    error = http::error::bad_transfer_encoding;
   if (parser_->is_done() && !error) return true;
 
   if (error == http::error::body_limit) {
@@ -146,7 +176,8 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
   };
   handling_ = true;
   try {
-    const auto url = boost::urls::parse_origin_form(message.target());
+    const std::string target = escape_rest(message.target());
+    const auto url = boost::urls::parse_origin_form(target);
     if (!url) throw Refusal(Code::malformed, "the address must be a path and a query, percent-encoded");
     handler_({message, *url}, respond);
   } catch (const Refusal& refusal) {

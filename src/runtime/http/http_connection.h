@@ -16,7 +16,13 @@ class HttpConnection final : public Connection, private Lobby::Guest {
                  Lobby& lobby);
 
  private:
-  using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
+  // Beast's own would add trailers to the headers, where no proxy in front has checked them.
+  class Parser final : public boost::beast::http::request_parser<boost::beast::http::string_body> {
+    void on_field_impl(boost::beast::http::field field, boost::beast::string_view name,
+                       boost::beast::string_view value, boost::beast::error_code& /*error*/) override {
+      if (!is_header_done()) get().insert(field, name, value);
+    }
+  };
   // The request whose response is due.
   struct Exchange {
     HttpConnection& connection;
