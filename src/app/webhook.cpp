@@ -50,17 +50,21 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
                  {"Duelcast-Timestamp", time},
                  {"Duelcast-Signature", "v1=" + signature}},
                 kAnswerLimit,
-                tls_};
+                tls_,
+                first_address_,
+                true};
   ++open_;
-  call_http(io_, std::move(call), [this, done = std::move(done)](const Result<HttpAnswer>& answer) {
-    --open_;
-    const std::string trouble = trouble_with(answer);
-    ++(trouble.empty() ? delivered_ : failed_);
-    if (std::exchange(trouble_, trouble) != trouble && !trouble.empty()) {
-      spdlog::warn("the webhook failed, and will be tried again: {}", trouble);
-    }
-    done(trouble.empty());
-  });
+  call_http(io_, std::move(call),
+            [this, tried = first_address_, done = std::move(done)](const Result<HttpAnswer>& answer) {
+              --open_;
+              if (!answer && tried == first_address_) ++first_address_;
+              const std::string trouble = trouble_with(answer);
+              ++(trouble.empty() ? delivered_ : failed_);
+              if (std::exchange(trouble_, trouble) != trouble && !trouble.empty()) {
+                spdlog::warn("the webhook failed, and will be tried again: {}", trouble);
+              }
+              done(trouble.empty());
+            });
 }
 
 }  // namespace duelcast

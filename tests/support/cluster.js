@@ -101,6 +101,13 @@ export class Cluster {
     return (await fetch(`http://${node.address}:${node.admin_port}/${path}`)).text();
   }
 
+  /** How many webhook posts had this outcome. */
+  async webhookPosts(outcome) {
+    const pages = await Promise.all(this.fleet.node.map((node) => this.admin(node, "metrics")));
+    const counts = pages.join("").matchAll(new RegExp(`^duelcast_webhook_posts_total.*"${outcome}". (\\d+)`, "gm"));
+    return [...counts].reduce((sum, [, count]) => sum + Number(count), 0);
+  }
+
   token(claims, { id, secret } = this.fleet.secrets.token_keys[0]) {
     const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
     const exp = Math.floor(Date.now() / 1000) + 3600;

@@ -13,13 +13,19 @@
 namespace duelcast {
 
 struct HttpCall {
+  // A user and a password in it are sent as Basic credentials.
   std::string url;
   // With a body it is a POST, and otherwise a GET.
   std::optional<std::string> body;
   std::vector<std::pair<std::string, std::string>> headers;
+  // Counts from when the name has been looked up, which the system's resolver bounds by its own settings.
   Duration limit = 2s;
   // Needed for an https URL.
   TlsContext tls;
+  // Which of the name's addresses to try first, counting round.
+  size_t first_address = 0;
+  // The answer's body is not awaited.
+  bool status_only = false;
 };
 
 struct HttpAnswer {

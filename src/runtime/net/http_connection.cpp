@@ -20,10 +20,14 @@ asio::awaitable<Response> HttpConnection::exchange(const Request& request, size_
   // Beast reads only as much as the buffer has room for, which is 512 bytes unless it is given more.
   buffer_.reserve(32 << 10);
   co_await http::async_write(stream_, request, asio::use_awaitable);
-  http::response_parser<http::string_body> parser;
-  parser.body_limit(most_body_bytes);
-  co_await http::async_read(stream_, buffer_, parser, asio::use_awaitable);
-  co_return parser.release();
+  for (;;) {
+    http::response_parser<http::string_body> parser;
+    parser.header_limit(64 << 10);
+    parser.body_limit(most_body_bytes == 0 ? UINT64_MAX : most_body_bytes);
+    parser.skip(most_body_bytes == 0);
+    co_await http::async_read(stream_, buffer_, parser, asio::use_awaitable);
+    if (parser.get().result_int() >= 200) co_return parser.release();
+  }
 }
 
 }  // namespace duelcast::net

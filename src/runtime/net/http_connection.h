@@ -21,6 +21,8 @@ class HttpConnection {
   // Tries the endpoints in turn. With `tls`, the certificate must be for `host`.
   asio::awaitable<void> open(const std::vector<Endpoint>& endpoints, asio::ssl::context* tls,
                              const std::string& host);
+  // Gives the final response. With a limit of 0 its body is not awaited, and the connection is of no more
+  // use.
   asio::awaitable<Response> exchange(const Request& request, size_t most_body_bytes);
   void close() { stream_.close(); }
 
