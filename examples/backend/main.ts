@@ -19,7 +19,12 @@ function setting(name: string, fallback?: string): string {
   return value;
 }
 
-const duelcast = new Duelcast(setting("EDGES").split(","), setting("PLATFORM_KEY"));
+const duelcast = new Duelcast(
+  setting("EDGES")
+    .replace(/\/+(?=,|$)/g, "")
+    .split(","),
+  setting("PLATFORM_KEY"),
+);
 const tokenKey = { id: setting("TOKEN_KEY_ID"), secret: setting("TOKEN_SECRET") };
 const webhookSecret = setting("WEBHOOK_SECRET");
 const votingS = Number(setting("VOTING_S", "30"));

@@ -40,6 +40,15 @@ std::string read_url(TomlReader& table, std::optional<std::string> fallback = {}
   return text;
 }
 
+// Clients append "/v1/..." to it.
+std::string read_edge_url(TomlReader& table, std::string fallback) {
+  std::string text = read_url(table, std::move(fallback));
+  const boost::urls::url_view url(text);
+  if (url.has_query() || url.has_userinfo())
+    table.refuse("url", "may have a path, but no query, user or password");
+  return text.erase(text.find_last_not_of('/') + 1);
+}
+
 class FleetReader {
  public:
   explicit FleetReader(const std::filesystem::path& path) : folder_(absolute(path).parent_path()) {
@@ -114,7 +123,7 @@ class FleetReader {
       const std::string address = read_address(table, "client_address", node.address);
       if (address != node.address) node.client_address = address;
       node.client_port = read_port(table, "client_port", address);
-      member.url = read_url(table, node.default_client_url(file.client_tls.has_value()));
+      member.url = read_edge_url(table, node.default_client_url(file.client_tls.has_value()));
     }
     file.nodes.push_back(std::move(node));
   }

@@ -86,6 +86,17 @@ void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumbe
   }
 }
 
+// The address of a proxy or a balancer that all edges so far are behind.
+std::optional<std::string> shared_url(const FleetFile& file) {
+  std::set<std::string> urls;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.member.url.empty()) continue;
+    if (node.member.url == node.default_client_url(file.client_tls.has_value())) return std::nullopt;
+    urls.insert(node.member.url);
+  }
+  return urls.size() == 1 ? std::optional(*urls.begin()) : std::nullopt;
+}
+
 void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint16_t)>& is_free) {
   uint16_t next = kFirstPort;
   const auto take = [&] {
@@ -96,7 +107,7 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   };
   if (node.member.role == Role::edge) {
     node.client_port = take();
-    node.member.url = node.default_client_url(file.client_tls.has_value());
+    node.member.url = shared_url(file).value_or(node.default_client_url(file.client_tls.has_value()));
   }
   node.link_port = take();
   node.admin_port = take();

@@ -158,5 +158,16 @@ TEST_F(FleetCommand, ADeadMachinesNodesMoveUnderTheirOwnNames) {
             std::ranges::count(before.nodes, "m1", &NodeEntry::machine));
 }
 
+TEST_F(FleetCommand, ANewEdgeJoinsThePublicNameThatAllOthersAreBehind) {
+  FleetFile file = write(machines(1, 5) + "--edges 2");
+  EXPECT_NE(file.edge_urls()[0], file.edge_urls()[1]);
+  for (NodeEntry& node : file.nodes) {
+    if (node.member.role == Role::edge) node.member.url = "https://live.example/duel/";
+  }
+  file.save(folder / "fleet.toml");
+  EXPECT_EQ(write(machines(6, 7) + "--edges 4").edge_urls(),
+            std::vector<std::string>(4, "https://live.example/duel"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -1,14 +1,13 @@
 // HLS with players and a cache that exist today.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Cluster, until } from "../support/cluster.js";
+import { startNginx } from "../support/nginx.js";
 import { bigSeatIs, openPhone, recordFrames } from "./browser.js";
 
 const FPS = 10;
@@ -16,37 +15,13 @@ const cluster = new Cluster();
 let battle;
 let cache;
 
-async function freePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await promisify(server.close.bind(server))();
-  return port;
-}
-
 /** A stock nginx cache in front of one edge. */
-async function startCache() {
-  const port = await freePort();
-  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${kind};`);
-  writeFileSync(
-    join(cluster.folder, "nginx.conf"),
-    `daemon off; master_process off; pid nginx.pid; events {}
-    http {
-      ${temporary.join(" ")}
-      log_format cache "$upstream_cache_status $uri";
-      access_log access.log cache;
-      proxy_cache_path cache keys_zone=hls:1m;
-      server {
-        listen 127.0.0.1:${port};
-        location / { proxy_pass ${cluster.edges[0]}; proxy_cache hls; proxy_cache_lock on; }
-      }
-    }`,
-  );
-  cluster.spawn("/usr/sbin/nginx", ["-p", cluster.folder, "-c", "nginx.conf", "-e", "stderr"]);
-  const url = `http://127.0.0.1:${port}`;
-  await until("nginx", () => fetch(url).catch(() => {}));
-  return url;
-}
+const startCache = () =>
+  startNginx(cluster, {
+    http: `log_format cache "$upstream_cache_status $uri"; access_log access.log cache;
+      proxy_cache_path cache keys_zone=hls:1m;`,
+    server: `location / { proxy_pass ${cluster.edges[0]}; proxy_cache hls; proxy_cache_lock on; }`,
+  });
 
 const playlist = (origin, viewer) =>
   `${origin}/v1/battles/${battle}/hls/seat1.portrait0.m3u8?token=${cluster.token({ role: "viewer", battle, sub: viewer })}`;

@@ -5,24 +5,25 @@
 namespace duelcast::front {
 namespace {
 
-void upgrade(const Call& call, OpenSession open_session) {
-  call.respond(upgrade_to_web_socket(call.request, call.files, std::move(open_session)));
+void upgrade(const Call& call, Pings pings, OpenSession open_session) {
+  call.respond(upgrade_to_web_socket(call.request, call.files, std::move(open_session), pings));
 }
 
 void watch(const Call& call) {
-  upgrade(call, [&edge = call.edge, &limits = call.limits, grant = call.claims->grant](Socket& socket) {
-    return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant));
-  });
+  upgrade(call, Pings::no,
+          [&edge = call.edge, &limits = call.limits, grant = call.claims->grant](Socket& socket) {
+            return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant));
+          });
 }
 
 void feed(const Call& call) {
-  upgrade(call, [&edge = call.edge, grant = call.claims->grant](Socket& socket) {
+  upgrade(call, Pings::yes, [&edge = call.edge, grant = call.claims->grant](Socket& socket) {
     return edge.open_host(socket, grant);
   });
 }
 
 void bulk(const Call& call) {
-  upgrade(call, [&edge = call.edge](Socket& socket) { return edge.open_bulk(socket); });
+  upgrade(call, Pings::yes, [&edge = call.edge](Socket& socket) { return edge.open_bulk(socket); });
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ close_code close_code_for(Code code) {
   return is_transient(code) ? close_code::try_again_later : close_code::policy_error;
 }
 
-class WebSocket final : public Connection, public Socket {
+class WebSocket : public Connection, public Socket {
  public:
   WebSocket(Poller& poller, Channel channel, FrameFiles& files)
       : Connection(poller, std::move(channel)), files_(files) {}
@@ -113,6 +113,24 @@ class WebSocket final : public Connection, public Socket {
 
 static_assert(sizeof(WebSocket) <= 160, "an edge holds tens of thousands of these");
 
+// Well within the time after which proxies close a quiet connection.
+constexpr Duration kPingPeriod = 10s;
+
+class PingedWebSocket final : public WebSocket {
+ public:
+  PingedWebSocket(Poller& poller, Channel channel, FrameFiles& files)
+      : WebSocket(poller, std::move(channel), files) {
+    poller_.set_deadline(*this, kPingPeriod);
+  }
+
+ private:
+  void on_deadline() override {
+    if (!open()) return drop();
+    poller_.set_deadline(*this, kPingPeriod);
+    if (!blocked()) write(control_frame(Opcode::ping, {}));
+  }
+};
+
 std::string accept_key(std::string_view key) {
   const std::string text = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   std::string digest(SHA_DIGEST_LENGTH, 0);
@@ -123,7 +141,8 @@ std::string accept_key(std::string_view key) {
 
 }  // namespace
 
-HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session) {
+HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session,
+                                   Pings pings) {
   const std::string_view key = request.header("Sec-WebSocket-Key");
   if (!boost::beast::websocket::is_upgrade(request.message) || key.size() != 24) {
     throw Refusal(Code::malformed, "this address takes only a WebSocket handshake");
@@ -134,9 +153,11 @@ HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files
   }
   HttpResponse response{.status = 101, .headers = "Upgrade: websocket\r\nConnection: Upgrade\r\n"};
   response.with_header("Sec-WebSocket-Accept", accept_key(key));
-  response.upgrade = [&files, open_session = std::move(open_session)](std::string head, Poller& poller,
-                                                                      Channel channel, std::string early) {
-    poller.make<WebSocket>(std::move(channel), files).start(open_session, std::move(head), early);
+  response.upgrade = [&files, pings, open_session = std::move(open_session)](
+                         std::string head, Poller& poller, Channel channel, std::string early) {
+    WebSocket& socket = pings == Pings::yes ? poller.make<PingedWebSocket>(std::move(channel), files)
+                                            : poller.make<WebSocket>(std::move(channel), files);
+    socket.start(open_session, std::move(head), early);
   };
   return response;
 }

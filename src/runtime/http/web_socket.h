@@ -9,8 +9,12 @@ namespace duelcast::front {
 // May throw Refusal, which the client gets as a Goodbye.
 using OpenSession = std::function<std::unique_ptr<Session>(Socket&)>;
 
+// Pings keep a connection that may be quiet for long open through proxies.
+enum class Pings : uint8_t { no, yes };
+
 // The response that turns the request's connection into a session's Socket. Throws Refusal if the request is
 // not a WebSocket handshake. `files` must outlive the server.
-HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session);
+HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session,
+                                   Pings pings = Pings::no);
 
 }  // namespace duelcast::front

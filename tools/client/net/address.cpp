@@ -15,9 +15,11 @@ Address Address::resolve(const std::string& url) {
   if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") || parts->host().empty()) {
     throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like http://HOST:PORT", url));
   }
+  const std::string path(parts->encoded_path());
   Address address{.url = url,
                   .host = parts->host_address(),
                   .authority = std::string(parts->encoded_host_and_port()),
+                  .prefix = path.substr(0, path.find_last_not_of('/') + 1),
                   .tls = parts->scheme() == "https"};
   const std::string port = parts->has_port() ? std::string(parts->port()) : address.tls ? "443" : "80";
   asio::io_context io;

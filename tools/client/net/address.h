@@ -14,6 +14,8 @@ struct Address {
   std::string host;
   // For the Host header.
   std::string authority;
+  // The path under which a proxy serves it, without a slash at the end.
+  std::string prefix;
   boost::asio::ip::tcp::endpoint endpoint;
   bool tls = false;
   // It is on this machine, so connections to it come from many loopback addresses and never run out of ports.

@@ -114,7 +114,7 @@ void HttpClient::send(EdgeNumber edge, HttpRequest request, Reply<HttpAnswer> re
   const Address& address = network_.address(edge);
   Request message;
   message.method_string(request.method);
-  message.target(request.target);
+  message.target(address.prefix + request.target);
   message.set(http::field::host, address.authority);
   if (!request.bearer.empty()) message.set(http::field::authorization, "Bearer " + request.bearer);
   if (!request.body.empty()) message.set(http::field::content_type, "application/json");

@@ -45,9 +45,10 @@ Upgrade::~Upgrade() = default;
 
 std::string Upgrade::request(const Address& address, std::string_view path, std::string_view token) const {
   return fmt::format(
-      "GET {} HTTP/1.1\r\nHost: {}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Key: {}\r\n"
+      "GET {}{} HTTP/1.1\r\nHost: {}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Key: "
+      "{}\r\n"
       "Sec-WebSocket-Version: 13\r\nAuthorization: Bearer {}\r\n\r\n",
-      path, address.authority, key_, token);
+      address.prefix, path, address.authority, key_, token);
 }
 
 std::optional<Error> Upgrade::read(std::span<char>& input) {

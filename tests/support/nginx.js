@@ -1,0 +1,28 @@
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { join } from "node:path";
+import { until } from "./cluster.js";
+
+async function freePort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address();
+  await once(server.close(), "close");
+  return port;
+}
+
+/** Starts a stock nginx that ends with the cluster, and gives its address. `http` and `server` go into those blocks. */
+export async function startNginx(cluster, { http = "access_log off;", server }) {
+  const port = await freePort();
+  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${kind};`);
+  writeFileSync(
+    join(cluster.folder, "nginx.conf"),
+    `daemon off; master_process off; pid nginx.pid; events {}
+    http { ${temporary.join(" ")} ${http} server { listen 127.0.0.1:${port}; ${server} } }`,
+  );
+  cluster.spawn("/usr/sbin/nginx", ["-p", cluster.folder, "-c", "nginx.conf", "-e", "stderr"]);
+  const url = `http://127.0.0.1:${port}`;
+  await until("nginx", () => fetch(url).catch(() => {}));
+  return url;
+}
