@@ -28,6 +28,13 @@ groups:
       - alert: FleetFileRefused
         expr: duelcast_fleet_file_refused == 1
         for: 1m
+      - alert: CertificateExpiring
+        expr: duelcast_certificate_expiring == 1
+        annotations: {summary: "Renew it. `duelcast status` names the file and the time."}
+      - alert: MixerDeclinesH264
+        expr: duelcast_mixer_declines_h264 == 1
+        labels: {severity: page}
+        annotations: {summary: "A mixer's libraries give other bytes. Stop any upgrade, and read its log."}
       - alert: RunsBroken
         expr: sum(rate(duelcast_runs_broken_total[5m])) * 60 > 0.001 * sum(duelcast_viewers)
       - alert: SegmentsLate

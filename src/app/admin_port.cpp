@@ -1,6 +1,7 @@
 #include "app/admin_port.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -58,7 +59,11 @@ json::array logs_to_json(const Replica& replica, const Fleet& fleet) {
 
 AdminPort::AdminPort(boost::asio::io_context& io, Node& node, const boost::asio::ip::tcp::endpoint& endpoint)
     : Part(node),
-      sampler_(node, [this] { sample_cpu(); }),
+      sampler_(node,
+               [this] {
+                 sample_cpu();
+                 check_expiry();
+               }),
       server_(io, {.listen = endpoint, .max_connections = kMaxConnections},
               [this](const HttpRequest& request, const Respond& respond) { handle(request, respond); }) {
   Metrics& metrics = node.metrics();
@@ -67,7 +72,21 @@ AdminPort::AdminPort(boost::asio::io_context& io, Node& node, const boost::asio:
   metrics.gauge("ready", "1 if /readyz answers 200", [this] { return waits().empty() ? 1 : 0; });
   metrics.gauge("fleet_file_refused", "1 while the fleet file on disk is not the one in force",
                 [this] { return fleet_trouble_.empty() ? 0 : 1; });
+  metrics.gauge("certificate_expiry_seconds", "When the first certificate in force expires, since 1970, or 0",
+                [this] { return expiry_ ? static_cast<double>(expiry_->until_s) : 0; });
+  metrics.gauge("certificate_expiring", "1 if that is near or past",
+                [this] { return expiry_notice_.empty() ? 0 : 1; });
   sample_cpu();
+}
+
+void AdminPort::set_expiry(std::optional<Expiry> expiry) {
+  expiry_ = std::move(expiry);
+  check_expiry();
+}
+
+void AdminPort::check_expiry() {
+  const std::string notice = expiry_ ? expiry_->notice(node_.world().wall_ms()) : "";
+  if (std::exchange(expiry_notice_, notice) != notice && !notice.empty()) spdlog::warn("{}", notice);
 }
 
 void AdminPort::sample_cpu() {
@@ -161,6 +180,13 @@ json::object AdminPort::status(const HttpRequest& request) const {
                          {"load", load},
                          {"cores", cores_},
                          {"resident_bytes", resident_bytes()}};
+  json::array warnings;
+  json::array faults;
+  if (!fault_.empty()) faults.emplace_back(fault_);
+  if (expiry_ && !expiry_notice_.empty())
+    (expiry_->passed(node_.world().wall_ms()) ? faults : warnings).emplace_back(expiry_notice_);
+  status["warnings"] = std::move(warnings);
+  status["faults"] = std::move(faults);
   if (const Replica* replica = replica_of(node_)) {
     status["cell"] = self.cell;
     status["epoch"] = replica->id(0).epoch;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "app/certificates.h"
 #include "runtime/http/http_server.h"
 #include "runtime/node/node.h"
 
@@ -14,6 +15,10 @@ class AdminPort : public Part {
   void set_secret(std::string secret) { secret_ = std::move(secret); }
   // Why the fleet file on disk is not the one in force, or empty.
   void set_fleet_trouble(std::string trouble) { fleet_trouble_ = std::move(trouble); }
+  // Of the certificates in force.
+  void set_expiry(std::optional<Expiry> expiry);
+  // What a node that runs cannot do, or empty.
+  void set_fault(std::string fault) { fault_ = std::move(fault); }
   void on_drain() override { stopping_ = true; }
 
  private:
@@ -24,9 +29,13 @@ class AdminPort : public Part {
   std::vector<std::string> waits() const;
   boost::json::object status(const HttpRequest& request) const;
   void sample_cpu();
+  void check_expiry();
 
   std::string secret_;
   std::string fleet_trouble_;
+  std::string fault_;
+  std::optional<Expiry> expiry_;
+  std::string expiry_notice_;
   bool stopping_ = false;
   Timer sampler_;
   Time sampled_;

@@ -32,6 +32,7 @@ std::vector<std::filesystem::path> watched_files(const std::filesystem::path& pa
   for (const auto& tls : {file.client_tls, file.link_tls}) {
     if (tls) paths.insert(paths.end(), {tls->cert, tls->key, tls->ca});
   }
+  if (file.webhook) paths.push_back(file.webhook->ca);
   return paths;
 }
 
@@ -45,11 +46,12 @@ class NodeProcess {
         watched_(watched_files(path_, file_)),
         world_(file_.fleet(), self_.member.id(), link_config(file_)),
         signals_(world_.io(), SIGTERM, SIGINT),
+        hangups_(world_.io(), SIGHUP),
         admin_(world_.io(), world_.node(), endpoint_of(self_, self_.admin_port)),
         role_(start_role(world_, file_, data / name)),
         reload_timer_(world_.node(), [this] { reload_if_edited(); }),
         drain_timer_(world_.node(), [this] { stop_if_drained(); }) {
-    admin_.set_secret(file_.secrets.node);
+    inform_admin();
   }
 
   void run() {
@@ -59,10 +61,26 @@ class NodeProcess {
     if (version_of_files({path_}) == fleet_version_) fleet_version_ = version_of_files(watched_);
     reload_timer_.set_in(kReloadPeriod);
     signals_.async_wait([this](net::ErrorCode, int) { drain(); });
+    await_hangup();
     world_.run();
   }
 
  private:
+  void inform_admin() {
+    admin_.set_secret(file_.secrets.node);
+    admin_.set_expiry(first_expiry(file_, self_.member.role));
+    admin_.set_fault(role_->fault());
+  }
+
+  void await_hangup() {
+    hangups_.async_wait([this](net::ErrorCode cancelled, int) {
+      if (cancelled) return;
+      fleet_version_.clear();
+      reload_if_edited();
+      await_hangup();
+    });
+  }
+
   void reload_if_edited() {
     reload_timer_.set_in(kReloadPeriod);
     const std::string version = version_of_files(watched_);
@@ -89,7 +107,7 @@ class NodeProcess {
     role_->configure(next);
 
     file_ = std::move(next);
-    admin_.set_secret(file_.secrets.node);
+    inform_admin();
     world_.links().configure(std::move(links));
     world_.node().change_fleet(file_.fleet());
   }
@@ -117,6 +135,7 @@ class NodeProcess {
   std::vector<std::filesystem::path> watched_;
   RealWorld world_;
   boost::asio::signal_set signals_;
+  boost::asio::signal_set hangups_;
   AdminPort admin_;
   std::unique_ptr<RunningRole> role_;
   Timer reload_timer_;
@@ -129,6 +148,8 @@ class NodeProcess {
 void run_node(const std::filesystem::path& fleet, const std::string& name,
               const std::filesystem::path& data) {
   spdlog::set_default_logger(spdlog::default_logger()->clone(name));
+  // Until it is handled.
+  std::signal(SIGHUP, SIG_IGN);
   raise_descriptor_limit();
   NodeProcess(fleet, name, data).run();
 }

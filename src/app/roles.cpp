@@ -81,10 +81,24 @@ struct RunningTally : RunningRole {
   Tally tally;
 };
 
-template <class Logic>
-struct Running : RunningRole {
-  explicit Running(Node& node) : logic(node) {}
-  Logic logic;
+struct RunningRelay : RunningRole {
+  explicit RunningRelay(Node& node) : relay(node) {}
+  Relay relay;
+};
+
+class RunningMixer : public RunningRole {
+ public:
+  explicit RunningMixer(Node& node) : declined_(check_codecs().value_or("")), mixer_(node) {
+    if (!declined_.empty()) spdlog::error("{}", declined_);
+    node.metrics().gauge("mixer_declines_h264", "1 if this mixer's H.264 differs from other mixers'",
+                         [this] { return declined_.empty() ? 0 : 1; });
+  }
+
+  std::string fault() const override { return declined_; }
+
+ private:
+  std::string declined_;
+  Mixer mixer_;
 };
 
 }  // namespace
@@ -96,10 +110,9 @@ std::unique_ptr<RunningRole> start_role(RealWorld& world, const FleetFile& file,
     case Role::edge:
       return std::make_unique<RunningEdge>(world, file);
     case Role::relay:
-      return std::make_unique<Running<Relay>>(node);
+      return std::make_unique<RunningRelay>(node);
     case Role::mixer:
-      if (const auto trouble = check_codecs()) spdlog::error("{}", *trouble);
-      return std::make_unique<Running<Mixer>>(node);
+      return std::make_unique<RunningMixer>(node);
     case Role::stage:
       return std::make_unique<RunningStage>(world, file, folder);
     case Role::tally:

@@ -11,6 +11,8 @@ class RunningRole {
   virtual ~RunningRole() = default;
   // Takes up a changed fleet file. If it throws, nothing has changed.
   virtual void configure(const FleetFile& /*file*/) {}
+  // The part of its work that it cannot do, or empty.
+  virtual std::string fault() const { return ""; }
 };
 
 // `folder` is the node's own data folder, which only stage and tally nodes create.

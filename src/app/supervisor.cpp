@@ -28,7 +28,10 @@ class Supervisor {
   }
 
   void run() {
-    const StopSignals stop;
+    const StopSignals stop([this] {
+      version_.clear();
+      for (const std::string& name : children_.wanted()) children_.signal(name, SIGHUP);
+    });
     do {
       reload_if_edited();
       see_off_leavers();
@@ -92,6 +95,8 @@ class Supervisor {
 
 void run_machine(const std::filesystem::path& fleet, const std::string& machine,
                  const std::filesystem::path& data) {
+  // Until it is handled. Nodes inherit this, so it cannot end one that is starting either.
+  std::signal(SIGHUP, SIG_IGN);
   Supervisor(fleet, machine, data).run();
 }
 

@@ -118,16 +118,19 @@ std::vector<std::string> Children::wanted() const {
   return names;
 }
 
-StopSignals::StopSignals() {
+StopSignals::StopSignals(std::function<void()> on_hangup) : on_hangup_(std::move(on_hangup)) {
   sigemptyset(&signals_);
   sigaddset(&signals_, SIGINT);
   sigaddset(&signals_, SIGTERM);
+  if (on_hangup_) sigaddset(&signals_, SIGHUP);
   sigprocmask(SIG_BLOCK, &signals_, nullptr);
 }
 
 bool StopSignals::wait(Duration span) const {
   const timespec limit = {span / 1s, span % 1s / 1ns};
-  return sigtimedwait(&signals_, nullptr, &limit) > 0;
+  const int number = sigtimedwait(&signals_, nullptr, &limit);
+  if (number == SIGHUP) on_hangup_();
+  return number == SIGINT || number == SIGTERM;
 }
 
 }  // namespace duelcast

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <csignal>
+#include <functional>
 #include <map>
 
 #include "base/files.h"
@@ -62,12 +63,14 @@ class Children {
 // Turns SIGINT and SIGTERM into an answer for a supervising loop. Make it before any thread.
 class StopSignals {
  public:
-  StopSignals();
+  // With `on_hangup`, SIGHUP has `wait` call that, and no longer ends the process.
+  explicit StopSignals(std::function<void()> on_hangup = {});
   // Whether one came within the span.
   bool wait(Duration span) const;
 
  private:
   sigset_t signals_{};
+  std::function<void()> on_hangup_;
 };
 
 }  // namespace duelcast

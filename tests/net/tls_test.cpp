@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "net/live_node.h"
@@ -96,6 +97,16 @@ TEST(OneMachine, ItsNodesSkipTlsButStillProveTheSecret) {
   ana.say("hello");
   ASSERT_TRUE(bo.hears("hello"));
   EXPECT_THAT(bo.events(), testing::Not(testing::Contains("forged")));
+}
+
+TEST_F(TlsSessions, AKeyIsRefusedUnlessItIsTheCertificatesOwn) {
+  for (const char* kind : {"RSA", "ED25519", "EC -pkeyopt ec_paramgen_curve:P-256"}) {
+    const std::filesystem::path key = folder / "other.key";
+    ASSERT_EQ(shell(fmt::format("openssl genpkey -algorithm {} -out '{}'", kind, key.string())).status, 0);
+    const auto refused = testing::ThrowsMessage<Refusal>(testing::HasSubstr("other.key"));
+    EXPECT_THAT([&] { server_tls(files.cert, key); }, refused) << kind;
+    EXPECT_THAT([&] { mutual_tls(files.cert, key, files.cert); }, refused) << kind;
+  }
 }
 
 }  // namespace

@@ -30,9 +30,11 @@ class Supervision : public testing::Test {
         posix_spawnp(&supervisor_, shell[0], nullptr, nullptr, const_cast<char**>(shell.data()), environ), 0);
   }
 
+  void send(int signal) const { kill(supervisor_, signal); }
+
   int end(int signal) {
     int status = 0;
-    kill(supervisor_, signal);
+    send(signal);
     waitpid(std::exchange(supervisor_, 0), &status, 0);
     return status;
   }
@@ -122,6 +124,22 @@ TEST_F(Supervision, BadInputGetsOneLineAndStatus2) {
     EXPECT_THAT(ran.output, HasSubstr(cause));
     EXPECT_EQ(std::ranges::count(ran.output, '\n'), 1) << ran.output;
   }
+}
+
+TEST_F(Supervision, AHangupMakesAMachineOrANodeReloadAndEndsNothing) {
+  write_fleet({.edges = 0, .relays = 1, .mixers = 1, .stage_cells = 0, .tally_cells = 0});
+  start("machine here --fleet fleet.toml");
+  pid_t relay = 0;
+  pid_t mixer = 0;
+  ASSERT_TRUE(eventually([&] { return (relay = pid_of("relay0")) != 0 && (mixer = pid_of("mixer0")) != 0; }));
+
+  kill(relay, SIGHUP);
+  EXPECT_TRUE(says("[relay0] [info] took up"));
+  send(SIGHUP);
+  EXPECT_TRUE(says("[mixer0] [info] took up"));
+  EXPECT_EQ(pid_of("relay0"), relay);
+  EXPECT_EQ(pid_of("mixer0"), mixer);
+  EXPECT_EQ(end(SIGTERM), 0);
 }
 
 }  // namespace

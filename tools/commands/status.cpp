@@ -32,6 +32,12 @@ std::string joined(const json::value& texts) {
   return fmt::to_string(fmt::join(json::value_to<std::vector<std::string>>(texts), ", "));
 }
 
+// Nodes of earlier releases report none.
+bool faulty(const json::value& report) {
+  const json::value* faults = report.as_object().if_contains("faults");
+  return faults != nullptr && !faults->as_array().empty();
+}
+
 std::string notes_on(const json::object& report) {
   std::vector<std::string> notes;
   const auto add = [&](std::string_view lead, const std::string& text) {
@@ -40,6 +46,9 @@ std::string notes_on(const json::object& report) {
   add("", joined(report.at("waiting_for")));
   if (const json::value* lacks = report.if_contains("mixers_short"); lacks != nullptr && lacks->as_bool())
     notes.emplace_back("the mixers are short: automatic sizes shrink, and layouts may be refused");
+  for (const char* key : {"faults", "warnings"}) {
+    if (report.contains(key)) add("", joined(report.at(key)));
+  }
   add("cannot reach ", joined(report.at("unreachable")));
   add("refused the fleet file: ", json::value_to<std::string>(report.at("fleet_file_error")));
   return fmt::to_string(fmt::join(notes, "; "));
@@ -60,6 +69,7 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
       continue;
     }
     const char* state = report.at("ready").as_bool() ? "ready" : "waiting";
+    if (faulty(reports[i])) state = "faulty";
     row(node.member.name, node.address, report.at("draining").as_bool() ? "draining" : state,
         fmt::format("{:.0f}%", 100 * report.at("cores").to_number<double>()),
         fmt::format("{} MB", report.at("resident_bytes").to_number<uint64_t>() / 1'000'000),
@@ -134,7 +144,8 @@ void status(const StatusOptions& options) {
     print_cells(file, reports);
   }
   for (size_t i = 0; i < names.size(); ++i) {
-    if (!reports[i].at("ready").as_bool() && !file.nodes[i].member.draining) throw CLI::RuntimeError(1);
+    const bool well = reports[i].at("ready").as_bool() && !faulty(reports[i]);
+    if (!well && !file.nodes[i].member.draining) throw CLI::RuntimeError(1);
   }
 }
 

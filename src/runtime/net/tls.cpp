@@ -39,6 +39,12 @@ TlsContext server_tls(const std::filesystem::path& cert, const std::filesystem::
   boost::system::error_code error;
   check(context->use_certificate_chain_file(cert, error), "certificate", cert);
   check(context->use_private_key_file(key, ssl::context::pem, error), "key", key);
+  // OpenSSL compares a key only with a certificate of its own type.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    ERR_clear_error();
+    throw Refusal(Code::malformed, fmt::format("cannot use the TLS key {}: it does not belong to {}",
+                                               key.string(), cert.string()));
+  }
   return context;
 }
 

@@ -1,0 +1,53 @@
+#include "app/certificates.h"
+
+#include <fmt/chrono.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+namespace duelcast {
+namespace {
+
+constexpr int64_t kNoticeS = 14L * 24 * 3600;
+
+int64_t seconds_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return timegm(&parts);
+}
+
+std::vector<Expiry> expiries_in(const std::filesystem::path& path) {
+  std::vector<Expiry> all;
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  while (X509* certificate = file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, nullptr) : nullptr) {
+    all.push_back(
+        {path, seconds_of(X509_get0_notBefore(certificate)), seconds_of(X509_get0_notAfter(certificate))});
+    X509_free(certificate);
+  }
+  // The end of the file counts as an error.
+  ERR_clear_error();
+  return all;
+}
+
+}  // namespace
+
+bool Expiry::passed(WallMs now) const { return static_cast<int64_t>(now / 1000) > until_s; }
+
+std::string Expiry::notice(WallMs now) const {
+  if (until_s - static_cast<int64_t>(now / 1000) > std::min(kNoticeS, (until_s - from_s) / 4)) return "";
+  return fmt::format("a certificate in {} {} at {:%F %R} UTC", file.string(),
+                     passed(now) ? "expired" : "expires", fmt::gmtime(until_s));
+}
+
+std::optional<Expiry> first_expiry(const FleetFile& file, Role role) {
+  std::vector<Expiry> all;
+  if (file.client_tls && role == Role::edge) all = expiries_in(file.client_tls->cert);
+  if (file.link_tls) {
+    std::ranges::copy(expiries_in(file.link_tls->cert), std::back_inserter(all));
+    // An old authority may be listed beside its successor.
+    const std::vector<Expiry> authorities = expiries_in(file.link_tls->ca);
+    if (!authorities.empty()) all.push_back(std::ranges::max(authorities, {}, &Expiry::until_s));
+  }
+  return all.empty() ? std::nullopt : std::optional(std::ranges::min(all, {}, &Expiry::until_s));
+}
+
+}  // namespace duelcast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "fleet/fleet_file.h"
+
+namespace duelcast {
+
+// When a certificate runs out.
+struct Expiry {
+  bool passed(WallMs now) const;
+  // Empty until its last 14 days, or the last quarter of a shorter life.
+  std::string notice(WallMs now) const;
+
+  std::filesystem::path file;
+  // Seconds since 1970.
+  int64_t from_s = 0;
+  int64_t until_s = 0;
+};
+
+// The first among the certificates that a node of this role shows or trusts on its own ports.
+std::optional<Expiry> first_expiry(const FleetFile& file, Role role);
+
+}  // namespace duelcast
