@@ -4,6 +4,8 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <utility>
+
 namespace duelcast {
 namespace {
 
@@ -30,7 +32,7 @@ std::vector<Expiry> expiries_in(const std::filesystem::path& path) {
 
 }  // namespace
 
-bool Expiry::passed(WallMs now) const { return static_cast<int64_t>(now / 1000) > until_s; }
+bool Expiry::passed(WallMs now) const { return std::cmp_greater(now / 1000, until_s); }
 
 std::string Expiry::notice(WallMs now) const {
   if (until_s - static_cast<int64_t>(now / 1000) > std::min(kNoticeS, (until_s - from_s) / 4)) return "";

@@ -157,9 +157,8 @@ TEST_F(FleetFileTest, TheManualGivesEverySettingsDefault) {
 }
 
 TEST_F(FleetFileTest, AnEdgesUrlIsOneThatClientsCanAppendTo) {
-  for (const std::string url : {"https://live.example/?a=1", "https://ana:pw@live.example"}) {
-    EXPECT_THAT([&] { load(kSmall + "url = '" + url + "'"); },
-                testing::ThrowsMessage<Refusal>(HasSubstr("no query")));
+  for (const std::string url : {"url = 'https://live.example/?a=1'", "url = 'https://ana:pw@live.example'"}) {
+    EXPECT_THAT([&] { load(kSmall + url); }, testing::ThrowsMessage<Refusal>(HasSubstr("no query")));
   }
 }
 
