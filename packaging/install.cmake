@@ -2,8 +2,18 @@
 include(GNUInstallDirs)
 
 install(TARGETS duelcast)
-install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} PATTERN *.md EXCLUDE)
+install(CODE "
+  set(SOURCE [[${PROJECT_SOURCE_DIR}]])
+  set(STAGING [[${PROJECT_BINARY_DIR}/installed-docs]])
+  set(DOCDIR [[${CMAKE_INSTALL_DOCDIR}]])
+  set(DATADIR [[${CMAKE_INSTALL_DATADIR}]])
+  include([[${CMAKE_CURRENT_LIST_DIR}/docs.cmake]])")
+install(FILES docs/third-party.md DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
+# The notices of what is compiled in, since those packages need not be where the program runs.
+foreach(package fonts-unifont libcli11-dev libboost1.81-dev)
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses RENAME ${package} OPTIONAL)
+endforeach()
 install(DIRECTORY scenarios examples DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
 # The unit names /usr/bin, so it belongs to the package alone.
