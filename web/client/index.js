@@ -1,0 +1,11 @@
+// What an app imports. docs/web-player.md describes it.
+export { AUTO, GRID, LEADER, OWN_ROOM, seatFocus, sizeName, tilesOf } from "./layouts.js";
+export { Refusal, Viewer } from "./viewer.js";
+
+/**
+ * @typedef {import("./messages.js").Layout} Layout
+ * @typedef {import("./messages.js").Media} Media
+ * @typedef {import("./messages.js").Segment} Segment
+ * @typedef {import("./viewer.js").Listener} Listener
+ * @typedef {import("./viewer.js").VoteAnswer} VoteAnswer
+ */
