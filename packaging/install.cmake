@@ -18,10 +18,7 @@ install(DIRECTORY scenarios examples DESTINATION ${CMAKE_INSTALL_DATADIR}/duelca
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
 # The unit names /usr/bin, so it belongs to the package alone.
 install(FILES packaging/duelcast.service DESTINATION /lib/systemd/system COMPONENT systemd EXCLUDE_FROM_ALL)
-install(FILES packaging/modules.conf DESTINATION /lib/modules-load.d RENAME duelcast.conf
-  COMPONENT systemd EXCLUDE_FROM_ALL)
-install(FILES packaging/sysctl.conf DESTINATION /lib/sysctl.d RENAME 60-duelcast.conf
-  COMPONENT systemd EXCLUDE_FROM_ALL)
+install(PROGRAMS packaging/allow-bbr DESTINATION /usr/lib/duelcast COMPONENT systemd EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})

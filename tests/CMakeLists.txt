@@ -26,6 +26,10 @@ file(GLOB planted_bugs CONFIGURE_DEPENDS sim/planted/*.patch)
 add_test(NAME planted_bugs_still_apply COMMAND git apply --check ${planted_bugs}
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 
+add_test(NAME the_package_adds_bbr_to_what_is_allowed
+  COMMAND sh -c "echo reno dctcp >allowed && \"$0\" allowed && \"$0\" allowed && grep -qx 'reno dctcp bbr' allowed"
+    ${PROJECT_SOURCE_DIR}/packaging/allow-bbr)
+
 add_test(NAME a_wrong_include_is_refused
   COMMAND ${CMAKE_COMMAND} -DROOT=${CMAKE_CURRENT_SOURCE_DIR}/fixtures/wrong-include ${check_includes})
 set_tests_properties(a_wrong_include_is_refused PROPERTIES
