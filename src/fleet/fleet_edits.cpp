@@ -77,6 +77,7 @@ void replace_machine(FleetFile& file, const std::string& old, const FleetMachine
     const bool default_url = node.member.url == node.default_client_url(tls);
     node.machine = fresh.name;
     node.address = fresh.address;
+    node.member.zone = fresh.zone;
     if (default_url) node.member.url = node.default_client_url(tls);
   }
 }

@@ -10,6 +10,10 @@
 
 namespace duelcast {
 
+// What nodes, zones and keys may be called.
+inline constexpr std::string_view kPlainName = "1 to 64 letters, digits, hyphens or underscores";
+bool is_plain_name(std::string_view name);
+
 struct NodeEntry {
   Member member;
   // `duelcast machine` starts the nodes that name it.
@@ -65,7 +69,7 @@ struct FleetFile {
   std::optional<Webhook> webhook;
 
   // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
-  // paths in the file count from its folder.
+  // paths in the file count from its folder. Logs a warning for each zone that the fleet cannot do without.
   static FleetFile load(const std::filesystem::path& path);
   // Replaces the file atomically and durably. A new file is readable by its owner only.
   void save(const std::filesystem::path& path) const;

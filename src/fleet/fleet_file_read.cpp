@@ -7,6 +7,7 @@
 #include "base/toml_reader.h"
 #include "fleet/fleet_file.h"
 #include "fleet/settings_keys.h"
+#include "fleet/zone_loss.h"
 
 namespace duelcast {
 namespace {
@@ -16,10 +17,7 @@ constexpr size_t kRealSecretVariety = 8;
 
 std::string read_name(TomlReader& table, std::string_view key) {
   std::string name = table.text(key);
-  const auto plain = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
-  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, plain)) {
-    table.refuse(key, "must be 1 to 64 letters, digits, hyphens or underscores");
-  }
+  if (!is_plain_name(name)) table.refuse(key, fmt::format("must be {}", kPlainName));
   return name;
 }
 
@@ -107,6 +105,7 @@ class FleetReader {
     member.role = read_role(table);
     member.draining = table.flag("draining");
     node.machine = table.text("machine", "");
+    if (table.has("zone")) member.zone = read_name(table, "zone");
     node.address = read_address(table, "address", node.address);
     if (boost::asio::ip::make_address(node.address).is_unspecified()) {
       table.refuse("address", "must be one that other nodes can dial");
@@ -189,10 +188,15 @@ class FleetReader {
 
 }  // namespace
 
+bool is_plain_name(std::string_view name) {
+  const auto plain = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, plain);
+}
+
 FleetFile FleetFile::load(const std::filesystem::path& path) {
   FleetFile file = FleetReader(path).file;
   try {
-    file.fleet();
+    warn_of_weak_zones(*file.fleet(), path.string());
   } catch (const Refusal& refusal) {
     throw Refusal(Code::malformed, fmt::format("{}: {}", path.string(), refusal.what()));
   }

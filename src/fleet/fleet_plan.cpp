@@ -53,6 +53,23 @@ double edge_fill(std::span<const FleetMachine> machines) {
   return std::min(kEdgeFill, left / (left + cores.back()));
 }
 
+std::map<std::string, double> cores_by_zone(std::span<const FleetMachine> machines) {
+  std::map<std::string, double> zones;
+  for (const FleetMachine& machine : machines) zones[machine.zone] += machine.cores;
+  return zones;
+}
+
+// The share of the cores that the loss of the largest zone leaves, or 1 if there is nothing to fall back on.
+double share_left(std::span<const FleetMachine> machines) {
+  double all = 0;
+  double largest = 0;
+  for (const auto& [zone, cores] : cores_by_zone(machines)) {
+    all += cores;
+    largest = std::max(largest, cores);
+  }
+  return largest == all ? 1 : 1 - largest / all;
+}
+
 size_t serving_on(const FleetFile& file, const FleetMachine& machine, Role role) {
   return std::ranges::count_if(file.nodes, [&](const NodeEntry& node) {
     return node.address == machine.address && node.member.role == role && !node.member.draining;
@@ -113,6 +130,23 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   node.admin_port = take();
 }
 
+void check_minority(const FleetFile& file, const Member& member) {
+  if (member.cell == 0 || member.zone.empty()) return;
+  size_t size = 0;
+  size_t beside = 0;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.member.cell != member.cell) continue;
+    ++size;
+    if (node.member.zone == member.zone) ++beside;
+  }
+  if (2 * beside < size) return;
+  throw Refusal(
+      Code::malformed,
+      fmt::format("cell {} would have its majority in zone {}: it needs 3 or 5 members, and machines "
+                  "for them in three or more zones",
+                  member.cell, member.zone));
+}
+
 }  // namespace
 
 double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s) {
@@ -138,15 +172,20 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   const double fill = edge_fill(machines);
   const double renditions = renditions_of(load);
   const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
-  shape.edges = 1 + enough_for({load.viewers / (fill * settings.edge_viewers),
-                                load.viewers * load.viewer_kbit / (fill * 1000 * settings.edge_mbit_per_s),
-                                load.votes_per_s / kEdgeVotesPerS});
+  const double left = share_left(machines);
+  const double full_edges = std::max(load.viewers / settings.edge_viewers,
+                                     load.viewers * load.viewer_kbit / (1000.0 * settings.edge_mbit_per_s));
+  // A zone may get one edge more than its share.
+  const double over_zones = left < 1 ? (full_edges + 1) / left : 0;
+  shape.edges = 1 + enough_for({full_edges / fill, over_zones, load.votes_per_s / kEdgeVotesPerS});
   const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
   shape.relays = enough_for({2, homes});
   shape.mixers =
-      1 + enough_for({homes - 1, renditions / kMixerRenditions,
-                      renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
-                      feeds_kbit / kNodeKbit, mixing_threads(load) / settings.mixer_threads});
+      1 + enough_for(
+              {homes - 1, renditions / kMixerRenditions,
+               renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
+               feeds_kbit / kNodeKbit,
+               mixing_threads(load) * std::max(1.0, delivery::kSpareShare / left) / settings.mixer_threads});
   shape.stage_cells =
       enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
   shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});
@@ -169,7 +208,12 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     std::set<uint16_t> ports;
   };
   std::map<std::string, Use> by_address;
+  // The nodes that a zone has of a cell, or else of a role.
+  std::map<std::tuple<std::string, Role, CellNumber>, double> in_zone;
+  const std::map<std::string, double> zone_cores = cores_by_zone(machines);
   const auto note = [&](const NodeEntry& node) {
+    const Member& member = node.member;
+    if (member.cell != 0 || !member.draining) ++in_zone[{member.zone, member.role, member.cell}];
     Use& use = by_address[node.address];
     ++use.nodes;
     if (!node.member.draining) ++use.serving[node.member.role];
@@ -186,7 +230,9 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
       const Role role = node.member.role;
       const double edges = use.serving[Role::edge];
       const bool completes_a_home = (role == Role::relay || role == Role::mixer) && use.serving[role] == 0;
+      const double alike = in_zone[{machine.zone, role, node.member.cell}];
       return std::tuple(use.cells.contains(node.member.cell), completes_a_home ? -edges : 0,
+                        node.member.cell == 0 ? (alike + 0.5) / zone_cores.at(machine.zone) : alike,
                         node.member.cell == 0 ? (use.serving[role] + 0.5) / machine.cores : 0,
                         (use.nodes + 0.5) / machine.cores);
     });
@@ -198,8 +244,10 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     }
     node.machine = best->name;
     node.address = best->address;
+    node.member.zone = best->zone;
     give_ports(file, node, [&](uint16_t port) { return !by_address[node.address].ports.contains(port); });
     note(node);
+    check_minority(file, node.member);
   }
 }
 
@@ -227,6 +275,12 @@ void place_on_loopback(FleetFile& file) {
       return !tcp::acceptor(io, tcp::v4()).bind({address, port}, error);
     });
   }
+}
+
+void deal_to_zones(FleetFile& file, size_t zones) {
+  std::map<Role, size_t> dealt;
+  for (NodeEntry& node : file.nodes)
+    node.member.zone = fmt::format("zone{}", dealt[node.member.role]++ % zones);
 }
 
 }  // namespace duelcast

@@ -43,21 +43,25 @@ struct FleetMachine {
   std::string address;
   // Only their ratios matter.
   uint32_t cores = 1;
+  std::string zone;
 };
 
 // An estimate, with a spare of each role that has no cells, and with room on its neighbours for the viewers
-// of any machine. The cells' sizes come from `shape`.
+// of any machine or zone. The cells' sizes come from `shape`.
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
                      FleetShape shape);
 
 // Adds nodes and cells, not yet placed, until the file has that many that are not draining.
 void grow(FleetFile& file, const FleetShape& shape);
-// Deals each role's unplaced nodes to the machines by their cores. A machine with edges gets a relay and a
-// mixer before any gets a second. Throws Refusal if two members of a cell would have to share a machine.
+// Deals each role's unplaced nodes to the zones, and to their machines, by their cores. A machine with edges
+// gets a relay and a mixer before any gets a second. Throws Refusal if two members of a cell would have to
+// share a machine, or a majority of them a zone.
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines);
 // Adds a relay to each of these machines that has several edges and none, so that they share their fetches.
 void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines);
 // Gives each unplaced node a random loopback address of its own, and ports that are free there.
 void place_on_loopback(FleetFile& file);
+// Deals each role's nodes in turn to that many zones, for a fleet whose nodes share no machine.
+void deal_to_zones(FleetFile& file, size_t zones);
 
 }  // namespace duelcast

@@ -163,5 +163,48 @@ TEST(Homes, CellsServeEqualStretchesOfTheHomes) {
   EXPECT_THAT(homes, testing::Each(testing::Pair(testing::_, 8)));
 }
 
+// Zone "0" has the first machines, and so on.
+FleetPtr in_zones(const std::vector<size_t>& sizes) {
+  std::vector<Member> members;
+  for (size_t zone = 0, first = 0; zone < sizes.size(); first += sizes[zone++]) {
+    for (const Member& member : machines_like(sizes[zone], {}, first))
+      members.emplace_back(member).zone = std::to_string(zone);
+  }
+  return fleet_of(members);
+}
+
+TEST(Zones, ALostZonesBattlesSpreadEvenlyOverAllThatIsLeft) {
+  const FleetPtr fleet = in_zones({8, 8, 8});
+  const Homes& homes = fleet->homes();
+  std::map<MachineNumber, int> heirs;
+  for (int number = 0; number < kBattles; ++number) {
+    const uint64_t nonce = battle(number).nonce;
+    const std::vector<MachineNumber> order = homes.around(homes.home_of(nonce), Role::edge, nonce, 3);
+    std::set<size_t> zones;
+    for (const MachineNumber machine : order) zones.insert(homes.machines()[machine].zone);
+    ASSERT_EQ(zones.size(), 3);
+    if (homes.machines()[order[0]].zone == 0) ++heirs[order[1]];
+  }
+  EXPECT_EQ(heirs.size(), 16);
+  for (const auto& [machine, battles] : heirs) EXPECT_NEAR(battles, kBattles / 48.0, kBattles / 240.0);
+}
+
+TEST(Zones, TheFirstFallbackIsInAnotherZoneHoweverUnequalTheyAre) {
+  const FleetPtr fleet = in_zones({40, 1, 1});
+  const Homes& homes = fleet->homes();
+  for (MachineNumber machine = 0; machine < 42; ++machine) {
+    const std::vector<MachineNumber> all = homes.around(machine, Role::edge, machine, SIZE_MAX);
+    EXPECT_EQ(std::set(all.begin(), all.end()).size(), 42);
+    EXPECT_NE(homes.machines()[all[1]].zone, homes.machines()[machine].zone);
+    for (const ptrdiff_t count : {2, 7, 12})
+      EXPECT_EQ(homes.around(machine, Role::edge, machine, count),
+                std::vector(all.begin(), all.begin() + count));
+  }
+}
+
+TEST(Zones, NamingThemMovesNoBattle) {
+  EXPECT_EQ(moved(*fleet_of(machines_like(24)), *in_zones({8, 8, 8}), Role::mixer), 0);
+}
+
 }  // namespace
 }  // namespace duelcast::test

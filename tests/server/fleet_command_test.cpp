@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "contracts/placement/homes.h"
 #include "fleet/fleet_file.h"
+#include "fleet/zone_loss.h"
 #include "server/command.h"
 
 namespace duelcast::test {
@@ -17,6 +18,16 @@ class FleetCommand : public testing::Test {
     std::vector<std::string> names;
     for (int i = first; i <= last; ++i)
       names.push_back(fmt::format("m{}=127.9.{}.{}", i, i / 200, 1 + i % 200));
+    return fmt::format(" --machines {} ", fmt::join(names, ","));
+  }
+
+  // Listed zone by zone.
+  static std::string zones(const std::vector<int>& sizes) {
+    std::vector<std::string> names;
+    for (size_t zone = 0; zone < sizes.size(); ++zone) {
+      for (int i = 1; i <= sizes[zone]; ++i)
+        names.push_back(fmt::format("z{0}/m{0}-{1}=127.9.{0}.{1}", zone, i));
+    }
     return fmt::format(" --machines {} ", fmt::join(names, ","));
   }
 
@@ -167,6 +178,46 @@ TEST_F(FleetCommand, ANewEdgeJoinsThePublicNameThatAllOthersAreBehind) {
   file.save(folder / "fleet.toml");
   EXPECT_EQ(write(machines(6, 7) + "--edges 4").edge_urls(),
             std::vector<std::string>(4, "https://live.example/duel"));
+}
+
+TEST_F(FleetCommand, FieldCaseMachinesListedZoneByZoneSurviveTheLossOfAnyWithRoomForItsViewers) {
+  for (const std::vector<int>& sizes : {std::vector{2, 2, 1}, {8, 8, 8}, {12, 3, 2}, {4, 4, 4, 4, 4, 4}}) {
+    for (const size_t viewers : {1, 40'000, 500'000, 3'000'000}) {
+      SCOPED_TRACE(fmt::format("{} viewers on {}", viewers, fmt::join(sizes, "+")));
+      remove(folder / "fleet.toml");
+      const FleetPtr fleet =
+          write(zones(sizes) + fmt::format("--viewers {} --viewer-kbit 20 --tally-cells 4", viewers)).fleet();
+      EXPECT_THAT(zone_weaknesses(*fleet), testing::IsEmpty());
+      EXPECT_GE(edges_after_zone_loss(*fleet) * fleet->settings().edge_viewers, viewers);
+    }
+  }
+}
+
+TEST_F(FleetCommand, APlanThatNeedsOneOfItsZonesIsRefused) {
+  expect_refusal(zones({4, 4}), "cell 1 would have its majority in zone");
+  expect_refusal(zones({6, 1, 1}), "cell 1 would have its majority in zone z0");
+  expect_refusal(zones({1, 1, 1}) + "--cell-size 1", "it needs 3 or 5 members");
+  expect_refusal(zones({2, 2, 2}) + machines(9, 9), "on m9 needs a zone");
+  expect_refusal("--machines /m1=127.9.0.1", "must be ZONE/MACHINE");
+  EXPECT_THAT(run(zones({2, 2, 2}) + "--edges 6 --viewer-kbit 1000").output,
+              HasSubstr("After the loss of any one zone, its edges have room for 2400 viewers"));
+  expect_refusal("--replace m0-1 spare=127.9.9.9", "on spare needs a zone");
+  EXPECT_EQ(write("--replace m0-1 z0/spare=127.9.9.9").node("edge0").member.zone, "z0");
+}
+
+TEST_F(FleetCommand, AFileThatCannotSurviveAZoneSaysSoWhenItIsRead) {
+  write(machines(1, 5));
+  const std::string weakness = "would not survive the loss of zone a: cell 1 has its majority there";
+  EXPECT_THAT(
+      run("--machines a/m1=127.9.0.2,a/m2=127.9.0.3,a/m3=127.9.0.4,b/m4=127.9.0.5,c/m5=127.9.0.6").output,
+      HasSubstr(weakness));
+  EXPECT_THAT(duelcast_in(folder, "found --fleet fleet.toml 9").output, HasSubstr(weakness));
+
+  FleetFile file = FleetFile::load(folder / "fleet.toml");
+  EXPECT_THAT(zone_weaknesses(*file.fleet()), testing::ElementsAre(HasSubstr("no edge serves outside it")));
+  file.nodes[0].member.zone = "b";
+  file.save(folder / "fleet.toml");
+  expect_refusal("", "is in zone a, but its machine m1 is in b");
 }
 
 }  // namespace

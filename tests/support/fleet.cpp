@@ -11,6 +11,10 @@ FleetPtr make_fleet(const Shape& shape) {
       const auto cell = static_cast<CellNumber>(first_cell == 0 ? 0 : first_cell + i / shape.cell_size);
       members.push_back({name, role, cell, false, role == Role::edge ? name : ""});
       if (shape.machines > 0) members.back().machine = "machine" + std::to_string(i * shape.machines / count);
+      if (shape.zones > 0) {
+        const size_t machines = shape.machines > 0 ? shape.machines : count;
+        members.back().zone = "zone" + std::to_string(i * machines / count * shape.zones / machines);
+      }
       if (cell != 0 && i % shape.cell_size == 0) cells.push_back({cell, role, shape.logs});
     }
   };

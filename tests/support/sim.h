@@ -127,6 +127,8 @@ struct Shape {
   Settings settings;
   // Each role's nodes are spread evenly over so many machines. With 0, each node has its own.
   size_t machines = 0;
+  // The machines go to so many zones, one zone after another.
+  size_t zones = 0;
 };
 FleetPtr make_fleet(const Shape& shape);
 

@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "commands/options.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/zone_loss.h"
 
 namespace duelcast {
 namespace {
@@ -30,9 +31,16 @@ struct FleetOptions {
   std::vector<std::pair<std::string, std::string>> replace;
 };
 
-// "NAME=ADDRESS", or a name or address to look up. "@CORES" may follow, and gives 0 if it does not.
+// "NAME=ADDRESS", or a name or address to look up. "ZONE/" may come first. "@CORES" may follow, and gives 0
+// if it does not.
 FleetMachine parse_machine(const std::string& text) {
-  const std::vector<std::string> sized = absl::StrSplit(text, absl::MaxSplits('@', 1));
+  const std::vector<std::string> zoned = absl::StrSplit(text, absl::MaxSplits('/', 1));
+  const std::string zone = zoned.size() > 1 ? zoned[0] : "";
+  if (zoned.size() > 1 && (!is_plain_name(zone) || zoned[1].empty())) {
+    throw Refusal(Code::malformed,
+                  fmt::format("machine \"{}\" must be ZONE/MACHINE, with a zone of {}", text, kPlainName));
+  }
+  const std::vector<std::string> sized = absl::StrSplit(zoned.back(), absl::MaxSplits('@', 1));
   uint32_t cores = 0;
   if (sized.size() > 1 && (!absl::SimpleAtoi(sized[1], &cores) || cores == 0))
     throw Refusal(Code::malformed, fmt::format("machine \"{}\" needs a number of cores after the @", text));
@@ -43,7 +51,7 @@ FleetMachine parse_machine(const std::string& text) {
   const auto found = boost::asio::ip::tcp::resolver(io).resolve(host, "0", {}, error);
   if (error)
     throw Refusal(Code::malformed, fmt::format("cannot find machine \"{}\": {}", host, error.message()));
-  return {parts.first, found.begin()->endpoint().address().to_string(), cores};
+  return {parts.first, found.begin()->endpoint().address().to_string(), cores, zone};
 }
 
 // Those that have a node which is not draining. The file has no sizes, so they count as alike.
@@ -52,7 +60,7 @@ std::vector<FleetMachine> machines_in(const FleetFile& file) {
   for (const NodeEntry& node : file.nodes) {
     if (node.machine.empty() || node.member.draining) continue;
     if (std::ranges::count(machines, node.machine, &FleetMachine::name) == 0)
-      machines.push_back({node.machine, node.address});
+      machines.push_back({node.machine, node.address, 1, node.member.zone});
   }
   return machines;
 }
@@ -77,13 +85,23 @@ std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetF
   return machines;
 }
 
+// A machine that the file has already takes the zone that is named, or else keeps its own.
+void agree_on_zones(FleetFile& file, std::vector<FleetMachine>& machines) {
+  for (NodeEntry& node : file.nodes) {
+    const auto machine = std::ranges::find(machines, node.machine, &FleetMachine::name);
+    if (machine == machines.end()) continue;
+    if (machine->zone.empty()) machine->zone = node.member.zone;
+    node.member.zone = machine->zone;
+  }
+}
+
 // A count that is given wins over the estimate. With neither, an existing file keeps what it has.
 FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file,
                         std::vector<FleetMachine> machines) {
   const uint32_t smallest = machines.empty() ? 1 : std::ranges::min(machines, {}, &FleetMachine::cores).cores;
   for (const FleetMachine& old : machines_in(file)) {
     if (std::ranges::count(machines, old.name, &FleetMachine::name) == 0)
-      machines.push_back({old.name, old.address, smallest});
+      machines.push_back({old.name, old.address, smallest, old.zone});
   }
   const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
   const FleetShape estimated = shape_for(options.load, file.settings, machines, options.shape);
@@ -110,6 +128,19 @@ void print_summary(const FleetFile& file, const std::filesystem::path& path) {
              fmt::join(counts, ", "));
 }
 
+void print_zones(const Fleet& fleet, const WantedLoad& load) {
+  if (fleet.members().empty() || fleet.members().begin()->second.zone.empty()) return;
+  const std::vector<std::string> weaknesses = zone_weaknesses(fleet);
+  for (const std::string& weakness : weaknesses) fmt::print("Warning: {}.\n", weakness);
+  if (!weaknesses.empty()) return;
+  const Settings& settings = fleet.settings();
+  const double room = static_cast<double>(edges_after_zone_loss(fleet)) *
+                      std::min<double>(settings.edge_viewers,
+                                       std::floor(1000.0 * settings.edge_mbit_per_s / load.viewer_kbit));
+  fmt::print("{} the loss of any one zone, its edges have room for {} viewers at {} kbit/s.\n",
+             room < load.viewers ? "Warning: that is too few. After" : "After", room, load.viewer_kbit);
+}
+
 void write_fleet(const CLI::App& command, const FleetOptions& options) {
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
@@ -118,7 +149,8 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   for (const std::string& name : options.undrain) set_draining(file, name, false);
   const size_t edges_before = file.edge_urls().size();
   const size_t cells_before = file.cells.size();
-  const std::vector<FleetMachine> machines = machines_for(options, file);
+  std::vector<FleetMachine> machines = machines_for(options, file);
+  agree_on_zones(file, machines);
   const double threads = std::ceil(mixing_threads(options.load));
   if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
     file.settings.mixer_threads = static_cast<uint32_t>(
@@ -132,12 +164,14 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   if (file.edge_urls().size() > edges_before && command.count("--relays") == 0)
     add_missing_relays(file, machines);
   for (const std::string& name : options.remove) remove_drained(file, name);
+  const FleetPtr fleet = file.fleet();
   file.save(options.path);
 
   print_summary(file, options.path);
+  print_zones(*fleet, options.load);
   if (threads > 0 && options.load.codec == CodecKind::h264) {
     fmt::print("H.264 at that load needs {} mixing threads, each with a core. The fleet has {}.\n", threads,
-               file.fleet()->with_role(Role::mixer).size() * file.settings.mixer_threads);
+               fleet->with_role(Role::mixer).size() * file.settings.mixer_threads);
   }
   for (const FleetMachine& machine : machines) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
@@ -157,7 +191,8 @@ void add_fleet(CLI::App& app) {
   command
       .add_option(
           "--machines", options->machines,
-          "Where new nodes go: host names, addresses or NAME=ADDRESS, each with @CORES if they differ")
+          "Where new nodes go: host names, addresses or NAME=ADDRESS, each after ZONE/ if there are zones, "
+          "and with @CORES if they differ")
       ->delimiter(',');
   command.add_option("--machines-file", options->machines_file, "The same, one a line");
   const auto add_load = [&](const std::string& name, double& value, const std::string& help) {

@@ -8,6 +8,26 @@
 #include "contracts/placement/homes.h"
 
 namespace duelcast {
+namespace {
+
+void check_zones(const std::vector<Member>& members) {
+  const auto zoned = std::ranges::find_if(members, [](const Member& member) { return !member.zone.empty(); });
+  if (zoned == members.end()) return;
+  absl::btree_map<std::string, std::string> zones;
+  for (const Member& member : members) {
+    if (member.zone.empty()) {
+      throw Refusal(Code::malformed, fmt::format(R"(node "{}" on {} needs a zone, since "{}" has one)",
+                                                 member.name, member.machine, zoned->name));
+    }
+    const std::string& zone = zones.emplace(member.machine, member.zone).first->second;
+    if (!member.machine.empty() && zone != member.zone) {
+      throw Refusal(Code::malformed, fmt::format(R"(node "{}" is in zone {}, but its machine {} is in {})",
+                                                 member.name, member.zone, member.machine, zone));
+    }
+  }
+}
+
+}  // namespace
 
 NodeId node_id(std::string_view name) { return NodeId{std::max(1U, static_cast<uint32_t>(hash64(name)))}; }
 
@@ -18,6 +38,7 @@ std::string_view name_of(Role role) {
 
 Fleet::Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells, Settings settings)
     : settings_(settings) {
+  check_zones(members);
   for (const Cell& cell : cells) {
     const auto [place, added] = cells_.emplace(cell.number, cell);
     if (!added) throw Refusal(Code::malformed, fmt::format("cell {} is listed twice", cell.number));

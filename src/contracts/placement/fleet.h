@@ -36,6 +36,8 @@ struct Member {
   std::string url;
   // Nodes that name the same one fail together, and talk without a network. Empty for one of its own.
   std::string machine;
+  // Machines that may lose their power or network together. Every member has one, or none has.
+  std::string zone;
 
   NodeId id() const { return node_id(name); }
 };
@@ -72,7 +74,8 @@ struct Settings {
 // Immutable. A reload makes a new one.
 class Fleet {
  public:
-  // Throws Refusal if names collide, a node names no cell of its role, or a cell has not 1, 3 or 5 members.
+  // Throws Refusal if names collide, a node names no cell of its role, a cell has not 1, 3 or 5 members, only
+  // some nodes have a zone, or a machine is in two.
   Fleet(const std::vector<Member>& members, const std::vector<Cell>& cells, Settings settings = {});
 
   const Member* find(NodeId id) const;

@@ -41,14 +41,24 @@ size_t edges_for_audience(double viewers, const Settings& settings) {
 }
 
 Homes::Homes(const Fleet& fleet) {
-  absl::btree_map<std::pair<uint64_t, std::string>, std::vector<const Member*>> circle;
+  using Members = std::vector<const Member*>;
+  absl::btree_map<std::string, absl::btree_map<std::pair<uint64_t, std::string>, Members>> zones;
   for (const auto& [id, member] : fleet.members()) {
     const std::string& name = member.machine.empty() ? member.name : member.machine;
-    circle[{hash64(name), name}].push_back(&member);
+    zones[member.zone][{hash64(name), name}].push_back(&member);
   }
-  for (const auto& [place, members] : circle) {
+  // Each zone's machines stand at even distances all the way round.
+  absl::btree_map<std::pair<double, size_t>, std::pair<std::string, Members>> circle;
+  for (const auto& [zone, machines] : zones) {
+    double place = 0.5;
+    for (const auto& [key, members] : machines)
+      circle[{place++ / static_cast<double>(machines.size()), zones_}] = {key.second, members};
+    ++zones_;
+  }
+  for (const auto& [place, named] : circle) {
+    const auto& [name, members] = named;
     const MachineNumber machine = machines_.size();
-    Site& site = machines_.emplace_back(Site{place.second});
+    Site& site = machines_.emplace_back(Site{.name = name, .zone = place.second});
     for (const Member* member : members) {
       const NodeId id = member->id();
       OfRole& role = roles_[static_cast<size_t>(member->role)];
@@ -93,10 +103,35 @@ std::vector<MachineNumber> Homes::by_distance(MachineNumber machine, Role role, 
   const std::vector<MachineNumber>& all = of(role).machines;
   const size_t next = std::ranges::upper_bound(all, machine) - all.begin();
   const bool among = next > 0 && all[next - 1] == machine;
-  std::vector<MachineNumber> others(std::min(count, all.size() - (among ? 1 : 0)));
-  for (size_t step = 0; step < others.size(); ++step)
-    others[step] = all[outwards(next, among && step % 2 == 1 ? step + 2 : step, all.size())];
+  const size_t most = all.size() - (among ? 1 : 0);
+  const auto nearest = [&](size_t step) {
+    return all[outwards(next, among && step % 2 == 1 ? step + 2 : step, all.size())];
+  };
+  std::vector<MachineNumber> others(std::min(count, most));
+  for (size_t step = 0; step < others.size(); ++step) others[step] = nearest(step);
+  if (zones_ < 2) return others;
+
+  // In a zone that has most of the role's machines, the nearest one outside it may be far.
+  size_t outside = 0;
+  while (outside < most && machines_[nearest(outside)].zone == machines_[machine].zone) ++outside;
+  if (outside < kNeighbours || outside == most) return others;
+  others.insert(others.begin(), nearest(outside));
+  others.erase(others.begin() + static_cast<ptrdiff_t>(std::min(outside + 1, others.size() - 1)));
   return others;
+}
+
+// Every zone comes once before any comes again, and the machine's own has come already. So whoever takes only
+// the first few still has one when a zone is lost.
+void Homes::go_round_zones(MachineNumber machine, std::span<MachineNumber> neighbours) const {
+  if (zones_ < 2) return;
+  std::vector<size_t> turns(zones_);
+  turns[machines_[machine].zone] = 1;
+  for (auto next = neighbours.begin(); next != neighbours.end(); ++next) {
+    const auto due = std::ranges::min_element(
+        next, neighbours.end(), {}, [&](MachineNumber other) { return turns[machines_[other].zone]; });
+    ++turns[machines_[*due].zone];
+    std::rotate(next, due, due + 1);
+  }
 }
 
 std::vector<MachineNumber> Homes::neighbours(MachineNumber machine, Role role) const {
@@ -106,11 +141,12 @@ std::vector<MachineNumber> Homes::neighbours(MachineNumber machine, Role role) c
 std::vector<MachineNumber> Homes::around(MachineNumber machine, Role role, uint64_t key, size_t count) const {
   std::vector<MachineNumber> order = by_distance(machine, role, std::max(count, kNeighbours));
   // By their edges where they have any, so that all roles agree, and a larger machine comes first more often.
-  std::ranges::sort(
-      std::span(order).first(std::min(order.size(), kNeighbours)), {}, [&](MachineNumber other) {
-        const Site& site = machines_[other];
-        return best_score(key, site.with_role(site.with_role(Role::edge).empty() ? role : Role::edge));
-      });
+  const std::span<MachineNumber> neighbours = std::span(order).first(std::min(order.size(), kNeighbours));
+  std::ranges::sort(neighbours, {}, [&](MachineNumber other) {
+    const Site& site = machines_[other];
+    return best_score(key, site.with_role(site.with_role(Role::edge).empty() ? role : Role::edge));
+  });
+  go_round_zones(machine, neighbours);
   if (std::ranges::binary_search(of(role).machines, machine)) order.insert(order.begin(), machine);
   order.resize(std::min(order.size(), count));
   return order;

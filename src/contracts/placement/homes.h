@@ -2,7 +2,8 @@
 // from the fleet file.
 //
 // The machines stand round a circle, in the order of a hash of their names. Work that its home cannot take
-// goes to the home's neighbours, so a node has as few peers in a large fleet as in a small one.
+// goes to the home's neighbours, so a node has as few peers in a large fleet as in a small one. Zones take
+// turns on the circle, so the work of a lost zone spreads over all the machines that are left.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,6 +27,8 @@ class Homes {
     std::string name;
     // By role, without those that drain.
     std::array<std::vector<NodeId>, kRoles.size()> nodes;
+    // The zones are numbered from 0. A fleet without any is one zone.
+    size_t zone = 0;
 
     std::span<const NodeId> with_role(Role role) const { return nodes[static_cast<size_t>(role)]; }
   };
@@ -42,10 +45,10 @@ class Homes {
   // A nonce with that home, the same for the same seed. Any nonce, if the machine has no edge.
   uint64_t nonce_at(MachineNumber home, uint64_t seed) const;
 
-  // The nearest other machines that have the role.
+  // The nearest other machines that have the role. One at least is in another zone, if any is.
   std::vector<MachineNumber> neighbours(MachineNumber machine, Role role) const;
   // The first `count` machines that have the role: `machine` itself, its neighbours in an order that depends
-  // on `key`, and then the others by distance.
+  // on `key` and goes round the zones, and then the others by distance.
   std::vector<MachineNumber> around(MachineNumber machine, Role role, uint64_t key, size_t count) const;
   // The first `count` nodes on those machines, one machine after another. Draining nodes come last.
   std::vector<NodeId> near(MachineNumber machine, Role role, uint64_t key, size_t count) const;
@@ -71,8 +74,10 @@ class Homes {
 
   const OfRole& of(Role role) const { return roles_[static_cast<size_t>(role)]; }
   std::vector<MachineNumber> by_distance(MachineNumber machine, Role role, size_t count) const;
+  void go_round_zones(MachineNumber machine, std::span<MachineNumber> neighbours) const;
 
   std::vector<Site> machines_;
+  size_t zones_ = 0;
   absl::flat_hash_map<NodeId, MachineNumber> machine_of_;
   std::array<OfRole, kRoles.size()> roles_;
   // Draining ones too, so that their battles go to the same fallbacks as if they had died.
