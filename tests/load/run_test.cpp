@@ -126,6 +126,12 @@ TEST_F(LoadRun, AHalfCutEdgeAndALostMachineKeepThePromises) {
   EXPECT_THAT(serialize(report.at("incidents")), testing::HasSubstr("viewer lost its connection"));
 }
 
+TEST_F(LoadRun, TheLossOfAZoneKeepsThePromises) {
+  write_scenario(R"({kind = "restart", at_s = 1, battles = [1, 1], role = "zone", for_s = 3})");
+  const json::value report = expect_promises_kept("--local --edges 6");
+  EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 6);
+}
+
 TEST_F(LoadRun, ALagAndABlackoutKeepThePromises) {
   write_scenario(R"({kind = "lag", at_s = 1, for_s = 1}, {kind = "blackout", at_s = 3, for_s = 1.5})");
   const json::value report = expect_promises_kept("--local");

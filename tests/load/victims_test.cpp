@@ -81,6 +81,12 @@ TEST_F(Victims, OnlyAMajorityOrAWholeRoleIsAnOutage) {
               testing::Contains(Loss{Outage::tally, 0}));
 }
 
+TEST_F(Victims, AZoneIsThatOfTheBattlesBusiestMixer) {
+  deal_to_zones(fleet_, 3);
+  EXPECT_THAT(pick(Event::Role::zone, Event::Pick::one),
+              ElementsAre("edge1", "relay1", "mixer1", "stage1", "tally1", "tally4"));
+}
+
 TEST_F(Victims, AnApartIsAnOutageOnlyIfItLeavesNoWay) {
   std::vector<Cut> cuts;
   const auto apart = [&](std::string_view these, std::string_view those) {

@@ -11,10 +11,10 @@ bool Scope::holds(const BattleId& battle) const {
 
 bool Fault::took(uint32_t edge) const { return std::ranges::count(edges, edge) > 0; }
 
-bool tally_is_out(const std::vector<Fault>& faults, WallMs at) {
-  return std::ranges::any_of(faults, [at](const Fault& fault) {
+bool tally_is_out(const std::vector<Fault>& faults, const BattleId& battle, WallMs at) {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
     const bool out = fault.kind == Fault::Kind::tally || fault.kind == Fault::Kind::blackout;
-    return out && fault.from <= at && at < fault.until;
+    return out && fault.from <= at && at < fault.until && fault.battles.holds(battle);
   });
 }
 

@@ -16,6 +16,8 @@ inline constexpr Duration kAfterFault = 5s;
 
 // A minority's failure interrupts a viewer for no longer, however long it lasts.
 inline constexpr Duration kMinorityInterrupts = 2s;
+// The loss of a zone counts as a blackout of this length, for the battles that it touches.
+inline constexpr Duration kZoneInterrupts = 2s;
 // What clocks may differ by.
 inline constexpr WallMs kSkewMs = 100;
 
@@ -74,7 +76,7 @@ struct Fault {
   bool operator==(const Fault&) const = default;
 };
 
-bool tally_is_out(const std::vector<Fault>& faults, WallMs at);
+bool tally_is_out(const std::vector<Fault>& faults, const BattleId& battle, WallMs at);
 // The service bar leaves out an outage or a lag, and the 5 s after it. This gives the end of the last such
 // time in a wait, which may lie beyond the wait, or else `from`.
 WallMs timed_from(const std::vector<Fault>& faults, const BattleId& battle, WallMs from, WallMs until);

@@ -153,7 +153,7 @@ class BattleJudge {
       }
     }
     const WallMs cut = cut_of(index);
-    const WallMs as_of = std::max(index.fresh_at, tally_is_out(faults_, cut) ? 0 : cut);
+    const WallMs as_of = std::max(index.fresh_at, tally_is_out(faults_, id_, cut) ? 0 : cut);
     if (as_of > kFreshMs) {
       const uint64_t due = saved_.at_least(host, as_of - kFreshMs);
       expect(Promise::bar_fresh, count >= due, "when the points acknowledged 3 s before were", due);

@@ -146,10 +146,11 @@ std::optional<Duration> Recorder::timed_part(const BattleId& battle, Time from, 
   return start > wall(until) ? std::nullopt : std::optional(until - time(start));
 }
 
-const Fault* Recorder::last_blackout(Time now) const {
+const Fault* Recorder::last_blackout(const BattleId& battle, Time now) const {
   const Fault* last = nullptr;
   for (const Fault& fault : record_.faults) {
-    if (fault.kind != Fault::Kind::blackout || fault.from > wall(now)) continue;
+    if (fault.kind != Fault::Kind::blackout || fault.from > wall(now) || !fault.battles.holds(battle))
+      continue;
     if (last == nullptr || fault.from > last->from) last = &fault;
   }
   return last;

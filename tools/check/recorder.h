@@ -70,8 +70,10 @@ class Recorder {
   // The part of a wait that counts for the service bar, if any does.
   std::optional<Duration> timed_part(const BattleId& battle, Time from, Time until) const;
   // The latest that has begun, or null.
-  const Fault* last_blackout(Time now) const;
-  bool tally_is_out(Time now) const { return check::tally_is_out(record_.faults, wall(now)); }
+  const Fault* last_blackout(const BattleId& battle, Time now) const;
+  bool tally_is_out(const BattleId& battle, Time now) const {
+    return check::tally_is_out(record_.faults, battle, wall(now));
+  }
   // Verifies a segment in full if it is new here, and otherwise by its hash. Null if it cannot be read. The
   // result lasts until the next call.
   IndexRecord* receive(Time now, const BattleId& id, BattleRecord& battle, const Media& media,

@@ -82,7 +82,7 @@ std::optional<Duration> Witness::timed(Time from, Time until) const {
 }
 
 std::optional<Witness::Blackout> Witness::last_blackout(Time now) const {
-  const Fault* blackout = recorder_.last_blackout(now);
+  const Fault* blackout = recorder_.last_blackout(battle_, now);
   if (blackout == nullptr) return std::nullopt;
   const Time ended = blackout->until > recorder_.wall(now) ? now : recorder_.time(blackout->until);
   const Duration length = ended - recorder_.time(blackout->from);
@@ -162,7 +162,7 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
     scores().excuse(Promise::bar_fresh, Excuse::own_link);
   } else if (late && blackout_backlog(now)) {
     scores().excuse(Promise::bar_fresh, Excuse::blackout);
-  } else if (recorder_.tally_is_out(now)) {
+  } else if (recorder_.tally_is_out(battle_, now)) {
     scores().excuse(Promise::bar_fresh, Excuse::tally_out);
   } else {
     const Duration lost = late ? link_.held_twice(cut, now) : 0us;

@@ -77,6 +77,7 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
   FleetFile planned =
       LocalCluster::plan({.folder = run.folder, .shape = options.sizing.shape, .own_tls = options.tls});
   planned.settings.mixer_threads = options.sizing.mixer_threads;
+  if (scenario.loses_a_zone()) deal_to_zones(planned, load::kLocalZones);
   planned.save(run.fleet_path);
   run.fleet = FleetFile::load(run.fleet_path);
   run.parts = options.sizing.parts;
@@ -91,6 +92,8 @@ void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
   refuse_if(run.machines().contains(""), "every node in the fleet file needs a machine");
   refuse_if(!run.machines().contains(run.machine), "neither the fleet file nor --players has " + run.machine);
   refuse_if(scenario.has_phones(), "phone paths, dips and holds need --local");
+  refuse_if(scenario.loses_a_zone() && run.fleet.nodes.at(0).member.zone.empty(),
+            "the role zone needs a fleet file with zones");
   refuse_if(run.running && scenario.has_faults(), "no fault can be carried out on nodes that are --running");
   refuse_if(geteuid() != 0 && std::ranges::any_of(scenario.events, &load::Event::needs_firewall),
             "faults that drop packets need root on every machine");

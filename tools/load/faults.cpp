@@ -36,6 +36,17 @@ std::vector<Rank> ranks_led(const FleetFile& fleet, const std::vector<std::strin
   return {ranks.begin(), ranks.end()};
 }
 
+// The loss of a zone is judged as a short blackout of the battles that any of its nodes serve.
+OutageChange blackout_from(const Fault& fault, const Loads& loads) {
+  std::set<Rank> ranks;
+  for (const std::string& name : fault.nodes) {
+    if (!loads.contains(name)) continue;
+    for (const auto& [rank, load] : loads.at(name)) ranks.insert(rank);
+  }
+  return {fault.at, check::Fault::Kind::blackout, true, std::vector(ranks.begin(), ranks.end()),
+          fault.stage_cells};
+}
+
 std::vector<Cut> cuts_of(const Event& event, const FleetFile& fleet, const std::string& victim) {
   if (event.kind != Kind::apart) return {{victim, ""}};
   std::vector<Cut> cuts;
@@ -138,6 +149,12 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
       if (member.role == Role::stage) fault.stage_cells.push_back(member.cell);
     }
     notices_.emplace_back(fault);
+    if (event->role != Event::Role::zone) continue;
+    OutageChange blackout = blackout_from(fault, loads);
+    announce(blackout);
+    blackout.at = std::min(began + check::kZoneInterrupts, fault.until.value_or(Duration::max()));
+    blackout.begins = false;
+    announce(blackout);
   }
   announce_outages(clock_(), loads);
   for (const auto& [at, mended] : mends) plan(at, Turn::mend, [this, mended = mended] { mend(mended); });

@@ -16,10 +16,15 @@ std::set<std::string> doomed_machines(const Scenario& scenario, const FleetFile&
   const std::vector<PlannedBattle> plan = plan_battles(scenario);
   std::set<std::string> doomed;
   for (const Event& event : scenario.events) {
-    if (!event.is_fault() || event.role != Event::Role::machine) continue;
+    if (!event.is_fault() || event.role < Event::Role::machine) continue;
     const BattleId battle = ids.of(battle_at(plan, scenario.ranks_of(event).first, event.at));
     for (const NodeId mixer : fleet->homes().ranked(battle, Role::mixer, SIZE_MAX)) {
-      if (doomed.insert(file.node(fleet->find(mixer)->name).machine).second) break;
+      const Member& home = *fleet->find(mixer);
+      if (!doomed.insert(home.machine).second) continue;
+      for (const NodeEntry& node : file.nodes) {
+        if (event.role == Event::Role::zone && node.member.zone == home.zone) doomed.insert(node.machine);
+      }
+      break;
     }
   }
   return doomed;

@@ -19,7 +19,7 @@ using Kind = Event::Kind;
 constexpr std::array kKinds = {"storm", "flip",  "burst",      "end",  "join",    "drop_viewers",
                                "dip",   "hold",  "drop_hosts", "kill", "restart", "pause",
                                "cut",   "apart", "blackout",   "lag"};
-constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine"};
+constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine", "zone"};
 constexpr double kLongestS = 86'000;
 constexpr double kShortestS = 0.001;
 constexpr int64_t kMostViewers = 1'000'000'000;
@@ -143,7 +143,7 @@ std::vector<Role> roles_named(Event::Role role) {
 }
 
 std::vector<Role> read_from(TomlReader& table) {
-  const auto names = std::span(kEventRoles).first<kEventRoles.size() - 1>();
+  const auto names = std::span(kEventRoles).first<static_cast<size_t>(Event::Role::machine)>();
   const std::string rule = fmt::format("must list one or more of {}", fmt::join(names, ", "));
   std::vector<Role> roles;
   for (const std::string& name : table.texts("from")) {

@@ -41,7 +41,7 @@ struct Event {
     lag
   };
   enum class Target : uint8_t { leader, any };
-  enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine };
+  enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine, zone };
   enum class Pick : uint8_t { one, minority, majority, all };
   enum class Disk : uint8_t { intact, old, empty };
 
@@ -71,7 +71,7 @@ struct Event {
   bool needs_phones() const { return kind == Kind::dip || kind == Kind::hold; }
   // A machine that crashes has lost its power, and so closes no connection.
   bool needs_firewall() const {
-    return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role == Role::machine);
+    return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role >= Role::machine);
   }
   // Whether it is a fault that can hit nodes of this role.
   bool hits(duelcast::Role victim) const;
@@ -139,6 +139,7 @@ struct Scenario {
   std::vector<Event> events;
 
   bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
+  bool loses_a_zone() const { return std::ranges::count(events, Event::Role::zone, &Event::role) > 0; }
   bool has_hiccups() const { return std::ranges::any_of(events, &Event::is_hiccup); }
   // Whether viewers' packets are delayed, dropped, queued or proxied.
   bool has_phones() const {

@@ -103,7 +103,8 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   const double connections = demand.viewers + demand.hosts;
   const double bits_per_s = demand.viewers * demand.mean_bits_per_s;
   const double feed_bits_per_s = demand.hosts * scenario.media.rung_bits_per_s.back();
-  const double full = std::max(connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS);
+  const double left = scenario.loses_a_zone() ? 1 - 1.0 / kLocalZones : 1;
+  const double full = std::max(connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS) / left;
   const double easy =
       std::max({full, connections / kEasyConnections, demand.actions_per_s / kEasyActionsPerS});
   const double spare_edges = fewest(Role::edge) - 2;

@@ -5,6 +5,9 @@
 
 namespace duelcast::load {
 
+// Of a local cluster whose scenario loses one.
+inline constexpr size_t kLocalZones = 3;
+
 struct Sizing {
   FleetShape shape;
   uint32_t mixer_threads = 1;

@@ -71,20 +71,30 @@ std::vector<std::vector<const Member*>> machines_of(const FleetFile& fleet) {
   return machines;
 }
 
-// The home of a battle is the machine whose mixers do the most for it.
-std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const FleetFile& fleet,
+std::vector<std::vector<const Member*>> zones_of(const FleetFile& fleet) {
+  std::map<std::string, std::vector<const Member*>> named;
+  for (const NodeEntry& node : fleet.nodes) named[node.member.zone].push_back(&node.member);
+  const auto members = named | std::views::values;
+  return {members.begin(), members.end()};
+}
+
+// The home of a battle is the machine whose mixers do the most for it. A zone counts as one large machine.
+std::vector<std::string> pick_machines(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                        const std::set<std::string>& failed, const Loads& loads) {
+  const bool zones = fault.role == Event::Role::zone;
   struct Machine {
     // On its mixers, and on all.
     std::pair<uint64_t, uint64_t> load;
     std::vector<std::string> healthy;
   };
   std::vector<Machine> machines;
-  for (const auto& members : machines_of(fleet)) {
+  for (const auto& members : zones ? zones_of(fleet) : machines_of(fleet)) {
     Machine machine;
     for (const Member* member : members) {
       const uint64_t load = load_on(loads, member->name, ranks);
-      machine.load.first += member->role == Role::mixer ? load : 0;
+      const uint64_t mixed = member->role == Role::mixer ? load : 0;
+      // The home's zone is that of the busiest mixer, however much has spilled to another.
+      machine.load.first = zones ? std::max(machine.load.first, mixed) : machine.load.first + mixed;
       machine.load.second += load;
       if (!failed.contains(member->name)) machine.healthy.push_back(member->name);
     }
@@ -95,7 +105,7 @@ std::vector<std::string> pick_machines(Event::Pick pick, Ranks ranks, const Flee
   if (machines.front().load.second > 0) {
     std::erase_if(machines, [](const Machine& machine) { return machine.load.second == 0; });
   }
-  machines.resize(share_of(machines.size(), pick));
+  machines.resize(share_of(machines.size(), fault.pick));
   std::vector<std::string> victims;
   for (const Machine& machine : machines) std::ranges::copy(machine.healthy, std::back_inserter(victims));
   return victims;
@@ -129,7 +139,7 @@ Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
 
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                       const std::set<std::string>& failed, const Loads& loads) {
-  if (fault.role == Event::Role::machine) return pick_machines(fault.pick, ranks, fleet, failed, loads);
+  if (fault.role >= Event::Role::machine) return pick_machines(fault, ranks, fleet, failed, loads);
   std::vector<std::string> victims;
   for (const Role role : {Role::edge, Role::relay, Role::mixer, Role::stage, Role::tally}) {
     if (!fault.hits(role)) continue;
