@@ -73,6 +73,33 @@ TEST_F(ClusterTest, StatusSaysWhichCellWaitsAndForWhom) {
   cluster->wait_until_ready();
 }
 
+TEST_F(ClusterTest, FieldCaseStatusSaysBeforehandThatAStopIsUnsafeWhileAZoneIsOut) {
+  options.shape.cell_size = 5;
+  start();
+  FleetFile zoned = cluster->file();
+  deal_to_zones(zoned, 3);
+  for (NodeEntry& node : zoned.nodes) node.machine = "m-" + node.member.name;
+  zoned.save(folder / "zoned.toml");
+  const auto expect_status = [&](const auto& matcher) {
+    std::string output;
+    EXPECT_TRUE(eventually([&] {
+      return testing::Value(output = command("status --fleet zoned.toml").output, matcher);
+    })) << output;
+  };
+  const std::string version = command("--version").output.substr(0, 5);
+  expect_status(AllOf(ContainsRegex("tally4 +zone1/m-tally4 +[0-9.]+ +" + version + " +ready"),
+                      Not(HasSubstr("UNSAFE"))));
+  cluster->kill("tally0");
+  expect_status(AllOf(HasSubstr("without tally0"), Not(HasSubstr("UNSAFE"))));
+  cluster->kill("tally3");
+  expect_status(AllOf(HasSubstr("UNSAFE to stop or restart tally1, tally2, tally4:"),
+                      HasSubstr("tally cell 2 is led by")));
+
+  EXPECT_EQ(cluster->stop("tally1"), 0);
+  cluster->start("tally1");
+  expect_status(HasSubstr("tally cell 2 WAITS"));
+}
+
 TEST_F(ClusterTest, ACellThatLostEveryDiskWaitsToBeFoundedWithTheSecret) {
   start();
   for (const std::string name : {"tally0", "tally1", "tally2"}) {

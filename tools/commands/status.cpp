@@ -54,23 +54,34 @@ std::string notes_on(const json::object& report) {
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
+// Its machine and its zone, as `duelcast fleet` takes them.
+std::string place_of(const NodeEntry& node) {
+  const std::string machine = node.machine.empty() ? "-" : node.machine;
+  return node.member.zone.empty() ? machine : node.member.zone + "/" + machine;
+}
+
 void print_nodes(const FleetFile& file, const json::array& reports, bool with_battle) {
-  const auto row = [](const auto&... cells) {
-    const std::string line = fmt::format("{:<12} {:<15} {:<8} {:>5} {:>7} {:>6}  {}", cells...);
+  const char* places = file.nodes.empty() || file.nodes[0].member.zone.empty() ? "MACHINE" : "ZONE/MACHINE";
+  size_t width = std::string_view(places).size();
+  for (const NodeEntry& node : file.nodes) width = std::max(width, place_of(node).size());
+  const auto row = [width](const std::string& name, const std::string& place, const auto&... cells) {
+    const std::string line =
+        fmt::format("{:<12} {:<{}}  {:<15} {:<8} {:<8} {:>5} {:>7} {:>6}  {}", name, place, width, cells...);
     fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
   };
-  row("NODE", "ADDRESS", "STATE", "CPU", "MEMORY", with_battle ? "BATTLE" : "", "");
+  row("NODE", places, "ADDRESS", "VERSION", "STATE", "CPU", "MEMORY", with_battle ? "BATTLE" : "", "");
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = file.nodes[i];
     const json::object& report = reports[i].as_object();
     if (report.contains("error")) {
-      row(node.member.name, node.address, "down", "", "", "",
+      row(node.member.name, place_of(node), node.address, "", "down", "", "", "",
           json::value_to<std::string>(report.at("error")));
       continue;
     }
     const char* state = report.at("ready").as_bool() ? "ready" : "waiting";
     if (faulty(reports[i])) state = "faulty";
-    row(node.member.name, node.address, report.at("draining").as_bool() ? "draining" : state,
+    row(node.member.name, place_of(node), node.address, json::value_to<std::string>(report.at("version")),
+        report.at("draining").as_bool() ? "draining" : state,
         fmt::format("{:.0f}%", 100 * report.at("cores").to_number<double>()),
         fmt::format("{} MB", report.at("resident_bytes").to_number<uint64_t>() / 1'000'000),
         with_battle ? json_text(report.at("load")) : "", notes_on(report));
@@ -82,6 +93,9 @@ struct CellView {
   std::map<std::string, size_t> leaders;
   std::set<size_t> led;
   std::set<std::string> missing;
+  // Those that answer, and for each log those that count towards its majority.
+  std::set<std::string> running;
+  std::map<size_t, std::set<std::string>> voters;
   uint64_t lag = 0;
   uint64_t epoch = 0;
 
@@ -90,13 +104,26 @@ struct CellView {
       missing.insert(name);
       return;
     }
+    running.insert(name);
     epoch = std::max(epoch, report.at("epoch").to_number<uint64_t>());
     const json::array& logs = report.at("logs").as_array();
     for (size_t log = 0; log < logs.size(); ++log) {
       if (logs[log].at("leader") == json::value(name) && led.insert(log).second) ++leaders[name];
+      if (logs[log].at("voter").as_bool() && report.at("ready").as_bool()) voters[log].insert(name);
       lag = std::max(lag, logs[log].at("lag").to_number<uint64_t>());
       missing.merge(json::value_to<std::set<std::string>>(logs[log].at("waits_for")));
     }
+  }
+
+  // A member that restarts has no vote until a majority of voters readmits it, or all members are present.
+  std::set<std::string> unsafe_to_stop(const Cell& cell) {
+    const size_t majority = cell.members.size() / 2 + 1;
+    std::set<std::string> needed;
+    for (size_t log = 0; log < cell.logs; ++log) {
+      if (voters[log].size() < majority) return running;
+      if (voters[log].size() == majority) needed.insert(voters[log].begin(), voters[log].end());
+    }
+    return needed;
   }
 
   std::string verdict(const Cell& cell) const {
@@ -120,9 +147,15 @@ void print_cells(const FleetFile& file, const json::array& reports) {
     if (member.cell != 0) views[member.cell].add(member.name, reports[i].as_object());
   }
   fmt::print("\n");
-  for (const Cell& cell : file.cells) {
+  const FleetPtr fleet = file.fleet();
+  for (const auto& [number, cell] : fleet->cells()) {
+    CellView& view = views[number];
     fmt::print("{}{} cell {} {}\n", cell.draining ? "draining " : "", name_of(cell.role), cell.number,
-               views[cell.number].verdict(cell));
+               view.verdict(cell));
+    const std::set<std::string> needed = view.unsafe_to_stop(cell);
+    if (needed.empty() || view.epoch == 0) continue;
+    fmt::print("  UNSAFE to stop or restart {}: the cell would wait until all its members run\n",
+               fmt::join(needed, ", "));
   }
 }
 
