@@ -41,7 +41,7 @@ void set_draining(FleetFile& file, const std::string& name, bool draining) {
   check_known(file, name);
   for (NodeEntry& node : file.nodes) {
     if (node.member.cell != 0 && node.member.name == name) refuse_member(node.member);
-    if (node.member.cell == 0 && answers_to(node, name)) node.member.draining = draining;
+    if (answers_to(node, name)) node.member.draining = draining;
   }
 }
 
@@ -78,6 +78,7 @@ void replace_machine(FleetFile& file, const std::string& old, const FleetMachine
     node.machine = fresh.name;
     node.address = fresh.address;
     node.member.zone = fresh.zone;
+    node.member.draining = false;
     if (default_url) node.member.url = node.default_client_url(tls);
   }
 }

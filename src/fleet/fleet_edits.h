@@ -6,10 +6,10 @@
 
 namespace duelcast {
 
-// A cell drains as a whole, so a machine's stage and tally nodes are left as they are.
+// A machine's stage and tally nodes stay in their cells, but hand over the logs that they lead.
 void set_draining(FleetFile& file, const std::string& name, bool draining);
 void remove_drained(FleetFile& file, const std::string& name);
-// The nodes keep their names and ports, which is how an empty node takes a dead member's place.
+// The nodes keep their names and ports, which is how an empty node takes a dead member's place. None drains.
 void replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
 
 }  // namespace duelcast

@@ -168,7 +168,7 @@ double mixing_threads(const WantedLoad& load) {
 }
 
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
-                     FleetShape shape) {
+                     FleetShape shape, std::optional<size_t> edges) {
   const double fill = edge_fill(machines);
   const double renditions = renditions_of(load);
   const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
@@ -177,7 +177,8 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
                                      load.viewers * load.viewer_kbit / (1000.0 * settings.edge_mbit_per_s));
   // A zone may get one edge more than its share.
   const double over_zones = left < 1 ? (full_edges + 1) / left : 0;
-  shape.edges = 1 + enough_for({full_edges / fill, over_zones, load.votes_per_s / kEdgeVotesPerS});
+  shape.edges =
+      edges.value_or(1 + enough_for({full_edges / fill, over_zones, load.votes_per_s / kEdgeVotesPerS}));
   const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
   shape.relays = enough_for({2, homes});
   shape.mixers =

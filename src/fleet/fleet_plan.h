@@ -47,9 +47,9 @@ struct FleetMachine {
 };
 
 // An estimate, with a spare of each role that has no cells, and with room on its neighbours for the viewers
-// of any machine or zone. The cells' sizes come from `shape`.
+// of any machine or zone. The cells' sizes come from `shape`. The other roles suit `edges`, if that is given.
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
-                     FleetShape shape);
+                     FleetShape shape, std::optional<size_t> edges = {});
 
 // Adds nodes and cells, not yet placed, until the file has that many that are not draining.
 void grow(FleetFile& file, const FleetShape& shape);

@@ -100,6 +100,28 @@ TEST_F(ClusterTest, FieldCaseStatusSaysBeforehandThatAStopIsUnsafeWhileAZoneIsOu
   expect_status(HasSubstr("tally cell 2 WAITS"));
 }
 
+TEST_F(ClusterTest, FieldCaseADrainedMachineHandsOverItsLeaders) {
+  start();
+  const std::string battle = create_battle();
+  FleetFile edited = cluster->file();
+  for (NodeEntry& node : edited.nodes) {
+    if (node.member.name == "stage1" || node.member.name == "tally1") node.machine = "m1";
+  }
+  edited.save(cluster->fleet_path());
+  const auto leaders_after = [&](const std::string& change, const auto& matcher) {
+    EXPECT_EQ(command("fleet duelcast-data/fleet.toml " + change).status, 0);
+    Ran status;
+    EXPECT_TRUE(eventually([&] {
+      status = command("status");
+      return status.status == 0 && testing::Value(status.output, AllOf(matcher, Not(HasSubstr("WAITS"))));
+    })) << status.output;
+  };
+  leaders_after("--drain m1", Not(ContainsRegex("(stage|tally)1 x")));
+  send_gift(battle, 7);
+  leaders_after("--undrain m1", AllOf(HasSubstr("stage1 x"), HasSubstr("tally1 x")));
+  EXPECT_EQ(final_points(battle), 7);
+}
+
 TEST_F(ClusterTest, ACellThatLostEveryDiskWaitsToBeFoundedWithTheSecret) {
   start();
   for (const std::string name : {"tally0", "tally1", "tally2"}) {

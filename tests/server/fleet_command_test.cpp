@@ -220,5 +220,24 @@ TEST_F(FleetCommand, AFileThatCannotSurviveAZoneSaysSoWhenItIsRead) {
   expect_refusal("", "is in zone a, but its machine m1 is in b");
 }
 
+TEST_F(FleetCommand, FieldCaseTheMachineThatReplacesADrainedOneTakesWork) {
+  write(machines(1, 5));
+  for (const NodeEntry& node : write("--drain m1").nodes)
+    EXPECT_EQ(node.member.draining, node.machine == "m1");
+  for (const NodeEntry& node : write("--replace m1 spare=127.9.9.9").nodes)
+    EXPECT_FALSE(node.member.draining) << node.member.name;
+}
+
+TEST_F(FleetCommand, FieldCaseACountOfEdgesStillMakesEveryMachineAWholeHome) {
+  for (const std::string counts : {"--edges 6 --mixers 6", "--edges 6"}) {
+    remove(folder / "fleet.toml");
+    const FleetPtr fleet = write(machines(1, 6) + counts).fleet();
+    for (const Homes::Site& site : fleet->homes().machines()) {
+      for (const Role role : {Role::edge, Role::relay, Role::mixer})
+        EXPECT_EQ(site.with_role(role).size(), 1) << counts << ": " << name_of(role) << " on " << site.name;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -104,7 +104,8 @@ FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, co
       machines.push_back({old.name, old.address, smallest, old.zone});
   }
   const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
-  const FleetShape estimated = shape_for(options.load, file.settings, machines, options.shape);
+  const auto edges = command.count("--edges") > 0 ? std::optional(options.shape.edges) : std::nullopt;
+  const FleetShape estimated = shape_for(options.load, file.settings, machines, options.shape, edges);
   FleetShape shape = options.shape;
   for (const auto& [flag, count] : {std::pair{"--edges", &FleetShape::edges},
                                     {"--relays", &FleetShape::relays},

@@ -178,7 +178,9 @@ void status(const StatusOptions& options) {
   }
   for (size_t i = 0; i < names.size(); ++i) {
     const bool well = reports[i].at("ready").as_bool() && !faulty(reports[i]);
-    if (!well && !file.nodes[i].member.draining) throw CLI::RuntimeError(1);
+    // A cell counts on a member that drains, too.
+    const Member& member = file.nodes[i].member;
+    if (!well && (!member.draining || member.cell != 0)) throw CLI::RuntimeError(1);
   }
 }
 
