@@ -244,6 +244,30 @@ TEST(Links, NorDoesANodeThatThePeerDoesNotList) {
   expect_no_session(pair);
 }
 
+TEST(Links, FieldCaseAReplacedNodeIsTurnedAway) {
+  Pair pair;
+  pair.ana->say("before");
+  ASSERT_TRUE(pair.bo->hears("before"));
+  net::LinkConfig edited = pair.config;
+  edited.endpoints[kAna] = {net::asio::ip::address_v4(edited.endpoints[kBo].address().to_v4().to_uint() + 1),
+                            0};
+  LiveNode successor(kAna, edited);
+  pair.bo->configure(edited);
+  ASSERT_TRUE(pair.ana->hears("reset"));
+  ASSERT_TRUE(eventually([&] {
+    successor.say("new");
+    return std::ranges::count(pair.bo->events(), "new") > 0;
+  }));
+
+  const double refusals = pair.bo->metric("link_refusals_total");
+  EXPECT_TRUE(eventually([&] {
+    pair.ana->say("old");
+    return pair.bo->metric("link_refusals_total") > refusals + 1;
+  }));
+  EXPECT_EQ(std::ranges::count(pair.bo->events(), "old"), 0);
+  EXPECT_TRUE(pair.ana->finds_peer(false));
+}
+
 TEST(Links, APeerThatLeavesTheFleetIsNotProbedUntilItReturns) {
   Pair pair;
   pair.ana->say("hello");

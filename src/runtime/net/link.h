@@ -51,6 +51,7 @@ class Link : private LinkConnection::Listener {
   bool admit(StreamPtr stream, uint64_t sessions_at_hello);
   void end_session(const std::string& cause);
 
+  NodeId peer() const { return peer_; }
   bool healthy() const { return healthy_; }
   bool connected() const { return connection_ != nullptr; }
   bool listed() const { return context_.config.endpoints.contains(peer_); }

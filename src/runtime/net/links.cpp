@@ -25,6 +25,11 @@ asio::ip::tcp::acceptor listen_on(asio::io_context& io, const Endpoint& endpoint
   }
 }
 
+std::optional<asio::ip::address> address_of(const LinkConfig& config, NodeId node) {
+  const auto found = config.endpoints.find(node);
+  return found == config.endpoints.end() ? std::nullopt : std::optional(found->second.address());
+}
+
 }  // namespace
 
 Links::Links(asio::io_context& io, Node& node, LinkConfig config)
@@ -66,11 +71,13 @@ void Links::declare_gauges() {
 }
 
 void Links::configure(LinkConfig config) {
-  context_.config = std::move(config);
+  const LinkConfig before = std::exchange(context_.config, std::move(config));
   context_.watch();
   // NOLINTNEXTLINE(modernize-loop-convert): the deque can grow meanwhile.
   for (size_t i = 0; i < links_.size(); ++i) {
-    if (links_[i].connected() && !links_[i].listed()) links_[i].end_session("it has left the fleet");
+    Link& each = links_[i];
+    if (each.connected() && address_of(before, each.peer()) != address_of(context_.config, each.peer()))
+      each.end_session(each.listed() ? "it has moved to another address" : "it has left the fleet");
   }
 }
 
@@ -155,6 +162,7 @@ asio::awaitable<void> Links::greet(StreamPtr stream) {
     }
     const uint64_t sessions = link(hello.peer).sessions();
     co_await challenge(*stream, context_.config.secret, hello);
+    if (stream->is_open()) check_address(*stream, hello.peer);
     if (stream->is_open() && !link(hello.peer).admit(stream, sessions)) {
       co_await asio::async_write(*stream, asio::buffer(&kYield, 1), asio::use_awaitable);
     }
@@ -164,6 +172,13 @@ asio::awaitable<void> Links::greet(StreamPtr stream) {
     spdlog::debug("a peer gave up its dial: {}", error.code().message());
   }
   --greetings_;
+}
+
+// A machine that was replaced has the names and the secret of its successor's nodes.
+void Links::check_address(const AsyncSocket& stream, NodeId peer) const {
+  if (address_of(context_.config, peer) != stream.socket.remote_endpoint().address())
+    throw Refusal(Code::unauthorized,
+                  "the fleet file has that node at another address, so it may have been replaced");
 }
 
 void Links::log_refusal(const AsyncSocket& stream, std::string_view cause) {

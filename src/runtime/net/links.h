@@ -28,6 +28,7 @@ class Links {
   void declare_gauges();
   asio::awaitable<void> accept();
   asio::awaitable<void> greet(StreamPtr stream);
+  void check_address(const AsyncSocket& stream, NodeId peer) const;
   void log_refusal(const AsyncSocket& stream, std::string_view cause);
 
   LinkContext context_;
