@@ -1,6 +1,8 @@
 // `duelcast up` and `duelcast machine`, as the long-running processes that they are.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <boost/json.hpp>
@@ -21,9 +23,9 @@ class Supervision : public testing::Test {
     if (supervisor_ != 0) end(SIGKILL);
   }
 
-  void start(const std::string& arguments) {
-    const std::string line = fmt::format("cd '{}' && exec '{}' {} >>output 2>&1", folder.path().string(),
-                                         DUELCAST_BINARY, arguments);
+  void start(const std::string& arguments, const std::string& errors = "&1") {
+    const std::string line = fmt::format("cd '{}' && exec '{}' {} >>output 2>{}", folder.path().string(),
+                                         DUELCAST_BINARY, arguments, errors);
     const std::array<const char*, 4> shell = {"sh", "-c", line.c_str()};
     replace_file(folder / "output", "");
     ASSERT_EQ(
@@ -108,6 +110,29 @@ TEST_F(Supervision, MachineRunsItsOwnNodesAndFollowsEdits) {
   EXPECT_EQ(pid_of("relay0"), untouched);
   EXPECT_EQ(end(SIGTERM), 0);
   EXPECT_TRUE(says("[relay0] [info] drained"));
+}
+
+TEST_F(Supervision, FieldCaseAStalledReaderOfStandardErrorStopsNoNode) {
+  write_fleet({.edges = 0, .relays = 1, .mixers = 0, .stage_cells = 0, .tally_cells = 0});
+  // The system's journal is a socket.
+  for (const bool journal : {false, true}) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(journal ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) : pipe(ends.data()), 0);
+    const auto [reader, writer] = ends;
+    std::string block(4096, 'x');
+    fcntl(writer, F_SETFL, O_NONBLOCK);
+    while (write(writer, block.data(), block.size()) > 0) continue;
+    fcntl(writer, F_SETFL, 0);
+    start("machine here --fleet fleet.toml", fmt::format("&{}", writer));
+    expect_a_restart_of("relay0");
+
+    fcntl(reader, F_SETFL, O_NONBLOCK);
+    while (read(reader, block.data(), block.size()) > 0) continue;
+    EXPECT_EQ(end(SIGTERM), 0);
+    EXPECT_GT(read(ends[0], block.data(), block.size()), 0);
+    EXPECT_THAT(block, testing::ContainsRegex("relay0. .warning. dropped [0-9]+ lines"));
+    for (const int descriptor : ends) close(descriptor);
+  }
 }
 
 TEST_F(Supervision, BadInputGetsOneLineAndStatus2) {

@@ -1,5 +1,6 @@
 #include <boost/asio/ip/host_name.hpp>
 
+#include "app/log_sink.h"
 #include "app/supervisor.h"
 #include "commands/options.h"
 
@@ -19,7 +20,10 @@ void add_machine(CLI::App& app) {
   add_fleet_option(command, options->fleet);
   command.add_option("--data", options->data, "Holds a folder for each stage and tally node")
       ->capture_default_str();
-  command.callback([options] { run_machine(options->fleet, options->name, options->data); });
+  command.callback([options] {
+    log_without_waiting();
+    run_machine(options->fleet, options->name, options->data);
+  });
 }
 
 }  // namespace duelcast

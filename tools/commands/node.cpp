@@ -1,3 +1,4 @@
+#include "app/log_sink.h"
 #include "app/node_process.h"
 #include "commands/options.h"
 
@@ -15,7 +16,10 @@ void add_node(CLI::App& app) {
   add_fleet_option(command, options->fleet);
   command.add_option("--data", options->data, "Holds a folder for each stage and tally node")
       ->capture_default_str();
-  command.callback([options] { run_node(options->fleet, options->name, options->data); });
+  command.callback([options] {
+    log_without_waiting();
+    run_node(options->fleet, options->name, options->data);
+  });
 }
 
 }  // namespace duelcast
