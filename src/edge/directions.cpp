@@ -41,14 +41,16 @@ std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers 
 }
 
 // A machine's share of a finale would flood its few neighbours. A battle that reaches beyond them is on its
-// other edges already, so its viewers fall back on any of those.
+// other edges already, so its viewers fall back on any of those that are in another zone.
 void Directions::scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const {
   const Homes& homes = node_.fleet().homes();
   const MachineNumber first = homes.machine_of(choices.front());
   if (wide.size() <= (1 + Homes::kNeighbours) * homes.machines()[first].with_role(Role::edge).size()) return;
+  const std::string& zone = node_.fleet().find(choices.front())->zone;
   for (size_t place = 1; place < choices.size(); ++place) {
     const NodeId drawn = wide[node_.world().random() % wide.size()];
-    if (homes.machine_of(drawn) != first && std::ranges::count(choices, drawn) == 0 &&
+    const bool same_zone = !zone.empty() && node_.fleet().find(drawn)->zone == zone;
+    if (homes.machine_of(drawn) != first && !same_zone && std::ranges::count(choices, drawn) == 0 &&
         loads_.of(drawn) <= crowded_above())
       choices[place] = drawn;
   }

@@ -16,7 +16,8 @@ using testing::Not;
 
 // An edge's URL is its name.
 struct Edges {
-  explicit Edges(size_t machines) : sim(fleet_of(machines_like(machines, {.edges = 4}))) {
+  explicit Edges(size_t machines) : Edges(fleet_of(machines_like(machines, {.edges = 4}))) {}
+  explicit Edges(FleetPtr fleet) : sim(std::move(fleet)) {
     for (const NodeId id : sim.fleet().with_role(Role::edge)) {
       std::function<double()> load = [this, name = sim.fleet().find(id)->name] { return loads[name]; };
       all.push_back(by_name[sim.fleet().find(id)->name] = &sim.start<Directions>(id, load));
@@ -191,6 +192,18 @@ TEST(OneMachine, ItsOtherEdgesAreTheFallbacks) {
 TEST(HundredsOfEdges, ACrowdThatOutrunsTheLoadsLeavesNoEdgeWithMuchMoreThanItsPart) {
   Edges edges(32);
   EXPECT_LT(std::ranges::max(edges.place(137'500, 25s) | std::views::values), 1.5 * 137'500 / 128);
+}
+
+TEST(Directions, AtMostOneFallbackIsInTheZoneOfTheFirstChoice) {
+  Edges edges(in_zones({8, 8, 8}));
+  const auto zone_of = [&](const std::string& url) { return edges.sim.fleet().find(node_id(url))->zone; };
+  for (const uint32_t viewers : {1, 5'000, 1'000'000}) {
+    for (Directions* asked : edges.all) {
+      const std::vector<std::string> urls = asked->for_viewer(edges.battle, {viewers, 0});
+      ASSERT_EQ(urls.size(), 5);
+      EXPECT_LE(std::ranges::count(urls, zone_of(urls[0]), zone_of), 2) << viewers;
+    }
+  }
 }
 
 }  // namespace

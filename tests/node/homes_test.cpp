@@ -163,16 +163,6 @@ TEST(Homes, CellsServeEqualStretchesOfTheHomes) {
   EXPECT_THAT(homes, testing::Each(testing::Pair(testing::_, 8)));
 }
 
-// Zone "0" has the first machines, and so on.
-FleetPtr in_zones(const std::vector<size_t>& sizes) {
-  std::vector<Member> members;
-  for (size_t zone = 0, first = 0; zone < sizes.size(); first += sizes[zone++]) {
-    for (const Member& member : machines_like(sizes[zone], {}, first))
-      members.emplace_back(member).zone = std::to_string(zone);
-  }
-  return fleet_of(members);
-}
-
 TEST(Zones, ALostZonesBattlesSpreadEvenlyOverAllThatIsLeft) {
   const FleetPtr fleet = in_zones({8, 8, 8});
   const Homes& homes = fleet->homes();

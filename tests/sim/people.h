@@ -14,6 +14,8 @@ class SimViewer final : private client::ViewerListener {
  public:
   SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant);
 
+  // In place of all the fleet's edges.
+  void use_edges(const std::vector<std::string>& urls);
   void join(const BattleId& battle, Layout layout);
   bool switch_to(Layout layout);
   VoteId vote(HostNumber host);

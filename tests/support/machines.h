@@ -33,4 +33,14 @@ inline FleetPtr fleet_of(std::vector<Member> members, const std::vector<Member>&
   return std::make_shared<Fleet>(members, std::vector<Cell>());
 }
 
+// Zone "0" has the first machines, and so on.
+inline FleetPtr in_zones(const std::vector<size_t>& sizes) {
+  std::vector<Member> members;
+  for (size_t zone = 0, first = 0; zone < sizes.size(); first += sizes[zone++]) {
+    for (const Member& member : machines_like(sizes[zone], {}, first))
+      members.emplace_back(member).zone = std::to_string(zone);
+  }
+  return fleet_of(members);
+}
+
 }  // namespace duelcast::test
