@@ -1,5 +1,6 @@
 #include <future>
 
+#include "base/files.h"
 #include "server/cluster.h"
 
 namespace duelcast::test {
@@ -53,6 +54,33 @@ TEST_F(Commands, AViewerSeesAHostSwitchesAndVotesByKeyAndGetsTheResult) {
   EXPECT_THAT(output_of("viewer"), HasSubstr("Vote for Bo: counted"));
   EXPECT_THAT(output_of("viewer"), HasSubstr("Winner: Ana[2J | Bo 1 (no video) | Ana[2J 1,500"));
   EXPECT_THAT(output_of("host"), ContainsRegex("ended. [1-9][0-9]* chunks were taken"));
+}
+
+TEST_F(Commands, FieldCaseANameWhoseFirstAddressIsDeadIsReachedAtItsSecond) {
+  create("synthetic");
+  const NodeEntry edge = cluster->file().node("edge0");
+  const std::string url = fmt::format("http://edges.test:{}", edge.client_port);
+  // The edge names itself by another, so that WebSockets learn nothing from the HTTP calls.
+  FleetFile edited = cluster->file();
+  edited.nodes.at(0).member.url = fmt::format("http://sockets.test:{}", edge.client_port);
+  edited.save(cluster->fleet_path());
+  ASSERT_TRUE(eventually([&] {
+    return call("GET", "/v1/battles/" + id + "/edges")["edges"] ==
+           boost::json::array{edited.nodes[0].member.url};
+  }));
+  replace_file(folder / "hosts",
+               fmt::format("127.0.0.2 edges.test sockets.test\n{} edges.test sockets.test\n", edge.address));
+
+  // Only the command sees those names.
+  auto viewer = std::async(std::launch::async, [&] {
+    return shell(
+        fmt::format("cd '{}' && RESOLV_MULTI=on unshare -rm sh -c 'mount --bind hosts /etc/hosts && "
+                    "exec \"$0\" watch {} --edge {}' '{}' </dev/null >viewer.txt 2>&1",
+                    folder.path().string(), id, url, DUELCAST_BINARY));
+  });
+  wait_for("viewer", R"(Bo 0 \(no video\))");
+  end_battle();
+  EXPECT_EQ(viewer.get().status, 0);
 }
 
 TEST_F(Commands, AHostsVideoFileFillsItsTile) {

@@ -27,9 +27,18 @@ Address Address::resolve(const std::string& url) {
   const auto found = asio::ip::tcp::resolver(io).resolve(address.host, port, {}, error);
   if (error) throw Refusal(Code::unavailable, fmt::format("cannot resolve {}: {}", url, error.message()));
   // Nodes listen on IPv4 by default, while "localhost" gives ::1 first.
-  const auto v4 = std::ranges::find_if(found, [](auto& entry) { return entry.endpoint().address().is_v4(); });
-  address.endpoint = (v4 == found.end() ? found.begin() : v4)->endpoint();
+  std::vector<asio::ip::tcp::endpoint> all(found.begin(), found.end());
+  std::ranges::stable_partition(all, [](const auto& endpoint) { return endpoint.address().is_v4(); });
+  address.endpoint = all.front();
+  address.spares.assign(all.begin() + 1, all.end());
   return address;
+}
+
+void Address::pass_over(uint32_t failed_turn) {
+  if (spares.empty() || failed_turn != turn) return;
+  ++turn;
+  spares.push_back(std::exchange(endpoint, spares.front()));
+  spares.erase(spares.begin());
 }
 
 Error http_error(unsigned status, std::string_view body) {

@@ -20,6 +20,13 @@ struct Address {
   bool tls = false;
   // It is on this machine, so connections to it come from many loopback addresses and never run out of ports.
   bool own = false;
+  // The name's other addresses, in the order in which they take the place of `endpoint`.
+  std::vector<boost::asio::ip::tcp::endpoint> spares;
+  // How often one has.
+  uint32_t turn = 0;
+
+  // An attempt that began in that turn has come to nothing. Many that fail together move on only once.
+  void pass_over(uint32_t failed_turn);
 
   // Takes an http or https address. Blocks to resolve a name, and throws Refusal.
   static Address resolve(const std::string& url);

@@ -39,7 +39,7 @@ Result<HttpAnswer> result_of(Response response) {
 // The connections to one edge.
 class HttpClient::Pool {
  public:
-  Pool(Network& network, const Address& address, size_t limit)
+  Pool(Network& network, Address& address, size_t limit)
       : network_(network), address_(address), free_(limit) {}
 
   void add(Call call) {
@@ -69,6 +69,8 @@ class HttpClient::Pool {
     // The edge may have closed an idle connection, so only a fresh one's failure counts.
     for (bool fresh = false; !fresh && steady_now() < call.deadline;) {
       fresh = idle_.empty();
+      const std::vector<net::Endpoint> endpoints(fresh ? 1 : 0, address_.endpoint);
+      const uint32_t turn = address_.turn;
       const std::shared_ptr<HttpConnection> connection = take_connection();
       asio::steady_timer limit(network_.io(), call.deadline - steady_now());
       limit.async_wait([connection](net::ErrorCode cancelled) {
@@ -76,12 +78,13 @@ class HttpClient::Pool {
       });
       try {
         if (fresh)
-          co_await connection->open(endpoints_, address_.tls ? &network_.tls() : nullptr, address_.host);
+          co_await connection->open(endpoints, address_.tls ? &network_.tls() : nullptr, address_.host);
         Response response = co_await connection->exchange(call.request, WebSocket::kMaxMessageBytes);
         // If the limit has just passed, the connection is about to be closed.
         if (response.keep_alive() && limit.cancel() == 1) idle_.push_back(connection);
         co_return result_of(std::move(response));
       } catch (const boost::system::system_error& failure) {
+        if (fresh) address_.pass_over(turn);
         if (steady_now() >= call.deadline) break;
         error = {Code::unavailable, fmt::format("{}: {}", address_.url, failure.code().message())};
         idle_.clear();
@@ -98,8 +101,7 @@ class HttpClient::Pool {
   }
 
   Network& network_;
-  const Address& address_;
-  const std::vector<net::Endpoint> endpoints_{address_.endpoint};
+  Address& address_;
   size_t free_;
   std::deque<Call> waiting_;
   std::vector<std::shared_ptr<HttpConnection>> idle_;
@@ -111,7 +113,7 @@ HttpClient::HttpClient(Network& network, size_t connections_per_edge)
 HttpClient::~HttpClient() = default;
 
 void HttpClient::send(EdgeNumber edge, HttpRequest request, Reply<HttpAnswer> reply) {
-  const Address& address = network_.address(edge);
+  Address& address = network_.address(edge);
   Request message;
   message.method_string(request.method);
   message.target(address.prefix + request.target);

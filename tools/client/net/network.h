@@ -67,6 +67,7 @@ class Network {
   EdgeNumber number_of(const std::string& url);
   Edges edges_of(std::span<const std::string> urls);
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
+  Address& address(EdgeNumber edge) { return addresses_[edge]; }
   // Says that the edge is on this machine.
   void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
   // While this is on, clients pass over the other machines' edges that an edge sends them to.

@@ -63,13 +63,15 @@ class WebSocket final : public Transport {
   // An attempt, or the connection once it has no upgrade.
   struct Link {
     Link(Network& network, EdgeNumber to, PolledSocket::Tuning tuning)
-        : stream(network.address(to), network.tls(), tuning) {}
+        : stream(network.address(to), network.tls(), tuning), edge(to), turn(network.address(to).turn) {}
     void flush();
 
     PolledSocket stream;
     FrameReader reader{FrameReader::From::server};
     std::unique_ptr<Upgrade> upgrade;
     std::string unsent;
+    EdgeNumber edge;
+    uint32_t turn;
     uint32_t watched = 0;
     bool broken = false;
   };
