@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/url/parse.hpp>
+
 namespace duelcast {
 namespace {
 
@@ -42,6 +44,17 @@ void set_draining(FleetFile& file, const std::string& name, bool draining) {
   for (NodeEntry& node : file.nodes) {
     if (node.member.cell != 0 && node.member.name == name) refuse_member(node.member);
     if (answers_to(node, name)) node.member.draining = draining;
+  }
+}
+
+void put_behind_proxy(FleetFile& file, std::string url) {
+  const auto parts = boost::urls::parse_absolute_uri(url);
+  if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") || parts->encoded_host().empty() ||
+      parts->has_query())
+    throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like https://live.example", url));
+  if (!url.ends_with('/')) url += '/';
+  for (NodeEntry& node : file.nodes) {
+    if (node.member.role == Role::edge) node.member.url = url + node.member.name;
   }
 }
 

@@ -8,6 +8,8 @@ namespace duelcast {
 
 // A machine's stage and tally nodes stay in their cells, but hand over the logs that they lead.
 void set_draining(FleetFile& file, const std::string& name, bool draining);
+// Gives each edge a path of its own, which is its name, under a proxy's address.
+void put_behind_proxy(FleetFile& file, std::string url);
 void remove_drained(FleetFile& file, const std::string& name);
 // The nodes keep their names and ports, which is how an empty node takes a dead member's place. None drains.
 void replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);

@@ -103,13 +103,16 @@ void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumbe
   }
 }
 
-// The address of a proxy or a balancer that all edges so far are behind.
-std::optional<std::string> shared_url(const FleetFile& file) {
+// The address for a new edge behind the proxy or balancer that all edges so far are behind. If theirs end in
+// their names, so does this one.
+std::optional<std::string> shared_url(const FleetFile& file, const std::string& name) {
   std::set<std::string> urls;
   for (const NodeEntry& node : file.nodes) {
     if (node.member.url.empty()) continue;
     if (node.member.url == node.default_client_url(file.client_tls.has_value())) return std::nullopt;
-    urls.insert(node.member.url);
+    const std::string& url = node.member.url;
+    const bool own_path = url.ends_with("/" + node.member.name) && !url.ends_with("//" + node.member.name);
+    urls.insert(own_path ? url.substr(0, url.size() - node.member.name.size()) + name : url);
   }
   return urls.size() == 1 ? std::optional(*urls.begin()) : std::nullopt;
 }
@@ -124,7 +127,8 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   };
   if (node.member.role == Role::edge) {
     node.client_port = take();
-    node.member.url = shared_url(file).value_or(node.default_client_url(file.client_tls.has_value()));
+    node.member.url =
+        shared_url(file, node.member.name).value_or(node.default_client_url(file.client_tls.has_value()));
   }
   node.link_port = take();
   node.admin_port = take();

@@ -169,6 +169,13 @@ TEST_F(FleetCommand, ADeadMachinesNodesMoveUnderTheirOwnNames) {
             std::ranges::count(before.nodes, "m1", &NodeEntry::machine));
 }
 
+TEST_F(FleetCommand, EachEdgeBehindAProxyHasAPathOfItsOwn) {
+  expect_refusal(machines(1, 5) + "--proxy live.example", "is not an address like");
+  write(machines(1, 5) + "--edges 1 --proxy https://live.example/");
+  EXPECT_THAT(write("--edges 2").edge_urls(),
+              testing::ElementsAre("https://live.example/edge0", "https://live.example/edge1"));
+}
+
 TEST_F(FleetCommand, ANewEdgeJoinsThePublicNameThatAllOthersAreBehind) {
   FleetFile file = write(machines(1, 5) + "--edges 2");
   EXPECT_NE(file.edge_urls()[0], file.edge_urls()[1]);

@@ -25,6 +25,7 @@ struct FleetOptions {
   FleetShape shape{.cell_size = 5, .shards = 5, .lanes = 5};
   WantedLoad load;
   std::string codec;
+  std::string proxy;
   std::vector<std::string> drain;
   std::vector<std::string> undrain;
   std::vector<std::string> remove;
@@ -165,6 +166,7 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   if (file.edge_urls().size() > edges_before && command.count("--relays") == 0)
     add_missing_relays(file, machines);
   for (const std::string& name : options.remove) remove_drained(file, name);
+  if (!options.proxy.empty()) put_behind_proxy(file, options.proxy);
   const FleetPtr fleet = file.fleet();
   file.save(options.path);
 
@@ -196,6 +198,8 @@ void add_fleet(CLI::App& app) {
           "and with @CORES if they differ")
       ->delimiter(',');
   command.add_option("--machines-file", options->machines_file, "The same, one a line");
+  command.add_option("--proxy", options->proxy,
+                     "The public address under which each edge has its name as a path");
   const auto add_load = [&](const std::string& name, double& value, const std::string& help) {
     command.add_option(name, value, help)
         ->check(CLI::Range(0.0, 1e8))
