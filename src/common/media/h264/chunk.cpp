@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/wire.h"
+#include "common/media/h264/conversion.h"
 #include "common/media/h264/ffmpeg.h"
 #include "common/media/tracks.h"
 
@@ -90,12 +91,19 @@ void check_format(std::string_view first_frame) {
                   fmt::format("the picture is {}x{}: send from 16x16 up to 720x1280 or 1280x720",
                               parser->width, parser->height));
   }
-  require(parser->format == AV_PIX_FMT_YUV420P && parser->picture_structure == AV_PICTURE_STRUCTURE_FRAME,
-          "the picture must be progressive 8-bit 4:2:0");
+  require(parser->format == AV_PIX_FMT_YUV420P, "the picture must be 8-bit 4:2:0");
+  require(parser->picture_structure == AV_PICTURE_STRUCTURE_FRAME,
+          "the picture is interlaced as separate fields: send whole frames");
 }
 
-av::Ptr<AVCodecContext> open_decoder() {
+// Older battles keep their bytes: they take every picture as it comes.
+bool converts(const Media& media) { return media.codec_version >= 3; }
+
+av::Ptr<AVCodecContext> open_decoder(const Media& media) {
   auto decoder = quiet_context();
+  // Otherwise it guesses how far frames are reordered if the SPS does not say, and drops some while it
+  // learns.
+  if (converts(media)) decoder->strict_std_compliance = FF_COMPLIANCE_STRICT;
   decoder->thread_count = 1;
   decoder->flags |= AV_CODEC_FLAG_BITEXACT | AV_CODEC_FLAG_UNALIGNED;
   decoder->err_recognition = AV_EF_EXPLODE | AV_EF_BITSTREAM | AV_EF_BUFFER | AV_EF_CAREFUL;
@@ -103,10 +111,23 @@ av::Ptr<AVCodecContext> open_decoder() {
   return decoder;
 }
 
+Form form_of(const Media& media, const AVFrame& frame) {
+  if (!converts(media)) {
+    require(frame.interlaced_frame == 0, "a frame is interlaced");
+    return {};
+  }
+  const AVRational given = frame.sample_aspect_ratio;
+  const AVRational pixel = given.num > 0 && given.den > 0 ? given : AVRational{1, 1};
+  return {.full_range = frame.color_range == AVCOL_RANGE_JPEG,
+          .bt601 = frame.colorspace == AVCOL_SPC_BT470BG || frame.colorspace == AVCOL_SPC_SMPTE170M,
+          .interlaced = frame.interlaced_frame != 0,
+          .pixel_width = pixel.num,
+          .pixel_height = pixel.den};
+}
+
 Picture picture_of(av::Ptr<AVFrame> frame) {
-  require(frame->decode_error_flags == 0 && (frame->flags & AV_FRAME_FLAG_CORRUPT) == 0 &&
-              frame->interlaced_frame == 0,
-          "a frame is damaged or interlaced");
+  require(frame->decode_error_flags == 0 && (frame->flags & AV_FRAME_FLAG_CORRUPT) == 0,
+          "a frame is damaged");
   Picture picture;
   for (int i = 0; i < 3; ++i) {
     const int step = i == 0 ? 1 : 2;
@@ -158,7 +179,7 @@ void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool
                   const std::function<void(const Picture&)>& take) {
   const auto frames = read_frames(media, video_track(chunk));
   const size_t kept = held ? 1 : std::min(shown, frames.size());
-  const auto decoder = open_decoder();
+  const auto decoder = open_decoder(media);
   size_t taken = 0;
   size_t decoded = 0;
   for (size_t sent = 0; sent <= frames.size(); ++sent) {
@@ -170,10 +191,11 @@ void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool
       const int result = avcodec_receive_frame(decoder.get(), frame.get());
       if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) break;
       av::check(result, "decode a frame");
+      const Form form = form_of(media, *frame);
       const Picture picture = picture_of(std::move(frame));
       if (decoded++ != (held ? frames.size() - 1 : taken * frames.size() / kept)) continue;
       ++taken;
-      take(picture);
+      take(converted(picture, form));
     }
   }
   require(decoded == frames.size(), "a frame gave no picture");

@@ -52,12 +52,16 @@ Picture halved(const Picture& source) {
   return half;
 }
 
+void stretch(const Picture& source, const Picture& target) {
+  for (size_t i = 0; i < target.planes.size(); ++i) scale_plane(source.planes[i], target.planes[i]);
+}
+
 void scale_to_fill(const Picture& source, const Picture& target) {
   const int width = std::clamp(even(source.height() * target.width() / target.height()), 2, source.width());
   const int height = std::clamp(even(source.width() * target.height() / target.width()), 2, source.height());
-  const Picture centre =
-      source.part({even((source.width() - width) / 2), even((source.height() - height) / 2), width, height});
-  for (size_t i = 0; i < target.planes.size(); ++i) scale_plane(centre.planes[i], target.planes[i]);
+  stretch(
+      source.part({even((source.width() - width) / 2), even((source.height() - height) / 2), width, height}),
+      target);
 }
 
 }  // namespace duelcast::h264

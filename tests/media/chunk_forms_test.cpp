@@ -1,0 +1,104 @@
+// Chunks as other encoders make them.
+#include <fmt/format.h>
+
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/geometry.h"
+#include "common/media/tracks.h"
+#include "video.h"
+
+namespace duelcast::h264 {
+namespace {
+
+using Frames = std::vector<std::string>;
+
+// Half a second of a filter graph's video, as the ffmpeg program encodes it.
+Frames encoded(const std::string& source, const std::string& options) {
+  const std::string stream =
+      run_on_file("", "ffmpeg -nostdin -v error -f lavfi -i \"" + source +
+                          "\" -frames:v 15 -c:v libx264 -threads 1 -aud 1 " + options + " -f h264 -");
+  const std::string delimiter("\0\0\0\1\x09", 5);
+  Frames frames;
+  for (size_t at = 0; at != std::string::npos;) {
+    const size_t begin = std::exchange(at, stream.find(delimiter, at + 1));
+    frames.push_back(stream.substr(begin, at - begin));
+  }
+  return frames;
+}
+
+Clip shown(const Frames& frames, const Media& media = kVideo) {
+  const Bytes chunk = video_chunk(wire::encode(frames));
+  find_codec(media)->check_chunk(media, 0, chunk.view());
+  Clip clip;
+  decode_chunk(media, chunk.view(), 15, false, [&](const Picture& picture) { clip.push_back(picture); });
+  return clip;
+}
+
+constexpr Media kVersion2{.codec = CodecKind::h264, .codec_version = 2};
+
+int error_of(const Picture& picture, Colour colour) {
+  int most = 0;
+  for (size_t i = 0; i < 3; ++i) most = std::max(most, std::abs(picture.planes[i].row(8)[8] - colour[i]));
+  return most;
+}
+
+TEST(ChunkForms, ReorderedFramesNeedNoBitstreamRestriction) {
+  const Frames declared = encoded("testsrc=s=64x64", "-pix_fmt yuv420p -bf 3 -b_strategy 0");
+  Frames silent = declared;
+  // The same SPS up to its VUI, which it lacks.
+  const size_t sps = silent[0].find(std::string("\0\0\1\x67", 4)) + 4;
+  ASSERT_EQ(silent[0].substr(sps, 8), std::string("\x64\x00\x0a\xac\xd9\x44\x26\xc0", 8));
+  silent[0].replace(sps + 7, silent[0].find(std::string("\0\0\0\1", 4), sps) - sps - 7, 1, '\x40');
+  const Clip expected = shown(declared);
+  const Clip clip = shown(silent);
+  ASSERT_EQ(clip.size(), 15);
+  for (size_t k = 0; k < clip.size(); ++k) EXPECT_TRUE(pixels_of(clip[k]) == pixels_of(expected[k])) << k;
+  EXPECT_THAT([&] { shown(silent, kVersion2); }, is_refused(Code::malformed, "no picture"));
+}
+
+TEST(ChunkForms, FullRangeAndBt601AreConverted) {
+  for (const auto& [name, colour] :
+       {std::pair{"0x10e020", rgb(16, 224, 32)}, {"0xf01040", rgb(240, 16, 64)}}) {
+    for (const auto& [matrix, range] :
+         {std::pair<std::string, std::string>{"bt709", "pc"}, {"smpte170m", "tv"}, {"bt470bg", "pc"}}) {
+      const Frames frames = encoded(
+          fmt::format("color={}:s=64x64,format=rgb24,scale=out_color_matrix={}:out_range={},format=yuv420p",
+                      name, matrix.substr(0, matrix.find("bg")), range),
+          fmt::format("-qp 4 -colorspace {} -color_range {}", matrix, range));
+      EXPECT_LE(error_of(shown(frames)[0], colour), 2) << name << matrix << range;
+      EXPECT_GT(error_of(shown(frames, kVersion2)[0], colour), 4) << name << matrix << range;
+    }
+  }
+}
+
+TEST(ChunkForms, PixelsBecomeSquare) {
+  for (const auto& [shape, bounds] : {std::pair<std::string, Rect>{"4/3", {0, 0, 128, 72}},
+                                      {"1/2", {0, 0, 64, 96}},
+                                      {"20/1", {0, 0, 128, 16}}}) {
+    const Frames frames = encoded("testsrc=s=128x96,setsar=" + shape, "-pix_fmt yuv420p");
+    EXPECT_EQ(shown(frames)[0].bounds(), bounds) << shape;
+    EXPECT_EQ(shown(frames, kVersion2)[0].bounds(), (Rect{0, 0, 128, 96})) << shape;
+  }
+}
+
+TEST(ChunkForms, AnInterlacedPictureShowsOneField) {
+  const Frames frames =
+      encoded("color=s=64x64,geq=lum='200-150*mod(Y,2)':cb=128:cr=128,setfield=tff", "-qp 4 -flags +ildct");
+  const Picture picture = shown(frames)[0];
+  ASSERT_EQ(picture.bounds(), (Rect{0, 0, 64, 64}));
+  for (int y = 0; y < 64; ++y) EXPECT_NEAR(picture.planes[0].row(y)[8], 200, 2);
+  EXPECT_THAT([&] { shown(frames, kVersion2); }, is_refused(Code::malformed, "interlaced"));
+}
+
+TEST(ChunkForms, ConvertedPicturesAreTheSameWithoutSimd) {
+  const Frames frames = encoded("testsrc2=s=202x116,setsar=10/11,setfield=tff",
+                                "-pix_fmt yuvj420p -colorspace bt470bg -flags +ildct");
+  Cut cut = video_battle(kVideo, 2);
+  cut.tiles[0].chunk = video_chunk(wire::encode(frames));
+  ASSERT_EQ(shown(frames).size(), 15);
+  const Bytes segment = mix_afresh(cut, {kGridFocus, 0});
+  const NoSimd plain;
+  EXPECT_TRUE(mix_afresh(cut, {kGridFocus, 0}) == segment);
+}
+
+}  // namespace
+}  // namespace duelcast::h264
