@@ -1,5 +1,8 @@
 #include "demo/video_file.h"
 
+#include <boost/asio/ip/udp.hpp>
+#include <future>
+
 #include "common/media/h264/chunk.h"
 #include "support/system.h"
 #include "video.h"
@@ -74,6 +77,86 @@ TEST_F(VideoFileTest, AnyFrameRatePlaysAtItsOwnSpeedAndRepeats) {
     }
     EXPECT_EQ(shown, "......######......######") << rate;
   }
+}
+
+TEST_F(VideoFileTest, OneFrameStampedFarAheadFreezesNothing) {
+  tools::VideoFile file(
+      made("ahead.mkv",
+           "-f lavfi -i \"color=black:s=32x32:d=1:r=12,negate=enable='gte(t,0.5)'\" -c:v libx264 -bf 0 "
+           "-bsf:v \"setts=pts='PTS+eq(N,2)*30/TB':dts=DTS\""));
+  std::string shown;
+  for (Index index = 0; index < 4; ++index) {
+    for (const Picture& picture : file.clip(kSlowVideo, index)) shown += corners_of(picture)[0];
+  }
+  EXPECT_EQ(shown, "......######");
+}
+
+TEST_F(VideoFileTest, ColoursSurviveFullRangeAndHighDynamicRange) {
+  const std::string hdr =
+      ",setparams=color_primaries=bt709:color_trc=bt709,zscale=npl=203:p=2020:m=2020_ncl:r=tv:t=";
+  const std::string labels =
+      ",format=yuv420p10 -c:v ffv1 -color_primaries bt2020 -colorspace bt2020nc -color_trc ";
+  const std::string full = ",scale=out_range=pc:out_color_matrix=";
+  const std::pair<std::string, int> cases[] = {
+      {full + "bt709,format=yuv420p -c:v libvpx-vp9 -lossless 1 -color_range pc -colorspace bt709", 2},
+      {full + "bt601,format=yuv420p -c:v libvpx-vp9 -lossless 1 -color_range pc -colorspace bt470bg", 3},
+      {hdr + "smpte2084" + labels + "smpte2084", 4},
+      {hdr + "arib-std-b67" + labels + "arib-std-b67", 4}};
+  for (const auto& [arguments, tolerance] : cases) {
+    const Picture picture =
+        first_picture(made("colour.mkv", "-f lavfi -i color=0x501808:s=64x64:d=0.1,format=gbrp" + arguments));
+    for (size_t i = 0; i < 3; ++i)
+      EXPECT_NEAR(picture.planes[i].row(8)[8], rgb(80, 24, 8)[i], tolerance) << arguments;
+  }
+}
+
+TEST_F(VideoFileTest, HighlightsAreCompressedAndNotClipped) {
+  // White paper, 1,000 nits and 10,000 nits.
+  int darker = 200;
+  for (const std::string level : {"143", "181", "235"}) {
+    const Picture picture =
+        first_picture(made("bright.mkv", "-f lavfi -i color=s=64x64:d=0.1,geq=lum=" + level +
+                                             ":cb=128:cr=128 -c:v ffv1 -color_trc smpte2084"));
+    EXPECT_GT(picture.planes[0].row(8)[8], darker) << level;
+    darker = picture.planes[0].row(8)[8];
+  }
+  EXPECT_LE(darker, 235);
+}
+
+TEST_F(VideoFileTest, InterlacedVideoIsNotCombed) {
+  const Picture picture = first_picture(
+      made("480i.ts",
+           "-f lavfi -i \"color=s=720x480:d=0.2,geq=lum='200-150*mod(Y,2)':cb=128:cr=128,setfield=tff\" "
+           "-flags +ildct+ilme -q:v 2"));
+  ASSERT_EQ(picture.height(), 480);
+  for (int y = 0; y < 480; ++y) ASSERT_NEAR(picture.planes[0].row(y)[8], 200, 6);
+}
+
+TEST_F(VideoFileTest, AStreamGoesOnWithItsNextSenderAndAWaitCanBeInterrupted) {
+  boost::asio::io_context io;
+  const uint16_t port =
+      boost::asio::ip::udp::socket(io, {boost::asio::ip::address_v4::loopback(), 0}).local_endpoint().port();
+  const std::string url = "srt://127.0.0.1:" + std::to_string(port);
+  const auto send = [&](const std::string& size) {
+    return std::async(std::launch::async, [=] {
+      return test::shell("timeout 60 ffmpeg -nostdin -v error -re -f lavfi -i testsrc=d=1:s=" + size +
+                         " -f mpegts '" + url + "?connect_timeout=50000'");
+    });
+  };
+  auto sender = send("64x32");
+  tools::VideoFile stream(url + "?mode=listener&listen_timeout=60000000");
+  Index index = 0;
+  EXPECT_EQ(stream.clip(kSlowVideo, index++)[0].width(), 64);
+  sender.wait();
+  std::atomic<int> width = 0;
+  auto reader = std::async(std::launch::async, [&] {
+    while (true) width = stream.clip(kSlowVideo, index++)[0].width();
+  });
+  EXPECT_TRUE(test::eventually([&] { return send("32x64").get().status == 0; }));
+  EXPECT_TRUE(test::eventually([&] { return width == 32; }));
+  stream.interrupt();
+  EXPECT_EQ(reader.wait_for(30s), std::future_status::ready);
+  EXPECT_THROW(reader.get(), Refusal);
 }
 
 TEST_F(VideoFileTest, AFileWithoutVideoIsRefusedByName) {

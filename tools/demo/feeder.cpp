@@ -18,6 +18,10 @@ Feeder::Feeder(Gateway& gateway, const BattleId& battle, const std::string& toke
   host_.feed(client::steady_now(), battle);
 }
 
+Feeder::~Feeder() {
+  if (video_) video_->interrupt();
+}
+
 void Feeder::on_feed_started(Time now, const protocol::FeedStarted& feed) {
   size_ = feed_size_for(feed.media);
   if (feed_) return;

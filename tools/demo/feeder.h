@@ -15,6 +15,7 @@ class Feeder final : client::HostListener {
   // Without a video it sends synthetic frames or the test picture, as the battle's codec asks.
   Feeder(Gateway& gateway, const BattleId& battle, const std::string& token,
          std::unique_ptr<VideoFile> video = {});
+  ~Feeder() override;
 
   const std::optional<protocol::FeedStarted>& feed() const { return feed_; }
   // Why the feed is over, once it is.
