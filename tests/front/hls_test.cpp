@@ -1,4 +1,5 @@
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -43,7 +44,7 @@ TEST_F(Hls, AllViewersShareOneSetOfCacheableAddresses) {
   EXPECT_EQ(call("GET", entry(), viewer)["Cache-Control"], "no-store");
 
   const Response playlist = call("GET", folder + "live.m3u8", "");
-  EXPECT_EQ(playlist["Cache-Control"], "public, max-age=1");
+  EXPECT_EQ(playlist["Cache-Control"], "public, max-age=0, s-maxage=1");
   EXPECT_THAT(playlist.body(), Not(HasSubstr("ENDLIST")));
   const std::vector<std::string> names = addresses_in(playlist.body());
   ASSERT_EQ(names.size(), 14);
@@ -89,8 +90,56 @@ TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
   const std::string folder = signed_folder(viewer);
   EXPECT_THAT(refusal("GET", fmt::format("{}{}.m4s", folder, lost), ""), StartsWith("410 out_of_window"));
   EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
-              HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n#EXTINF", lost)));
+              HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost)));
+  EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
+              Not(HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost + 1))));
   EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, newest()), "").result_int(), 200);
+}
+
+TEST_F(Hls, TheVariantNamesItsCodecAndEverySegmentHasADate) {
+  sim.run_for(3s);
+  EXPECT_THAT(call("GET", entry(), viewer).body(), HasSubstr(R"(CODECS="avc1.640020",RESOLUTION=288x512)"));
+  const std::string playlist = call("GET", signed_folder(viewer) + "live.m3u8", "").body();
+  for (const int64_t index : {0, 1, 2}) {
+    const absl::Time date = absl::FromUnixMillis(ok("GET", battle).at("created_ms").as_int64() + 500 * index);
+    EXPECT_THAT(playlist, HasSubstr(fmt::format(
+                              "#EXT-X-PROGRAM-DATE-TIME:{}\n#EXTINF:0.500,\n{}.m4s\n",
+                              absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", date, absl::UTCTimeZone()), index)));
+  }
+}
+
+TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndOnlyEverAppendedTo) {
+  Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
+  host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
+  ASSERT_EQ(host.message().payload.at(0), protocol::Ready::kType);
+  ASSERT_EQ(host.message().payload.at(0), protocol::Terms::kType);
+  const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
+  host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
+  sim.run_for(2s);
+  const std::string folder = signed_folder(viewer);
+  std::string last;
+  const auto reload = [&] {
+    const Response playlist = call("GET", folder + "live.m3u8", "");
+    ASSERT_EQ(playlist.result_int(), 200) << playlist.body();
+    EXPECT_THAT(playlist.body(), StartsWith(last));
+    last = playlist.body();
+  };
+  reload();
+  const size_t listed = addresses_in(last).size();
+  const NodeId stage = node_id("stage0");
+  sim.crash(stage);
+  loop.tick = [this] { sim.run_for(50ms); };
+  for (int second = 0; second < 8; ++second) {
+    sim.run_for(1s);
+    reload();
+  }
+  sim.start<Stage>(stage, disks[stage], results);
+  for (int tries = 0; tries < 50 && addresses_in(last).size() < listed + 2; ++tries) {
+    sim.run_for(100ms);
+    for (const std::string& name : addresses_in(last)) call("GET", folder + name, "");
+    reload();
+  }
+  EXPECT_GE(addresses_in(last).size(), listed + 2);
 }
 
 TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {

@@ -19,8 +19,9 @@ let cache;
 const startCache = () =>
   startNginx(cluster, {
     http: `log_format cache "$upstream_cache_status $uri"; access_log access.log cache;
-      proxy_cache_path cache keys_zone=hls:1m;`,
-    server: `location / { proxy_pass ${cluster.edges[0]}; proxy_cache hls; proxy_cache_lock on; }`,
+      proxy_cache_path cache keys_zone=hls:1m;
+      map $uri $second { ~live[.]m3u8$ $time_iso8601; }`,
+    server: `location / { proxy_pass ${cluster.edges[0]}; proxy_cache hls; proxy_cache_lock on; proxy_cache_key $uri$second; }`,
   });
 
 const playlist = (origin, viewer) =>

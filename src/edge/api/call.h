@@ -4,6 +4,7 @@
 #include <span>
 
 #include "contracts/protocol/tokens.h"
+#include "edge/api/playlists.h"
 #include "edge/api/token_limits.h"
 #include "edge/edge.h"
 #include "runtime/http/frame_files.h"
@@ -11,7 +12,8 @@
 
 namespace duelcast::front {
 
-// Valid until the handler returns. What waits for the edge keeps `edge` and `node`, and copies the rest.
+// Valid until the handler returns. What waits for the edge keeps `edge`, `node` and `playlists`, and copies
+// the rest.
 struct Call {
   BattleId battle_id() const { return parse_battle_id(arguments.at(0)); }
   // An empty body reads as {}.
@@ -30,6 +32,7 @@ struct Call {
   const Keys& keys;
   FrameFiles& files;
   TokenLimits& limits;
+  Playlists& playlists;
   const HttpRequest& request;
   const Respond& respond;
   // What the route's {NAME} segments matched.

@@ -24,6 +24,7 @@ struct FrontDoor::Parts {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
       : keys(std::move(options.keys)),
         limits(node),
+        playlists(node),
         spare_time(node,
                    [this, &node] {
                      const Time start = node.now();
@@ -32,7 +33,7 @@ struct FrontDoor::Parts {
                    }),
         server(io, for_clients(std::move(options.http), node.metrics(), spare_time),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
-                 front::dispatch({edge, node, keys, files, limits, request, respond});
+                 front::dispatch({edge, node, keys, files, limits, playlists, request, respond});
                }),
         count(node,
               [this, &edge] {
@@ -54,6 +55,7 @@ struct FrontDoor::Parts {
   Keys keys;
   front::FrameFiles files;
   front::TokenLimits limits;
+  front::Playlists playlists;
   // Since the last count.
   Duration shaking{};
   Timer spare_time;

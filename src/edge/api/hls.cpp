@@ -2,6 +2,7 @@
 // for every viewer and so can be cached.
 #include <fmt/format.h>
 
+#include "common/media/h264/geometry.h"
 #include "contracts/model/segment.h"
 #include "edge/api/segments.h"
 
@@ -38,22 +39,11 @@ void with_rendition(const Call& call, Next next) {
       Battles::offering(rendition.layout));
 }
 
-// HLS keeps a segment available for a playlist's length after it leaves the list, so that is half the window.
-HttpResponse media_playlist(const Media& media, Duration window, Index newest, bool ended,
-                            Index kept_from = 0) {
-  const Index count = std::max<int64_t>(window / 2 / media.segment() - 1, 1);
-  const Index first = newest + 1 - std::min(count, newest + 1);
-  std::string text = fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{}\n"
-      "#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-MAP:URI=\"init.mp4\"\n",
-      first);
-  for (Index index = first; index <= newest; ++index) {
-    if (index < kept_from) text += "#EXT-X-GAP\n";
-    text += fmt::format("#EXTINF:{:.3f},\n{}.m4s\n", to_seconds(media.segment()), index);
-  }
-  if (ended) text += "#EXT-X-ENDLIST\n";
-  return {
-      .content_type = kPlaylistType, .body = Bytes(std::move(text)), .cache_control = "public, max-age=1"};
+// A player's own cache would add a second to the age that a shared one has already given it.
+HttpResponse media_playlist(const Battle& battle, const Playlist& playlist) {
+  return {.content_type = kPlaylistType,
+          .body = Bytes(playlist.text(battle)),
+          .cache_control = "public, max-age=0, s-maxage=1"};
 }
 
 void entry(const Call& call) {
@@ -63,26 +53,38 @@ void entry(const Call& call) {
       [respond = call.respond, layout, signature](const BattlePtr& battle) {
         require_playable(*battle, layout);
         // The address is relative, so that it holds behind a proxy that adds a prefix.
-        std::string text =
-            fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={}\n{}/{}/live.m3u8\n",
-                        battle->spec.media.rung_bits_per_s[layout.rung()], signature, to_string(layout));
+        const Media& media = battle->spec.media;
+        const h264::Rect bounds = h264::picture_bounds(layout.size);
+        std::string text = fmt::format(
+            "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n"
+            "#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"avc1.640020\",RESOLUTION={}x{},FRAME-RATE={}.000\n{}/{}/"
+            "live.m3u8\n",
+            media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
+            to_string(layout));
         respond({.content_type = kPlaylistType, .body = Bytes(std::move(text))});
       },
       Battles::offering(layout));
 }
 
 void playlist(const Call& call) {
-  with_rendition(call, [&edge = call.edge, respond = call.respond, window = call.node.settings().cut_window](
+  with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond](
                            const BattlePtr& battle, const Rendition& rendition) {
-    const Media& media = battle->spec.media;
-    if (battle->phase == Phase::ended && battle->newest) {
-      return respond(media_playlist(media, window, *battle->newest, true));
-    }
-    edge.fetch(rendition, std::nullopt, then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
-                 const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
-                 respond(media_playlist(media, window, header.index, header.has(CutHeader::kLast),
-                                        fetched.kept_from));
-               }));
+    const auto extend = [=, &playlists](Index newest, bool ended, Index kept_from) {
+      respond(
+          media_playlist(*battle, playlists.extend(rendition, battle->spec.media, newest, ended, kept_from)));
+    };
+    if (battle->phase == Phase::ended && battle->newest) return extend(*battle->newest, true, 0);
+    const auto reply = then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
+      const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
+      extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
+    });
+    edge.fetch(rendition, std::nullopt, [=, &playlists](const Result<Edge::Fetched>& fetched) {
+      // Players give up at an error, and wait while a playlist stands still.
+      const Playlist* last =
+          !fetched && is_transient(fetched.error().code) ? playlists.repeat(rendition) : nullptr;
+      if (last != nullptr) return respond(media_playlist(*battle, *last));
+      reply(fetched);
+    });
   });
 }
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "contracts/model/battle.h"
+#include "runtime/node/node.h"
+
+namespace duelcast::front {
+
+// What an HLS media playlist names.
+struct Playlist {
+  Index first = 0;
+  Index newest = 0;
+  bool ended = false;
+  std::set<Index> gaps;
+
+  std::string text(const Battle& battle) const;
+};
+
+// The playlists that this edge has given out. A player may rely on every line that it has seen, so each only
+// gains segments at its end and loses them at its start.
+class Playlists {
+ public:
+  explicit Playlists(Node& node) : node_(node) {}
+
+  // Indexes before `kept_from` are gone.
+  const Playlist& extend(const Rendition& rendition, const Media& media, Index newest, bool ended,
+                         Index kept_from);
+  // Null if nobody has asked for it lately.
+  const Playlist* repeat(const Rendition& rendition);
+
+ private:
+  struct Entry {
+    Playlist playlist;
+    Time asked;
+  };
+
+  void forget_idle();
+
+  Node& node_;
+  absl::flat_hash_map<Rendition, Entry> entries_;
+  Time swept_;
+};
+
+}  // namespace duelcast::front
