@@ -106,7 +106,8 @@ TEST_F(VideoFileTest, ColoursSurviveFullRangeAndHighDynamicRange) {
     const Picture picture =
         first_picture(made("colour.mkv", "-f lavfi -i color=0x501808:s=64x64:d=0.1,format=gbrp" + arguments));
     for (size_t i = 0; i < 3; ++i)
-      EXPECT_NEAR(picture.planes[i].row(8)[8], rgb(80, 24, 8)[i], tolerance) << arguments;
+      EXPECT_NEAR(picture.planes[i].row(picture.planes[i].height - 1)[8], rgb(80, 24, 8)[i], tolerance)
+          << arguments;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <thread>
 
 namespace duelcast::tools {
 namespace {
@@ -52,16 +53,14 @@ h264::Colour mapped(const uint16_t* pixel, const Curve& light_of, const Levels& 
                       blue = light_of[pixel[2] >> 4]](size_t i) {
     return kFromBt2020[i][0] * red + kFromBt2020[i][1] * green + kFromBt2020[i][2] * blue;
   };
-  const float brightest = std::max(std::max(light(0), light(1)), std::max(light(2), kKnee));
+  const float brightest = std::max({light(0), light(1), light(2), kKnee});
   const float gain =
       (levels.size() - 1) * (brightest - kKnee * kKnee) / ((brightest + 1 - 2 * kKnee) * brightest);
   const auto level = [&](size_t i) { return levels[std::max(static_cast<int>(light(i) * gain), 0)]; };
   return h264::rgb(level(0), level(1), level(2));
 }
 
-}  // namespace
-
-void tone_map(const uint16_t* pixels, size_t stride, Transfer transfer, const h264::Picture& target) {
+void map_rows(const uint16_t* pixels, size_t stride, Transfer transfer, const h264::Picture& target) {
   static const Curve hlg = tabulated(hlg_light);
   static const Curve pq = tabulated(pq_light);
   static const Levels levels = standard_levels();
@@ -77,6 +76,20 @@ void tone_map(const uint16_t* pixels, size_t stride, Transfer transfer, const h2
       u[x / 2] = colour[1];
       v[x / 2] = colour[2];
     }
+  }
+}
+
+}  // namespace
+
+// In bands on several threads, since one does not keep up with 720x1280 at 30 frames/s on a busy machine.
+void tone_map(const uint16_t* pixels, size_t stride, Transfer transfer, const h264::Picture& target) {
+  constexpr int kBands = 4;
+  std::vector<std::jthread> threads;
+  for (int band = 0; band < kBands; ++band) {
+    const int top = h264::even(target.height() * band / kBands);
+    const int bottom = h264::even(target.height() * (band + 1) / kBands);
+    threads.emplace_back(map_rows, pixels + top * stride, stride, transfer,
+                         target.part({0, top, target.width(), bottom - top}));
   }
 }
 
