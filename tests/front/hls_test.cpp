@@ -32,6 +32,15 @@ class Hls : public Door {
     const std::string playlist = addresses_in(call("GET", entry(), viewer).body()).at(0);
     return battle + "/hls/" + playlist.substr(0, playlist.rfind('/') + 1);
   }
+  Peer feed_one_chunk() {
+    Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
+    host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
+    EXPECT_EQ(host.message().payload.at(0), protocol::Ready::kType);
+    EXPECT_EQ(host.message().payload.at(0), protocol::Terms::kType);
+    const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
+    host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
+    return host;
+  }
 
   const std::string battle = create(R"("media": {"codec": "h264"}, "result_s": 1)");
   const std::string viewer = token({id_of(battle)});
@@ -72,12 +81,7 @@ TEST_F(Hls, ThePlaylistEndsWithTheBattle) {
 }
 
 TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
-  Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
-  host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
-  ASSERT_EQ(host.message().payload.at(0), protocol::Ready::kType);
-  ASSERT_EQ(host.message().payload.at(0), protocol::Terms::kType);
-  const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
-  host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
+  const Peer host = feed_one_chunk();
   // The cell's only member restarts while the chunk is the host's last picture.
   const auto newest = [&] { return ok("GET", battle).at("newest_index").as_int64(); };
   for (const int64_t sent = newest(); newest() < sent + 2;) sim.run_for(100ms);
@@ -109,12 +113,7 @@ TEST_F(Hls, TheVariantNamesItsCodecAndEverySegmentHasADate) {
 }
 
 TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndOnlyEverAppendedTo) {
-  Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
-  host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
-  ASSERT_EQ(host.message().payload.at(0), protocol::Ready::kType);
-  ASSERT_EQ(host.message().payload.at(0), protocol::Terms::kType);
-  const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
-  host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
+  const Peer host = feed_one_chunk();
   sim.run_for(2s);
   const std::string folder = signed_folder(viewer);
   std::string last;
