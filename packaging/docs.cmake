@@ -18,6 +18,7 @@ foreach(page ${pages})
   string(REGEX REPLACE "\\]\\(\\.\\./(examples|scenarios)" "](<data>/\\1" text "${text}")
   string(REPLACE "](../packaging/alerts.yml" "](<data>/alerts.yml" text "${text}")
   # The rest is not installed.
+  string(REGEX REPLACE "\\[`?[a-z]+/[^]]*\\]\\(\\.\\./([^)]*)\\)" "`\\1` in the source" text "${text}")
   string(REGEX REPLACE "\\[([^]]*)\\]\\(\\.\\./([^)]*)\\)" "\\1 (`\\2` in the source)" text "${text}")
   string(REPLACE "](<here>" "](" text "${text}")
   string(REPLACE "](<data>" "](${data}/duelcast" text "${text}")
