@@ -82,7 +82,7 @@ function drawTiles(show) {
 /** @param {Show | undefined} show */
 function drawVotes(show) {
   const disabled = !show?.viewer.countdown.leftMs;
-  const hosts = (show?.newest?.seating ?? []).flatMap((host, seat) =>
+  const hosts = ((show?.mayVote && show.newest?.seating) || []).flatMap((host, seat) =>
     host === null ? [] : { host, seat, name: show?.nameOf(host) },
   );
   fill("votes", [hosts, disabled], () =>

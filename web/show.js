@@ -120,6 +120,15 @@ export class Show {
     return this.newest?.bridge ? "Catching up" : "Waiting for the picture";
   }
 
+  /** Only the edge checks the token. This spares a spectator buttons that would be refused. */
+  get mayVote() {
+    try {
+      return JSON.parse(atob(this.#token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).role !== "spectator";
+    } catch {
+      return true;
+    }
+  }
+
   /** What became of the viewer's votes and taps. */
   get notice() {
     const late = [...this.#openVotes].some(({ at }) => performance.now() - at > NOTICEABLE_MS);

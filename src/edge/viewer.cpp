@@ -88,6 +88,10 @@ void Viewer::tap(const protocol::Switch& request) {
 }
 
 void Viewer::vote(const protocol::CastVote& request) {
+  if (grant_.only_watches) return answer_vote(request.tag, {Verdict::forbidden});
+  // With a transient code, every client connects again, renews its token there and resends the vote.
+  if (audience_.node().world().wall_ms() >= grant_.expires)
+    return close(Code::timeout, "the token has expired: connect with a new one to vote");
   if (!audience_.allowance.admit(grant_.token, request.battle, request.id)) {
     ++audience_.counters.limited;
     return answer_vote(request.tag, {Verdict::rate_limited});

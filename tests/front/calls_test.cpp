@@ -339,6 +339,40 @@ TEST_F(Door, ATokensVotesShareOneLimitOverHttpAndWebSockets) {
   EXPECT_EQ(ok("POST", votes, eager, vote_body(100, "bo")).at("verdict"), "counted");
 }
 
+TEST_F(Door, ASpectatorWatchesAndNoVoteOfItsCounts) {
+  const std::string battle = create();
+  const std::string spectator = token({.room = "bo", .only_watches = true});
+  ok("GET", battle + "/edges", spectator);
+  EXPECT_THAT(refusal("POST", battle + "/votes", spectator, vote_body(1, "bo")), StartsWith("403"));
+  Peer socket = open_socket("/v1/watch", spectator);
+  socket.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+  EXPECT_EQ(next<protocol::Joined>(socket).request, 1);
+  socket.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {1, 0xab}, 1})));
+  EXPECT_EQ(next<protocol::VoteAnswers>(socket).items.at(0).answer.verdict, Verdict::forbidden);
+  next<Segment>(socket);
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote_body(1, "bo")).at("verdict"), "counted");
+}
+
+TEST_F(Door, ASocketWhoseTokenHasExpiredWatchesUntilItVotes) {
+  const std::string battle = create();
+  const auto vote = [&](uint64_t number) { return protocol::CastVote{1, id_of(battle), {number, 0xab}, 1}; };
+  const Claims brief{.grant = {.room = "bo"}, .expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 10)};
+  Peer socket = open_socket("/v1/watch", sign_token(kTokenKey, brief));
+  socket.send(client_frame(protocol::encode(vote(1))));
+  EXPECT_EQ(next<protocol::VoteAnswers>(socket).items.at(0).answer.verdict, Verdict::counted);
+
+  sim.run_for(10s);
+  socket.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+  EXPECT_EQ(next<protocol::Joined>(socket).request, 1);
+  socket.send(client_frame(protocol::encode(protocol::CastVotes{{vote(2), vote(3)}})));
+  const auto goodbye = next<protocol::Goodbye>(socket);
+  EXPECT_TRUE(is_transient(goodbye.code));
+  EXPECT_THAT(goodbye.message, HasSubstr("expired"));
+  sim.run_for(1s);
+  for (const uint64_t number : {2, 3})
+    EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote_body(number, "bo")).at("verdict"), "counted");
+}
+
 TEST_F(Door, ATokenKeepsOnlyItsNewestSockets) {
   const BattleId battle = id_of(create());
   const std::string greedy = token({.room = "ana"});

@@ -58,6 +58,7 @@ TEST(Fuzz, NoAlteredTokenGrantsAnythingElse) {
   const Keys keys{{}, {{"one", "a secret"}}};
   Claims claims{TokenRole::host, {BattleId{{1, 2, 3}, 4}, "room", "ana"}, 2000};
   const std::string token = sign_token(keys.tokens[0], claims);
+  claims.grant.expires = 2'000'000;
   claims.grant.token = check_token(keys, token, 0).grant.token;
   fuzz({token}, 10'000, [&](const std::string& input) {
     EXPECT_EQ(wire::encode(check_token(keys, input, 0)), wire::encode(claims));

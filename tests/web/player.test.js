@@ -74,6 +74,15 @@ test("votes count, the lead is followed, the result shows, and the next battle f
   await bigSeatIs(page, 1);
 });
 
+test("a spectator gets the picture and no buttons to vote", async () => {
+  const other = await cluster.create(["Elm", "Fern"], { media: { codec: "h264", fps: 10 } });
+  await page.goto("about:blank");
+  const token = cluster.token({ role: "spectator", battle: other });
+  await page.goto(`${cluster.edges[0]}/player/#battle=${other}&token=${token}`);
+  await page.waitForSelector("#tiles button");
+  assert.equal(await page.locator("#votes button").count(), 0);
+});
+
 test("a bad token is named as the cause", async () => {
   await page.goto("about:blank");
   await page.goto(

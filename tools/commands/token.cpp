@@ -33,6 +33,7 @@ std::string credential(const Options& options, const Keys& keys) {
   Claims claims{for_host ? TokenRole::host : TokenRole::viewer,
                 {std::nullopt, options.room, options.host},
                 std::time(nullptr) + options.seconds};
+  claims.grant.only_watches = options.role == "spectator";
   if (!options.battle.empty()) claims.grant.battle = parse_battle_id(options.battle);
   return sign_token(keys.tokens.front(), claims);
 }
@@ -41,11 +42,11 @@ std::string credential(const Options& options, const Keys& keys) {
 
 void add_token(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App& command =
-      *app.add_subcommand("token", "Print a viewer's or a host's token, or the platform's key");
+  CLI::App& command = *app.add_subcommand(
+      "token", "Print a viewer's, a spectator's or a host's token, or the platform's key");
   command.add_option("role", options->role, "Whose")
       ->required()
-      ->check(CLI::IsMember({"viewer", "host", "platform"}));
+      ->check(CLI::IsMember({"viewer", "spectator", "host", "platform"}));
   add_fleet_option(command, options->fleet);
   command.add_option("--battle", options->battle, "The battle that it opens");
   command.add_option("--room", options->room,

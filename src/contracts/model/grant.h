@@ -1,5 +1,8 @@
 #pragma once
 
+#include <limits>
+
+#include "base/time.h"
 #include "contracts/model/battle.h"
 
 namespace duelcast {
@@ -12,6 +15,9 @@ struct Grant {
   std::string host;
   // Tells one token from another, for the limits that all its connections share.
   uint64_t token = 0;
+  // A connection may go on watching after this, but not voting.
+  WallMs expires = std::numeric_limits<WallMs>::max();
+  bool only_watches = false;
 
   bool opens(const Battle& candidate) const {
     if (battle) return *battle == candidate.id;

@@ -96,13 +96,17 @@ Claims read_claims(const JsonReader& reader, double now_s) {
   if (const auto start = reader.find("nbf"); start && start->number() > now_s + 60)
     start->refuse("has not come");
   Claims claims{.expires_s = static_cast<int64_t>(expiry.number())};
+  claims.grant.expires = static_cast<WallMs>(expiry.number() * 1000);
 
   const JsonReader role = reader.at("role");
   if (role.text() == "host") {
     claims.role = TokenRole::host;
     claims.grant.host = reader.at("sub").text();
+  } else if (role.text() == "spectator") {
+    // A role and not a claim of its own, which earlier releases would skip and so let the token vote.
+    claims.grant.only_watches = true;
   } else if (role.text() != "viewer") {
-    role.refuse("must be viewer or host");
+    role.refuse("must be spectator, viewer or host");
   }
   if (const auto battle = reader.find("battle")) claims.grant.battle = battle->parsed(parse_battle_id);
   if (const auto room = reader.find("room")) claims.grant.room = room->text();
@@ -126,7 +130,7 @@ std::string sign_token(const TokenKey& key, const Claims& claims) {
     }
     if (!value.empty()) body[name] = value;
   };
-  add("role", claims.role == TokenRole::host ? "host" : "viewer");
+  add("role", claims.role == TokenRole::host ? "host" : claims.grant.only_watches ? "spectator" : "viewer");
   add("battle", claims.grant.battle ? to_string(*claims.grant.battle) : "");
   add("room", claims.grant.room);
   add("sub", claims.grant.host);

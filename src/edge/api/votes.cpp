@@ -36,6 +36,8 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vo
 }
 
 void cast(const Call& call) {
+  if (call.claims && call.claims->grant.only_watches)
+    throw Refusal(Code::forbidden, "a spectator's token may only watch");
   const boost::json::value body = call.body();
   const JsonReader reader(body);
   reader.allow_only({"id", "host", "points"});
