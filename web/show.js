@@ -1,4 +1,5 @@
 // What the page is watching: one battle and those that follow it, with the viewer's view and votes.
+import { claimsOf } from "./client/claims.js";
 import { AUTO, OWN_ROOM, sizeName } from "./client/layouts.js";
 import { Refusal, Viewer } from "./client/viewer.js";
 import { Screen } from "./screen.js";
@@ -120,13 +121,8 @@ export class Show {
     return this.newest?.bridge ? "Catching up" : "Waiting for the picture";
   }
 
-  /** Only the edge checks the token. This spares a spectator buttons that would be refused. */
   get mayVote() {
-    try {
-      return JSON.parse(atob(this.#token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).role !== "spectator";
-    } catch {
-      return true;
-    }
+    return claimsOf(this.#token).role !== "spectator";
   }
 
   /** What became of the viewer's votes and taps. */

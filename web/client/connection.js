@@ -169,7 +169,7 @@ export class Connection {
    * @returns {Promise<WebSocket>}
    */
   async #attempt(edge, signal) {
-    if (++this.#attempts > BLIND_ATTEMPTS) {
+    if (++this.#attempts > BLIND_ATTEMPTS || this.#edges.tokenLooksExpired) {
       await this.#edges.ask(edge, "watch", signal).catch((error) => {
         // An edge that likes the token finds fault only with the missing upgrade.
         if (!(error instanceof Refusal) || ["unauthorized", "forbidden"].includes(error.code)) throw error;

@@ -1,4 +1,5 @@
 // The edges that a viewer knows, the token that opens them, and HTTP requests that any of them may answer.
+import { claimsOf } from "./claims.js";
 import { Dialer, Refusal } from "./dialer.js";
 
 /** @param {string[]} urls */
@@ -36,6 +37,11 @@ export class Edges {
   add(urls) {
     this.urls = tidy([...urls, ...this.urls]);
     return tidy(urls);
+  }
+
+  /** By this device's clock, which may be wrong. */
+  get tokenLooksExpired() {
+    return (claimsOf(this.#token).exp ?? Infinity) * 1000 <= Date.now();
   }
 
   /** It waits while a refused token is being replaced. */
