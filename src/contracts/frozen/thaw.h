@@ -98,6 +98,10 @@ struct ModelThaw {
             .closed_ms = old.closed_ms,
             .next = of(old.next)};
   }
+
+ private:
+  friend All;
+  ModelThaw() = default;
 };
 
 }  // namespace duelcast::frozen
