@@ -285,6 +285,19 @@ TEST_F(Show, TwoSegmentsAtOnceFail) {
   EXPECT_EQ(broken(), "bitrate");
 }
 
+TEST_F(Show, AnIgnoredSegmentChangesTheSizeOnlyToOneThatWasAskedFor) {
+  constexpr Layout kLargest{kGridFocus, 3};
+  for (const bool asked : {true, false}) {
+    check::Witness witness(recorder_);
+    join(witness);
+    if (asked) witness.on_tap(now_, {1, kLargest, now_, {now_}});
+    witness.on_bytes(now_, kThin.segment_budget(kLargest.rung()));
+    witness.on_ignored(now_, {.layout = kLargest});
+    witness.on_run_ended(now_, Code::ok, {});
+    EXPECT_EQ(broken(), asked ? "" : "bitrate");
+  }
+}
+
 TEST_F(Show, BytesOfOtherMessagesCount) {
   for (int i = 0; i < 30; ++i) {
     play(1);

@@ -94,6 +94,7 @@ void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, clien
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
   layout_ = layout;
+  top_rung_asked_ = std::max<uint8_t>(top_rung_asked_, layout.rung());
   joining_ = intent;
   player_ = {};
   last_index_.reset();
@@ -138,6 +139,12 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
   }
   check_order(segment);
   last_segment_ = now;
+}
+
+// The edge may have carried out a switch that the viewer has given up since. That is a size change too.
+void Witness::on_ignored(Time /*now*/, const client::Arrival& segment) {
+  if (media_ && segment.layout.rung() <= top_rung_asked_)
+    rate_ = std::max(rate_, Rate::of(*media_, segment.layout.rung()));
 }
 
 void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord& index) {
@@ -293,6 +300,7 @@ void Witness::on_connection_lost(Time now, const Error& /*error*/) {
 
 void Witness::on_tap(Time now, const client::Tap& tap) {
   newest_tap_ = tap.number;
+  top_rung_asked_ = std::max<uint8_t>(top_rung_asked_, tap.layout.rung());
   link_.ask(now, *media_, tap.layout);
 }
 

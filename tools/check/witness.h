@@ -41,6 +41,7 @@ class Witness final : public client::ViewerListener {
   void on_join(Time now, const BattleId& battle, Layout layout, client::Intent intent) override;
   void on_joined(Time now, Layout layout, const Media& media) override;
   void on_segment(Time now, const client::Arrival& segment) override;
+  void on_ignored(Time now, const client::Arrival& segment) override;
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
   void on_tap(Time now, const client::Tap& tap) override;
   void on_switched(Time now, const client::Tap& tap, Code code) override;
@@ -148,6 +149,7 @@ class Witness final : public client::ViewerListener {
   uint16_t round_trip_ms_ = 0;
   uint16_t newest_tap_ = 0;
   Layout layout_;
+  uint8_t top_rung_asked_ = 0;
   bool last_vote_timely_ = false;
   bool impaired_ = false;
   bool bridging_ = false;

@@ -45,6 +45,13 @@ void Viewer::ask_to_join(Time now) {
                       last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
 }
 
+// The way to the edge may come back much later than the way from it, as TCP has backed off.
+void Viewer::ask_again(Time now) {
+  doubted_ = true;
+  ask_to_join(now);
+  repeat_tap(now);
+}
+
 bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
   if (!watching()) return false;
   const Tap tap{next_tap_++, layout, now, intent};
@@ -211,8 +218,10 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
 
 void Viewer::handle(Time now, const protocol::Joined& joined) {
   if (run_ != RunState::asking || joined.request != request_) return;
+  if (std::exchange(doubted_, false)) was_silent_ = false;
+  // A run's first picture has no due time, and may have been held since the Join.
+  if (was_silent_ && !watching() && now - asked_at_ > kOverdue) return ask_again(now);
   run_ = RunState::served;
-  doubted_ = was_silent_ = false;
   segment_ = joined.media.segment();
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = joined.layout.focus;
   if (!std::exchange(announced_, true)) tell(&ViewerListener::on_joined, now, joined.layout, joined.media);
@@ -251,20 +260,18 @@ void Viewer::answer_tap(Time now, uint16_t sent_as, Code code) {
 
 void Viewer::handle_segment(Time now, std::string_view message) {
   last_segment_ = now;
-  if (run_ != RunState::served) return;
   Arrival segment{.bytes = message};
   WallMs cut_ms = 0;
   uint64_t countdown = 0;
   auto start = std::tie(segment.layout, segment.index, segment.phase, segment.flags, cut_ms, countdown);
   wire::Reader(message.substr(1)).get(start);
+  if (run_ != RunState::served) return tell(&ViewerListener::on_ignored, now, segment);
   const bool bridge = segment.layout.is_bridge();
   // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
   if (std::exchange(was_silent_, false) && !bridge &&
       now - countdown_.due(now, cut_ms, segment_) > kOverdue) {
-    // The way to the edge may come back much later, as TCP has backed off.
-    doubted_ = true;
-    ask_to_join(now);
-    return repeat_tap(now);
+    tell(&ViewerListener::on_ignored, now, segment);
+    return ask_again(now);
   }
   stale_ = (segment.flags & CutHeader::kStale) != 0;
   if (!second_open() && !wants_second()) succeed();

@@ -41,6 +41,8 @@ class ViewerListener {
   // Once for each run. A resumed connection does not repeat it.
   virtual void on_joined(Time /*now*/, Layout /*layout*/, const Media& /*media*/) {}
   virtual void on_segment(Time /*now*/, const Arrival& /*segment*/) {}
+  // A segment that is not shown: it is overdue, or of a run that the viewer has given up.
+  virtual void on_ignored(Time /*now*/, const Arrival& /*segment*/) {}
   // Code::ok if the viewer itself left. Otherwise the end of the run, or a lasting refusal of the join.
   virtual void on_run_ended(Time /*now*/, Code /*code*/, std::optional<BattleId> /*next*/) {}
 
@@ -126,6 +128,7 @@ class Viewer final : public Client {
   void run_deadlines(Time now) override;
 
   void ask_to_join(Time now);
+  void ask_again(Time now);
   void repeat_tap(Time now);
   void give_up_tap(Time now);
   Time tap_due() const;

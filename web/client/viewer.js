@@ -49,6 +49,7 @@ export class Viewer {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #number = 0;
+  #askedAt = 0;
   #lastSegmentAt = -Infinity;
   /** The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence. */
   #doubted = false;
@@ -201,9 +202,20 @@ export class Viewer {
   #askToJoin(run) {
     this.#lose();
     this.#wasSilent = false;
+    this.#askedAt = performance.now();
     run.request = this.#nextNumber();
     const ageMs = performance.now() - this.#lastSegmentAt;
     this.#connection.send(encodeJoin(run.request, run.battle, run.layout, run.nextIndex, ageMs));
+  }
+
+  /**
+   * The way to the edge may come back much later than the way from it, as TCP has backed off.
+   * @param {Run} run
+   */
+  #askAgain(run) {
+    this.#doubted = true;
+    this.#askToJoin(run);
+    this.#repeatTap();
   }
 
   #resume() {
@@ -326,7 +338,10 @@ export class Viewer {
       this.#listener.ended?.(message.code, message.next);
     } else if (message.type === "joined" && run?.request === message.request) {
       const first = !run.media;
-      this.#doubted = this.#wasSilent = false;
+      if (this.#doubted) this.#doubted = this.#wasSilent = false;
+      // A run's first picture has no due time, and may have been held since the Join.
+      const held = this.#wasSilent && performance.now() - this.#askedAt > OVERDUE_MS;
+      if (held && run.nextIndex === undefined) return this.#askAgain(run);
       Object.assign(run, { served: true, media: message.media });
       if (run.layout.focus === OWN_ROOM) run.layout = { ...run.layout, focus: message.layout.focus };
       if (first) this.#listener.joined?.(message.media);
@@ -345,10 +360,7 @@ export class Viewer {
     const segmentMs = run.media?.segmentMs ?? 0;
     // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
     if (!segment.bridge && this.#wasSilent && this.countdown.lateMs(segment, segmentMs) > OVERDUE_MS) {
-      // The way to the edge may come back much later, as TCP has backed off.
-      this.#doubted = true;
-      this.#askToJoin(run);
-      return this.#repeatTap();
+      return this.#askAgain(run);
     }
     this.#wasSilent = false;
     this.#stale = segment.stale;
