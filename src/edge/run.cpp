@@ -280,11 +280,12 @@ Time Run::advance(Time now) {
 
 // Until when a segment in the old layout waits for the tap's: as long as the player can. The old one often
 // comes first, so a player with little in its buffer would never switch, did it not wait a moment anyway, and
-// longer at the last chance.
-Time Run::wait_for_target(const delivery::Stored& old) const {
+// longer at the last chance. It never waits until it would have to go as a bridge.
+Time Run::wait_for_target(Index index, const delivery::Stored& old) const {
   const bool last_chance = tap_ && old.arrived + media().segment() + deadline::kJitter > tap_->refuse_at;
-  return std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
-                  old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
+  const Time patience = std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
+                                 old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
+  return std::min(patience, too_old_at(index) - Beat::kMoment);
 }
 
 Time Run::try_picture(Time now, Index index) {
@@ -294,8 +295,9 @@ Time Run::try_picture(Time now, Index index) {
       now < rests_until() ? current_.stream()->find(index) : current_.stream()->get(index);
   // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
   if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
-  return try_send(now, index, *segment, current_,
-                  tap_ || target_.stream() != nullptr ? std::max(slot_, wait_for_target(*segment)) : slot_);
+  return try_send(
+      now, index, *segment, current_,
+      tap_ || target_.stream() != nullptr ? std::max(slot_, wait_for_target(index, *segment)) : slot_);
 }
 
 Time Run::try_bridge(Time now, Index index) {

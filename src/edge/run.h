@@ -80,7 +80,7 @@ class Run {
   Code obstacle(Index index) const;
   Time too_old_at(Index index) const;
   Time advance(Time now);
-  Time wait_for_target(const delivery::Stored& old) const;
+  Time wait_for_target(Index index, const delivery::Stored& old) const;
   Time try_picture(Time now, Index index);
   Time try_bridge(Time now, Index index);
   Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);

@@ -139,6 +139,29 @@ TEST_F(Story, ASwitchSucceedsAfterLateCutsHaveUsedUpThePlayersBuffer) {
   }
 }
 
+TEST_F(Story, AWaitForASwitchTurnsNoPictureIntoABridge) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 1000;
+  const BattleId battle = create(spec);
+  for (Duration lost = 0ms; lost < 1s; lost += 50ms) {
+    SimViewer& viewer = join(battle);
+    // This leaves the run behind by anything up to the age of a bridge.
+    viewer.go_offline(true);
+    run_for(1s + lost);
+    viewer.go_offline(false);
+    await("a picture", [&] { return viewer.last_picture > now() - 20ms; });
+    run_for(900ms);
+    const size_t next = viewer.segments.size();
+    for (const NodeId id : with_role(Role::mixer)) pause(id);
+    viewer.switch_to(kBig);
+    run_for(400ms);
+    for (const NodeId id : with_role(Role::mixer)) pause(id, false);
+    run_for(3s);
+    EXPECT_FALSE(viewer.segments.at(next).layout.is_bridge()) << lost / 1ms;
+    viewer.close();
+  }
+}
+
 TEST_F(Story, ResentVotesDoNotCrowdOutTheAnswersAtTheLowestRung) {
   BattleSpec spec = thin_battle();
   spec.media.segment_ms = 1000;
