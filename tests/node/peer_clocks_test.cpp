@@ -90,6 +90,20 @@ TEST_F(TwoClocks, AMomentFromBeforeALongPauseIsOld) {
   EXPECT_GE(sim.node(a).now() - before, deadline::kOldestPicture);
 }
 
+TEST_F(TwoClocks, APauseThatIsConfirmedLateAddsNothingForAPeerMetSince) {
+  // All that the node sees of a pause in which it had no peers.
+  sim.step_wall_clock(a, 2s);
+  sim.run_for(200ms);
+  at_a.clocks.on_peer_reset(b);
+  sim.run_for(600ms);
+  at_a.errors_ms.clear();
+  const Time before = sim.node(a).now();
+  sim.node(a).peer_reset(a);
+  ASSERT_GE(sim.node(a).now() - before, 2s - 1ms);
+  sim.run_for(1s);
+  EXPECT_THAT(at_a.errors_ms, testing::AllOf(testing::SizeIs(10), Each(Le(5))));
+}
+
 TEST_F(TwoClocks, NeitherAStepNorASessionsEndIsTakenForAPause) {
   sim.step_wall_clock(a, 3s);
   sim.run_for(2s);

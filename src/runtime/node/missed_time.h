@@ -24,10 +24,15 @@ class MissedTime {
   // Call it on a second sign.
   void confirm(Time now, WallMs wall_ms) {
     look(now, wall_ms);
-    if (now < std::exchange(jumped_, kLongAgo) + kLeast) total_ += std::min(jump_, kMost);
+    const Time jumped = std::exchange(jumped_, kLongAgo);
+    if (now >= jumped + kLeast) return;
+    total_ += std::min(jump_, kMost);
+    last_pause_ = jumped;
   }
   // What a world adds to its clock.
   Duration total() const { return total_; }
+  // The first turn after the last pause that counted. It may have been confirmed only later.
+  Time last_pause() const { return last_pause_; }
 
  private:
   static constexpr Duration kLeast = deadline::kOldestPicture;
@@ -38,6 +43,7 @@ class MissedTime {
   Time jumped_ = kLongAgo;
   Duration jump_{};
   Duration total_{};
+  Time last_pause_ = kLongAgo;
 };
 
 }  // namespace duelcast

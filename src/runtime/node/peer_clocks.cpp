@@ -45,12 +45,16 @@ PeerClocks::PeerClocks(Node& node) : Part(node) {
 
 Time PeerClocks::place(NodeId from, const Aged& aged) {
   Time now = node_.now();
+  MissedTime& own = node_.world().missed;
   const auto lead_now = [&] { return now.time_since_epoch() - bounded(aged.sent_us); };
-  Peer& peer = peers_.try_emplace(from, Peer{lead_now(), aged.apart_ms}).first->second;
+  Peer& peer = peers_.try_emplace(from, Peer{lead_now(), aged.apart_ms, now, own.total()}).first->second;
   if (lead_now() < peer.lead - kSeemsLate) {
-    node_.world().missed.confirm(now, node_.world().wall_ms());
+    own.confirm(now, node_.world().wall_ms());
     now = node_.now();
   }
+  // A peer that was met after this node's pause never saw the clock that is now being made up for.
+  const Duration made_up = own.total() - std::exchange(peer.own_missed, own.total());
+  if (peer.met >= own.last_pause()) peer.lead += made_up;
   const Duration lead = lead_now();
   // A wall clock that has counted a pause explains the very first message after it, before any answer can.
   const Duration missed =

@@ -27,6 +27,9 @@ class PeerClocks : public Part {
     // This node's clock on arrival less the peer's on sending, for a message that does not wait.
     Duration lead;
     uint32_t apart_ms = 0;
+    Time met;
+    // What this node had added to its clock by the last message.
+    Duration own_missed{};
     Time asked = kLongAgo;
   };
 
