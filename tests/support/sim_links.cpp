@@ -55,6 +55,10 @@ void SimLinks::check() {
 }
 
 void SimLinks::check(NodeId peer, Link& link) {
+  if (link.connection && process_.node().hearing().deaf()) {
+    if (!link.use.in_use(now()) && link.healthy) link.last_heard = now();
+    link.use.await();
+  }
   if (peer != id_ && link.healthy && link.use.idle(now()) && now() >= link.use.closes_at()) end_session(peer);
   if (link.healthy && !link.connection && !link.use.in_use(now())) return;
 

@@ -62,6 +62,10 @@ void Link::flush() {
 }
 
 Time Link::check(Time now, Duration stalled) {
+  if (connection_ && context_.node.hearing().deaf()) {
+    wake(now);
+    use_.await();
+  }
   if (connection_ && healthy_ && use_.idle(now) && now >= use_.closes_at()) end_session("it is idle");
   const bool probing = !healthy_ && listed();
   if (!probing && !use_.in_use(now)) return connection_ && healthy_ ? use_.closes_at() : kNever;

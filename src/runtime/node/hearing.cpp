@@ -39,7 +39,7 @@ void Hearing::heard(Time now, NodeId peer, Duration waited) {
 
   const bool false_alarm = waited >= kSilence;
   const Time deaf_since = std::exchange(deaf_since_, kNever);
-  if (deaf_since != kNever && (false_alarm || now >= deaf_since + kLongestDeafness)) {
+  if (deaf_since != kNever && (false_alarm || now >= deaf_since + kSilence)) {
     spdlog::warn("this node heard no other machine for {} ms", (now - deaf_since + kDeaf) / 1ms);
     excused_until_ = now;
     doubt_until_ = now + kDoubt;

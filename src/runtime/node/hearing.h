@@ -28,7 +28,8 @@ class Hearing {
   // For a link in use, every few tens of milliseconds.
   Verdict judge(Time now, NodeId peer, Time last_heard, bool healthy);
 
-  // More than one machine is awaited, and none is heard.
+  // More than one machine is awaited, and none is heard. Every open link is then put to use, so a node
+  // whose busy peers have merely died is deaf for one round trip.
   bool deaf() const { return deaf_since_ != kNever; }
   bool in_doubt(Time now) const { return deaf() || now < doubt_until_; }
   Time last_heard(Role role) const { return by_role_[static_cast<size_t>(role)]; }

@@ -37,6 +37,8 @@ class LinkUse {
     if ((type & kReply) == 0) last_message_ = now;
     if ((type & (kReply | kNotice)) == 0) last_busy_ = now;
   }
+  // As after a notice.
+  void await() { awaiting_ = true; }
   void busy(Time now) { last_message_ = last_busy_ = now; }
   // Also call it when the session ends.
   void heard() { awaiting_ = pinged_ = false; }
