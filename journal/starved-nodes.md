@@ -1,5 +1,7 @@
 # Nodes that are alive but starved
 
+This design stood until 0.2.0. [Doubt](doubt.md) says what replaced it, and why.
+
 ## The problem
 
 Raft replaces a leader that its own cell cannot hear, and clients leave an edge that is silent. Neither notices a node that talks well and has lost
