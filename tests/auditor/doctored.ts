@@ -159,6 +159,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   verdicts: {
     "closed before the close": set("verdict", { verdict: "closed" }),
     "unknown_battle for a valid vote": set("verdict", { verdict: "unknown_battle" }),
+    "full for a valid vote": set("verdict", { verdict: "full" }),
     "unknown_host for a valid vote": answerWith("unknown_host", ({ host }) => host >= 2),
     "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
   },

@@ -23,6 +23,7 @@ export type Excuse =
   | "the viewer's own stall"
   | "the viewer's own link"
   | "its edge failed"
+  | "a starved edge"
   | "a blackout"
   | "a close that was 60 s late";
 

@@ -59,11 +59,11 @@ TEST_F(Show, AnAnswerOfClosedBeforeTheCloseFails) {
 }
 
 TEST_F(Show, EveryOtherLastingAnswerToAValidVoteFails) {
-  for (const Verdict verdict :
-       {Verdict::unknown_battle, Verdict::unknown_host, Verdict::forbidden, Verdict::expired}) {
+  for (const Verdict verdict : {Verdict::unknown_battle, Verdict::unknown_host, Verdict::forbidden,
+                                Verdict::expired, Verdict::full}) {
     vote(0, verdict);
   }
-  EXPECT_EQ(findings().scores[check::Promise::votes].violations, 4);
+  EXPECT_EQ(findings().scores[check::Promise::votes].violations, 5);
 }
 
 TEST_F(Show, AVoteCountedTwiceFails) {

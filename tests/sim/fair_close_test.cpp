@@ -68,7 +68,7 @@ class FairClose : public testing::TestWithParam<uint64_t> {
       end();
       const Duration ended = contest.cluster.now() - contest.created;
       const Duration closed = contest.judge();
-      EXPECT_GE(closed, ended + (span < kOutage ? deadline::kWaitAfterBreak : deadline::kWaitAfterLongBreak));
+      EXPECT_GE(closed, ended + (span < kOutage ? 1500ms : 4500ms));
       EXPECT_LE(closed, ended + deadline::kGrace + 5s);
       EXPECT_LE(closed, kClose + 1s + allowed_for(span));
     }

@@ -82,7 +82,7 @@ TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) 
   cluster.run_for(3s);
   for (Size size = 1; size < 4; ++size)
     EXPECT_EQ(cluster.switch_to(viewer, {kGridFocus, size}), Code::timeout);
-  EXPECT_LE(viewer.lost_connections, 1);
+  EXPECT_EQ(viewer.lost_connections, 1);
   cut_off_mixers(false);
   cluster.run_for(3s);
   EXPECT_EQ(cluster.switch_to(viewer, {kGridFocus, 1}), Code::ok);

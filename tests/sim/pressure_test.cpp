@@ -77,10 +77,10 @@ TEST_F(UnderPressure, PacketsLostOnAllConnectionsPoolTheVotesButAFewBadLinksDoNo
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
-TEST_F(UnderPressure, BadLinksOfAQuarterOfTheViewersPoolNoGoodOnesVotes) {
+TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
   SimViewer& healthy = *people.back();
   for (int turn = 0; turn < 5; ++turn) {
-    lose_packets_of(kViewers / 4);
+    lose_packets_of(kViewers - 1);
     const VoteId id = healthy.vote(0);
     cluster.run_for(100ms);
     EXPECT_TRUE(healthy.answers.contains(id));

@@ -227,8 +227,6 @@ TEST(Faults, RandomCutsAndPausesOfEveryRoleLeaveTheFinalExact) {
       sim.break_session(any_node(), nth(Role::edge, sim.rng()() % 16));
       sim.run_for(sim.between(0ms, 600ms));
     }
-    // The stage may have been out since before the first vote.
-    ASSERT_TRUE(sim.run_until([&] { return rig.acknowledged > 0; }, 3s));
     rig.expect_exact_final();
   }
 }

@@ -1,4 +1,13 @@
-import { type Check, type Content, type Expect, type History, need, overlaps, playsSeasons } from "../history.ts";
+import {
+  type Check,
+  type Content,
+  type Excuse,
+  type Expect,
+  type History,
+  need,
+  overlaps,
+  playsSeasons,
+} from "../history.ts";
 import type { Entry } from "../record.ts";
 import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../wire.ts";
 
@@ -94,11 +103,13 @@ function expectQuiet(history: History, expect: Expect, { node, at: from }: Entry
 }
 
 /** Whether a connection's edge had nothing to serve it with: the edge or its way to a role was lost, or the role itself. */
-function isStarved(history: History, link: number, from: number, to: number) {
+function isStarved(history: History, link: number, from: number, to: number): false | Excuse {
   // A slow stage cell is stopped whole for most of each second, and takes no chunk meanwhile.
   const feeds = history.links.get(link)?.some(({ kind }) => kind === "chunk");
-  const stageStands = history.faults.some((fault) => fault.action === "slow" && overlaps(fault, from, to));
-  return (feeds && stageStands) || history.harmed(link, from, to) || history.inOutage(from, to);
+  const edge = history.edgeOf(link);
+  const faults = history.faults.filter(({ node, action }) => node === edge || (feeds && action === "slow"));
+  const spans = [...faults.map((fault) => ({ ...fault, to: fault.healedAt })), ...history.interruptions];
+  return spans.some((span) => overlaps(span, from, to)) && "a starved edge";
 }
 
 export const runChecks: Record<string, Check> = {
