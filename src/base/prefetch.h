@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <type_traits>
 
 namespace duelcast {
 
@@ -19,7 +20,9 @@ inline void prefetch(uintptr_t from, size_t bytes) {
 
 inline void prefetch(const void* from, size_t bytes) { prefetch(reinterpret_cast<uintptr_t>(from), bytes); }
 
+// Not for pointers: Boost's hash tables would find it in place of their own, and load nothing.
 template <class Object>
+  requires std::is_class_v<Object>
 void prefetch(const Object& object) {
   prefetch(&object, sizeof object);
 }

@@ -91,7 +91,9 @@ void Battles::ask(const BattleId& id) {
 }
 
 void Battles::add_viewers(const BattleId& id, int64_t more) {
-  if ((added_[id] += more) == 0) added_.erase(id);
+  auto& added = added_[id];
+  added += more;
+  if (added == 0) added_.erase(id);
   report(id);
 }
 
