@@ -86,12 +86,12 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 }
 
 std::optional<size_t> Audience::connections_per_s() const {
-  if (calm()) return std::nullopt;
+  if (!node_.in_doubt() && !pressure_.jammed()) return std::nullopt;
   return static_cast<size_t>(std::max(kLeastAdmitted, kAdmittedInDoubt * static_cast<double>(runs_)));
 }
 
 void Audience::welcome_waiting() {
-  while (!unwelcomed_.empty() && calm() && upstreams_.steady() && !draining_ &&
+  while (!unwelcomed_.empty() && !node_.in_doubt() && upstreams_.steady() && !draining_ &&
          has_room(1, 0, Newcomer::resuming)) {
     unwelcomed_.extract(unwelcomed_.begin()).mapped()->send(protocol::framed(protocol::Ready{}));
   }

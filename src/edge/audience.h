@@ -76,7 +76,6 @@ class Audience : public Part {
   std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
 
  private:
-  bool calm() const { return !node_.in_doubt() && !pressure_.jammed(); }
   void welcome_waiting();
   void send_away();
   void shed_if_behind();
