@@ -173,3 +173,38 @@ With the close of 0.2.0, the bound failed 11 of the first 200 seeds. In two of t
 
 Three more gaps came from reading. A wait that touched an outage was left out whole, however long it went on. A viewer remembered only its latest series of timely
 votes. And a stall that began after the close excused a vote that had been lost before it. Each has a doctored record now.
+
+## A review of the tests that the race and the new close replaced
+
+This is a model-made review, by a model that had written none of those changes. It read the changed tests against 0.2.0 and ran the old form of the doubtful ones.
+The machine was shared and busy. Replacements that are not named here were accepted: they are as strict, or their mechanism is gone. The clients' traces were judged only by their authors' reasons.
+
+| Rejected and restored | Outcome |
+|---|---|
+| A good link's votes were tested beside a quarter of bad links, not 299 of 300 | The system passes with 299 |
+| The tally's random faults waited up to 3 s for a first vote. A resuming viewer might lose at most one connection, not exactly one | Both pass as they were |
+| The least wait after an outage was read from the product's own constants | It is now written out. The values of 1.5 and 4.5 s are accepted, as the design drops the restarted grace |
+| The auditor excused a starved edge's silence until its nodes were ready again, and did not count that | The excuse ends with the repair and is counted. 23 stored records pass |
+
+| Rejected, and still lax | What the strict form shows |
+|---|---|
+| Slow viewers' receive buffer went from four segments to half a second after a failure | With the old buffer, 900 slow and stalling viewers broke `bar_fresh` 233 times, `bitrate` 58 times and `switch` 36 times, and came back 7.2 s too late. With the new one they broke nothing. The promises do not hold for a slow reader behind a large buffer |
+| What follows a stall is excused for 1 s, 8 round trips and up to 1 s more on a slow link, where it was 1 s. The promises name no such times | With 1 s, those viewers broke `bar_fresh` 3 times. Stalling viewers 220 ms away broke it in two of five runs, 2 and 7 times, and in none of four with the longer excuse |
+| With 40 mixers, the one that is spared is among the battle's 16 | The design bounds a node's peers, but this is a loss. If any one mixer is spared, two seeds have no picture for the whole 6 s |
+| A viewer that resumes while no mixer works now finds viewers on every edge | With idle edges, which say Ready, it loses two connections and not one. No promise breaks |
+| The auditor runs the new countdown for old clients too | A screen of 0.2.0 freezes on a stopped clock, and no check judges votes by that screen |
+| The auditor's `bitrate` excuses a blackout's backlog for as long again as the blackout lasted | This was only read. The load checks end that excuse sooner |
+| `full` is a lasting answer to a valid vote, which `votes` forbids | The product departs from the promise for a capped battle. No check excuses it: both sets fail on one such answer, and a doctored record now shows that for each |
+
+| Accepted | Why |
+|---|---|
+| A link under 1.1 times its rung explains bridges | That is trouble on its own link. It used to excuse three more promises |
+| A seed's level is compared with a faultless fleet of the same age | That isolates what the faults left behind, but cannot see growth that needs no fault. The first 180 seeds also pass against a fleet that is 15 s old |
+| The API's walk-through shows its result for 2 s, not 0.5 s | It raced the battle's own end, and no assertion changed. It passes with 0.5 s too, by the phase of the cuts |
+| Two of 20 viewers leave an edge that stalls for 0.5 s. A silent leader steps down 300 ms later | The design races a silent edge and bears a lag. The time to replace a leader is unchanged |
+| Over half of 24 equal battles must shrink to 360 lines, not one chosen battle | 20 do, and which ones is chance |
+| The auditor allows silence to hosts of a stopped stage, a resumed Join that waits out an outage, a Switch lost in a blackout, and a running clock after 55 s of a tally outage | Each follows the design or a named excuse, and the picture's return and the close are still bounded |
+| A timed close may be answered 100 ms early | The promises allow clocks to differ by that much |
+
+The runs with stalling viewers 220 ms away also failed with today's checks, in all four runs. Three had a p99 from tap to display of 1.88 to 1.89 s against 1.86 s,
+and with seed 7 a viewer had to refuse a tap itself.
