@@ -49,6 +49,17 @@ class RealDisks : public RealFleet {
     }));
     return leader;
   }
+  // A member that has come back twice is handed no log for a minute, unless the others have forgotten it.
+  bool regains_lead(const std::string& node) {
+    cluster->wait_until_ready();
+    for (const std::string& other : names(Role::stage)) {
+      if (other == node) continue;
+      cluster->kill(other);
+      cluster->start(other);
+      cluster->wait_until_ready();
+    }
+    return await([&] { return stage_leader() == node; });
+  }
   // Flips a bit in the first copy of `text` in each of the folder's files that has one.
   static size_t flip_bits(const fs::path& folder, const std::string& text) {
     size_t flipped = 0;
@@ -134,7 +145,7 @@ TEST_F(FullDisks, AStageNodeStoresWhatItMissedOnceThereIsRoomEvenIfItRestartedMe
   free(full);
   cluster->wait_until_ready();
   await_retirement();
-  ASSERT_TRUE(await([&] { return stage_leader() == full; }));
+  ASSERT_TRUE(regains_lead(full));
   EXPECT_EQ(final_points(battle), 7);
 }
 
@@ -170,7 +181,7 @@ TEST_F(RealDisks, ADamagedResultIsRefusedUntilTheStoreIsCopiedAgain) {
   std::ignore = ResultStore(results / "results.sqlite");
   ASSERT_EQ(flip_bits(results, "ana"), 1);
   cluster->start(node);
-  ASSERT_TRUE(await([&] { return stage_leader() == node; }));
+  ASSERT_TRUE(regains_lead(node));
   EXPECT_THROW(gateway.call({"GET", tools::battle_path(battle), cluster->file().secrets.keys.platform[0]}),
                Refusal);
   EXPECT_THAT(read_whole_file(cluster->log_path(node)), testing::HasSubstr("a stored result is damaged"));
@@ -178,7 +189,7 @@ TEST_F(RealDisks, ADamagedResultIsRefusedUntilTheStoreIsCopiedAgain) {
   cluster->kill(node);
   remove_all(results);
   cluster->start(node);
-  ASSERT_TRUE(await([&] { return stage_leader() == node; }));
+  ASSERT_TRUE(regains_lead(node));
   EXPECT_EQ(final_points(battle), 7);
 }
 
