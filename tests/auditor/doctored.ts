@@ -346,7 +346,13 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "answers that are 0.4 s slower in every battle": shift("verdict", 400),
     "finals that wait for another cell": shift("answer", 4000),
   },
-  join: { "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })) },
+  join: {
+    "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })),
+    "the same, after a moment's darkness": each("join", (join, record) => {
+      join.at -= 3000;
+      record.entries.push({ kind: "trouble", client: join.client, how: "dark", from: join.at - 501, at: join.at - 1 });
+    }),
+  },
   run_end: {
     "a run that the system ends": set("runEnded", { code: "out_of_window" }),
     "an end before the last segment": each("content", ({ cut }) => Object.assign(cut, { flags: 0 })),
