@@ -10,6 +10,7 @@ compile_by_folder(test_support)
 target_compile_definitions(test_support PUBLIC
   DUELCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" DUELCAST_BINARY="${PROJECT_BINARY_DIR}/duelcast")
 
+set(seeds_test Seeds.KeepEveryPromiseAndRecover)
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp)
 list(TRANSFORM test_files REPLACE "/.*" "")
 list(REMOVE_DUPLICATES test_files)
@@ -18,7 +19,19 @@ foreach(folder ${test_files})
   add_executable(${folder}_test ${sources})
   target_link_libraries(${folder}_test PRIVATE test_support GTest::gtest_main)
   compile_by_folder(${folder}_test)
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
+  # Some tests run whole clusters in real time, and need a second core for their nodes.
+  set(cores 2)
+  if(folder STREQUAL sim)
+    set(cores 1)
+  endif()
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST TEST_FILTER -${seeds_test}
+    PROPERTIES LABELS ${folder} PROCESSORS ${cores})
+endforeach()
+
+# With sanitizers the seeds take ten minutes, so they start first, in parts.
+foreach(seeds 1-40 41-80 81-120)
+  add_test(NAME ${seeds_test}/${seeds} COMMAND sim_test --gtest_filter=${seeds_test})
+  set_tests_properties(${seeds_test}/${seeds} PROPERTIES LABELS sim ENVIRONMENT DUELCAST_SEEDS=${seeds} COST 1000)
 endforeach()
 
 # Running the planted bugs takes minutes, but their patches must not go stale unnoticed.
