@@ -32,7 +32,7 @@ class Pressure {
   // Takes the share of a connection's packets that were lost, with each segment.
   void note_loss(Time now, std::optional<double> share) {
     if (share) loss_share_ += (*share - loss_share_) / kSegmentsRemembered;
-    if (share) hit_share_ += ((*share > 0 ? 1 : 0) - hit_share_) / kSegmentsRemembered;
+    if (share) hit_share_ += ((*share > kFullLossShare ? 1 : 0) - hit_share_) / kSegmentsRemembered;
     if (hit_share_ > kJamShare) {
       hit_share_ = 0;
       jammed_at_ = now;
