@@ -17,7 +17,7 @@ constexpr double kMessageBurstS = 0.07;
 constexpr double kSlowedShare = 0.3;
 constexpr uint32_t kLowestBitsPerS = 10'000;
 // Of the lowest bitrate, for the messages before a connection's first segment.
-constexpr double kOpeningShare = 0.25;
+constexpr float kOpeningShare = 0.25;
 // That share of it holds an answer in a frame of its own, with room to spare.
 constexpr uint32_t kBitsPerVote = 320;
 
@@ -29,6 +29,7 @@ Duration cost(size_t bytes, double bits_per_s) {
 
 Pacer::Pacer(Time opened, uint32_t votes_per_s)
     : least_bits_per_s_(std::max(kLowestBitsPerS, votes_per_s * kBitsPerVote)),
+      opening_share_(kOpeningShare),
       messages_paid_until_(opened + message_depth()),
       opened_(opened) {}
 
@@ -36,6 +37,13 @@ void Pacer::set_rendition(const Media& media, size_t rung) {
   bits_per_s_ = media.rung_bits_per_s[rung];
   least_bits_per_s_ = std::min(least_bits_per_s_, bits_per_s_);
   segment_ms_ = media.segment_ms;
+}
+
+void Pacer::keep_beside(const Media& media) {
+  if (bits_per_s_ != 0) return;
+  segment_ms_ = media.segment_ms;
+  const double spare = spare_rate() * media.rung_bits_per_s[0] / least_bits_per_s_;
+  opening_share_ = std::min(opening_share_, static_cast<float>(spare));
 }
 
 // That segment may have been late.
@@ -92,7 +100,7 @@ double Pacer::rate() const {
 
 double Pacer::spare_rate() const { return 0.9 * (full_rate() - kSegmentShare); }
 
-double Pacer::message_rate() const { return started_ ? spare_rate() : kOpeningShare; }
+double Pacer::message_rate() const { return started_ ? spare_rate() : opening_share_; }
 
 Duration Pacer::depth() const { return from_seconds(burst_s() / rate()); }
 

@@ -19,6 +19,8 @@ class Pacer {
 
   // Of the next segment. A higher bitrate is not in force until that has been sent.
   void set_rendition(const Media& media, size_t rung);
+  // Another connection carries this viewer's run, so one with none keeps to what its segments leave over.
+  void keep_beside(const Media& media);
   // A segment arrived at this time on an earlier connection.
   void resume(Time now, Time last_segment);
   // The network may have held up the newest bytes, so that they arrived as if sent at this time. So many came
@@ -67,6 +69,8 @@ class Pacer {
   uint32_t bits_per_s_ = 0;
   // The lowest that may have been in force since the last segment.
   uint32_t least_bits_per_s_;
+  // Of that, for the messages before the first segment.
+  float opening_share_;
   // Of the last two segments, the newest first.
   std::array<uint32_t, 2> sent_bits_per_s_{};
   uint32_t last_bytes_ = 0;

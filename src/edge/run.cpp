@@ -8,8 +8,8 @@ namespace {
 using deadline::kPlayerBuffer;
 using delivery::Need;
 
-// So many bridges are fetched ahead, which hides the way to the mixer.
-constexpr Index kBridgesAhead = 8;
+// The bridges for so much time are fetched ahead, which hides the way to the mixer.
+constexpr Duration kBridgedAhead = 4s;
 // Segments in flight are looked at this often in a period, when the next one depends on them.
 constexpr int kLooksInPeriod = 8;
 
@@ -304,12 +304,21 @@ Time Run::try_bridge(Time now, Index index) {
   if (bridge_.stream() == nullptr) {
     bridge_.open(audience_.streams, {join_.battle, {kBridgeFocus, current_.layout().size}},
                  {Need::running, false, index});
+    bridging_since_ = now;
     return now;
   }
-  for (Index ahead = index; ahead <= index + kBridgesAhead && now >= too_old_at(ahead); ++ahead)
+  // On a slow way to the mixer, pictures grow too old while a bridge is fetched. The time spent so far bounds
+  // that way.
+  const Time horizon = now + (now - bridging_since_);
+  const auto most = static_cast<Index>(kBridgedAhead / media().segment());
+  for (Index ahead = index; ahead <= index + most && horizon >= too_old_at(ahead); ++ahead)
     bridge_.stream()->get(ahead);
-  const delivery::Stored* segment = bridge_.stream()->get(index);
-  return segment != nullptr ? try_send(now, index, *segment, bridge_, now) : kNever;
+  // A peer's clock may have made a picture seem old. It has been read again by the time that the bridge
+  // comes.
+  if (const delivery::Stored* segment = bridge_.stream()->get(index))
+    return try_send(now, index, *segment, bridge_, segment->cut_at + deadline::kYoungestBridge);
+  const bool showable = now < too_old_at(index) + deadline::kOldestPicture - deadline::kYoungestBridge;
+  return showable && current_.stream()->find(index) != nullptr ? try_picture(now, index) : kNever;
 }
 
 Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due) {

@@ -97,6 +97,7 @@ class Run {
   std::optional<Tap> tap_;
   // Open from the first bridge until the next picture.
   Feed bridge_{*this};
+  Time bridging_since_;
   // These three are together, as each new segment has them read for all its viewers.
   Feed current_{*this};
   std::optional<Index> next_;

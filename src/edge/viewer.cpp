@@ -35,7 +35,7 @@ void Viewer::on_message(std::string_view message) {
       return vote(reader.get<protocol::CastVote>());
     case protocol::CastVotes::kType: {
       const auto [votes, doubled] = reader.get<protocol::CastVotes>();
-      if (doubled) outlet_.expect_answers_elsewhere(last_heard_, votes.size());
+      if (doubled && !votes.empty()) share_answers(votes.front().battle, votes.size());
       for (const protocol::CastVote& request : votes) vote(request);
       return;
     }
@@ -99,6 +99,12 @@ void Viewer::vote(const protocol::CastVote& request) {
     viewer->answer_vote(tag, answers[0]);
   };
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
+}
+
+void Viewer::share_answers(const BattleId& id, size_t votes) {
+  outlet_.expect_answers_elsewhere(last_heard_, votes);
+  if (const Battle* battle = run_ ? nullptr : audience_.battles.find(id))
+    outlet_.pacer().keep_beside(battle->spec.media);
 }
 
 void Viewer::answer_vote(uint16_t tag, VoteAnswer answer) {

@@ -25,6 +25,8 @@ class Viewer : public Session, private Prefetching {
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request);
   void leave();
+  // So many votes also go through another edge.
+  void share_answers(const BattleId& id, size_t votes);
   void answer_vote(uint16_t tag, VoteAnswer answer);
   bool may_tap();
   void step();

@@ -63,6 +63,21 @@ TEST_P(PacerAtDuration, AnswersNeverHoldSegmentsBelowTheirRate) {
   EXPECT_GE(segments, 60s / media.segment());
 }
 
+TEST_P(PacerAtDuration, AConnectionBesideTheRunsKeepsToWhatItsSegmentsLeaveOver) {
+  const auto bytes_in_10s = [](const Media& media) {
+    Pacer pacer(Time(1h), kVotesPerS);
+    pacer.keep_beside(media);
+    size_t bytes = 0;
+    for (Time now = pacer.message_time(8); now < Time(1h) + 10s; now = pacer.message_time(8), bytes += 8)
+      pacer.sent_message(now, 8);
+    return bytes;
+  };
+  const Media media = thin(GetParam());
+  EXPECT_LE(bytes_in_10s(media) + 10s / media.segment() * media.segment_budget(0),
+            11 * media.rung_bits_per_s[0] / 8);
+  EXPECT_GE(bytes_in_10s(Media{.segment_ms = GetParam()}), 8 * 10 * kVotesPerS);
+}
+
 TEST(Pacer, AViewerWhoIsBehindCatchesUpByFivePercent) {
   EXPECT_EQ(send_greedily(thin(500), false).size(), 126);
 }

@@ -74,6 +74,18 @@ TEST_P(BackToLive, AfterAllMixersWereGone) {
   }
 }
 
+TEST_P(BackToLive, WhileEachBridgeTakesLongerToFetchThanItLasts) {
+  for (Duration lag = 50ms; lag <= 150ms; lag += 50ms) {
+    cluster.lag(lag);
+    run_with_votes(2s);
+  }
+  viewer->go_offline(true);
+  run_with_votes(3s);
+  viewer->go_offline(false);
+  expect_live_after(3s);
+  cluster.lag(0s);
+}
+
 TEST_P(BackToLive, ALongRoundTripNeedsNoBridges) {
   viewer = &cluster.add_viewer();
   viewer->line().latency = 270ms;
