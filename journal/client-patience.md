@@ -34,6 +34,7 @@ fleet of 56 machines never recovered. A move costs about fifteen packets, and th
 | What ends a silence? | Anything but answers to votes and taps | Any message: a viewer who kept tapping stayed 4.7 s on a quiet edge, in the simulator |
 | A refused tap? | Join again on the kept connection, which ends the old run | Dropping the connection, as before. Switching back, which shows the refused layout for a moment |
 | A picture that waited in the edge's kernel? | Over 2 s late, it is ignored and asked for again, which brings a bridge | Showing it: `bar_fresh` broke in 3 of 3,800 seeds, each time with every edge out |
+| An edge that speaks again while the viewer's own TCP still backs off? | It is in doubt until it answers the last request. That matters only for an open Join, or for a tap of 1.7 s, which dials the same edge again | Racing on until the answer: with 60% of a simulated crowd voting, dial packets rose from 6,585 to 11,919 in the second after a blackout. That and dialling for a tap of 0.8 s also moved viewers off edges that had only been starved, whose answers can take seconds. The price is that the stuck tap is refused, by the edge |
 
 The patience after a false alarm (twice the silence, for 5 s) was not measured by itself.
 

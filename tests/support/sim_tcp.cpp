@@ -11,6 +11,12 @@ constexpr Duration kSynTimeout = 1s;
 constexpr Duration kTimeout = 200ms;
 // The SYN and its answer.
 constexpr int kSynLegs = 2;
+// A phone or a browser cannot shorten its back-off as a node does.
+constexpr Duration kLongestClientResend = 120s;
+
+Duration backed_off(Duration first, int timeouts, Duration longest) {
+  return std::min(first * (1U << std::min<unsigned>(timeouts, 10)), longest);
+}
 
 }  // namespace
 
@@ -34,9 +40,10 @@ void SimTcp::send_leg(int leg, int timeouts) {
 }
 
 void SimTcp::resend_leg(int leg, int timeouts) {
-  after(backed_off(leg < kSynLegs ? kSynTimeout : kTimeout, timeouts), [this, leg, timeouts] {
-    if (legs_done_ <= leg) send_leg(leg, timeouts + 1);
-  });
+  after(backed_off(leg < kSynLegs ? kSynTimeout : kTimeout, timeouts, network_.longest_resend),
+        [this, leg, timeouts] {
+          if (legs_done_ <= leg) send_leg(leg, timeouts + 1);
+        });
 }
 
 // Every SYN is answered, but only the first answer leads on.
@@ -118,13 +125,10 @@ void SimTcp::send_waiting(End from) {
   for (const Message& message : way.waiting) bytes += message.bytes;
   way.room = 0;
   const auto delay = transmit(from, way.waiting.front().traffic, bytes);
-  if (!delay) return resend_in(from, backed_off(kTimeout, way.timeouts));
+  const Duration longest = machines_[from] == nullptr ? kLongestClientResend : network_.longest_resend;
+  if (!delay) return resend_in(from, backed_off(kTimeout, way.timeouts, longest));
   way.timeouts = 0;
   for (Message& message : std::exchange(way.waiting, {})) pass_in(from, *delay, std::move(message.passed));
-}
-
-Duration SimTcp::backed_off(Duration first, int timeouts) const {
-  return std::min(first * (1U << std::min<unsigned>(timeouts, 10)), network_.longest_resend);
 }
 
 void SimTcp::after(Duration delay, std::function<void()> action) {

@@ -65,7 +65,6 @@ class SimTcp {
   void pass_in(End from, Duration delay, Passed passed);
   void resend_in(End from, Duration delay);
   void send_waiting(End from);
-  Duration backed_off(Duration first, int timeouts) const;
   void after(Duration delay, std::function<void()> action);
 
   SimNetwork& network_;

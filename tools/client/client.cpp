@@ -80,6 +80,8 @@ void Client::on_open(Time now, Slot slot) {
   if (socket.state != State::opening) return;
   handshake_ = std::min(handshake_.value_or(kAttemptLife), now - socket.began);
   if (!connected()) return adopt(now, slot);
+  // The edge that speaks is as fit on a new connection as on the old one.
+  if (racing() && doubt_ == Doubt::redialled && socket.edge == edge_) return change_over(now);
   socket.state = State::open;
   next_attempt_ = now + std::max(kFirstTurn, jittered(turn_));
   second_opened(now);
@@ -92,6 +94,8 @@ void Client::adopt(Time now, Slot slot) {
   edge_ = first().edge;
   heard_ = next_attempt_ = now;
   patient_until_ = second_kept_until_ = {};
+  owed_.reset();
+  doubt_ = Doubt::none;
   terms_ = {.silence_ms = deadline::kLongestSilence / 1ms};
   opened(now);
 }
@@ -146,12 +150,36 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     return type == protocol::Ready::kType && racing() ? change_over(now)
                                                       : second_received(now, type, message);
   }
-  if (ends_silence(type)) {
-    heard_ = now;
-    if (std::exchange(silent_, false)) patient_until_ = now + kPatientFor;
-  }
+  if (ends_silence(type) && doubt_ != Doubt::redialled) hear(now);
   if (type != protocol::Terms::kType) return received(now, type, message);
   terms_ = reader.get<protocol::Terms>();
+}
+
+void Client::hear(Time now) {
+  heard_ = now;
+  if (!std::exchange(silent_, false)) return;
+  patient_until_ = now + kPatientFor;
+  if (owed_) doubt_ = Doubt::unanswered;
+}
+
+// Later requests do not prolong a doubt, or a steady voter would always be owed something.
+void Client::asked(Answer answer) {
+  if (doubt_ == Doubt::none) owed_ = answer;
+  newest_ = answer;
+}
+
+// A quiet edge drops some answers, so that to the newest request will do too.
+void Client::answered(Time now, Answer answer) {
+  if (answer != owed_ && answer != newest_) return;
+  owed_.reset();
+  if (std::exchange(doubt_, Doubt::none) != Doubt::none) hear(now);
+}
+
+void Client::redial(Time now) {
+  doubt_ = Doubt::redialled;
+  silent_ = true;
+  drop(second_slot());
+  connect(now, edge_);
 }
 
 void Client::send_bytes(std::string_view message) {
@@ -251,6 +279,10 @@ Time Client::silence_deadline() const {
   return silence ? excused(heard_ + *silence * (heard_ < patient_until_ ? 2 : 1)) : kNever;
 }
 
+Time Client::redial_deadline() const {
+  return connected() && doubt_ == Doubt::unanswered ? excused(urgent_from()) : kNever;
+}
+
 // When the second socket is next tried, replaced or closed.
 Time Client::second_deadline() const {
   if (!connected()) return next_attempt_;
@@ -259,11 +291,14 @@ Time Client::second_deadline() const {
   return second_open() ? second_kept_until_ : Time();
 }
 
-Time Client::next_wake() const { return std::min({silence_deadline(), second_deadline(), next_deadline()}); }
+Time Client::next_wake() const {
+  return std::min({silence_deadline(), redial_deadline(), second_deadline(), next_deadline()});
+}
 
 void Client::on_wake(Time now) {
   if (silence_deadline() <= now) suspect(now);
   run_deadlines(now);
+  if (redial_deadline() <= now) redial(now);
   tend_second(now);
 }
 

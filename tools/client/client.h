@@ -68,6 +68,9 @@ class Client {
   EdgeNumber edge() const { return edge_; }
 
  protected:
+  // The type of a message that answers a request, and the number that it repeats.
+  using Answer = std::pair<uint8_t, uint16_t>;
+
   // `seed` spreads the clients of a lost edge over the others.
   Client(Transport& transport, Edges edges, uint64_t seed);
 
@@ -78,6 +81,10 @@ class Client {
   void fail(Time now, const Error& error);
   // Starts the race, as a silence does.
   void suspect(Time now);
+  // A request has gone on the first connection, or its answer has come there.
+  void asked(Answer answer);
+  void answered(Time now, Answer answer);
+  bool in_doubt() const { return doubt_ != Doubt::none; }
   // An edge has served a request, so earlier failures are forgotten.
   void succeed();
   const protocol::Terms& terms() const { return terms_; }
@@ -112,6 +119,8 @@ class Client {
   // How long the edge may be silent now, if it owes anything.
   virtual std::optional<Duration> patience() const { return terms_.silence_ms * 1ms; }
   virtual bool ends_silence(uint8_t /*type*/) const { return true; }
+  // From then on, something that it has asked for cannot wait for TCP's next resend.
+  virtual Time urgent_from() const { return kNever; }
   // The race begins.
   virtual void suspected(Time /*now*/) {}
   // Whether it needs a second connection, or another one, although the first is not silent.
@@ -125,6 +134,9 @@ class Client {
  private:
   // A socket that has won a race is not used until the loss of the other has been told.
   enum class State : uint8_t { free, opening, won, open };
+  // TCP backs off in each direction by itself, so an edge that speaks after a silence may not hear the client
+  // yet. It is in doubt until it has answered the last request.
+  enum class Doubt : uint8_t { none, unanswered, redialled };
   struct Socket {
     bool open() const { return state == State::open; }
 
@@ -142,6 +154,8 @@ class Client {
   void drop(Slot slot);
   void adopt(Time now, Slot slot);
   void take(Time now, Slot slot, std::string_view message);
+  void hear(Time now);
+  void redial(Time now);
   void lose(Time now, Slot slot, const Error& error);
   void rest(Time now, Code code);
   void change_over(Time now);
@@ -149,6 +163,7 @@ class Client {
   std::optional<EdgeNumber> next_edge();
   void prefer(const std::vector<std::string>& urls);
   Time silence_deadline() const;
+  Time redial_deadline() const;
   Time second_deadline() const;
   Duration jittered(Duration longest);
   uint64_t random();
@@ -172,8 +187,11 @@ class Client {
   // The least that a connection has taken to open on this path.
   std::optional<Duration> handshake_;
   protocol::Terms terms_;
+  std::optional<Answer> owed_;
+  Answer newest_;
   EdgeNumber edge_ = 0;
   Slot first_slot_ = 0;
+  Doubt doubt_ = Doubt::none;
   bool silent_ = false;
   bool stalled_ = false;
 };

@@ -9,6 +9,8 @@ using VoteState = OpenVotes::State;
 
 // A picture that comes so long after it was due may have too old a bar.
 constexpr Duration kOverdue = deadline::kFreshBar - deadline::kLongestSegment;
+// An edge that hears a tap has answered it by then.
+constexpr Duration kUnheard = deadline::kTapAtEdge + 100ms;
 
 uint16_t age_ms(Duration age) { return std::clamp<int64_t>(age / 1ms, 0, protocol::kNoLastSegment - 1); }
 
@@ -39,24 +41,22 @@ void Viewer::join(Time now, const BattleId& battle, Layout layout, Intent intent
 void Viewer::ask_to_join(Time now) {
   run_ = RunState::asking;
   asked_at_ = now;
-  was_silent_ = false;
   accepted_.reset();
   send(protocol::Join{++request_, battle_, layout_, next_index_,
                       last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
+  asked({protocol::Joined::kType, request_});
 }
 
-// The way to the edge may come back much later than the way from it, as TCP has backed off.
-void Viewer::ask_again(Time now) {
-  doubted_ = true;
-  ask_to_join(now);
-  repeat_tap(now);
+void Viewer::send_tap(uint16_t number, Layout layout, Duration age) {
+  send(protocol::Switch{number, layout, age_ms(age)});
+  asked({protocol::Switched::kType, number});
 }
 
 bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
   if (!watching()) return false;
   const Tap tap{next_tap_++, layout, now, intent};
   taps_.push_back({tap, tap.number});
-  send(protocol::Switch{tap.number, layout, 0});
+  send_tap(tap.number, layout, 0s);
   // Such terms mean a lossy path, where TCP resends a lost tap far sooner if another packet follows it.
   if (terms().silence_ms * 1ms > deadline::kLongestSilence && terms().vote_gap_ms == 0)
     send(protocol::CastVotes{});
@@ -80,7 +80,7 @@ void Viewer::end_run(Time now, Code code, std::optional<BattleId> next) {
   next_index_.reset();
   accepted_.reset();
   countdown_ = {};
-  doubted_ = stale_ = false;
+  stale_ = false;
   for (const OpenTap& open : std::exchange(taps_, {}))
     tell(&ViewerListener::on_switched, now, open.tap, Code::ended);
   tell(&ViewerListener::on_run_ended, now, code, next);
@@ -107,6 +107,7 @@ void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
   protocol::CastVotes message{.doubled = second_open()};
   for (OpenVotes::Entry& entry : entries) {
     entry.send_at = now + vote_timeout_;
+    asked({protocol::VoteAnswers::kType, entry.tag});
     if (entry.state != VoteState::late || stale_) entry.state = VoteState::sent;
     const protocol::CastVote vote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host};
     if (entries.size() == 1 && !message.doubled) return send(vote);
@@ -125,7 +126,7 @@ void Viewer::send_all_votes(Time now) {
 }
 
 void Viewer::opened(Time now) {
-  doubted_ = first_fails_votes_ = false;
+  was_silent_ = first_fails_votes_ = false;
   if (run_ != RunState::none) ask_to_join(now);
   send_all_votes(now);
   repeat_tap(now);
@@ -137,7 +138,7 @@ void Viewer::repeat_tap(Time now) {
   const uint16_t newest = taps_.back().sent_as = next_tap_++;
   const Duration age = now - taps_.back().tap.at;
   const bool in_time = age < deadline::kTapAtClient;
-  if (in_time) send(protocol::Switch{newest, taps_.back().tap.layout, age_ms(age)});
+  if (in_time) send_tap(newest, taps_.back().tap.layout, age);
   for (size_t older = taps_.size() - 1; older > 0 && !taps_.empty(); --older) {
     answer_tap(now, taps_.front().sent_as, Code::superseded);
   }
@@ -149,7 +150,6 @@ void Viewer::give_up_tap(Time now) {
   if (!connected()) {
     return answer_tap(now, taps_.front().sent_as, taps_.size() > 1 ? Code::superseded : Code::timeout);
   }
-  doubted_ = true;
   suspect(now);
   if (run_ != RunState::none) ask_to_join(now);
   repeat_tap(now);
@@ -162,8 +162,13 @@ void Viewer::suspected(Time now) {
 
 // An edge that cannot serve the picture still answers votes and taps.
 bool Viewer::ends_silence(uint8_t type) const {
-  if (doubted_) return type == protocol::Joined::kType || type == protocol::JoinRefused::kType;
+  if (in_doubt() && run_ == RunState::asking) return type == protocol::Joined::kType;
   return type != protocol::VoteAnswers::kType && type != protocol::Switched::kType;
+}
+
+// An edge that pools votes is short of packets or time, and a new connection would cost it more of both.
+Time Viewer::urgent_from() const {
+  return taps_.empty() || terms().vote_gap_ms > 0 ? kNever : taps_.front().tap.at + kUnheard;
 }
 
 void Viewer::mark_late(Time now, OpenVotes::Entry& entry) {
@@ -217,10 +222,8 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
 }
 
 void Viewer::handle(Time now, const protocol::Joined& joined) {
+  answered(now, {protocol::Joined::kType, joined.request});
   if (run_ != RunState::asking || joined.request != request_) return;
-  if (std::exchange(doubted_, false)) was_silent_ = false;
-  // A run's first picture has no due time, and may have been held since the Join.
-  if (was_silent_ && !watching() && now - asked_at_ > kOverdue) return ask_again(now);
   run_ = RunState::served;
   segment_ = joined.media.segment();
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = joined.layout.focus;
@@ -228,6 +231,7 @@ void Viewer::handle(Time now, const protocol::Joined& joined) {
 }
 
 void Viewer::handle(Time now, const protocol::JoinRefused& refused) {
+  answered(now, {protocol::Joined::kType, refused.request});
   if (run_ != RunState::asking || refused.request != request_) return;
   if (is_transient(refused.code)) {
     fail(now, {refused.code, "the edge refused the join"});
@@ -237,6 +241,7 @@ void Viewer::handle(Time now, const protocol::JoinRefused& refused) {
 }
 
 void Viewer::handle(Time now, const protocol::Switched& switched) {
+  answered(now, {protocol::Switched::kType, switched.tap});
   if (std::ranges::count(taps_, switched.tap, &OpenTap::sent_as) == 0) return;
   if (switched.code == Code::ok) {
     // An earlier yes whose segment never came.
@@ -268,10 +273,11 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   if (run_ != RunState::served) return tell(&ViewerListener::on_ignored, now, segment);
   const bool bridge = segment.layout.is_bridge();
   // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
-  if (std::exchange(was_silent_, false) && !bridge &&
-      now - countdown_.due(now, cut_ms, segment_) > kOverdue) {
+  const Time due = watching() ? std::max(asked_at_, countdown_.due(now, cut_ms, segment_)) : asked_at_;
+  if (std::exchange(was_silent_, racing()) && !bridge && now - due > kOverdue) {
     tell(&ViewerListener::on_ignored, now, segment);
-    return ask_again(now);
+    ask_to_join(now);
+    return repeat_tap(now);
   }
   stale_ = (segment.flags & CutHeader::kStale) != 0;
   if (!second_open() && !wants_second()) succeed();
@@ -289,6 +295,7 @@ void Viewer::handle_segment(Time now, std::string_view message) {
 
 void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
   for (const auto& [tag, answer] : wire::decode<protocol::VoteAnswers>(fields).items) {
+    if (on_first) answered(now, {protocol::VoteAnswers::kType, tag});
     OpenVotes::Entry* entry = votes_.find(tag);
     if (answer.verdict == Verdict::retry) {
       first_fails_votes_ |= on_first;

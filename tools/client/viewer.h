@@ -120,6 +120,7 @@ class Viewer final : public Client {
   void counted(Time now, size_t bytes, bool on_first) override;
   std::optional<Duration> patience() const override;
   bool ends_silence(uint8_t type) const override;
+  Time urgent_from() const override;
   void suspected(Time now) override;
   bool wants_second() const override;
   void second_opened(Time now) override;
@@ -128,7 +129,7 @@ class Viewer final : public Client {
   void run_deadlines(Time now) override;
 
   void ask_to_join(Time now);
-  void ask_again(Time now);
+  void send_tap(uint16_t number, Layout layout, Duration age);
   void repeat_tap(Time now);
   void give_up_tap(Time now);
   Time tap_due() const;
@@ -166,9 +167,7 @@ class Viewer final : public Client {
   Phase phase_ = Phase::voting;
   RunState run_ = RunState::none;
   bool announced_ = false;
-  // The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence.
-  bool doubted_ = false;
-  // Since the last Join or segment.
+  // On this connection, since the last segment.
   bool was_silent_ = false;
   // The last segment said that the tally is silent, which it is for every edge.
   bool stale_ = false;

@@ -20,6 +20,7 @@ const SECOND_KEPT_MS = 5000;
  * @property {(code: string) => void} stopped
  * @property {() => boolean} owed Whether the edge must keep speaking.
  * @property {(message: Message) => boolean} endsSilence
+ * @property {() => number} urgentFrom From then on, something that it has asked for cannot wait for TCP's next resend.
  * @property {() => boolean} wantsSecond It needs a second connection, or another, although the first is not silent.
  * @property {() => void} secondOpened
  * @property {(message: Message) => void} secondReceived
@@ -35,10 +36,24 @@ export class Connection {
   #silence;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #secondIdle;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #redial;
   /** @type {Dialer<WebSocket>} */
   #dialer;
   #started = false;
   #silent = false;
+  /**
+   * TCP backs off in each direction by itself, so an edge that speaks after a silence may not hear the viewer yet.
+   * It is in doubt until it has answered the last request.
+   * @type {{redialled: boolean} | undefined}
+   */
+  #doubt;
+  /**
+   * The number of that request.
+   * @type {number | undefined}
+   */
+  #unanswered;
+  #newest = 0;
   #patientUntil = 0;
   #secondKeptUntil = 0;
   #attempts = 0;
@@ -75,6 +90,10 @@ export class Connection {
     return this.#silent && this.#owner.owed();
   }
 
+  get inDoubt() {
+    return this.#doubt !== undefined;
+  }
+
   /** Connects, unless it is connected or trying. */
   start() {
     if (this.#started) return;
@@ -91,6 +110,24 @@ export class Connection {
   sendOnBoth(message) {
     this.send(message);
     this.#second?.socket.send(message);
+  }
+
+  /**
+   * Later requests do not prolong a doubt, or a steady voter would always be owed something.
+   * @param {number} number Of a request that has gone on the first connection.
+   */
+  asked(number) {
+    if (!this.#doubt) this.#unanswered = number;
+    this.#newest = number;
+  }
+
+  /** @param {number} number Of an answer that has come on the first connection. */
+  answered(number) {
+    // A quiet edge drops some answers, so that to the newest request will do too.
+    if (number !== this.#unanswered && number !== this.#newest) return;
+    const doubt = this.#doubt;
+    this.#unanswered = this.#doubt = undefined;
+    if (doubt) this.#hear();
   }
 
   /** The terms are those of a path that loses packets, and not of an edge that is short of them. */
@@ -132,6 +169,7 @@ export class Connection {
   tend() {
     if (!this.open) return;
     clearTimeout(this.#secondIdle);
+    this.#redialIfDue();
     if (this.racing || this.#owner.wantsSecond()) return this.#dialer.resume();
     this.#dialer.stop();
     const keptMs = this.#secondKeptUntil - performance.now();
@@ -158,6 +196,7 @@ export class Connection {
     this.#started = this.#silent = false;
     clearTimeout(this.#silence);
     clearTimeout(this.#secondIdle);
+    clearTimeout(this.#redial);
     this.#dialer.stop();
     this.#dropSecond();
     socket?.close();
@@ -195,6 +234,9 @@ export class Connection {
     socket.onerror = socket.onclose = () => this.#lose(socket, "unavailable");
     socket.onmessage = ({ data }) => this.#receive(socket, decode(data));
     if (!this.open) return this.#adopt(socket, edge);
+    // The edge that speaks is as fit on a new connection as on the old one.
+    if (this.racing && this.#doubt?.redialled && edge === this.#edges.current)
+      return this.#changeOver({ socket, edge });
     this.#second = { socket, edge };
     this.#owner.secondOpened();
     this.tend();
@@ -209,6 +251,7 @@ export class Connection {
     this.#started = true;
     this.#edges.current = this.#dialer.last = edge;
     this.terms = FIRST_TERMS;
+    this.#unanswered = this.#doubt = undefined;
     this.#patientUntil = this.#secondKeptUntil = 0;
     this.#dialer.hurry();
     this.#owner.opened();
@@ -264,7 +307,7 @@ export class Connection {
     if (message.type === "goodbye") return this.#lose(socket, message.code, message.edges);
     if (socket === this.#socket) {
       if (message.type === "terms") this.terms = message;
-      if (this.#owner.endsSilence(message)) this.#hear();
+      if (this.#owner.endsSilence(message) && !this.#doubt?.redialled) this.#hear();
       this.#owner.received(message);
     } else if (socket === this.#second?.socket) {
       if (message.type === "ready" && this.racing) this.#changeOver(this.#second);
@@ -273,7 +316,21 @@ export class Connection {
     this.tend();
   }
 
+  #redialIfDue() {
+    clearTimeout(this.#redial);
+    if (!this.#doubt || this.#doubt.redialled) return;
+    const ms = this.#owner.urgentFrom() - performance.now();
+    if (ms <= 0) {
+      this.#silent = this.#doubt.redialled = true;
+      this.#dropSecond();
+      this.#dialer.redial();
+    } else if (ms < Infinity) {
+      this.#redial = setTimeout(() => this.tend(), ms);
+    }
+  }
+
   #hear() {
+    if (this.#silent && this.#unanswered !== undefined) this.#doubt = { redialled: false };
     if (this.#silent) this.#patientUntil = performance.now() + PATIENT_FOR_MS;
     this.#silent = false;
     this.expect();

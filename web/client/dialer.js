@@ -83,6 +83,12 @@ export class Dialer {
     this.#dueAt = 0;
   }
 
+  /** Replaces any attempt with one at the edge in use. */
+  redial() {
+    this.stop();
+    this.#attempt(this.last);
+  }
+
   /** An edge has served a request, so earlier failures are forgotten. */
   succeed() {
     this.#restMs = this.#turnMs = this.#dueAt = 0;

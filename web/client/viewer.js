@@ -27,6 +27,8 @@ export { Refusal } from "./dialer.js";
 const TAP_AT_CLIENT_MS = 1900;
 // A picture that comes so long after it was due may have too old a bar.
 const OVERDUE_MS = 2000;
+// An edge that hears a tap has answered it by then.
+const UNHEARD_MS = 1700;
 const VOTE_RETRY_MS = 1000;
 const MOST_OPEN_VOTES = 4096;
 
@@ -49,11 +51,9 @@ export class Viewer {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #number = 0;
-  #askedAt = 0;
   #lastSegmentAt = -Infinity;
-  /** The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence. */
-  #doubted = false;
-  /** Since the last Join or segment. */
+  #askedAt = 0;
+  /** On this connection, since the last segment. */
   #wasSilent = false;
   /** The last segment said that the tally is silent, which it is for every edge. */
   #stale = false;
@@ -96,7 +96,12 @@ export class Viewer {
       owed: () => this.#run !== undefined,
       // An edge that cannot serve the picture still answers votes and taps.
       endsSilence: ({ type }) =>
-        this.#doubted ? ["joined", "joinRefused"].includes(type) : !["voteAnswers", "switched"].includes(type),
+        this.#connection.inDoubt && this.#run && !this.#run.served
+          ? type === "joined"
+          : !["voteAnswers", "switched"].includes(type),
+      // An edge that pools votes is short of packets or time, and a new connection would cost it more of both.
+      urgentFrom: () =>
+        this.#connection.terms.voteGapMs > 0 ? Infinity : (this.#taps[0]?.at ?? Infinity) + UNHEARD_MS,
       wantsSecond: () => this.#wantsSecond(),
       secondOpened: () => this.#sendAllVotes(),
       secondReceived: (message) => message.type === "voteAnswers" && this.#answerVotes(message.answers, false),
@@ -155,9 +160,9 @@ export class Viewer {
   switchTo(layout) {
     if (!this.#run) return Promise.resolve("not_watching");
     return new Promise((resolve) => {
-      const number = this.#nextNumber();
-      this.#taps.push({ number, layout, at: performance.now(), resolve });
-      this.#connection.send(encodeSwitch(number, layout, 0));
+      const tap = { number: 0, layout, at: performance.now(), resolve };
+      this.#taps.push(tap);
+      this.#sendTap(tap, 0);
       // TCP resends a lost tap far sooner if another packet follows it.
       if (this.#connection.lossy) this.#connection.send(NO_VOTES);
       this.#runDeadlines();
@@ -201,46 +206,45 @@ export class Viewer {
   /** @param {Run} run */
   #askToJoin(run) {
     this.#lose();
-    this.#wasSilent = false;
     this.#askedAt = performance.now();
     run.request = this.#nextNumber();
     const ageMs = performance.now() - this.#lastSegmentAt;
     this.#connection.send(encodeJoin(run.request, run.battle, run.layout, run.nextIndex, ageMs));
+    this.#connection.asked(run.request);
   }
 
   /**
-   * The way to the edge may come back much later than the way from it, as TCP has backed off.
-   * @param {Run} run
+   * It gets a new number each time, so that no answer from an earlier run fits it.
+   * @param {Tap} tap
+   * @param {number} ageMs
    */
-  #askAgain(run) {
-    this.#doubted = true;
-    this.#askToJoin(run);
-    this.#repeatTap();
+  #sendTap(tap, ageMs) {
+    tap.number = this.#nextNumber();
+    this.#connection.send(encodeSwitch(tap.number, tap.layout, ageMs));
+    this.#connection.asked(tap.number);
   }
 
   #resume() {
-    this.#doubted = this.#firstFailsVotes = false;
+    this.#wasSilent = this.#firstFailsVotes = false;
     if (this.#run) this.#askToJoin(this.#run);
     this.#sendAllVotes();
     this.#repeatTap();
     this.#runDeadlines();
   }
 
-  /** After a Join. The tap gets a new number, so that no answer from an earlier run fits it. */
+  /** After a Join. */
   #repeatTap() {
     for (const older of this.#taps.slice(0, -1)) this.#answerTap(older, "superseded");
     for (const tap of this.#taps) {
       const ageMs = performance.now() - tap.at;
-      tap.number = this.#nextNumber();
       if (ageMs >= TAP_AT_CLIENT_MS) this.#answerTap(tap, "timeout");
-      else this.#connection.send(encodeSwitch(tap.number, tap.layout, ageMs));
+      else this.#sendTap(tap, ageMs);
     }
   }
 
   /** The edge might still carry out the switch. A Join ends that run, and what is left of it is ignored. */
   #giveUpTap() {
     if (!this.#connection.open) return this.#answerTap(this.#taps[0], this.#taps.length > 1 ? "superseded" : "timeout");
-    this.#doubted = true;
     this.#connection.suspect();
     if (this.#run) this.#askToJoin(this.#run);
     this.#repeatTap();
@@ -260,7 +264,7 @@ export class Viewer {
   #endRun() {
     for (const tap of this.#taps) this.#answerTap(tap, "ended");
     this.#run = undefined;
-    this.#doubted = this.#stale = false;
+    this.#stale = false;
     this.countdown = new Countdown();
   }
 
@@ -277,7 +281,8 @@ export class Viewer {
   /** @param {[number, Vote][]} votes */
   #sendVotes(votes) {
     if (this.#firstFailsVotes && !this.#stale && votes.length > 0) this.#connection.keepSecond();
-    for (const [, vote] of votes) {
+    for (const [tag, vote] of votes) {
+      this.#connection.asked(tag);
       vote.due = performance.now() + VOTE_RETRY_MS;
       if (vote.state !== "late" || this.#stale) vote.state = "sent";
     }
@@ -325,6 +330,7 @@ export class Viewer {
     const run = this.#run;
     if (message.type === "segment") this.#lastSegmentAt = performance.now();
     if (message.type === "segment" || message.type === "hold") this.#sendDueVotes();
+    if (message.type === "joined" || message.type === "joinRefused") this.#connection.answered(message.request);
     if (message.type === "terms") {
       this.#runDeadlines();
     } else if (message.type === "voteAnswers") {
@@ -338,10 +344,6 @@ export class Viewer {
       this.#listener.ended?.(message.code, message.next);
     } else if (message.type === "joined" && run?.request === message.request) {
       const first = !run.media;
-      if (this.#doubted) this.#doubted = this.#wasSilent = false;
-      // A run's first picture has no due time, and may have been held since the Join.
-      const held = this.#wasSilent && performance.now() - this.#askedAt > OVERDUE_MS;
-      if (held && run.nextIndex === undefined) return this.#askAgain(run);
       Object.assign(run, { served: true, media: message.media });
       if (run.layout.focus === OWN_ROOM) run.layout = { ...run.layout, focus: message.layout.focus };
       if (first) this.#listener.joined?.(message.media);
@@ -359,10 +361,13 @@ export class Viewer {
   #takeSegment(run, segment) {
     const segmentMs = run.media?.segmentMs ?? 0;
     // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
-    if (!segment.bridge && this.#wasSilent && this.countdown.lateMs(segment, segmentMs) > OVERDUE_MS) {
-      return this.#askAgain(run);
+    const lateMs = run.nextIndex === undefined ? Infinity : this.countdown.lateMs(segment, segmentMs);
+    const overdue = this.#wasSilent && Math.min(lateMs, performance.now() - this.#askedAt) > OVERDUE_MS;
+    this.#wasSilent = this.#connection.racing;
+    if (overdue && !segment.bridge) {
+      this.#askToJoin(run);
+      return this.#repeatTap();
     }
-    this.#wasSilent = false;
     this.#stale = segment.stale;
     if (!this.#connection.secondOpen && !this.#wantsSecond()) this.#connection.succeed();
     run.nextIndex = segment.index + 1;
@@ -379,6 +384,7 @@ export class Viewer {
    * @param {string} code
    */
   #switched(number, code) {
+    this.#connection.answered(number);
     const tap = this.#taps.find((each) => each.number === number);
     if (!tap) return;
     if (code === "ok") {
@@ -396,6 +402,7 @@ export class Viewer {
    */
   #answerVotes(answers, onFirst) {
     for (const { tag, verdict, host } of answers) {
+      if (onFirst) this.#connection.answered(tag);
       const vote = this.#votes.get(tag);
       if (verdict === "retry") {
         this.#firstFailsVotes ||= onFirst;

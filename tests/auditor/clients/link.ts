@@ -27,6 +27,11 @@ export class Link {
   names;
   open = false;
   silent = false;
+  /** The edge ended a silence while it owed an answer. It is in doubt until that comes. */
+  doubted = false;
+  /** While it is in doubt, nothing counts as a word if a Join is open or the edge has been dialled again. */
+  joining = false;
+  redialled = false;
   /** Whether it has been silent since the viewer last cleared this. */
   wasSilent = false;
   dialedAt = now();
@@ -35,7 +40,9 @@ export class Link {
   #closed = false;
   #heardAt = now();
   #patientUntil = 0;
-  #doubted = false;
+  /** The number of the last request, until it is answered. */
+  #owed?: number;
+  #newest?: number;
   #idleMs?: number;
   #timer?: NodeJS.Timeout;
 
@@ -79,15 +86,23 @@ export class Link {
     this.#watch();
   }
 
-  /** Until `trust`, no message ends a silence. That may begin at once. */
-  doubt(silent: boolean) {
-    this.#doubted = true;
-    this.#setSilent(silent);
+  /** Begins a silence. */
+  suspect() {
+    this.wasSilent = true;
+    this.#setSilent(true);
   }
 
-  trust() {
-    this.#doubted = false;
-    this.#hear();
+  asked(number: number) {
+    if (!this.doubted) this.#owed = number;
+    this.#newest = number;
+  }
+
+  answered(number: number) {
+    if (number !== this.#owed && number !== this.#newest) return;
+    const { doubted } = this;
+    this.#owed = undefined;
+    this.doubted = this.redialled = false;
+    if (doubted) this.#hear();
   }
 
   /** Reads nothing and blames nobody until `wake`, like a suspended app. */
@@ -121,15 +136,19 @@ export class Link {
       this.#timer = afterReading(leftMs, () => this.#watch());
       return;
     }
-    if (this.open && !this.#idleMs && !this.#doubted)
+    if (this.open && !this.#idleMs && !this.doubted)
       this.session.record.add("silence", { ...this.names, heardAt: this.#heardAt, limitMs });
-    this.wasSilent = true;
-    if (this.listener.silence) this.#setSilent(true);
+    if (this.listener.silence) this.suspect();
     else this.drop(this.#idleMs ? "idle" : "silent");
+  }
+
+  #deaf(type: number) {
+    return this.doubted && (this.redialled || (this.joining && type !== Type.joined));
   }
 
   #hear() {
     this.#heardAt = now();
+    if (this.silent && this.#owed !== undefined) this.doubted = true;
     this.#setSilent(false);
   }
 
@@ -154,7 +173,7 @@ export class Link {
     const reader = new Reader(data);
     const type = reader.u8();
     if (type === Type.ready || type === Type.hold) record.add(type === Type.hold ? "hold" : "welcome", this.names);
-    if (this.#speaks(type) && !this.#doubted) this.#hear();
+    if (this.#speaks(type) && !this.#deaf(type)) this.#hear();
     if (this.phone.release === "0.1.0" && type === Type.joined) this.terms.silenceMs = plan.segmentMs + 300;
     if (type === Type.goodbye) this.#onGoodbye(reader);
     else if (type === Type.terms) this.#onTerms({ silenceMs: reader.u16(), voteGapMs: reader.u16() });

@@ -55,6 +55,18 @@ export class Race extends Route {
     this.#review();
   }
 
+  override hurry() {
+    const first = this.#first;
+    if (!first?.doubted || first.terms.voteGapMs > 0 || first.redialled) return;
+    this.#dropRival();
+    // While it rests, the silence dials nobody else.
+    this.#resting = true;
+    first.suspect();
+    [first.redialled, this.#resting] = [true, false];
+    this.#rival = this.#dial(first.edge);
+    this.#wait(LONGEST_TURN_MS, this.#handshakeMs);
+  }
+
   override stop() {
     super.stop();
     this.#dropRival();
@@ -96,7 +108,7 @@ export class Race extends Route {
     const listener: Listener = {
       open: () => {
         this.#handshakeMs = Math.min(now() - link.dialedAt, this.#handshakeMs ?? Infinity);
-        if (!this.#first) return this.#win(link);
+        if (!this.#first || (this.#first.redialled && edge.name === this.#first.edge.name)) return this.#win(link);
         link.allowSilence(Infinity);
         this.aside?.sendAll(link);
         this.#wait(LONGEST_OPEN_TURN_MS);

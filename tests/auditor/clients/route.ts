@@ -41,6 +41,9 @@ export abstract class Route {
 
   voteIsLate() {}
 
+  /** A tap has waited long, and cannot wait for TCP's next resend. */
+  hurry() {}
+
   works() {
     this.restMs = FIRST_REST_MS;
   }

@@ -29,6 +29,9 @@ const IDLE_MS = 2500;
 const RESEND_TAP_MS = 1600;
 /** A picture that a kept connection brings this late is asked for again. */
 const OVERDUE_MS = 2000;
+/** An edge that hears a tap has answered it by then. */
+const UNHEARD_MS = 1700;
+const LOOK_MS = 10;
 const GIVE_UP_MS = 1900;
 const OLD_GIVE_UP_MS = 1800;
 /** It votes as fast as it can for this long before its countdown shows zero. */
@@ -47,6 +50,7 @@ export class Viewer {
   #layout?: Layout;
   #nextIndex: number | null = null;
   #segmentAt = 0;
+  #askedAt = 0;
   #serial = 0;
   /** The request of the Join that has no answer yet. */
   #joining?: number;
@@ -113,18 +117,27 @@ export class Viewer {
     this.#tap = tap;
     this.session.record.add("tap", { client: this.client, tap: tap.tap, layout });
     this.#sendSwitch(tap);
+    this.#watchTap(tap);
     afterReading(this.habits.release === "0.1.0" ? OLD_GIVE_UP_MS : GIVE_UP_MS, () => {
       if (this.#tap !== tap) return;
       this.#giveUp(tap);
       if (this.habits.release) return this.#link?.drop("tap unanswered");
-      this.#joinAgain(true);
+      if (this.#link?.open) this.#link.suspect();
+      this.#joinAgain();
     });
   }
 
-  #joinAgain(raceAtOnce: boolean) {
+  #watchTap(tap: Tap, ms = UNHEARD_MS) {
+    afterReading(ms, () => {
+      if (this.#tap !== tap) return;
+      if (!this.#stalled) this.#route.hurry();
+      this.#watchTap(tap, LOOK_MS);
+    });
+  }
+
+  #joinAgain() {
     this.#join();
     if (this.#tap) this.#sendSwitch(this.#tap);
-    if (this.#link?.open) this.#link.doubt(raceAtOnce);
   }
 
   #giveUp({ tap }: Tap) {
@@ -175,6 +188,9 @@ export class Viewer {
     const layout = this.#wish(this.#layout ?? { focus: Focus.ownRoom, size: this.#random.pick(show.layouts).size });
     const fields = { request: this.#nextSerial(), battle: show.battle, layout, nextIndex: this.#nextIndex };
     this.#joining = fields.request;
+    this.#askedAt = now();
+    this.#link.asked(fields.request);
+    this.#link.joining = true;
     this.session.record.add("join", { ...this.#link.names, ...fields, ownSeat: this.habits.ownSeat });
     const join = message(Type.join).u16(fields.request).id(show.battle).layout(layout);
     if (this.#nextIndex === null) join.u8(0);
@@ -186,6 +202,7 @@ export class Viewer {
     tap.taken = false;
     if (!this.#link?.open) return;
     tap.sentAs = tap.sentAs === undefined || this.habits.release ? tap.tap : this.#nextSerial();
+    this.#link.asked(tap.sentAs);
     this.session.record.add("switch", { ...this.#link.names, tap: tap.sentAs, of: tap.tap, layout: tap.layout });
     this.#link.send(
       message(Type.switch)
@@ -202,7 +219,7 @@ export class Viewer {
     if (type === Type.joined) this.#onJoinAnswer(link, reader.u16(), "ok", reader.layout());
     if (type === Type.joinRefused) this.#onJoinAnswer(link, reader.u16(), reader.code());
     if (type === Type.switched) this.#onSwitched(link, reader.u16(), reader.code());
-    if (type === Type.voteAnswers) this.#voter.onAnswers(reader, true);
+    if (type === Type.voteAnswers) this.#voter.onAnswers(reader, link);
     if (type === Type.runEnded) this.#onRunEnded(link, reader.code(), reader.u8() ? reader.id() : null);
   }
 
@@ -210,13 +227,14 @@ export class Viewer {
     const hash = this.session.keep(this.#running ?? "no battle", reader.data);
     const segment = { layout: reader.layout(), cut: readCut(reader) };
     const afterSilence = link.wasSilent && !isBridge(segment) && this.#joining === undefined;
-    const overdue = afterSilence && now() - this.#countdown.dueAt(segment.cut.cutMs) > OVERDUE_MS;
-    link.wasSilent = false;
+    const dueAt = this.#nextIndex === null ? 0 : this.#countdown.dueAt(segment.cut.cutMs);
+    const overdue = afterSilence && now() - Math.max(dueAt, this.#askedAt) > OVERDUE_MS;
+    if (this.#joining === undefined) link.wasSilent = link.silent;
     const ignored = this.#joining !== undefined || overdue;
     this.session.record.add(ignored ? "ignored" : "segment", { ...link.names, hash });
     // One that is ignored counts against the bitrate cap too.
     this.#segmentAt = now();
-    if (overdue) this.#joinAgain(false);
+    if (overdue) this.#joinAgain();
     if (ignored) return;
     // A viewer of 0.1.0 resumes in the layout of its last segment, even if that was a bridge.
     if (this.habits.release === "0.1.0" || !isBridge(segment)) this.#layout = segment.layout;
@@ -232,15 +250,17 @@ export class Viewer {
     if (code === "ok") this.#running = this.shows[0]?.battle;
     const overtaken = request !== this.#joining;
     this.session.record.add("joinAnswer", { ...link.names, request, code, layout, overtaken });
+    link.answered(request);
     if (overtaken) return;
+    link.joining = false;
     this.#joining = undefined;
-    link.trust();
     if (isTransient(code)) link.drop(code);
     else if (code !== "ok") this.#moveOn();
   }
 
   #onSwitched(link: Link, tap: number, code: string) {
     this.session.record.add("switched", { ...link.names, tap, code });
+    link.answered(tap);
     if (this.#tap?.sentAs !== tap) return;
     if (code === "ok") this.#tap.taken = true;
     // A tap that ends along with a refused Join stays open.

@@ -62,6 +62,7 @@ export class Voter {
       for (const [tag, vote] of some) {
         sent.u16(tag).id(vote.battle).id(vote.id).u8(vote.host);
         clearTimeout(vote.repeat);
+        for (const link of links) link?.asked(tag);
         vote.limited = false;
         vote.repeat = setTimeout(() => {
           const firstFails = this.route.second && now() - this.#settledAt >= REPEAT_MS;
@@ -78,10 +79,14 @@ export class Voter {
     if (!this.stale) this.route.voteIsLate();
   }
 
-  onAnswers(reader: Reader, onFirst = false) {
+  onAnswers(reader: Reader, first?: Link) {
     const before = this.#open.size;
-    reader.list(() => this.#onVerdict(reader.u16(), reader.verdict(), reader.u8()));
-    if (onFirst && this.#open.size < before) this.#settledAt = now();
+    reader.list(() => {
+      const tag = reader.u16();
+      first?.answered(tag);
+      this.#onVerdict(tag, reader.verdict(), reader.u8());
+    });
+    if (first && this.#open.size < before) this.#settledAt = now();
   }
 
   #send(tag: number) {
