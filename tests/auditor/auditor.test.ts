@@ -78,7 +78,9 @@ for (const promise of Object.keys(CHECKS)) {
     for (const [lie, doctor] of Object.entries(DOCTORED[promise])) {
       const copy = new History(structuredClone(entries));
       doctor(copy);
-      assert.ok(judge(copy.entries, [promise])[0].violations > (honest?.violations ?? 0), `it missed ${lie}`);
+      const caught = judge(copy.entries, [promise])[0].violations > (honest?.violations ?? 0);
+      allPassed &&= caught;
+      assert.ok(caught, `it missed ${lie}, in a record in ${folder}`);
     }
   });
 }

@@ -344,7 +344,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   apart: {
     "answers that are 0.4 s slower in every battle": shift("verdict", 400),
-    "finals that wait for another cell": shift("answer", 4000),
+    "finals that wait for another cell": (record) => shift("answer", 4000 + record.stalledMs(0, Infinity))(record),
   },
   join: {
     "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })),

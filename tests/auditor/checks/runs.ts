@@ -13,6 +13,10 @@ import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../w
 
 const JOIN_MS = 2000;
 const ISOLATED_MS = 1500;
+/** An edge goes quiet when it has had no segment for this long. */
+const DRY_MS = 1000;
+/** A Hold is due at least this long before a client notices its lack. */
+const HOLD_MARGIN_MS = 150;
 /** 1.3 s and a round trip, which is short here. */
 const LONGEST_SILENCE_MS = 1400;
 /** The docs give the automatic size no deadline, so this stands for "never". */
@@ -107,7 +111,14 @@ function isStarved(history: History, link: number, from: number, to: number): fa
   // A slow stage cell is stopped whole for most of each second, and takes no chunk meanwhile.
   const feeds = history.links.get(link)?.some(({ kind }) => kind === "chunk");
   const edge = history.edgeOf(link);
-  const faults = history.faults.filter(({ node, action }) => node === edge || (feeds && action === "slow"));
+  // It makes no cut either, which leaves an edge dry that has no other battle.
+  const dry = !history
+    .all("segment")
+    .some(
+      ({ link, hash, at }) =>
+        at < to - HOLD_MARGIN_MS && history.content(hash).cut.cutMs > to - DRY_MS && history.edgeOf(link) === edge,
+    );
+  const faults = history.faults.filter(({ node, action }) => node === edge || ((feeds || dry) && action === "slow"));
   const spans = [...faults.map((fault) => ({ ...fault, to: fault.healedAt })), ...history.interruptions];
   return spans.some((span) => overlaps(span, from, to)) && "a starved edge";
 }
