@@ -48,14 +48,20 @@ void Upstreams::note_late() {
 
 void Upstreams::note_segment() {
   segments_.came();
-  none_healthy_ = false;
+  note_one_healthy();
+}
+
+// Other nodes may have just been refused, and try again only after kRetry.
+void Upstreams::note_one_healthy() {
+  static_assert(kRetry < kPatience / 2);
+  if (std::exchange(none_healthy_, false)) steady_from_ = node_.now() + kPatience / 2;
 }
 
 void Upstreams::on_peer_health(NodeId peer) {
   const Member* member = node_.fleet().find(peer);
   if (member != nullptr && (member->role == Role::relay || member->role == Role::mixer) &&
       node_.healthy(peer))
-    none_healthy_ = false;
+    note_one_healthy();
 }
 
 // The longer the mixers have been full, the less likely a retry is to find room.

@@ -69,6 +69,8 @@ class Upstreams : public Part {
     absl::flat_hash_map<LogId, Lateness> lateness;
   };
 
+  void note_one_healthy();
+
   absl::flat_hash_map<NodeId, Contact> contacts_;
   Supply segments_;
   bool none_healthy_ = false;
