@@ -91,6 +91,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;
+  tally_.committed(node_.now() - proposals_.front().made);
   answer(proposals_.front());
   held_.obeyed(proposals_.front().number, index, head.orders);
   proposals_.pop_front();

@@ -9,6 +9,8 @@ namespace {
 
 // A commit costs the cell as much as some thousands of votes, however few it holds.
 constexpr Duration kProposalGap = 20ms;
+// It also takes several packets, so a cell whose commits are slow makes fewer.
+constexpr Duration kLongestProposalGap = 150ms;
 constexpr size_t kFullProposalVotes = 10'000;
 constexpr size_t kVotesBetweenTouches = 50'000;
 
@@ -54,8 +56,8 @@ void Tally::route_to_lanes() {
 
 void Tally::gathered(size_t votes) {
   gathered_ += votes;
-  propose_timer_.set_by(
-      std::max(node_.now(), proposed_at_ + (gathered_ < kFullProposalVotes ? kProposalGap : 0s)));
+  const Duration gap = std::clamp(commit_time_ / 2, kProposalGap, kLongestProposalGap);
+  propose_timer_.set_by(std::max(node_.now(), proposed_at_ + (gathered_ < kFullProposalVotes ? gap : 0s)));
 }
 
 void Tally::propose() {

@@ -18,6 +18,7 @@ class Tally : public Part {
   uint32_t share() const;
   // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
   void gathered(size_t votes);
+  void committed(Duration after) { commit_time_ = after; }
   // A lane has applied so many more votes.
   void applied(size_t votes);
 
@@ -38,6 +39,8 @@ class Tally : public Part {
   size_t applied_since_touch_ = 0;
   bool touching_ = false;
   size_t gathered_ = 0;
+  // Of the last proposal that was committed.
+  Duration commit_time_{};
   Time proposed_at_;
   Timer propose_timer_{node_, [this] { propose(); }};
 };

@@ -41,8 +41,8 @@ void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, tally::Star
   Route& route = route_for(lane, start);
   const uint64_t request = next_request_++;
   Flight& flight = flights_[request];
-  flight = {&route, pack(tally::Votes{request, lane, std::move(batch), bulk}), votes, std::move(done),
-            node_.now()};
+  tally::Votes message{request, lane, std::move(batch), bulk};
+  flight = {&route, std::move(message), votes, std::move(done), node_.now()};
   tick_timer_.set_by(flight.started + kTick);
   steer(flight);
   if (node_.now() >= route.copied + kLookBackEvery) copy(flight, route.best);
@@ -96,7 +96,7 @@ void BatchSender::steer(Flight& flight) {
   flight.sent = node_.now();
   flight.direct = route.ways[way] == tally::kLeader;
   ++sent_;
-  node_.world().send(to, flight.message);
+  node_.send(to, flight.message);
 }
 
 void BatchSender::steer_all() {
@@ -126,7 +126,9 @@ void BatchSender::copy(Flight& flight, size_t ways) {
     route.copied_to = way;
     flight.copied = true;
     ++sent_;
-    node_.world().send(to, flight.message);
+    tally::Votes copy = flight.message;
+    copy.copy = true;
+    node_.send(to, copy);
     break;
   }
   route.copied = now;

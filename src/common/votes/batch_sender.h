@@ -47,7 +47,7 @@ class BatchSender : public Part {
   };
   struct Flight {
     Route* route = nullptr;
-    Bytes message;
+    tally::Votes message;
     size_t votes = 0;
     // Empty once it is answered. It is then kept only to hear whether a better way answers too.
     Done done;

@@ -14,7 +14,7 @@ VoteMerger::VoteMerger(Node& node, Leaders& leaders)
       sender_(node, leaders),
       window_(
           node, [] { return kLongestWindow; },
-          [this](const tally::Pair& pair, Batch& batch) { send(pair.lane, batch); }) {
+          [this](const tally::Pair& pair, Batch& batch) { send(pair, batch); }) {
   node.on<tally::Votes>([this](NodeId from, const tally::Votes& votes) { take(from, votes); });
   node.metrics().gauge(std::string(name_of(node.self().role)) + "_waiting_votes",
                        "Votes that wait for a lane.", [this] { return waiting_; });
@@ -25,6 +25,7 @@ void VoteMerger::take(NodeId from, const tally::Votes& votes) {
   if (waiting_ >= kMaxWaitingVotes) {
     return node_.send(from, tally::Answers{votes.request, std::vector<VoteAnswer>(count)});
   }
+  if (votes.copy && is_slow({shard, votes.lane})) return;
   Batch& batch = window_.batch_for({shard, votes.lane});
   batch.bytes.append(votes.batch.view());
   batch.votes += count;
@@ -36,9 +37,20 @@ void VoteMerger::take(NodeId from, const tally::Votes& votes) {
   window_.added(count);
 }
 
-void VoteMerger::send(const LogId& lane, Batch& batch) {
-  sender_.send(lane, Bytes(std::move(batch.bytes)), batch.votes, batch.start, batch.bulk,
-               [this, shares = std::move(batch.shares)](auto answers) { settle(shares, answers); });
+// A copy looks for a better way. If the leader's own link is full, each would only fill it further.
+bool VoteMerger::is_slow(const tally::Pair& pair) const {
+  const auto oldest = under_way_.lower_bound({pair, Time::min()});
+  return oldest != under_way_.end() && oldest->first == pair &&
+         node_.now() >= oldest->second + World::kLinkSilence;
+}
+
+void VoteMerger::send(const tally::Pair& pair, Batch& batch) {
+  const auto place = under_way_.emplace(pair, node_.now());
+  sender_.send(pair.lane, Bytes(std::move(batch.bytes)), batch.votes, batch.start, batch.bulk,
+               [this, place, shares = std::move(batch.shares)](auto answers) {
+                 under_way_.erase(place);
+                 settle(shares, answers);
+               });
 }
 
 // If no answers have come, the senders' patience has ended too.

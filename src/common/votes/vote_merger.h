@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/votes/batch_sender.h"
 #include "common/votes/batch_window.h"
 
@@ -30,10 +32,13 @@ class VoteMerger : public Part {
   };
 
   void take(NodeId from, const tally::Votes& votes);
-  void send(const LogId& lane, Batch& batch);
+  bool is_slow(const tally::Pair& pair) const;
+  void send(const tally::Pair& pair, Batch& batch);
   void settle(std::span<const Share> shares, std::span<const VoteAnswer> answers);
 
   size_t waiting_ = 0;
+  // When each unanswered batch was sent.
+  std::multiset<std::pair<tally::Pair, Time>> under_way_;
   BatchSender sender_;
   BatchWindow<Batch> window_;
 };

@@ -9,16 +9,18 @@ namespace duelcast::tally {
 
 // To a lane's leader, or to a relay or a stage member that passes them on. See ways.h.
 struct Votes {
-  static constexpr uint16_t kType = 300;
+  static constexpr uint16_t kType = 300 | kNotice;
   uint64_t request = 0;
   LogId lane;
   // See vote_batch.h.
   Bytes batch;
   // It has no vote that was cast alone, so it is refused first.
   bool bulk = false;
+  // The sender has also given it to another node.
+  bool copy = false;
 };
 struct Answers {
-  static constexpr uint16_t kType = 301;
+  static constexpr uint16_t kType = 301 | kReply;
   uint64_t request = 0;
   // One for each vote. None means that this node does not lead the lane.
   std::vector<VoteAnswer> answers;

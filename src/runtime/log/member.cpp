@@ -73,6 +73,7 @@ void CellMember::on_pulse(NodeId from, const Pulse& pulse) {
   if (peer == nullptr) return;
   if (pulse.disk_works && !pulse.starved) peer->steadiness.heard(node_.now(), peer->nonce != pulse.nonce);
   peer->disk_works = pulse.disk_works;
+  for (const NodeId complainer : pulse.missed_by) context_.complaints.take(complainer);
   if (std::exchange(peer->nonce, pulse.nonce) != pulse.nonce) {
     for (Log& log : logs_) log.on_restart(*peer);
   }
@@ -136,6 +137,7 @@ void CellMember::send_pulses() {
     pulse.nonce = context_.nonce;
     pulse.disk_works = wal_.works();
     pulse.starved = context_.complaints.starved();
+    pulse.missed_by = context_.complaints.pass_on(peer.id);
     node_.send(peer.id, pulse);
   }
   pulse_due_ = false;

@@ -73,6 +73,8 @@ struct Pulse {
   std::vector<VoteRequest> vote_requests;
   std::vector<VoteReply> vote_replies;
   std::vector<TakeOver> take_overs;
+  // These nodes reach the sender, but not the receiver.
+  std::vector<NodeId> missed_by;
 
   bool empty() const {
     return beats.empty() && rejects.empty() && acks.empty() && vote_requests.empty() &&

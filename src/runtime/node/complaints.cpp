@@ -13,10 +13,6 @@ struct Missed {
   static constexpr uint16_t kType = 10 | kNotice;
   NodeId member = NodeId::none;
 };
-struct MissedBy {
-  static constexpr uint16_t kType = 11;
-  NodeId complainer = NodeId::none;
-};
 // It needs no handler. The link's pings then find out whether the receiver is there.
 struct Nudge {
   static constexpr uint16_t kType = 12 | kNotice;
@@ -35,21 +31,33 @@ void complain_about_cell_of(Node& node, NodeId peer) {
 }
 
 Complaints::Complaints(Node& node) : node_(node) {
-  node.on<Missed>([&node](NodeId from, Missed missed) {
-    const Member* member = node.fleet().find(missed.member);
-    if (member != nullptr && member->cell == node.self().cell && node.healthy(missed.member))
-      node.send(missed.member, MissedBy{from});
+  node.on<Missed>([this](NodeId from, Missed missed) {
+    const Member* member = node_.fleet().find(missed.member);
+    const Member* complainer = node_.fleet().find(from);
+    if (member != nullptr && complainer != nullptr && member->cell == node_.self().cell &&
+        node_.healthy(missed.member))
+      to_pass_on_[{missed.member, complainer->role}] = from;
   });
-  node.on<MissedBy>([this](NodeId /*from*/, MissedBy missed) { take(missed.complainer); });
   node.metrics().gauge("starved", "1 while this node gets nothing from a role that it needs",
                        [this] { return starved() ? 1 : 0; });
+}
+
+std::vector<NodeId> Complaints::pass_on(NodeId member) {
+  std::vector<NodeId> complainers;
+  std::erase_if(to_pass_on_, [&](const auto& complaint) {
+    if (complaint.first.first == member) complainers.push_back(complaint.second);
+    return complaint.first.first == member;
+  });
+  return complainers;
 }
 
 void Complaints::take(NodeId complainer) {
   const Member* member = node_.fleet().find(complainer);
   if (member == nullptr) return;
   Time& since = since_[static_cast<size_t>(member->role)];
-  if (since > node_.hearing().last_heard(member->role)) return;
+  const Time heard = node_.hearing().last_heard(member->role);
+  // A complaint follows a silence. If the role was heard meanwhile, nudges would only add to a full link.
+  if (since > heard || node_.now() < heard + World::kLinkSilence / 2) return;
   since = node_.now();
   const Homes& homes = node_.fleet().homes();
   node_.send(complainer, Nudge{});

@@ -3,6 +3,8 @@
 // handed round.
 #pragma once
 
+#include <map>
+
 #include "runtime/node/link_use.h"
 #include "runtime/node/node.h"
 
@@ -19,10 +21,16 @@ class Complaints {
   // It has heard no node of a role since one of them complained.
   bool starved() const;
 
- private:
+  // Those who have missed another member since the last call. They go with its next pulse, so that a crowd of
+  // them adds no packets.
+  std::vector<NodeId> pass_on(NodeId member);
+  // Another member has passed this on.
   void take(NodeId complainer);
 
+ private:
   Node& node_;
+  // One complainer for each member and role.
+  std::map<std::pair<NodeId, Role>, NodeId> to_pass_on_;
   // The first complaint since the role was last heard.
   std::array<Time, kRoles.size()> since_{};
 };
