@@ -53,8 +53,9 @@ const tallyOutage = (record: History) => some(record.all("outage").find(({ of })
 const slowWithTheTally =
   (ms: number): Doctor =>
   (record) => {
-    const { from } = tallyOutage(record);
-    for (const content of record.all("content")) if (content.cut.cutMs > from) content.at += ms;
+    const { from, at } = tallyOutage(record);
+    const lagMs = ms + record.stalledMs(from, at);
+    for (const content of record.all("content")) if (content.cut.cutMs > from) content.at += lagMs;
   };
 
 /** Moves every entry of a kind that is chosen in time. */

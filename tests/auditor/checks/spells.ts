@@ -49,7 +49,8 @@ export function spellsOf(history: History, battle: string, { from, to }: Span) {
     )
     .map(({ from, healedAt }) => ({ from, to: Math.min(healedAt, from + MINORITY_MS) }));
   const outages = history.outages.filter(({ of }) => !/^(relay|mixer)$| cell$/.test(of));
-  const spans = [...waits.filter((wait) => lengthOf(wait) > WAITED_MS), ...leaderless, ...edgeless, ...outages];
+  const longWaits = waits.filter((wait) => history.elapsedMs(wait.from, wait.to) > WAITED_MS);
+  const spans = [...longWaits, ...leaderless, ...edgeless, ...outages];
   return merged(
     spans
       .filter((span) => overlaps(span, from, to))
