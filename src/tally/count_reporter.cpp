@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/node/complaints.h"
 #include "tally/lane.h"
 
 namespace duelcast {
@@ -71,9 +72,11 @@ std::vector<NodeId> CountReporter::watchers_of(const tally::Pair& pair) const {
 }
 
 void CountReporter::watch(NodeId from, tally::Watch watch) {
-  if (watch.pairs.empty()) return on_peer_reset(from);
   std::ranges::sort(watch.pairs);
   Watcher& watcher = watchers_[from];
+  // It may have handed a shard to a member that is cut off from this cell, which then has to complain.
+  if (!std::ranges::includes(watch.pairs, watcher.pairs)) try_cell_of(node_, from);
+  if (watch.pairs.empty()) return on_peer_reset(from);
   std::vector<tally::Pair> added;
   std::ranges::set_difference(watch.pairs, watcher.pairs, std::back_inserter(added));
   watcher = {std::move(watch.pairs), watcher.last_sent};

@@ -133,6 +133,21 @@ TEST_P(Starved, AlsoWhereRelaysCarryTheVotes) {
   starve(shape, Role::tally, bit_of(Role::relay) | bit_of(Role::edge));
 }
 
+TEST_P(Starved, AMemberThatLostTheTallyWhileIdleSoonHandsItsShardOnAgain) {
+  for (Duration idle = 4s; idle < 6s; idle += 400ms) {
+    if (cluster) TearDown();
+    start();
+    const NodeId member = leader_of(Role::stage);
+    cluster->pause(member);
+    cluster->run_for(idle);
+    cluster->pause(member, false);
+    cluster->run_for(1s);
+    part(member, bit_of(Role::tally), true);
+    expect_service_for(6s);
+    part(member, bit_of(Role::tally), false);
+  }
+}
+
 TEST_P(Starved, NothingIsPassedRoundWhenAWholeRoleGoesAndComesBack) {
   using enum Role;
   for (const unsigned gone : {bit_of(tally), bit_of(stage), bit_of(edge), bit_of(relay) | bit_of(mixer),

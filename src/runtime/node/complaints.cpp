@@ -30,6 +30,15 @@ void complain_about_cell_of(Node& node, NodeId peer) {
   }
 }
 
+void try_cell_of(Node& node, NodeId peer) {
+  const Member* member = node.fleet().find(peer);
+  const Cell* cell = member != nullptr ? node.fleet().find_cell(member->cell) : nullptr;
+  if (cell == nullptr || node.in_doubt()) return;
+  for (const NodeId other : cell->members) {
+    if (other != peer && node.healthy(other)) node.send(other, Nudge{});
+  }
+}
+
 Complaints::Complaints(Node& node) : node_(node) {
   node.on<Missed>([this](NodeId from, Missed missed) {
     const Member* member = node_.fleet().find(missed.member);

@@ -12,6 +12,8 @@ namespace duelcast {
 
 // Every node calls this when a peer's health has changed.
 void complain_about_cell_of(Node& node, NodeId peer);
+// Finds out whether the other members of a peer's cell are in reach, which idle links do not show.
+void try_cell_of(Node& node, NodeId peer);
 
 // A member's side.
 class Complaints {
