@@ -16,9 +16,7 @@ constexpr double kMessageBurstS = 0.07;
 // Of what segments leave over, a slowed bucket keeps this.
 constexpr double kSlowedShare = 0.3;
 constexpr uint32_t kLowestBitsPerS = 10'000;
-// Of the lowest bitrate, for the messages before a connection's first segment.
-constexpr float kOpeningShare = 0.25;
-// That share of it holds an answer in a frame of its own, with room to spare.
+// The opening share of a bitrate holds an answer in a frame of its own, with room to spare.
 constexpr uint32_t kBitsPerVote = 320;
 
 Duration cost(size_t bytes, double bits_per_s) {
@@ -29,7 +27,6 @@ Duration cost(size_t bytes, double bits_per_s) {
 
 Pacer::Pacer(Time opened, uint32_t votes_per_s)
     : least_bits_per_s_(std::max(kLowestBitsPerS, votes_per_s * kBitsPerVote)),
-      opening_share_(kOpeningShare),
       messages_paid_until_(opened + message_depth()),
       opened_(opened) {}
 

@@ -70,7 +70,7 @@ class Pacer {
   // The lowest that may have been in force since the last segment.
   uint32_t least_bits_per_s_;
   // Of that, for the messages before the first segment.
-  float opening_share_;
+  float opening_share_ = 0.25;
   // Of the last two segments, the newest first.
   std::array<uint32_t, 2> sent_bits_per_s_{};
   uint32_t last_bytes_ = 0;
