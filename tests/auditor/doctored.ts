@@ -53,8 +53,9 @@ const tallyOutage = (record: History) => some(record.all("outage").find(({ of })
 const slowWithTheTally =
   (ms: number): Doctor =>
   (record) => {
-    const { from } = tallyOutage(record);
-    for (const content of record.all("content")) if (content.cut.cutMs > from) content.at += ms;
+    const { from, at } = tallyOutage(record);
+    const lagMs = ms + record.stalledMs(from, at);
+    for (const content of record.all("content")) if (content.cut.cutMs > from) content.at += lagMs;
   };
 
 /** Moves every entry of a kind that is chosen in time. */
@@ -159,6 +160,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   verdicts: {
     "closed before the close": set("verdict", { verdict: "closed" }),
     "unknown_battle for a valid vote": set("verdict", { verdict: "unknown_battle" }),
+    "full for a valid vote": set("verdict", { verdict: "full" }),
     "unknown_host for a valid vote": answerWith("unknown_host", ({ host }) => host >= 2),
     "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
   },
@@ -343,9 +345,15 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   apart: {
     "answers that are 0.4 s slower in every battle": shift("verdict", 400),
-    "finals that wait for another cell": shift("answer", 4000),
+    "finals that wait for another cell": (record) => shift("answer", 4000 + record.stalledMs(0, Infinity))(record),
   },
-  join: { "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })) },
+  join: {
+    "an answer after 2 s": each("join", (join) => Object.assign(join, { at: join.at - 3000 })),
+    "the same, after a moment's darkness": each("join", (join, record) => {
+      join.at -= 3000;
+      record.entries.push({ kind: "trouble", client: join.client, how: "dark", from: join.at - 501, at: join.at - 1 });
+    }),
+  },
   run_end: {
     "a run that the system ends": set("runEnded", { code: "out_of_window" }),
     "an end before the last segment": each("content", ({ cut }) => Object.assign(cut, { flags: 0 })),

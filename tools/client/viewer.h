@@ -41,6 +41,8 @@ class ViewerListener {
   // Once for each run. A resumed connection does not repeat it.
   virtual void on_joined(Time /*now*/, Layout /*layout*/, const Media& /*media*/) {}
   virtual void on_segment(Time /*now*/, const Arrival& /*segment*/) {}
+  // A segment that is not shown: it is overdue, or of a run that the viewer has given up.
+  virtual void on_ignored(Time /*now*/, const Arrival& /*segment*/) {}
   // Code::ok if the viewer itself left. Otherwise the end of the run, or a lasting refusal of the join.
   virtual void on_run_ended(Time /*now*/, Code /*code*/, std::optional<BattleId> /*next*/) {}
 
@@ -118,6 +120,7 @@ class Viewer final : public Client {
   void counted(Time now, size_t bytes, bool on_first) override;
   std::optional<Duration> patience() const override;
   bool ends_silence(uint8_t type) const override;
+  Time urgent_from() const override;
   void suspected(Time now) override;
   bool wants_second() const override;
   void second_opened(Time now) override;
@@ -126,6 +129,7 @@ class Viewer final : public Client {
   void run_deadlines(Time now) override;
 
   void ask_to_join(Time now);
+  void send_tap(uint16_t number, Layout layout, Duration age);
   void repeat_tap(Time now);
   void give_up_tap(Time now);
   Time tap_due() const;
@@ -163,9 +167,7 @@ class Viewer final : public Client {
   Phase phase_ = Phase::voting;
   RunState run_ = RunState::none;
   bool announced_ = false;
-  // The edge was too late with a tap or a picture, and only its answer to the next Join ends a silence.
-  bool doubted_ = false;
-  // Since the last Join or segment.
+  // On this connection, since the last segment.
   bool was_silent_ = false;
   // The last segment said that the tally is silent, which it is for every edge.
   bool stale_ = false;

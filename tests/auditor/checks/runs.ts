@@ -1,9 +1,22 @@
-import { type Check, type Content, type Expect, type History, need, overlaps, playsSeasons } from "../history.ts";
+import {
+  type Check,
+  type Content,
+  type Excuse,
+  type Expect,
+  type History,
+  need,
+  overlaps,
+  playsSeasons,
+} from "../history.ts";
 import type { Entry } from "../record.ts";
 import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../wire.ts";
 
 const JOIN_MS = 2000;
 const ISOLATED_MS = 1500;
+/** An edge goes quiet when it has had no segment for this long. */
+const DRY_MS = 1000;
+/** A Hold is due at least this long before a client notices its lack. */
+const HOLD_MARGIN_MS = 150;
 /** 1.3 s and a round trip, which is short here. */
 const LONGEST_SILENCE_MS = 1400;
 /** The docs give the automatic size no deadline, so this stands for "never". */
@@ -94,11 +107,35 @@ function expectQuiet(history: History, expect: Expect, { node, at: from }: Entry
 }
 
 /** Whether a connection's edge had nothing to serve it with: the edge or its way to a role was lost, or the role itself. */
-function isStarved(history: History, link: number, from: number, to: number) {
+function isStarved(history: History, link: number, from: number, to: number): false | Excuse {
   // A slow stage cell is stopped whole for most of each second, and takes no chunk meanwhile.
   const feeds = history.links.get(link)?.some(({ kind }) => kind === "chunk");
-  const stageStands = history.faults.some((fault) => fault.action === "slow" && overlaps(fault, from, to));
-  return (feeds && stageStands) || history.harmed(link, from, to) || history.inOutage(from, to);
+  const edge = history.edgeOf(link);
+  // It makes no cut either, which leaves an edge dry that has no other battle.
+  const dry = !history
+    .all("segment")
+    .some(
+      ({ link, hash, at }) =>
+        at < to - HOLD_MARGIN_MS && history.content(hash).cut.cutMs > to - DRY_MS && history.edgeOf(link) === edge,
+    );
+  const faults = history.faults.filter(({ node, action }) => node === edge || ((feeds || dry) && action === "slow"));
+  const spans = [...faults.map((fault) => ({ ...fault, to: fault.healedAt })), ...history.interruptions];
+  return spans.some((span) => overlaps(span, from, to)) && "a starved edge";
+}
+
+/**
+ * A Join cannot pass what its connection lost on the viewer's own link before. TCP sends that again after no longer
+ * than the trouble lasted, and has done so once a Switch from after the trouble's start is answered.
+ */
+function resentBy(history: History, join: Entry<"join">) {
+  const entries = need(history.links, join.link);
+  const lost = history
+    .troublesOf(join.client)
+    .findLast(({ how, to }) => how !== "stalled" && entries[0].at < to && to < join.at);
+  if (!lost) return join.at;
+  const taps = entries.flatMap((entry) => (entry.kind === "switch" && entry.at > lost.from ? entry.tap : []));
+  const answer = entries.find((entry) => entry.kind === "switched" && entry.at > lost.to && taps.includes(entry.tap));
+  return Math.min(answer?.at ?? Infinity, lost.to + (lost.to - lost.from));
 }
 
 export const runChecks: Record<string, Check> = {
@@ -152,7 +189,8 @@ export const runChecks: Record<string, Check> = {
           const inTime =
             history.within(from, answer.at, JOIN_MS) ||
             history.edgeFailed(link, join.at, answer.at) ||
-            history.ownTrouble(join.client, join.at, answer.at);
+            history.ownTrouble(join.client, join.at, answer.at) ||
+            (history.within(resentBy(history, join), answer.at, JOIN_MS) && "the viewer's own link");
           expect(inTime, answer.at, { join, answer });
         }
       }
