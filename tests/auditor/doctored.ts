@@ -69,6 +69,8 @@ const bridgeOfAge =
     const { entry, content } = some(delivered(record).find(({ before }) => before));
     const cut = { ...content.cut, cutMs: entry.at - ms };
     entry.hash = "bridge";
+    // The auditor may have stalled while the cluster started, which would be a cause.
+    for (const stall of record.all("stall")) if (stall.from < entry.at) drop(record, stall);
     record.entries.push({ ...content, hash: "bridge", layout: { ...content.layout, focus: Focus.bridge }, cut });
   };
 
