@@ -43,6 +43,7 @@ const BROKEN_RULES = [
   ["shows the segments of an old run", "viewer", '"segment" && run?.served', '"segment" && run'],
   ["hides the age of its last segment", "viewer", "this.#lastSegmentAt = performance.now()", ""],
   ["trusts an edge that left a tap unanswered", "viewer", "this.#connection.suspect();", ""],
+  ["takes any word after a refused tap", "viewer", "this.#connection.insistOn(this.#run.request);", ""],
   ["trusts an edge that owes a Join's answer", "viewer", "this.#connection.asked(run.request);", ""],
   ["trusts an edge that owes a tap's answer", "viewer", "this.#connection.asked(tap.number);", ""],
   ["trusts an edge that owes a vote's answer", "viewer", "this.#connection.asked(tag);", ""],

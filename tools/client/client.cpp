@@ -95,6 +95,7 @@ void Client::adopt(Time now, Slot slot) {
   heard_ = next_attempt_ = now;
   patient_until_ = second_kept_until_ = {};
   owed_.reset();
+  awaited_.reset();
   doubt_ = Doubt::none;
   terms_ = {.silence_ms = deadline::kLongestSilence / 1ms};
   opened(now);
@@ -156,6 +157,7 @@ void Client::take(Time now, Slot slot, std::string_view message) {
 }
 
 void Client::hear(Time now) {
+  if (awaited_) return;
   heard_ = now;
   if (!std::exchange(silent_, false)) return;
   patient_until_ = now + kPatientFor;
@@ -170,6 +172,10 @@ void Client::asked(Answer answer) {
 
 // A quiet edge drops some answers, so that to the newest request will do too.
 void Client::answered(Time now, Answer answer) {
+  if (answer == awaited_) {
+    awaited_.reset();
+    hear(now);
+  }
   if (answer != owed_ && answer != newest_) return;
   owed_.reset();
   if (std::exchange(doubt_, Doubt::none) != Doubt::none) hear(now);

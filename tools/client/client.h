@@ -84,6 +84,8 @@ class Client {
   // A request has gone on the first connection, or its answer has come there.
   void asked(Answer answer);
   void answered(Time now, Answer answer);
+  // Nothing but this answer ends the silence.
+  void insist_on(Answer answer) { awaited_ = answer; }
   bool in_doubt() const { return doubt_ != Doubt::none; }
   // An edge has served a request, so earlier failures are forgotten.
   void succeed();
@@ -188,6 +190,7 @@ class Client {
   std::optional<Duration> handshake_;
   protocol::Terms terms_;
   std::optional<Answer> owed_;
+  std::optional<Answer> awaited_;
   Answer newest_;
   EdgeNumber edge_ = 0;
   Slot first_slot_ = 0;

@@ -151,7 +151,10 @@ void Viewer::give_up_tap(Time now) {
     return answer_tap(now, taps_.front().sent_as, taps_.size() > 1 ? Code::superseded : Code::timeout);
   }
   suspect(now);
-  if (run_ != RunState::none) ask_to_join(now);
+  if (run_ != RunState::none) {
+    ask_to_join(now);
+    insist_on({protocol::Joined::kType, request_});
+  }
   repeat_tap(now);
 }
 

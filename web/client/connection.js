@@ -53,6 +53,8 @@ export class Connection {
    * @type {number | undefined}
    */
   #unanswered;
+  /** @type {number | undefined} */
+  #awaited;
   #newest = 0;
   #patientUntil = 0;
   #secondKeptUntil = 0;
@@ -121,8 +123,17 @@ export class Connection {
     this.#newest = number;
   }
 
+  /** @param {number | undefined} number Of a request whose answer alone ends the silence. */
+  insistOn(number) {
+    this.#awaited = number;
+  }
+
   /** @param {number} number Of an answer that has come on the first connection. */
   answered(number) {
+    if (number === this.#awaited) {
+      this.#awaited = undefined;
+      this.#hear();
+    }
     // A quiet edge drops some answers, so that to the newest request will do too.
     if (number !== this.#unanswered && number !== this.#newest) return;
     const doubt = this.#doubt;
@@ -251,7 +262,7 @@ export class Connection {
     this.#started = true;
     this.#edges.current = this.#dialer.last = edge;
     this.terms = FIRST_TERMS;
-    this.#unanswered = this.#doubt = undefined;
+    this.#unanswered = this.#awaited = this.#doubt = undefined;
     this.#patientUntil = this.#secondKeptUntil = 0;
     this.#dialer.hurry();
     this.#owner.opened();
@@ -330,6 +341,7 @@ export class Connection {
   }
 
   #hear() {
+    if (this.#awaited !== undefined) return;
     if (this.#silent && this.#unanswered !== undefined) this.#doubt = { redialled: false };
     if (this.#silent) this.#patientUntil = performance.now() + PATIENT_FOR_MS;
     this.#silent = false;

@@ -246,7 +246,10 @@ export class Viewer {
   #giveUpTap() {
     if (!this.#connection.open) return this.#answerTap(this.#taps[0], this.#taps.length > 1 ? "superseded" : "timeout");
     this.#connection.suspect();
-    if (this.#run) this.#askToJoin(this.#run);
+    if (this.#run) {
+      this.#askToJoin(this.#run);
+      this.#connection.insistOn(this.#run.request);
+    }
     this.#repeatTap();
   }
 

@@ -32,6 +32,8 @@ export class Link {
   /** While it is in doubt, nothing counts as a word if a Join is open or the edge has been dialled again. */
   joining = false;
   redialled = false;
+  /** The Join after a refused tap. Nothing but its answer ends the silence. */
+  awaited?: number;
   /** Whether it has been silent since the viewer last cleared this. */
   wasSilent = false;
   dialedAt = now();
@@ -98,6 +100,10 @@ export class Link {
   }
 
   answered(number: number) {
+    if (number === this.awaited) {
+      this.awaited = undefined;
+      this.#hear();
+    }
     if (number !== this.#owed && number !== this.#newest) return;
     const { doubted } = this;
     this.#owed = undefined;
@@ -136,7 +142,7 @@ export class Link {
       this.#timer = afterReading(leftMs, () => this.#watch());
       return;
     }
-    if (this.open && !this.#idleMs && !this.doubted)
+    if (this.open && !this.#idleMs && !this.doubted && this.awaited === undefined)
       this.session.record.add("silence", { ...this.names, heardAt: this.#heardAt, limitMs });
     if (this.listener.silence) this.suspect();
     else this.drop(this.#idleMs ? "idle" : "silent");
@@ -147,6 +153,7 @@ export class Link {
   }
 
   #hear() {
+    if (this.awaited !== undefined) return;
     this.#heardAt = now();
     if (this.silent && this.#owed !== undefined) this.doubted = true;
     this.#setSilent(false);

@@ -124,6 +124,7 @@ export class Viewer {
       if (this.habits.release) return this.#link?.drop("tap unanswered");
       if (this.#link?.open) this.#link.suspect();
       this.#joinAgain();
+      if (this.#link?.open) this.#link.awaited = this.#joining;
     });
   }
 
