@@ -83,10 +83,13 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   const bool trailed = transit_.needs_trailers(segment.bytes.size());
   // A BBR that has settled takes seconds to raise its speed. It can take one resent packet for the path's
   // speed, and it stops a connection that is never idle for a round trip every 10 s.
-  if (pacer_.rising() || trailed || transit_.following()) {
-    if (const auto speed = transit_.speed_to_try(segment.bytes.size(), pacer_.period()))
-      socket_.probe_speed(*speed);
+  const bool restart =
+      (pacer_.rising() || trailed || transit_.following()) && transit_.may_restart(segment.bytes.size());
+  if (picture) {
+    if (const auto speed = transit_.new_speed_limit(segment.bytes.size(), pacer_.period(), restart))
+      socket_.limit_speed(*speed);
   }
+  if (restart) socket_.probe_speed();
   const std::string trailer = trailed ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + segment.bytes.size() + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture);

@@ -1,12 +1,11 @@
 #include "edge/run.h"
 
-#include "edge/layout_choice.h"
-
 namespace duelcast {
 namespace {
 
 using deadline::kPlayerBuffer;
 using delivery::Need;
+using Occasion = SizeChoice::Occasion;
 
 // The bridges for so much time are fetched ahead, which hides the way to the mixer.
 constexpr Duration kBridgedAhead = 4s;
@@ -53,14 +52,14 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   wake_.set_soon();
   if (!battle) return end(battle.error().code);
   battle_ = *battle;
-  Layout layout = resolve_size(this->battle(), join_.layout, rung_that_fits());
+  Layout layout = choose(Occasion::join, join_.layout);
   // A client that knows no bridges resumes in the layout of its last segment.
   if (layout.focus == protocol::kOwnRoomFocus || layout.is_bridge())
     layout.focus = default_focus(this->battle(), grant, layout.size);
   if (const Code code = admit(layout); code != Code::ok) return end(code);
 
   audience_.carry(1, 0);
-  set_sizing(join_.layout);
+  size_.ask(join_.layout);
   follow(layout, can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment) {
     outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
@@ -82,15 +81,14 @@ bool Run::can_shrink(Layout layout, bool automatic) const {
 
 void Run::follow(Layout layout, Need need) {
   current_.open(audience_.streams, {join_.battle, layout},
-                {need, false, next_.value_or(0), {1, !can_shrink(layout, auto_size_ != nullptr)}});
+                {need, false, next_.value_or(0), {1, !can_shrink(layout, size_.automatic() != nullptr)}});
   outlet_.pacer().set_rendition(media(), layout.rung());
   audience_.carry(0, int64_t{bits_per_s(layout)} - std::exchange(carried_bits_per_s_, bits_per_s(layout)));
 }
 
-void Run::set_sizing(Layout asked) {
-  if (!is_auto(asked)) auto_size_.reset();
-  if (is_auto(asked) && !auto_size_) auto_size_ = std::make_unique<AutoSize>();
-  top_rung_ = asked.rung();
+Layout Run::choose(Occasion occasion, Layout asked) const {
+  const size_t rung = current_.stream() != nullptr ? current_.layout().rung() : 0;
+  return size_.choose(audience_.node().now(), occasion, battle(), asked, rung, outlet_.transit());
 }
 
 void Run::tap(const protocol::Switch& request) {
@@ -122,9 +120,7 @@ bool Run::aim_at(Layout layout, Need need) {
 void Run::settle_target(Time now) {
   if (tap_ && now >= tap_->refuse_at) return answer_tap(Code::timeout);
   if (tap_ && tap_->vouched && target_.stream() == nullptr) {
-    // A change of focus keeps the rung that the automatic size has found.
-    const Layout layout = resolve_size(battle(), tap_->layout, tap_->smallest ? 0 : current_.layout().rung(),
-                                       {size_limit_.top_rung});
+    const Layout layout = choose(tap_->smallest ? Occasion::refusal : Occasion::tap, tap_->layout);
     if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
     if (!aim_at(layout, Need::switching)) return answer_tap(Code::overloaded);
   }
@@ -136,7 +132,7 @@ void Run::settle_target(Time now) {
     return settle_target(now);
   }
   if (code == Code::overloaded && !tap_ && target_.layout().rung() > current_.layout().rung())
-    auto_size_->refused(now, target_.layout().rung());
+    size_.automatic()->refused(now, target_.layout().rung());
   // With no upstream in reach, the tap stays open. If the edge proves to be starved, it goes with the viewer.
   if (code != Code::ok && code != Code::unavailable)
     answer_tap(code == Code::taken_down ? Code::ended : code);
@@ -156,35 +152,17 @@ void Run::answer_tap(Code code) {
   tap_.reset();
 }
 
-// The highest rung whose segments the path would carry with time to spare. The lowest, until that is known.
-size_t Run::rung_that_fits() const {
-  size_t rung = kRungs - 1;
-  while (rung > 0 && outlet_.transit().delay_of(media().segment_budget(rung)).value_or(media().segment()) >
-                         media().segment() * 4 / 5)
-    --rung;
-  return rung;
-}
-
 void Run::step_down(Time now) {
   if (tap_ || target_.stream() != nullptr || current_.layout().rung() == 0) return;
-  const Layout asked{current_.layout().focus,
-                     static_cast<Size>(current_.layout().size | protocol::kAutoSize)};
-  const Layout lower =
-      resolve_size(battle(), asked, std::min(asked.rung() - 1, rung_that_fits()), size_limit_);
-  auto_size_->stepped_down(now);
+  const Layout lower = choose(Occasion::strain, size_.asked(current_.layout().focus));
+  size_.automatic()->stepped_down(now);
   if (lower != current_.layout()) aim_at(lower, Need::switching);
 }
 
-// Moves towards the best size that the path carries and the mixers allow. It rises a rung at a time, as a
-// buffer on the way can make a slow path look fast to a small segment.
-void Run::resize(Time now) {
+void Run::resize() {
   const Layout layout = current_.layout();
-  const bool allowed = size_limit_.allows(layout.size);
-  if (tap_ || target_.stream() != nullptr || (allowed && layout.rung() >= top_rung_)) return;
-  const auto top = static_cast<Size>((layout.size - layout.rung() + top_rung_) | protocol::kAutoSize);
-  const size_t reach =
-      std::clamp(std::min(auto_size_->reach(now), rung_that_fits()), layout.rung(), layout.rung() + 1);
-  const Layout best = resolve_size(battle(), {layout.focus, top}, reach, size_limit_);
+  if (tap_ || target_.stream() != nullptr || size_.settled(layout)) return;
+  const Layout best = choose(Occasion::picture, size_.asked(layout.focus));
   // A move down frees more than it takes, so it may use the mixers' last room.
   if (best != layout) aim_at(best, best.size > layout.size ? Need::enlarging : Need::running);
 }
@@ -241,7 +219,7 @@ Time Run::step(Time now) {
     do wake = advance(now);
     while (wake == now && !over_);
     const Time rest = rests_until();
-    current_.set_interest({1, !can_shrink(current_.layout(), auto_size_ != nullptr), now < rest});
+    current_.set_interest({1, !can_shrink(current_.layout(), size_.automatic() != nullptr), now < rest});
     if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
@@ -260,9 +238,9 @@ Time Run::step(Time now) {
 // Sends one segment and returns `now`, or returns when to try again. That is kNever to wait for news.
 Time Run::advance(Time now) {
   if (current_.stream()->refusal() == Code::overloaded &&
-      can_shrink(current_.layout(), auto_size_ != nullptr)) {
+      can_shrink(current_.layout(), size_.automatic() != nullptr)) {
     bridge_.close();
-    follow(smallest_like(battle(), current_.layout()), need_to_go_on());
+    follow(choose(Occasion::refusal, size_.asked(current_.layout().focus)), need_to_go_on());
   }
   const auto& head = current_.stream()->head();
   const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
@@ -355,7 +333,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   const size_t bytes = prefix.size() + segment.frame.bytes.size();
   if (!outlet_.transit().has_room(bytes, outlet_.pacer())) {
     held_up_since_ = std::min(held_up_since_, now);
-    if (auto_size_ && auto_size_->wants_lower(now - held_up_since_)) step_down(now);
+    if (size_.automatic() != nullptr && size_.automatic()->wants_lower(now - held_up_since_)) step_down(now);
     return next_send_ = now + period / kLooksInPeriod;
   }
   if (due = allowed_at(bytes); due > now) return next_send_ = due;
@@ -380,7 +358,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   // After a bridge the slot must not lie ahead, or each picture could grow too old while it waits for it.
   if (picture || slot_ + period <= now) slot_ += period;
   const bool last = segment.last;
-  if (picture) size_limit_ = segment.sizes;
+  if (picture) size_.allow(segment.sizes);
   if (picture) sent_picture(now, &from == &target_);
   if (last && battle().phase == Phase::ended) end(Code::ended);
   return now;
@@ -393,7 +371,7 @@ void Run::sent_picture(Time now, bool switching) {
   if (switching) target_.close();
   if (switching && tap_) {
     ++(now - tap_->made <= period + deadline::kJitter ? counters.switches : counters.slow_switches);
-    set_sizing(tap_->layout);
+    size_.ask(tap_->layout);
     tap_.reset();
   }
   if (now > needed_at_) {
@@ -404,9 +382,9 @@ void Run::sent_picture(Time now, bool switching) {
   needed_at_ += needed_at_ - now > kPlayerBuffer ? period * 100 / 105 : period;
 
   const Duration held_up = now - std::min(now, std::exchange(held_up_since_, kNever));
-  if (!auto_size_) return;
-  auto_size_->sent(switching ? 0us : held_up, period);
-  resize(now);
+  if (size_.automatic() == nullptr) return;
+  size_.automatic()->sent(switching ? 0us : held_up, period);
+  resize();
 }
 
 void Run::end(Code code, bool by_viewer) {

@@ -6,8 +6,8 @@
 #pragma once
 
 #include "edge/audience.h"
-#include "edge/auto_size.h"
 #include "edge/outlet.h"
+#include "edge/size_choice.h"
 
 namespace duelcast {
 
@@ -71,12 +71,11 @@ class Run {
   delivery::Need need_to_go_on() const { return next_ ? delivery::Need::running : delivery::Need::joining; }
   bool can_shrink(Layout layout, bool automatic) const;
   Time rests_until() const;
-  void set_sizing(Layout asked);
+  Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
   void settle_target(Time now);
-  size_t rung_that_fits() const;
   void step_down(Time now);
-  void resize(Time now);
+  void resize();
   Code obstacle(Index index) const;
   Time too_old_at(Index index) const;
   Time advance(Time now);
@@ -106,11 +105,7 @@ class Run {
   // When a player with the usual buffer runs out, if the next segment has not come.
   Time needed_at_;
   Time held_up_since_ = kNever;
-  // Set for the automatic size.
-  std::unique_ptr<AutoSize> auto_size_;
-  uint8_t top_rung_ = 0;
-  // As of the last picture.
-  delivery::SizeLimit size_limit_;
+  SizeChoice size_;
   uint32_t carried_bits_per_s_ = 0;
   // Its place among those who stop pooling their votes.
   uint8_t turn_;

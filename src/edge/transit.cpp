@@ -10,6 +10,11 @@ namespace {
 
 using deadline::kJitter;
 
+// Of one segment's packets. A radio link rarely loses so many at random.
+constexpr uint32_t kFewestHeavyLosses = 3;
+constexpr double kHeavyLossShare = 0.05;
+constexpr int kPicturesToWearOff = 100;
+
 }  // namespace
 
 void Transit::sent_segment(Time now, size_t bytes, bool picture) {
@@ -28,10 +33,13 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture) {
   looked_ = now;
 }
 
+double Transit::loss_share() const {
+  const uint32_t lost = lost_packets();
+  return lost == 0 ? 0 : static_cast<double>(lost) / std::max(last_.packets - packets_, lost);
+}
+
 std::optional<double> Transit::fresh_loss_share() const {
-  if (!was_clean_) return std::nullopt;
-  const uint32_t resends = last_.resends - std::min(last_.resends, resends_);
-  return resends == 0 ? 0 : static_cast<double>(resends) / std::max(last_.packets - packets_, resends);
+  return was_clean_ ? std::optional(loss_share()) : std::nullopt;
 }
 
 // TCP holds packets back for a while after a loss. Large segments may never be free of losses for that long.
@@ -100,18 +108,29 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   return !overdue || (repairing() && missing_ <= pacer.bytes_in(kJitter));
 }
 
-// Half as much again as the path is known to carry, so that no queue on it overflows. A segment that follows
-// another in flight takes long enough that they cannot arrive together. In the middle of a repair, a fresh
-// start would keep the repair's small window.
-std::optional<uint64_t> Transit::speed_to_try(size_t bytes, Duration period) const {
-  if (bytes <= kFirstFlightBytes || last_.recovering) return std::nullopt;
-  const Duration least = std::max(std::min(usual(), period) * 2 / 3, following() ? kJitter : 0us);
-  return least > 0us ? 1s * bytes / least : UINT64_MAX;
+// A policer or a short queue drops much of a burst, which BBR does not heed. So heavy losses spread the next
+// pictures out, and that wears off. It is kept as a time, so that it holds no higher rung back.
+std::optional<uint64_t> Transit::new_speed_limit(size_t bytes, Duration period, bool restart) {
+  const bool heavy = lost_packets() >= kFewestHeavyLosses && loss_share() > kHeavyLossShare;
+  const Duration change =
+      heavy ? from_seconds(loss_share() * to_seconds(period)) : -period / kPicturesToWearOff;
+  spread_ = std::clamp(spread_ + change, 0us, period * 7 / 10);
+  // A limit also applies to the bytes that wait for a repair.
+  if (last_.recovering && spread_ == 0us) return std::nullopt;
+  // A large picture that follows another in flight takes long enough that they cannot arrive together.
+  const bool follows = following() && bytes > kFirstFlightBytes;
+  // A fresh start may try half as much again as the path has carried.
+  const Duration shown = restart ? std::min(usual(), period) * 2 / 3 : 0us;
+  const Duration before = std::exchange(least_sending_, std::max({spread_, follows ? kJitter : 0us, shown}));
+  if (least_sending_ > 0us) return 1s * bytes / least_sending_;
+  return before > 0us ? std::optional(UINT64_MAX) : std::nullopt;
 }
 
 std::optional<Duration> Transit::delay_of(size_t bytes) const {
   if (last_bytes_ == 0) return std::nullopt;
-  return (last_delay_ + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;
+  // A picture that took about as long as the edge gave it shows no limit of the path's.
+  const Duration own = last_delay_ < least_sending_ * 5 / 4 ? std::min(last_delay_, least_sending_) : 0us;
+  return (last_delay_ - own + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;
 }
 
 }  // namespace duelcast

@@ -32,10 +32,12 @@ class Transit {
 
   // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
   bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
-  // In bytes a second. Empty if TCP is to be left alone.
-  std::optional<uint64_t> speed_to_try(size_t bytes, Duration period) const;
-  // How long so many bytes would take at the pace of the last segment, round trip aside. Empty before the
-  // first.
+  // Whether TCP may start afresh. In the middle of a repair, it would keep the repair's small window.
+  bool may_restart(size_t bytes) const { return bytes > kFirstFlightBytes && !last_.recovering; }
+  // Call it before each picture. Gives TCP's top speed in bytes a second, if that is to be set.
+  std::optional<uint64_t> new_speed_limit(size_t bytes, Duration period, bool restart);
+  // How long so many bytes would take at the pace of the last segment, aside from the round trip and from
+  // what the edge itself held back. Empty before the first.
   std::optional<Duration> delay_of(size_t bytes) const;
   Duration round_trip() const { return last_.least_round_trip; }
   // When a packet was last found lost.
@@ -53,6 +55,9 @@ class Transit {
   };
 
   size_t flying_bytes() const;
+  // Since the last segment was sent.
+  uint32_t lost_packets() const { return last_.resends - std::min(last_.resends, resends_); }
+  double loss_share() const;
   // What a narrow link or a standing queue adds to every picture's way.
   Duration usual() const { return std::ranges::min(delays_); }
   void learn_delay(const Sent& sent, Duration period);
@@ -71,6 +76,9 @@ class Transit {
   // Of the last pictures. One hiccup after another must not pass for the path's pace.
   std::array<std::chrono::duration<int32_t, std::micro>, 4> delays_{};
   Duration last_delay_{};
+  // The least time for the sending of a picture: what losses call for, and what the last one was given.
+  Duration spread_{};
+  Duration least_sending_{};
   uint32_t last_bytes_ = 0;
   // The socket's counts at the last segment.
   uint32_t resends_ = 0;

@@ -32,7 +32,9 @@ class Path {
   // Beyond half a round trip. Messages stay in order.
   std::function<Duration(size_t)> delay_of = [](size_t) { return 0ms; };
   uint32_t resends_of_each = 0;
+  bool restarts = false;
   Transit transit;
+  uint64_t speed_limit = UINT64_MAX;
   size_t most_in_flight = 0;
   std::optional<std::string> excess;
 
@@ -52,6 +54,7 @@ class Path {
   }
   void send(Duration one_way) {
     pacer_.sent_segment(now_, bytes_, true);
+    speed_limit = transit.new_speed_limit(bytes_, kPeriod, restarts).value_or(speed_limit);
     transit.sent_segment(now_, bytes_, true);
     arrived_ = std::max(arrived_, now_ + one_way + delay_of(sent_++));
     arrivals_.push_back(arrived_);
@@ -115,12 +118,49 @@ TEST(Transit, AFewLateSegmentsInARowDoNotExcuseTheNext) {
 TEST(Transit, AStallDoesNotSlowTheSegmentsAfterIt) {
   Path path(220ms);
   path.delay_of = [](size_t index) { return index == 10 ? 6s : 200ms; };
+  path.restarts = true;
   uint64_t least_speed = UINT64_MAX;
   for (int i = 0; i < 200; ++i) {
     path.play(100ms);
-    least_speed = std::min(least_speed, *path.transit.speed_to_try(150'000, kPeriod));
+    least_speed = std::min(least_speed, path.speed_limit);
   }
-  EXPECT_GE(least_speed, 150'000 * 1s / 200ms);
+  EXPECT_GE(least_speed, Media().segment_budget(3) * 1s / 200ms);
+}
+
+TEST(Transit, OnlyHeavyLossesLimitTheSpeedAndThatWearsOff) {
+  Path path(80ms);
+  path.resends_of_each = 2;
+  path.play(10s);
+  EXPECT_EQ(path.speed_limit, UINT64_MAX);
+  path.resends_of_each = 60;
+  path.play(10s);
+  EXPECT_EQ(path.speed_limit, Media().segment_budget(3) * 1s / 350ms);
+  path.resends_of_each = 0;
+  path.play(40s);
+  EXPECT_EQ(path.speed_limit, UINT64_MAX);
+}
+
+TEST(Transit, TheLimitOfAFreshStartDoesNotOutlastIt) {
+  Path path(80ms);
+  path.restarts = true;
+  path.delay_of = [](size_t) { return 300ms; };
+  path.play(5s);
+  EXPECT_LT(path.speed_limit, Media().segment_budget(3) * 1s / 190ms);
+  path.restarts = false;
+  path.play(1s);
+  EXPECT_EQ(path.speed_limit, UINT64_MAX);
+}
+
+TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
+  const size_t bytes = Media().segment_budget(3);
+  Path path(80ms);
+  path.resends_of_each = 60;
+  path.delay_of = [](size_t) { return 350ms; };
+  path.play(10s);
+  EXPECT_LT(path.transit.delay_of(bytes), 50ms);
+  path.delay_of = [](size_t) { return 450ms; };
+  path.play(10s);
+  EXPECT_GT(path.transit.delay_of(bytes), 440ms);
 }
 
 TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {

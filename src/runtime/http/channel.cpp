@@ -89,9 +89,12 @@ size_t Channel::unacknowledged() const {
   return tls_ ? tls_->session.plain_bytes(bytes + held()) : bytes;
 }
 
+void Channel::limit_speed(uint64_t bytes_per_s) const {
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
+}
+
 // BBR starts afresh when it is chosen anew.
-void Channel::probe_speed(uint64_t most_bytes_per_s) const {
-  ::setsockopt(socket_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &most_bytes_per_s, sizeof most_bytes_per_s);
+void Channel::probe_speed() const {
   std::array<char, 16> name{};
   socklen_t size = name.size();
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);

@@ -43,7 +43,8 @@ class Channel {
   // Bytes that were taken and that the client has not acknowledged, without TLS's own.
   size_t unacknowledged() const;
   Flight flight() const;
-  void probe_speed(uint64_t most_bytes_per_s) const;
+  void limit_speed(uint64_t bytes_per_s) const;
+  void probe_speed() const;
   uint8_t address_hash() const;
 
  private:

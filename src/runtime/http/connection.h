@@ -51,7 +51,8 @@ class Connection : public Pollable {
   size_t queued() const { return backlog_ ? backlog_->bytes + channel_.held() : 0; }
   size_t unacknowledged() const { return (backlog_ ? backlog_->bytes : 0) + channel_.unacknowledged(); }
   Flight flight() const;
-  void probe_speed(uint64_t most) const { channel_.probe_speed(most); }
+  void limit_speed(uint64_t most) const { channel_.limit_speed(most); }
+  void probe_speed() const { channel_.probe_speed(); }
   uint8_t address_hash() const { return channel_.address_hash(); }
 
   Poller& poller_;

@@ -42,8 +42,10 @@ class Socket {
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
   virtual Flight flight() { return {unsent()}; }
-  // Has TCP find the path's speed afresh, up to this.
-  virtual void probe_speed(uint64_t /*most_bytes_per_s*/) {}
+  // Has TCP send no faster than this.
+  virtual void limit_speed(uint64_t /*bytes_per_s*/) {}
+  // Has TCP find the path's speed afresh.
+  virtual void probe_speed() {}
   // Equal for clients behind one address.
   virtual uint8_t address_hash() const { return 0; }
   // Closes after what was sent. No more messages come, and the session is destroyed later.

@@ -62,7 +62,8 @@ class WebSocket : public Connection, public Socket {
 
   size_t unsent() override { return unacknowledged(); }
   Flight flight() override { return Connection::flight(); }
-  void probe_speed(uint64_t most) override { Connection::probe_speed(most); }
+  void limit_speed(uint64_t most) override { Connection::limit_speed(most); }
+  void probe_speed() override { Connection::probe_speed(); }
   uint8_t address_hash() const override { return Connection::address_hash(); }
 
   void close() override {
