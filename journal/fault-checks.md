@@ -208,3 +208,26 @@ The machine was shared and busy. Replacements that are not named here were accep
 
 The runs with stalling viewers 220 ms away also failed with today's checks, in all four runs. Three had a p99 from tap to display of 1.88 to 1.89 s against 1.86 s,
 and with seed 7 a viewer had to refuse a tap itself.
+
+## A review of the later replacements
+
+This is a model-made review too, by a model that had written none of these changes. It only read the code and the commits, and ran nothing. No lax check has been tightened since.
+
+| Still lax | How | The strict form |
+|---|---|---|
+| The auditor's `join`, after a viewer's dark or lossy link | Only a Switch's answer ends the excuse early. Without a tap, the edge gets the trouble's whole length after the repair, even if nothing was lost or a vote has been answered since. The promises name no such time. The doctored record has 0.5 s of darkness, and does not test the early end. `back_to_live` still bounds the picture | Excuse only a connection that sent something during the trouble, until any such request is answered |
+| The auditor's `hold`, under a slow stage cell | An edge counts as dry by what it delivered, not by what it got. One that wrongly stops serving everybody for 1 s thus excuses itself, even while a healthy cell cuts its battles. No doctored record covers the new excuse. `apart` still judges the spared battles | Excuse it only if all of that edge's live battles are on the slow cell |
+| The auditor's silences, while an edge is in doubt | They are not recorded, so `hold` neither judges nor counts them. That used to need a repeated Join. Now an open tap or vote at the end of a silence is enough, and it lasts until the edge answers | Record them, timed from the edge's last real word |
+| `KeptConnection`, for a tap that is stuck behind a vote | Its first draft wanted the tap to succeed. Allowing a refusal is right, as `switch` does and the bar leaves out those 5 s. But it takes any code, and never calls `finish`, so no promise is judged, nor that the old layout goes on | Name the allowed codes, and judge the findings |
+| `bitrate`, for a segment that the viewer ignores | It is metered at its own rung if the viewer ever asked for one that high, in any battle and however long ago. The promise allows the higher rung only around a size change. The auditor does not even look for a request | Allow only the rungs of the requests that the last Join overtook |
+| The two disk tests in which a stage node must lead again | Both other members now restart before the result is read. A node that copied its missing results only when a peer restarts would pass | See that the store is whole before those restarts |
+| The HLS gap | It no longer requires that any segment is listed after the lost one | Require the next index's plain entry |
+
+| Accepted | Why |
+|---|---|
+| The auditor's own stall is no spell. A simulated client's resends back off without a cap | Both are stricter |
+| The doctored records of `apart`, `no_majority` and `bridge_cause` allow for the auditor's stalls | The checks are unchanged, and without stalls so are the lies. For `apart`, the cause of the miss was only inferred |
+| The clients' traces for an overdue picture and a refused tap | The tapping traces are as before, with one more Hold. The racing traces follow the new rules as exactly |
+| `ZoneLoss` asks its 3 s only of viewers that use the edges that they are told | The promises set no such limit. The other viewers stay, under every promise and the limit on the way back |
+| A stall's speed limit is read from `new_speed_limit` | The bound of 200 ms is the same. It would pass with no limit at all, but another test requires one |
+| The token fuzzer's expiry, the playlist's `Cache-Control`, the unknown codec version, and the HLS tests' nginx | Each follows a deliberate change, and no assertion is weaker. The new cache key is the documented one |
