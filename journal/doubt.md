@@ -50,3 +50,12 @@ suspends them for many, so it won. `docs/performance.md` has the figures of the 
 - **Keeping a leader through a blackout** was tried and dropped. It cured no seed, and a leader that is cut off would have stayed for 10 s. It now waits 0.6 s in place of 0.3 s, which outlasts a lag.
 
 We expected about 1,000 lines to go. Starvation and the guess at an audience went, but the tree of watches and the door came, and the code is no shorter.
+
+## What is open
+
+- **A blackout of 3 s takes 3.0 to 3.75 s,** where the first form mostly took 2.0 to 2.5 s. Between the two came the door and the viewer's rule that ignores an overdue picture and joins again. The second
+  is the likelier cause, as a resumed run waits a period, but the two were not measured apart.
+- **A lag makes a close late.** The blank vote that proves the way takes over a second at 150 ms a hop, and a battle in which no real vote waited has no spell to allow for that.
+- **Seven of the seeds 3000001 to 3020000 failed** at `0e24a8b`. 3010483 shows a picture of 3.7 s as young after a blackout and a paused VM. 3004438 and 3010484 save no vote in time afterwards, and 3002164 none within 2 s.
+  3002458 is back to live 8 ms late. Packets stay up in 3013764, and links in 3018533. None lost or doubled a vote.
+- **The auditor** still finds refused taps and late returns after all edges have been cut off for seconds (`--seed 203 --drills close-one,close-edge`). Ready came 2.5 s after the repair, since doubt holds it back.

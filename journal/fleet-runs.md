@@ -73,10 +73,28 @@ VMs of 8 cores, as `docs/scaling.md` describes. "Faults" is the scenario's `-mac
 | 116 | The last four runs |
 | 611 | In all |
 
-## What is open
+## What was open at 0.2.0
 
 - **The breakdowns.** On 250 machines the first to fall silent for good was m247, the home of one of the two largest battles, which had no cell member. Far edges had
   links straight to its mixers. An edge that finds a segment late asks a second upstream, and the home's mixers are next in its list after two relays. So a
   thousand edges may turn to one link at once. On 62 and 96 machines the first were machines with a stage node. Neither guess was tested.
 - **CPU.** An experiment on `39e465f` carried 18,000 viewers a core, and these runs 12,000 to 13,800. Edges and mixers each cost about 1.3 times as much.
   The two were not run on the same machines, so slower processors and slower code are not told apart.
+
+## After doubt
+
+[Doubt](doubt.md) explains the breakdowns. The runs below have the stricter checks, and `docs/scaling.md` has their waits. Together with three failed starts they cost 225 core-hours.
+
+| Commit | Run | Outcome |
+|---|---|---|
+| `21d9778` | `blackout.toml`, 48 machines | Recovered. A late close, and `bitrate` once |
+| `21d9778` | `peak-machines.toml` on 34, and `peak.toml` on 8 | `gapless` 83 and `switch` 1, and `gapless` 74 |
+| Shortly after | `peak.toml` on 8, printing each unexcused bridge | `gapless` 48. All that were printed were slow viewers at 28 kbit/s on a rung of 15 or 20, whose bytes came in bursts |
+| Shortly after | `top-battle-machines.toml` on 42 | The generator fell 6 s behind, and 967,853 timely votes missed the close. 0.2.0 was run on 60 |
+| `67a7b52`, with a slow viewer's buffer of at least 2,500 bytes | `peak-machines.toml` on 34, and `peak.toml` on 8 | No bridge, but `bar_fresh` 340 and 197, and back to live 0.5 s late. Not kept |
+| `b347244` | `blackout.toml`, 48 machines | Recovered. A late close, `bitrate` 5 and `switch` 2 |
+
+A slow viewer's buffer is either too small for its link's speed or hides its backlog from the edge. Reports from the viewer should end that. We did not go to 250 machines, since the run on 8 does not pass.
+
+Release 0.2.0 passed `peak.toml` on 8, 32 and 62 machines with tap to display of 0.80 to 0.81 s, `peak-machines.toml` on 10 and 34, `top-battle-machines.toml` on 60, and `peak-steady.toml` on 32, where a
+machine's packets climbed from 22,700 to 39,600 a second in six minutes. A stage node had 57, 203 and 356 links on 8, 32 and 62 machines.
