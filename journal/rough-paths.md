@@ -49,6 +49,15 @@ For dips, all viewers had a link of 16 times their bitrate, which fell to 0.67 t
 | A dip, behind a queue of 100 ms | 0.99, 5.2% stalls | 0.99, 5.5% stalls |
 | `rough-phones.toml`: stalls, and breaks of `bar_fresh`, `switch` and `bitrate` | 1.9%, 223, 13, 1,211 | 2.0%, 208, 8, 834. Option 8 had 2.1%, 141, 11, 1,012 |
 
+## A limit that outlived its picture
+
+The auditor once found a viewer bridged 4 s after its link had stopped losing packets. Our first guess was that the edge had waited too long for a tap's layout, but the late
+picture had been due before the tap. The viewer had stepped up from pictures of 2,375 bytes to 9,500. The first large one came on time, and the second 1.15 s later, which is
+9,500 bytes at the small ones' limit. Linux lowers its pace as soon as the limit falls, but raises it only with an acknowledgement, and small pictures got no restart.
+
+Two sockets on loopback showed the same: the picture after a step up took 0.34 s, and under 0.01 s with a restart. So a step up under a limit now restarts BBR at any size.
+Side by side, the auditor's `live-lossy` drill failed 3 of 9 runs before, and none of 9 afterwards.
+
 ## What remains
 
 - `rough-phones.toml` fails, with refused taps and a way back to live that is 13 to 15 s late. Without its proxy no promise broke, but taps were still just over their limit of 1.38 s.

@@ -81,10 +81,7 @@ Time Outlet::take(Time now, std::string& out) {
 void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
                           absl::FunctionRef<Time()> clock) {
   const bool trailed = transit_.needs_trailers(segment.bytes.size());
-  // A BBR that has settled takes seconds to raise its speed. It can take one resent packet for the path's
-  // speed, and it stops a connection that is never idle for a round trip every 10 s.
-  const bool restart =
-      (pacer_.rising() || trailed || transit_.following()) && transit_.may_restart(segment.bytes.size());
+  const bool restart = transit_.needs_restart(segment.bytes.size(), pacer_.rising());
   if (picture) {
     if (const auto speed = transit_.new_speed_limit(segment.bytes.size(), pacer_.period(), restart))
       socket_.limit_speed(*speed);

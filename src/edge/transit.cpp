@@ -108,6 +108,16 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   return !overdue || (repairing() && missing_ <= pacer.bytes_in(kJitter));
 }
 
+// A BBR that has settled takes seconds to raise its speed. It can take one resent packet for the path's
+// speed, and it stops a connection that is never idle for a round trip every 10 s.
+bool Transit::needs_restart(size_t bytes, bool rising) const {
+  // In the middle of a repair, it would keep the repair's small window.
+  if (last_.recovering) return false;
+  // A raised limit takes effect only with the next acknowledgement, or with a restart.
+  if (rising && least_sending_ > 0us) return true;
+  return bytes > kFirstFlightBytes && (rising || needs_trailers(bytes) || following());
+}
+
 // A policer or a short queue drops much of a burst, which BBR does not heed. So heavy losses spread the next
 // pictures out, and that wears off. It is kept as a time, so that it holds no higher rung back.
 std::optional<uint64_t> Transit::new_speed_limit(size_t bytes, Duration period, bool restart) {

@@ -32,8 +32,8 @@ class Transit {
 
   // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
   bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
-  // Whether TCP may start afresh. In the middle of a repair, it would keep the repair's small window.
-  bool may_restart(size_t bytes) const { return bytes > kFirstFlightBytes && !last_.recovering; }
+  // Whether TCP should start afresh for a segment, which may be the first of a higher rung.
+  bool needs_restart(size_t bytes, bool rising) const;
   // Call it before each picture. Gives TCP's top speed in bytes a second, if that is to be set.
   std::optional<uint64_t> new_speed_limit(size_t bytes, Duration period, bool restart);
   // How long so many bytes would take at the pace of the last segment, aside from the round trip and from

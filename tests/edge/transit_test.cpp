@@ -140,6 +140,17 @@ TEST(Transit, OnlyHeavyLossesLimitTheSpeedAndThatWearsOff) {
   EXPECT_EQ(path.speed_limit, UINT64_MAX);
 }
 
+TEST(Transit, ASmallPictureOfAHigherRungDoesNotGoAtTheLowerRungsLimit) {
+  constexpr size_t kSmall = Transit::kFirstFlightBytes / 2;
+  Path path(80ms);
+  path.play(5s);
+  EXPECT_FALSE(path.transit.needs_restart(kSmall, true));
+  path.resends_of_each = 60;
+  path.play(5s);
+  EXPECT_TRUE(path.transit.needs_restart(kSmall, true));
+  EXPECT_FALSE(path.transit.needs_restart(kSmall, false));
+}
+
 TEST(Transit, TheLimitOfAFreshStartDoesNotOutlastIt) {
   Path path(80ms);
   path.restarts = true;
