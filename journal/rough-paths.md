@@ -56,7 +56,7 @@ picture had been due before the tap. The viewer had stepped up from pictures of 
 9,500 bytes at the small ones' limit. Linux lowers its pace as soon as the limit falls, but raises it only with an acknowledgement, and small pictures got no restart.
 
 Two sockets on loopback showed the same: the picture after a step up took 0.34 s, and under 0.01 s with a restart. So a step up under a limit now restarts BBR at any size.
-Side by side, the auditor's `live-lossy` drill failed 3 of 9 runs before, and none of 9 afterwards.
+Side by side, the auditor's `live-lossy` drill failed 3 of 9 runs before, and none of 9 afterwards. It passed 16 more.
 
 ## What remains
 
