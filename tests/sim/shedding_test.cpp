@@ -1,0 +1,118 @@
+// Edges that are full or draining, and where their viewers go.
+#include "sim/delivery.h"
+
+namespace duelcast::test {
+namespace {
+
+TEST_F(Delivery, AnEdgeShortOfCpuShedsViewersUnlessTheOthersAreAsFull) {
+  start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(900);
+  const auto edges = cluster->with_role(Role::edge);
+  const auto first = std::span<const NodeId>(edges).first(1);
+  EXPECT_EQ(shed({}, first), 0);
+  EXPECT_EQ(shed(edges, {}), 0);
+  EXPECT_EQ(shed(edges, first), 0);
+  EXPECT_GT(shed(first, first), 20);
+  cluster->run_for(3s);
+  EXPECT_LT(cluster->sim().node(first[0]).metrics().value("viewers"), 280);
+  EXPECT_EQ(total(Role::edge, "viewers"), 900);
+}
+
+TEST_F(Delivery, ALoneEdgeShedsNobody) {
+  start({.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(300);
+  cluster->run_for(3s);
+  EXPECT_EQ(shed_by_overloaded(cluster->with_role(Role::edge)), 0);
+}
+
+TEST_F(Delivery, EdgesThatRunShortOfCpuTogetherShedNobody) {
+  start({.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(900);
+  cluster->run_for(3s);
+  EXPECT_EQ(shed_by_overloaded(cluster->with_role(Role::edge)), 0);
+}
+
+TEST_F(Delivery, AnEdgeShedsNobodyToEdgesAtTheirViewerLimit) {
+  start({.edges = 8,
+         .relays = 1,
+         .mixers = 2,
+         .stage_cells = 1,
+         .tally_cells = 1,
+         .settings = {.edge_viewers = 260}});
+  crowd(size_t{8} * 260);
+  const std::array first{node_id("edge0")};
+  shed(first, {});
+  EXPECT_EQ(shed_by_overloaded(first), 0);
+}
+
+TEST_F(Delivery, AnEdgeShedsNobodyToADrainingOne) {
+  start({.edges = 2, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(300);
+  std::vector<Member> members;
+  for (const auto& [id, member] : cluster->sim().fleet().members()) members.push_back(member);
+  std::ranges::find(members, "edge1", &Member::name)->draining = true;
+  std::vector<Cell> cells;
+  for (const auto& [number, cell] : cluster->sim().fleet().cells()) cells.push_back(cell);
+  cluster->sim().change_fleet(std::make_shared<Fleet>(members, cells, Settings()));
+  cluster->run_for(8s);
+  const std::array serving{node_id("edge0")};
+  // By then the load board has caught up.
+  for (int turn = 0; turn < 100; ++turn, cluster->run_for(80ms))
+    cluster->sim().node(serving[0]).add_busy(80ms);
+  EXPECT_EQ(shed_by_overloaded(serving), 0);
+}
+
+TEST_F(Delivery, InARushOfHandshakesAnEdgeFillsUpButLeavesItsViewersRoom) {
+  start({.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(300);
+  const NodeId edge = node_id("edge0");
+  // The loop never rests, and handshakes take what the viewers leave.
+  const auto admits_with = [&](double handshake_share) {
+    cluster->edge(edge)->edge.count_connections(300, 20'000, handshake_share);
+    for (int turn = 0; turn < 200; ++turn, cluster->run_for(25ms)) cluster->sim().node(edge).add_busy(25ms);
+    return growth(Role::edge, R"(joins_total{outcome="joined"})", [&] {
+             cluster->add_viewer().join(battle, {});
+             cluster->run_for(100ms);
+           }) > 0;
+  };
+  EXPECT_TRUE(admits_with(0.3));
+  EXPECT_FALSE(admits_with(0.05));
+  EXPECT_TRUE(admits_with(0.3));
+}
+
+TEST_F(Delivery, ADrainingEdgeHandsItsViewersOverWithoutAGap) {
+  start();
+  const auto people = crowd(30);
+  for (Part* part : cluster->sim().node(node_id("edge0")).parts()) part->on_drain();
+  cluster->run_for(4s);
+  EXPECT_EQ(cluster->sim().node(node_id("edge0")).metrics().value("viewers"), 0);
+  EXPECT_EQ(total(Role::edge, "viewers"), 30);
+}
+
+TEST_F(Delivery, AFullEdgeSendsViewersOnAndKeepsItsOwn) {
+  Shape shape = kSmallCluster;
+  shape.settings.edge_viewers = 4;
+  start(shape);
+  for (int i = 0; i < 10; ++i) cluster->join(battle, {}, 0);
+  EXPECT_EQ(cluster->sim().node(node_id("edge0")).metrics().value("viewers"), 4);
+  EXPECT_EQ(total(Role::edge, "viewers"), 10);
+}
+
+TEST_F(Delivery, AnEdgeThatRunsLateTakesNoMoreViewersUntilItHasCaughtUp) {
+  start({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1});
+  crowd(260);
+  SimViewer* late_comer = nullptr;
+  for (int stall = 0; stall < 20; ++stall) {
+    cluster->sim().pause(node_id("edge0"), true);
+    if (stall == 10) (late_comer = &cluster->add_viewer())->join(battle, {});
+    cluster->run_for(90ms);
+    cluster->sim().pause(node_id("edge0"), false);
+    cluster->run_for(10ms);
+  }
+  EXPECT_EQ(total(Role::edge, "viewers"), 260);
+  EXPECT_GT(total(Role::edge, R"(joins_total{outcome="refused"})"), 0);
+  cluster->await("the refused viewer's join", [&] { return !late_comer->segments.empty(); });
+}
+
+}  // namespace
+}  // namespace duelcast::test
