@@ -246,6 +246,14 @@ check::Findings Cluster::finish() {
   return check::judge(recorder_.record());
 }
 
+double Cluster::total(Role role, const std::string& metric) {
+  double sum = 0;
+  for (const NodeId id : with_role(role)) {
+    if (sim().running(id)) sum += sim().node(id).metrics().value(metric);
+  }
+  return sum;
+}
+
 NodeId Cluster::busiest(Role role, const BattleId& battle) {
   std::pair<uint64_t, NodeId> best{0, NodeId::none};
   for (const NodeId id : with_role(role)) {

@@ -61,6 +61,8 @@ class Cluster : public Machines {
   }
   // The running node of that role which does most for the battle.
   NodeId busiest(Role role, const BattleId& battle);
+  // Over the running nodes of that role.
+  double total(Role role, const std::string& metric);
 
   // On every node of its machine. See Sim.
   void slew_clock(NodeId id, Duration by, int one_in = 12);

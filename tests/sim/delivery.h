@@ -30,19 +30,11 @@ class Delivery : public testing::Test {
     return people;
   }
 
-  double total(Role role, const std::string& metric) {
-    double sum = 0;
-    for (const NodeId id : cluster->with_role(role)) {
-      if (cluster->sim().running(id)) sum += cluster->sim().node(id).metrics().value(metric);
-    }
-    return sum;
-  }
-
   // How much a metric grows while the action runs.
   double growth(Role role, const std::string& metric, const std::function<void()>& action) {
-    const double before = total(role, metric);
+    const double before = cluster->total(role, metric);
     action();
-    return total(role, metric) - before;
+    return cluster->total(role, metric) - before;
   }
 
   double requests_in_storm(size_t viewers) {
@@ -73,7 +65,7 @@ class Delivery : public testing::Test {
   }
   double shed_by_overloaded(std::span<const NodeId> edges) { return shed(edges, edges); }
 
-  double stalls() { return total(Role::edge, "segments_late_total"); }
+  double stalls() { return cluster->total(Role::edge, "segments_late_total"); }
 
   void TearDown() override { EXPECT_EQ(cluster->finish().scores.examples(), ""); }
 

@@ -22,7 +22,7 @@ TEST_F(Delivery, AColdSwitchLandsOnTheVeryNextSegment) {
 
 TEST_F(Delivery, OnlyWatchedRenditionsAreMixedAndEachOnce) {
   start();
-  EXPECT_EQ(total(Role::mixer, kMixed), 0);
+  EXPECT_EQ(cluster->total(Role::mixer, kMixed), 0);
   auto people = crowd(30);
   people.push_back(&cluster->join(battle, {seat_focus(2), 3}));
   EXPECT_NEAR(growth(Role::mixer, kMixed, [&] { cluster->run_for(10s); }), 2 * 20, 2);
@@ -30,8 +30,9 @@ TEST_F(Delivery, OnlyWatchedRenditionsAreMixedAndEachOnce) {
   for (SimViewer* viewer : people) viewer->close();
   cluster->run_for(1s);
   EXPECT_EQ(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 0);
-  for (const Role role : {Role::edge, Role::relay, Role::mixer}) EXPECT_EQ(total(role, "renditions"), 0);
-  EXPECT_EQ(total(Role::mixer, "mixer_battles"), 0);
+  for (const Role role : {Role::edge, Role::relay, Role::mixer})
+    EXPECT_EQ(cluster->total(role, "renditions"), 0);
+  EXPECT_EQ(cluster->total(Role::mixer, "mixer_battles"), 0);
 }
 
 TEST_F(Delivery, AStormAsksTheMixersOnceOrTwiceForEachLayoutAndSubscriber) {
@@ -120,8 +121,8 @@ TEST_F(Delivery, FieldCaseMixersAreFull) {
   EXPECT_EQ(answers.count(Code::ok), 2);
   EXPECT_EQ(answers.count(Code::overloaded), 9);
   EXPECT_EQ(growth(Role::edge, "segments_late_total", [&] { cluster->run_for(3s); }), 0);
-  EXPECT_EQ(total(Role::mixer, "renditions"), 3);
-  EXPECT_LE(total(Role::mixer, "mix_queue_jobs"), 3);
+  EXPECT_EQ(cluster->total(Role::mixer, "renditions"), 3);
+  EXPECT_LE(cluster->total(Role::mixer, "mix_queue_jobs"), 3);
 }
 
 TEST_F(Delivery, ABattleThatOutgrowsOneMixerSpillsToTheOthers) {
@@ -167,7 +168,8 @@ TEST_F(Delivery, FieldCaseOneViewerStopsReading) {
   cluster->run_for(20s);
   EXPECT_EQ(stalls(), 0);
   // Four pictures on each edge, and ten bridges.
-  EXPECT_LE(total(Role::edge, "cached_segment_bytes"), (3 * 4 + 10 * 0.075) * spec.media.segment_budget(0));
+  EXPECT_LE(cluster->total(Role::edge, "cached_segment_bytes"),
+            (3 * 4 + 10 * 0.075) * spec.media.segment_budget(0));
   stuck.stall(false);
   cluster->run_for(4s);
   EXPECT_THAT(stuck.run_ends, testing::IsEmpty());

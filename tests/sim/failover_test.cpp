@@ -51,7 +51,7 @@ TEST_F(Delivery, AnEdgeWhoseOwnNetworkStallsKeepsItsUpstreams) {
   // Only the first few go, before enough pings are out.
   EXPECT_LE(metrics.value("upstream_moves_total"), 4);
   // Those whose players ran dry may have raced to an edge that was not stalled.
-  EXPECT_EQ(total(Role::edge, "viewers"), 20);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 20);
   EXPECT_GE(metrics.value("viewers"), 15);
 }
 
@@ -136,7 +136,7 @@ TEST_F(Delivery, ARenditionStaysWithAMixerThatIsSlowButAlive) {
     cluster->run_for(3s);
   });
   EXPECT_EQ(moves, 0);
-  EXPECT_EQ(total(Role::mixer, "renditions"), 1);
+  EXPECT_EQ(cluster->total(Role::mixer, "renditions"), 1);
 }
 
 TEST_F(Delivery, FieldCaseAStormMeetsAFrozenMixer) {

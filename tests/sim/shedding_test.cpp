@@ -15,7 +15,7 @@ TEST_F(Delivery, AnEdgeShortOfCpuShedsViewersUnlessTheOthersAreAsFull) {
   EXPECT_GT(shed(first, first), 20);
   cluster->run_for(3s);
   EXPECT_LT(cluster->sim().node(first[0]).metrics().value("viewers"), 280);
-  EXPECT_EQ(total(Role::edge, "viewers"), 900);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 900);
 }
 
 TEST_F(Delivery, ALoneEdgeShedsNobody) {
@@ -86,7 +86,7 @@ TEST_F(Delivery, ADrainingEdgeHandsItsViewersOverWithoutAGap) {
   for (Part* part : cluster->sim().node(node_id("edge0")).parts()) part->on_drain();
   cluster->run_for(4s);
   EXPECT_EQ(cluster->sim().node(node_id("edge0")).metrics().value("viewers"), 0);
-  EXPECT_EQ(total(Role::edge, "viewers"), 30);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 30);
 }
 
 TEST_F(Delivery, AFullEdgeSendsViewersOnAndKeepsItsOwn) {
@@ -95,7 +95,7 @@ TEST_F(Delivery, AFullEdgeSendsViewersOnAndKeepsItsOwn) {
   start(shape);
   for (int i = 0; i < 10; ++i) cluster->join(battle, {}, 0);
   EXPECT_EQ(cluster->sim().node(node_id("edge0")).metrics().value("viewers"), 4);
-  EXPECT_EQ(total(Role::edge, "viewers"), 10);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 10);
 }
 
 TEST_F(Delivery, AnEdgeThatRunsLateTakesNoMoreViewersUntilItHasCaughtUp) {
@@ -109,8 +109,8 @@ TEST_F(Delivery, AnEdgeThatRunsLateTakesNoMoreViewersUntilItHasCaughtUp) {
     cluster->sim().pause(node_id("edge0"), false);
     cluster->run_for(10ms);
   }
-  EXPECT_EQ(total(Role::edge, "viewers"), 260);
-  EXPECT_GT(total(Role::edge, R"(joins_total{outcome="refused"})"), 0);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 260);
+  EXPECT_GT(cluster->total(Role::edge, R"(joins_total{outcome="refused"})"), 0);
   cluster->await("the refused viewer's join", [&] { return !late_comer->segments.empty(); });
 }
 

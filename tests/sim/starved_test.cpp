@@ -83,10 +83,7 @@ class Starved : public LiveBattle {
 
   double sum_of(const std::string& name, std::initializer_list<Role> roles) {
     double sum = 0;
-    for (const Role role : roles) {
-      for (const NodeId id : cluster->with_role(role))
-        sum += cluster->sim().running(id) ? metric(id, name) : 0;
-    }
+    for (const Role role : roles) sum += cluster->total(role, name);
     return sum;
   }
 

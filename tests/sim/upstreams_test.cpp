@@ -47,19 +47,12 @@ class LateUpstreams : public testing::TestWithParam<uint64_t> {
     return noted("longest_wait_ms", longest / 1ms);
   }
 
-  double total(Role role, const std::string& metric) {
-    double sum = 0;
-    for (const NodeId id : cluster->with_role(role)) {
-      if (cluster->sim().running(id)) sum += cluster->sim().node(id).metrics().value(metric);
-    }
-    return sum;
-  }
   double mixed_per_watched() {
     return noted("mixed_per_watched", (pictures_mixed() - mixed_before_) / (cuts() - cuts_before_));
   }
   double moves() {
-    return noted("moves",
-                 total(Role::edge, "upstream_moves_total") + total(Role::relay, "upstream_moves_total"));
+    return noted("moves", cluster->total(Role::edge, "upstream_moves_total") +
+                              cluster->total(Role::relay, "upstream_moves_total"));
   }
   void TearDown() override { EXPECT_EQ(cluster->finish().scores.examples(), ""); }
 
@@ -79,8 +72,10 @@ class LateUpstreams : public testing::TestWithParam<uint64_t> {
   }
 
   // Each is watched in one layout.
-  double cuts() { return total(Role::stage, "stage_cuts_total"); }
-  double pictures_mixed() { return total(Role::mixer, kMixed) - total(Role::mixer, "bridges_mixed_total"); }
+  double cuts() { return cluster->total(Role::stage, "stage_cuts_total"); }
+  double pictures_mixed() {
+    return cluster->total(Role::mixer, kMixed) - cluster->total(Role::mixer, "bridges_mixed_total");
+  }
 
   double mixed_before_ = 0;
   double cuts_before_ = 0;
@@ -93,7 +88,7 @@ TEST_P(LateUpstreams, FieldCaseAMixerCannotReachTheStage) {
   EXPECT_LE(longest_wait(10s), kUnnoticedMs);
   part(mixer, Role::stage, false);
   cluster->run_for(5s);
-  EXPECT_EQ(total(Role::edge, "segments_late_total"), 0);
+  EXPECT_EQ(cluster->total(Role::edge, "segments_late_total"), 0);
   EXPECT_EQ(cluster->busiest(Role::mixer, battle), mixer);
   EXPECT_LT(mixed_per_watched(), 1.05);
 }
@@ -115,7 +110,7 @@ TEST_P(LateUpstreams, ARelayCannotReachTheMixers) {
   EXPECT_LE(longest_wait(10s), kUnnoticedMs);
   part(relay, Role::mixer, false);
   cluster->run_for(5s);
-  EXPECT_EQ(total(Role::edge, "segments_late_total"), 0);
+  EXPECT_EQ(cluster->total(Role::edge, "segments_late_total"), 0);
   EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
@@ -145,7 +140,7 @@ TEST_P(LateUpstreams, MixersThatAreOftenLateCauseLittleWaste) {
 
 TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
   start(20, 12);
-  const double requests = total(Role::mixer, "origin_requests_total");
+  const double requests = cluster->total(Role::mixer, "origin_requests_total");
   for (const NodeId edge : cluster->with_role(Role::edge)) {
     cluster->sim().isolate(edge, true);
     cluster->run_for(600ms);
@@ -153,7 +148,7 @@ TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
     cluster->run_for(2s);
   }
   EXPECT_LE(moves(), 5);
-  EXPECT_LE(total(Role::mixer, "origin_requests_total") - requests, 10);
+  EXPECT_LE(cluster->total(Role::mixer, "origin_requests_total") - requests, 10);
 }
 
 TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
@@ -166,7 +161,7 @@ TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
   cluster->recorder().end_outage(check::Fault::Kind::role, cluster->now());
   cluster->run_for(10s);
   EXPECT_LE(moves(), 5);
-  EXPECT_EQ(total(Role::mixer, "mixer_battles"), 20);
+  EXPECT_EQ(cluster->total(Role::mixer, "mixer_battles"), 20);
   EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
