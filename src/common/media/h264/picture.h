@@ -15,7 +15,6 @@ struct Rect {
   int width = 0;
   int height = 0;
 
-  Rect inset(int by) const { return {x + by, y + by, width - 2 * by, height - 2 * by}; }
   bool operator==(const Rect&) const = default;
 };
 
