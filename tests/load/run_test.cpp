@@ -91,7 +91,7 @@ TEST_F(LoadRun, TapsAndVotesWaitForAPicture) {
              {kind = "burst", at_s = 0.5, battles = [1, 1], count = 150}])";
   const json::value report = expect_promises_kept("--local");
   EXPECT_EQ(report.at("votes_counted"), 150);
-  EXPECT_EQ(report.at_pointer("/incidents/taps held until there was a picture"), 20);
+  EXPECT_EQ(report.at_pointer("/incidents/taps held until there was a run"), 20);
   const json::value& taps = report.at_pointer("/promises/switch");
   EXPECT_GE(taps.at("checked").as_int64() + taps.at("excused").as_int64(), 20);
 }

@@ -315,7 +315,7 @@ void Witness::on_connection_lost(Time now, const Error& /*error*/) {
 void Witness::on_tap(Time now, const client::Tap& tap) {
   newest_tap_ = tap.number;
   top_rung_asked_ = std::max<uint8_t>(top_rung_asked_, tap.layout.rung());
-  link_.ask(now, *media_, tap.layout);
+  if (media_) link_.ask(now, *media_, tap.layout);
 }
 
 void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
@@ -325,7 +325,7 @@ void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
     return;
   }
   if (tap.number == newest_tap_) {
-    link_.ask(now, *media_, layout_);
+    if (media_) link_.ask(now, *media_, layout_);
     if (code == Code::superseded) {
       scores().violate(Promise::switching, "a tap was superseded, but no other followed it");
     }

@@ -53,7 +53,7 @@ void Viewer::send_tap(uint16_t number, Layout layout, Duration age) {
 }
 
 bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
-  if (!watching()) return false;
+  if (!has_run()) return false;
   const Tap tap{next_tap_++, layout, now, intent};
   taps_.push_back({tap, tap.number});
   send_tap(tap.number, layout, 0s);

@@ -78,7 +78,7 @@ class Viewer final : public Client {
   // Ends any run and starts another, on the same connection if there is one. It tries until it is served or
   // gets a lasting refusal.
   void join(Time now, const BattleId& battle, Layout layout, Intent intent);
-  // False, with nothing sent, unless watching().
+  // False, with nothing sent, unless has_run(). During a join the tap goes right behind it.
   bool switch_to(Time now, Layout layout, Intent intent);
   // Ends the run. The connection and the open votes stay.
   void leave(Time now);
@@ -93,6 +93,7 @@ class Viewer final : public Client {
   size_t open_votes() const { return votes_.size(); }
   void set_vote_timeout(Duration timeout) { vote_timeout_ = timeout; }
 
+  bool has_run() const { return run_ != RunState::none; }
   // Whether a run is open and has brought a segment. It stays true while the viewer resumes.
   bool watching() const { return next_index_.has_value(); }
   const BattleId& battle() const { return battle_; }

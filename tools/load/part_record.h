@@ -21,7 +21,7 @@ struct RunIdentity {
   bool operator==(const RunIdentity&) const = default;
 };
 
-inline constexpr const char* kHeldTaps = "taps held until there was a picture";
+inline constexpr const char* kHeldTaps = "taps held until there was a run";
 
 struct PartRecord {
   RunIdentity run;

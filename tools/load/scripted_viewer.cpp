@@ -75,6 +75,11 @@ void ScriptedViewer::join() {
   viewer_.join(now, context_.platform.id(battle_), ask_for(layout_), *wish_);
   state_ = State::voting;
   if (!viewer_.connected()) alarm_.set_by(widen_at_ = now + kWidenAfter);
+  for (const Action& action : std::exchange(held_, {})) {
+    const bool is_vote =
+        action.kind == Action::Kind::vote_background || action.kind == Action::Kind::vote_burst;
+    is_vote ? held_.push_back(action) : tap(now, action);
+  }
 }
 
 void ScriptedViewer::leave(Time now) {
@@ -110,7 +115,7 @@ void ScriptedViewer::hold_packets(Time now, Time until) {
 
 void ScriptedViewer::tap(Time now, const Action& action) {
   const PlannedBattle& planned = context_.plan[battle_];
-  if (dropped() || !viewer_.watching() || state_ == State::moving) return hold(action, kHeldTaps);
+  if (dropped() || !viewer_.has_run() || state_ == State::moving) return hold(action, kHeldTaps);
   Layout wanted = viewer_.wanted_layout();
   wanted.size &= ~protocol::kAutoSize;
   const Layout layout = pool_.tastes_.for_switch(action, wanted, planned.hosts);
