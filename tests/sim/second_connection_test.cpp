@@ -63,6 +63,7 @@ TEST_P(SecondConnection, CarriesTheVotesWithinTheBitrateCapWhileThePictureStays)
     longest_wait = {};
     vote_for(25s);
     EXPECT_LT(longest_wait, 500ms);
+    EXPECT_LE(viewer->client().open_votes(), GetParam() / 2 + 1);
     EXPECT_LT(cluster->now() - viewer->last_picture, 1s);
     EXPECT_EQ(viewer->lost_connections, 0);
     expect_bitrate_and_votes_kept();
