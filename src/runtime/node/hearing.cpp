@@ -13,9 +13,11 @@ constexpr Duration kDeaf = 200ms;
 // TCP's resends are then so far apart that new connections come sooner.
 constexpr Duration kLongestDeafness = 10s;
 // About different machines, and within the time of doubt.
-constexpr size_t kFalseAlarms = 3;
+constexpr int kFalseAlarms = 3;
 // After an outage, links come back one by one as TCP resends.
 constexpr Duration kDoubt = Hearing::kLoss;
+// A machine whose false alarms are closer together is itself at fault.
+constexpr Duration kAlarmsApart = 10s;
 
 }  // namespace
 
@@ -41,13 +43,19 @@ void Hearing::heard(Time now, NodeId peer, Duration waited) {
   const Time deaf_since = std::exchange(deaf_since_, kNever);
   if (deaf_since != kNever && (false_alarm || now >= deaf_since + kSilence)) {
     spdlog::warn("this node heard no other machine for {} ms", (now - deaf_since + kDeaf) / 1ms);
+    alarms_.clear();
     excused_until_ = now;
     doubt_until_ = now + kDoubt;
   }
-  if (!false_alarm) return;
-  false_alarms_[*machine] = now;
-  absl::erase_if(false_alarms_, [&](const auto& alarm) { return alarm.second < now - kDoubt; });
-  if (false_alarms_.size() >= kFalseAlarms) doubt_until_ = now + kDoubt;
+  if (false_alarm) note_false_alarm(now, *machine);
+}
+
+void Hearing::note_false_alarm(Time now, size_t machine) {
+  absl::erase_if(alarms_, [&](const auto& entry) { return entry.second.last <= now - kAlarmsApart; });
+  const auto [alarms, is_news] = alarms_.try_emplace(machine, Alarms{.first = now});
+  alarms->second.last = now;
+  const auto recent = [&](const auto& entry) { return entry.second.first >= now - kDoubt; };
+  if (is_news && std::ranges::count_if(alarms_, recent) >= kFalseAlarms) doubt_until_ = now + kDoubt;
 }
 
 Hearing::Verdict Hearing::judge(Time now, NodeId peer, Time last_heard, bool healthy) {

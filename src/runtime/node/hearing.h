@@ -13,7 +13,7 @@ namespace duelcast {
 // One silent peer has failed. When many fall silent at once, the fault is more likely this node's or the
 // network's, and replacing them would only add to it. So the node is *in doubt* while it hears no other
 // machine, and for a while after several that seemed gone have spoken again. The dead never count as that,
-// however many they are.
+// however many they are, and one that keeps coming and going counts once.
 class Hearing {
  public:
   // A link in use that brings nothing for the first span is `silent`, and after the second it is `lost`.
@@ -40,14 +40,21 @@ class Hearing {
     // Empty on this node's own machine.
     std::optional<size_t> machine;
   };
+  // An unbroken series of times when a machine spoke after a silence. Only the first counts.
+  struct Alarms {
+    Time first;
+    Time last;
+  };
+
+  void note_false_alarm(Time now, size_t machine);
 
   absl::flat_hash_map<NodeId, Peer> peers_;
   std::array<Time, kRoles.size()> by_role_{};
   Time last_from_afar_;
   // The machines that have been awaited in vain since then.
   absl::flat_hash_set<size_t> awaited_;
-  // When each last spoke after a silence.
-  absl::flat_hash_map<size_t, Time> false_alarms_;
+  // By machine, since this node was last deaf.
+  absl::flat_hash_map<size_t, Alarms> alarms_;
   Time deaf_since_ = kNever;
   // The end of the last deafness that was not the peers' fault.
   Time excused_until_;

@@ -1,0 +1,91 @@
+// Machines that keep coming and going, and lags that repeat, leave the healthy ones out of doubt.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+#include "sim/level.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr size_t kServing = 3;
+
+// So many idle edges flap, and are paused for so many ms at a time.
+class Flapping : public testing::TestWithParam<std::tuple<size_t, int>> {
+ protected:
+  void start(uint64_t seed) {
+    spdlog::set_level(spdlog::level::critical);
+    const size_t edges = kServing + std::get<0>(GetParam());
+    cluster.emplace(Shape{.edges = edges, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1},
+                    seed);
+    const BattleId battle = cluster->create();
+    std::vector<std::string> urls;
+    for (size_t i = 0; i < kServing; ++i) urls.push_back(cluster->member(edge(i)).url);
+    for (size_t i = kServing; i-- > 0;) {
+      viewer = &cluster->join(battle, {}, i);
+      viewer->use_edges(urls);
+    }
+    for (size_t i = kServing; i < edges; ++i) flap(edge(i));
+  }
+
+  static NodeId edge(size_t number) { return node_id("edge" + std::to_string(number)); }
+
+  void flap(NodeId id) {
+    const Duration paused = std::get<1>(GetParam()) * 1ms;
+    cluster->sim().pause(id, true);
+    cluster->sim().after(paused, [this, id] { cluster->sim().pause(id, false); });
+    cluster->sim().after(paused + 100ms, [this, id] { flap(id); });
+  }
+
+  std::optional<Cluster> cluster;
+  SimViewer* viewer = nullptr;
+};
+
+TEST_P(Flapping, AViewerLeavesAFrozenEdgeAsQuicklyAsEver) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    start(seed);
+    cluster->run_for(6s);
+    for (int look = 0; look < 60; ++look) {
+      cluster->run_for(100ms);
+      ASSERT_FALSE(cluster->sim().node(edge(1)).in_doubt()) << seed;
+    }
+    cluster->sim().pause(edge(0), true);
+    cluster->run_for(50ms);
+    const Time frozen = cluster->now();
+    cluster->await("a picture", [&] { return viewer->last_picture > frozen; });
+    EXPECT_LT(cluster->now() - frozen, 1500ms) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Edges, Flapping,
+                         testing::Combine(testing::Values(3, 7), testing::Values(600, 1300)));
+
+// So many ms are added to each packet's way, for 1.5 s in every 4 s.
+class RepeatedLags : public testing::TestWithParam<int> {};
+
+TEST_P(RepeatedLags, LeaveNoMoreWorkThanBefore) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster({.edges = 6, .relays = 6, .mixers = 6, .stage_cells = 2, .tally_cells = 1, .machines = 6});
+  std::vector<SimViewer*> viewers;
+  for (client::EdgeNumber edge = 0; edge < 6; ++edge) {
+    const BattleId battle = cluster.create();
+    for (client::EdgeNumber i = 0; i < 3; ++i) viewers.push_back(&cluster.join(battle, {}, (edge + i) % 6));
+  }
+  cluster.run_for(3s);
+  const Level before = Level::measure(cluster, 2s);
+  for (int lag = 0; lag < 5; ++lag) {
+    cluster.lag(GetParam() * 1ms);
+    cluster.run_for(1500ms);
+    cluster.lag(0ms);
+    cluster.run_for(2500ms);
+    for (const SimViewer* viewer : viewers) EXPECT_LT(cluster.now() - viewer->last_picture, 1s) << lag;
+  }
+  cluster.run_for(8s);
+  EXPECT_EQ(Level::measure(cluster, 5s).risen_from(before), "");
+  EXPECT_EQ(cluster.finish().scores.examples(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Ms, RepeatedLags, testing::Values(150, 300, 500), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test
