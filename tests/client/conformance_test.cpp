@@ -1,4 +1,4 @@
-// Plays the conformance traces to the C++ viewer. docs/conformance.md describes their format.
+// Plays the conformance traces to the C++ viewer. tests/conformance/README.md has the format.
 #include <absl/strings/str_join.h>
 
 #include <filesystem>
@@ -25,7 +25,7 @@ struct TraceStep {
 struct Traces {
   Traces() {
     for (const auto& file : std::filesystem::directory_iterator(DUELCAST_SOURCE_DIR "/tests/conformance"))
-      read(file);
+      if (file.path().extension() == ".txt") read(file);
   }
 
   void read(const std::filesystem::path& file) {

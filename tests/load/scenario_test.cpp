@@ -92,7 +92,7 @@ TEST(Scenario, ABadFileIsRefusedWithItsLineAndKey) {
 
 TEST(Sizing, EveryShippedScenarioGetsAClusterThatHoldsItsConnections) {
   for (const auto& file : std::filesystem::recursive_directory_iterator(kScenarios)) {
-    if (file.is_directory()) continue;
+    if (file.path().extension() != ".toml") continue;
     for (const size_t cores : {2, 32}) {
       const Scenario scenario = read_scenario(file, 0.02);
       const Sizing sizing = size_for(scenario, cores);

@@ -1,4 +1,4 @@
-// Plays the conformance traces to a JavaScript viewer, on a clock and sockets of its own. See docs/conformance.md.
+// Plays the conformance traces to a JavaScript viewer, on a clock and sockets of its own. See tests/conformance.
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { setImmediate as settle } from "node:timers/promises";
@@ -6,7 +6,7 @@ import { CODES, VERDICTS } from "../../web/client/messages.js";
 
 const FOLDER = new URL("../conformance/", import.meta.url);
 const blocks = { let: new Map(), steps: new Map(), trace: new Map() };
-for (const file of readdirSync(FOLDER)) {
+for (const file of readdirSync(FOLDER).filter((name) => name.endsWith(".txt"))) {
   let block;
   for (const [number, line] of readFileSync(new URL(file, FOLDER), "utf8").split("\n").entries()) {
     const [verb, ...words] = line.match(/"[^"]*"|\S+/g) ?? ["#"];

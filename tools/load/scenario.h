@@ -1,4 +1,4 @@
-// A scenario file, as docs/scenario-format.md defines it.
+// A scenario file, as scenarios/README.md defines it.
 #pragma once
 
 #include <algorithm>

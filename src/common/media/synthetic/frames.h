@@ -1,4 +1,4 @@
-// The synthetic frames of docs/protocol.md, for hosts, viewers and the mixer.
+// The synthetic frames of README.md, for hosts, viewers and the mixer.
 #pragma once
 
 #include <absl/functional/function_ref.h>
