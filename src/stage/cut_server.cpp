@@ -142,7 +142,7 @@ void CutServer::take_from(std::vector<Bytes>& pieces) {
   ended_.clear();
   wire::Reader reader(pieces.at(0).view());
   const auto format = reader.get<uint8_t>();
-  const bool old = format == frozen::format2::kReels;
+  const bool old = format == frozen::format2::kReels || format == frozen::format3::kReels;
   if (!old && format != kReelsFormat) return;
   while (!reader.rest().empty()) {
     const auto id = old ? frozen::thaw(reader.get<frozen::format1::BattleId>()) : reader.get<BattleId>();

@@ -12,7 +12,7 @@ namespace {
 
 // Covers the tables and the encoding of Battle. Rows of format 1 stay as they are, so each later one says its
 // own.
-constexpr uint8_t kStoreFormat = 2;
+constexpr uint8_t kStoreFormat = 4;
 // A row of format 1 begins with its battle's epoch, which is never 0.
 using RowHead = std::pair<Epoch, uint8_t>;
 constexpr RowHead kRowHead{0, kStoreFormat};
@@ -87,7 +87,9 @@ class Query {
 Battle checked_battle(Query& row) {
   if (hash64(row.bytes(0)) != row.number(1)) throw std::runtime_error("a stored result is damaged");
   wire::Reader reader(row.bytes(0));
-  if (reader.get<RowHead>() == kRowHead) return reader.get<Battle>();
+  const auto head = reader.get<RowHead>();
+  if (head == kRowHead) return reader.get<Battle>();
+  if (head == frozen::format3::kRowHead) return frozen::thaw(reader.get<frozen::format1::Battle>());
   return frozen::thaw(wire::decode<frozen::format1::Battle>(row.bytes(0)));
 }
 

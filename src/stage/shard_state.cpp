@@ -281,8 +281,10 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
   while (!reader.rest().empty()) {
     if (format == 1) {
       std::visit(applier, frozen::thaw(reader.get<frozen::format1::Step>()));
+    } else if (format == 2) {
+      applier(frozen::thaw(reader.get<frozen::format2::Step>()));
     } else {
-      applier(format == 2 ? frozen::thaw(reader.get<frozen::format2::Step>()) : reader.get<Step>());
+      applier(format == 3 ? frozen::thaw(reader.get<frozen::format3::Step>()) : reader.get<Step>());
     }
   }
 }
@@ -324,7 +326,7 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   *this = ShardState(found_);
   wire::Reader reader(pieces.at(0).view());
   const uint8_t format = read_format(reader);
-  books_ = format <= 2 ? frozen::thaw(reader.get<frozen::format1::ShardBooks>()) : reader.get<ShardBooks>();
+  books_ = format <= 3 ? frozen::thaw(reader.get<frozen::format1::ShardBooks>()) : reader.get<ShardBooks>();
   size_t next = 1;
   const auto next_chunk = [&] {
     invariant(next < pieces.size(), "a snapshot of format 1 has a piece for each chunk");
@@ -333,8 +335,10 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   while (!reader.rest().empty()) {
     if (format == 1) {
       add(frozen::thaw(reader.get<frozen::format1::BattleState>(), next_chunk), now);
+    } else if (format == 2) {
+      add(frozen::thaw(reader.get<frozen::format2::BattleState>()), now);
     } else {
-      add(format == 2 ? frozen::thaw(reader.get<frozen::format2::BattleState>()) : reader.get<BattleState>(),
+      add(format == 3 ? frozen::thaw(reader.get<frozen::format3::BattleState>()) : reader.get<BattleState>(),
           now);
     }
   }

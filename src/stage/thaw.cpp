@@ -58,6 +58,14 @@ struct Thaw : ModelThaw<Thaw> {
   static step::MakeCut of(const format2::MakeCut& old) {
     return {.serial = old.serial, .stale = old.stale, .skips = old.skips, .stopped = old.stopped};
   }
+  static step::MakeCut of(const format3::MakeCut& old) {
+    return {.serial = old.serial,
+            .stale = old.stale,
+            .skips = old.skips,
+            .stopped = old.stopped,
+            .age_ms = old.age_ms,
+            .wait_ms = old.wait_ms};
+  }
   static LaneReport of(const format1::LaneReport& old) {
     return {.serial = old.serial, .state = LaneReport::State{old.state}, .points = of(old.points)};
   }
@@ -118,6 +126,8 @@ ThawedStep thaw(const format1::Step& old) { return Thaw::one_of<ThawedStep>(old)
 
 stage::Step thaw(const format2::Step& old) { return Thaw::one_of<stage::Step>(old); }
 
+stage::Step thaw(const format3::Step& old) { return Thaw::one_of<stage::Step>(old); }
+
 stage::ShardBooks thaw(const format1::ShardBooks& old) {
   return {.last_serial = old.last_serial,
           .last_ticket = old.last_ticket,
@@ -141,20 +151,35 @@ stage::BattleState thaw(const format1::BattleState& old, const std::function<sta
 }
 
 stage::BattleState thaw(const format2::BattleState& old) {
-  stage::BattleState state{.battle = Thaw::of(old.battle),
-                           .timeline = Thaw::of(old.timeline),
-                           .maxima = Thaw::of(old.maxima),
-                           .result_cuts = old.result_cuts,
-                           .ending = old.ending,
-                           .sequence = old.sequence,
-                           .stopped_cuts = old.stopped_cuts,
-                           .lost = old.lost,
-                           .unheard = Thaw::of(old.unheard)};
+  stage::BattleState state = thaw(format3::BattleState{.battle = old.battle,
+                                                       .timeline = old.timeline,
+                                                       .maxima = old.maxima,
+                                                       .result_cuts = old.result_cuts,
+                                                       .ending = old.ending,
+                                                       .sequence = old.sequence,
+                                                       .stopped_cuts = old.stopped_cuts,
+                                                       .lost = old.lost,
+                                                       .unheard = old.unheard});
   // The grace began again at `resumed`.
   const Duration restarted = state.period() * (static_cast<int64_t>(old.resumed) - old.stopped_cuts);
   state.waited_ms = std::max<int64_t>(0, (restarted - state.voting_time()) / 1ms);
   state.age_ms = state.battle.newest.value_or(0) * (state.period() / 1ms);
   return state;
+}
+
+stage::BattleState thaw(const format3::BattleState& old) {
+  return {.battle = Thaw::of(old.battle),
+          .timeline = Thaw::of(old.timeline),
+          .maxima = Thaw::of(old.maxima),
+          .result_cuts = old.result_cuts,
+          .ending = old.ending,
+          .sequence = old.sequence,
+          .stopped_cuts = old.stopped_cuts,
+          .waited_ms = old.waited_ms,
+          .age_ms = old.age_ms,
+          .lost = old.lost,
+          .capped = old.capped,
+          .unheard = Thaw::of(old.unheard)};
 }
 
 stage::Reel thaw(const format2::Reel& old) {

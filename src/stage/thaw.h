@@ -14,10 +14,12 @@ BattleId thaw(const format1::BattleId& old);
 using ThawedStep = std::variant<stage::Step, stage::step::AddChunk, stage::step::FinalizeSealed>;
 ThawedStep thaw(const format1::Step& old);
 stage::Step thaw(const format2::Step& old);
+stage::Step thaw(const format3::Step& old);
 stage::ShardBooks thaw(const format1::ShardBooks& old);
 // `next_chunk` gives the digest of each chunk that the snapshot holds, in order.
 stage::BattleState thaw(const format1::BattleState& old, const std::function<stage::Digest()>& next_chunk);
 stage::BattleState thaw(const format2::BattleState& old);
+stage::BattleState thaw(const format3::BattleState& old);
 stage::Reel thaw(const format2::Reel& old);
 
 }  // namespace duelcast::frozen

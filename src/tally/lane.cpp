@@ -13,6 +13,7 @@ constexpr Duration kStuckAfter = 500ms;
 tally::EntryHead read_head(uint8_t format, wire::Reader& reader) {
   if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
   if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
+  if (format == 3) return frozen::thaw(reader.get<frozen::format3::LaneHead>());
   invariant(format == tally::kFormat, "this release can read the lane's log");
   return reader.get<tally::EntryHead>();
 }
@@ -87,7 +88,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   const auto format = reader.get<uint8_t>();
   const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
-  state_.count(format <= 2 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_);
+  state_.count(format <= 3 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_);
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;

@@ -278,8 +278,9 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   wire::Reader reader(pieces.at(0));
   const auto version = reader.get<uint8_t>();
   invariant(version >= 1 && version <= tally::kFormat, "this release can read the lane's snapshot");
-  auto saved =
-      version <= 2 ? frozen::thaw(reader.get<frozen::format1::SavedLane>()) : reader.get<tally::SavedLane>();
+  auto saved = version <= 2   ? frozen::thaw(reader.get<frozen::format1::SavedLane>())
+               : version == 3 ? frozen::thaw(reader.get<frozen::format3::SavedLane>())
+                              : reader.get<tally::SavedLane>();
   size_t next = 1;
   for (const tally::SavedLane::Box& battle : saved.battles) {
     Box& box = *box_for(battle.poll);

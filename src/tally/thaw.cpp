@@ -11,8 +11,12 @@ struct Thaw : ModelThaw<Thaw> {
   static Standing of(const format2::Standing& old) {
     return {.poll = of(old.poll), .position = old.position};
   }
-  static tally::SavedLane::Box of(const format1::SavedBox& old) {
-    return {.poll = of(old.poll), .status = old.status, .points = of(old.points), .pieces = old.pieces};
+  static tally::SavedLane::Box of(const format3::SavedBox& old) {
+    return {.poll = of(old.poll),
+            .status = old.status,
+            .points = of(old.points),
+            .pieces = old.pieces,
+            .full = old.full};
   }
 };
 
@@ -25,7 +29,12 @@ tally::EntryHead thaw(const format1::LaneHead& old) {
 }
 
 tally::EntryHead thaw(const format2::LaneHead& old) {
-  return {.share = old.full ? tally::kNoShare : UINT32_MAX,
+  return thaw(format3::LaneHead{old.full ? tally::kNoShare : UINT32_MAX, old.seal, old.audit, old.expire,
+                                old.forget_below});
+}
+
+tally::EntryHead thaw(const format3::LaneHead& old) {
+  return {.share = old.share,
           .orders = {.seal = Thaw::of(old.seal),
                      .audit = Thaw::of(old.audit),
                      .expire = Thaw::of(old.expire),
@@ -49,6 +58,13 @@ Bytes thaw_votes(std::string_view old) {
 }
 
 tally::SavedLane thaw(const format1::SavedLane& old) {
+  format3::SavedLane lane{old.marks};
+  for (const format1::SavedBox& box : old.battles)
+    lane.battles.push_back({box.poll, box.status, box.points, box.pieces});
+  return thaw(lane);
+}
+
+tally::SavedLane thaw(const format3::SavedLane& old) {
   return {.marks = Thaw::of(old.marks), .battles = Thaw::of(old.battles)};
 }
 

@@ -8,8 +8,10 @@ namespace duelcast::frozen {
 
 tally::EntryHead thaw(const format1::LaneHead& old);
 tally::EntryHead thaw(const format2::LaneHead& old);
-// The votes of an entry of format 1 or 2, as a batch.
+tally::EntryHead thaw(const format3::LaneHead& old);
+// The votes of an entry of formats 1 to 3, as a batch.
 Bytes thaw_votes(std::string_view old);
 tally::SavedLane thaw(const format1::SavedLane& old);
+tally::SavedLane thaw(const format3::SavedLane& old);
 
 }  // namespace duelcast::frozen

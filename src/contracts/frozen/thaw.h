@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
-#include "contracts/frozen/format2.h"
+#include "contracts/frozen/format3.h"
 #include "contracts/model/battle.h"
 
 namespace duelcast::frozen {
