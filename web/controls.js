@@ -48,7 +48,10 @@ function button(label, seat) {
  * @param {(value: number) => void} action Gets the value of the button that was tapped in that element.
  */
 function onTap(id, action) {
-  element(id).onclick = ({ target }) => target instanceof HTMLButtonElement && action(Number(target.value));
+  element(id).onclick = ({ target }) => {
+    const tapped = /** @type {Element} */ (target).closest("button");
+    if (tapped) action(Number(tapped.value));
+  };
 }
 
 /**
@@ -61,42 +64,66 @@ function drawTiles(show) {
     ? []
     : tilesOf(segment).map((tile) => {
         const host = segment.seating[tile.seat];
-        return { ...tile, label: tile.big || host === null ? "Show everyone" : `Make ${show.nameOf(host)} big` };
+        const focus = tile.big || host === null ? GRID : seatFocus(tile.seat);
+        return { ...tile, focus, label: host === null || tile.big ? "Show everyone" : `Make ${show.nameOf(host)} big` };
       });
   fill("tiles", tiles, () =>
-    tiles.map(({ seat, big, label, x, y, width, height }) => {
-      const tile = Object.assign(button(label, seat), { value: big ? GRID : seatFocus(seat) });
+    tiles.map(({ seat, focus, label, x, y, width, height }) => {
+      const tile = Object.assign(button(label, seat), { value: focus });
       tile.style.inset = [y, 1 - x - width, 1 - y - height, x].map((share) => `${share * 100}%`).join(" ");
       return tile;
     }),
   );
+  const wanted = show?.viewer.wantedLayout?.focus;
+  for (const tile of element("tiles").querySelectorAll("button")) {
+    tile.ariaBusy = String(Number(tile.value) === wanted && wanted !== segment?.layout.focus);
+  }
   if (segment) element("stage").className = segment.layout.size < 4 ? "portrait" : "landscape";
   for (const [id, focus] of Object.entries({ grid: GRID, leader: LEADER })) {
-    element(id).ariaPressed = String(segment?.layout.focus === focus);
+    element(id).ariaPressed = String(wanted === focus);
     element(id).disabled = !show?.viewer.wantedLayout;
     onTap(id, () => show?.look(focus));
   }
   onTap("tiles", (focus) => show?.viewer.wantedLayout && show.look(focus));
 }
 
-/** @param {Show | undefined} show */
+/**
+ * Each seat has its place for the whole battle, counted from the bottom.
+ * @param {Show | undefined} show
+ */
 function drawVotes(show) {
-  const disabled = !show?.viewer.countdown.leftMs;
   const hosts = ((show?.mayVote && show.newest?.seating) || []).flatMap((host, seat) =>
-    host === null ? [] : { host, seat, name: show?.nameOf(host) },
+    host === null ? [] : { host, seat, name: show?.nameOf(host), disabled: !show?.takesVotes(seat) },
   );
-  fill("votes", [hosts, disabled], () =>
-    hosts.map(({ host, seat, name }) =>
-      Object.assign(button(`Vote for ${name}`, seat), { textContent: name, value: host, disabled }),
-    ),
-  );
+  fill("votes", hosts, () => {
+    const rows = 1 + Math.floor(Math.max(...hosts.map(({ seat }) => seat)) / 2);
+    return hosts.map(({ host, seat, name, disabled }) => {
+      const made = Object.assign(button(`Vote for ${name}`, seat), { textContent: name, value: host, disabled });
+      made.style.gridArea = `${rows - Math.floor(seat / 2)} / ${1 + (seat % 2)}`;
+      return made;
+    });
+  });
   onTap("votes", (host) => show?.viewer.countdown.leftMs && show.vote(host));
+}
+
+/**
+ * @param {Show} show
+ * @param {{counts: number[], lost: boolean, inexact: boolean}} result
+ */
+function resultOf(show, { counts, lost, inexact }) {
+  if (lost) return "No result";
+  const top = Math.max(...counts);
+  const winners = [...counts.keys()].filter((host) => counts[host] === top);
+  const points = top.toLocaleString("en");
+  const result = winners.length === 1 ? `${show.nameOf(winners[0])} wins with ${points}` : `A tie at ${points}`;
+  return inexact ? `Not all votes counted. ${result}` : result;
 }
 
 /** @param {Show} show */
 function statusOf(show) {
+  if (show.final) return resultOf(show, show.final);
   if (!show.newest) return "";
-  const { phase, lost, stale, counts } = show.newest;
+  const { phase, stale } = show.newest;
   if (phase === "voting") {
     if (!show.viewer.wantedLayout) return "";
     const { leftMs, stopped } = show.viewer.countdown;
@@ -105,11 +132,7 @@ function statusOf(show) {
     if (stopped) return `Clock stopped at ${time}`;
     return left > 0 ? `${time} left${stale ? ", count delayed" : ""}` : "Time is up";
   }
-  if (phase === "counting") return "Counting";
-  if (lost) return "No result";
-  const top = Math.max(...counts);
-  const winners = [...counts.keys()].filter((host) => counts[host] === top);
-  return winners.length === 1 ? `${show.nameOf(winners[0])} wins with ${top}` : `A tie at ${top}`;
+  return phase === "counting" ? "Counting" : resultOf(show, show.newest);
 }
 
 /** @param {Show | undefined} show */

@@ -1,16 +1,29 @@
 // What the page is watching: one battle and those that follow it, with the viewer's view and votes.
 import { claimsOf } from "./client/claims.js";
-import { AUTO, OWN_ROOM, sizeName } from "./client/layouts.js";
+import { AUTO, GRID, LEADER, OWN_ROOM, sizeName, tilesOf } from "./client/layouts.js";
 import { Refusal, Viewer } from "./client/viewer.js";
 import { Screen } from "./screen.js";
 
 /**
  * @typedef {import("./client/messages.js").Segment} Segment
- * @typedef {{hosts: {name: string}[], version: number, sizes: string[], media: {codec: string}}} Battle
+ * @typedef {object} Battle
+ * @property {{name: string, points?: number}[]} hosts
+ * @property {number} version
+ * @property {string} phase
+ * @property {string} outcome
+ * @property {boolean} taken_down
+ * @property {string | null} next
+ * @property {string[]} focuses
+ * @property {string[]} sizes
+ * @property {{codec: string}} media
  */
 
 // A picture or a vote's answer that is later than this is worth a word.
 const NOTICEABLE_MS = 500;
+// A finger that is tapping one host's button stops within this, when another host takes that seat.
+const REACTION_MS = 1500;
+const REFUSAL_SHOWN_MS = 3000;
+const ASK_AGAIN_MS = 1000;
 const onItsSide = matchMedia("(orientation: landscape) and (max-height: 600px)");
 
 const ENDINGS = new Map([
@@ -20,7 +33,17 @@ const ENDINGS = new Map([
   ["unknown_battle", "There is no such battle."],
   ["unsupported", "This battle has synthetic frames. Watch it with duelcast watch."],
 ]);
-const REFUSED_VIEW = "That view is not available just now.";
+
+/** @param {number} count */
+const votes = (count) => `${count} ${count === 1 ? "vote" : "votes"}`;
+
+/** @param {string} token One that the edges refuse. */
+function tokenTrouble(token) {
+  const { exp, nbf = 0 } = claimsOf(token);
+  if (!exp || !/^[^.]+\.[^.]+\.[^.]{43}$/.test(token)) return "This link is incomplete. Open the whole link.";
+  if (nbf * 1000 > Date.now()) return "This link is not valid yet. The battle will open here when it is.";
+  return "This link has expired. Open a new one to go on.";
+}
 
 export class Show {
   /** @type {Screen | undefined} */
@@ -30,8 +53,18 @@ export class Show {
    * @type {Segment | undefined}
    */
   newest;
+  /**
+   * The result of a battle that ended unseen.
+   * @type {{counts: number[], lost: boolean, inexact: boolean} | undefined}
+   */
+  final;
   /** @type {Battle | undefined} */
   #battle;
+  /**
+   * By seat: who has it or had it last, and since when it may take votes.
+   * @type {{host: number, from: number}[]}
+   */
+  #seats = [];
   /** @type {Map<number, Promise<ArrayBuffer>>} */
   #inits = new Map();
   /** @type {Set<{at: number}>} */
@@ -44,7 +77,10 @@ export class Show {
   #id = "";
   #focus = OWN_ROOM;
   #counted = 0;
+  #missed = 0;
   #answer = "";
+  #refusedAt = -Infinity;
+  #awaitingNext = false;
   #ending = "";
   #segmentMs = 0;
   #pictureAt = -Infinity;
@@ -83,9 +119,14 @@ export class Show {
     this.#watch(id);
   }
 
-  /** @param {string} id Whether an address with this battle needs no new start. */
-  goesOnWith(id) {
-    return !this.#ending && (id === this.#firstId || id === this.#id);
+  /**
+   * Whether such an address needs no new start. A socket keeps the role of the token that opened it.
+   * @param {string} id
+   * @param {string} token
+   */
+  goesOnWith(id, token) {
+    const sameRole = claimsOf(token).role === claimsOf(this.#token).role;
+    return !this.#ending && sameRole && (id === this.#firstId || id === this.#id);
   }
 
   /**
@@ -114,7 +155,8 @@ export class Show {
   /** Why the picture is not live, if it is not. */
   get trouble() {
     if (this.#ending) return this.#ending;
-    if (this.#giveToken) return "This link has expired. Open a new one to go on.";
+    if (this.#giveToken) return tokenTrouble(this.#token);
+    if (this.#awaitingNext) return "Waiting for the next battle";
     if (this.#pictureAt === -Infinity) return "Joining";
     if (performance.now() - this.#pictureAt < this.#segmentMs + NOTICEABLE_MS) return "";
     if (!this.viewer.served) return "Reconnecting";
@@ -125,18 +167,26 @@ export class Show {
     return claimsOf(this.#token).role !== "spectator";
   }
 
+  /** @param {number} seat */
+  takesVotes(seat) {
+    return this.viewer.countdown.leftMs > 0 && this.#seats[seat]?.from <= performance.now();
+  }
+
   /** What became of the viewer's votes and taps. */
   get notice() {
+    const open = this.#openVotes.size;
     const late = [...this.#openVotes].some(({ at }) => performance.now() - at > NOTICEABLE_MS);
-    const waiting = `${this.#openVotes.size} ${this.#openVotes.size === 1 ? "vote is" : "votes are"} waiting.`;
-    return `${late ? waiting : this.#answer}${this.#counted > 0 ? ` Your votes: ${this.#counted}` : ""}`.trim();
+    let words = this.mayVote ? this.#answer : "This link is for watching. It cannot vote.";
+    if (this.#missed > 0) words = `${votes(this.#missed)} did not count.`;
+    if (performance.now() - this.#refusedAt < REFUSAL_SHOWN_MS) words = "That view is not available. Try again.";
+    if (late) words = `${votes(open)} ${open === 1 ? "is" : "are"} waiting.`;
+    return `${words}${this.#counted > 0 ? ` Your votes: ${this.#counted}` : ""}`.trim();
   }
 
   /** @param {number} focus */
   async look(focus) {
     const code = await this.viewer.switchTo({ focus, size: this.#wantedSize() });
-    if (code !== "ok" && code !== "superseded") this.#answer = REFUSED_VIEW;
-    if (code === "ok" && this.#answer === REFUSED_VIEW) this.#answer = "";
+    this.#refusedAt = ["ok", "superseded", "ended"].includes(code) ? -Infinity : performance.now();
   }
 
   /** @param {number} host */
@@ -146,14 +196,14 @@ export class Show {
     const { verdict } = await this.viewer.vote(id, host);
     this.#openVotes.delete(open);
     this.#closeIfDone();
-    if (id !== this.#id) return;
     if (verdict === "counted" || verdict === "already_counted") {
-      this.#counted++;
+      if (id !== this.#id) return;
+      [this.#counted, this.#missed] = [this.#counted + 1, 0];
       this.#answer = `Counted for ${this.nameOf(host)}.`;
-    } else if (verdict === "closed") {
-      this.#answer = "Voting has closed.";
+    } else if (verdict === "retry" || verdict === "expired") {
+      this.#answer = "A vote may not have counted.";
     } else {
-      this.#answer = ["retry", "expired"].includes(verdict) ? "A vote may not have counted." : "A vote was refused.";
+      this.#missed++;
     }
   }
 
@@ -164,6 +214,8 @@ export class Show {
   async #waitForToken() {
     await new Promise((resolve) => {
       this.#giveToken = resolve;
+      const early = (claimsOf(this.#token).nbf ?? 0) * 1000 - Date.now();
+      if (early > 0) setTimeout(resolve, Math.min(early, 30_000));
       this.#closeIfDone();
     });
     this.#giveToken = undefined;
@@ -194,21 +246,50 @@ export class Show {
     return (await this.viewer.get(this.#id)).json();
   }
 
-  /** @param {string} id */
+  /**
+   * Goes on to the battle that is running, however many have ended on the way.
+   * @param {string} id
+   */
   async #watch(id) {
-    [this.#id, this.#focus, this.#counted, this.#answer, this.#inits] = [id, OWN_ROOM, 0, "", new Map()];
-    try {
-      const [battle] = await Promise.all([this.#readBattle(), this.viewer.findEdges(id)]);
-      if (this.#retired) return;
-      this.#battle = battle;
-      if (battle.media.codec !== "h264") return this.#ended("unsupported");
-    } catch (error) {
-      const code = error instanceof Refusal ? error.code : "malformed";
-      return this.#ended(code === "forbidden" && id !== this.#firstId ? "ended" : code);
+    const isNew = id !== this.#id;
+    if (isNew) {
+      [this.#id, this.#counted, this.#missed, this.#answer, this.#inits, this.#seats] = [id, 0, 0, "", new Map(), []];
+      [this.newest, this.#pictureAt] = [undefined, -Infinity];
+      if (this.#focus !== GRID && this.#focus !== LEADER) this.#focus = OWN_ROOM;
     }
+    const battle = await this.#find(id);
+    if (!battle || this.#retired) return;
+    [this.#battle, this.final] = [battle, undefined];
+    if (battle.phase === "ended") return this.#passOver(battle);
+    if (battle.media.codec !== "h264") return this.#ended("unsupported");
+    if (!battle.focuses.includes(this.#focus === GRID ? "grid" : "leader") && isNew) this.#focus = OWN_ROOM;
     this.#join();
     // A change of size must not wait for one, or need a token that has expired. In turn, they share a connection.
     for (const size of this.#sizes()) await this.#init(size).catch(() => this.#inits.delete(size));
+  }
+
+  /** @param {string} id A next battle may be named before it is created. */
+  async #find(id) {
+    while (!this.#retired) {
+      try {
+        const [battle] = await Promise.all([this.#readBattle(), this.viewer.findEdges(id)]);
+        this.#awaitingNext = false;
+        return battle;
+      } catch (error) {
+        const code = error instanceof Refusal ? error.code : "malformed";
+        this.#awaitingNext = code === "unknown_battle" && id !== this.#firstId;
+        if (!this.#awaitingNext) return void this.#stop(code === "forbidden" && id !== this.#firstId ? "ended" : code);
+        await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS * (0.5 + Math.random())));
+      }
+    }
+  }
+
+  /** @param {Battle} battle It has ended. */
+  #passOver({ taken_down, outcome, hosts, next }) {
+    if (taken_down) return this.#ended("taken_down");
+    const counts = hosts.map(({ points }) => points ?? 0);
+    this.final = { counts, lost: outcome === "lost", inexact: outcome !== "exact" };
+    next ? this.#watch(next) : this.#stop("ended");
   }
 
   #join() {
@@ -221,14 +302,15 @@ export class Show {
    */
   #ended(code, next) {
     if (this.#retired) return;
-    if (code === "out_of_window") return this.#join();
     if (code === "taken_down") this.screen?.close();
-    if (!next) {
-      this.#ending = ENDINGS.get(code) ?? `The battle cannot be shown (${code}).`;
-      return;
-    }
-    [this.newest, this.#pictureAt] = [undefined, -Infinity];
-    this.#watch(next);
+    // A refused join does not name the next battle, but the battle does.
+    const unseen = code === "out_of_window" || (code === "ended" && this.#battle?.phase !== "ended");
+    next || unseen ? this.#watch(next ?? this.#id) : this.#stop(code);
+  }
+
+  /** @param {string} code */
+  #stop(code) {
+    this.#ending = ENDINGS.get(code) ?? `The battle cannot be shown (${code}).`;
   }
 
   #newScreen() {
@@ -240,14 +322,24 @@ export class Show {
   #receive(segment) {
     this.newest = segment;
     this.#refresh(segment.version);
+    for (const [seat, host] of segment.seating.entries()) {
+      const last = this.#seats[seat];
+      if (host !== null && host !== last?.host)
+        this.#seats[seat] = { host, from: last ? performance.now() + REACTION_MS : 0 };
+    }
     if (segment.bridge) return;
     this.#focus = segment.layout.focus;
     this.#pictureAt = performance.now();
     if (this.screen?.broken) this.#newScreen();
     this.screen?.add(segment);
-    // The phone has been turned, or the address names another size. After a refusal, the next segment asks again.
+    // The phone has been turned, the address names another size, or the big tile's host has left. After a refusal, the
+    // next segment asks again.
     const [wanted, size] = [this.viewer.wantedLayout, this.#wantedSize()];
-    if (wanted && wanted.size !== size) this.viewer.switchTo({ focus: wanted.focus, size });
+    if (!wanted) return;
+    const emptied = tilesOf(segment).some(({ big, seat }) => big && segment.seating[seat] === null);
+    const focus =
+      emptied && wanted.focus === this.#focus && this.#battle?.focuses.includes("grid") ? GRID : wanted.focus;
+    if (wanted.size !== size || wanted.focus !== focus) this.viewer.switchTo({ focus, size });
   }
 
   /** @param {number} version An edge's copy may be behind it, and the next segment then asks again. */

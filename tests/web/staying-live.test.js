@@ -256,7 +256,7 @@ test("a tap plays it when autoplay is refused, and when it is paused from outsid
   for (let count = 0; count < 2; count++) {
     await sees("Tap to play", "paused");
     await sleep(1000);
-    await page.touchscreen.tap(195, 400);
+    await (count === 0 ? page.touchscreen.tap(195, 200) : page.tap("#play span"));
     await page.locator("#play").waitFor({ state: "hidden" });
     await backToLive();
     await makeBig(page, count);

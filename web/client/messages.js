@@ -12,6 +12,7 @@ import { id, Reader, u16, varint } from "./wire.js";
  * @property {string} phase "voting", "counting", "result" or "ended"
  * @property {boolean} stale Part of the tally is silent, so the counts may be frozen.
  * @property {boolean} lost There is no result.
+ * @property {boolean} inexact The result lacks some valid votes.
  * @property {boolean} clockStopped The battle cannot take votes, so the next segment has the same countdown.
  * @property {number} cutMs The stage's wall time at the cut.
  * @property {number} countdown In segments.
@@ -103,6 +104,7 @@ function readSegment(reader) {
     stale: !!(flags & 1),
     lost: !!(flags & 4),
     clockStopped: !!(flags & 8),
+    inexact: !!(flags & 16),
     cutMs,
     countdown,
     version,
