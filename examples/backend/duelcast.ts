@@ -1,5 +1,5 @@
 // What a platform needs of Duelcast: its calls, tokens for its users, and the webhook's signature.
-import { createHmac, timingSafeEqual } from "node:crypto";
+import { createHmac, randomUUID, timingSafeEqual } from "node:crypto";
 import type { IncomingHttpHeaders } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -49,10 +49,11 @@ export class Duelcast {
   }
 }
 
+/** Viewers who share a token share its limits, so `jti` makes each one differ. */
 export function signToken(key: { id: string; secret: string }, claims: Claims, lifeS = 3600): string {
   const part = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
   const exp = Math.floor(Date.now() / 1000) + lifeS;
-  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, exp })}`;
+  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, exp, jti: randomUUID() })}`;
   return `${signed}.${createHmac("sha256", key.secret).update(signed).digest("base64url")}`;
 }
 

@@ -214,8 +214,10 @@ void HostSession::start(const BattleId& battle) {
 }
 
 void HostSession::admit(const Battle& battle, uint64_t ticket) {
-  if (!grant_.opens(battle)) throw Refusal(Code::forbidden, "the token's room is not in this battle");
   const Host* host = find_host(battle, grant_.host);
+  if (host != nullptr && host->removed)
+    throw Refusal(Code::forbidden, "the host was removed from this battle");
+  if (!grant_.opens(battle)) throw Refusal(Code::forbidden, "the token's room is not in this battle");
   if (host == nullptr)
     throw Refusal(Code::forbidden, absl::StrCat("the battle has no host '", grant_.host, "'"));
   if (!grant_.battle && host->spec.room != grant_.room) {

@@ -85,7 +85,8 @@ bool Voting::outlived_its_tally(const Battle& battle) const {
          std::ranges::any_of(
              battle.ballot.lanes,
              [this](const LogId& lane) { return node_.fleet().find_cell(lane.cell) == nullptr; }) &&
-         node_.world().wall_ms() > battle.closed_ms + node_.settings().keep_vote_ids / 1ms;
+         node_.world().wall_ms() >
+             battle.closed_ms + std::max<uint64_t>(battle.keep_ids_ms, node_.settings().keep_vote_ids / 1ms);
 }
 
 // Null unless the battle is here, with its tally, and has all these hosts.

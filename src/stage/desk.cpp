@@ -99,6 +99,9 @@ void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
   }
   step.lanes = term_.services.choice.pick(term_.shard.log, turn_++);
   if (step.lanes.empty()) throw Refusal(Code::unavailable, "no tally cell is known to work");
+  const auto limits = term_.services.settings.agreed();
+  if (!limits) throw Refusal(Code::unavailable, "the stage has not heard its members' settings");
+  step.keep_ids_ms = limits->keep_vote_ids_ms;
   step.key = term_.node.world().random();
   step.window = term_.node.settings().cut_window / spec.media.segment() + 1;
 }

@@ -32,7 +32,7 @@ void Janitor::retire() {
   uint64_t sequence = term_.state.books().retired;
   for (; sequence < limit; ++sequence) {
     const Staged* next = term_.state.find_result(sequence + 1);
-    if (next == nullptr || expiry_of(*next, term_.node.settings()) > term_.node.now()) break;
+    if (next == nullptr || expiry_of(*next, term_.services.settings) > term_.node.now()) break;
   }
   if (sequence > term_.state.books().retired) term_.propose_later(step::Retire{sequence});
 }

@@ -81,6 +81,11 @@ void LaneWatcher::seal(const LogId& lane, const Standing& standing) {
   flush_timer_.set_soon();
 }
 
+void LaneWatcher::bar(const LogId& lane, const Bar& bar) {
+  orders_[lane].bar.push_back(bar);
+  flush_timer_.set_soon();
+}
+
 void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
   for (const LogId& lane : counts.leading) heard_[lane] = node_.now();
   for (const tally::Counts::Group& group : counts.groups) {
@@ -105,9 +110,7 @@ void LaneWatcher::take(NodeId from, const tally::Holdings& holdings) {
   const LogId& asked = holdings.pair.shard;
   for (const auto& [shard, listener] : shards_) {
     if (shard.cell != asked.cell || shard.log != asked.log) continue;
-    // The battles from before this cell was founded anew are all gone.
-    const LaneOrders orders =
-        shard == asked ? listener->review(holdings) : LaneOrders{.forget_below = {{asked, UINT64_MAX}}};
+    const LaneOrders orders = listener->review(holdings);
     if (!orders.empty()) node_.send(from, tally::Orders{holdings.pair.lane, orders});
   }
 }

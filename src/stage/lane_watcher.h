@@ -23,6 +23,7 @@ class LaneWatcher : public Part {
     virtual void on_blank(const LogId& /*lane*/, const VoteId& /*id*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
+    // They may be of another epoch of the shard.
     virtual LaneOrders review(const tally::Holdings& holdings) = 0;
   };
 
@@ -40,6 +41,7 @@ class LaneWatcher : public Part {
 
   // Best effort: a lane that misses it is told when it next reports the battle.
   void seal(const LogId& lane, const Standing& standing);
+  void bar(const LogId& lane, const Bar& bar);
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;

@@ -6,6 +6,12 @@
 
 namespace duelcast::stage {
 
+Time expiry_of(const Staged& staged, const CellSettings& settings) {
+  if (staged.battle.keep_ids_ms != 0) return staged.final_at + 1ms * staged.battle.keep_ids_ms;
+  const auto limits = settings.agreed();
+  return limits ? staged.final_at + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms) : kNever;
+}
+
 Scorer::Scorer(Term& term)
     : term_(term),
       lost_(term.node.metrics().counter("stage_finals_lost_total",
@@ -43,6 +49,12 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     const auto unheard = [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; };
     reports = Bytes(std::string(reports.view()) + blank_reports(lane, LaneReport::State::open, unheard));
   }
+  if (!bars_.empty()) {
+    committed = [committed = std::move(committed), bars = bars_in(lane)](LaneOrders orders) {
+      orders.bar = bars;
+      committed(std::move(orders));
+    };
+  }
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
 }
 
@@ -63,6 +75,7 @@ void Scorer::on_counted(const LaneOrders& orders) {
 
 // A deposed leader knows too few battles and finals, so it only orders less.
 LaneOrders Scorer::review(const tally::Holdings& holdings) {
+  if (holdings.pair.shard != term_.shard) return abandon(holdings);
   const auto& battles = term_.state.battles();
   const uint64_t next = term_.state.books().last_serial + 1;
   const uint64_t oldest = battles.empty() ? next : battles.begin()->first;
@@ -73,10 +86,39 @@ LaneOrders Scorer::review(const tally::Holdings& holdings) {
     const bool expired = staged == nullptr
                              ? serial < next
                              : staged->battle.outcome != Outcome::pending &&
-                                   expiry_of(*staged, term_.node.settings()) <= term_.node.now();
+                                   expiry_of(*staged, term_.services.settings) <= term_.node.now();
     if (expired) orders.expire.push_back({term_.shard, serial});
   }
   return orders;
+}
+
+// The cell has been founded anew. Epochs have no order, and the other one may come back with its disks. So no
+// order covers battles that it has yet to create, and an open one ends `lost` and never `exact`.
+LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
+  const auto limits = term_.services.settings.agreed();
+  if (!limits || term_.node.now() < began_ + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms)) return {};
+  LaneOrders orders;
+  for (const uint64_t serial : holdings.serials) orders.abandon.push_back({holdings.pair.shard, serial});
+  return orders;
+}
+
+std::vector<Bar> Scorer::bars_in(const LogId& lane) const {
+  std::vector<Bar> bars;
+  for (const auto& [serial, bar] : bars_) {
+    if (std::ranges::count(term_.state.find(serial)->battle.ballot.lanes, lane) > 0) bars.push_back(bar);
+  }
+  return bars;
+}
+
+void Scorer::note_removals(const Battle& battle) {
+  Bar bar{battle.ballot.poll};
+  for (size_t host = 0; host < battle.hosts.size(); ++host) {
+    if (battle.hosts[host].removed) bar.hosts |= 1U << host;
+  }
+  bars_.erase(bar.poll.serial);
+  if (bar.hosts == 0 || battle.phase != Phase::voting) return;
+  bars_.emplace(bar.poll.serial, bar);
+  for (const LogId& lane : battle.ballot.lanes) term_.services.lanes.bar(lane, bar);
 }
 
 void Scorer::on_change(const Staged& staged) {
@@ -84,6 +126,7 @@ void Scorer::on_change(const Staged& staged) {
   const auto [found, added] = battles_.try_emplace(staged.serial());
   bool& finalizing = found->second;
   if (added) term_.services.lanes.add(battle.ballot, battle.newest == 0);
+  note_removals(battle);
   inherited_ |= !staged.unheard.empty();
 
   if (battle.outcome == Outcome::pending) {

@@ -7,9 +7,7 @@
 namespace duelcast::stage {
 
 // When the lanes may drop the vote IDs of a battle that has a final.
-inline Time expiry_of(const Staged& staged, const Settings& settings) {
-  return staged.final_at + settings.keep_vote_ids;
-}
+Time expiry_of(const Staged& staged, const CellSettings& settings);
 
 // A leader's dealings with the tally. It logs the lanes' counts, proposes each closed battle's final, and
 // tells the lanes what became of their votes.
@@ -33,8 +31,14 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   // A report without points for each battle of the lane that is `chosen`.
   std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
   void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
+  LaneOrders abandon(const tally::Holdings& holdings) const;
+  void note_removals(const Battle& battle);
+  std::vector<Bar> bars_in(const LogId& lane) const;
 
   Term& term_;
+  Time began_ = term_.node.now();
+  // The battles that are voting and have a removed host, by serial.
+  absl::btree_map<uint64_t, Bar> bars_;
   // For each battle in memory, by serial: whether its final is proposed and not yet applied.
   absl::flat_hash_map<uint64_t, bool> battles_;
   // Some battle had unheard lanes when this term began.

@@ -211,6 +211,8 @@ class ShardState::Applier {
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, ++books_.last_serial}, step.lanes, step.key};
+    state.battle.request_hash = command->request_hash;
+    state.battle.keep_ids_ms = step.keep_ids_ms;
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;
     cut(state, {});

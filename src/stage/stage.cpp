@@ -95,7 +95,7 @@ class Stage::Parts : public Part {
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
         archive_(node, results, replica_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
-        services_{node, replica_, leaders_, lanes_, archive_, chunks_, std::move(notifier)} {
+        services_{node, replica_, leaders_, settings_, lanes_, archive_, chunks_, std::move(notifier)} {
     serve<ClientRequests>(services_.clients);
     serve<CutRequests>(services_.mixers);
     serve<FeedRequests>(services_.feeds);
@@ -194,6 +194,7 @@ class Stage::Parts : public Part {
   ChunkStore chunks_;
   std::deque<Shard> shards_;
   Leaders leaders_;
+  CellSettings settings_{node_};
   LaneWatcher lanes_;
   VoteMerger votes_{node_, leaders_};
   Replica replica_;

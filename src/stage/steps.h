@@ -25,6 +25,7 @@ struct RunCommand {
   std::vector<LogId> lanes;
   uint64_t key = 0;
   uint32_t window = 0;
+  uint32_t keep_ids_ms = 0;
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/battles/outbox.h"
+#include "runtime/node/cell_settings.h"
 #include "stage/archive.h"
 #include "stage/chunk_copier.h"
 #include "stage/lane_choice.h"
@@ -15,6 +16,7 @@ struct Services {
   Node& node;
   Replica& replica;
   Leaders& leaders;
+  const CellSettings& settings;
   LaneWatcher& lanes;
   Archive& archive;
   ChunkStore& chunks;

@@ -69,6 +69,8 @@ void HeldAnswers::obeyed(uint64_t proposal, LogIndex index, const LaneOrders& or
   std::ranges::for_each(orders.audit, note, &Standing::poll);
   std::ranges::for_each(orders.expire, note);
   std::ranges::for_each(orders.forget_below, note);
+  std::ranges::for_each(orders.bar, note, &Bar::poll);
+  std::ranges::for_each(orders.abandon, note);
 }
 
 void HeldAnswers::settle(Account& account, LogIndex index) {

@@ -88,6 +88,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   const auto format = reader.get<uint8_t>();
   const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
+  state_.bar(head.orders.bar);
   state_.count(format <= 3 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_);
   state_.obey(head.orders);
   tally_.applied(answers_.size());

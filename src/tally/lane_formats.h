@@ -31,6 +31,7 @@ struct SavedLane {
     std::vector<Points> points;
     uint64_t pieces = 0;
     bool full = false;
+    uint32_t barred = 0;
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

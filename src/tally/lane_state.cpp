@@ -66,13 +66,15 @@ struct LaneState::Step {
 
 inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share) {
   if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
-  const bool taking = box->status == Status::open && !box->full && box->ids.size() < share;
+  const bool barred = (box->barred >> vote.host & 1U) != 0;
+  const bool taking = box->status == Status::open && !barred && !box->full && box->ids.size() < share;
   const IdSet::Counted first =
       taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
   if (first.host != kNoHost) {
     const bool other = first.points != vote.points();
     return {Verdict::already_counted, first.host, other, other ? first.points : 0};
   }
+  if (barred && box->status == Status::open) return {Verdict::unknown_host};
   if (!taking) return {refuse(*box, share)};
 
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
@@ -144,7 +146,18 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
   keep(orders.expire, open.expire, [this](const Poll& poll) { return status_of(poll) != Status::expired; });
   keep(orders.forget_below, open.forget_below,
        [this](const Poll& mark) { return mark.serial > forgotten_below(mark.shard); });
+  keep(orders.bar, open.bar, [this](const Bar& order) {
+    const Box* box = find(order.poll);
+    return status_of(order.poll) == Status::open && (box == nullptr || (order.hosts & ~box->barred) != 0);
+  });
+  keep(orders.abandon, open.abandon, [this](const Poll& poll) { return status_of(poll) < Status::expired; });
   return any;
+}
+
+void LaneState::bar(std::span<const Bar> bars) {
+  for (const auto& [poll, hosts] : bars) {
+    if (Box* box = box_for(poll)) box->barred |= hosts;
+  }
 }
 
 // The stage hears only of committed votes, so an order's entry comes after all those that it speaks of.
@@ -162,6 +175,11 @@ void LaneState::obey(const LaneOrders& orders) {
     if (Box* box = box_for(poll)) drop_ids(*box);
   }
   for (const Poll& mark : orders.forget_below) forget_below(mark);
+  for (const Poll& poll : orders.abandon) {
+    Box* box = box_for(poll);
+    if (box != nullptr && box->status == Status::open) lose(*box);
+    if (box != nullptr && box->status == Status::sealed) drop_ids(*box);
+  }
 }
 
 void LaneState::seal(Box& box, uint64_t position) {
@@ -246,6 +264,14 @@ std::vector<tally::Holdings> LaneState::holdings(const LogId& lane) const {
   return all;
 }
 
+std::optional<std::vector<Bytes>> LaneState::sealed_records(const Poll& poll) {
+  if (status_of(poll) != Status::sealed) return std::nullopt;
+  finish_restoring();
+  std::vector<Bytes> records;
+  find(poll)->ids.share_records(records);
+  return records;
+}
+
 bool LaneState::holds(const LogId& shard) const {
   const auto first = boxes_.lower_bound({shard, 0});
   return first != boxes_.end() && first->first.shard == shard;
@@ -262,7 +288,8 @@ std::vector<Bytes> LaneState::snapshot() {
                              static_cast<uint8_t>(box.status),
                              {box.points.begin(), box.points.end()},
                              pieces.size() - before,
-                             box.full});
+                             box.full,
+                             box.barred});
   }
   pieces[0] = Bytes(wire::encode(tally::kFormat, saved));
   return pieces;
@@ -286,6 +313,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     Box& box = *box_for(battle.poll);
     box.status = Status{battle.status};
     box.full = battle.full;
+    box.barred = battle.barred;
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

@@ -28,6 +28,8 @@ class LaneState {
   // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,
   // those that an open battle has saved or refused become `retry`. Gives the number of these.
   size_t revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const;
+  // Before the votes of the same entry, which may have been sent just after the host's removal.
+  void bar(std::span<const Bar> bars);
   void obey(const LaneOrders& orders);
   // Adds those of `orders` that would still change something to `open`, and says whether there were any.
   bool sift(const LaneOrders& orders, LaneOrders& open) const;
@@ -45,6 +47,11 @@ class LaneState {
   };
   std::map<LogId, Blank>& blanks() { return blanks_; }
   const std::map<LogId, Blank>& blanks() const { return blanks_; }
+
+  // Whether the battle takes or has taken votes, and is not sealed yet.
+  bool open(const Poll& poll) const { return status_of(poll) == Status::open; }
+  // The ID records in a battle's final, which never change. Empty unless it is sealed.
+  std::optional<std::vector<Bytes>> sealed_records(const Poll& poll);
 
   bool holds(const LogId& shard) const;
   size_t ids() const { return ids_; }
@@ -71,6 +78,8 @@ class LaneState {
     Status status = Status::open;
     bool changed = false;
     bool full = false;
+    // See Bar.
+    uint32_t barred = 0;
     boost::container::small_vector<Points, 2> points;
     IdSet ids;
     Poll poll;

@@ -85,7 +85,8 @@ size_t Tally::sum(size_t (*measure)(const Lane&)) const {
 // A battle leaves half of the room to the others, and stops at twice what is still free. So the largest are
 // capped first, those that grow together get equal shares, and some room is always left for smaller ones.
 size_t Tally::battle_room() const {
-  const size_t room = node_.settings().tally_vote_ids;
+  const auto limits = settings_.agreed();
+  const size_t room = limits ? limits->tally_vote_ids : UINT32_MAX;
   return std::min(room / 2, 2 * (room - std::min(room, sum(ids_in))));
 }
 

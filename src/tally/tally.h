@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/log/replica.h"
+#include "runtime/node/cell_settings.h"
 
 namespace duelcast {
 
@@ -33,6 +34,7 @@ class Tally : public Part {
   size_t battle_room() const;
   size_t sum(size_t (*measure)(const Lane&)) const;
 
+  CellSettings settings_{node_};
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::unique_ptr<CountReporter> reporter_;
   std::unique_ptr<Replica> replica_;

@@ -52,6 +52,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
       ok("POST", battle + "/votes", viewer, R"({"id": "aabbccdd00112233445566778899aabb", "host": "ana"})"),
       json::parse(R"({"verdict": "already_counted", "host": "bo", "points": 1})"));
   EXPECT_FALSE(ok("GET", battle, viewer).at_pointer("/hosts/1").as_object().contains("points"));
+  EXPECT_THAT(serialize(ok("GET", battle, viewer)), testing::Not(HasSubstr("ours")));
 
   EXPECT_EQ(ok("PUT", battle + "/next").at("phase"), "voting");
   EXPECT_NE(ok("POST", battle + "/close").at("phase"), "voting");

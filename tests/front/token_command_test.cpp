@@ -41,6 +41,7 @@ TEST_F(TokenCommand, PrintsCredentialsThatTheFleetAccepts) {
   EXPECT_GE(viewer.expires_s, start_s + 60);
   EXPECT_LE(viewer.expires_s, std::time(nullptr) + 60);
 
+  EXPECT_NE(printed("viewer --room r1"), printed("viewer --room r1"));
   EXPECT_FALSE(viewer.grant.only_watches);
   EXPECT_TRUE(check_token(keys, printed("spectator --room r1"), start_s * 1000).grant.only_watches);
 

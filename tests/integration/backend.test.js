@@ -5,6 +5,7 @@ import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { signToken } from "../../examples/backend/duelcast.ts";
 import { Cluster, until } from "../support/cluster.js";
 
 /** Takes the cluster's webhooks and leaves them unanswered, for the test to pass on. */
@@ -41,6 +42,11 @@ function startBackend(cluster) {
   });
   return (pattern) => until(pattern, () => output.match(pattern));
 }
+
+test("viewers of one room who are signed in the same second get tokens of their own", () => {
+  const sign = () => signToken({ id: "key1", secret: "secret" }, { role: "viewer", room: "room-1" });
+  assert.equal(new Set(Array.from({ length: 30 }, sign)).size, 30);
+});
 
 test("a result that comes twice, across a stage failover, starts one next round", async (t) => {
   const cluster = new Cluster();

@@ -145,7 +145,9 @@ TEST_F(Expiry, DropsTheIdsOfAStageCellThatWasFoundedAnew) {
   EXPECT_EQ(held("tally_vote_ids"), 20);
   found_cell(cluster.sim(), 1);
   cluster.run_for(4s);
-  EXPECT_EQ(held("tally_polls"), 0);
+  EXPECT_EQ(held("tally_vote_ids"), 20) << "the old disks may yet return";
+  cluster.run_for(5s);
+  EXPECT_EQ(held("tally_vote_ids"), 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "commands/options.h"
 #include "contracts/protocol/tokens.h"
+#include "demo/gateway.h"
 
 namespace duelcast {
 namespace {
@@ -33,6 +34,8 @@ std::string credential(const Options& options, const Keys& keys) {
   Claims claims{for_host ? TokenRole::host : TokenRole::viewer,
                 {std::nullopt, options.room, options.host},
                 std::time(nullptr) + options.seconds};
+  // Viewers who share a token share its limits.
+  if (!for_host) claims.grant.host = std::to_string(tools::random_number());
   claims.grant.only_watches = options.role == "spectator";
   if (!options.battle.empty()) claims.grant.battle = parse_battle_id(options.battle);
   return sign_token(keys.tokens.front(), claims);

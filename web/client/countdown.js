@@ -2,6 +2,9 @@
 const LEAST_SLEEP_MS = 250;
 // The viewer's clock may run fast.
 const DRIFT = 0.01;
+// What was on its way to a sleeping phone comes in a burst, and bridges follow. Pictures that keep coming for so long
+// are live.
+const LIVE_AFTER_MS = 900;
 
 /**
  * The voting time that a viewer is shown. It runs on from when the last segment was due, so neither a late picture nor
@@ -13,6 +16,13 @@ export class Countdown {
   #dueAt = Infinity;
   #cutMs = 0;
   #sleptMs = 0;
+  /** Of that, what may have been only a step of the wall clock. */
+  #doubtfulMs = 0;
+  /**
+   * The first picture since then.
+   * @type {{at: number, cutMs: number} | undefined}
+   */
+  #firstPicture;
   #wallAheadMs = Date.now() - performance.now();
 
   get leftMs() {
@@ -41,16 +51,34 @@ export class Countdown {
    */
   set(segment, segmentMs) {
     const { phase, cutMs, countdown, clockStopped } = segment;
-    this.#dueAt = this.#now() - this.lateMs(segment, segmentMs);
+    const lateMs = this.lateMs(segment, segmentMs);
+    this.#dueAt = this.#now() - Math.max(lateMs - this.#steppedMs(segment), 0);
     this.#cutMs = cutMs;
     this.#shownMs = phase === "voting" ? countdown * segmentMs : 0;
     this.#heldMs = clockStopped ? segmentMs : 0;
   }
 
+  /**
+   * The time that was taken for sleep, once the picture has shown that it was none.
+   * @param {import("./messages.js").Segment} segment
+   */
+  #steppedMs({ bridge, cutMs }) {
+    const stepMs = this.#doubtfulMs;
+    this.#firstPicture ??= { at: performance.now(), cutMs };
+    const live = Math.min(performance.now() - this.#firstPicture.at, cutMs - this.#firstPicture.cutMs) > LIVE_AFTER_MS;
+    if (bridge || live) this.#doubtfulMs = 0;
+    return live && !bridge ? stepMs : 0;
+  }
+
   /** performance.now() stops while a phone sleeps, and Date.now() can be set back. This does neither. */
   #now() {
     const wallAheadMs = Date.now() - performance.now();
-    if (wallAheadMs - this.#wallAheadMs > LEAST_SLEEP_MS) this.#sleptMs += wallAheadMs - this.#wallAheadMs;
+    const jumpMs = wallAheadMs - this.#wallAheadMs;
+    if (jumpMs > LEAST_SLEEP_MS) {
+      this.#sleptMs += jumpMs;
+      this.#doubtfulMs += jumpMs;
+      this.#firstPicture = undefined;
+    }
     this.#wallAheadMs = wallAheadMs;
     return performance.now() + this.#sleptMs;
   }

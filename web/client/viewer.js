@@ -4,7 +4,7 @@ import { Countdown } from "./countdown.js";
 import { Edges } from "./edges.js";
 import { OWN_ROOM } from "./layouts.js";
 import { encodeJoin, encodeLeave, encodeSwitch, encodeVotes, isTransient, NO_VOTES } from "./messages.js";
-import { toHex } from "./wire.js";
+import { checkId, checkWhole, toHex } from "./wire.js";
 
 export { Refusal } from "./dialer.js";
 
@@ -31,6 +31,13 @@ const OVERDUE_MS = 2000;
 const UNHEARD_MS = 1700;
 const VOTE_RETRY_MS = 1000;
 const MOST_OPEN_VOTES = 4096;
+const LAST_HOST = 31;
+
+/** @param {Layout} layout */
+function checkLayout(layout) {
+  checkWhole("a layout's focus", layout?.focus, 255);
+  checkWhole("a layout's size", layout?.size, 255);
+}
 
 export class Viewer {
   countdown = new Countdown();
@@ -138,6 +145,8 @@ export class Viewer {
    * @param {Layout} layout
    */
   join(battle, layout) {
+    checkId("a battle's ID", battle);
+    checkLayout(layout);
     this.#endRun();
     this.#run = { battle, layout };
     this.#askToJoin(this.#run);
@@ -158,6 +167,7 @@ export class Viewer {
    * @returns {Promise<string>} "ok" once a segment in that layout has come. Otherwise the old one goes on.
    */
   switchTo(layout) {
+    checkLayout(layout);
     if (!this.#run) return Promise.resolve("not_watching");
     return new Promise((resolve) => {
       const tap = { number: 0, layout, at: performance.now(), resolve };
@@ -171,10 +181,13 @@ export class Viewer {
 
   /**
    * @param {string} battle
-   * @param {number} host The host's number.
+   * @param {number} host The host's `number` in the battle. Anything else, such as its `id`, throws a TypeError.
    * @returns {Promise<VoteAnswer>}
    */
   vote(battle, host, id = toHex(crypto.getRandomValues(new Uint8Array(16)))) {
+    checkId("a battle's ID", battle);
+    checkWhole("a host's number", host, LAST_HOST);
+    checkId("a vote's ID", id);
     if (this.#votes.size >= MOST_OPEN_VOTES) return Promise.resolve({ id, verdict: "rate_limited", host });
     return new Promise((resolve) => {
       this.#votes.set(this.#nextNumber(), { battle, id, host, due: performance.now(), resolve });

@@ -51,6 +51,26 @@ export class Reader {
 /** @param {Uint8Array} bytes */
 export const toHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
+/**
+ * Encoding anything else would quietly give another value, such as host 0.
+ * @param {string} name
+ * @param {unknown} value
+ * @param {number} most
+ */
+export function checkWhole(name, value, most) {
+  if (typeof value === "number" && Number.isInteger(value) && value >= 0 && value <= most) return;
+  throw new TypeError(`${name} must be a whole number from 0 to ${most}, not the ${typeof value} ${String(value)}`);
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} value
+ */
+export function checkId(name, value) {
+  if (typeof value === "string" && /^([\da-f]{32}|[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12})$/i.test(value)) return;
+  throw new TypeError(`${name} must be 32 hex digits or a UUID, not the ${typeof value} ${String(value)}`);
+}
+
 /** @param {string} hex */
 export const id = (hex) => (hex.replaceAll("-", "").match(/../g) ?? []).map((pair) => Number.parseInt(pair, 16));
 

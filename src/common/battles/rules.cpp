@@ -61,13 +61,22 @@ void check_spec(const BattleSpec& spec) {
   codec->check_media(spec.media);
 }
 
+// Before 0.4.0 no hash was kept, and the codec's version was the one default that changed.
+bool repeats(const command::Create& create, const Battle& battle) {
+  if (create.request_hash != 0 && create.request_hash == battle.request_hash) return true;
+  BattleSpec spec = create.spec;
+  if (create.request_hash != 0 && battle.request_hash == 0)
+    spec.media.codec_version = battle.spec.media.codec_version;
+  return spec == battle.spec;
+}
+
 // One overload for each command.
 struct Amendment {
   Battle& battle;
   WallMs now;
 
   bool operator()(const command::Create& create) const {
-    require(create.spec == battle.spec, Code::conflict, "a battle with other settings has this ID");
+    require(repeats(create, battle), Code::conflict, "a battle with other settings has this ID");
     return false;
   }
 

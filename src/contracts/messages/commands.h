@@ -9,6 +9,8 @@ namespace duelcast::command {
 
 struct Create {
   BattleSpec spec;
+  // Of the request's own words, which tell a repeat even if an upgrade has changed a default. 0 if unknown.
+  uint64_t request_hash = 0;
 };
 struct Read {};
 // Seats a new or returning host in the lowest free seat.

@@ -46,6 +46,12 @@ struct Standing {
   uint64_t position = 0;
 };
 
+// Hosts who take no new votes, one bit each.
+struct Bar {
+  Poll poll;
+  uint32_t hosts = 0;
+};
+
 // What a stage asks of a lane. Each order states a committed fact, so it may come late, or twice.
 struct LaneOrders {
   // The battle has closed there. The IDs beyond are not in the final.
@@ -55,8 +61,14 @@ struct LaneOrders {
   std::vector<Poll> expire;
   // Every battle of the shard with a lower serial has expired.
   std::vector<Poll> forget_below;
+  std::vector<Bar> bar;
+  // The shard has another epoch now. A battle that is still open loses its votes, and any other expires.
+  std::vector<Poll> abandon;
 
-  bool empty() const { return seal.empty() && audit.empty() && expire.empty() && forget_below.empty(); }
+  bool empty() const {
+    return seal.empty() && audit.empty() && expire.empty() && forget_below.empty() && bar.empty() &&
+           abandon.empty();
+  }
 };
 
 }  // namespace duelcast

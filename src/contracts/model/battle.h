@@ -79,10 +79,13 @@ struct Ballot {
 // `capped` has every acknowledged vote, but others were answered Verdict::full.
 enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2, capped = 3 };
 
+// The list of the gifts in a final. It is `missing` if the tally lost them before the stage had stored them.
+enum class Ledger : uint8_t { pending = 0, stored = 1, missing = 2 };
+
 // Committed state only.
 struct Battle {
   BattleId id;
-  // Rises with every change, apart from `newest` and the running `points`.
+  // Rises with every change, apart from `newest`, `ledger` and the running `points`.
   uint64_t version = 0;
   // As created. `hosts` below is the roster now.
   BattleSpec spec;
@@ -102,6 +105,11 @@ struct Battle {
   // When voting closed, or 0.
   WallMs closed_ms = 0;
   std::optional<BattleId> next;
+  // See command::Create. 0 before 0.4.0.
+  uint64_t request_hash = 0;
+  // How long after the final the lanes keep its vote IDs, at least. 0 before 0.4.0.
+  uint32_t keep_ids_ms = 0;
+  Ledger ledger = Ledger::pending;
 };
 
 using BattlePtr = std::shared_ptr<const Battle>;

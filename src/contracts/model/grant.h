@@ -7,7 +7,7 @@
 
 namespace duelcast {
 
-// What a checked token allows: one battle, or every battle that a room is in.
+// What a checked token allows: one battle, or every battle that a room is in. A removed host's opens none.
 struct Grant {
   std::optional<BattleId> battle;
   std::string room;
@@ -20,6 +20,8 @@ struct Grant {
   bool only_watches = false;
 
   bool opens(const Battle& candidate) const {
+    const auto banned = [this](const Host& member) { return member.removed && member.spec.id == host; };
+    if (!host.empty() && std::ranges::any_of(candidate.hosts, banned)) return false;
     if (battle) return *battle == candidate.id;
     for (const Host& member : candidate.hosts) {
       if (!room.empty() && member.spec.room == room) return true;

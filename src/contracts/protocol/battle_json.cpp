@@ -176,7 +176,7 @@ HostSpec host_from_json(std::string id, const json::value& json) {
   return read_host(std::move(id), reader);
 }
 
-json::object battle_to_json(const Battle& battle, bool running_points) {
+json::object battle_to_json(const Battle& battle, bool for_platform) {
   json::object out{{"id", to_string(battle.id)},
                    {"version", battle.version},
                    {"phase", name_of(battle.phase)},
@@ -187,9 +187,10 @@ json::object battle_to_json(const Battle& battle, bool running_points) {
                    {"created_ms", battle.created_ms},
                    {"closed_ms", battle.closed_ms != 0 ? json::value(battle.closed_ms) : json::value()}};
   out["hosts"] = roster_to_json(
-      battle, battle.outcome == Outcome::pending ? running_points : battle.outcome != Outcome::lost);
+      battle, battle.outcome == Outcome::pending ? for_platform : battle.outcome != Outcome::lost);
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
+  if (!for_platform) out.erase("reference");
   out["grace_s"] = from_thousandths(deadline::kGrace / 1ms);
   return out;
 }

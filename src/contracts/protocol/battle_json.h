@@ -17,8 +17,8 @@ BattleSpec spec_from_json(const boost::json::value& json);
 // The body that seats a host, whose ID is in the address.
 HostSpec host_from_json(std::string id, const boost::json::value& json);
 
-// A lost outcome has no points. Nor has a pending one, unless `running_points`.
-boost::json::object battle_to_json(const Battle& battle, bool running_points = true);
+// A lost outcome has no points. Only the platform sees those of a pending one, and its `reference`.
+boost::json::object battle_to_json(const Battle& battle, bool for_platform = true);
 // Skips keys that it does not know. The ballot and `spec.hosts` stay empty, as JSON has neither, and so do
 // `points` if they were left out.
 Battle battle_from_json(const boost::json::value& json);

@@ -2,6 +2,7 @@
 #include "common/battles/rules.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
+#include "contracts/protocol/request_body.h"
 #include "edge/api/call.h"
 
 namespace duelcast::front {
@@ -46,7 +47,7 @@ std::optional<BattleId> next_in(const JsonReader& body) {
 
 void create(const Call& call) {
   const json::value body = call.body();
-  const command::Create command{spec_from_json(body)};
+  const command::Create command{spec_from_json(body), hash_of_request(body)};
   const command::NameNext naming{next_in(JsonReader(body))};
   if (!naming.next) return run(call, command);
   stage::check_next(call.battle_id(), naming.next);

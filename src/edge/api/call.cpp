@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "contracts/protocol/battle_json.h"
+#include "contracts/protocol/request_body.h"
 
 namespace duelcast::front {
 namespace {
@@ -96,7 +97,10 @@ std::string Call::credential() const { return credential_of(request); }
 
 boost::json::value Call::body() const {
   const std::string& text = request.message.body();
-  return text.empty() ? boost::json::value(boost::json::object_kind) : parse_json(text);
+  if (text.empty()) return boost::json::object();
+  boost::json::value body = parse_json(text);
+  check_unambiguous(text, body);
+  return body;
 }
 
 void Call::with_battle(std::function<void(const BattlePtr&)> next, Battles::Test test) const {
@@ -105,7 +109,8 @@ void Call::with_battle(std::function<void(const BattlePtr&)> next, Battles::Test
 }
 
 void Call::if_allowed(std::function<void()> next) const {
-  if (from_platform() || claims->grant.battle == battle_id()) return next();
+  if (from_platform() || (claims->role == TokenRole::viewer && claims->grant.battle == battle_id()))
+    return next();
   with_battle([next = std::move(next)](const BattlePtr& /*battle*/) { next(); });
 }
 

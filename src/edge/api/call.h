@@ -24,7 +24,7 @@ struct Call {
   // Goes on with the edge's copy of the battle, if the caller may see it. If the copy fails `test`, the
   // stage has confirmed that.
   void with_battle(std::function<void(const BattlePtr&)> next, Battles::Test test = {}) const;
-  // The same check, which reads the battle only for a room's token.
+  // The same check, which reads the battle only for a room's token or a host's.
   void if_allowed(std::function<void()> next) const;
 
   Edge& edge;

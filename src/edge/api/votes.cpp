@@ -13,7 +13,8 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vo
       return HttpResponse::error(
           {Code::unavailable, "the vote may not be saved: send it again under the same ID"});
     case Verdict::unknown_host:
-      return HttpResponse::error({Code::unknown_host, "this host takes no votes in this battle"});
+      return HttpResponse::error(
+          {Code::unknown_host, "this host was removed from the battle, so the vote does not count"});
     case Verdict::unknown_battle:
       return HttpResponse::error({Code::unknown_battle, "no battle has this ID"});
     case Verdict::forbidden:

@@ -1,0 +1,52 @@
+#include <fmt/format.h>
+
+#include "front/door.h"
+#include "tally/tally.h"
+
+namespace duelcast::test {
+namespace {
+
+TEST_F(Door, ARemovedHostKeepsWhatWasCountedAndTakesNoMore) {
+  const std::string battle = create();
+  const auto gift = [](uint64_t number, std::string_view host) {
+    return fmt::format(R"({{"id": "{}", "host": "{}", "points": 10}})", to_string(VoteId{number, 1}), host);
+  };
+  const auto check = [&](uint64_t first) {
+    for (uint64_t number = first; number < first + 8; ++number) {
+      EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(number, "bo")),
+                  testing::StartsWith("404 unknown_host: this host was removed"));
+    }
+    EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(1, "bo")).at("verdict"), "already_counted");
+  };
+  ok("POST", battle + "/votes", kKey, gift(1, "bo"));
+  ok("POST", battle + "/hosts/bo/remove");
+  check(100);
+
+  sim.crash(node_id("tally0"));
+  boot_cell<Tally>(sim, 101, disks);
+  sim.run_for(2s);
+  check(200);
+  ok("DELETE", battle + "/hosts/ana");
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(100, "ana")).at("verdict"), "counted");
+  ok("POST", battle + "/close");
+  sim.run_for(1s);
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/points"), 10);
+}
+
+TEST_F(Door, ARemovedHostsTokensOpenNothingOfTheBattle) {
+  const std::string battle = create(R"("media": {"codec": "h264"})");
+  const std::array tokens = {token({id_of(battle), "", "bo"}), token({.room = "bo", .host = "bo"})};
+  for (const std::string& own : tokens) ok("GET", battle, own);
+  ok("POST", battle + "/hosts/bo/remove");
+  sim.run_for(100ms);
+  for (const std::string& own : tokens) {
+    for (const char* path : {"", "/edges", "/segments/grid.portrait0/newest", "/init/portrait0.mp4",
+                             "/hls/grid.portrait0.m3u8"}) {
+      EXPECT_THAT(refusal("GET", battle + path, own), testing::StartsWith("403")) << path;
+    }
+  }
+  ok("GET", battle, token({.room = "bo"}));
+}
+
+}  // namespace
+}  // namespace duelcast::test

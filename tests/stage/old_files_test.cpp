@@ -1,0 +1,88 @@
+// A fleet file or a data folder from earlier decides nothing for good.
+#include "stage/rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::ElementsAre;
+
+class OldFiles : public StageTest {
+ protected:
+  static constexpr Settings kCurrent{.cut_window = 2s, .keep_vote_ids = 20s, .keep_results = 60s};
+
+  OldFiles() : StageTest(kCurrent) {}
+
+  void give(NodeId node, const Settings& settings) {
+    sim.node(node).change_fleet(
+        make_fleet({.edges = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1, .settings = settings}));
+    sim.run_for(100ms);
+  }
+  void restart_stage(const std::function<void(NodeId)>& while_down) {
+    for (const NodeId id : sim.fleet().with_role(Role::stage)) sim.crash(id);
+    for (const NodeId id : sim.fleet().with_role(Role::stage)) {
+      while_down(id);
+      start_stage(id);
+    }
+  }
+  // The stage is founded anew on empty folders, and after that long it gets its own back.
+  void lose_mounts(Duration span) {
+    SimDisks mounts;
+    const auto swap = [&](NodeId id) { std::swap(disks[id], mounts[id]); };
+    restart_stage(swap);
+    found_cell(sim, kStageCell);
+    sim.run_for(span);
+    restart_stage(swap);
+    wait_for([&] { return settled(sim, kStageCell); });
+    sim.run_for(1s);
+  }
+  Battle final_of(const BattleId& id) {
+    must(id, command::Close{});
+    sim.run_for(1s);
+    return must(id, command::Read{});
+  }
+};
+
+TEST_F(OldFiles, AStageThatSoonGetsItsMountsBackGoesOnWithItsBattles) {
+  const BattleId id = create();
+  vote(id, 0, 30);
+  lose_mounts(10s);
+  vote(id, 1, 7);
+  EXPECT_THAT(final_of(id).points, ElementsAre(Points{30, 0}, Points{7, 0}));
+}
+
+TEST_F(OldFiles, AStageThatGetsItsMountsBackLateCountsNewBattlesAndCallsNoOldOneExact) {
+  const BattleId old = create();
+  vote(old, 0, 30);
+  lose_mounts(30s);
+  EXPECT_EQ(final_of(old).outcome, Outcome::lost);
+  for (int battle = 0; battle < 4; ++battle) {
+    const BattleId id{old.shard, sim.rng()()};
+    must(id, command::Create{small_spec()});
+    vote(id, 1, 7);
+    EXPECT_THAT(final_of(id).points, ElementsAre(Points{}, Points{7, 0}));
+  }
+}
+
+TEST_F(OldFiles, VoteIdsAreKeptAsTheCellAgreedAtTheCreation) {
+  const Settings brief{.cut_window = 2s, .keep_vote_ids = 1s};
+  const BattleId id = mint();
+  give(leader(id), brief);
+  must(id, command::Create{small_spec()});
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) give(member, brief);
+  vote(id, 0, 5);
+  must(id, command::End{});
+  const Metrics& tally = sim.node(node_id("tally0")).metrics();
+  sim.run_for(19s);
+  EXPECT_EQ(tally.value("tally_vote_ids"), 5);
+  wait_for([&] { return tally.value("tally_vote_ids") == 0; });
+}
+
+TEST_F(OldFiles, ALanesLeaderWithLittleRoomInItsFileCapsNoBattle) {
+  const BattleId id = create();
+  give(leader_of(sim, kTallyCell, 0), {.tally_vote_ids = 100});
+  vote(id, 0, 500);
+  EXPECT_EQ(final_of(id).outcome, Outcome::exact);
+}
+
+}  // namespace
+}  // namespace duelcast::test
