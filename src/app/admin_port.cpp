@@ -183,6 +183,9 @@ json::object AdminPort::status(const HttpRequest& request) const {
   json::array warnings;
   json::array faults;
   if (!fault_.empty()) faults.emplace_back(fault_);
+  for (const Part* part : node_.parts()) {
+    if (const std::string fault = part->fault(); !fault.empty()) faults.emplace_back(fault);
+  }
   if (expiry_ && !expiry_notice_.empty())
     (expiry_->passed(node_.world().wall_ms()) ? faults : warnings).emplace_back(expiry_notice_);
   status["warnings"] = std::move(warnings);

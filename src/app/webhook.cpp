@@ -12,7 +12,6 @@
 namespace duelcast {
 namespace {
 
-constexpr size_t kMaxOpen = 256;
 constexpr Duration kAnswerLimit = 5s;
 
 std::string trouble_with(const Result<HttpAnswer>& answer) {
@@ -37,8 +36,8 @@ void WebhookSender::configure(std::optional<Webhook> webhook, TlsContext tls) {
 }
 
 void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
-  if (!webhook_ || open_ >= kMaxOpen) {
-    boost::asio::post(io_, [done = std::move(done), delivered = !webhook_] { done(delivered); });
+  if (!webhook_) {
+    boost::asio::post(io_, [done = std::move(done)] { done(true); });
     return;
   }
   const std::string body = json_text(battle_to_json(battle));

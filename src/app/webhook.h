@@ -15,7 +15,7 @@ class WebhookSender {
 
   // Without a webhook, every post counts as delivered. `tls` is needed for an https address.
   void configure(std::optional<Webhook> webhook, TlsContext tls);
-  // `done` is called later. A post fails at once while too many are open.
+  // `done` is called later. The stage bounds the open posts.
   void post(const Battle& battle, std::function<void(bool delivered)> done);
 
  private:

@@ -46,9 +46,16 @@ class Window {
     path_ = std::min(path_, delay);
     if (delay - path_ <= limits_.queue) {
       if (used_ >= ticket.sent) grow(ticket.bytes, delay - path_ <= limits_.queue / 2);
-    } else if (ticket.sent >= shrunk_) {
-      // A delay that outlasts the smallest window belongs to the path, and shrinking cannot cure it.
-      if (limit_ == limits_.least_bytes) path_ = delay;
+      return forget(ticket);
+    }
+    // A delay that outlasts the smallest window belongs to the path, and shrinking cannot cure it.
+    if (ticket.sent >= shrunk_ && limit_ == limits_.least_bytes) path_ = delay;
+    failed(now, ticket);
+  }
+
+  // For a message that the peer could not take. It counts as a queue that is too long.
+  void failed(Time now, const Ticket& ticket) {
+    if (ticket.sent >= shrunk_) {
       limit_ = std::max(limits_.least_bytes, std::min(limit_, bytes_) / 2);
       shrunk_ = now;
     }

@@ -111,7 +111,18 @@ void HostSession::await_answer() {
 
 bool HostSession::unanswered() const { return asked_ <= hub_.node.now() - kElection; }
 
+void HostSession::supersede(const std::deque<Unsaved>::iterator& chunk) {
+  ++hub_.chunks_superseded;
+  say(protocol::ChunkAnswer{chunk->number, Code::superseded, "newer chunks overtook this one"});
+  unsaved_.erase(chunk);
+}
+
+// Of those that leave together, the stage would keep only the newest.
 void HostSession::send_chunks() {
+  const auto unsent = [this] {
+    return std::ranges::upper_bound(unsaved_, sent_sequence_, {}, &Unsaved::sequence);
+  };
+  while (std::cmp_greater(unsaved_.end() - unsent(), kWaitingChunks)) supersede(unsent());
   for (const Unsaved& unsaved : unsaved_) {
     if (unsaved.sequence <= sent_sequence_) continue;
     hub_.caller.send(step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk});
@@ -251,11 +262,7 @@ void HostSession::forward(protocol::Chunk chunk) {
     ++hub_.chunks_refused;
     return say(protocol::ChunkAnswer{chunk.number, refusal.code(), refusal.what()});
   }
-  if (unsaved_.size() == kMaxUnsaved) {
-    ++hub_.chunks_superseded;
-    say(protocol::ChunkAnswer{unsaved_.front().number, Code::superseded, "newer chunks overtook this one"});
-    unsaved_.pop_front();
-  }
+  if (unsaved_.size() == kMaxUnsaved) supersede(unsaved_.begin());
   unsaved_.push_back({chunk.number, ++last_sequence_, std::move(chunk.chunk)});
   // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.
   if (!unanswered()) send_chunks();

@@ -68,6 +68,7 @@ class HostSession : public Session {
   void admit(const Battle& battle, uint64_t ticket);
   void check(const Bytes& chunk);
   void forward(protocol::Chunk chunk);
+  void supersede(const std::deque<Unsaved>::iterator& chunk);
   void send_chunks();
   void await_answer();
   bool unanswered() const;

@@ -21,21 +21,19 @@ CutCache::CutCache(Node& node, Leaders& leaders, Moved moved)
                        [this] { return battles_.size(); });
 }
 
-CutCache::Followed& CutCache::follow(const BattleId& battle) {
-  const auto [place, added] = battles_.try_emplace(battle);
-  if (added) source_.follow(battle);
-  place->second.last_used = node_.now();
+void CutCache::follow(const BattleId& battle, Followed& followed) {
+  source_.follow(battle, followed.chunk_holders > 0);
+  followed.last_used = node_.now();
   sweep_.set_by(node_.now() + kOldestPicture / 2);
-  return place->second;
 }
 
-void CutCache::hold(const BattleId& battle) { ++follow(battle).holders; }
-
-void CutCache::release(const BattleId& battle) {
-  const auto found = battles_.find(battle);
-  if (found == battles_.end()) return;
-  --found->second.holders;
-  found->second.last_used = node_.now();
+void CutCache::change_hold(const BattleId& battle, Hold from, Hold to) {
+  // The holders of a dropped battle let go as they hear of it.
+  if (from != Hold::nothing && !battles_.contains(battle)) return;
+  Followed& followed = battles_[battle];
+  followed.holders += int{to != Hold::nothing} - int{from != Hold::nothing};
+  followed.chunk_holders += int{to == Hold::chunks} - int{from == Hold::chunks};
+  follow(battle, followed);
 }
 
 const MixInput* CutCache::newest(const BattleId& battle) const {
@@ -44,7 +42,8 @@ const MixInput* CutCache::newest(const BattleId& battle) const {
 }
 
 void CutCache::get(const Rendition& rendition, Index index, Got got) {
-  Followed& followed = follow(rendition.battle);
+  Followed& followed = battles_[rendition.battle];
+  follow(rendition.battle, followed);
   Waiter waiter{rendition.layout, std::move(got)};
   const auto kept = followed.kept.find(index);
   if (kept != followed.kept.end() && settles(*kept->second.cut, waiter.layout))
@@ -90,6 +89,11 @@ void CutCache::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live
     for (Waiter& waiter : waiting.mapped())
       settles(*input.cut, waiter.layout) ? waiter.give(input)
                                          : followed.waiting[index].push_back(std::move(waiter));
+  }
+  // Those who count on the following to bring their cut may have been passed over, or got it without chunks.
+  for (const auto& [awaited, waiters] : followed.waiting) {
+    if (!live || awaited > index) break;
+    for (const Waiter& waiter : waiters) source_.fetch(battle, awaited, !waiter.layout.is_bridge());
   }
   if (newer) moved_(battle, Code::ok);
 }

@@ -16,9 +16,12 @@ class CutCache : private CutSource::Listener {
 
   CutCache(Node& node, Leaders& leaders, Moved moved);
 
-  // A battle is followed while it is held or waited for, and a moment longer.
-  void hold(const BattleId& battle);
-  void release(const BattleId& battle);
+  // What a holder needs of each new cut.
+  enum class Hold : uint8_t { nothing, header, chunks };
+
+  // A battle is followed while it is held or waited for, and a moment longer. Its chunks come unasked only
+  // while they are held.
+  void change_hold(const BattleId& battle, Hold from, Hold to);
   void use_rung(const BattleId& battle, uint8_t rung) { source_.use_rung(battle, rung); }
   // Null until the first has come.
   const MixInput* newest(const BattleId& battle) const;
@@ -42,7 +45,8 @@ class CutCache : private CutSource::Listener {
     void give(const MixInput& input) const;
   };
   struct Followed {
-    size_t holders = 0;
+    int holders = 0;
+    int chunk_holders = 0;
     Time last_used;
     // Decoded frames are large, so only the newest cut's outlive their jobs.
     MixInput newest;
@@ -52,7 +56,7 @@ class CutCache : private CutSource::Listener {
 
   void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live) override;
   void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) override;
-  Followed& follow(const BattleId& battle);
+  void follow(const BattleId& battle, Followed& followed);
   void drop(BattleId battle, Code code);
   void sweep();
   static MixInput input_of(Kept& kept);

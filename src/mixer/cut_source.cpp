@@ -13,7 +13,8 @@ using namespace stage;
 class CutSource::Followed {
  public:
   Followed(Node& node, Leaders& leaders, Listener& listener)
-      : listener_(listener),
+      : node_(node),
+        listener_(listener),
         clocks_(node),
         caller_(node, leaders, *this, &Leaders::reader),
         refuse_(node, [this, &node] {
@@ -22,9 +23,10 @@ class CutSource::Followed {
           }
         }) {}
 
-  void follow(const BattleId& battle) {
+  void follow(const BattleId& battle, bool chunks) {
     const auto [found, added] = battles_.try_emplace(battle);
-    if (!added) return;
+    const bool changed = std::exchange(found->second.with_chunks, chunks) != chunks;
+    if (!added) return changed ? caller_.send(UseChunks{battle, chunks}) : void();
     subscribe(battle, found->second);
     if (caller_.exists(battle.shard)) return;
     unknown_.push_back(battle);
@@ -66,6 +68,8 @@ class CutSource::Followed {
     listener_.on_cut(sent.battle, std::make_shared<const Cut>(std::move(sent.cut)), cut_at, live);
   }
 
+  void receive(NodeId from, Mark /*mark*/) { node_.send(from, MarkReached{}); }
+
   void receive(const CutRefused& refused) {
     const auto found = battles_.find(refused.battle);
     if (found == battles_.end()) return;
@@ -86,6 +90,7 @@ class CutSource::Followed {
     uint64_t subscription = 0;
     std::optional<Index> next;
     std::optional<uint8_t> rung;
+    bool with_chunks = true;
     // The last cut has come.
     bool over = false;
     // Those of the newest cut, for its held tiles in the next.
@@ -103,7 +108,7 @@ class CutSource::Followed {
     const NodeId former = std::exchange(following.member, caller_.route(battle.shard));
     if (former != following.member) caller_.send(former, Unfollow{battle});
     following.subscription = ++last_subscription_;
-    caller_.send(Follow{battle, following.subscription, following.next});
+    caller_.send(Follow{battle, following.subscription, following.next, following.with_chunks});
     if (following.rung) caller_.send(UseRung{battle, *following.rung});
     send_fetches(battle, following);
   }
@@ -132,6 +137,7 @@ class CutSource::Followed {
     }
   }
 
+  Node& node_;
   Listener& listener_;
   PeerClocks clocks_;
   ShardCaller<CutRequests, CutReplies> caller_;
@@ -147,7 +153,7 @@ CutSource::CutSource(Node& node, Leaders& leaders, Listener& listener)
 
 CutSource::~CutSource() = default;
 
-void CutSource::follow(const BattleId& battle) { followed_->follow(battle); }
+void CutSource::follow(const BattleId& battle, bool chunks) { followed_->follow(battle, chunks); }
 
 void CutSource::fetch(const BattleId& battle, Index index, bool chunks) {
   followed_->fetch(battle, index, chunks);

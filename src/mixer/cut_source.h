@@ -24,9 +24,10 @@ class CutSource : public Part {
   CutSource(Node& node, Leaders& leaders, Listener& listener);
   ~CutSource() override;
 
-  // Brings the newest cut at once, and then every later one, without gaps while their chunks are kept.
+  // Brings the newest cut at once, and then every later one, but for those that have grown too old to show.
   // After the last cut, fetches work for `deadline::kCutsKept`, and then `ended` ends the following.
-  void follow(const BattleId& battle);
+  // Calling it again changes only whether they come with their chunks.
+  void follow(const BattleId& battle, bool chunks = true);
   // Brings one cut of a followed battle. An index that is not cut yet is ignored, as following brings it.
   // A cut whose chunks are `included` or `gone` answers every fetch of its index.
   void fetch(const BattleId& battle, Index index, bool chunks = true);

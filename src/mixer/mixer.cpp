@@ -47,12 +47,13 @@ class Mixer::MixedStream : public Stream {
  private:
   // Expires when the stream stops, which voids its callbacks.
   using Life = std::weak_ptr<void>;
+  using Hold = CutCache::Hold;
 
   void start(Demand /*demand*/) override {
     life_ = std::make_shared<char>();
     cold_ = true;
     mixer_.started_[rendition().battle].push_back(this);
-    mixer_.cuts_.hold(rendition().battle);
+    hold(needed());
     soon_.set_soon();
   }
 
@@ -61,7 +62,7 @@ class Mixer::MixedStream : public Stream {
     soon_.cancel();
     asked_.clear();
     if (std::exchange(admitted_, false)) mixer_.budget_.remove(rendition());
-    mixer_.cuts_.release(rendition().battle);
+    hold(Hold::nothing);
     auto& siblings = mixer_.started_[rendition().battle];
     std::erase(siblings, this);
     if (siblings.empty()) mixer_.started_.erase(rendition().battle);
@@ -72,7 +73,15 @@ class Mixer::MixedStream : public Stream {
     soon_.set_soon();
   }
 
+  // Chunks are most of a mixer's traffic, so a stream that mixes no picture unasked draws none.
+  Hold needed() const {
+    return rendition().layout.is_bridge() || interest().mixes_nothing() ? Hold::header : Hold::chunks;
+  }
+
+  void hold(Hold hold) { mixer_.cuts_.change_hold(rendition().battle, std::exchange(hold_, hold), hold); }
+
   void on_rest_changed() override {
+    if (life_) hold(needed());
     if (const MixInput* latest = mixer_.cuts_.newest(rendition().battle); latest != nullptr && admitted_)
       account(*latest);
   }
@@ -142,6 +151,7 @@ class Mixer::MixedStream : public Stream {
 
   Mixer& mixer_;
   std::shared_ptr<void> life_;
+  Hold hold_ = Hold::nothing;
   bool admitted_ = false;
   bool cold_ = true;
   std::vector<Index> asked_;

@@ -5,7 +5,8 @@
 namespace duelcast::stage {
 namespace {
 
-constexpr size_t kMaxInFlight = 16;
+// It counts posts in place of bytes. Every shard of the fleet may always have one open.
+constexpr Window::Limits kWindow{.least_bytes = 1, .most_bytes = 16, .most_messages = 16, .queue = 1s};
 constexpr Duration kFirstBackoff = 1s;
 constexpr Duration kMaxBackoff = 5min;
 
@@ -13,6 +14,7 @@ constexpr Duration kMaxBackoff = 5min;
 
 Announcer::Announcer(Term& term)
     : term_(term),
+      window_(kWindow),
       failures_(
           term.node.metrics().counter("stage_webhook_failures_total", "Finals that must be sent again")),
       given_up_(
@@ -38,7 +40,7 @@ void Announcer::add(uint64_t serial) {
 
 void Announcer::send_due() {
   const auto& unnotified = term_.state.books().unnotified;
-  while (!due_.empty() && in_flight_ < kMaxInFlight) {
+  while (!due_.empty() && window_.open()) {
     const auto [when, serial] = *due_.begin();
     if (when > term_.node.now()) return timer_.set(when);
     due_.erase(due_.begin());
@@ -51,8 +53,9 @@ void Announcer::send_due() {
 }
 
 void Announcer::send(uint64_t serial, const BattleId& id) {
-  ++in_flight_;
-  const auto done = term_.guard([this, serial](bool delivered) { finish(serial, delivered); });
+  const Window::Ticket ticket = window_.send(term_.node.now(), 1);
+  const auto done =
+      term_.guard([this, serial, ticket](bool delivered) { finish(serial, ticket, delivered); });
   if (const Staged* staged = term_.state.find(serial)) return term_.services.notifier(staged->battle, done);
   Archive& archive = term_.services.archive;
   const bool complete = archive.stored(term_.shard) >= term_.state.books().retired;
@@ -66,14 +69,15 @@ void Announcer::send(uint64_t serial, const BattleId& id) {
 
 // A delivered final stays in hand for one more wait, so that it is not sent again before the log has the
 // news.
-void Announcer::finish(uint64_t serial, bool delivered) {
-  --in_flight_;
+void Announcer::finish(uint64_t serial, const Window::Ticket& ticket, bool delivered) {
   Duration& backoff = backoffs_.at(serial);
   due_.emplace(term_.node.now() + backoff, serial);
   backoff = std::min(2 * backoff, kMaxBackoff);
   if (delivered) {
+    window_.answered(term_.node.now(), ticket);
     term_.propose_later(step::Notified{serial});
   } else {
+    window_.failed(term_.node.now(), ticket);
     ++failures_;
   }
   timer_.set_soon();

@@ -2,11 +2,13 @@
 
 #include <set>
 
+#include "base/window.h"
 #include "stage/term.h"
 
 namespace duelcast::stage {
 
-// Tells the platform each final, until the log says that it was taken.
+// Tells the platform each final, until the log says that it was taken. Finals wait here while the back end is
+// slow, so that its own queue stays short and no post times out in it.
 class Announcer : public Observer {
  public:
   explicit Announcer(Term& term);
@@ -18,13 +20,13 @@ class Announcer : public Observer {
   void add(uint64_t serial);
   void send_due();
   void send(uint64_t serial, const BattleId& id);
-  void finish(uint64_t serial, bool delivered);
+  void finish(uint64_t serial, const Window::Ticket& ticket, bool delivered);
 
   Term& term_;
   // The finals in hand by serial, each with its wait after the next failure.
   std::map<uint64_t, Duration> backoffs_;
   std::set<std::pair<Time, uint64_t>> due_;
-  size_t in_flight_ = 0;
+  Window window_;
   uint64_t& failures_;
   uint64_t& given_up_;
   Timer timer_;

@@ -1,9 +1,25 @@
 #include "stage/chunk_copier.h"
 
 namespace duelcast::stage {
+namespace {
+
+constexpr Window::Limits kWindow{.least_bytes = 256 << 10,
+                                 .first_bytes = 2 << 20,
+                                 .most_bytes = 16 << 20,
+                                 .most_messages = 16'384,
+                                 .queue = deadline::kFlowQueue};
+// Enough for what is under way to two members when they fail.
+constexpr Budget::Limits kBudget{.share = 0.1, .most = 2 * kWindow.first_bytes};
+
+}  // namespace
 
 ChunkCopier::ChunkCopier(Node& node, const Replica& replica, ChunkStore& store)
-    : Part(node), replica_(replica), store_(store) {
+    : Part(node),
+      replica_(replica),
+      store_(store),
+      windows_(node, kWindow),
+      budget_(kBudget),
+      extra_(node.metrics().counter("stage_extra_copies_total", "Chunks copied again as a member lagged")) {
   node.on<ChunkCopies>([this](NodeId from, ChunkCopies batch) {
     for (auto& item : batch.items) std::visit([&](auto& message) { take(from, std::move(message)); }, item);
   });
@@ -11,13 +27,15 @@ ChunkCopier::ChunkCopier(Node& node, const Replica& replica, ChunkStore& store)
 
 void ChunkCopier::copy(LogNumber log, const Digest& digest, Bytes chunk, std::function<void()> taken) {
   backlog_ += chunk.size();
+  budget_.earn(chunk.size() * store_.spares());
   store_.hold(digest, chunk);
-  copying_.push_back({log, {++last_number_, digest, std::move(chunk)}, std::move(taken), node_.now()});
+  copying_.push_back({log, {++last_number_, digest, std::move(chunk)}, std::move(taken)});
   advance_.set_soon();
 }
 
 // The member may have restarted, and so have lost even what it confirmed.
 void ChunkCopier::on_peer_reset(NodeId peer) {
+  windows_.reset(peer);
   for (Copying& copying : copying_) {
     const ChunkStore::Members rest = ~store_.place_of(copying.log, peer);
     copying.sent &= rest;
@@ -31,11 +49,12 @@ void ChunkCopier::take(NodeId from, CopyChunk copy) {
 }
 
 void ChunkCopier::take(NodeId from, const ChunkHeld& held) {
+  windows_.answered(from);
+  if (!copying_.empty()) advance_.set_soon();
   const uint64_t later = last_number_ - held.number;
   if (later >= copying_.size()) return;
   Copying& copying = copying_[copying_.size() - 1 - later];
   copying.holders |= store_.place_of(copying.log, from) & copying.sent;
-  advance_.set_soon();
 }
 
 void ChunkCopier::advance() {
@@ -47,21 +66,34 @@ void ChunkCopier::advance() {
   for (Copying& copying : copying_) {
     if (!done(copying)) send(copying);
   }
-  if (!copying_.empty()) advance_.set_in(ChunkStore::kPatience / 2);
+  if (!copying_.empty()) advance_.set_in(deadline::kLateMember / 2);
 }
 
 bool ChunkCopier::done(const Copying& copying) const {
   return copying.holders.count() >= store_.spares() || !replica_.leads(copying.log);
 }
 
+// Sending a chunk elsewhere adds nothing, so only a copy beyond the needed ones draws on the budget.
 void ChunkCopier::send(Copying& copying) {
   const std::vector<NodeId>& members = store_.others(copying.log);
-  size_t wanted = store_.spares() + (node_.now() - copying.since) / ChunkStore::kPatience;
-  for (size_t place = 0; place < members.size() && wanted > 0; ++place) {
-    if (!node_.healthy(members[place])) continue;
-    --wanted;
-    if (copying.sent[place] || node_.world().queued(members[place]) >= ChunkStore::kLinkBytes) continue;
+  ChunkStore::Members in_reach;
+  ChunkStore::Members prompt;
+  for (size_t place = 0; place < members.size(); ++place) {
+    in_reach[place] = node_.healthy(members[place]);
+    prompt[place] = in_reach[place] && !windows_.lags(members[place]);
+  }
+  const size_t bytes = copying.message.chunk.size();
+  size_t expected = (copying.holders | (copying.sent & prompt)).count();
+  for (size_t place = 0; place < members.size() && expected < store_.spares(); ++place) {
+    if (copying.sent[place] || !prompt[place]) continue;
+    ++expected;
+    if (!windows_.open(members[place])) continue;
+    if ((copying.holders | (copying.sent & in_reach)).count() >= store_.spares()) {
+      if (!budget_.take(node_.now(), bytes)) return;
+      ++extra_;
+    }
     copying.sent[place] = true;
+    windows_.send(members[place], bytes);
     outbox_.send(members[place], copying.message);
   }
 }

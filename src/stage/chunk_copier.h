@@ -1,12 +1,14 @@
 #pragma once
 
+#include "base/budget.h"
 #include "runtime/log/replica.h"
 #include "stage/chunk_store.h"
 
 namespace duelcast::stage {
 
 // Copies a leader's new chunks to as many other members as the cell can lose. Those are the next in line to
-// lead the log, and a further one stands in for each that is out of reach or slow.
+// lead the log, and a further one stands in for each that is out of reach or lags. Chunks wait here while a
+// member's window is full.
 class ChunkCopier : public Part {
  public:
   ChunkCopier(Node& node, const Replica& replica, ChunkStore& store);
@@ -24,7 +26,6 @@ class ChunkCopier : public Part {
     LogNumber log = 0;
     CopyChunk message;
     std::function<void()> taken;
-    Time since;
     ChunkStore::Members sent;
     ChunkStore::Members holders;
   };
@@ -41,6 +42,10 @@ class ChunkCopier : public Part {
   std::deque<Copying> copying_;
   uint64_t last_number_ = 0;
   size_t backlog_ = 0;
+  MemberWindows windows_;
+  // For copies beyond those that a chunk needs.
+  Budget budget_;
+  uint64_t& extra_;
   Outbox<ChunkCopies> outbox_{node_};
   Timer advance_{node_, [this] { advance(); }};
 };

@@ -39,7 +39,7 @@ void ChunkShare::fill() {
     if (staged != nullptr && store_.seek(log_, *staged, number) == ChunkStore::Whereabouts::sought)
       sought_.push_back(*staged->timeline.digest(number));
   }
-  if (!wanted_.empty()) fill_.set_in(ChunkStore::kPatience);
+  if (!wanted_.empty()) fill_.set_in(deadline::kLateMember);
 }
 
 }  // namespace duelcast::stage

@@ -4,11 +4,26 @@
 #include "runtime/log/preference.h"
 
 namespace duelcast::stage {
+namespace {
+
+// Most searches fill a member's share, so they give way to the chunks and cuts of the moment.
+constexpr Window::Limits kWindow{.least_bytes = 64 << 10,
+                                 .first_bytes = 1 << 20,
+                                 .most_bytes = 4 << 20,
+                                 .most_messages = 4096,
+                                 .queue = deadline::kBackgroundQueue};
+constexpr Budget::Limits kBudget{.share = 0.1, .most = 2 * kWindow.first_bytes};
+// Chunks expire in batches.
+constexpr Duration kExpireEvery = 50ms;
+
+}  // namespace
 
 ChunkStore::ChunkStore(Node& node, std::function<void()> settled, std::function<void()> doubted)
     : Part(node),
       settled_(std::move(settled)),
       doubted_(std::move(doubted)),
+      windows_(node, kWindow),
+      budget_(kBudget),
       fetched_(node.metrics().counter("stage_chunks_fetched_total", "Chunks fetched from other members")),
       given_up_(
           node.metrics().counter("stage_chunks_lost_total", "Searches for a chunk that no member had")) {
@@ -47,11 +62,13 @@ ChunkStore::Whereabouts ChunkStore::seek(LogNumber log, const BattleState& battl
   const Digest& digest = *named;
   if (held_.contains(digest)) return Whereabouts::here;
   if (lost_.contains(digest)) return Whereabouts::lost;
-  if (searches_.try_emplace(digest, Search{log, battle.battle.spec.media.max_chunk_bytes()}).second) {
-    queued_.push_back(digest);
-    open_queued();
-    advance_.set_soon();
-  }
+  if (sought(digest)) return Whereabouts::sought;
+  Search search{log, battle.battle.spec.media.max_chunk_bytes()};
+  budget_.earn(search.bytes);
+  if (!advance(digest, search)) return Whereabouts::lost;
+  searches_.emplace(digest, search);
+  open_.push_back(digest);
+  advance_.set_by(node_.now() + deadline::kLateMember / 2);
   return Whereabouts::sought;
 }
 
@@ -63,6 +80,7 @@ void ChunkStore::on_peer_health(NodeId peer) {
 }
 
 void ChunkStore::on_peer_reset(NodeId peer) {
+  windows_.reset(peer);
   for (const Digest& digest : open_) {
     Search& search = searches_.at(digest);
     const Members unanswered = search.awaited & place_of(search.log, peer);
@@ -77,55 +95,55 @@ void ChunkStore::take(NodeId from, const AskChunk& ask) {
 }
 
 void ChunkStore::take(NodeId from, ChunkAnswered answer) {
+  windows_.answered(from);
+  if (!open_.empty()) advance_.set_soon();
   if (!answer.chunk.empty() && Digest::of(answer.chunk, answer.digest.salt) == answer.digest) {
     ++fetched_;
     hold(answer.digest, std::move(answer.chunk));
   } else if (const auto found = searches_.find(answer.digest); found != searches_.end()) {
     found->second.awaited &= ~place_of(found->second.log, from);
-    advance_.set_soon();
-  }
-}
-
-void ChunkStore::open_queued() {
-  for (; !queued_.empty() && open_bytes_ < kLinkBytes; queued_.pop_front()) {
-    open_.push_back(queued_.front());
-    open_bytes_ += searches_.at(queued_.front()).bytes;
   }
 }
 
 void ChunkStore::advance_all() {
+  const bool was_held_up = std::exchange(held_up_, false);
   const size_t ended = std::erase_if(open_, [this](const Digest& digest) {
     const auto search = searches_.find(digest);
     if (advance(digest, search->second)) return false;
-    open_bytes_ -= search->second.bytes;
     searches_.erase(search);
     return true;
   });
-  if (!open_.empty()) advance_.set_in(kPatience);
-  if (ended == 0) return;
-  if (!queued_.empty()) advance_.set_soon();
-  open_queued();
-  settled_();
+  if (!open_.empty()) advance_.set_in(deadline::kLateMember / 2);
+  if (ended > 0 || (was_held_up && !held_up_)) settled_();
 }
 
-// Members are asked one after another, so that the chunk seldom comes twice.
+// Members are asked one after another, so that the chunk seldom comes twice. One that is in reach is waited
+// for however slow it is, and a further one is asked meanwhile only if it lags.
 bool ChunkStore::advance(const Digest& digest, Search& search) {
   if (held_.contains(digest)) return false;
   const std::vector<NodeId>& members = others_[search.log];
   Members in_reach;
-  for (size_t place = 0; place < members.size(); ++place) in_reach[place] = node_.healthy(members[place]);
-  const Members unasked = in_reach & ~search.asked;
-  const Duration patience = unasked.any() ? kPatience : World::kLinkSilence;
-  if ((in_reach & search.awaited).any() && node_.now() < search.asked_at + patience) return true;
-  if (unasked.none()) {
+  Members prompt;
+  for (size_t place = 0; place < members.size(); ++place) {
+    in_reach[place] = node_.healthy(members[place]);
+    prompt[place] = in_reach[place] && !windows_.lags(members[place]);
+  }
+  if ((search.awaited & prompt).any()) return true;
+  const bool awaits = (search.awaited & in_reach).any();
+  Members choices = prompt & ~search.asked;
+  if (choices.none() && awaits) return true;
+  if (choices.none()) choices = in_reach & ~search.asked;
+  if (choices.none()) {
     ++given_up_;
     lost_.insert(digest);
     expire_later(digest);
     return false;
   }
-  const size_t next = std::countr_zero(unasked.to_ulong());
+  const size_t next = std::countr_zero(choices.to_ulong());
+  if (!windows_.open(members[next])) return held_up_ = true;
+  if (awaits && !budget_.take(node_.now(), search.bytes)) return true;
   search.asked[next] = search.awaited[next] = true;
-  search.asked_at = node_.now();
+  windows_.send(members[next], search.bytes);
   outbox_.send(members[next], AskChunk{digest});
   return true;
 }
@@ -153,7 +171,7 @@ void ChunkStore::expire() {
     held_bytes_ -= found->second.chunk.size();
     held_.erase(found);
   }
-  if (!expiries_.empty()) expire_.set(expiries_.front().first + kPatience);
+  if (!expiries_.empty()) expire_.set(expiries_.front().first + kExpireEvery);
 }
 
 }  // namespace duelcast::stage

@@ -5,9 +5,11 @@
 #include <bitset>
 #include <deque>
 
+#include "base/budget.h"
 #include "common/battles/outbox.h"
 #include "stage/battle_state.h"
 #include "stage/member_messages.h"
+#include "stage/member_windows.h"
 
 namespace duelcast::stage {
 
@@ -19,11 +21,6 @@ class ChunkStore : public Part {
   enum class Whereabouts : uint8_t { here, sought, lost };
   // By place in a log's `others`.
   using Members = std::bitset<4>;
-
-  // A member that has not answered for this long is not waited for before the next is tried.
-  static constexpr Duration kPatience = 50ms;
-  // Chunks that may be under way on a link. It leaves the logs their room.
-  static constexpr size_t kLinkBytes = 2U << 20U;
 
   // `settled` is called when searches have ended. `doubted` is called when lost chunks are worth a new
   // search.
@@ -47,7 +44,7 @@ class ChunkStore : public Part {
   Whereabouts seek(LogNumber log, const BattleState& battle, ChunkNumber chunk);
   bool sought(const Digest& digest) const { return searches_.contains(digest); }
   // Whether a new search would begin at once.
-  bool has_room() const { return queued_.empty() && open_bytes_ < kLinkBytes; }
+  bool has_room() const { return !held_up_; }
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
@@ -64,12 +61,10 @@ class ChunkStore : public Part {
     Members asked;
     // Those that are asked and have not answered.
     Members awaited;
-    Time asked_at;
   };
 
   void take(NodeId from, const AskChunk& ask);
   void take(NodeId from, ChunkAnswered answer);
-  void open_queued();
   void advance_all();
   // Says whether the search goes on.
   bool advance(const Digest& digest, Search& search);
@@ -88,11 +83,14 @@ class ChunkStore : public Part {
   absl::flat_hash_set<Digest> lost_;
   std::deque<std::pair<Time, Digest>> expiries_;
 
-  // Each search is queued or open.
   absl::flat_hash_map<Digest, Search> searches_;
-  std::deque<Digest> queued_;
+  // The oldest first.
   std::vector<Digest> open_;
-  size_t open_bytes_ = 0;
+  // Some search waits for a member's window.
+  bool held_up_ = false;
+  MemberWindows windows_;
+  // For asking a further member while one that lags may still answer.
+  Budget budget_;
 
   uint64_t& fetched_;
   uint64_t& given_up_;

@@ -56,14 +56,28 @@ void CutServer::resume() {
 void CutServer::catch_up(const BattleId& id) {
   const auto found = followers_.find(id);
   if (found == followers_.end()) return;
-  for (auto& [mixer, follower] : found->second) {
-    send_cuts(id, mixer, follower);
-    for (const Fetch& fetch : std::exchange(follower.early, {})) take(mixer, fetch);
-  }
+  for (auto& [mixer, follower] : found->second) serve(id, mixer, follower);
+}
+
+CutServer::Follower* CutServer::follower_of(const BattleId& id, NodeId mixer) {
+  const auto found = followers_.find(id);
+  return found != followers_.end() && found->second.contains(mixer) ? &found->second.at(mixer) : nullptr;
+}
+
+bool CutServer::admits(const BattleId& id, NodeId mixer) {
+  return services_.mixers.admits(mixer, id, [this, id, mixer] {
+    if (Follower* follower = follower_of(id, mixer); follower != nullptr && reels_.contains(id))
+      serve(id, mixer, *follower);
+  });
+}
+
+void CutServer::serve(const BattleId& id, NodeId mixer, Follower& follower) {
+  send_cuts(id, mixer, follower);
+  for (const Fetch& fetch : std::exchange(follower.early, {})) take(mixer, fetch);
 }
 
 void CutServer::take(NodeId from, const Follow& follow) {
-  Follower& follower = followers_[follow.battle][from] = {follow.subscription, follow.next};
+  Follower& follower = followers_[follow.battle][from] = {follow.subscription, follow.next, follow.chunks};
   if (reels_.contains(follow.battle)) return send_cuts(follow.battle, from, follower);
   const Staged* staged = state_.find(follow.battle);
   if (staged != nullptr && staged->battle.phase == Phase::ended) refuse(follow.battle, &staged->battle);
@@ -77,28 +91,31 @@ void CutServer::take(NodeId from, const Unfollow& unfollow) {
 }
 
 void CutServer::take(NodeId from, const Fetch& fetch) {
-  const auto followed = followers_.find(fetch.battle);
+  Follower* follower = follower_of(fetch.battle, from);
   // The end of the following has answered the fetch too.
-  if (followed == followers_.end() || !followed->second.contains(from)) return;
+  if (follower == nullptr) return;
   const auto timed = reels_.find(fetch.battle);
   const Reel* reel = timed != reels_.end() && !hold_.pending() ? &timed->second.reel : nullptr;
-  Follower& follower = followed->second.at(from);
   if (reel == nullptr || fetch.index > reel->newest) {
     if (reel != nullptr && reel->over) {
       return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
     }
-    if (fetch.index < follower.next || reel == nullptr) follower.early.push_back(fetch);
+    if (fetch.index < follower->next || reel == nullptr) follower->early.push_back(fetch);
     return;
   }
   std::optional<Cut> cut = find(fetch.battle, *reel, fetch.index);
   if (!cut) return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
-  if (fetch.chunks && !add_chunks(fetch.battle, *cut)) return follower.early.push_back(fetch);
+  if (!admits(fetch.battle, from) || (fetch.chunks && !add_chunks(fetch.battle, *cut)))
+    return follower->early.push_back(fetch);
   send(from, fetch.battle, 0, std::move(*cut));
 }
 
 void CutServer::take(NodeId from, const UseRung& use) {
-  const auto found = followers_.find(use.battle);
-  if (found != followers_.end() && found->second.contains(from)) found->second.at(from).rung = use.rung;
+  if (Follower* follower = follower_of(use.battle, from)) follower->rung = use.rung;
+}
+
+void CutServer::take(NodeId from, const UseChunks& use) {
+  if (Follower* follower = follower_of(use.battle, from)) follower->chunks = use.chunks;
 }
 
 uint8_t CutServer::useful_rung(const BattleId& id) const {
@@ -212,16 +229,15 @@ void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut c
   services_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at});
 }
 
-// Cuts that have left the window are passed over, apart from the newest.
+// Cuts that a bridge may stand in for are passed over, apart from the newest. Whoever needs one fetches it.
 void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
-  if (hold_.pending()) return;
   const Reel& reel = reels_.at(id).reel;
-  const Staged* staged = state_.find(id);
-  const bool whole = staged != nullptr && !staged->timeline.cuts.empty();
-  const Index oldest = whole ? staged->timeline.cuts.begin()->first : reel.newest;
-  for (Index index = std::max(oldest, follower.next.value_or(reel.newest)); index <= reel.newest; ++index) {
+  Index index = follower.next.value_or(reel.newest);
+  if (hold_.pending() || index > reel.newest || !admits(id, to)) return;
+  while (index < reel.newest && time_of(id, index) < node_.now() - deadline::kYoungestBridge) ++index;
+  for (; index <= reel.newest; ++index) {
     Cut cut = find(id, reel, index).value();
-    if (!add_chunks(id, cut)) return;
+    if (follower.chunks && !add_chunks(id, cut)) return;
     for (Tile& tile : cut.tiles) {
       if (follower.primed && follower.next == index && tile.state == TileState::held) tile.chunk = {};
     }

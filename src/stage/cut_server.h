@@ -23,6 +23,7 @@ class CutServer : public Observer {
   void take(NodeId from, const Unfollow& unfollow);
   void take(NodeId from, const Fetch& fetch);
   void take(NodeId from, const UseRung& use);
+  void take(NodeId from, const UseChunks& use);
   void forget(NodeId peer);
   // The highest that a mixer has named, or else the top.
   uint8_t useful_rung(const BattleId& id) const;
@@ -53,13 +54,18 @@ class CutServer : public Observer {
   struct Follower {
     uint64_t subscription = 0;
     std::optional<Index> next;
+    bool chunks = true;
     // Whether it has the chunks of the cut before `next` from this subscription.
     bool primed = false;
-    // Fetches that must wait, as for a cut that it had from a member that was ahead of this one.
+    // Fetches that wait for the window, for chunks, or for a cut that it had from a member ahead of this one.
     std::vector<Fetch> early;
     std::optional<uint8_t> rung;
   };
 
+  Follower* follower_of(const BattleId& id, NodeId mixer);
+  // Whether the mixer's window has room. If not, the battle is served when its turn comes.
+  bool admits(const BattleId& id, NodeId mixer);
+  void serve(const BattleId& id, NodeId mixer, Follower& follower);
   // Its chunks are left out, or gone once it has left the window.
   std::optional<Cut> find(const BattleId& id, const Reel& reel, Index index) const;
   // Makes chunks that were left out included or gone. False if the cut must wait.

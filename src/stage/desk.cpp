@@ -112,9 +112,9 @@ void Desk::propose(step::RunCommand step, Answered answered) {
   term_.propose(std::move(step));
 }
 
-bool Desk::crowded() const {
-  return term_.state.battles().size() >= kMaxBattles * 3 / 4 || term_.backlog() >= kCreateBacklog * 3 / 4;
-}
+bool Desk::full(const ShardState& state) { return state.battles().size() >= kMaxBattles * 3 / 4; }
+
+bool Desk::crowded() const { return full(term_.state) || term_.backlog() >= kCreateBacklog * 3 / 4; }
 
 void Desk::tell_room() {
   timer_.set_in(kTellEvery);

@@ -13,6 +13,9 @@ class Desk : public Observer {
 
   explicit Desk(Term& term);
 
+  // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
+  static bool full(const ShardState& state);
+
   void run(const BattleId& id, command::Command command, Answered answered);
   void list(NodeId from, const List& list);
   void add_chunk(const step::AddChunk& chunk);

@@ -1,5 +1,7 @@
 #include "stage/stage.h"
 
+#include <fmt/format.h>
+
 #include <deque>
 
 #include "common/votes/vote_merger.h"
@@ -124,6 +126,12 @@ class Stage::Parts : public Part {
     return missing > 0 ? "its share of the hosts' chunks from the other members" : "";
   }
 
+  std::string fault() const override {
+    const auto full = std::ranges::count_if(
+        shards_, [](const Shard& shard) { return shard.leader() != nullptr && Desk::full(shard.state()); });
+    return full > 0 ? fmt::format("{} of its shards hold all the battles that they can", full) : "";
+  }
+
   uint64_t load_of(const BattleId& battle) const override {
     if (battle.shard.log >= shards_.size() || battle.shard != replica_.id(battle.shard.log)) return 0;
     return leader_of(battle.shard) != nullptr ? 2 : 1;
@@ -162,7 +170,7 @@ class Stage::Parts : public Part {
     return leader != nullptr;
   }
   template <class Request>
-  bool offer(LogNumber log, NodeId from, Request request, Outbox<CutReplies>& /*replies*/) {
+  bool offer(LogNumber log, NodeId from, Request request, CutOutbox& /*replies*/) {
     if (!std::is_same_v<Request, Unfollow> && !replica_.current(log)) return false;
     Shard& shard = shards_[log];
     shard.cuts().take(from, request);
@@ -170,8 +178,8 @@ class Stage::Parts : public Part {
     return true;
   }
 
-  template <class Requests, class Replies>
-  void serve(Outbox<Replies>& replies) {
+  template <class Requests>
+  void serve(auto& replies) {
     node_.on<Requests>([this, &replies](NodeId from, Requests requests) {
       std::set<LogId> refused;
       const auto take = [&](auto& request) {

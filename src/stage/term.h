@@ -4,6 +4,7 @@
 #include "runtime/node/cell_settings.h"
 #include "stage/archive.h"
 #include "stage/chunk_copier.h"
+#include "stage/cut_outbox.h"
 #include "stage/lane_choice.h"
 #include "stage/lane_watcher.h"
 #include "stage/proof.h"
@@ -24,7 +25,7 @@ struct Services {
   ChunkCopier copier{node, replica, chunks};
   LaneChoice choice{node, leaders};
   Outbox<ClientReplies> clients{node};
-  Outbox<CutReplies> mixers{node};
+  CutOutbox mixers{node};
   Outbox<FeedReplies> feeds{node};
 };
 

@@ -17,8 +17,7 @@ namespace duelcast::stage {
 using ChunkNumber = uint64_t;
 
 struct SeatQueue {
-  // The chunk for the next cut, and one against jitter. A third pushes the oldest out.
-  static constexpr size_t kLength = 2;
+  static constexpr size_t kLength = kWaitingChunks;
 
   Feed feed;
   // The feed's newest chunk so far. A resent one is not above it.

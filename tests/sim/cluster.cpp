@@ -84,7 +84,10 @@ Cluster::~Cluster() {
 }
 
 void Cluster::on_some_edge(std::function<void(Edge&)> action) {
-  const auto edges = with_role(Role::edge);
+  auto edges = with_role(Role::edge);
+  // A platform's load balancer passes over those that are down.
+  std::erase_if(edges, [this](NodeId id) { return !sim().running(id); });
+  if (edges.empty()) return;
   const NodeId id = edges[draw(edges.size())];
   if (is_cut(id)) return;
   sim().after(1ms, id, [this, id, action = std::move(action)] {

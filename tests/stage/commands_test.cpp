@@ -132,6 +132,17 @@ TEST_F(Commands, AFullShardRefusesNewBattlesAndMintingAvoidsIt) {
   for (int i = 0; i < 20; ++i) EXPECT_NE(mint().shard, first.shard);
   EXPECT_EQ(must(first, command::Create{small_spec()}).id, first);
   EXPECT_LT(sim.now() - cuts(first).back().when, 600ms);
+
+  const LogId other = mint().shard;
+  for (uint64_t nonce = 1; nonce <= 3072; ++nonce) {
+    edges[1]->client.run({other, nonce}, command::Create{small_spec()},
+                         [&](const auto& /*reply*/) { ++answered; });
+    if (nonce % 512 == 0) wait_for([&] { return answered == 4200 + nonce; });
+  }
+  sim.run_for(1100ms);
+  EXPECT_EQ(try_mint().error().code, Code::overloaded);
+  EXPECT_TRUE(std::ranges::any_of(sim.node(leader(first)).parts(),
+                                  [](const Part* part) { return !part->fault().empty(); }));
 }
 
 }  // namespace

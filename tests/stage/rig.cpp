@@ -22,7 +22,10 @@ void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool i
   std::vector<Seen>& seen = live[battle];
   if (!seen.empty()) {
     const CutHeader& before = seen.back().cut->header;
-    EXPECT_EQ(cut->header.index, before.index + 1);
+    EXPECT_GT(cut->header.index, before.index);
+    if (cut->header.index > before.index + 1) {
+      EXPECT_GT(node.now() - (cut_at - cut->media.segment()), 1s) << "a young cut was passed over";
+    }
     EXPECT_GE(cut->header.phase, before.phase);
     for (size_t host = 0; host < before.counts.size(); ++host) {
       EXPECT_GE(cut->header.counts.at(host), before.counts[host]);

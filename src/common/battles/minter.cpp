@@ -23,6 +23,7 @@ void Minter::mint(uint64_t nonce, Reply<BattleId> reply) {
 
 std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce) {
   const Homes& homes = node_.fleet().homes();
+  bool met_full = false;
   for (const CellNumber number : homes.cells_near(homes.home_of(nonce), Role::stage)) {
     const Cell& cell = *node_.fleet().find_cell(number);
     for (LogNumber step = 0; step < cell.logs && !cell.draining; ++step) {
@@ -30,8 +31,10 @@ std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce) {
                         static_cast<LogNumber>((nonce % cell.logs + step) % cell.logs)};
       if (leaders_.has_room(shard)) return BattleId{shard, nonce};
       if (leaders_.awaits_news(number)) return std::nullopt;
+      met_full |= leaders_.leader(shard) != NodeId::none;
     }
   }
+  if (met_full) return Error{Code::overloaded, "the stage cells are full: try again later, or add a cell"};
   return no_shard();
 }
 

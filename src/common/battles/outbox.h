@@ -11,12 +11,17 @@ class Outbox {
  public:
   explicit Outbox(Node& node) : node_(node), timer_(node, [this] { flush(); }) {}
 
-  void send(NodeId to, const Batch::Item& item) {
+  void send(NodeId to, const Batch::Item& item) { send_measured(to, item); }
+  // Returns the item's size.
+  size_t send_measured(NodeId to, const Batch::Item& item) {
     Waiting& waiting = waiting_[to];
+    const size_t before = waiting.items.size();
     ++waiting.count;
     wire::Writer(waiting.items).put(item);
+    const size_t size = waiting.items.size() - before;
     if (waiting.items.size() >= kLargeBytes) flush(to, waiting_.extract(to).mapped());
     timer_.set_soon();
+    return size;
   }
 
  private:

@@ -51,7 +51,7 @@ void Routes::review(CellNumber cell) {
   std::vector<LogId> moved;
   for (auto it = routes_.lower_bound({0, cell, 0}); it != routes_.end() && it->first.cell == cell; ++it) {
     const NodeId leader = (leaders_.*pick_)(it->first);
-    if (std::exchange(it->second, leader) != leader && leader != NodeId::none) moved.push_back(it->first);
+    if (leader != NodeId::none && std::exchange(it->second, leader) != leader) moved.push_back(it->first);
   }
   for (const LogId& shard : moved) resend_(shard);
 }

@@ -6,7 +6,9 @@
 
 namespace duelcast::stage {
 
-// Where a client sends each shard's requests, and when it must send them all again.
+// Where a client sends each shard's requests, and when it must send them all again. A route lasts until
+// another node takes over, or its own refuses or is reset, so nothing is sent twice in a session that was
+// merely silent.
 class Routes : public Part {
  public:
   // Gets a shard with epoch 0, which stands for all its epochs. It is never called from within `leader`.
@@ -24,6 +26,10 @@ class Routes : public Part {
   bool exists(const LogId& shard) const;
   // With NodeId::none, a resend follows once there is a leader.
   NodeId leader(const LogId& shard);
+  // Whether its route leads to a node that is known to serve it now.
+  bool served(const LogId& shard) {
+    return leader(shard) != NodeId::none && (leaders_.*pick_)(shard) != NodeId::none;
+  }
   void on_not_leader(NodeId from, const LogId& shard);
   void on_peer_reset(NodeId peer) override;
 
@@ -66,6 +72,7 @@ class ShardCaller {
 
   bool exists(const LogId& shard) const { return routes_.exists(shard); }
   NodeId route(const LogId& shard) { return routes_.leader(shard); }
+  bool served(const LogId& shard) { return routes_.served(shard); }
   void send(const auto& request) { send(route(shard_of(request)), request); }
   void send(NodeId to, const auto& request) {
     if (to != NodeId::none) outbox_.send(to, request);

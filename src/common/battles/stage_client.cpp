@@ -73,7 +73,7 @@ class StageClient::Calls {
       caller_.send(Count{battle, found->second.viewers = viewers});
   }
 
-  bool has_leader(const BattleId& battle) { return caller_.route(battle.shard) != NodeId::none; }
+  bool has_leader(const BattleId& battle) { return caller_.served(battle.shard); }
 
   void unwatch(const BattleId& battle) {
     if (watches_.erase(battle) != 0) caller_.send(Unwatch{battle});

@@ -48,7 +48,7 @@ class Publisher::Subscription : public Reader, public Due {
     if (!confirmed_ && !source.current()) return;
     if (!source.head()) return;
     const Index newest = source.head()->newest;
-    if (heads_only_ || interest().resting) {
+    if (heads_only_ || interest().mixes_nothing()) {
       if (!confirmed_ || next_ <= newest) confirm(source, newest + 1);
     } else if (!confirmed_) {
       confirm(source, next_ <= newest || source.find(newest) != nullptr ? newest : newest + 1);
@@ -145,6 +145,7 @@ void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
   slot = std::make_unique<Subscription>(*this, from, message);
   Subscription& subscription = *slot;
   Demand demand = message.demand;
+  demand.interest.standby |= message.standby;
   // A relay's next subscriber is likely to want the newest segment, which then costs no second request.
   if (node_.self().role == Role::relay) demand.from = 0;
   subscription.open(streams_, message.rendition, demand);

@@ -50,7 +50,7 @@ void RemoteStream::tell_interest() {
   const bool alike =
       now.viewers == told.viewers || (now.viewers < 2 * told.viewers && told.viewers < 2 * now.viewers);
   if (upstream_ == NodeId::none || readers() == 0 ||
-      (alike && now.fixed == told.fixed && now.resting == told.resting))
+      (alike && now.fixed == told.fixed && now.resting == told.resting && now.standby == told.standby))
     return;
   node_.send(upstream_, Interested{rendition(), told = now});
 }

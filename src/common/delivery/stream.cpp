@@ -126,17 +126,24 @@ void Stream::out_of_window(Index index) {
   notify();
 }
 
-Interest Stream::interest() const { return {static_cast<uint32_t>(viewers_), fixed_readers_ > 0, resting_}; }
+Interest Stream::interest() const {
+  return {static_cast<uint32_t>(viewers_), fixed_readers_ > 0, resting_, standby_};
+}
 
 void Stream::count(Interest interest, int sign) {
   viewers_ += sign * int64_t{interest.viewers};
   fixed_readers_ += interest.fixed ? sign : 0;
   awake_readers_ += interest.resting ? 0 : sign;
+  active_readers_ += interest.mixes_nothing() ? 0 : sign;
 }
 
 void Stream::note_rest() {
-  if (!readers_.empty() && std::exchange(resting_, awake_readers_ == 0) != (awake_readers_ == 0))
-    on_rest_changed();
+  const bool resting = awake_readers_ == 0;
+  const bool standby = !resting && active_readers_ == 0;
+  if (readers_.empty() || (resting == resting_ && standby == standby_)) return;
+  resting_ = resting;
+  standby_ = standby;
+  on_rest_changed();
 }
 
 Demand Stream::demand() const {

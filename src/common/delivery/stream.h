@@ -146,7 +146,10 @@ class Stream {
   int64_t viewers_ = 0;
   int fixed_readers_ = 0;
   int awake_readers_ = 0;
+  int active_readers_ = 0;
+  // As the last readers left them.
   bool resting_ = false;
+  bool standby_ = false;
   boost::container::flat_map<Index, Stored> segments_;
   absl::btree_set<Index> fetching_;
   std::optional<Head> head_;

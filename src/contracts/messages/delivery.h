@@ -20,7 +20,10 @@ struct Interest {
   bool fixed = true;
   // Every reader is about to leave for another layout, so segments are made only when they are fetched.
   bool resting = false;
+  // Every other reader only stands by. That is the same, but a mixer keeps room for it.
+  bool standby = false;
 
+  bool mixes_nothing() const { return resting || standby; }
   bool operator==(const Interest&) const = default;
 };
 
@@ -74,7 +77,7 @@ struct Poll {
   Index index = 0;
 };
 
-// Sent at most once a period, unless `resting` changes.
+// Sent at most once a period, unless `resting` or `standby` changes.
 struct Interested {
   static constexpr uint16_t kType = 405;
   Rendition rendition;

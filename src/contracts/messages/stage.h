@@ -81,6 +81,13 @@ struct Follow {
   uint64_t subscription = 0;
   // Empty for the newest.
   std::optional<Index> next;
+  // Without them, cuts cost next to nothing.
+  bool chunks = true;
+};
+// Changes `Follow::chunks` for the cuts to come.
+struct UseChunks {
+  BattleId battle;
+  bool chunks = true;
 };
 struct Unfollow {
   BattleId battle;
@@ -108,12 +115,21 @@ struct CutRefused {
   std::optional<Index> index;
   Code code = Code::ok;
 };
+// A place in the stream of cuts. The mixer answers each, which opens the sender's window.
+struct Mark {};
+struct MarkReached {
+  static constexpr uint16_t kType = 212 | kReply;
+};
 
-using CutRequests = Batch<210, Follow, Unfollow, Fetch, UseRung>;
-using CutReplies = Batch<211, NotLeader, CutSent, CutRefused>;
+using CutRequests = Batch<210, Follow, Unfollow, Fetch, UseRung, UseChunks>;
+using CutReplies = Batch<211, NotLeader, CutSent, CutRefused, Mark>;
 
 // FeedForwarder. A feed reads the battle, which gives it a ticket, and then opens under that ticket. So an
 // opening that comes late or twice cannot displace a newer feed.
+
+// So many of a host's chunks may wait for their cuts: one for the next, and one against jitter. A further one
+// pushes the oldest out.
+inline constexpr size_t kWaitingChunks = 2;
 
 // One connection of a host.
 struct Feed {

@@ -44,6 +44,16 @@ static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegme
 inline constexpr Duration kLateUpstream = 120ms;
 static_assert(kLateUpstream * 3 / 2 + kLateUpstream <= kPlayerBuffer);
 
+// A flow between nodes lets a queue grow to this delay, and then keeps its work at the source. A cut that
+// meets such a queue is still on time.
+inline constexpr Duration kFlowQueue = kLateUpstream / 2;
+// Work that can wait gives way at a shorter one.
+inline constexpr Duration kBackgroundQueue = kFlowQueue / 3;
+// A stage member that answers this much later than the others is passed over. A search that meets one still
+// brings its chunk before the cut is late.
+inline constexpr Duration kLateMember = 50ms;
+static_assert(kLateMember + kFlowQueue <= kLateUpstream);
+
 // Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
 inline constexpr Duration kCutsKept = 2 * kInterruption;
 

@@ -1,6 +1,7 @@
 #include "runtime/log/leaders.h"
 
 #include "runtime/log/messages.h"
+#include "runtime/log/preference.h"
 
 namespace duelcast {
 
@@ -35,7 +36,9 @@ NodeId Leaders::reader(const LogId& log) {
   if (const NodeId first = leader(log); first != NodeId::none) return first;
   const Watch* cell = watch(log.cell);
   if (cell == nullptr) return NodeId::none;
-  for (const auto& [id, source] : cell->members) {
+  // The next in line to lead hold the log's chunks, and each log has its own line.
+  for (const NodeId id : raft::preference_for(*node_.fleet().find_cell(log.cell), log.log)) {
+    const Source& source = cell->members.at(id);
     const bool current = log.log < source.current.size() && source.current[log.log] != 0;
     if (current && source.epoch == cell->epoch && node_.healthy(id)) return id;
   }

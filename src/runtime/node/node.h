@@ -62,6 +62,8 @@ class Part {
   virtual bool drained() const { return true; }
   // Empty if the part can do its job. Otherwise what it waits for, in words for an operator.
   virtual std::string waiting_for() const { return {}; }
+  // Empty, or trouble that an operator should know of, though the node should keep its work.
+  virtual std::string fault() const { return {}; }
   // How much of a battle's work is done here, in units of the role's own. 0 if none.
   virtual uint64_t load_of(const BattleId& /*battle*/) const { return 0; }
 

@@ -1,0 +1,51 @@
+#include "stage/cut_outbox.h"
+
+namespace duelcast::stage {
+namespace {
+
+constexpr Window::Limits kWindow{.least_bytes = 256 << 10,
+                                 .first_bytes = 2 << 20,
+                                 .most_bytes = 16 << 20,
+                                 .most_messages = 1024,
+                                 .queue = deadline::kFlowQueue};
+// Each mark costs a packet back, so small cuts share one.
+constexpr size_t kMarkEvery = kWindow.least_bytes / 4;
+
+}  // namespace
+
+CutOutbox::Way::Way() : window(kWindow) {}
+
+CutOutbox::CutOutbox(Node& node) : Part(node) {
+  node.on<MarkReached>([this](NodeId from, MarkReached /*reached*/) {
+    const auto found = mixers_.find(from);
+    if (found == mixers_.end()) return;
+    found->second.window.answered(node_.now());
+    take_turns(found->second);
+  });
+}
+
+bool CutOutbox::admits(NodeId mixer, const BattleId& battle, const std::function<void()>& turn) {
+  Way& way = mixers_[mixer];
+  if (way.window.open()) return true;
+  if (way.waiting.insert(battle).second) way.turns.emplace_back(battle, turn);
+  return false;
+}
+
+void CutOutbox::send(NodeId to, const CutReplies::Item& item) {
+  Way& way = mixers_[to];
+  way.unmarked += outbox_.send_measured(to, item);
+  if (way.unmarked < kMarkEvery) return;
+  way.window.send(node_.now(), std::exchange(way.unmarked, 0));
+  outbox_.send(to, Mark{});
+}
+
+void CutOutbox::take_turns(Way& way) {
+  while (way.window.open() && !way.turns.empty()) {
+    const auto [battle, turn] = std::move(way.turns.front());
+    way.turns.pop_front();
+    way.waiting.erase(battle);
+    turn();
+  }
+}
+
+}  // namespace duelcast::stage
