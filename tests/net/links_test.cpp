@@ -192,7 +192,7 @@ TEST(Links, AFullQueueEndsTheSessionAndTheNextOneWorks) {
   const Bytes large = pack(Note{std::string(1'000'000, 'x')});
   pair.ana->call([&] {
     for (int i = 0; i < 200; ++i) pair.ana->world.send(kBo, large);
-    EXPECT_LE(pair.ana->world.queued(kBo), net::Link::kMaxQueued);
+    EXPECT_LE(pair.ana->world.queued(kBo), Link::kMaxQueued);
   });
   ASSERT_TRUE(pair.ana->hears("reset"));
   ASSERT_TRUE(pair.ana->finds_peer(true));

@@ -113,6 +113,7 @@ void Pipe::reach_edge(Packet packet) {
 
 void Pipe::handle_at_edge(const Packet& packet) {
   if (edge_closed_) return;
+  machines_.sim().charge(edge_, packet.message.size());
   try {
     if (packet.signal == Signal::open) {
       push(down_, Signal::open, {});
@@ -132,8 +133,9 @@ void Pipe::handle_at_edge(const Packet& packet) {
 
 void Pipe::send(std::string_view frames, const SharedFrame* shared) {
   if (edge_closed_) return;
-  if (line_.on_written && !client_gone_)
-    line_.on_written(frames.size() + (shared == nullptr ? 0 : shared->bytes.size()));
+  const size_t bytes = frames.size() + (shared == nullptr ? 0 : shared->bytes.size());
+  machines_.sim().charge(edge_, bytes);
+  if (line_.on_written && !client_gone_) line_.on_written(bytes);
   for (const std::string_view part : {frames, shared == nullptr ? "" : shared->bytes.view()}) {
     for (wire::Reader reader(part); !reader.rest().empty();) push(down_, Signal::message, take_frame(reader));
   }

@@ -43,6 +43,7 @@ std::vector<NodeId> Machines::beside(NodeId id) const {
 void Machines::start(NodeId id) {
   sim_.start(id, [this, id](Node& node) -> std::shared_ptr<void> {
     Storage& storage = storage_[id];
+    sim_.hardware(id).disk_bytes = [&storage] { return storage.disk.written; };
     switch (node.self().role) {
       case Role::relay:
         return std::make_shared<Relay>(node);

@@ -11,18 +11,10 @@ Sim::Sim(FleetPtr fleet, uint64_t seed) : fleet_(std::move(fleet)), rng_(seed) {
   work_time = [this](NodeId, Workers workers) {
     return workers == Workers::mixing ? between(20us, 200us) : between(200us, 3ms);
   };
-  check_links();
 }
 
 Sim::~Sim() {
   for (auto& [id, process] : processes_) crash(id, true);
-}
-
-void Sim::check_links() {
-  for (auto& [id, process] : processes_) {
-    if (process->alive_ && !process->paused_) process->links_.check();
-  }
-  after(SimLinks::kCheckPeriod, [this] { check_links(); });
 }
 
 void Sim::start(NodeId id, const Boot& boot) {
@@ -67,7 +59,7 @@ void Sim::isolate(NodeId id, bool isolated) {
 }
 
 void Sim::break_session(NodeId a, NodeId b) {
-  after(0us, a, [this, a, b] { find(a)->links_.end_session(b); });
+  after(0us, a, [this, a, b] { find(a)->links_.link(b).end_session("a test has broken it"); });
   for (const NodeId id : {a, b}) on_fault(id);
 }
 
@@ -78,9 +70,11 @@ void Sim::slew_clock(NodeId id, Duration by, int one_in) { clocks_[id].slew(now_
 void Sim::change_fleet(FleetPtr fleet) {
   fleet_ = std::move(fleet);
   for (auto& [id, process] : processes_) {
-    if (running(id)) process->run([&node = process->node_, fleet = fleet_] { node.change_fleet(fleet); });
+    if (running(id)) process->run([&changed = *process, fleet = fleet_] { changed.change_fleet(fleet); });
   }
 }
+
+void Sim::charge(NodeId id, size_t bytes) { find(id)->charge(bytes); }
 
 bool Sim::running(NodeId id) const { return find(id) != nullptr && find(id)->alive_; }
 
@@ -98,11 +92,11 @@ Node& Sim::node(NodeId id) {
   return find(id)->node_;
 }
 
-size_t Sim::open_links(NodeId id) const { return find(id)->links_.open_links(); }
+size_t Sim::open_links(NodeId id) const { return running(id) ? find(id)->links_.open_links() : 0; }
 
 size_t Sim::open_links() const {
   size_t links = 0;
-  for (const auto& [id, process] : processes_) links += process->links_.open_links();
+  for (const auto& [id, process] : processes_) links += open_links(id);
   return links;
 }
 
@@ -146,11 +140,11 @@ SimProcess* Sim::find(NodeId id) const {
 
 // Asking every node before each event would be too slow for a large fleet.
 void Sim::review_alarms() {
-  for (const NodeId id : stirred_) {
+  // NOLINTNEXTLINE(modernize-loop-convert): a flush can stir further nodes.
+  for (size_t i = 0; i < stirred_.size(); ++i) {
+    const NodeId id = stirred_[i];
     SimProcess& process = *find(id);
-    process.stirred_ = false;
-    const Time next = process.alive_ && !process.paused_ ? process.node_.next_timer() : kNever;
-    const Time due = next == kNever ? kNever : process.clock_.when(next - process.missed.total());
+    const Time due = process.settle();
     const Time noted = std::exchange(alarm_of_[id], due);
     if (noted == due) continue;
     alarms_.erase({noted, id});
@@ -163,7 +157,7 @@ void Sim::review_alarms() {
 bool Sim::step(Time limit) {
   review_alarms();
   SimProcess* waking = nullptr;
-  Time when = events_.front().when;
+  Time when = events_.empty() ? kNever : events_.front().when;
   if (!alarms_.empty() && std::max(alarms_.begin()->first, now_) < when) {
     waking = find(alarms_.begin()->second);
     when = std::max(alarms_.begin()->first, now_);
@@ -171,8 +165,7 @@ bool Sim::step(Time limit) {
   now_ = std::min(when, limit);
   if (when > limit) return false;
   if (waking != nullptr) {
-    waking->stir();
-    waking->node_.run_timers();
+    waking->take_turn();
   } else {
     std::pop_heap(events_.begin(), events_.end());
     const auto action = std::move(events_.back().action);

@@ -14,6 +14,20 @@ namespace duelcast::test {
 
 class SimProcess;
 
+// What a node's processor and disk can do, and what they have done. It outlasts the node's lives.
+struct Hardware {
+  // The event loop takes this many times as long as on a usual core. With 0 it takes no time.
+  double slowness = 0;
+  // 0 is no limit.
+  double disk_bytes_per_s = 0;
+  // The disk finishes nothing before this.
+  Time disk_free_at;
+  // All that the node has written to its disk.
+  std::function<uint64_t()> disk_bytes = [] { return 0; };
+  // What its messages would have cost a usual core.
+  double work_s = 0;
+};
+
 class Sim {
  public:
   // Builds a node's logic. What it returns is destroyed when the node crashes.
@@ -55,6 +69,9 @@ class Sim {
   size_t open_links() const;
   // Blackouts, lags, links that fill, and the counts of packets.
   SimNetwork& network() { return network_; }
+  Hardware& hardware(NodeId id) { return hardware_[id]; }
+  // Charges a running node for a message that it exchanges with a client.
+  void charge(NodeId id, size_t bytes);
   const Fleet& fleet() const { return *fleet_; }
   // The true time. A node's own may differ once its clock was slewed or its VM paused.
   Time now() const { return now_; }
@@ -75,13 +92,14 @@ class Sim {
   std::function<Duration(NodeId id, Workers workers)> work_time;
   // Sees each message as it is sent.
   std::function<void(NodeId from, NodeId to, const Bytes& message)> tap;
-  // Sees each ping, answer to a ping and dial of a failed link that the real links would send.
+  // Sees each ping, answer to a ping and dial of a failed link.
   std::function<void(NodeId from, NodeId to)> tap_pings = [](NodeId, NodeId) {};
   // Hears of each node that a fault, or its end, has just touched.
   std::function<void(NodeId)> on_fault = [](NodeId) {};
 
  private:
   friend class SimLinks;
+  friend class SimWire;
   friend class SimProcess;
 
   struct Event {
@@ -96,7 +114,6 @@ class Sim {
   SimProcess* find(NodeId id) const;
   void review_alarms();
   bool step(Time limit);
-  void check_links();
 
   FleetPtr fleet_;
   std::mt19937_64 rng_;
@@ -107,6 +124,7 @@ class Sim {
   std::set<std::pair<NodeId, NodeId>> blocked_;
   std::set<NodeId> isolated_;
   std::map<NodeId, SimClock> clocks_;
+  std::map<NodeId, Hardware> hardware_;
   // When each running node's next timer is due, and the nodes that have been at work since that was noted.
   std::set<std::pair<Time, NodeId>> alarms_;
   std::map<NodeId, Time> alarm_of_;

@@ -30,6 +30,7 @@ void SimDisk::append(const std::string& name, std::span<const Bytes> pieces) {
   std::string& bytes = files_[name].bytes;
   const size_t before = bytes.size();
   for (const Bytes& piece : pieces) bytes += piece.view();
+  written += bytes.size() - before;
   if (append_error != 0) bytes.resize((before + bytes.size()) / 2);
   fail_if(append_error, name);
 }

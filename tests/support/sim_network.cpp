@@ -8,6 +8,8 @@ namespace duelcast::test {
 namespace {
 
 constexpr Duration kPolicerBurst = 100ms;
+// Ethernet, IP and TCP with timestamps.
+constexpr size_t kPacketHeader = 66;
 
 }  // namespace
 
@@ -24,31 +26,40 @@ std::string describe(const PacketCounts& counts) {
   return text + fmt::format("{} dropped)", counts.dropped);
 }
 
-std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic traffic, size_t packets) {
+std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic traffic, size_t packets,
+                                          size_t payload) {
   if (from == to) return 0us;
+  const size_t bytes = payload + packets * kPacketHeader;
   std::optional<Duration> delay;
   if (!blackout) delay = from == nullptr || to == nullptr ? client_lag : lag;
   for (Machine* machine : {from, to}) {
     if (machine == nullptr || !delay) continue;
-    const auto wait = pass_link(*machine, packets);
+    const auto wait = pass_link(*machine, packets, bytes);
     delay = wait ? std::optional(*delay + *wait) : std::nullopt;
   }
   for (Machine* machine : {from, to}) {
     if (machine == nullptr) continue;
     // TCP sends no more of a long message once its first packet is lost.
     machine->packets.by_traffic[static_cast<size_t>(traffic)] += delay ? packets : 1;
+    machine->bytes += delay ? bytes : kPacketHeader;
     if (!delay) ++machine->packets.dropped;
   }
   return delay;
 }
 
-std::optional<Duration> SimNetwork::pass_link(Machine& machine, size_t packets) {
+std::optional<Duration> SimNetwork::pass_link(Machine& machine, size_t packets, size_t bytes) {
   if (machine.dark) return std::nullopt;
-  if (budget.packets_per_s == 0) return 0us;
-  const bool policed = budget.queue == 0us;
+  const LinkBudget limit = machine.budget.value_or(budget);
+  if (!limit.limited()) return 0us;
+  const bool policed = limit.queue == 0us;
   const Duration behind = std::max(machine.free_at - sim_.now(), 0us);
-  if (behind > (policed ? kPolicerBurst : budget.queue)) return std::nullopt;
-  machine.free_at = sim_.now() + behind + from_seconds(static_cast<double>(packets) / budget.packets_per_s);
+  if (behind > (policed ? kPolicerBurst : limit.queue)) return std::nullopt;
+  const auto time_for = [](size_t amount, double per_s) {
+    return per_s > 0 ? static_cast<double>(amount) / per_s : 0;
+  };
+  machine.free_at =
+      sim_.now() + behind +
+      from_seconds(std::max(time_for(packets, limit.packets_per_s), time_for(bytes, limit.bytes_per_s)));
   return policed ? 0us : behind;
 }
 

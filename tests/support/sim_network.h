@@ -36,12 +36,16 @@ struct PacketCounts {
 
 std::string describe(const PacketCounts& counts);
 
-// What each machine's link can carry, both ways together.
+// What a machine's link can carry, both ways together.
 struct LinkBudget {
   // 0 is no limit.
   double packets_per_s = 0;
   // A packet that would wait longer is dropped. With 0, a policer drops what is over a burst of 0.1 s.
   Duration queue = 1s;
+  // 0 is no limit.
+  double bytes_per_s = 0;
+
+  bool limited() const { return packets_per_s > 0 || bytes_per_s > 0; }
 };
 
 class SimNetwork {
@@ -49,6 +53,10 @@ class SimNetwork {
   struct Machine {
     std::string name;
     PacketCounts packets;
+    // Offered to its link, with the packets' headers.
+    uint64_t bytes = 0;
+    // In place of the network's.
+    std::optional<LinkBudget> budget;
     // A blackout of its link alone.
     bool dark = false;
     // When its link will have caught up.
@@ -58,11 +66,8 @@ class SimNetwork {
   explicit SimNetwork(Sim& sim) : sim_(sim) {}
 
   // How much longer than usual the packets take, or nothing if they are lost. Null stands for a client.
-  std::optional<Duration> carry(Machine* from, Machine* to, Traffic traffic, size_t packets = 1);
-  // Whether every packet between the two machines passes at once.
-  bool clear(const Machine* a, const Machine* b) const {
-    return a == b || (!blackout && !a->dark && !b->dark && lag == 0us && budget.packets_per_s == 0);
-  }
+  std::optional<Duration> carry(Machine* from, Machine* to, Traffic traffic, size_t packets = 1,
+                                size_t payload = 0);
 
   Machine* machine_of(NodeId node);
   // Those whose nodes have run or been dialled.
@@ -80,7 +85,7 @@ class SimNetwork {
   Duration longest_resend = 1s;
 
  private:
-  std::optional<Duration> pass_link(Machine& machine, size_t packets);
+  std::optional<Duration> pass_link(Machine& machine, size_t packets, size_t bytes);
 
   Sim& sim_;
   std::deque<Machine> machines_;

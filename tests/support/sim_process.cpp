@@ -1,6 +1,15 @@
 #include "support/sim_process.h"
 
 namespace duelcast::test {
+namespace {
+
+// What a message costs a usual core, with its system call.
+constexpr double kMessageS = 10e-6;
+constexpr double kByteS = 2e-9;
+// Under a flood of input, timers get their turn after this long, as in the server.
+constexpr Duration kInputTurn = 2ms;
+
+}  // namespace
 
 Time SimProcess::now() {
   stir();
@@ -10,6 +19,7 @@ Time SimProcess::now() {
 void SimProcess::send(NodeId to, Bytes message) {
   if (!alive_) return;
   if (sim_.tap) sim_.tap(id_, to, message);
+  stir();
   links_.send(to, std::move(message));
 }
 
@@ -18,13 +28,38 @@ void SimProcess::work(Workers workers, std::function<void()> job, std::function<
   const Time start = std::max(free_at, sim_.now());
   free_at = start + sim_.work_time(id_, workers);
   // A crash can fall between a job and its completion.
-  later(start + (free_at - start) / 2 - sim_.now(), std::move(job));
-  later(free_at - sim_.now(), std::move(done));
+  later(start + (free_at - start) / 2 - sim_.now(),
+        [this, workers, job = std::move(job), done = std::move(done), end = free_at]() mutable {
+          const uint64_t before = hardware_.disk_bytes();
+          job();
+          if (const uint64_t written = hardware_.disk_bytes() - before; written > 0) {
+            Time& disk_free_at = hardware_.disk_free_at = std::max(hardware_.disk_free_at, sim_.now());
+            if (hardware_.disk_bytes_per_s > 0)
+              disk_free_at += from_seconds(static_cast<double>(written) / hardware_.disk_bytes_per_s);
+            end = std::max(end, disk_free_at);
+          }
+          Time& done_at = workers_done_at_[static_cast<size_t>(workers)];
+          done_at = std::max(done_at, end);
+          later(done_at - sim_.now(), std::move(done));
+        });
+}
+
+void SimProcess::charge(size_t bytes) {
+  const double work_s = kMessageS + kByteS * static_cast<double>(bytes);
+  hardware_.work_s += work_s;
+  const Duration taken = from_seconds(work_s * hardware_.slowness);
+  busy_until_ = std::max(busy_until_, sim_.now()) + taken;
+  node_.add_busy(taken);
+}
+
+void SimProcess::change_fleet(FleetPtr fleet) {
+  node_.change_fleet(std::move(fleet));
+  links_.on_fleet_change();
 }
 
 void SimProcess::run(std::function<void()> action) {
   stir();
-  if (paused_) {
+  if (paused_ || busy_until_ > sim_.now() || !deferred_.empty()) {
     deferred_.push_back(std::move(action));
   } else {
     action();
@@ -46,8 +81,28 @@ void SimProcess::set_paused(bool paused) {
   paused_ = paused;
   if (paused) return;
   clock_.resume(sim_.now());
-  links_.forgive_silence();
-  while (!paused_ && alive_ && !deferred_.empty()) {
+  take_input(sim_.now());
+}
+
+Time SimProcess::settle() {
+  const bool runs = alive_ && !paused_;
+  if (runs) links_.flush();
+  stirred_ = false;
+  if (!runs) return kNever;
+  if (!deferred_.empty()) return busy_until_;
+  const Time next = node_.next_timer();
+  return next == kNever ? kNever : std::max(busy_until_, clock_.when(next - missed.total()));
+}
+
+void SimProcess::take_turn() {
+  stir();
+  node_.run_timers();
+  const Time start = std::max(busy_until_, sim_.now());
+  take_input(start + std::max(kInputTurn, start - sim_.now()));
+}
+
+void SimProcess::take_input(Time until) {
+  while (!paused_ && alive_ && !deferred_.empty() && busy_until_ <= until) {
     const auto action = std::move(deferred_.front());
     deferred_.pop_front();
     action();

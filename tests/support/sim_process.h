@@ -9,7 +9,12 @@ namespace duelcast::test {
 class SimProcess : public World, public std::enable_shared_from_this<SimProcess> {
  public:
   SimProcess(Sim& sim, NodeId id)
-      : sim_(sim), id_(id), clock_(sim.clocks_[id]), links_(sim, *this, id), node_(*this, sim.fleet_, id) {}
+      : sim_(sim),
+        id_(id),
+        clock_(sim.clocks_[id]),
+        hardware_(sim.hardware(id)),
+        node_(*this, sim.fleet_, id),
+        links_(sim, *this, node_) {}
 
   Time now() override;
   WallMs wall_ms() override { return sim_.wall_ms() + clock_.wall_error(sim_.now()) / 1ms; }
@@ -19,10 +24,14 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   void send(NodeId to, Bytes message) override;
   void work(Workers workers, std::function<void()> job, std::function<void()> done) override;
 
-  // Runs the action at once, or when the node is no longer paused.
+  // Runs the action at once, or when the node is no longer paused or busy.
   void run(std::function<void()> action);
   // The same after a delay, unless the node has died by then.
   void later(Duration delay, std::function<void()> action);
+
+  // Takes the time that a message of this size costs the event loop.
+  void charge(size_t bytes);
+  void change_fleet(FleetPtr fleet);
 
   Node& node() { return node_; }
   SimLinks& links() { return links_; }
@@ -36,20 +45,29 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
 
   // Its timers may have changed.
   void stir();
+  // Flushes its links, and gives the true time of its next turn.
+  Time settle();
+  // Fires the timers that are due, and takes some of the input that has waited.
+  void take_turn();
+  void take_input(Time until);
   void set_paused(bool paused);
   void die(bool silently);
 
   Sim& sim_;
   NodeId id_;
   SimClock& clock_;
+  Hardware& hardware_;
   bool alive_ = true;
   bool silent_ = false;
   bool paused_ = false;
   bool stirred_ = false;
-  SimLinks links_;
+  Time busy_until_;
   Node node_;
+  SimLinks links_;
   std::shared_ptr<void> logic_;
   std::array<Time, 3> workers_free_at_{};
+  // A slow disk can hold a job up beyond that.
+  std::array<Time, 3> workers_done_at_{};
   std::deque<std::function<void()>> deferred_;
 };
 

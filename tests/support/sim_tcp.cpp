@@ -27,10 +27,6 @@ void SimTcp::dial(const std::shared_ptr<void>& owner, Traffic traffic, int legs)
   send_leg(0, 0);
 }
 
-void SimTcp::dial_again() {
-  if (legs_done_ < kSynLegs) send_leg(0, 0);
-}
-
 void SimTcp::send_leg(int leg, int timeouts) {
   if (ways_[dialler].abandoned || ways_[listener].abandoned) return;
   const auto delay = network_.carry(machines_[leg % 2], machines_[1 - leg % 2], set_up_);
@@ -53,6 +49,7 @@ void SimTcp::finish_leg(int leg, int timeouts) {
   legs_done_ = std::max(legs_done_, leg + 1);
   if (leg + 1 < legs_) return send_leg(leg + 1, 0);
   for (const End end : {dialler, listener}) send_waiting(end);
+  if (opened) opened();
 }
 
 void SimTcp::send(End from, Traffic traffic, size_t bytes, Passed passed) {
@@ -76,19 +73,14 @@ void SimTcp::abandon(End end) {
   ways_[end].waiting.clear();
 }
 
-bool SimTcp::clear() const {
-  return !stuck(dialler) && !stuck(listener) && ways_[dialler].delayed + ways_[listener].delayed == 0;
-}
-
 std::optional<Duration> SimTcp::transmit(End from, Traffic traffic, size_t bytes) {
   Way& way = ways_[from];
   const Time now = network_.sim().now();
   if (std::exchange(way.sent_at, now) != now) way.room = 0;
-  if (bytes >= way.room) {
-    const size_t packets = (bytes - way.room) / kPacketBytes + 1;
-    way.delay = network_.carry(machines_[from], machines_[1 - from], traffic, packets);
-    way.room += packets * kPacketBytes;
-  }
+  const size_t packets = bytes < way.room ? 0 : (bytes - way.room) / kPacketBytes + 1;
+  if (packets > 0 || way.delay)
+    way.delay = network_.carry(machines_[from], machines_[1 - from], traffic, packets, bytes);
+  way.room += packets * kPacketBytes;
   way.room -= bytes;
   return way.delay;
 }

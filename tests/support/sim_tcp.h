@@ -20,8 +20,6 @@ class SimTcp {
   // The set-up takes so many packets, to and fro. `owner` holds this object, and is kept while any is under
   // way.
   void dial(const std::shared_ptr<void>& owner, Traffic traffic, int legs);
-  // A fresh SYN races the earlier ones, unless one has been answered.
-  void dial_again();
   // Messages wait for the set-up. Those of one moment share their packets.
   void send(End from, Traffic traffic, size_t bytes, Passed passed);
   // That end sends and resends nothing more. It also ends a set-up.
@@ -29,12 +27,12 @@ class SimTcp {
 
   // Whether the listener answers a SYN now.
   std::function<bool()> admits;
+  // Hears when the set-up is done.
+  std::function<void()> opened;
 
   bool open() const { return legs_done_ == legs_; }
   // It is not set up yet, or waits to resend.
   bool stuck(End from) const { return !open() || !ways_[from].waiting.empty(); }
-  // Nothing is held up either way.
-  bool clear() const;
   uint32_t resends(End from) const { return ways_[from].resends; }
 
  private:

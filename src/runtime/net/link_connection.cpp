@@ -3,6 +3,8 @@
 #include <boost/container/static_vector.hpp>
 #include <cstring>
 
+#include "runtime/net/resends.h"
+
 namespace duelcast::net {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr size_t kInputBytes = size_t{64} << 10U;
 constexpr size_t kCopyBelow = 2048;
 // Asio passes no more to one system call.
 constexpr size_t kMaxPieces = 64;
+// For its first six resends. Thousands of viewers may wait behind one lost packet.
+using ResendWithoutBackOff = asio::detail::socket_option::boolean<IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS>;
 
 }  // namespace
 
@@ -23,6 +27,13 @@ LinkConnection::LinkConnection(StreamPtr stream, Listener& listener, std::string
       input_(std::make_unique_for_overwrite<char[]>(kInputBytes)) {
   ErrorCode seen_at_first_read;
   stream_->socket.non_blocking(true, seen_at_first_read);
+}
+
+void LinkConnection::start() {
+  resend_every_second(stream_->socket.native_handle());
+  ErrorCode not_tcp;
+  stream_->socket.set_option(ResendWithoutBackOff(true), not_tcp);
+  read();
 }
 
 void LinkConnection::push_header(uint32_t header) {

@@ -2,43 +2,25 @@
 
 #include <deque>
 
-#include "base/bytes.h"
 #include "runtime/net/async_socket.h"
+#include "runtime/node/link_ends.h"
 
 namespace duelcast::net {
 
-// One session's connection after its handshake. A frame is a 32-bit length and a message, or a Signal alone.
-class LinkConnection : public std::enable_shared_from_this<LinkConnection> {
+// A link's end on a socket. A frame is a 32-bit length and a message, or a Signal alone.
+class LinkConnection : public LinkEnd, public std::enable_shared_from_this<LinkConnection> {
  public:
-  enum class Signal : uint32_t { ping = 0xffff'ffff, pong = 0xffff'fffe };
-
-  // Never called after `close`, nor from within `start` or a `push`.
-  class Listener {
-   public:
-    virtual ~Listener() = default;
-    // Bytes have arrived. `mid_message` if they belong to a message that began earlier.
-    virtual void on_input(size_t bytes, bool mid_message) = 0;
-    virtual void on_message(const Bytes& message) = 0;
-    virtual void on_ping() = 0;
-    virtual void on_broken(const std::string& cause) = 0;
-  };
-
-  static constexpr size_t kMaxMessage = size_t{128} << 20U;
-
   // `greeting` goes out ahead of the frames.
   LinkConnection(StreamPtr stream, Listener& listener, std::string greeting);
 
-  void start() { read(); }
-  void close() { stream_->close(); }
-
-  // These only queue.
-  void push(Bytes message);
-  void push(Signal signal) { push_header(static_cast<uint32_t>(signal)); }
-  // Writes what is queued, in as few system calls as the socket allows.
-  void flush();
-  size_t queued() const { return queued_; }
-  // Whether bytes wait in the socket that this process has not got round to.
-  bool has_input() const;
+  void start() override;
+  void close() override { stream_->close(); }
+  void push(Bytes message) override;
+  void push(Signal signal) override { push_header(static_cast<uint32_t>(signal)); }
+  // Takes as few system calls as the socket allows.
+  void flush() override;
+  size_t queued() const override { return queued_; }
+  bool has_input() const override;
 
  private:
   void push_header(uint32_t header);

@@ -1,4 +1,4 @@
-// When a link is watched for silence, and when it closes. The real links and the simulator's share it.
+// When a link is watched for silence, and when it closes.
 #pragma once
 
 #include <algorithm>

@@ -1,43 +1,22 @@
 #pragma once
 
-#include <map>
-
-#include "runtime/net/handshake.h"
-#include "runtime/net/link_connection.h"
+#include "runtime/node/link_ends.h"
 #include "runtime/node/link_use.h"
 #include "runtime/node/node.h"
 
-namespace duelcast::net {
+namespace duelcast {
 
-struct LinkConfig {
-  // Where each node listens. This node also dials from its own address.
-  std::map<NodeId, Endpoint> endpoints;
-  std::string secret;
-  // Null for plain TCP.
-  TlsContext tls;
-};
+class LinkSet;
 
-// What all the links of a node share.
-struct LinkContext {
-  asio::io_context& io;
-  Node& node;
-  LinkConfig config;
-  uint64_t& sent_bytes;
-  uint64_t& received_bytes;
-  uint64_t& resets;
-  uint64_t& pings;
-  // Asks for `Link::check` to be called from now on.
-  std::function<void()> watch;
-};
-
-// This node's side of its link to one peer: sessions, health and dialling, as World describes them.
-class Link : private LinkConnection::Listener {
+// This node's side of its link to one peer: sessions, health and dialling, as World describes them. It does
+// no I/O, so the server and the simulator both run it.
+class Link : public LinkEnd::Listener {
  public:
   // More than this in the queue ends the session.
-  static constexpr size_t kMaxQueued = LinkConnection::kMaxMessage;
+  static constexpr size_t kMaxQueued = LinkEnd::kMaxMessage;
   static constexpr Duration kCheckPeriod = 50ms;
 
-  Link(LinkContext& context, NodeId peer);
+  Link(LinkSet& links, NodeId peer);
   ~Link() override;
 
   // Only queues. True if the link has just come to need a `flush`.
@@ -48,25 +27,23 @@ class Link : private LinkConnection::Listener {
   Time check(Time now, Duration stalled);
   // Takes a connection on which the peer has proved itself, unless another wins. `sessions_at_hello` is
   // `sessions()` as of its hello.
-  bool admit(StreamPtr stream, uint64_t sessions_at_hello);
+  bool admit(LinkEndPtr connection, uint64_t sessions_at_hello);
   void end_session(const std::string& cause);
+
+  // The steps of a dial. Its answer brings no connection if the peer's own dial has won.
+  void on_dial_connected(Dial& dial);
+  static void on_dial_proving(Dial& dial) { dial.step = Dial::Step::proved; }
+  void on_dial_answered(const Dial& dial, LinkEndPtr connection);
+  void on_dial_failed(const Dial& dial, const std::string& cause);
 
   NodeId peer() const { return peer_; }
   bool healthy() const { return healthy_; }
   bool connected() const { return connection_ != nullptr; }
-  bool listed() const { return context_.config.endpoints.contains(peer_); }
+  bool listed() const;
   size_t queued() const { return connection_ ? connection_->queued() : waiting_bytes_; }
   uint64_t sessions() const { return sessions_; }
 
  private:
-  struct Dial {
-    enum class Step : uint8_t { connecting, greeting, proved };
-    StreamPtr stream;
-    Time started;
-    Step step = Step::connecting;
-  };
-  using DialPtr = std::shared_ptr<Dial>;
-
   void on_input(size_t bytes, bool mid_message) override;
   void on_message(const Bytes& message) override;
   void on_ping() override;
@@ -75,20 +52,19 @@ class Link : private LinkConnection::Listener {
   // Call it before anything that may put the link in use.
   void wake(Time now);
   void hear();
-  void signal(LinkConnection::Signal signal, Time now);
+  void signal(LinkEnd::Signal signal, Time now);
   void dial_if_due(Time now);
-  asio::awaitable<void> run_dial(DialPtr dial, Endpoint to);
-  asio::awaitable<bool> shake_hands(DialPtr dial, Endpoint to);
-  void dial_failed(const DialPtr& dial, const std::string& cause);
+  void forget(const Dial& dial);
   void drop_dials(const std::function<bool(const DialPtr&)>& which);
   bool has_dial(Dial::Step at_least) const;
-  void attach(StreamPtr stream, std::string greeting);
+  void attach(LinkEndPtr connection);
   void set_healthy(bool healthy);
   void log_trouble(const std::string& cause);
 
-  LinkContext& context_;
+  LinkSet& links_;
+  Node& node_;
   NodeId peer_;
-  std::shared_ptr<LinkConnection> connection_;
+  LinkEndPtr connection_;
   std::vector<DialPtr> dials_;
   // Messages of a session that has no connection yet.
   std::vector<Bytes> waiting_;
@@ -106,4 +82,4 @@ class Link : private LinkConnection::Listener {
   std::string trouble_;
 };
 
-}  // namespace duelcast::net
+}  // namespace duelcast

@@ -1,0 +1,237 @@
+#include "runtime/node/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/node/link_set.h"
+
+namespace duelcast {
+namespace {
+
+std::string name_in(const Fleet& fleet, NodeId id) {
+  const Member* member = fleet.find(id);
+  return member != nullptr ? member->name : "a node that is not in the fleet";
+}
+
+}  // namespace
+
+Link::Link(LinkSet& links, NodeId peer) : links_(links), node_(links.node_), peer_(peer) {}
+
+Link::~Link() {
+  if (connection_) connection_->close();
+  for (const DialPtr& dial : dials_) dial->close();
+}
+
+bool Link::listed() const { return links_.listed(peer_); }
+
+void Link::wake(Time now) {
+  if (use_.in_use(now)) return;
+  if (healthy_) last_heard_ = now;
+  links_.watch();
+}
+
+bool Link::send(Bytes message) {
+  const Time now = last_sent_ = node_.now();
+  wake(now);
+  use_.sent(message, now, connected());
+  overflowed_ = overflowed_ || queued() + message.size() > kMaxQueued;
+  if (!overflowed_ && connection_) {
+    links_.sent_bytes_ += sizeof(uint32_t) + message.size();
+    connection_->push(std::move(message));
+  } else if (!overflowed_) {
+    if (waiting_.empty()) last_heard_ = now;
+    waiting_bytes_ += message.size();
+    waiting_.push_back(std::move(message));
+  }
+  return !std::exchange(needs_flush_, true);
+}
+
+void Link::flush() {
+  needs_flush_ = false;
+  if (overflowed_) end_session("its queue is full");
+  if (connection_) {
+    connection_->flush();
+  } else {
+    dial_if_due(node_.now());
+  }
+}
+
+Time Link::check(Time now, Duration stalled) {
+  if (connection_ && node_.hearing().deaf()) {
+    wake(now);
+    use_.await();
+  }
+  if (connection_ && healthy_ && use_.idle(now) && now >= use_.closes_at()) end_session("it is idle");
+  const bool probing = !healthy_ && listed();
+  if (!probing && !use_.in_use(now)) return connection_ && healthy_ ? use_.closes_at() : kNever;
+  last_heard_ = std::min(now, last_heard_ + stalled);
+  if (connection_ && now - last_heard_ >= World::kLinkSilence && connection_->has_input()) last_heard_ = now;
+
+  const auto verdict = node_.hearing().judge(now, peer_, last_heard_, healthy_);
+  if (verdict == Hearing::Verdict::lost && (connection_ || !waiting_.empty())) {
+    end_session("it is silent");
+  } else if (verdict != Hearing::Verdict::fine && healthy_) {
+    log_trouble("it is silent");
+    set_healthy(false);
+  }
+
+  if (!connection_) {
+    dial_if_due(now);
+  } else if (use_.ping_due(now, now - last_sent_, now - last_heard_, node_.in_doubt())) {
+    use_.pinged();
+    signal(LinkEnd::Signal::ping, now);
+  }
+  const Time silent_at = last_heard_ + World::kLinkSilence;
+  return std::min(now + kCheckPeriod, silent_at > now ? silent_at : kNever);
+}
+
+void Link::signal(LinkEnd::Signal signal, Time now) {
+  if (connection_->queued() > 0) return;
+  last_sent_ = now;
+  ++links_.pings_;
+  links_.sent_bytes_ += sizeof signal;
+  connection_->push(signal);
+  connection_->flush();
+}
+
+void Link::hear() {
+  const Time now = node_.now();
+  const bool awaited = healthy_ ? use_.in_use(now) : connected();
+  node_.hearing().heard(now, peer_, awaited ? now - last_heard_ : 0us);
+  last_heard_ = now;
+}
+
+void Link::on_input(size_t bytes, bool mid_message) {
+  links_.received_bytes_ += bytes;
+  hear();
+  use_.heard();
+  if (mid_message) {
+    wake(last_heard_);
+    use_.busy(last_heard_);
+  }
+  set_healthy(true);
+}
+
+void Link::on_message(const Bytes& message) {
+  wake(last_heard_);
+  use_.received(message, last_heard_);
+  try {
+    node_.receive(peer_, message);
+  } catch (const Refusal& refusal) {
+    end_session(fmt::format("it sent a bad message: {}", refusal.what()));
+  }
+}
+
+// While the link is in use here, this side's own pings are the answer.
+void Link::on_ping() {
+  if (!use_.in_use(last_heard_)) signal(LinkEnd::Signal::pong, last_heard_);
+}
+
+// A fresh dial finds a healed path sooner than TCP's backed-off retries. Earlier ones go on meanwhile, or a
+// path with a long round trip would never connect.
+void Link::dial_if_due(Time now) {
+  drop_dials([now](const DialPtr& dial) { return now - dial->started >= World::kLinkReset; });
+  const Duration down = now - (healthy_ || !waiting_.empty() ? last_heard_ : failed_at_);
+  if (now - last_dial_ < LinkUse::dial_after(down, node_.in_doubt()) || has_dial(Dial::Step::greeting))
+    return;
+  if (!listed()) return;
+  dials_.emplace_back(links_.dial(*this))->started = last_dial_ = now;
+}
+
+void Link::on_dial_connected(Dial& dial) {
+  drop_dials([&](const DialPtr& other) { return other.get() != &dial; });
+  dial.step = Dial::Step::greeting;
+  dial.started = node_.now();
+}
+
+void Link::on_dial_answered(const Dial& dial, LinkEndPtr connection) {
+  forget(dial);
+  if (connection) attach(std::move(connection));
+}
+
+// Once the proof is out, the peer may have begun a session on it.
+void Link::on_dial_failed(const Dial& dial, const std::string& cause) {
+  const bool proved = dial.step == Dial::Step::proved;
+  forget(dial);
+  if (healthy_ || !waiting_.empty() || proved) {
+    end_session(cause);
+  } else {
+    log_trouble(cause);
+  }
+}
+
+void Link::forget(const Dial& dial) {
+  std::erase_if(dials_, [&](const DialPtr& other) { return other.get() == &dial; });
+}
+
+void Link::drop_dials(const std::function<bool(const DialPtr&)>& which) {
+  std::erase_if(dials_, [&](const DialPtr& dial) {
+    if (!which(dial)) return false;
+    dial->close();
+    return true;
+  });
+}
+
+bool Link::has_dial(Dial::Step at_least) const {
+  return std::ranges::any_of(dials_, [=](const DialPtr& dial) { return dial->step >= at_least; });
+}
+
+// When both have sent their proofs, the lower ID's connection wins. If a session began during this handshake,
+// the peer has given this connection up for that one.
+bool Link::admit(LinkEndPtr connection, uint64_t sessions_at_hello) {
+  if (sessions_ != sessions_at_hello) return false;
+  if (node_.id() < peer_ && has_dial(Dial::Step::proved)) return false;
+  if (connection_) end_session("it has connected anew");
+  attach(std::move(connection));
+  return true;
+}
+
+void Link::attach(LinkEndPtr connection) {
+  drop_dials([](const DialPtr&) { return true; });
+  ++sessions_;
+  hear();
+  connection_ = std::move(connection);
+  links_.sent_bytes_ += std::exchange(waiting_bytes_, 0) + sizeof(uint32_t) * waiting_.size();
+  for (Bytes& message : std::exchange(waiting_, {})) connection_->push(std::move(message));
+  last_sent_ = last_heard_;
+  use_.opened(last_heard_);
+  links_.watch();
+  connection_->start();
+  connection_->flush();
+  set_healthy(true);
+}
+
+void Link::end_session(const std::string& cause) {
+  const Time now = node_.now();
+  const bool idle = connection_ && healthy_ && use_.idle(now);
+  use_.heard();
+  if (connection_) std::exchange(connection_, nullptr)->close();
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  overflowed_ = false;
+  if (idle) return node_.peer_reset(peer_);
+  log_trouble(cause);
+  ++links_.resets_;
+  links_.watch();
+  const bool was_healthy = std::exchange(healthy_, false);
+  if (was_healthy) failed_at_ = now;
+  node_.peer_reset(peer_);
+  if (was_healthy) node_.peer_health_changed(peer_);
+}
+
+void Link::set_healthy(bool healthy) {
+  if (std::exchange(healthy_, healthy) == healthy) return;
+  if (healthy) {
+    spdlog::info("the link to {} is up", name_in(node_.fleet(), peer_));
+    trouble_.clear();
+  } else {
+    failed_at_ = node_.now();
+  }
+  node_.peer_health_changed(peer_);
+}
+
+void Link::log_trouble(const std::string& cause) {
+  if (std::exchange(trouble_, cause) == cause) return;
+  spdlog::warn("the link to {} is down: {}", name_in(node_.fleet(), peer_), cause);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,59 @@
+// What a link needs of a network. Sockets implement it in the server, and a model of TCP in the simulator.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace duelcast {
+
+// One session's connection after its handshake.
+class LinkEnd {
+ public:
+  enum class Signal : uint32_t { ping = 0xffff'ffff, pong = 0xffff'fffe };
+
+  // Never called after `close`, nor from within `start` or a `push`.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Bytes have arrived. `mid_message` if they belong to a message that began earlier.
+    virtual void on_input(size_t bytes, bool mid_message) = 0;
+    virtual void on_message(const Bytes& message) = 0;
+    virtual void on_ping() = 0;
+    virtual void on_broken(const std::string& cause) = 0;
+  };
+
+  static constexpr size_t kMaxMessage = size_t{128} << 20U;
+
+  virtual ~LinkEnd() = default;
+
+  virtual void start() = 0;
+  virtual void close() = 0;
+  // These may wait for a `flush`.
+  virtual void push(Bytes message) = 0;
+  virtual void push(Signal signal) = 0;
+  virtual void flush() = 0;
+  // Bytes that have not left this process.
+  virtual size_t queued() const = 0;
+  // Whether bytes have arrived that this process has not got round to.
+  virtual bool has_input() const = 0;
+};
+using LinkEndPtr = std::shared_ptr<LinkEnd>;
+
+// An attempt to connect. It tells its link of each step, and does nothing more once it is closed.
+class Dial {
+ public:
+  enum class Step : uint8_t { connecting, greeting, proved };
+
+  virtual ~Dial() = default;
+  virtual void close() = 0;
+
+  // The link keeps these.
+  Step step = Step::connecting;
+  Time started;
+};
+using DialPtr = std::shared_ptr<Dial>;
+
+}  // namespace duelcast
