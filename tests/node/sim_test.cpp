@@ -42,7 +42,8 @@ TEST_F(TwoNodes, AShortCutDelaysMessagesAndKeepsTheirOrder) {
   sim.run_for(600ms);
   sim.isolate(b, false);
   say("two");
-  sim.run_for(200ms);
+  // The next dial, and its handshake.
+  sim.run_for(200ms + 10ms);
   EXPECT_THAT(at_b.lines, ElementsAre("one", "two"));
   EXPECT_THAT(at_a.lines, ElementsAre("down", "up"));
 }

@@ -5,9 +5,10 @@
 namespace duelcast::test {
 namespace {
 
-// TCP's window is fixed here. It keeps one connection from taking a link's whole queue.
+// TCP's window grows only on a path that lags. It keeps one connection from taking a link's whole queue.
 constexpr size_t kWindowBytes = 64 << 10;
 constexpr size_t kPartBytes = 16 << 10;
+constexpr size_t kMostGrowth = 4 << 20;
 constexpr Duration kHealingSeenWithin = 50ms;
 
 Traffic traffic_of(SimWire::Kind kind) {
@@ -76,12 +77,12 @@ void SimWire::close(End end, bool orderly) {
 size_t SimWire::queued(End end) const {
   const Side& side = ends_[end];
   const bool stuck = side.held_up || tcp_.stuck(end) || !passes(side.node, node_at(other(end)));
-  return side.bytes - (stuck ? 0 : std::min(side.bytes, kWindowBytes));
+  return side.bytes - (stuck ? 0 : std::min(side.bytes, kWindowBytes + side.grown));
 }
 
 void SimWire::fill_window(End end) {
   Side& side = ends_[end];
-  while (side.arrived + side.sent < side.frames.size() && side.bytes_in_window < kWindowBytes) {
+  while (side.arrived + side.sent < side.frames.size() && side.bytes_in_window < kWindowBytes + side.grown) {
     const Frame& frame = side.frames[side.arrived + side.sent++];
     side.bytes_in_window += frame.bytes;
     tcp_.send(end, traffic_of(frame.kind), frame.bytes,
@@ -93,13 +94,16 @@ void SimWire::fill_window(End end) {
 void SimWire::on_passed(End end, size_t bytes) {
   Side& side = ends_[end];
   side.last_arrival = std::max(side.last_arrival, sim_.now() + sim_.latency(side.node, node_at(other(end))));
-  const bool lags = sim_.network().lag > 0us;
-  if (lags) {
+  if (sim_.network().lag > 0us) {
     sim_.after(sim_.network().lag, [self = shared_from_this(), end, bytes] {
-      self->ends_[end].bytes_in_window -= bytes;
+      Side& sender = self->ends_[end];
+      if (2 * sender.bytes > kWindowBytes + sender.grown)
+        sender.grown = std::min(sender.grown + bytes, kMostGrowth);
+      sender.bytes_in_window -= bytes;
       self->fill_window(end);
     });
   } else {
+    side.grown = 0;
     side.bytes_in_window -= bytes;
   }
   sim_.after(side.last_arrival - sim_.now(), [self = shared_from_this(), end] {

@@ -59,6 +59,8 @@ class SimWire : public std::enable_shared_from_this<SimWire> {
     size_t sent = 0;
     size_t bytes = 0;
     size_t bytes_in_window = 0;
+    // What slow start has added to the window since a lag began.
+    size_t grown = 0;
     Time last_arrival;
     bool held_up = false;
     // It has closed, and some of what it wrote before is lost.
