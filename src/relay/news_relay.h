@@ -10,6 +10,7 @@ class NewsRelay : public Part, private Battles::Listener {
   NewsRelay(Node& node, Leaders& leaders);
 
   void on_peer_reset(NodeId peer) override;
+  uint64_t load_of(const BattleId& battle) const override { return watchers_.count(battle); }
 
  private:
   struct Watchers {

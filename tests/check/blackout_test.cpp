@@ -72,6 +72,14 @@ TEST_F(Hiccup, AViewerWhoIsBackGetsNoSecondHelpingOfTheExtraTime) {
   EXPECT_NEAR(excess_s(), 1, 0.05);
 }
 
+TEST_F(Hiccup, ABarThatIsCutInABlackoutIsAsFreshAsAnyOther) {
+  vote(0);
+  now_ += 3s;
+  begin(Kind::blackout);
+  play(1);
+  EXPECT_EQ(broken(), "bar_fresh");
+}
+
 TEST_F(Hiccup, ABlackoutExcusesTapsUntilTheViewerHasToBeBack) {
   begin(Kind::blackout);
   give_up_a_tap();

@@ -1,4 +1,6 @@
 // The rules of a timed close.
+#include <numeric>
+
 #include "check/show.h"
 
 namespace duelcast::test {
@@ -30,8 +32,33 @@ class TimedClose : public Show {
     recorder_.end_outage(kind, from + span);
   }
 
+  void read_outcome(Outcome outcome) { recorder_.read_final(kBattle, {0, 0}, 0, outcome); }
+  // A timely vote misses a close that an outage of that length has made 60 s late.
+  void run_out_of_time(Duration outage) {
+    play(1);
+    const client::Cast cast = send_vote(0);
+    add(Kind::tally, now_, outage);
+    close_late_by(60s);
+    refuse_after_the_close(cast);
+  }
+  // It was sent to edge 0, by a viewer of ten edges.
+  void miss_after_losing(uint32_t edges, uint16_t round_trip_ms) {
+    const client::Cast cast{kBattle, {{++votes_, 0}, 0}, now_};
+    for (uint32_t edge = 0; edge < edges; ++edge) fail_edge(edge, 30s);
+    auto known = std::make_shared<std::vector<client::EdgeNumber>>(10);
+    std::iota(known->begin(), known->end(), 0);
+    recorder_.vote_sent(cast);
+    recorder_.vote_answered(close_ + 1s, cast, {Verdict::closed},
+                            {.timely = true, .round_trip_ms = round_trip_ms, .edges = known});
+  }
+  uint64_t violations() { return findings().scores[check::Promise::votes].violations; }
+
   Duration excess() { return findings().close_delay.excess; }
 
+  // Any outcome that is neither exact, lost nor capped.
+  static constexpr auto kOutOfTime = static_cast<Outcome>(4);
+
+  Time zero_ = now_ + 2s;
   Time close_ = now_ + 7s;
 };
 
@@ -128,13 +155,72 @@ TEST_F(TimedClose, ALinkThatFailsAfterTheCloseExcusesNoVote) {
   EXPECT_EQ(broken(), "votes");
 }
 
-TEST_F(TimedClose, SpellsThatMadeTheCloseAMinuteLateExcuseAVote) {
+TEST_F(TimedClose, ALinkThatFailsAfterAHealthyEdgeHasReadTheVoteExcusesNothing) {
   play(1);
   const client::Cast cast = send_vote(0);
-  close_late_by(60s);
+  witness_.set_stalled(now_ += 1100ms, true);
   refuse_after_the_close(cast);
+  EXPECT_EQ(broken(), "votes");
+}
+
+TEST_F(TimedClose, OnlyAScreenThatItsOwnLinkPutOverFourSecondsBehindExcusesAVote) {
+  countdown_ = 40;
+  recorder_.record().battles[kBattle].voting_ms = 20'000;
+  play(1);
+  const auto vote_behind_by = [&](Duration lag) {
+    const std::string segment = mix(cut(next_++));
+    witness_.set_stalled(now_, true);
+    witness_.set_stalled(now_ += lag - 300ms, false);
+    deliver(witness_, segment);
+    now_ += 1ms;
+    return send_vote(0);
+  };
+  const client::Cast near = vote_behind_by(3900ms);
+  const client::Cast far = vote_behind_by(4100ms);
+  close_late_by(3s);
+  witness_.on_vote_answered(now_, far, {Verdict::closed});
+  EXPECT_EQ(violations(), 0);
+  EXPECT_EQ(excused(check::Promise::votes, check::Excuse::screen_behind), 1);
+  EXPECT_FALSE(witness_.standing(near).screen_behind);
+  EXPECT_TRUE(witness_.standing(near).timely);
+}
+
+TEST_F(TimedClose, AMoveExcusesAVoteOnlyIfItTakesOverThreeAndAHalfSeconds) {
+  miss_after_losing(5, 101);
+  EXPECT_EQ(violations(), 0);
+  EXPECT_EQ(excused(check::Promise::votes, check::Excuse::had_to_move), 1);
+  miss_after_losing(5, 100);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(TimedClose, AViewerWhoseEdgeWorksHasNoMoveToPlead) {
+  miss_after_losing(0, 800);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(TimedClose, SpellsThatMadeTheCloseAMinuteLateExcuseAVoteWhileAFaultIsOn) {
+  run_out_of_time(63s);
+  read_outcome(kOutOfTime);
   EXPECT_EQ(broken(), "");
   EXPECT_EQ(excused(check::Promise::votes, check::Excuse::late_close), 1);
+}
+
+TEST_F(TimedClose, TheyExcuseNoneOnceTheFaultHasBeenOverForFiveSeconds) {
+  run_out_of_time(61s);
+  read_outcome(kOutOfTime);
+  EXPECT_EQ(broken(), "votes");
+}
+
+TEST_F(TimedClose, AResultThatRanOutOfTimeAndLacksAVoteIsNeverExact) {
+  run_out_of_time(70s);
+  read_outcome(Outcome::exact);
+  EXPECT_EQ(broken(), "votes");
+}
+
+TEST_F(TimedClose, AResultThatDidNotRunOutOfTimeIsExact) {
+  close_late_by(0s);
+  read_outcome(kOutOfTime);
+  EXPECT_EQ(broken(), "votes");
 }
 
 TEST_F(TimedClose, ALongOutageExcusesNoVoteIfTheCloseDidNotWaitAMinute) {
@@ -159,12 +245,25 @@ TEST_F(TimedClose, ItMayBeOneSecondLate) {
   EXPECT_EQ(excess(), 200ms);
 }
 
-TEST_F(TimedClose, AShortSpellEarnsItsLengthAndTwoSecondsAndALongOneFive) {
+TEST_F(TimedClose, OnlyAShortSpellThatEndsByZeroEarnsTwoSecondsAndAnyOtherFive) {
   close_late_by(20s);
-  add(Kind::spell, close_ - 6s, 2s);
+  add(Kind::spell, zero_ - 2s, 2s);
   EXPECT_EQ(excess(), 15s);
+  add(Kind::spell, zero_ + 1s, 1s);
+  EXPECT_EQ(excess(), 9s);
   add(Kind::lanes, close_, 3s);
-  EXPECT_EQ(excess(), 7s);
+  EXPECT_EQ(excess(), 1s);
+  EXPECT_EQ(findings().scores.left_out[static_cast<size_t>(check::Excuse::spell)], 0);
+  add(Kind::spell, close_ + 4s, 1s);
+  EXPECT_EQ(findings().scores.left_out[static_cast<size_t>(check::Excuse::spell)], 1);
+}
+
+TEST_F(TimedClose, AClockThatStoodStillMovesZero) {
+  countdown_ = 10;
+  play(1);
+  add(Kind::spell, zero_, 1s);
+  close_late_by(20s);
+  EXPECT_EQ(excess(), 16s);
 }
 
 TEST_F(TimedClose, OverlappingSpellsAreOne) {
@@ -192,22 +291,49 @@ TEST_F(TimedClose, AVoteThatWaitsOverASecondOnAWorkingLinkIsASpell) {
     now_ += 10ms;
   }
   close_late_by(20s);
-  EXPECT_EQ(excess(), 15500ms);
+  EXPECT_EQ(excess(), 12500ms);
 }
 
-TEST_F(TimedClose, OnlyAnEdgeWithItsViewersMakesASpellAndForTwoSecondsAtMost) {
-  play(1);
-  fail_edge(1, 1s);
+TEST_F(TimedClose, AWatchersFailureIsASpellForItsFirstMomentsFromASecondBeforeZero) {
+  recorder_.use_edge(kBattle, 0, now_);
+  fail_edge(0, 900ms);
+  now_ = zero_;
+  fail_edge(1, 30s);
+  recorder_.begin_outage(Kind::watcher, now_, {.all = false});
   close_late_by(20s);
   EXPECT_EQ(excess(), 19s);
-  now_ = close_;
+  now_ = zero_ - 2s;
   fail_edge(0, 30s);
-  EXPECT_EQ(excess(), 15s);
+  EXPECT_EQ(excess(), 16500ms);
+  add(Kind::watcher, close_, 30s);
+  EXPECT_EQ(excess(), 10s);
 }
 
-TEST_F(TimedClose, ItIsNeverMoreThan65SecondsLate) {
+TEST_F(TimedClose, AFailedEdgesViewerHasNoWayUntilItHearsAnEdgeAgain) {
+  play(1, kGrid, 0ms);
+  fail_edge(0, 500ms);
+  play(1, kGrid, 900ms);
+  close_late_by(20s);
+  EXPECT_EQ(excess(), 16100ms);
+}
+
+TEST_F(TimedClose, AFullDoorIsASpellOnlyAfterZeroAndALoss) {
+  close_late_by(20s);
+  recorder_.turn_away(zero_ - 100ms);
+  recorder_.turn_away(zero_ + 1s);
+  EXPECT_EQ(excess(), 19s);
+  add(Kind::watcher, zero_ - 2s, 100ms);
+  EXPECT_EQ(excess(), 14s);
+}
+
+TEST_F(TimedClose, ItIsNeverMoreThan65SecondsLateUnlessItsStageHasNoMajorityThen) {
   add(Kind::tally, now_, 100s);
-  close_late_by(66s);
+  add(Kind::no_stage, close_, 30s);
+  add(Kind::no_stage, close_ + 66s, 30s);
+  close_late_by(72s);
+  EXPECT_EQ(excess(), 7s);
+  recorder_.record().faults.pop_back();
+  add(Kind::no_stage, close_ + 64s, 6s);
   EXPECT_EQ(excess(), 1s);
 }
 

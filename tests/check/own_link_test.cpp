@@ -74,10 +74,40 @@ TEST_F(SlowLink, ThatFitsIsExcusedAfterAStallOnlyWhileItReadsWhatWaited) {
   play(2);
   witness_.set_stalled(now_, true);
   witness_.set_stalled(now_ += 4s, false);
-  play(3);
+  play(2);
   EXPECT_TRUE(burst_is_excused(kGrid));
   play(1);
   EXPECT_FALSE(burst_is_excused(kGrid));
+}
+
+// Each message is one packet, which entered the path when the test says.
+struct QueuedPath : check::Path {
+  explicit QueuedPath(const Time& clock) : now(clock) {}
+  std::vector<check::Piece> pieces(size_t bytes) const override {
+    return {{now, static_cast<uint32_t>(bytes), std::min(entered, now)}};
+  }
+  Duration held_twice(Time /*from*/, Time /*until*/) const override { return 0us; }
+  Time last_drop() const override { return Time::min(); }
+
+  const Time& now;
+  Time entered = kNever;
+};
+
+TEST_F(SlowLink, BytesThatWereQueuedAsADipEndedCountFromWhenTheyEntered) {
+  QueuedPath path(now_);
+  witness_.set_path(&path, 0us);
+  const auto release_queue = [&](Duration apart) {
+    for (int left = 3; left > 0; --left) {
+      path.entered = now_ - left * apart;
+      play(1, kGrid, 0ms);
+    }
+    return recorder_.record().scores[check::Promise::bitrate].violations;
+  };
+  for (const Duration apart : {500ms, 10ms}) {
+    witness_.begin_dip(now_, 15'000 / 8);
+    witness_.end_dip(now_ += 20s);
+    EXPECT_EQ(release_queue(apart) > 0, apart == 10ms);
+  }
 }
 
 TEST_F(SlowLink, AHoldIsAStallThatEndsByItself) {

@@ -75,6 +75,21 @@ TEST_F(Show, StallsAndBrokenRunsCount) {
   EXPECT_EQ(recorder_.record().timings.broken_runs, 1);
 }
 
+TEST_F(Show, ARunMayLackItsLastSegmentOnlyAfterAnInterruptionAndOnceItsBattleIsOver) {
+  witness_.set_impaired();
+  play(1);
+  witness_.on_run_ended(now_, Code::ended, {});
+  EXPECT_EQ(findings().timings.broken_runs, 1);
+  join(witness_);
+  play(1);
+  witness_.hold(now_, now_ + 1s);
+  witness_.on_run_ended(now_ += 1s, Code::ended, {});
+  EXPECT_EQ(findings().timings.broken_runs, 1);
+  join(witness_);
+  play(1);
+  EXPECT_EQ(findings().timings.broken_runs, 2);
+}
+
 TEST_F(Show, SegmentsThatTheClientReadLateStillCountForTheBitrate) {
   play(1);
   const Time last_read = now_;

@@ -129,7 +129,8 @@ TEST_F(LoggedLink, KnowsWhenEachByteFirstArrived) {
   send(1ms, 101, 201);
   send(50ms, 1, 151);
   EXPECT_THAT(link_.use(kStart, kPort).pieces(51, 181),
-              ElementsAre(Piece{kStart + 60ms, 50}, Piece{kStart + 11ms, 50}, Piece{kStart + 11ms, 30}));
+              ElementsAre(Piece{kStart + 60ms, 50, kStart + 50ms}, Piece{kStart + 11ms, 50, kStart + 1ms},
+                          Piece{kStart + 11ms, 30, kStart + 1ms}));
   EXPECT_EQ(held(0s, 1s), 0s);
 }
 

@@ -29,6 +29,11 @@ class Report : public testing::Test {
       for (const check::Promise promise : check::kPromises) record.record.scores[promise].checked = 1;
     }
     first().record.battles[{}].indexes[0].copies.push_back({});
+    check::Timings& timings = first().record.timings;
+    for (check::Histogram* waits : {&timings.all.to_display, &timings.join, &timings.camera_to_screen,
+                                    &timings.vote_ack, &timings.final_on_screen})
+      waits->add(0us);
+    timings.watched_us = 1;
     evidence_.usage = FleetUsage{.segments_mixed = 1};
     evidence_.nonces.resize(plan_battles(scenario_).size());
     std::iota(evidence_.nonces.begin(), evidence_.nonces.end(), 1);
@@ -133,6 +138,18 @@ TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
   expect_failure("identical was broken");
   first().record.scores[check::Promise::identical] = second().record.scores[check::Promise::identical] = {};
   expect_failure("nothing checked identical");
+  using check::Timings;
+  for (const auto& [waits, key] : {std::pair(&Timings::join, "join_p99_s"),
+                                   {&Timings::camera_to_screen, "camera_to_screen_p99_s"},
+                                   {&Timings::vote_ack, "vote_ack_p99_s"},
+                                   {&Timings::final_on_screen, "final_p99_s"}}) {
+    first().record.timings.*waits = {};
+    expect_failure(std::string("nothing measured ") + key);
+  }
+  first().record.timings.all = {};
+  expect_failure("nothing measured tap_to_display_p99_s");
+  first().record.timings.watched_us = 0;
+  expect_failure("nothing measured stall_share");
 }
 
 TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
@@ -160,15 +177,30 @@ TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
   EXPECT_EQ(at_number("/close_delay_excess_s"), 5);
   std::get<Fault>(evidence_.notices[0]).led = {1, 2};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 1);
-  // Its return after 0.5 s earns a handover as well.
+  // Its return earns nothing.
   std::get<Fault>(evidence_.notices[0]).until = 10500ms;
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 2.5);
+}
+
+TEST_F(Report, AFailedRelayMakesASpellOnlyForTheBattlesThatItWatched) {
+  second().record.battles[{{}, evidence_.nonces[0]}].close = {.timed = 20'000, .stated = 28'000};
+  evidence_.notices = {Fault{.at = 16s, .nodes = {"relay0"}, .watched = {2}}};
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 7);
+  std::get<Fault>(evidence_.notices[0]).watched = {1};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 0.5);
+}
+
+TEST_F(Report, AHiccupWhosePacketsNothingMeasuredFails) {
+  scenario_.events.push_back({.kind = Event::Kind::lag, .at = 10s});
+  EXPECT_EQ(at("/failures/0"), "nothing measured settled_packet_ratio");
 }
 
 TEST_F(Report, CountsEachExcuseByItsCause) {
   first().record.scores.excuse(check::Promise::bitrate, check::Excuse::own_link, 2);
   second().record.scores.excuse(check::Promise::bitrate, check::Excuse::blackout);
+  second().record.scores.leave_out(check::Excuse::outage, 4);
   EXPECT_EQ(at_number("/promises/bitrate/excused"), 3);
+  EXPECT_EQ(at_number("/excuses/service_bar/outage"), 4);
   EXPECT_THAT(summarize(make_report(scenario_, evidence_)),
               HasSubstr("Excused for bitrate: own_link 2, blackout 1."));
 }

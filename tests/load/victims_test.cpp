@@ -75,7 +75,8 @@ TEST_F(Victims, OnlyAMajorityOrAWholeRoleIsAnOutage) {
   EXPECT_THAT(outages_from(fleet_, {"edge0", "mixer0", "stage0", "tally0", "tally3"}), IsEmpty());
   const auto cell = [&](const char* node) { return fleet_.node(node).member.cell; };
   EXPECT_THAT(outages_from(fleet_, {"mixer0", "mixer1"}), ElementsAre(Loss{Outage::picture, 0}));
-  EXPECT_THAT(outages_from(fleet_, {"stage0", "stage1"}), ElementsAre(Loss{Outage::role, cell("stage0")}));
+  EXPECT_THAT(outages_from(fleet_, {"stage0", "stage1"}),
+              ElementsAre(Loss{Outage::role, cell("stage0")}, Loss{Outage::no_stage, cell("stage0")}));
   EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1"}), ElementsAre(Loss{Outage::lanes, cell("tally0")}));
   EXPECT_THAT(outages_from(fleet_, {"tally0", "tally1", "tally3", "tally4"}),
               testing::Contains(Loss{Outage::tally, 0}));

@@ -18,6 +18,10 @@ std::vector<uint64_t> totals(const Battle& battle) {
   return points;
 }
 
+bool has_final(const Battle& battle) {
+  return battle.outcome != Outcome::pending && battle.outcome != Outcome::lost;
+}
+
 }  // namespace
 
 BattleSpec thin_battle(size_t hosts, Duration voting, Duration result) {
@@ -33,24 +37,7 @@ BattleSpec thin_battle(size_t hosts, Duration voting, Duration result) {
 
 Cluster::Cluster(const Shape& shape, uint64_t seed)
     : Machines(shape, seed), recorder_(now(), sim().wall_ms(), seed) {
-  sim().on_fault = [this](NodeId id) { record_fault(id); };
-}
-
-// An edge touches its own viewers, and a tally node no picture. Any other node may touch every battle.
-void Cluster::record_fault(NodeId id) {
-  if (member(id).role == Role::tally) return;
-  std::vector<check::Fault>& faults = recorder_.record().faults;
-  const WallMs at = recorder_.wall(now());
-  const auto [open, added] = open_faults_.try_emplace(id, faults.size());
-  if (added) {
-    const bool edge = member(id).role == Role::edge;
-    faults.push_back({check::Fault::Kind::minority, at, check::kStillOpen, {.all = !edge}});
-    if (edge)
-      faults.back().edges.push_back(std::stoul(member(id).name.substr(std::string_view("edge").size())));
-  }
-  if (sim().failing(id)) return;
-  faults[open->second].until = at;
-  open_faults_.erase(open);
+  on_turned_away = [this] { recorder_.turn_away(now()); };
 }
 
 void Cluster::slew_clock(NodeId id, Duration by, int one_in) {
@@ -79,7 +66,7 @@ void Cluster::set_outage(check::Fault::Kind kind, bool begins) {
 
 // The edges go first, as their connections refer to the people.
 Cluster::~Cluster() {
-  sim().on_fault = [](NodeId) {};
+  failures_.stop();
   for (const NodeId id : with_role(Role::edge)) sim().crash(id);
 }
 
@@ -132,8 +119,8 @@ void Cluster::begin_command(const BattleId& battle, command::Command command, Re
   ++open_calls_;
   retry([this, battle, command, reply](Edge& edge, const std::shared_ptr<bool>& done) {
     edge.stage().run(battle, command, [this, reply, done](const Result<BattlePtr>& result) {
-      if (result && (*result)->outcome == Outcome::exact) {
-        recorder_.read_final((*result)->id, totals(**result), (*result)->closed_ms);
+      if (result && has_final(**result)) {
+        recorder_.read_final((*result)->id, totals(**result), (*result)->closed_ms, (*result)->outcome);
       }
       if ((!result && is_transient(result.error().code)) || std::exchange(*done, true)) return;
       --open_calls_;
@@ -147,6 +134,11 @@ VoteId Cluster::gift(const BattleId& battle, HostNumber host, uint32_t points) {
   recorder_.vote_sent(cast);
   ++open_calls_;
   retry([this, cast](Edge& edge, const std::shared_ptr<bool>& done) {
+    for (const NodeId id : with_role(Role::edge)) {
+      const EdgeProcess* process = this->edge(id);
+      if (process != nullptr && &process->edge == &edge)
+        recorder_.use_edge(cast.battle, edge_number(member(id)), now());
+    }
     edge.vote(cast.battle, cast.vote, [this, cast, done](VoteAnswer answer) {
       if (answer.verdict == Verdict::retry || std::exchange(*done, true)) return;
       --open_calls_;
@@ -226,7 +218,7 @@ std::optional<std::vector<uint64_t>> Cluster::end(const BattleId& battle) {
     read = command(battle, command::Read{});
     return false;
   });
-  return (*read)->outcome == Outcome::exact ? std::optional(totals(**read)) : std::nullopt;
+  return has_final(**read) ? std::optional(totals(**read)) : std::nullopt;
 }
 
 // At the lowest rung with 1 s segments, the cap leaves room for an answer every 140 ms.
@@ -261,9 +253,7 @@ NodeId Cluster::busiest(Role role, const BattleId& battle) {
   std::pair<uint64_t, NodeId> best{0, NodeId::none};
   for (const NodeId id : with_role(role)) {
     if (!sim().running(id)) continue;
-    uint64_t load = 0;
-    for (const Part* part : sim().node(id).parts()) load += part->load_of(battle);
-    best = std::max(best, {load, id});
+    best = std::max(best, {load_of(sim(), id, battle), id});
   }
   return best.second;
 }

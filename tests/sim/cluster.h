@@ -3,6 +3,7 @@
 #pragma once
 
 #include "check/judge.h"
+#include "sim/failures.h"
 #include "sim/people.h"
 #include "sim/spells.h"
 
@@ -83,12 +84,10 @@ class Cluster : public Machines {
   using Attempt = std::function<void(Edge&, std::shared_ptr<bool> done)>;
   void retry(Attempt attempt, std::shared_ptr<bool> done = std::make_shared<bool>());
   void on_some_edge(std::function<void(Edge&)> action);
-  void record_fault(NodeId id);
 
   check::Recorder recorder_;
   Spells spells_{sim(), recorder_};
-  // Where each failing node's fault is in the record.
-  std::map<NodeId, size_t> open_faults_;
+  Failures failures_{sim(), recorder_};
   std::deque<SimViewer> viewers_;
   std::deque<SimHost> hosts_;
   std::map<std::pair<BattleId, std::string>, SimHost*> feeds_;

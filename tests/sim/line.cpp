@@ -33,7 +33,9 @@ Pipe::Pipe(Line& line, client::Slot slot, client::EdgeNumber edge)
   tcp_.admits = [this] {
     EdgeProcess* process = machines_.edge(edge_);
     const auto per_s = process != nullptr ? process->edge.connections_per_s() : std::nullopt;
-    return !per_s || process->door.take(machines_.sim().now(), *per_s, 100ms);
+    const bool admitted = !per_s || process->door.take(machines_.sim().now(), *per_s, 100ms);
+    if (!admitted) machines_.on_turned_away();
+    return admitted;
   };
 }
 

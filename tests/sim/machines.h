@@ -66,6 +66,9 @@ class Machines {
   // Null unless it runs.
   EdgeProcess* edge(NodeId id) const;
 
+  // Hears when an edge's door ignores a client.
+  std::function<void()> on_turned_away = [] {};
+
   // Adds a line to the story that a failure prints.
   void note(const std::string& event);
   const std::string& story() const { return story_; }

@@ -175,11 +175,14 @@ void Mischief::hiccup(Duration span) {
   });
 }
 
-// Now and then a message or a disk job takes far longer than usual.
+// Now and then a message or a disk job takes far longer than usual. That counts as a lag.
 void Mischief::make_slow() {
   cluster_.note("links and disks become uneven");
   Sim& sim = cluster_.sim();
-  undo_in(between(1s, 8s), {}, [&sim, latency = sim.latency, work_time = sim.work_time] {
+  const Duration span = between(1s, 8s);
+  cluster_.recorder().record().faults.push_back(
+      {Kind::lag, cluster_.recorder().wall(sim.now()), cluster_.recorder().wall(sim.now() + span)});
+  undo_in(span, {}, [&sim, latency = sim.latency, work_time = sim.work_time] {
     sim.latency = latency;
     sim.work_time = work_time;
   });
@@ -260,9 +263,46 @@ void Mischief::cause_outage() {
   await_way_back(span);
 }
 
+bool Mischief::has_lost(Role role, CellNumber cell) {
+  size_t nodes = 0;
+  size_t working = 0;
+  for (const NodeId id : cluster_.with_role(role)) {
+    if (cluster_.member(id).cell != cell) continue;
+    ++nodes;
+    const bool bad_disk = cell != 0 && (cluster_.damaged(id) || cluster_.disk(id).append_error != 0 ||
+                                        cluster_.disk(id).sync_error != 0);
+    working += cluster_.sim().failing(id) || bad_disk ? 0 : 1;
+  }
+  return cell == 0 ? working == 0 : 2 * working <= nodes;
+}
+
+// Faults that overlap are an outage only while they take a whole role or a cell's majority.
+void Mischief::watch_for_outages() {
+  std::set<std::pair<Kind, CellNumber>> outages;
+  if (has_lost(Role::edge)) outages.emplace(Kind::role, 0);
+  if (has_lost(Role::relay) || has_lost(Role::mixer)) outages.emplace(Kind::picture, 0);
+  for (const auto& [number, cell] : cluster_.sim().fleet().cells()) {
+    if (!has_lost(cell.role, number)) continue;
+    cell.role == Role::stage ? outages.emplace(Kind::role, number) : outages.emplace(Kind::lanes, 0);
+  }
+  if (!watching_for_outages_) outages.clear();
+  const auto scope = [](CellNumber cell) {
+    return cell == 0 ? check::Scope{} : check::Scope{.all = false, .stage_cells = {cell}};
+  };
+  for (const auto& [kind, cell] : outages_) {
+    if (!outages.contains({kind, cell})) cluster_.recorder().end_outage(kind, cluster_.now(), scope(cell));
+  }
+  for (const auto& [kind, cell] : outages) {
+    if (!outages_.contains({kind, cell})) cluster_.recorder().begin_outage(kind, cluster_.now(), scope(cell));
+  }
+  outages_ = std::move(outages);
+  if (watching_for_outages_) cluster_.sim().after(10ms, [this] { watch_for_outages(); });
+}
+
 void Mischief::run_wild() {
   cluster_.run_for(between(0s, 2s));
-  cluster_.set_outage(Kind::role, true);
+  watching_for_outages_ = true;
+  watch_for_outages();
   if (chance(2)) make_slow();
   const Duration gap = between(200ms, 1500ms);
   for (const Time end = cluster_.now() + 8s; cluster_.now() < end; cluster_.run_for(between(0ms, gap))) {
@@ -288,7 +328,7 @@ void Mischief::run_wild() {
     }
   }
   await_undoing();
-  cluster_.set_outage(Kind::role, false);
+  watching_for_outages_ = false;
   await_way_back(0s);
 }
 

@@ -21,8 +21,7 @@ class Mischief {
   void interrupt_clients();
   // A whole role or a cell's majority is lost for a while, or every machine loses power.
   void cause_outage();
-  // Overlapping faults of every kind, on nodes, links and disks. The way back to live counts from
-  // their end.
+  // Overlapping faults of every kind, on nodes, links and disks.
   void run_wild();
   // One or two partitions between roles, or between some nodes and a role. Most lie across a timed close.
   void part_roles();
@@ -51,6 +50,9 @@ class Mischief {
   void approach_close(Duration left);
   DiskState choose_disk(NodeId id);
   void undo_in(Duration span, std::optional<NodeId> victim, std::function<void()> undo);
+  void watch_for_outages();
+  // All of a role's nodes, or a cell's majority.
+  bool has_lost(Role role, CellNumber cell = 0);
   void await_undoing();
   void await_way_back(Duration interruption);
   Duration any_interruption();
@@ -67,6 +69,9 @@ class Mischief {
   BattleId target_ = crowd_.long_battle();
   std::set<NodeId> failing_;
   size_t open_faults_ = 0;
+  // With the stage cell that each is confined to, or 0.
+  std::set<std::pair<check::Fault::Kind, CellNumber>> outages_;
+  bool watching_for_outages_ = false;
   bool hiccuping_ = false;
 };
 

@@ -13,6 +13,7 @@ Spells::Spells(Sim& sim, check::Recorder& recorder) : sim_(sim), recorder_(recor
 
 void Spells::look() {
   for (const auto& [number, cell] : sim_.fleet().cells()) {
+    if (cell.role == Role::stage) look_for_majority(number, cell);
     for (LogNumber log = 0; log < cell.logs; ++log) {
       if (is_led(cell, log)) {
         open_.erase({number, log});
@@ -24,14 +25,31 @@ void Spells::look() {
   sim_.after(kSpellStep, [this] { look(); });
 }
 
+void Spells::look_for_majority(CellNumber number, const Cell& cell) {
+  if (std::ranges::any_of(cell.members, [&](NodeId id) { return reaches_majority(cell, id); })) {
+    without_majority_.erase(number);
+    return;
+  }
+  std::vector<check::Fault>& faults = recorder_.record().faults;
+  const WallMs now = recorder_.wall(sim_.now());
+  const auto [open, added] = without_majority_.try_emplace(number, faults.size());
+  if (added)
+    faults.push_back({check::Fault::Kind::no_stage, now, now, {.all = false, .stage_cells = {number}}});
+  faults[open->second].until = now + check::to_ms(kSpellStep);
+}
+
+bool Spells::works(NodeId id) const { return sim_.running(id) && !sim_.paused(id); }
+
+bool Spells::reaches_majority(const Cell& cell, NodeId from) const {
+  const auto reached = [&](NodeId id) {
+    return id == from || (works(id) && sim_.open_path(from, id) && sim_.open_path(id, from));
+  };
+  return works(from) && 2 * std::ranges::count_if(cell.members, reached) > std::ssize(cell.members);
+}
+
 bool Spells::is_led(const Cell& cell, LogNumber log) {
-  const auto works = [&](NodeId id) { return sim_.running(id) && !sim_.paused(id); };
-  return std::ranges::any_of(cell.members, [&](NodeId leader) {
-    if (!works(leader) || !replica_of(sim_, leader).leads(log)) return false;
-    const size_t reached = std::ranges::count_if(cell.members, [&](NodeId id) {
-      return id == leader || (works(id) && sim_.open_path(leader, id) && sim_.open_path(id, leader));
-    });
-    return 2 * reached > cell.members.size();
+  return std::ranges::any_of(cell.members, [&](NodeId id) {
+    return works(id) && replica_of(sim_, id).leads(log) && reaches_majority(cell, id);
   });
 }
 

@@ -26,6 +26,7 @@ void Sim::start(NodeId id, const Boot& boot) {
 }
 
 void Sim::crash(NodeId id, bool silently) {
+  before_crash(id);
   if (running(id)) find(id)->die(silently);
   on_fault(id);
 }

@@ -96,6 +96,8 @@ class Sim {
   std::function<void(NodeId from, NodeId to)> tap_pings = [](NodeId, NodeId) {};
   // Hears of each node that a fault, or its end, has just touched.
   std::function<void(NodeId)> on_fault = [](NodeId) {};
+  // Hears of a node that is about to crash, while its memory can still be read.
+  std::function<void(NodeId)> before_crash = [](NodeId) {};
 
  private:
   friend class SimLinks;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "contracts/model/deadlines.h"
+
 namespace duelcast::check {
 namespace {
 
@@ -15,15 +17,30 @@ constexpr WallMs kAfterLongSpellMs = 5000;
 constexpr WallMs kLatestCloseMs = 65'000;
 // Once spells have made a close this late, it need wait for no vote.
 constexpr WallMs kLongestWaitMs = 60'000;
+// From this long before zero, so much of a watcher's failure is a spell.
+constexpr WallMs kBeforeZeroMs = 1000;
+constexpr WallMs kLostWatcherMs = 1500;
+// For this long after a loss, a door that turns clients away makes a spell.
+constexpr WallMs kAfterLossMs = 60'000;
+// A viewer that has to move needs five round trips, and the first of these for each struck edge.
+constexpr WallMs kTurnMs = 600;
+constexpr WallMs kLongestMoveMs = 3500;
+// A working edge has read a vote this long, and a round trip, after it was sent.
+constexpr WallMs kSurelyReadMs = 1000;
 
 }  // namespace
 
-Closing::Closing(const BattleId& id, const BattleRecord& battle, const std::vector<Fault>& faults)
-    : id_(id), battle_(battle), close_(battle.close), faults_(faults), scheduled_(close_.timed) {
+Closing::Closing(const BattleId& id, const Record& record)
+    : id_(id),
+      battle_(record.battles.at(id)),
+      close_(battle_.close),
+      faults_(record.faults),
+      scheduled_(close_.timed) {
   keep_earliest(scheduled_, close_.called);
-  if (close_.timed != 0) due_ = close_.timed + to_ms(between(battle.created, close_.confirmed));
+  if (close_.timed != 0) due_ = close_.timed + to_ms(between(battle_.created, close_.confirmed));
   find_close();
-  find_spells();
+  find_zero();
+  find_spells(record.turned_away);
 }
 
 // The system's word counts only between the schedule and the first sign of the close that a client had.
@@ -44,37 +61,86 @@ void Closing::find_close() {
   keep_earliest(came_by_, stated + kSkewMs);
 }
 
-void Closing::find_spells() {
-  const auto add = [&](WallMs from, WallMs until) {
-    if (until >= battle_.created) spells_.add(std::max(from, battle_.created), until);
-  };
+// A clock that stood still reaches zero later. A countdown is rounded up to whole segments.
+void Closing::find_zero() {
+  zero_ = close_.timed - std::min(close_.timed, to_ms(deadline::kGrace));
+  for (const auto& [number, index] : battle_.indexes) {
+    const CutHeader& header = index.header;
+    if (header.phase != Phase::voting || header.countdown == 0) continue;
+    zero_ = std::max(zero_, index.cut_from + (header.countdown - 1) * battle_.segment_ms);
+  }
+}
+
+void Closing::find_spells(const Spans& turned_away) {
   spells_ = close_.slow_votes;
   for (const Fault& fault : faults_) {
-    if (fault.stops_voting() && fault.battles.holds(id_)) add(fault.from, fault.until);
-    if (fault.kind == Fault::Kind::handover && fault.battles.holds(id_)) {
-      const WallMs moment = std::clamp(due_, fault.from, fault.until);
-      add(moment, moment);
+    const bool stops = fault.stops_voting() && fault.battles.holds(id_);
+    if (stops) add_spell(fault.from, fault.until);
+    for (const uint32_t edge : fault.edges) add_lack_of_way(fault, edge);
+    const bool watcher = takes_a_watcher(fault);
+    if (watcher) {
+      add_spell(std::max(fault.from + kBeforeZeroMs, zero_) - kBeforeZeroMs,
+                std::min(fault.until, fault.from + kLostWatcherMs));
     }
-    // The viewers of a failed edge have no way until they have moved.
-    for (const uint32_t edge : fault.edges) {
-      const auto used = close_.edges.find(edge);
-      if (used == close_.edges.end() || used->second > fault.until) continue;
-      const WallMs from = std::max(fault.from, used->second);
-      add(from, std::min(fault.until, from + to_ms(kMinorityInterrupts)));
+    if (!watcher && !stops) continue;
+    const WallMs troubled_until = (fault.until == kStillOpen ? fault.from : fault.until) + kAfterLossMs;
+    for (const auto& [from, until] : turned_away.ends) {
+      add_spell(std::max({from, zero_, fault.from}), std::min(until, troubled_until));
     }
   }
 }
 
+void Closing::add_spell(WallMs from, WallMs until) {
+  from = std::max(from, battle_.created);
+  if (from <= until) spells_.add(from, until);
+}
+
+// The viewers of a failed edge have no way until they hear an edge again.
+void Closing::add_lack_of_way(const Fault& fault, uint32_t edge) {
+  const auto silences = close_.silences.find(edge);
+  if (silences == close_.silences.end()) return;
+  for (const auto& [from, until] : silences->second.ends) {
+    if (from <= fault.until) add_spell(std::max(from, fault.from), until);
+  }
+}
+
+bool Closing::takes_a_watcher(const Fault& fault) const {
+  if (fault.kind == Fault::Kind::watcher) return fault.battles.holds(id_);
+  return std::ranges::any_of(fault.edges, [&](uint32_t edge) {
+    const auto used = close_.edges.find(edge);
+    return used != close_.edges.end() && used->second <= fault.until;
+  });
+}
+
 // A spell that begins when the close should already have come earns nothing.
-WallMs Closing::latest_allowed() const {
+WallMs Closing::earned_by_spells() const {
   WallMs latest = due_ + kAnyCloseMs;
   for (const auto& [from, until] : spells_.ends) {
     if (from > latest) break;
     const WallMs length = until - from;
-    latest = std::min(latest + length + (length > kShortSpellMs ? kAfterLongSpellMs : kAfterShortSpellMs),
-                      due_ + kLatestCloseMs);
+    const bool brief = length <= kShortSpellMs && until <= zero_;
+    latest =
+        std::min(latest + length + (brief ? kAfterShortSpellMs : kAfterLongSpellMs), due_ + kLatestCloseMs);
   }
   return latest;
+}
+
+// Nothing closes without its stage.
+WallMs Closing::latest_allowed() const {
+  const WallMs earned = earned_by_spells();
+  if (earned < due_ + kLatestCloseMs) return earned;
+  Spans withheld;
+  for (const Fault& fault : faults_) {
+    const bool no_stage = fault.kind == Fault::Kind::no_stage || fault.kind == Fault::Kind::blackout;
+    if (no_stage && fault.battles.holds(id_)) withheld.add(fault.from, fault.until + kAnyCloseMs);
+  }
+  const auto later = withheld.ends.upper_bound(earned);
+  return later == withheld.ends.begin() ? earned : std::max(earned, std::prev(later)->second);
+}
+
+bool Closing::out_of_time() const {
+  return close_.timed != 0 && came_by_ >= close_.timed + kLongestWaitMs &&
+         earned_by_spells() >= due_ + kLongestWaitMs;
 }
 
 WallMs Closing::clock_ran_until() const {
@@ -91,6 +157,7 @@ Excess Closing::excess() const {
 }
 
 void Closing::judge_votes(Scores& scores) const {
+  judge_outcome(scores);
   if (close_.first_closed_answer != 0) {
     // A timed close goes by the stage's clock.
     const WallMs answered = close_.first_closed_answer + (scheduled_ == close_.called ? 0 : kSkewMs);
@@ -108,22 +175,59 @@ void Closing::judge_votes(Scores& scores) const {
   if (close_.called == 0 || close_.called > came_by_) judge_timely_votes(scores);
 }
 
+void Closing::judge_outcome(Scores& scores) const {
+  for (const Outcome outcome : close_.outcomes) {
+    const bool right = outcome == Outcome::exact || (outcome != Outcome::capped && out_of_time());
+    scores.expect(Promise::votes, right && outcome == close_.outcomes.front(), [&] {
+      return fmt::format(
+          "{} has outcome {}, where it is `exact` unless spells made the close 60 s late, and never changes",
+          to_string(id_), static_cast<int>(outcome));
+    });
+  }
+}
+
+// Before the viewer's link failed, by an edge that nothing befell.
+bool Closing::was_read(const MissedVote& vote) const {
+  if (vote.lossy || vote.link_failed < vote.tapped + kSurelyReadMs + vote.round_trip_ms) return false;
+  return std::ranges::none_of(faults_, [&](const Fault& fault) {
+    return (fault.took(vote.edge) || fault.kind == Fault::Kind::blackout) &&
+           fault.overlaps(vote.tapped, came_by_);
+  });
+}
+
+bool Closing::moved_too_far(const MissedVote& vote) const {
+  const auto struck = [&](uint32_t edge) {
+    return std::ranges::any_of(faults_, [&](const Fault& fault) {
+      return fault.took(edge) && fault.from <= came_by_ && vote.tapped <= fault.until + Plea::kStepMs;
+    });
+  };
+  const WallMs turns = std::ranges::count_if(vote.edges, struck);
+  return struck(vote.edge) && 5 * WallMs{vote.round_trip_ms} + turns * kTurnMs > kLongestMoveMs;
+}
+
+std::optional<Excuse> Closing::excuse_for(const MissedVote& vote) const {
+  if (vote.link_failed <= came_by_ && !was_read(vote)) return Excuse::own_link;
+  if (vote.screen_behind) return Excuse::screen_behind;
+  if (moved_too_far(vote)) return Excuse::had_to_move;
+  const bool faulty =
+      std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.overlaps(came_, came_by_); });
+  const bool admitted = std::ranges::count(close_.outcomes, Outcome::exact) == 0;
+  return out_of_time() && faulty && admitted ? std::optional(Excuse::late_close) : std::nullopt;
+}
+
 void Closing::judge_timely_votes(Scores& scores) const {
-  const bool waited_out = close_.timed != 0 && came_by_ >= close_.timed + kLongestWaitMs &&
-                          latest_allowed() >= due_ + kLongestWaitMs;
-  for (const auto& [link_failed, votes] : close_.timely_closed) {
-    if (link_failed <= came_by_) {
-      scores.excuse(Promise::votes, Excuse::own_link, votes);
-    } else if (waited_out) {
-      scores.excuse(Promise::votes, Excuse::late_close, votes);
-    } else {
-      scores.violate(
-          Promise::votes,
-          fmt::format(
-              "a vote in {} was tapped while its countdown showed time, and missed the close at {} ms",
-              to_string(id_), came_by_),
-          votes);
+  for (const auto& [vote, times] : close_.missed) {
+    if (const auto excuse = excuse_for(vote)) {
+      scores.excuse(Promise::votes, *excuse, times);
+      continue;
     }
+    scores.violate(
+        Promise::votes,
+        fmt::format("a vote in {} was tapped on edge {} at {} ms, while its countdown showed time, "
+                    "and missed the close at {} ms{}",
+                    to_string(id_), vote.edge, vote.tapped, came_by_,
+                    out_of_time() ? ". It ran out of time, but is `exact` or no fault was on" : ""),
+        times);
   }
 }
 
@@ -137,14 +241,17 @@ WallMs Closing::final_counts_from() const {
   return delayed && due_ != 0 ? std::max(scheduled_, clock_ran_until()) : scheduled_;
 }
 
-void Closing::time(Timings& timings) const {
+void Closing::time(Timings& timings, Scores& scores) const {
   if (scheduled_ == 0) return;
+  if (due_ != 0 && clock_ran_until() > due_ + kAnyCloseMs && excess().excess == 0us)
+    scores.leave_out(Excuse::spell);
   if (came_ > scheduled_) timings.close_delay.add(between(scheduled_, came_));
   const WallMs close = final_counts_from();
   for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
     const WallMs shown = (key / 256 + 1) * Series::kStepMs;
     const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown);
-    if (from <= shown) timings.final_on_screen.add(between(from, shown), viewers);
+    from <= shown ? timings.final_on_screen.add(between(from, shown), viewers)
+                  : scores.leave_out(Excuse::outage, viewers);
   }
 }
 

@@ -7,20 +7,31 @@ namespace duelcast::check {
 
 class Closing {
  public:
-  Closing(const BattleId& id, const BattleRecord& battle, const std::vector<Fault>& faults);
+  Closing(const BattleId& id, const Record& record);
 
   void judge_votes(Scores& scores) const;
   // How much later a timed close came than its spells allow.
   Excess excess() const;
   // Adds the close's delay, and the waits for the final.
-  void time(Timings& timings) const;
+  void time(Timings& timings, Scores& scores) const;
 
  private:
   void find_close();
-  void find_spells();
+  void find_zero();
+  void find_spells(const Spans& turned_away);
+  void add_spell(WallMs from, WallMs until);
+  void add_lack_of_way(const Fault& fault, uint32_t edge);
+  // Whether it takes a relay that watched the battle, or an edge that had its viewers or votes.
+  bool takes_a_watcher(const Fault& fault) const;
+  WallMs earned_by_spells() const;
   WallMs latest_allowed() const;
+  bool out_of_time() const;
+  bool was_read(const MissedVote& vote) const;
+  bool moved_too_far(const MissedVote& vote) const;
+  std::optional<Excuse> excuse_for(const MissedVote& vote) const;
   WallMs clock_ran_until() const;
   WallMs final_counts_from() const;
+  void judge_outcome(Scores& scores) const;
   void judge_timely_votes(Scores& scores) const;
 
   const BattleId& id_;
@@ -31,6 +42,8 @@ class Closing {
   WallMs scheduled_ = 0;
   // By its clock, which started only when the battle came to be.
   WallMs due_ = 0;
+  // The earliest that its countdown can have reached zero.
+  WallMs zero_ = 0;
   // When the close came as far as is known, and the latest that it can have.
   WallMs came_ = 0;
   WallMs came_by_ = 0;

@@ -13,8 +13,8 @@ bool Fault::took(uint32_t edge) const { return std::ranges::count(edges, edge) >
 
 bool tally_is_out(const std::vector<Fault>& faults, const BattleId& battle, WallMs at) {
   return std::ranges::any_of(faults, [&](const Fault& fault) {
-    const bool out = fault.kind == Fault::Kind::tally || fault.kind == Fault::Kind::blackout;
-    return out && fault.from <= at && at < fault.until && fault.battles.holds(battle);
+    return fault.kind == Fault::Kind::tally && fault.from <= at && at < fault.until &&
+           fault.battles.holds(battle);
   });
 }
 

@@ -52,10 +52,12 @@ struct Fault {
     blackout,
     // The rest are no outages. Every packet between machines is delayed.
     lag,
-    // These two count only for the close. A stage shard or a lane has no leader.
+    // These three count only for the close. A stage shard or a lane has no leader.
     spell,
-    // At some moment in this time, a member that has returned takes its shards or lanes back.
-    handover,
+    // A stage cell has no majority.
+    no_stage,
+    // A relay that watched these battles has failed.
+    watcher,
     // Nodes fail, or cannot reach others, and every cell keeps its majority.
     minority,
   };
@@ -67,7 +69,10 @@ struct Fault {
   std::vector<uint32_t> edges;
 
   bool is_outage() const { return kind < Kind::lag; }
-  bool stops_voting() const { return kind == Kind::spell || (is_outage() && kind != Kind::picture); }
+  bool only_for_close() const { return kind > Kind::lag && kind < Kind::minority; }
+  bool stops_voting() const {
+    return kind == Kind::spell || kind == Kind::no_stage || (is_outage() && kind != Kind::picture);
+  }
   // Whether it, or the 5 s after it, overlaps the span.
   bool overlaps(WallMs first, WallMs last) const {
     return from <= last && first <= until + to_ms(kAfterFault);

@@ -47,14 +47,18 @@ class Totals {
 class BattleJudge {
  public:
   BattleJudge(const Record& record, const BattleId& id, Findings& findings)
-      : id_(id), battle_(record.battles.at(id)), faults_(record.faults), findings_(findings) {}
+      : record_(record),
+        id_(id),
+        battle_(record.battles.at(id)),
+        faults_(record.faults),
+        findings_(findings) {}
 
   void judge() {
     find_final();
     if (final_ != nullptr) judge_final();
-    const Closing closing(id_, battle_, faults_);
+    const Closing closing(id_, record_);
     closing.judge_votes(scores_);
-    closing.time(findings_.timings);
+    closing.time(findings_.timings, scores_);
     findings_.close_delay.keep_worst(closing.excess());
     findings_.segments_watched += battle_.pruned_copies;
     const IndexRecord* previous = nullptr;
@@ -68,9 +72,18 @@ class BattleJudge {
       previous = &index;
     }
     judge_samples();
+    judge_runs_cut_short();
   }
 
  private:
+  // Whatever kept a viewer from the last segments, its run ends no sooner than its battle.
+  void judge_runs_cut_short() {
+    const WallMs last_cut = battle_.indexes.empty() ? 0 : battle_.indexes.rbegin()->second.cut_from;
+    for (const auto& [at, runs] : battle_.cut_short) {
+      if (at + kSkewMs < last_cut) findings_.timings.broken_runs += runs;
+    }
+  }
+
   void find_final() {
     const auto agree = [&](const Counts& counts) {
       if (final_ == nullptr) final_ = &counts;
@@ -178,6 +191,7 @@ class BattleJudge {
     }
   }
 
+  const Record& record_;
   const BattleId& id_;
   const BattleRecord& battle_;
   const std::vector<Fault>& faults_;

@@ -8,11 +8,8 @@
 namespace duelcast::check {
 namespace {
 
-// The time to read what waited in the receive buffer, and in the edge's, during a stall. A slow link also
-// needs the time to carry that much of its rung.
+// The time to read what waited in the receive buffer, and in the edge's, during a stall.
 constexpr Duration kAfterStall = 1s;
-// TCP reopens its window, starts slowly on that second of the top rung, and may have a loss to repair.
-constexpr int kTripsAfterStall = 8;
 // A slow link counts as a stall for this long after the viewer has asked for a rung that fits.
 constexpr Duration kAfterSlow = 5s;
 // An automatic size has this long to find one.
@@ -52,6 +49,10 @@ void OwnLink::end_dip(Time now) {
 
 bool OwnLink::dipped(Time now) const { return dip_ended_ >= now - kAfterDip; }
 
+Time OwnLink::counts_from(const Piece& piece) const {
+  return piece.entered <= dip_ended_ && dip_ended_ <= piece.at ? piece.entered : piece.at;
+}
+
 uint32_t OwnLink::speed() const {
   const auto [low, high] = std::minmax(bytes_per_s_, dip_bytes_per_s_);
   return low == 0 ? high : low;
@@ -80,9 +81,7 @@ void OwnLink::carry(Time now, uint32_t bits_per_s) {
 }
 
 bool OwnLink::backlog(Time now) const {
-  const Duration at_its_speed = speed() == 0 ? 0us : kAfterStall * bits_per_s_ / 8 / speed();
-  const Duration reading = kAfterStall + std::min(at_its_speed, kAfterStall) + kTripsAfterStall * round_trip_;
-  return slow_until_ >= now || (buffered_ && stall_ended_ >= now - reading);
+  return slow_until_ >= now || (buffered_ && stall_ended_ >= now - kAfterStall);
 }
 
 Duration OwnLink::held_twice(Time from, Time now) const {

@@ -15,10 +15,7 @@ class OwnLink {
   void begin_dip(Time now, uint32_t bytes_per_s);
   void end_dip(Time now);
   void set_speed(uint32_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
-  void set_path(const Path* path, Duration round_trip) {
-    path_ = path;
-    round_trip_ = round_trip;
-  }
+  void set_path(const Path* path) { path_ = path; }
   // What waited in the old connection is gone, but a stall that goes on fills the next one.
   void lose_connection() { buffered_ = stall_ended_ == kNever; }
   // The layout that it now wants, and the rung of each segment. A link that is too slow counts as a stall.
@@ -29,6 +26,8 @@ class OwnLink {
   bool loses_packets() const { return path_ != nullptr && path_->last_drop() != Time::min(); }
   // Whether an automatic size may still be low because of a dip.
   bool dipped(Time now) const;
+  // When it arrived, or when it entered the path's queue if it was in there as a dip ended.
+  Time counts_from(const Piece& piece) const;
   // Whether bytes that are read now may have waited in the receive buffer.
   bool backlog(Time now) const;
   // Whether it kept a segment of this age from arriving sooner.
@@ -51,7 +50,6 @@ class OwnLink {
   bool fits(uint32_t bits_per_s) const { return speed() == 0 || speed() >= bits_per_s / 8; }
 
   const Path* path_ = nullptr;
-  Duration round_trip_{};
   // These three are kNever while it lasts.
   Time dip_ended_ = Time::min();
   Time stall_ended_ = Time::min();

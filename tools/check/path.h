@@ -10,6 +10,8 @@ namespace duelcast::check {
 struct Piece {
   Time at;
   uint32_t bytes = 0;
+  // When that packet entered the path.
+  Time entered = kNever;
 
   bool operator==(const Piece&) const = default;
 };

@@ -12,7 +12,7 @@ using Cause = Fault::Kind;
 bool touched(const Fault& fault, const BattleId& battle, const Plea& plea) {
   if (!fault.overlaps(plea.from, plea.until)) return false;
   if (plea.kind == Plea::Kind::tap_given_up) return fault.took(plea.edge) && plea.from <= fault.until;
-  if (fault.kind == Cause::spell || fault.kind == Cause::handover) return false;
+  if (fault.only_for_close()) return false;
   // A picture needs no tally.
   if (fault.kind == Cause::tally || fault.kind == Cause::lanes) return false;
   // A lag explains bridges, but earns no time.
@@ -67,7 +67,7 @@ void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t vi
       blackout = &fault;
   }
   const Duration excess = wait.excess(end);
-  if (excess <= 0us) return;
+  if (excess <= 0us) return scores_.leave_out(Excuse::fault, viewers);
   std::string example = fmt::format(
       "a viewer of {} on edge {} had no live picture for {} ms until {} ms, and was interrupted for the "
       "first {} ms",
@@ -78,6 +78,7 @@ void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t vi
   Plea whole = wait;
   whole.from = std::min(wait.from, blackout->from);
   const Duration beyond = whole.excess(wait.from <= blackout->until ? end : blackout->until);
+  scores_.leave_out(Excuse::blackout, viewers);
   if (beyond <= kCrowdExtra) return;
   stragglers_[blackout->from].push_back({{std::min(excess, beyond - kCrowdExtra), std::move(example)},
                                          std::min(excess, beyond - kStragglerExtra),

@@ -27,6 +27,7 @@ void Scores::excuse(Promise promise, Excuse cause, uint64_t times) {
 }
 
 void Scores::merge(const Scores& other) {
+  for (size_t cause = 0; cause < left_out.size(); ++cause) left_out[cause] += other.left_out[cause];
   for (const Promise promise : kPromises) {
     Score& score = (*this)[promise];
     score.checked += other[promise].checked;

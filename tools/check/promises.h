@@ -24,24 +24,34 @@ enum class Excuse : uint8_t {
   fault,
   tally_out,
   blackout,
+  // These three are for a timely vote that missed its close.
+  screen_behind,
+  had_to_move,
   late_close,
+  // These two are only for the service bar. A lag counts as an outage here.
+  outage,
+  spell,
 };
 // Their keys in the report.
 inline constexpr auto kExcuseNames = std::to_array<std::string_view>(
-    {"own_link", "lost_packets", "read_late", "fault", "tally_out", "blackout", "late_close"});
+    {"own_link", "lost_packets", "read_late", "fault", "tally_out", "blackout", "screen_behind",
+     "had_to_move", "late_close", "outage", "spell"});
+using ExcuseCounts = std::array<uint64_t, kExcuseNames.size()>;
 
 struct Score {
   uint64_t checked = 0;
   uint64_t violations = 0;
   // In all, and by Excuse.
   uint64_t excused = 0;
-  std::array<uint64_t, kExcuseNames.size()> excuses{};
+  ExcuseCounts excuses{};
   // The first few violations, in words.
   std::vector<std::string> examples;
 };
 
 struct Scores {
   std::array<Score, kPromises.size()> by_promise;
+  // Waits, segments, runs and closes that the service bar left out, or gave more time.
+  ExcuseCounts left_out{};
 
   Score& operator[](Promise promise) { return by_promise[static_cast<size_t>(promise)]; }
   const Score& operator[](Promise promise) const { return by_promise[static_cast<size_t>(promise)]; }
@@ -56,6 +66,7 @@ struct Scores {
   }
   void violate(Promise promise, std::string example, uint64_t times = 1);
   void excuse(Promise promise, Excuse cause, uint64_t times = 1);
+  void leave_out(Excuse cause, uint64_t times = 1) { left_out[static_cast<size_t>(cause)] += times; }
   void merge(const Scores& other);
 
   uint64_t violations() const;

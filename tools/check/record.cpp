@@ -31,6 +31,7 @@ void merge_battle(const BattleId& id, BattleRecord& battle, const BattleRecord& 
   battle.rejected.merge(other.rejected);
   battle.finals_shown.merge(other.finals_shown);
   for (const auto& [plea, viewers] : other.pleas) battle.pleas[plea] += viewers;
+  for (const auto& [at, runs] : other.cut_short) battle.cut_short[at] += runs;
   keep_earliest(battle.created, other.created);
   battle.voting_ms = std::max(battle.voting_ms, other.voting_ms);
   battle.segment_ms = std::max(battle.segment_ms, other.segment_ms);
@@ -70,9 +71,11 @@ void CloseRecord::merge(const CloseRecord& other) {
     keep_earliest(this->*time, other.*time);
   }
   last_saved_sent = std::max(last_saved_sent, other.last_saved_sent);
-  for (const auto& [link_failed, votes] : other.timely_closed) timely_closed[link_failed] += votes;
+  for (const auto& [vote, times] : other.missed) missed[vote] += times;
+  outcomes.insert(outcomes.end(), other.outcomes.begin(), other.outcomes.end());
   slow_votes.merge(other.slow_votes);
   for (const auto& [edge, first] : other.edges) keep_earliest(edges[edge], first);
+  for (const auto& [edge, spans] : other.silences) silences[edge].merge(spans);
 }
 
 void Record::merge(const Record& other) {
@@ -82,6 +85,7 @@ void Record::merge(const Record& other) {
   for (const Fault& fault : other.faults) {
     if (std::ranges::find(faults, fault) == faults.end()) faults.push_back(fault);
   }
+  turned_away.merge(other.turned_away);
   runs.merge(other.runs);
   votes_sent += other.votes_sent;
   votes_answered += other.votes_answered;

@@ -7,6 +7,7 @@
 #include "check/pleas.h"
 #include "check/spans.h"
 #include "check/timings.h"
+#include "contracts/model/battle.h"
 #include "contracts/model/cut.h"
 
 namespace duelcast::check {
@@ -55,6 +56,23 @@ struct Sample {
   std::string mixer;
 };
 
+// A vote that was tapped while its viewer's countdown showed time, and answered closed.
+struct MissedVote {
+  // Rounded up to Plea::kStepMs, so that votes which fared alike share one entry.
+  WallMs tapped = 0;
+  // When the viewer's own link first failed while it was open.
+  WallMs link_failed = kStillOpen;
+  // The viewer's own link had put its screen over 4 s behind.
+  bool screen_behind = false;
+  bool lossy = false;
+  uint16_t round_trip_ms = 0;
+  // The edge that it was first sent to, and all that the viewer knew.
+  uint32_t edge = 0;
+  std::vector<uint32_t> edges;
+
+  auto operator<=>(const MissedVote&) const = default;
+};
+
 // Its times are 0 if unknown.
 struct CloseRecord {
   // When the battle's creation was answered.
@@ -67,13 +85,15 @@ struct CloseRecord {
   WallMs first_closed_answer = 0;
   // When the last vote that was answered as saved was first sent.
   WallMs last_saved_sent = 0;
-  // Votes that were tapped while the countdown showed time, and answered closed. They are kept by when their
-  // viewer's link failed meanwhile, or under kStillOpen.
-  std::map<WallMs, uint64_t> timely_closed;
+  std::map<MissedVote, uint64_t> missed;
+  // The outcomes of the finals that were read.
+  std::vector<Outcome> outcomes;
   // While a vote on a working link waited over 1 s.
   Spans slow_votes;
-  // When each edge first served one of the battle's viewers.
+  // When each edge first had one of the battle's viewers or votes.
   std::map<uint32_t, WallMs> edges;
+  // By edge, from its last word to a viewer until an overdue next one, or the first of another edge.
+  std::map<uint32_t, Spans> silences;
 
   void merge(const CloseRecord& other);
 };
@@ -93,6 +113,8 @@ struct BattleRecord {
   // Every final that was read over HTTP, by host.
   std::vector<std::vector<uint64_t>> finals;
   Pleas pleas;
+  // When runs ended without their last segment, on a link in trouble or in an outage.
+  std::map<WallMs, uint64_t> cut_short;
   // When the battle was first asked for, and with what, or 0 if unknown.
   WallMs created = 0;
   uint32_t voting_ms = 0;
@@ -105,6 +127,8 @@ struct Record {
   Timings timings;
   std::map<BattleId, BattleRecord> battles;
   std::vector<Fault> faults;
+  // When an edge that works turned a valid client away.
+  Spans turned_away;
   // Runs that brought a segment. In place of the host it has 0 for their beginnings, and 1 for their ends.
   Series runs;
   // Distinct votes.

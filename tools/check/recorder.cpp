@@ -68,14 +68,16 @@ void Recorder::schedule_close(const BattleId& battle, Time when, Close by) {
   keep_earliest(by == Close::call ? closed.close.called : closed.close.timed, wall(when));
 }
 
-void Recorder::read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms) {
+void Recorder::read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms,
+                          Outcome outcome) {
   BattleRecord& read = record_.battles[battle];
+  read.close.outcomes.push_back(outcome);
   read.finals.push_back(std::move(points));
   if (believes_stated_times_) keep_earliest(read.close.stated, closed_ms);
 }
 
 void Recorder::miss_final(const BattleId& battle) {
-  record_.scores.expect(Promise::votes, false, [&] { return to_string(battle) + " has no exact final"; });
+  record_.scores.expect(Promise::votes, false, [&] { return to_string(battle) + " has no final"; });
 }
 
 void Recorder::sample(const BattleId& battle, std::string_view segment, std::string mixer) {
@@ -92,7 +94,8 @@ void Recorder::vote_sent(const client::Cast& cast) {
   record_.battles[cast.battle].sent.add(wall(cast.first_sent), cast.vote.host, cast.vote.points());
 }
 
-void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, Standing standing) {
+void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answer,
+                             const Standing& standing) {
   const bool possible = cast.duplicate ? answer.verdict == Verdict::already_counted
                                        : answer.saved() || answer.verdict == Verdict::closed;
   record_.scores.expect(Promise::votes, possible && (!answer.saved() || answer.host == cast.vote.host), [&] {
@@ -104,6 +107,8 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
   ++record_.votes_answered;
   if (const auto wait = timed_part(cast.battle, cast.first_sent, now); wait && standing.timed) {
     record_.timings.vote_ack.add(*wait);
+  } else {
+    record_.scores.leave_out(standing.timed ? Excuse::outage : Excuse::own_link);
   }
   BattleRecord& battle = record_.battles[cast.battle];
   const Time on_working_link = std::min(now, standing.link_failed);
@@ -118,8 +123,15 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
   }
   if (answer.verdict != Verdict::closed) return;
   keep_earliest(battle.close.first_closed_answer, wall(now));
-  if (standing.timely)
-    ++battle.close.timely_closed[standing.link_failed == kNever ? kStillOpen : wall(standing.link_failed)];
+  if (!standing.timely) return;
+  MissedVote missed{.tapped = (wall(cast.first_sent) / Plea::kStepMs + 1) * Plea::kStepMs,
+                    .link_failed = standing.link_failed == kNever ? kStillOpen : wall(standing.link_failed),
+                    .screen_behind = standing.screen_behind,
+                    .lossy = standing.lossy,
+                    .round_trip_ms = standing.round_trip_ms,
+                    .edge = standing.edge};
+  if (standing.edges) missed.edges.assign(standing.edges->begin(), standing.edges->end());
+  ++battle.close.missed[missed];
 }
 
 void Recorder::begin_outage(Fault::Kind kind, Time from, Scope battles) {

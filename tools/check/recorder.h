@@ -15,6 +15,12 @@ struct Standing {
   bool timely = false;
   // When the viewer's own link first failed while it was open.
   Time link_failed = kNever;
+  // See MissedVote.
+  bool screen_behind = false;
+  bool lossy = false;
+  uint16_t round_trip_ms = 0;
+  client::EdgeNumber edge = 0;
+  client::Edges edges;
 };
 
 enum class Close : uint8_t { call, clock };
@@ -38,9 +44,10 @@ class Recorder {
   }
   // The earliest of several counts.
   void schedule_close(const BattleId& battle, Time when, Close by = Close::call);
-  // A battle read with the outcome `exact`: its points by host number, and its `closed_ms`. Read it more
-  // than once to check that it never changes.
-  void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms);
+  // A battle read with a final: its points by host number, and its `closed_ms`. Read it more than once to
+  // check that it never changes. Any outcome but `exact` needs spells that made the close 60 s late.
+  void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms,
+                  Outcome outcome = Outcome::exact);
   // A battle whose result was `lost`, or never came.
   void miss_final(const BattleId& battle);
   // A segment that the named mixer made for `?mixer=N`.
@@ -49,7 +56,13 @@ class Recorder {
   // For votes that no Witness sees, such as gifts. Each is told once when first sent, and once with its first
   // verdict that is not worth retrying. A duplicate is told only with its answer. All must be valid votes.
   void vote_sent(const client::Cast& cast);
-  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, Standing standing = {});
+  void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, const Standing& standing = {});
+  // That edge has a viewer or a vote of the battle.
+  void use_edge(const BattleId& battle, client::EdgeNumber edge, Time now) {
+    keep_earliest(record_.battles[battle].close.edges[edge], wall(now));
+  }
+  // An edge that works has ignored or refused a valid client.
+  void turn_away(Time now) { record_.turned_away.add(wall(now), wall(now)); }
 
   // For an outage, a lag or a spell: `from` is when it is in place, and `until` just before it is undone.
   // Both may be told ahead of time. A blackout must be known by the time that it ends.

@@ -17,6 +17,8 @@ constexpr Duration kRepayment = 20 * (deadline::kOldestPicture - kOnTime);
 constexpr uint32_t kLowBitsPerS = 300'000;
 // The time to read what a connection held back in a blackout, once it flows again.
 constexpr Duration kFlush = 1s;
+// A viewer whose own link puts its screen further behind may miss the close.
+constexpr Duration kFurthestBehind = 4s;
 
 Time countdown_end(const CutHeader& header, Time shown, Duration segment) {
   if (header.phase != Phase::voting || header.countdown == 0) return Time::min();
@@ -35,7 +37,7 @@ bool satisfies(Layout given, Layout asked) {
 }  // namespace
 
 void Witness::set_path(const Path* path, Duration round_trip) {
-  link_.set_path(path, round_trip);
+  link_.set_path(path);
   round_trip_ms_ = round_trip / 1ms;
   if (path != nullptr) packets_ = std::make_unique<Packets>();
 }
@@ -81,6 +83,12 @@ std::optional<Duration> Witness::timed(Time from, Time until) const {
   return impaired_ || own_interruption(from) ? std::nullopt : recorder_.timed_part(battle_, from, until);
 }
 
+std::optional<Duration> Witness::count_timed(Time from, Time until) {
+  const auto wait = timed(from, until);
+  if (!wait) scores().leave_out(impaired_ || own_interruption(from) ? Excuse::own_link : Excuse::outage);
+  return wait;
+}
+
 std::optional<Witness::Blackout> Witness::last_blackout(Time now) const {
   const Fault* blackout = recorder_.last_blackout(battle_, now);
   if (blackout == nullptr) return std::nullopt;
@@ -113,7 +121,7 @@ void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, clien
   player_ = {};
   last_index_.reset();
   countdown_ends_ = Time::min();
-  bridging_ = awaits_final_ = saw_last_ = false;
+  bridging_ = awaits_final_ = saw_last_ = screen_behind_ = false;
 }
 
 void Witness::on_joined(Time now, Layout layout, const Media& media) {
@@ -185,9 +193,10 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
 
   // Only the backlog of a viewer's own stall makes the player wait longer.
   const Time shown = std::min(showing.at, now + deadline::kOldestPicture + Player::kBuffer);
-  countdown_ends_ = held_up || (late && blackout_backlog(now))
+  countdown_ends_ = late && !held_up && blackout_backlog(now)
                         ? Time::min()
                         : countdown_end(index.header, shown, media_->segment());
+  screen_behind_ = shown - cut > kFurthestBehind && link_.troubled_since(on_time_at_);
   if (now - recorder_.time(index.cut_by) <= deadline::kFreshBar) {
     check_way_back(now);
     last_live_ = now;
@@ -220,7 +229,8 @@ void Witness::check_way_back(Time now) {
                   .own_ms = static_cast<uint32_t>((link_.interrupted_until(due, now) - due) / 1ms),
                   .round_trip_ms = round_trip_ms_,
                   .low_rung = low_rung()};
-  if (wait.excess(wait.from + wait.own_ms) > 0us) plead(wait, due, now);
+  if (wait.excess(wait.from + wait.own_ms) > 0us) return plead(wait, due, now);
+  if (wait.excess(wait.from) > 0us) scores().leave_out(Excuse::own_link);
 }
 
 void Witness::plead(Plea plea, Time from, Time until) {
@@ -251,7 +261,7 @@ void Witness::check_order(const client::Arrival& segment) {
 void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord& index) {
   const bool is_final = index.header.phase == Phase::result && std::exchange(awaits_final_, false);
   if (index.header.phase == Phase::voting) awaits_final_ = true;
-  const auto wait = timed(last_picture_, now);
+  const auto wait = count_timed(last_picture_, now);
   if (!wait) return;
   Timings& timings = recorder_.record().timings;
   const Duration stall = std::min(showing.stall, *wait + Player::kBuffer);
@@ -266,7 +276,7 @@ void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord&
 
 void Witness::time_join(Time now, Code code) {
   const auto intent = std::exchange(joining_, {});
-  const auto wait = intent ? timed(intent->scheduled, now) : std::nullopt;
+  const auto wait = intent ? count_timed(intent->scheduled, now) : std::nullopt;
   if (!wait) return;
   // A join that the battle's end or the viewer's leaving overtook has waited until then.
   const bool refused = code != Code::ok && code != Code::ended;
@@ -285,11 +295,14 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
   if (!last_index_) return;
   Timings& timings = recorder_.record().timings;
   recorder_.record().runs.add(recorder_.wall(now), 1, 1);
-  const bool undisturbed =
-      !impaired_ && !own_interruption(last_picture_) && !recorder_.in_outage(battle_, now, now);
+  const bool cut_short = code == Code::ended && !saw_last_;
+  const bool own = own_interruption(last_picture_);
   if (!over && link_.interrupted_until(last_segment_, now) - last_segment_ > deadline::kInterruption) {
     scores().excuse(Promise::gapless, Excuse::own_link);
-  } else if (!over || (code == Code::ended && !saw_last_ && undisturbed)) {
+  } else if (cut_short && (own || recorder_.in_outage(battle_, now, now))) {
+    scores().leave_out(own ? Excuse::own_link : Excuse::outage);
+    ++battle_record_->cut_short[recorder_.wall(now)];
+  } else if (!over || cut_short) {
     ++timings.broken_runs;
     if (code == Code::out_of_window) {
       scores().violate(Promise::gapless, describe(battle_, *last_index_ + 1) + " never came");
@@ -393,19 +406,28 @@ void Witness::on_vote(Time now, const client::Cast& cast) {
   recorder_.vote_sent(cast);
   const bool shows_time = now < countdown_ends_ || (client_ != nullptr && client_->countdown(now) > 0us);
   const bool timely = cast.battle == battle_ && shows_time;
-  const bool goes_on = std::exchange(last_vote_timely_, timely) && timely_.back().battle == battle_.nonce;
-  if (timely && !goes_on) timely_.push_back({battle_.nonce, now});
+  const client::EdgeNumber edge = connection_.edge;
+  const bool goes_on = std::exchange(last_vote_timely_, timely) && timely_.back().battle == battle_.nonce &&
+                       timely_.back().edge == edge && timely_.back().screen_behind == screen_behind_;
+  if (timely && !goes_on) timely_.push_back({battle_.nonce, now, now, edge, screen_behind_});
+  if (cast.battle != battle_) recorder_.use_edge(cast.battle, edge, now);
   if (timely) timely_.back().until = now;
 }
 
 Standing Witness::standing(const client::Cast& cast) const {
   const Time tapped = cast.first_sent;
-  const bool timely = std::ranges::any_of(timely_, [&](const TimelyVotes& votes) {
+  const auto series = std::ranges::find_if(timely_, [&](const TimelyVotes& votes) {
     return votes.battle == cast.battle.nonce && votes.from <= tapped && tapped <= votes.until;
   });
+  const bool timely = series != timely_.end();
   return {.timed = !impaired_ && !link_.down_since(tapped),
           .timely = timely,
-          .link_failed = link_failure_after(tapped)};
+          .link_failed = link_failure_after(tapped),
+          .screen_behind = timely && series->screen_behind,
+          .lossy = link_.loses_packets(),
+          .round_trip_ms = round_trip_ms_,
+          .edge = timely ? series->edge : connection_.edge,
+          .edges = client_ == nullptr ? nullptr : client_->edges()};
 }
 
 Time Witness::link_failure_after(Time from) const {
@@ -423,8 +445,17 @@ void Witness::note_late_read(Promise promise) {
   if (unread_ > between(0, kSkewMs)) scores().excuse(promise, Excuse::read_late);
 }
 
+void Witness::note_silence(Time now) {
+  if (!last_index_ || connection_.since == kNever) return;
+  if (connection_.lost == kNever && now - connection_.heard <= media_->segment() + deadline::kHoldAfter)
+    return;
+  battle_record_->close.silences[connection_.edge].add(recorder_.wall(connection_.heard),
+                                                       recorder_.wall(now));
+}
+
 void Witness::on_bytes(Time now, size_t bytes) {
   take_bytes(now, bytes);
+  note_silence(now);
   if (connection_.lost != kNever || connection_.since == kNever) {
     connection_ = {client_ == nullptr ? 0 : client_->edge(), now};
   }
@@ -453,9 +484,12 @@ void Witness::meter() {
   note_late_read(Promise::bitrate);
   using Windows = Meter::Windows;
   const bool lossy = link_.loses_packets();
-  auto excess = meter_.add(read_at_, bytes, rate, lossy ? Windows::long_ones : Windows::all, unread_);
+  const bool queued = !pieces.empty() && link_.counts_from(pieces.back()) != pieces.back().at;
+  if (queued) scores().excuse(Promise::bitrate, Excuse::own_link);
+  auto excess = meter_.add(queued ? pieces.back().entered : read_at_, bytes, rate,
+                           lossy ? Windows::long_ones : Windows::all, queued ? 0us : unread_);
   for (const Piece& piece : pieces) {
-    const auto burst = packets_->meter.add(piece.at, piece.bytes, rate, Windows::short_ones);
+    const auto burst = packets_->meter.add(link_.counts_from(piece), piece.bytes, rate, Windows::short_ones);
     if (burst && lossy) excess = burst;
   }
   scores().expect(Promise::bitrate, !excess, [&] {

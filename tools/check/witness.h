@@ -77,11 +77,13 @@ class Witness final : public client::ViewerListener {
     // When this viewer would be live again after any other interruption of that length.
     Time limit;
   };
-  // An unbroken series of votes that were tapped while the countdown showed time.
+  // An unbroken series of votes that were tapped while the countdown showed time, on one edge.
   struct TimelyVotes {
     uint64_t battle = 0;
     Time from = kNever;
     Time until = Time::min();
+    client::EdgeNumber edge = 0;
+    bool screen_behind = false;
   };
 
   void begin_interruption(Time now);
@@ -96,6 +98,7 @@ class Witness final : public client::ViewerListener {
   void time_join(Time now, Code code);
   void time_tap(const TimedTap& answered);
   void time_taps_displayed_by(Time by);
+  void note_silence(Time now);
   void note_late_read(Promise promise);
   void take_bytes(Time now, size_t bytes);
   void meter();
@@ -104,6 +107,8 @@ class Witness final : public client::ViewerListener {
   Time link_failure_after(Time from) const;
   // The part of a wait that counts for the service bar, if any does.
   std::optional<Duration> timed(Time from, Time until) const;
+  // The same, and it counts a wait that is left out.
+  std::optional<Duration> count_timed(Time from, Time until);
   std::optional<Blackout> last_blackout(Time now) const;
   bool blackout_backlog(Time now) const;
   bool blackout_excuses(const client::Tap& tap, Time now) const;
@@ -157,6 +162,8 @@ class Witness final : public client::ViewerListener {
   Layout layout_;
   uint8_t top_rung_asked_ = 0;
   bool last_vote_timely_ = false;
+  // Its own link has put its screen over 4 s behind.
+  bool screen_behind_ = false;
   bool impaired_ = false;
   bool bridging_ = false;
   bool awaits_final_ = false;

@@ -55,6 +55,7 @@ class Client {
 
   // For later connections. Once it is in use, the first edge has no priority.
   void set_edges(Edges edges) { edges_ = std::move(edges); }
+  const Edges& edges() const { return edges_; }
   // While the client itself does not read, it blames no edge for silence.
   void set_stalled(Time now, bool stalled);
   // Drops the connection, connects again at once and resumes, as after a change of network.

@@ -50,8 +50,10 @@ class BulkVoter::Line final : public client::Client {
     protocol::BulkVotes message{next_batch_++};
     for (const Parcel& parcel : parcels) {
       const auto& [battle, vote, first_sent, duplicate] = parcel.cast;
-      if (message.groups.empty() || message.groups.back().battle != battle)
+      if (message.groups.empty() || message.groups.back().battle != battle) {
         message.groups.push_back({battle});
+        voter_.recorder_.use_edge(battle, edge(), now);
+      }
       message.groups.back().ids.push_back(vote.id);
       message.groups.back().hosts.push_back(vote.host);
       message.groups.back().gifts.push_back(vote.gift);
@@ -127,8 +129,12 @@ class BulkVoter::Line final : public client::Client {
   uint32_t next_batch_ = 0;
 };
 
-BulkVoter::BulkVoter(client::Network& network, const Platform& platform, Duration timeout, Answered answered)
-    : timeout_(timeout), answered_(std::move(answered)), alarm_(network, [this](Time now) { flush(now); }) {
+BulkVoter::BulkVoter(client::Network& network, const Platform& platform, check::Recorder& recorder,
+                     Duration timeout, Answered answered)
+    : recorder_(recorder),
+      timeout_(timeout),
+      answered_(std::move(answered)),
+      alarm_(network, [this](Time now) { flush(now); }) {
   const std::vector<client::EdgeNumber>& edges = *platform.near_edges();
   for (size_t line = 0; line < std::min(kLines, edges.size()); ++line) {
     auto socket = std::make_unique<client::WebSocket>(network, "/v1/votes", platform.key());

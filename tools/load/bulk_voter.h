@@ -18,7 +18,8 @@ class BulkVoter {
   // With a verdict that is not worth retrying.
   using Answered = std::function<void(Time now, const Parcel& parcel, VoteAnswer answer)>;
 
-  BulkVoter(client::Network& network, const Platform& platform, Duration timeout, Answered answered);
+  BulkVoter(client::Network& network, const Platform& platform, check::Recorder& recorder, Duration timeout,
+            Answered answered);
   ~BulkVoter();
 
   // Sends it with the next batch, and again after each timeout until it is answered.
@@ -31,6 +32,7 @@ class BulkVoter {
   void flush(Time now);
   Line& pick_line(Time now, std::optional<client::EdgeNumber> avoid);
 
+  check::Recorder& recorder_;
   Duration timeout_;
   Answered answered_;
   std::vector<std::unique_ptr<Line>> lines_;

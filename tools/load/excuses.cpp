@@ -82,6 +82,7 @@ std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>&
       lose(FaultKind::lanes, !counts || !ways.join(edges, working, relays));
     } else if (role == Role::stage) {
       lose(FaultKind::role, gone || !ways.join(edges, working));
+      lose(FaultKind::no_stage, gone);
       lose(FaultKind::picture, !ways.join(mixers, working));
     } else if (role == Role::edge) {
       lose(FaultKind::role, gone);
@@ -128,15 +129,16 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
           {FaultKind::minority, from, until(from), scope_of(fault->ranks, fault->stage_cells, plan, nonces)});
     }
     record.faults.push_back({FaultKind::minority, from, until(check::kStillOpen), {.all = false}, edges});
+    if (!fault->watched.empty()) {
+      record.faults.push_back(
+          {FaultKind::watcher, from, until(check::kStillOpen), scope_of(fault->watched, {}, plan, nonces)});
+    }
     // No client can tell when a new leader has taken over.
     if (fault->led.empty()) continue;
     const WallMs led_again =
         std::min(until(check::kStillOpen), from + check::to_ms(check::kMinorityInterrupts));
-    const check::Scope led = shards_of(fault->led, fault->at, plan, nonces, record);
-    record.faults.push_back({FaultKind::spell, from, led_again, led});
-    if (!fault->until) continue;
     record.faults.push_back(
-        {FaultKind::handover, until(0), until(0) + check::to_ms(check::kAfterFault), led});
+        {FaultKind::spell, from, led_again, shards_of(fault->led, fault->at, plan, nonces, record)});
   }
 }
 

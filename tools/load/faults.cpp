@@ -140,6 +140,10 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
     if (!keeps_its_role(*event)) lost_.insert(names.begin(), names.end());
     Fault fault{began, names, ranks_served(fleet_, names, loads)};
     fault.led = ranks_led(fleet_, names, loads);
+    std::vector<std::string> relays = names;
+    std::erase_if(relays,
+                  [&](const std::string& name) { return fleet_.node(name).member.role != Role::relay; });
+    fault.watched = ranks_served(fleet_, relays, loads);
     if (event->kind != Kind::kill) {
       fault.until = event->at + event->outage;
       mends[*fault.until].push_back({event, names});

@@ -12,8 +12,8 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr auto kOutageNames =
-    std::to_array<std::string_view>({"tally", "role", "lanes", "picture", "blackout", "lag", "spell"});
+constexpr auto kOutageNames = std::to_array<std::string_view>(
+    {"tally", "role", "lanes", "picture", "blackout", "lag", "spell", "no_stage"});
 
 void put_battles(const auto& notice, json::object& line) {
   if (notice.ranks) line["ranks"] = json::value_from(*notice.ranks);
@@ -35,6 +35,7 @@ json::object to_json(const Fault& fault) {
   json::object line{{"at_s", to_seconds(fault.at)}, {"failed", json::value_from(fault.nodes)}};
   if (fault.until) line["until_s"] = to_seconds(*fault.until);
   if (!fault.led.empty()) line["led"] = json::value_from(fault.led);
+  if (!fault.watched.empty()) line["watched"] = json::value_from(fault.watched);
   put_battles(fault, line);
   return line;
 }
@@ -55,6 +56,7 @@ Notice from_json(const json::object& line) {
     Fault fault{at, json::value_to<std::vector<std::string>>(line.at("failed"))};
     if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());
     if (line.contains("led")) fault.led = json::value_to<std::vector<Rank>>(line.at("led"));
+    if (line.contains("watched")) fault.watched = json::value_to<std::vector<Rank>>(line.at("watched"));
     return with_battles(fault, line);
   }
   const bool begins = line.contains("outage_begins");

@@ -26,6 +26,8 @@ struct Fault {
   std::optional<Duration> until;
   // The ranks whose stage shard or lanes they led.
   std::vector<Rank> led;
+  // The ranks that the relays among them served.
+  std::vector<Rank> watched;
 };
 
 struct OutageChange {

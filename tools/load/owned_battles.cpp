@@ -77,7 +77,7 @@ void OwnedBattles::read_final(BattleNumber battle) {
     std::vector<uint64_t> points;
     points.reserve(read.points.size());
     for (const Points& host : read.points) points.push_back(host.total());
-    context_.recorder.read_final(platform.id(battle), std::move(points), read.closed_ms);
+    context_.recorder.read_final(platform.id(battle), std::move(points), read.closed_ms, read.outcome);
   });
 }
 

@@ -20,6 +20,7 @@ void PacketLog::add(Time now, uint64_t begin, uint64_t end, Time arrives) {
     Packets& run = place->second;
     if (run.arrived != kNever) continue;
     run.arrived = arrives;
+    run.entered = now;
     if (arrives == kNever && run.drops++ == 0) run.first_dropped = now;
     if (arrives != kNever && run.drops >= 2) held_.push_back({run.first_dropped, arrives});
   }
@@ -40,7 +41,8 @@ std::vector<check::Piece> PacketLog::pieces(uint64_t begin, uint64_t end) const 
   for (const auto& [first, run] : runs_) {
     if (first >= end) break;
     if (run.end <= begin) continue;
-    pieces.push_back({run.arrived, static_cast<uint32_t>(std::min(run.end, end) - std::max(first, begin))});
+    pieces.push_back(
+        {run.arrived, static_cast<uint32_t>(std::min(run.end, end) - std::max(first, begin)), run.entered});
   }
   return pieces;
 }

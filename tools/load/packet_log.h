@@ -32,6 +32,7 @@ class PacketLog {
   struct Packets {
     uint64_t end = 0;
     Time arrived = kNever;
+    Time entered = kNever;
     Time first_dropped = kNever;
     uint32_t drops = 0;
   };

@@ -235,6 +235,7 @@ class Part {
     run_until(kTick, [&](Time now) { return now >= context_.zero; });
     // The promises hold during the setup too, but its waits are not the scenario's.
     recorder_.record().timings = {.broken_runs = recorder_.record().timings.broken_runs};
+    recorder_.record().scores.left_out = {};
   }
 
   void take(const OutageChange& change) {

@@ -17,6 +17,8 @@ using check::Promise;
 
 constexpr double kOnTimeS = 0.05;
 constexpr double kLeastAutoShare = 0.9;
+// A scenario exercises what it expects to happen so often by chance.
+constexpr double kSureToHappen = 20;
 
 struct Limits {
   double tap = 1.0;
@@ -71,6 +73,15 @@ json::object to_json(const check::SwitchGroup& group) {
           {"untimed", group.untimed},
           {"to_arrival", to_json(group.to_arrival)},
           {"to_display", to_json(group.to_display)}};
+}
+
+// Only the causes that excused something.
+void add_excuses(json::object& all, std::string_view name, const check::ExcuseCounts& counts) {
+  json::object used;
+  for (size_t cause = 0; cause < counts.size(); ++cause) {
+    if (counts[cause] > 0) used[check::kExcuseNames[cause]] = counts[cause];
+  }
+  if (!used.empty()) all[name] = std::move(used);
 }
 
 template <class Number>
@@ -146,6 +157,7 @@ class Reporter {
                       p99(all_.lateness)));
     }
     add_service_bar();
+    require_samples();
     add_auto_share();
     add_promises();
     add_switches();
@@ -199,6 +211,29 @@ class Reporter {
     report_["close_delay_s"] = timings.close_delay.maximum();
   }
 
+  // An empty histogram gives a wait of 0, which would pass.
+  void require_samples() {
+    const check::Timings& timings = findings_.timings;
+    const auto require = [&](std::string_view key, bool exercised, uint64_t samples) {
+      if (exercised && samples == 0) failures_.push_back(fmt::format("nothing measured {}", key));
+    };
+    const Scenario::Viewers& viewers = scenario_.viewers;
+    const auto often = [&](double per_s) { return per_s * to_seconds(scenario_.duration) >= kSureToHappen; };
+    uint64_t taps = timings.all.to_display.count();
+    for (const auto& [at, group] : timings.fault_hit) taps += group.to_display.count();
+    require("tap_to_display_p99_s", has(Event::Kind::storm) || often(viewers.switches_per_s), taps);
+    require("join_p99_s", has(Event::Kind::join) || often(viewers.count / to_seconds(viewers.stay)),
+            timings.join.count());
+    require("camera_to_screen_p99_s", scenario_.media.codec == CodecKind::synthetic,
+            timings.camera_to_screen.count());
+    require("stall_share", true, timings.watched_us);
+    require("vote_ack_p99_s", has(Event::Kind::burst) || often(scenario_.votes.per_s),
+            timings.vote_ack.count());
+    require("final_p99_s", true, timings.final_on_screen.count());
+  }
+
+  bool has(Event::Kind kind) const { return std::ranges::count(scenario_.events, kind, &Event::kind) > 0; }
+
   void add_auto_share() {
     const check::Timings& timings = findings_.timings;
     if (scenario_.viewers.auto_share == 0) return;
@@ -214,8 +249,7 @@ class Reporter {
     if (promise == Promise::identical) return all_.run.nodes[Role::mixer] > 1;
     if (promise != Promise::switching) return true;
     return all_.incidents.contains(kHeldTaps) || findings_.timings.all.count > 0 ||
-           !findings_.timings.fault_hit.empty() ||
-           std::ranges::count(scenario_.events, Event::Kind::storm, &Event::kind) > 0;
+           !findings_.timings.fault_hit.empty() || has(Event::Kind::storm);
   }
 
   void add_promises() {
@@ -227,11 +261,7 @@ class Reporter {
       const std::string_view name = name_of(promise);
       promises[name] = {
           {"checked", score.checked}, {"violations", score.violations}, {"excused", score.excused}};
-      for (size_t cause = 0; cause < score.excuses.size(); ++cause) {
-        if (score.excuses[cause] == 0) continue;
-        excuses.emplace(name, json::object()).first->value().as_object()[check::kExcuseNames[cause]] =
-            score.excuses[cause];
-      }
+      add_excuses(excuses, name, score.excuses);
       for (const std::string& example : score.examples)
         examples.emplace_back(fmt::format("{}: {}", name, example));
       if (score.violations > 0)
@@ -239,6 +269,7 @@ class Reporter {
       if (score.checked == 0 && exercised(promise))
         failures_.push_back(fmt::format("nothing checked {}", name));
     }
+    add_excuses(excuses, "service_bar", findings_.scores.left_out);
     report_["promises"] = promises;
     report_["excuses"] = excuses;
     report_["violations"] = examples;
@@ -297,7 +328,7 @@ class Reporter {
     if (!scenario_.has_hiccups()) return;
     json::array events;
     double busiest = 0;
-    double settled = 0;
+    std::optional<double> settled;
     for (const Recovery& recovery : recoveries_of(scenario_, machines_)) {
       json::object event{{"kind", name_of(recovery.event->kind)},
                          {"at_s", to_seconds(recovery.event->at)},
@@ -306,11 +337,12 @@ class Reporter {
       if (recovery.settled) event["settled_packet_ratio"] = finite_or_null(*recovery.settled);
       events.push_back(std::move(event));
       busiest = std::max(busiest, recovery.busiest.value_or(0));
-      settled = std::max(settled, recovery.settled.value_or(0));
+      if (recovery.settled && std::isfinite(*recovery.settled)) settled = std::max(settled, recovery.settled);
     }
     report_["hiccups"] = events;
     report_["recovery_packet_ratio"] = finite_or_null(busiest);
-    add_limited("settled_packet_ratio", settled, kMostSettledPackets);
+    add_limited("settled_packet_ratio", settled.value_or(0), kMostSettledPackets);
+    if (!settled) failures_.emplace_back("nothing measured settled_packet_ratio");
   }
 
   void add_details() {

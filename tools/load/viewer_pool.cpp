@@ -10,7 +10,7 @@ ViewerPool::ViewerPool(Context& context, Share share, uint64_t key)
       random_(context.scenario.seed, share.part),
       tastes_(context.scenario.viewers),
       receptions_(context.record.taps),
-      bulk_(context.network, context.platform, context.scenario.votes.timeout,
+      bulk_(context.network, context.platform, context.recorder, context.scenario.votes.timeout,
             [this](Time now, const BulkVoter::Parcel& parcel, VoteAnswer answer) {
               context_.recorder.vote_answered(now, parcel.cast, answer, parcel.standing);
               answered(now, parcel, answer, {});
