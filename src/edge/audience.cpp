@@ -91,7 +91,7 @@ std::optional<size_t> Audience::connections_per_s() const {
 }
 
 void Audience::welcome_waiting() {
-  while (!unwelcomed_.empty() && !node_.in_doubt() && upstreams_.steady() && !draining_ &&
+  while (!unwelcomed_.empty() && !node_.hearing().deaf() && upstreams_.steady() && !draining_ &&
          has_room(1, 0, Newcomer::resuming)) {
     unwelcomed_.extract(unwelcomed_.begin()).mapped()->send(protocol::framed(protocol::Ready{}));
   }

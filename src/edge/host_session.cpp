@@ -100,7 +100,7 @@ HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
 }
 
 void HostSession::welcome() {
-  if (hub_.dry() || hub_.node.in_doubt()) return welcome_.set_in(kHoldSlack);
+  if (hub_.dry()) return welcome_.set_in(kHoldSlack);
   socket_.send(protocol::framed(protocol::Ready{}));
 }
 
@@ -133,7 +133,7 @@ void HostSession::send_chunks() {
 HostSession::~HostSession() { hub_.sessions.erase(source_.feed.id); }
 
 void HostSession::say(const auto& message) {
-  socket_.send(protocol::framed(message));
+  socket_.send(receipts_.take() + protocol::framed(message));
   quiet_.set_in(feeding() ? media_.segment() + kHoldSlack : kFirstHold);
 }
 
@@ -141,6 +141,7 @@ void HostSession::on_message(std::string_view message) {
   if (state_ == State::over) return;
   if (socket_.unsent() > kMaxUnreadBytes)
     throw Refusal(Code::overloaded, "the host does not read its answers");
+  receipts_.count_message();
   wire::Reader reader(message);
   const auto type = reader.get<uint8_t>();
   if (type == protocol::StartFeed::kType) {

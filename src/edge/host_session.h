@@ -5,6 +5,7 @@
 #include "common/battles/routes.h"
 #include "contracts/model/grant.h"
 #include "contracts/protocol/messages.h"
+#include "edge/receipts.h"
 #include "runtime/http/session.h"
 #include "runtime/node/supply.h"
 
@@ -43,6 +44,7 @@ class HostSession : public Session {
   ~HostSession() override;
 
   void on_message(std::string_view message) override;
+  void on_part() override { receipts_.count_part(); }
   size_t max_message_bytes() const override;
 
   const BattleId& battle() const { return source_.battle; }
@@ -91,6 +93,7 @@ class HostSession : public Session {
   // Of the first request since the stage's last answer.
   Time asked_ = kNever;
   uint64_t sent_sequence_ = 0;
+  Receipts receipts_;
   Timer welcome_;
   Timer quiet_;
   Timer deadline_;

@@ -105,6 +105,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
 }
 
 void Outlet::hold(Time now) {
+  queue_receipt();
   queue(protocol::Hold{});
   last_beat_ = now;
 }

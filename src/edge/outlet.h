@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "contracts/protocol/frame.h"
 #include "edge/beat.h"
+#include "edge/receipts.h"
 #include "edge/terms.h"
 
 namespace duelcast {
@@ -17,6 +18,7 @@ class Outlet {
 
   Pacer& pacer() { return pacer_; }
   Transit& transit() { return transit_; }
+  Receipts& receipts() { return receipts_; }
   Beat beat() const { return beat_; }
   // A connection keeps its descriptor just before its Socket.
   void prefetch_socket() const { prefetch_around(&socket_, 112, 16); }
@@ -28,6 +30,7 @@ class Outlet {
   void queue_answer(uint16_t tag, VoteAnswer answer);
   // Leaves room for another edge's answers to so many votes.
   void expect_answers_elsewhere(Time now, size_t votes);
+  void queue_receipt() { messages_ += receipts_.take(); }
   void hold(Time now);
   // How long what is queued may wait for the next segment, which saves a system call and a packet. Answers
   // wait as long as votes do.
@@ -66,6 +69,7 @@ class Outlet {
   Pacer pacer_;
   Beat beat_;
   protocol::Terms terms_;
+  Receipts receipts_;
   // Whole frames, each shorter than 126 bytes.
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;

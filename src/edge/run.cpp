@@ -329,7 +329,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
       terms_for(now, outlet_.transit(), period, media().segment_budget(rung), may_be_late,
                 since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX);
   const std::string restated = outlet_.restate(terms);
-  prefix.insert(0, restated);
+  prefix.insert(0, outlet_.receipts().frame() + restated);
   const size_t bytes = prefix.size() + segment.frame.bytes.size();
   if (!outlet_.transit().has_room(bytes, outlet_.pacer())) {
     held_up_since_ = std::min(held_up_since_, now);
@@ -343,6 +343,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   // Following afresh also makes a joining viewer a running one.
   if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
   if (!restated.empty()) outlet_.stated(terms);
+  outlet_.receipts().sent();
   outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
 

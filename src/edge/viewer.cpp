@@ -9,6 +9,8 @@ namespace {
 
 // For a connection with no run.
 constexpr Duration kIdleLimit = 120s;
+// With no run to carry a Receipt, a vote that has no answer by then gets one alone.
+constexpr Duration kLoneReceipt = 500ms;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ Viewer::~Viewer() { audience_.remove(number_); }
 void Viewer::on_message(std::string_view message) {
   if (closed_) return;
   last_heard_ = audience_.node().now();
+  outlet_.receipts().count_message();
   wire::Reader reader(message);
   switch (const auto type = reader.get<uint8_t>()) {
     case protocol::CastVote::kType:
@@ -88,6 +91,7 @@ void Viewer::tap(const protocol::Switch& request) {
 }
 
 void Viewer::vote(const protocol::CastVote& request) {
+  if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
   if (grant_.only_watches) return answer_vote(request.tag, {Verdict::forbidden});
   // With a transient code, every client connects again, renews its token there and resends the vote.
   if (audience_.node().world().wall_ms() >= grant_.expires)
@@ -112,9 +116,7 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
 }
 
 void Viewer::answer_vote(uint16_t tag, VoteAnswer answer) {
-  // Any message may end a client's silence, so a quiet edge lets one pass. The vote will come again.
-  if (run_ && quiet_since_ != kNever && audience_.node().now() < quiet_since_ + deadline::kLongestSilence)
-    return;
+  receipt_at_ = kNever;
   outlet_.queue_answer(tag, answer);
   wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
 }
@@ -150,6 +152,9 @@ void Viewer::step() {
   Time wake = run_ ? run_->step(now) : kNever;
   if (run_ && run_->over()) leave();
   const Time alive_until = keep_alive(now);
+  if (now >= receipt_at_ && !run_) outlet_.queue_receipt();
+  if (now >= receipt_at_) receipt_at_ = kNever;
+  wake = std::min(wake, receipt_at_);
   if (!outlet_.idle() && (!run_ || run_->next_send() > now + outlet_.ride_along()))
     wake = std::min(wake, outlet_.flush(now));
 
@@ -167,12 +172,8 @@ Time Viewer::keep_alive(Time now) {
   if (!run_) return std::max(last_heard_, outlet_.last_beat()) + kIdleLimit;
   const Time silent_since =
       run_->started() ? outlet_.last_beat() : std::max(outlet_.last_beat(), run_->joined_at());
-  const bool overdue = now >= silent_since + run_->hold_after();
-  const bool quiet = overdue && !audience_.supplied();
-  if (outlet_.last_beat() >= quiet_since_) quiet_since_ = kNever;
-  if (quiet) quiet_since_ = std::min(quiet_since_, now);
-  if (!overdue) return silent_since + run_->hold_after();
-  if (quiet) {
+  if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
+  if (!audience_.supplied()) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);
     return now + deadline::kHoldAfter / 2;

@@ -45,8 +45,7 @@ class Viewer : public Session, private Prefetching {
   std::optional<Run> run_;
   Time last_heard_;
   Allowance taps_;
-  // When it first withheld a Hold since the last one, or the last segment.
-  Time quiet_since_ = kNever;
+  Time receipt_at_ = kNever;
   Time leave_at_ = kNever;
   Grant grant_;
 };

@@ -9,6 +9,7 @@ export const Type = {
   goodbye: 3,
   terms: 4,
   ready: 5,
+  receipt: 6,
   join: 16,
   switch: 17,
   vote: 18,

@@ -161,6 +161,7 @@ TEST_F(ViewerTest, SlowAnswersInAFinaleCauseNoDialling) {
   for (uint64_t vote = 0; vote < 30; ++vote) {
     viewer_.vote(now, kBattle, {vote, 0}, 0);
     wait(500ms);
+    edge_says(Receipt{static_cast<uint16_t>(1 + sent.size())});
     edge_sends(11 + vote);
   }
   EXPECT_EQ(viewer_.open_votes(), 30);

@@ -36,6 +36,7 @@ class Hls : public Door {
     Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
     host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
     EXPECT_EQ(host.message().payload.at(0), protocol::Ready::kType);
+    EXPECT_EQ(host.message().payload.at(0), protocol::Receipt::kType);
     EXPECT_EQ(host.message().payload.at(0), protocol::Terms::kType);
     const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
     host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));

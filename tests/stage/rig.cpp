@@ -36,6 +36,7 @@ void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool i
 
 void TestHost::send(std::string_view frames, const SharedFrame* /*shared*/) {
   heard_at.push_back(sim->now());
+  if (frames[2] == protocol::Receipt::kType && frames[1] < 126) frames.remove_prefix(2 + frames[1]);
   wire::Reader reader(frames.substr(frames[1] == 126 ? 4 : 2));
   const auto type = reader.get<uint8_t>();
   if (type == protocol::Terms::kType && !started) terms = reader.get<protocol::Terms>();

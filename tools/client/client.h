@@ -1,22 +1,15 @@
-// What viewers and hosts share: a connection that is kept up over a list of edges, and a second one that
-// races it when it falls silent. It does no I/O and reads no clock. The owner passes events in with the time,
-// and after any call asks next_wake() when to call on_wake.
+// What viewers and hosts share: the table of states and events in docs/protocol.md. It keeps a connection up
+// over a list of edges, and races it with a second one when it falls silent. It does no I/O and reads no
+// clock. The owner passes events in with the time, and after any call asks next_wake() when to call on_wake.
 #pragma once
 
 #include <array>
-#include <memory>
-#include <optional>
-#include <vector>
 
+#include "client/rota.h"
 #include "contracts/model/deadlines.h"
 #include "contracts/protocol/messages.h"
 
 namespace duelcast::client {
-
-// The owner's number for an edge's address.
-using EdgeNumber = uint32_t;
-// The best first, and never empty. Many clients may share one list.
-using Edges = std::shared_ptr<const std::vector<EdgeNumber>>;
 
 // Names one of a client's WebSockets.
 using Slot = uint8_t;
@@ -54,8 +47,8 @@ class Client {
   void on_wake(Time now);
 
   // For later connections. Once it is in use, the first edge has no priority.
-  void set_edges(Edges edges) { edges_ = std::move(edges); }
-  const Edges& edges() const { return edges_; }
+  const Edges& edges() const { return rota_.edges(); }
+  void set_edges(Edges edges) { rota_.set_edges(std::move(edges)); }
   // While the client itself does not read, it blames no edge for silence.
   void set_stalled(Time now, bool stalled);
   // Drops the connection, connects again at once and resumes, as after a change of network.
@@ -63,16 +56,12 @@ class Client {
 
   // It has an open connection, which may be silent.
   bool connected() const { return first().open(); }
-  // That connection is silent, and another edge races it.
-  bool racing() const { return silent_ && patience(); }
+  // That connection is silent, and another races it.
+  bool racing() const { return state_ == State::racing && patience(); }
   // The edge in use, or the last one tried.
   EdgeNumber edge() const { return edge_; }
 
  protected:
-  // The type of a message that answers a request, and the number that it repeats.
-  using Answer = std::pair<uint8_t, uint16_t>;
-
-  // `seed` spreads the clients of a lost edge over the others.
   Client(Transport& transport, Edges edges, uint64_t seed);
 
   // Connects, unless it is connected or trying.
@@ -82,12 +71,6 @@ class Client {
   void fail(Time now, const Error& error);
   // Starts the race, as a silence does.
   void suspect(Time now);
-  // A request has gone on the first connection, or its answer has come there.
-  void asked(Answer answer);
-  void answered(Time now, Answer answer);
-  // Nothing but this answer ends the silence.
-  void insist_on(Answer answer) { awaited_ = answer; }
-  bool in_doubt() const { return doubt_ != Doubt::none; }
   // An edge has served a request, so earlier failures are forgotten.
   void succeed();
   const protocol::Terms& terms() const { return terms_; }
@@ -121,9 +104,8 @@ class Client {
   virtual void counted(Time /*now*/, size_t /*bytes*/, bool /*on_first*/) {}
   // How long the edge may be silent now, if it owes anything.
   virtual std::optional<Duration> patience() const { return terms_.silence_ms * 1ms; }
-  virtual bool ends_silence(uint8_t /*type*/) const { return true; }
-  // From then on, something that it has asked for cannot wait for TCP's next resend.
-  virtual Time urgent_from() const { return kNever; }
+  // Whether it has something to send that cannot wait out a back-off.
+  virtual bool in_a_hurry() const { return true; }
   // The race begins.
   virtual void suspected(Time /*now*/) {}
   // Whether it needs a second connection, or another one, although the first is not silent.
@@ -135,68 +117,57 @@ class Client {
   virtual void run_deadlines(Time now) = 0;
 
  private:
-  // A socket that has won a race is not used until the loss of the other has been told.
-  enum class State : uint8_t { free, opening, won, open };
-  // TCP backs off in each direction by itself, so an edge that speaks after a silence may not hear the client
-  // yet. It is in doubt until it has answered the last request.
-  enum class Doubt : uint8_t { none, unanswered, redialled };
+  static constexpr uint8_t kDeafBeats = 2;
+
+  enum class State : uint8_t { idle, connecting, connected, racing };
   struct Socket {
-    bool open() const { return state == State::open; }
+    // One that has won a race is not used until the loss of the other has been told.
+    enum class Step : uint8_t { free, opening, won, open };
+    bool open() const { return step == Step::open; }
 
     Time began;
     EdgeNumber edge = 0;
-    State state = State::free;
+    // These wrap. An edge that sends no Receipt is judged by its silence alone.
+    uint16_t sent = 0;
+    uint16_t sent_before_race = 0;
+    std::optional<uint16_t> receipted;
+    // Segments and Holds since the last Receipt that have left a message unreceipted.
+    uint8_t unheeding_beats = 0;
+    Step step = Step::free;
   };
+  using Step = Socket::Step;
 
   Slot second_slot() const { return 1 - first_slot_; }
   const Socket& first() const { return sockets_[first_slot_]; }
   const Socket& second() const { return sockets_[second_slot()]; }
-  bool idle() const { return !connected() && next_attempt_ == kNever; }
+  // The edge speaks, but does not hear. TCP backs off in each direction by itself.
+  bool deaf() const { return first().unheeding_beats == kDeafBeats; }
 
   void connect(Time now, EdgeNumber edge);
-  void drop(Slot slot);
-  void adopt(Time now, Slot slot);
-  void take(Time now, Slot slot, std::string_view message);
-  void hear(Time now);
-  void redial(Time now);
-  void lose(Time now, Slot slot, const Error& error);
-  void rest(Time now, Code code);
-  void change_over(Time now);
   void try_another(Time now);
-  std::optional<EdgeNumber> next_edge();
-  void prefer(const std::vector<std::string>& urls);
+  void adopt(Time now, Slot slot);
+  void change_over(Time now);
+  void take(Time now, Slot slot, std::string_view message);
+  void take_word(Time now, uint8_t type, wire::Reader fields);
+  void start_race(Time now);
+  void lose(Time now, Slot slot, const Error& error);
+  void drop(Slot slot);
+  void send_on(Slot slot, std::string_view message);
   Time silence_deadline() const;
-  Time redial_deadline() const;
   Time second_deadline() const;
-  Duration jittered(Duration longest);
-  uint64_t random();
 
   Transport& transport_;
-  Edges edges_;
-  // The edges that are left to try in this round, the next one last.
-  std::vector<EdgeNumber> round_;
+  Rota rota_;
   // The first is the connection in use, or else the older attempt.
   std::array<Socket, kSlots> sockets_;
-  uint64_t seed_;
   Time heard_;
   Time patient_until_;
-  Time next_attempt_ = kNever;
   Time second_kept_until_;
   Time stall_ended_;
-  // The longest wait after the last failure, or zero if an edge has served since.
-  Duration rest_{};
-  // The longest that the newest attempt has before it is replaced, or zero likewise.
-  Duration turn_{};
-  // The least that a connection has taken to open on this path.
-  std::optional<Duration> handshake_;
   protocol::Terms terms_;
-  std::optional<Answer> owed_;
-  std::optional<Answer> awaited_;
-  Answer newest_;
   EdgeNumber edge_ = 0;
   Slot first_slot_ = 0;
-  Doubt doubt_ = Doubt::none;
-  bool silent_ = false;
+  State state_ = State::idle;
   bool stalled_ = false;
 };
 

@@ -42,7 +42,7 @@ void Host::opened(Time /*now*/) { send(protocol::StartFeed{battle_}); }
 
 void Host::received(Time now, uint8_t type, std::string_view message) {
   if (now > last_unconfirmed_ + kLatestStart) unconfirmed_ = 0;
-  if (started_) send_waiting();
+  if (feeding()) send_waiting();
   if (type == protocol::FeedStarted::kType) {
     const auto feed = wire::decode<protocol::FeedStarted>(message.substr(1));
     succeed();

@@ -37,6 +37,4 @@ Time OpenVotes::next_send() const {
   return next;
 }
 
-bool OpenVotes::any_late() const { return std::ranges::count(entries_, State::late, &Entry::state) > 0; }
-
 }  // namespace duelcast::client

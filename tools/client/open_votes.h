@@ -22,13 +22,11 @@ class OpenVotes {
  public:
   static constexpr size_t kLimit = 4096;
 
-  // No other edge would mend `rate_limited`, but one may serve a late vote.
-  enum class State : uint8_t { unsent, sent, limited, late };
   struct Entry {
     Cast cast;
     Time send_at;
     uint16_t tag = 0;
-    State state = State::unsent;
+    bool sent = false;
   };
 
   // Null at the limit.
@@ -40,7 +38,6 @@ class OpenVotes {
   std::vector<Entry>& entries() { return entries_; }
   size_t size() const { return entries_.size(); }
   Time next_send() const;
-  bool any_late() const;
 
  private:
   std::vector<Entry> entries_;

@@ -5,12 +5,8 @@
 namespace duelcast::client {
 namespace {
 
-using VoteState = OpenVotes::State;
-
 // A picture that comes so long after it was due may have too old a bar.
 constexpr Duration kOverdue = deadline::kFreshBar - deadline::kLongestSegment;
-// An edge that hears a tap has answered it by then.
-constexpr Duration kUnheard = deadline::kTapAtEdge + 100ms;
 
 uint16_t age_ms(Duration age) { return std::clamp<int64_t>(age / 1ms, 0, protocol::kNoLastSegment - 1); }
 
@@ -44,12 +40,10 @@ void Viewer::ask_to_join(Time now) {
   accepted_.reset();
   send(protocol::Join{++request_, battle_, layout_, next_index_,
                       last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
-  asked({protocol::Joined::kType, request_});
 }
 
 void Viewer::send_tap(uint16_t number, Layout layout, Duration age) {
   send(protocol::Switch{number, layout, age_ms(age)});
-  asked({protocol::Switched::kType, number});
 }
 
 bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
@@ -94,6 +88,7 @@ bool Viewer::vote(Time now, const BattleId& battle, const VoteId& id, HostNumber
 }
 
 bool Viewer::resend(Time now, const Cast& cast) {
+  if (votes_.size() == 0 && !second_open()) first_way_ = {};
   OpenVotes::Entry* entry = votes_.add(cast, now);
   if (entry == nullptr) return false;
   if (terms().vote_gap_ms == 0) send_votes(now, {entry, 1});
@@ -103,12 +98,17 @@ bool Viewer::resend(Time now, const Cast& cast) {
 
 // Several share a message, and so a packet.
 void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
-  if (first_fails_votes_ && !stale_ && !entries.empty()) keep_second(now);
+  if (entries.empty()) return;
+  if (first_way_.fails) keep_second(now);
+  // A race has its own deadlines.
+  if (!racing()) {
+    first_way_.unheard_since = std::min(first_way_.unheard_since, now);
+    if (second_open()) second_way_.unheard_since = std::min(second_way_.unheard_since, now);
+  }
   protocol::CastVotes message{.doubled = second_open()};
   for (OpenVotes::Entry& entry : entries) {
     entry.send_at = now + vote_timeout_;
-    asked({protocol::VoteAnswers::kType, entry.tag});
-    if (entry.state != VoteState::late || stale_) entry.state = VoteState::sent;
+    entry.sent = true;
     const protocol::CastVote vote{entry.tag, entry.cast.battle, entry.cast.vote.id, entry.cast.vote.host};
     if (entries.size() == 1 && !message.doubled) return send(vote);
     message.votes.push_back(vote);
@@ -119,16 +119,11 @@ void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
   if (!message.votes.empty()) send_on_both(protocol::encode(message));
 }
 
-// A new connection has its own time for them.
-void Viewer::send_all_votes(Time now) {
-  for (OpenVotes::Entry& entry : votes_.entries()) entry.state = VoteState::sent;
-  send_votes(now, votes_.entries());
-}
-
 void Viewer::opened(Time now) {
-  was_silent_ = first_fails_votes_ = false;
+  was_silent_ = false;
+  first_way_ = {};
   if (run_ != RunState::none) ask_to_join(now);
-  send_all_votes(now);
+  send_votes(now, votes_.entries());
   repeat_tap(now);
 }
 
@@ -151,42 +146,38 @@ void Viewer::give_up_tap(Time now) {
     return answer_tap(now, taps_.front().sent_as, taps_.size() > 1 ? Code::superseded : Code::timeout);
   }
   suspect(now);
-  if (run_ != RunState::none) {
-    ask_to_join(now);
-    insist_on({protocol::Joined::kType, request_});
-  }
+  if (run_ != RunState::none) ask_to_join(now);
   repeat_tap(now);
 }
 
 void Viewer::suspected(Time now) {
   was_silent_ = true;
+  first_way_.unheard_since = kNever;
   tell(&ViewerListener::on_silence, now);
 }
 
-// An edge that cannot serve the picture still answers votes and taps.
-bool Viewer::ends_silence(uint8_t type) const {
-  if (in_doubt() && run_ == RunState::asking) return type == protocol::Joined::kType;
-  return type != protocol::VoteAnswers::kType && type != protocol::Switched::kType;
+// Every edge fails votes while the tally is silent.
+void Viewer::mark_failing(Time now, VoteWay& way) {
+  way = {.fails = !stale_};
+  if (way.fails) keep_second(now);
 }
 
-// An edge that pools votes is short of packets or time, and a new connection would cost it more of both.
-Time Viewer::urgent_from() const {
-  return taps_.empty() || terms().vote_gap_ms > 0 ? kNever : taps_.front().tap.at + kUnheard;
+Time Viewer::unheard_at(const VoteWay& way) const {
+  if (way.unheard_since == kNever || votes_.size() == 0) return kNever;
+  return excused(way.unheard_since + std::max<Duration>(deadline::kLongestSilence, terms().silence_ms * 1ms));
 }
 
-void Viewer::mark_late(Time now, OpenVotes::Entry& entry) {
-  if (stale_) return;
-  entry.state = VoteState::late;
-  first_fails_votes_ = true;
-  keep_second(now);
+bool Viewer::wants_second() const {
+  return votes_.size() > 0 && first_way_.fails && (!second_open() || second_way_.fails);
 }
 
-bool Viewer::wants_second() const { return !stale_ && votes_.any_late(); }
-
-void Viewer::second_opened(Time now) { send_all_votes(now); }
+void Viewer::second_opened(Time now) {
+  second_way_ = {};
+  send_votes(now, votes_.entries());
+}
 
 void Viewer::second_received(Time now, uint8_t type, std::string_view message) {
-  if (type == protocol::VoteAnswers::kType) handle_answers(now, message.substr(1), /*on_first=*/false);
+  handle_on(now, second_way_, type, message.substr(1));
 }
 
 void Viewer::lost(Time now, const Error& error) { tell(&ViewerListener::on_connection_lost, now, error); }
@@ -212,20 +203,17 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
       return handle(now, wire::decode<protocol::JoinRefused>(fields));
     case protocol::Switched::kType:
       return handle(now, wire::decode<protocol::Switched>(fields));
-    case protocol::VoteAnswers::kType:
-      return handle_answers(now, fields, /*on_first=*/true);
     case protocol::RunEnded::kType:
       if (const auto ended = wire::decode<protocol::RunEnded>(fields); run_ == RunState::served) {
         end_run(now, ended.code, ended.next);
       }
       return;
     default:
-      return;
+      return handle_on(now, first_way_, type, fields);
   }
 }
 
 void Viewer::handle(Time now, const protocol::Joined& joined) {
-  answered(now, {protocol::Joined::kType, joined.request});
   if (run_ != RunState::asking || joined.request != request_) return;
   run_ = RunState::served;
   segment_ = joined.media.segment();
@@ -234,7 +222,6 @@ void Viewer::handle(Time now, const protocol::Joined& joined) {
 }
 
 void Viewer::handle(Time now, const protocol::JoinRefused& refused) {
-  answered(now, {protocol::Joined::kType, refused.request});
   if (run_ != RunState::asking || refused.request != request_) return;
   if (is_transient(refused.code)) {
     fail(now, {refused.code, "the edge refused the join"});
@@ -244,7 +231,6 @@ void Viewer::handle(Time now, const protocol::JoinRefused& refused) {
 }
 
 void Viewer::handle(Time now, const protocol::Switched& switched) {
-  answered(now, {protocol::Switched::kType, switched.tap});
   if (std::ranges::count(taps_, switched.tap, &OpenTap::sent_as) == 0) return;
   if (switched.code == Code::ok) {
     // An earlier yes whose segment never came.
@@ -283,6 +269,7 @@ void Viewer::handle_segment(Time now, std::string_view message) {
     return repeat_tap(now);
   }
   stale_ = (segment.flags & CutHeader::kStale) != 0;
+  if (stale_) first_way_ = {};
   if (!second_open() && !wants_second()) succeed();
   // A run's first segment has no due time, and may have waited since the Join for a viewer that did not read.
   const Time came = !watching() && stalled_since(asked_at_) ? asked_at_ : now;
@@ -296,27 +283,20 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   if (watching()) tell(&ViewerListener::on_segment, now, segment);
 }
 
-void Viewer::handle_answers(Time now, std::string_view fields, bool on_first) {
+// A slow answer only shows a crowd, and no other edge would mend `rate_limited`.
+void Viewer::handle_on(Time now, VoteWay& way, uint8_t type, std::string_view fields) {
+  if (type == protocol::Receipt::kType || type == protocol::VoteAnswers::kType) way.unheard_since = kNever;
+  if (type != protocol::VoteAnswers::kType) return;
   for (const auto& [tag, answer] : wire::decode<protocol::VoteAnswers>(fields).items) {
-    if (on_first) answered(now, {protocol::VoteAnswers::kType, tag});
-    OpenVotes::Entry* entry = votes_.find(tag);
     if (answer.verdict == Verdict::retry) {
-      first_fails_votes_ |= on_first;
-      if (entry != nullptr && !second_open()) mark_late(now, *entry);
-    } else if (answer.verdict == Verdict::rate_limited) {
-      if (entry != nullptr) entry->state = VoteState::limited;
-    } else {
-      if (on_first) first_fails_votes_ = false;
+      mark_failing(now, way);
+    } else if (answer.verdict != Verdict::rate_limited) {
+      way.fails = false;
       const auto cast = votes_.take(tag);
-      if ((run_ == RunState::none || !on_first) && !wants_second()) succeed();
+      if ((run_ == RunState::none || &way == &second_way_) && !wants_second()) succeed();
       if (cast) tell(&ViewerListener::on_vote_answered, now, *cast, answer);
     }
   }
-}
-
-// Without a run the edge sends no Hold, so only a late vote shows that it is gone.
-std::optional<Duration> Viewer::patience() const {
-  return run_ == RunState::none ? std::nullopt : Client::patience();
 }
 
 // Unless a segment or a Hold comes first.
@@ -328,25 +308,24 @@ Time Viewer::tap_due() const {
   return taps_.empty() ? kNever : excused(taps_.front().tap.at + deadline::kTapAtClient);
 }
 
-Time Viewer::next_deadline() const { return std::min(votes_due(), tap_due()); }
+Time Viewer::next_deadline() const {
+  return std::min({votes_due(), tap_due(), unheard_at(first_way_), unheard_at(second_way_)});
+}
 
 void Viewer::run_deadlines(Time now) {
   while (tap_due() <= now) give_up_tap(now);
+  for (VoteWay* way : {&first_way_, &second_way_}) {
+    if (unheard_at(*way) <= now) mark_failing(now, *way);
+  }
   if (votes_due() <= now) send_due_votes(now);
 }
 
 void Viewer::send_due_votes(Time now) {
   std::vector<OpenVotes::Entry> resends;
-  std::ranges::copy_if(votes_.entries(), std::back_inserter(resends), [now](const OpenVotes::Entry& entry) {
-    return entry.state != VoteState::unsent && entry.send_at <= now;
-  });
+  std::ranges::copy_if(votes_.entries(), std::back_inserter(resends),
+                       [now](const OpenVotes::Entry& entry) { return entry.sent && entry.send_at <= now; });
   for (const OpenVotes::Entry& entry : resends) {
     if (listener_.take_resend(now, entry.cast)) votes_.take(entry.tag);
-    OpenVotes::Entry* open = votes_.find(entry.tag);
-    // An edge that brings a picture says `retry` if it cannot place a vote. A slow answer only shows a crowd.
-    if (open != nullptr && open->state != VoteState::limited &&
-        (run_ == RunState::none || (second_open() && first_fails_votes_)))
-      mark_late(now, *open);
   }
   send_votes(now, std::ranges::stable_partition(votes_.entries(), [now](const OpenVotes::Entry& entry) {
                return entry.send_at > now;

@@ -113,15 +113,22 @@ class Viewer final : public Client {
     Tap tap;
     uint16_t sent_as = 0;
   };
+  // How a connection fares with votes.
+  struct VoteWay {
+    // Of the oldest sending that no Receipt or answer has followed.
+    Time unheard_since = kNever;
+    // It has said `retry`, or not heard a vote, and settled none since.
+    bool fails = false;
+  };
 
   void opened(Time now) override;
   void received(Time now, uint8_t type, std::string_view message) override;
   void lost(Time now, const Error& error) override;
   void stopped(Time now, const Error& error) override;
   void counted(Time now, size_t bytes, bool on_first) override;
-  std::optional<Duration> patience() const override;
-  bool ends_silence(uint8_t type) const override;
-  Time urgent_from() const override;
+  // Without a run the edge sends no Hold, so only a vote shows that it is gone.
+  std::optional<Duration> patience() const override { return has_run() ? Client::patience() : std::nullopt; }
+  bool in_a_hurry() const override { return votes_.size() > 0; }
   void suspected(Time now) override;
   bool wants_second() const override;
   void second_opened(Time now) override;
@@ -137,13 +144,13 @@ class Viewer final : public Client {
   void handle(Time now, const protocol::Joined& joined);
   void handle(Time now, const protocol::JoinRefused& refused);
   void handle(Time now, const protocol::Switched& switched);
-  void handle_answers(Time now, std::string_view fields, bool on_first);
+  void handle_on(Time now, VoteWay& way, uint8_t type, std::string_view fields);
   void handle_segment(Time now, std::string_view message);
   void answer_tap(Time now, uint16_t sent_as, Code code);
   void end_run(Time now, Code code, std::optional<BattleId> next = {});
   void send_votes(Time now, std::span<OpenVotes::Entry> entries);
-  void send_all_votes(Time now);
-  void mark_late(Time now, OpenVotes::Entry& entry);
+  void mark_failing(Time now, VoteWay& way);
+  Time unheard_at(const VoteWay& way) const;
   Time votes_due() const;
   void send_due_votes(Time now);
   template <class... Parameters, class... Arguments>
@@ -160,6 +167,8 @@ class Viewer final : public Client {
   Duration vote_timeout_ = deadline::kVoteRetry;
   boost::container::small_vector<OpenTap, 1> taps_;
   OpenVotes votes_;
+  VoteWay first_way_;
+  VoteWay second_way_;
   // The edge said yes to this tap, which stays open until its segment comes.
   std::optional<uint16_t> accepted_;
   uint16_t request_ = 0;
@@ -172,8 +181,6 @@ class Viewer final : public Client {
   bool was_silent_ = false;
   // The last segment said that the tally is silent, which it is for every edge.
   bool stale_ = false;
-  // The first connection has failed a vote since it last settled one.
-  bool first_fails_votes_ = false;
 };
 
 }  // namespace duelcast::client

@@ -1,4 +1,5 @@
-// A WebSocket that is kept up over the edges, and a second one that races it or helps it with votes.
+// What viewers and hosts share: the table of states and events in docs/protocol.md. It keeps a WebSocket up over the
+// edges, and a second one races it or helps it with votes.
 import { Dialer, Refusal } from "./dialer.js";
 import { decode, isTransient } from "./messages.js";
 
@@ -9,53 +10,84 @@ const BLIND_ATTEMPTS = 6;
 // After a false alarm, twice the silence is borne for this long.
 const PATIENT_FOR_MS = 5000;
 const SECOND_KEPT_MS = 5000;
+// After a longer silence, TCP's next resend is further off than a new connection.
+const SHORT_SILENCE_MS = 3000;
+const DEAF_BEATS = 2;
+const COUNTS = 65536;
 
 /**
  * @typedef {ReturnType<typeof decode>} Message
  * @typedef {object} Owner
+ * @property {"watch" | "feed"} [path] Below /v1/. The default is a viewer's.
  * @property {() => void} opened On each connection that becomes the first.
  * @property {(message: Message) => void} received
- * @property {() => void} suspected The race begins.
- * @property {() => void} lost Another edge will be used.
+ * @property {() => void} [suspected] The race begins.
+ * @property {(code: string) => void} lost Another edge will be used.
  * @property {(code: string) => void} stopped
  * @property {() => boolean} owed Whether the edge must keep speaking.
- * @property {(message: Message) => boolean} endsSilence
- * @property {() => number} urgentFrom From then on, something that it has asked for cannot wait for TCP's next resend.
- * @property {() => boolean} wantsSecond It needs a second connection, or another, although the first is not silent.
- * @property {() => void} secondOpened
- * @property {(message: Message) => void} secondReceived
+ * @property {() => boolean} inAHurry It has something to send that cannot wait out a back-off.
+ * @property {() => boolean} [wantsSecond] It needs a second connection, or another, although the first is not silent.
+ * @property {() => void} [secondOpened]
+ * @property {(message: Message) => void} [secondReceived]
  */
+
+/** An open WebSocket, and what its edge has heard. */
+class Line {
+  sent = 0;
+  sentBeforeRace = 0;
+  /**
+   * An edge that sends no Receipt is judged by its silence alone.
+   * @type {number | undefined}
+   */
+  receipted;
+  /** Segments and Holds since the last Receipt that have left a message unreceipted. */
+  unheedingBeats = 0;
+
+  /**
+   * @param {WebSocket} socket
+   * @param {string} edge
+   */
+  constructor(socket, edge) {
+    this.socket = socket;
+    this.edge = edge;
+  }
+
+  /** The edge speaks, but does not hear. TCP backs off in each direction by itself. */
+  get deaf() {
+    return this.unheedingBeats >= DEAF_BEATS;
+  }
+
+  get unreceipted() {
+    return (this.receipted ?? this.sent) !== this.sent;
+  }
+
+  /** Nothing that was sent during the race has got through. */
+  get stuck() {
+    return this.unreceipted && (this.sentBeforeRace - (this.receipted ?? 0) + COUNTS) % COUNTS < COUNTS / 2;
+  }
+
+  /** @param {Uint8Array<ArrayBuffer>} message */
+  send(message) {
+    this.sent = (this.sent + 1) % COUNTS;
+    this.socket.send(message);
+  }
+}
 
 export class Connection {
   terms = FIRST_TERMS;
-  /** @type {WebSocket | undefined} */
-  #socket;
-  /** @type {{socket: WebSocket, edge: string} | undefined} */
+  /** @type {"idle" | "connecting" | "connected" | "racing"} */
+  #state = "idle";
+  /** @type {Line | undefined} */
+  #first;
+  /** @type {Line | undefined} */
   #second;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #silence;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #secondIdle;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #redial;
   /** @type {Dialer<WebSocket>} */
   #dialer;
-  #started = false;
-  #silent = false;
-  /**
-   * TCP backs off in each direction by itself, so an edge that speaks after a silence may not hear the viewer yet.
-   * It is in doubt until it has answered the last request.
-   * @type {{redialled: boolean} | undefined}
-   */
-  #doubt;
-  /**
-   * The number of that request.
-   * @type {number | undefined}
-   */
-  #unanswered;
-  /** @type {number | undefined} */
-  #awaited;
-  #newest = 0;
+  #heardAt = 0;
   #patientUntil = 0;
   #secondKeptUntil = 0;
   #attempts = 0;
@@ -71,74 +103,27 @@ export class Connection {
     this.#owner = owner;
     this.#dialer = new Dialer({
       edges: () => edges.urls,
-      attempt: (edge, signal) => this.#attempt(edge, signal),
-      won: (socket, edge) => this.#take(socket, edge),
+      attempt: (edge, signal, renewTurn) => this.#attempt(edge, signal, renewTurn),
+      won: (socket, edge) => this.#onOpen(new Line(socket, edge)),
       refused: ({ code }) => (this.open ? this.#loseSecond(code) : this.fail(code)),
       connected: () => this.open,
+      // A second that has taken the votes is in no hurry for Ready.
+      steady: () => (this.#second ? this.#wantsSecond : owner.inAHurry()),
       dropRacer: () => this.#dropSecond(),
     });
   }
 
   get open() {
-    return this.#socket !== undefined;
+    return this.#first !== undefined;
   }
 
   get secondOpen() {
     return this.#second !== undefined;
   }
 
-  /** The open connection is silent, and another edge races it. */
+  /** The open connection is silent, and another races it. */
   get racing() {
-    return this.#silent && this.#owner.owed();
-  }
-
-  get inDoubt() {
-    return this.#doubt !== undefined;
-  }
-
-  /** Connects, unless it is connected or trying. */
-  start() {
-    if (this.#started) return;
-    this.#started = true;
-    this.#dialer.start(this.#edges.urls[0]);
-  }
-
-  /** @param {Uint8Array<ArrayBuffer>} message Dropped if there is no connection: the owner repeats it. */
-  send(message) {
-    this.#socket?.send(message);
-  }
-
-  /** @param {Uint8Array<ArrayBuffer>} message */
-  sendOnBoth(message) {
-    this.send(message);
-    this.#second?.socket.send(message);
-  }
-
-  /**
-   * Later requests do not prolong a doubt, or a steady voter would always be owed something.
-   * @param {number} number Of a request that has gone on the first connection.
-   */
-  asked(number) {
-    if (!this.#doubt) this.#unanswered = number;
-    this.#newest = number;
-  }
-
-  /** @param {number | undefined} number Of a request whose answer alone ends the silence. */
-  insistOn(number) {
-    this.#awaited = number;
-  }
-
-  /** @param {number} number Of an answer that has come on the first connection. */
-  answered(number) {
-    if (number === this.#awaited) {
-      this.#awaited = undefined;
-      this.#hear();
-    }
-    // A quiet edge drops some answers, so that to the newest request will do too.
-    if (number !== this.#unanswered && number !== this.#newest) return;
-    const doubt = this.#doubt;
-    this.#unanswered = this.#doubt = undefined;
-    if (doubt) this.#hear();
+    return this.#state === "racing" && this.#owner.owed();
   }
 
   /** The terms are those of a path that loses packets, and not of an edge that is short of them. */
@@ -146,29 +131,41 @@ export class Connection {
     return this.terms.silenceMs > FIRST_TERMS.silenceMs && this.terms.voteGapMs === 0;
   }
 
-  /** Starts the silence rule afresh. */
-  expect() {
-    clearTimeout(this.#silence);
-    if (!this.open || !this.#owner.owed()) return;
-    const ms = this.terms.silenceMs * (performance.now() < this.#patientUntil ? 2 : 1);
-    this.#silence = setTimeout(() => {
-      this.suspect();
-      this.tend();
-    }, ms);
+  get #wantsSecond() {
+    return this.#owner.wantsSecond?.() ?? false;
   }
 
-  /** Starts the race, as a silence does. Call `tend` after it. */
-  suspect() {
-    if (this.#silent || !this.#owner.owed()) return;
-    // A race for votes may be far into its back-off, and its Ready is too old to prove a way. This one starts afresh.
-    if (this.#second || this.#owner.wantsSecond()) this.succeed();
-    this.#silent = true;
-    this.#dialer.hurry();
-    this.#owner.suspected();
+  // Event: there is something to send.
+
+  /** Connects, unless it is connected or trying. */
+  start() {
+    if (this.#state !== "idle") return;
+    this.#state = "connecting";
+    this.#dialer.start(this.#edges.urls[0]);
   }
 
-  succeed() {
-    if (!this.racing) this.#dialer.succeed();
+  /** @param {Uint8Array<ArrayBuffer>} message Dropped if there is no connection: the owner repeats it. */
+  send(message) {
+    this.#first?.send(message);
+  }
+
+  /** @param {Uint8Array<ArrayBuffer>} message */
+  sendOnBoth(message) {
+    this.send(message);
+    this.#second?.send(message);
+  }
+
+  // Event: a turn or a rest ends.
+
+  /** Opens, replaces or closes the second connection, as the owner now needs. */
+  tend() {
+    if (this.#state === "idle") return;
+    clearTimeout(this.#secondIdle);
+    if (!this.open || this.racing || this.#wantsSecond) return this.#dialer.resume();
+    this.#dialer.stop();
+    const keptMs = this.#secondKeptUntil - performance.now();
+    if (keptMs <= 0) this.#dropSecond();
+    else if (this.#second) this.#secondIdle = setTimeout(() => this.tend(), keptMs);
   }
 
   /** Puts off the closing of a second connection that is not wanted just now. */
@@ -176,58 +173,24 @@ export class Connection {
     this.#secondKeptUntil = performance.now() + SECOND_KEPT_MS;
   }
 
-  /** Opens, replaces or closes the second connection, as the owner now needs. */
-  tend() {
-    if (!this.open) return;
-    clearTimeout(this.#secondIdle);
-    this.#redialIfDue();
-    if (this.racing || this.#owner.wantsSecond()) return this.#dialer.resume();
-    this.#dialer.stop();
-    const keptMs = this.#secondKeptUntil - performance.now();
-    if (keptMs <= 0) this.#dropSecond();
-    else if (this.#second) this.#secondIdle = setTimeout(() => this.tend(), keptMs);
-  }
-
-  /**
-   * Goes on at another edge, or stops if the code is a lasting one.
-   * @param {string} code
-   * @param {string[]} named Where to go on.
-   */
-  fail(code, named = []) {
-    this.close();
-    if (!isTransient(code)) return this.#owner.stopped(code);
-    this.#started = true;
-    this.#dialer.retry(code, this.#edges.add(named));
-    this.#owner.lost();
-  }
-
-  close() {
-    const socket = this.#socket;
-    this.#socket = undefined;
-    this.#started = this.#silent = false;
-    clearTimeout(this.#silence);
-    clearTimeout(this.#secondIdle);
-    clearTimeout(this.#redial);
-    this.#dialer.stop();
-    this.#dropSecond();
-    socket?.close();
-  }
-
   /**
    * @param {string} edge
    * @param {AbortSignal} signal
+   * @param {() => void} renewTurn
    * @returns {Promise<WebSocket>}
    */
-  async #attempt(edge, signal) {
+  async #attempt(edge, signal, renewTurn) {
+    const path = this.#owner.path ?? "watch";
     if (++this.#attempts > BLIND_ATTEMPTS || this.#edges.tokenLooksExpired) {
-      await this.#edges.ask(edge, "watch", signal).catch((error) => {
+      await this.#edges.ask(edge, path, signal).catch((error) => {
         // An edge that likes the token finds fault only with the missing upgrade.
         if (!(error instanceof Refusal) || ["unauthorized", "forbidden"].includes(error.code)) throw error;
       });
+      renewTurn();
     }
     const token = await this.#edges.token();
     signal.throwIfAborted();
-    const socket = new WebSocket(`${edge.replace(/^http/, "ws")}/v1/watch?token=${token}`);
+    const socket = new WebSocket(`${edge.replace(/^http/, "ws")}/v1/${path}?token=${token}`);
     socket.binaryType = "arraybuffer";
     signal.onabort = () => socket.close();
     return new Promise((resolve, reject) => {
@@ -236,33 +199,27 @@ export class Connection {
     });
   }
 
-  /**
-   * @param {WebSocket} socket
-   * @param {string} edge
-   */
-  #take(socket, edge) {
+  // Event: a socket opens.
+
+  /** @param {Line} line */
+  #onOpen(line) {
     this.#attempts = 0;
-    socket.onerror = socket.onclose = () => this.#lose(socket, "unavailable");
-    socket.onmessage = ({ data }) => this.#receive(socket, decode(data));
-    if (!this.open) return this.#adopt(socket, edge);
-    // The edge that speaks is as fit on a new connection as on the old one.
-    if (this.racing && this.#doubt?.redialled && edge === this.#edges.current)
-      return this.#changeOver({ socket, edge });
-    this.#second = { socket, edge };
-    this.#owner.secondOpened();
+    line.socket.onerror = line.socket.onclose = () => this.#lose(line, "unavailable");
+    line.socket.onmessage = ({ data }) => this.#onMessage(line, decode(data));
+    if (!this.#first) return this.#adopt(line);
+    // An edge that speaks is as fit on a new connection as on the old one.
+    if (this.racing && this.#first.deaf && line.edge === this.#first.edge) return this.#changeOver(line);
+    this.#second = line;
+    this.#owner.secondOpened?.();
     this.tend();
   }
 
-  /**
-   * @param {WebSocket} socket
-   * @param {string} edge
-   */
-  #adopt(socket, edge) {
-    this.#socket = socket;
-    this.#started = true;
-    this.#edges.current = this.#dialer.last = edge;
+  /** @param {Line} line */
+  #adopt(line) {
+    this.#state = "connected";
+    this.#first = line;
+    this.#edges.current = this.#dialer.last = line.edge;
     this.terms = FIRST_TERMS;
-    this.#unanswered = this.#awaited = this.#doubt = undefined;
     this.#patientUntil = this.#secondKeptUntil = 0;
     this.#dialer.hurry();
     this.#owner.opened();
@@ -271,30 +228,110 @@ export class Connection {
 
   /**
    * The first is closed before anything is asked of the second, so that the bitrate cap holds.
-   * @param {{socket: WebSocket, edge: string}} winner
+   * @param {Line} winner
    */
-  #changeOver({ socket, edge }) {
+  #changeOver(winner) {
     this.#second = undefined;
     this.close();
-    this.#owner.lost();
-    this.#adopt(socket, edge);
+    this.#owner.lost("timeout");
+    this.#adopt(winner);
   }
 
-  #dropSecond() {
-    const second = this.#second;
-    this.#second = undefined;
-    second?.socket.close();
-    return second !== undefined;
+  // Event: a message comes.
+
+  /**
+   * @param {Line} line
+   * @param {Message} message
+   */
+  #onMessage(line, message) {
+    if (message.type === "broken") return this.#lose(line, "unavailable");
+    if (message.type === "goodbye") return this.#lose(line, message.code, message.edges);
+    if (line === this.#first) {
+      if (message.type === "terms") this.terms = message;
+      // An edge that cannot serve the picture still answers votes and taps.
+      if (!["voteAnswers", "switched"].includes(message.type)) this.#takeWord(line, message);
+      this.#owner.received(message);
+    } else if (line === this.#second) {
+      if (message.type === "ready" && this.racing) this.#changeOver(line);
+      else this.#owner.secondReceived?.(message);
+    }
+    this.tend();
   }
 
   /**
-   * @param {WebSocket} socket
+   * The first beat that leaves a message unreceipted may have crossed it, and after a short outage it gives TCP time
+   * for a resend. No word counts after it.
+   * @param {Line} first
+   * @param {Message} message
+   */
+  #takeWord(first, message) {
+    const now = performance.now();
+    const wasDeaf = first.deaf;
+    if (message.type === "receipt") [first.receipted, first.unheedingBeats] = [message.read, 0];
+    if (first.stuck && this.racing && now - this.#heardAt > SHORT_SILENCE_MS) {
+      first.unheedingBeats = DEAF_BEATS;
+      if (!wasDeaf) this.#startRace(first);
+      return;
+    }
+    if (first.unheedingBeats === 0) {
+      if (this.#state === "racing") this.#patientUntil = now + PATIENT_FOR_MS;
+      [this.#state, this.#heardAt] = ["connected", now];
+    }
+    if (first.unreceipted && ["segment", "hold"].includes(message.type)) first.unheedingBeats++;
+    this.#awaitWord();
+  }
+
+  /** An edge has served a request, so earlier failures are forgotten. */
+  succeed() {
+    if (!this.racing) this.#dialer.succeed();
+  }
+
+  // Event: a silence.
+
+  /** Starts the silence rule afresh. */
+  expect() {
+    this.#heardAt = performance.now();
+    this.#awaitWord();
+  }
+
+  #awaitWord() {
+    clearTimeout(this.#silence);
+    if (!this.#first || !this.#owner.owed()) return;
+    const ms = this.terms.silenceMs * (this.#heardAt < this.#patientUntil && !this.#first.deaf ? 2 : 1);
+    const onSilence = () => {
+      this.suspect();
+      this.tend();
+    };
+    this.#silence = setTimeout(onSilence, this.#heardAt + ms - performance.now());
+  }
+
+  /** Starts the race, as a silence does. Call `tend` after it. */
+  suspect() {
+    if (!this.#first || this.#state === "racing" || !this.#owner.owed()) return;
+    this.#first.sentBeforeRace = this.#first.sent;
+    this.#startRace(this.#first);
+    this.#owner.suspected?.();
+  }
+
+  /** @param {Line} first */
+  #startRace(first) {
+    // A race for votes may be far into its back-off, and its Ready is too old to prove a way.
+    if (this.#second || this.#wantsSecond || first.deaf) this.#dialer.succeed();
+    if (first.deaf) this.#dialer.prefer([first.edge]);
+    this.#state = "racing";
+    this.#dialer.hurry();
+  }
+
+  // Event: a socket fails.
+
+  /**
+   * @param {Line} line
    * @param {string} code
    * @param {string[]} [named]
    */
-  #lose(socket, code, named) {
-    if (socket === this.#socket) this.fail(code, named);
-    else if (socket === this.#second?.socket) this.#loseSecond(code, named);
+  #lose(line, code, named) {
+    if (line === this.#first) this.fail(code, named);
+    else if (line === this.#second) this.#loseSecond(code, named);
   }
 
   /**
@@ -310,41 +347,33 @@ export class Connection {
   }
 
   /**
-   * @param {WebSocket} socket
-   * @param {Message} message
+   * Goes on at another edge, or stops if the code is a lasting one.
+   * @param {string} code
+   * @param {string[]} named Where to go on.
    */
-  #receive(socket, message) {
-    if (message.type === "broken") return this.#lose(socket, "unavailable");
-    if (message.type === "goodbye") return this.#lose(socket, message.code, message.edges);
-    if (socket === this.#socket) {
-      if (message.type === "terms") this.terms = message;
-      if (this.#owner.endsSilence(message) && !this.#doubt?.redialled) this.#hear();
-      this.#owner.received(message);
-    } else if (socket === this.#second?.socket) {
-      if (message.type === "ready" && this.racing) this.#changeOver(this.#second);
-      else this.#owner.secondReceived(message);
-    }
-    this.tend();
+  fail(code, named = []) {
+    this.close();
+    if (!isTransient(code)) return this.#owner.stopped(code);
+    this.#state = "connecting";
+    this.#dialer.retry(code, this.#edges.add(named));
+    this.#owner.lost(code);
   }
 
-  #redialIfDue() {
-    clearTimeout(this.#redial);
-    if (!this.#doubt || this.#doubt.redialled) return;
-    const ms = this.#owner.urgentFrom() - performance.now();
-    if (ms <= 0) {
-      this.#silent = this.#doubt.redialled = true;
-      this.#dropSecond();
-      this.#dialer.redial();
-    } else if (ms < Infinity) {
-      this.#redial = setTimeout(() => this.tend(), ms);
-    }
+  close() {
+    const first = this.#first;
+    this.#first = undefined;
+    this.#state = "idle";
+    clearTimeout(this.#silence);
+    clearTimeout(this.#secondIdle);
+    this.#dialer.stop();
+    this.#dropSecond();
+    first?.socket.close();
   }
 
-  #hear() {
-    if (this.#awaited !== undefined) return;
-    if (this.#silent && this.#unanswered !== undefined) this.#doubt = { redialled: false };
-    if (this.#silent) this.#patientUntil = performance.now() + PATIENT_FOR_MS;
-    this.#silent = false;
-    this.expect();
+  #dropSecond() {
+    const second = this.#second;
+    this.#second = undefined;
+    second?.socket.close();
+    return second !== undefined;
   }
 }

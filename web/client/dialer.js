@@ -7,6 +7,10 @@ const LONGEST_WAIT_IF_FULL_MS = 8000;
 const FIRST_TURN_MS = 400;
 const LONGEST_TURN_MS = 2000;
 const ATTEMPT_LIFE_MS = 4000;
+// The close waits for a voter to go round its edges at this pace.
+const STEADY_TURN_MS = 600;
+// Or a path that has become slower would never connect.
+const USUAL_TURN_EVERY = 7;
 
 /** @param {number} ms */
 const jittered = (ms) => ms * (1 - Math.random() / 2);
@@ -24,10 +28,11 @@ export class Refusal extends Error {
  * @template Result
  * @typedef {object} Caller
  * @property {() => string[]} edges
- * @property {(edge: string, abandoned: AbortSignal) => Promise<Result>} attempt
+ * @property {(edge: string, abandoned: AbortSignal, renewTurn: () => void) => Promise<Result>} attempt
  * @property {(result: Result, edge: string) => void} won The other attempt has been abandoned.
  * @property {(refusal: Refusal) => void} refused For good.
  * @property {() => boolean} [connected] It has a connection, which the attempts only race.
+ * @property {() => boolean} [steady] It has a deadline, so it takes steady turns and does not back off.
  * @property {() => boolean} [dropRacer] Closes what the last attempt won in such a race, and says if there was any.
  */
 
@@ -43,13 +48,20 @@ export class Dialer {
    * @type {string[]}
    */
   #round = [];
+  /**
+   * Each edge's random place in a ring, so that every round has the same order.
+   * @type {Map<string, number>}
+   */
+  #places = new Map();
   /** The edge in use, or the last one tried. */
   last = "";
   #restMs = 0;
   #turnMs = 0;
   /** The least that an attempt has taken to get through. */
   #handshakeMs = Infinity;
+  #tried = 0;
   #dueAt = 0;
+  #steadyDueAt = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #caller;
@@ -73,26 +85,26 @@ export class Dialer {
   /** Goes on trying edges, each when it is due. */
   resume() {
     clearTimeout(this.#timer);
-    const ms = this.#dueAt - performance.now();
+    const ms = (this.#caller.steady?.() ? this.#steadyDueAt : this.#dueAt) - performance.now();
     if (ms > 0) this.#timer = setTimeout(() => this.#tryAnother(), ms);
     else this.#tryAnother();
   }
 
   /** The next attempt is due at once. */
   hurry() {
-    this.#dueAt = 0;
+    this.#dueAt = this.#steadyDueAt = 0;
   }
 
-  /** Replaces any attempt with one at the edge in use. */
-  redial() {
-    this.stop();
-    this.#attempt(this.last);
+  /** @param {string[]} edges They are tried next, in this order. */
+  prefer(edges) {
+    if (edges.length > 0) this.#round = edges;
   }
 
   /** An edge has served a request, so earlier failures are forgotten. */
   succeed() {
-    this.#restMs = this.#turnMs = this.#dueAt = 0;
+    this.#restMs = this.#turnMs = this.#tried = 0;
     this.#round = [];
+    this.hurry();
   }
 
   /**
@@ -101,15 +113,24 @@ export class Dialer {
    * @param {string[]} named Edges to try first.
    */
   retry(code, named = []) {
-    if (named.length > 0) this.#round = named;
+    this.prefer(named);
     const longest = code === "overloaded" ? LONGEST_WAIT_IF_FULL_MS : LONGEST_REST_MS;
     this.#restMs = Math.max(this.#restMs, FIRST_REST_MS, Math.min(2 * this.#restMs, longest));
-    this.#tryAnotherIn(jittered(this.#restMs));
+    this.#wait(jittered(this.#restMs));
+    this.resume();
   }
 
-  /** @param {number} ms */
-  #tryAnotherIn(ms) {
-    this.#dueAt = performance.now() + ms;
+  /** @param {number} usualMs */
+  #wait(usualMs, leastMs = 0) {
+    const steadyMs = this.#tried % USUAL_TURN_EVERY === 0 ? Infinity : Math.max(STEADY_TURN_MS, leastMs);
+    this.#dueAt = performance.now() + usualMs;
+    this.#steadyDueAt = performance.now() + Math.min(usualMs, steadyMs);
+  }
+
+  #startTurn() {
+    const turnMs = Math.max(FIRST_TURN_MS, jittered(Math.min(this.#turnMs, LONGEST_TURN_MS)));
+    const handshakeMs = this.#handshakeMs < Infinity ? this.#handshakeMs : 0;
+    this.#wait(Math.max(turnMs + handshakeMs, this.#restMs), FIRST_TURN_MS + handshakeMs);
     this.resume();
   }
 
@@ -121,37 +142,45 @@ export class Dialer {
     if (lifeLeftMs <= 0) this.#attempts.shift()?.control.abort();
     this.#abandonFrom(this.#caller.connected?.() ? 0 : 1);
     const edge = this.#nextEdge();
-    if (edge) this.#attempt(edge);
-    else this.#tryAnotherIn(Math.max(lifeLeftMs, FIRST_REST_MS));
+    if (edge) return void this.#attempt(edge);
+    this.#wait(Math.max(lifeLeftMs, FIRST_REST_MS), Infinity);
+    this.resume();
   }
 
   #nextEdge() {
     const free = (/** @type {string} */ edge) => edge !== this.#attempts[0]?.edge;
     this.#round = this.#round.filter(free);
     if (this.#round.length === 0) {
-      const ranked = this.#caller.edges().map((edge) => ({ edge, rank: edge === this.last ? 1 : Math.random() }));
-      ranked.sort((a, b) => a.rank - b.rank);
-      this.#round = ranked.map(({ edge }) => edge).filter(free);
+      const behindLast = (/** @type {string} */ edge) => (this.#placeOf(edge) - this.#placeOf(this.last) + 1) % 1;
+      this.#round = this.#caller.edges().filter(free);
+      this.#round.sort((a, b) => behindLast(b) - behindLast(a));
     }
     return this.#round.shift();
   }
 
   /** @param {string} edge */
+  #placeOf(edge) {
+    const place = this.#places.get(edge) ?? Math.random();
+    this.#places.set(edge, place);
+    return place;
+  }
+
+  /** @param {string} edge */
   async #attempt(edge) {
     const attempt = { edge, began: performance.now(), control: new AbortController() };
-    const racing = this.#caller.connected?.();
-    if (!racing) this.last = edge;
+    if (!this.#caller.connected?.()) this.last = edge;
     this.#attempts.push(attempt);
+    this.#tried++;
     this.#turnMs = Math.max(this.#turnMs, FIRST_TURN_MS);
-    const turnMs = Math.max(FIRST_TURN_MS, jittered(Math.min(this.#turnMs, LONGEST_TURN_MS)));
-    this.#tryAnotherIn(Math.max(turnMs + (this.#handshakeMs < Infinity ? this.#handshakeMs : 0), this.#restMs));
-    const [outcome] = await Promise.allSettled([this.#caller.attempt(edge, attempt.control.signal)]);
+    this.#startTurn();
+    const renewTurn = () => this.#attempts.at(-1) === attempt && this.#startTurn();
+    const [outcome] = await Promise.allSettled([this.#caller.attempt(edge, attempt.control.signal, renewTurn)]);
     if (attempt.control.signal.aborted) return;
     this.#attempts = this.#attempts.filter((other) => other !== attempt);
     if (outcome.status === "fulfilled") {
       this.stop();
       this.#handshakeMs = Math.min(this.#handshakeMs, ATTEMPT_LIFE_MS, performance.now() - attempt.began);
-      this.#dueAt = racing ? performance.now() + Math.max(FIRST_TURN_MS, jittered(this.#turnMs)) : 0;
+      this.#wait(Math.max(FIRST_TURN_MS, jittered(this.#turnMs)));
       return this.#caller.won(outcome.value, edge);
     }
     const code = outcome.reason instanceof Refusal ? outcome.reason.code : "unavailable";

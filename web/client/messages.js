@@ -156,6 +156,8 @@ function read(reader) {
       return /** @type {const} */ ({ type: "terms", silenceMs: reader.uint(2), voteGapMs: reader.uint(2) });
     case 5:
       return /** @type {const} */ ({ type: "ready" });
+    case 6:
+      return /** @type {const} */ ({ type: "receipt", read: reader.uint(2) });
     case 20:
       return /** @type {const} */ ({
         type: "joined",

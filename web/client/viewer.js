@@ -20,15 +20,16 @@ export { Refusal } from "./dialer.js";
  * @property {() => Promise<string>} [token] Gives a token in place of a refused one. The run and its votes wait.
  * @typedef {{battle: string, layout: Layout, nextIndex?: number, media?: Media, request?: number, served?: boolean}} Run
  * @typedef {{number: number, layout: Layout, at: number, resolve: (code: string) => void}} Tap
- * @typedef {{battle: string, id: string, host: number, due: number, resolve: (answer: VoteAnswer) => void, state?: VoteState}} Vote
- * @typedef {"sent" | "limited" | "late"} VoteState No other edge would mend `rate_limited`, but one may serve a late vote.
+ * @typedef {{battle: string, id: string, host: number, due: number, resolve: (answer: VoteAnswer) => void}} Vote
+ * @typedef {object} VoteWay How a connection fares with votes.
+ * @property {number} [unheardSince] Of the oldest sending that no Receipt or answer has followed.
+ * @property {boolean} [fails] It has said `retry`, or not heard a vote, and settled none since.
  */
 
 const TAP_AT_CLIENT_MS = 1900;
 // A picture that comes so long after it was due may have too old a bar.
 const OVERDUE_MS = 2000;
-// An edge that hears a tap has answered it by then.
-const UNHEARD_MS = 1700;
+const UNHEARD_MS = 1300;
 const VOTE_RETRY_MS = 1000;
 const MOST_OPEN_VOTES = 4096;
 const LAST_HOST = 31;
@@ -64,8 +65,8 @@ export class Viewer {
   #wasSilent = false;
   /** The last segment said that the tally is silent, which it is for every edge. */
   #stale = false;
-  /** The first connection has failed a vote since it last settled one. */
-  #firstFailsVotes = false;
+  /** @type {{first: VoteWay, second: VoteWay}} */
+  #ways = { first: {}, second: {} };
   #edges;
   #connection;
   #listener;
@@ -97,21 +98,19 @@ export class Viewer {
       received: (message) => this.#receive(message),
       suspected: () => {
         this.#wasSilent = true;
+        this.#ways.first.unheardSince = undefined;
       },
       lost: () => this.#lose(),
       stopped: (code) => this.#stop(code),
       owed: () => this.#run !== undefined,
-      // An edge that cannot serve the picture still answers votes and taps.
-      endsSilence: ({ type }) =>
-        this.#connection.inDoubt && this.#run && !this.#run.served
-          ? type === "joined"
-          : !["voteAnswers", "switched"].includes(type),
-      // An edge that pools votes is short of packets or time, and a new connection would cost it more of both.
-      urgentFrom: () =>
-        this.#connection.terms.voteGapMs > 0 ? Infinity : (this.#taps[0]?.at ?? Infinity) + UNHEARD_MS,
+      inAHurry: () => this.#votes.size > 0,
       wantsSecond: () => this.#wantsSecond(),
-      secondOpened: () => this.#sendAllVotes(),
-      secondReceived: (message) => message.type === "voteAnswers" && this.#answerVotes(message.answers, false),
+      secondOpened: () => {
+        this.#ways.second = {};
+        this.#sendVotes([...this.#votes]);
+        this.#runDeadlines();
+      },
+      secondReceived: (message) => this.#receiveOn(this.#ways.second, message),
     });
   }
 
@@ -190,6 +189,7 @@ export class Viewer {
     checkId("a vote's ID", id);
     if (this.#votes.size >= MOST_OPEN_VOTES) return Promise.resolve({ id, verdict: "rate_limited", host });
     return new Promise((resolve) => {
+      if (this.#votes.size === 0 && !this.#connection.secondOpen) this.#ways.first = {};
       this.#votes.set(this.#nextNumber(), { battle, id, host, due: performance.now(), resolve });
       this.#connection.start();
       this.#runDeadlines();
@@ -207,7 +207,8 @@ export class Viewer {
   }
 
   #wantsSecond() {
-    return !this.#stale && [...this.#votes.values()].some(({ state }) => state === "late");
+    const { first, second } = this.#ways;
+    return this.#votes.size > 0 && !!first.fails && (!this.#connection.secondOpen || !!second.fails);
   }
 
   #nextNumber() {
@@ -223,7 +224,6 @@ export class Viewer {
     run.request = this.#nextNumber();
     const ageMs = performance.now() - this.#lastSegmentAt;
     this.#connection.send(encodeJoin(run.request, run.battle, run.layout, run.nextIndex, ageMs));
-    this.#connection.asked(run.request);
   }
 
   /**
@@ -234,13 +234,13 @@ export class Viewer {
   #sendTap(tap, ageMs) {
     tap.number = this.#nextNumber();
     this.#connection.send(encodeSwitch(tap.number, tap.layout, ageMs));
-    this.#connection.asked(tap.number);
   }
 
   #resume() {
-    this.#wasSilent = this.#firstFailsVotes = false;
+    this.#wasSilent = false;
+    this.#ways.first = {};
     if (this.#run) this.#askToJoin(this.#run);
-    this.#sendAllVotes();
+    this.#sendVotes([...this.#votes]);
     this.#repeatTap();
     this.#runDeadlines();
   }
@@ -259,10 +259,7 @@ export class Viewer {
   #giveUpTap() {
     if (!this.#connection.open) return this.#answerTap(this.#taps[0], this.#taps.length > 1 ? "superseded" : "timeout");
     this.#connection.suspect();
-    if (this.#run) {
-      this.#askToJoin(this.#run);
-      this.#connection.insistOn(this.#run.request);
-    }
+    if (this.#run) this.#askToJoin(this.#run);
     this.#repeatTap();
   }
 
@@ -296,35 +293,31 @@ export class Viewer {
 
   /** @param {[number, Vote][]} votes */
   #sendVotes(votes) {
-    if (this.#firstFailsVotes && !this.#stale && votes.length > 0) this.#connection.keepSecond();
-    for (const [tag, vote] of votes) {
-      this.#connection.asked(tag);
-      vote.due = performance.now() + VOTE_RETRY_MS;
-      if (vote.state !== "late" || this.#stale) vote.state = "sent";
-    }
-    for (const message of encodeVotes(votes, this.#connection.secondOpen)) this.#connection.sendOnBoth(message);
-  }
-
-  /** A new connection has its own time for them. */
-  #sendAllVotes() {
-    for (const vote of this.#votes.values()) vote.state = "sent";
-    this.#sendVotes([...this.#votes]);
+    if (votes.length === 0) return;
+    const { first, second } = this.#ways;
+    const { racing, secondOpen } = this.#connection;
+    if (first.fails) this.#connection.keepSecond();
+    // A race has its own deadlines.
+    if (!racing) first.unheardSince ??= performance.now();
+    if (!racing && secondOpen) second.unheardSince ??= performance.now();
+    for (const [, vote] of votes) vote.due = performance.now() + VOTE_RETRY_MS;
+    for (const message of encodeVotes(votes, secondOpen)) this.#connection.sendOnBoth(message);
   }
 
   #sendDueVotes() {
-    const due = [...this.#votes].filter(([, vote]) => vote.due <= performance.now());
-    // An edge that brings a picture says `retry` if it cannot place a vote. A slow answer only shows a crowd.
-    const judged = !this.#run || (this.#connection.secondOpen && this.#firstFailsVotes);
-    for (const [, vote] of due) if (judged && vote.state && vote.state !== "limited") this.#markLate(vote);
-    this.#sendVotes(due);
+    this.#sendVotes([...this.#votes].filter(([, vote]) => vote.due <= performance.now()));
   }
 
-  /** @param {Vote} vote */
-  #markLate(vote) {
-    if (this.#stale) return;
-    vote.state = "late";
-    this.#firstFailsVotes = true;
-    this.#connection.keepSecond();
+  /** @param {VoteWay} way Every edge fails votes while the tally is silent. */
+  #markFailing(way) {
+    way.unheardSince = undefined;
+    way.fails = !this.#stale;
+    if (way.fails) this.#connection.keepSecond();
+  }
+
+  /** @param {VoteWay} way */
+  #unheardAt({ unheardSince = Infinity }) {
+    return this.#votes.size > 0 ? unheardSince + Math.max(UNHEARD_MS, this.#connection.terms.silenceMs) : Infinity;
   }
 
   /** Does what is due, and sets the timer for what is not. */
@@ -334,9 +327,11 @@ export class Viewer {
     const votesDue = () =>
       Math.min(...[...this.#votes.values()].map(({ due }) => due)) + this.#connection.terms.voteGapMs;
     while (tapDue() <= now) this.#giveUpTap();
+    const ways = Object.values(this.#ways);
+    for (const way of ways) if (this.#unheardAt(way) <= now) this.#markFailing(way);
     if (votesDue() <= now) this.#sendDueVotes();
     clearTimeout(this.#timer);
-    const next = Math.min(tapDue(), votesDue());
+    const next = Math.min(tapDue(), votesDue(), ...ways.map((way) => this.#unheardAt(way)));
     if (next < Infinity) this.#timer = setTimeout(() => this.#runDeadlines(), next - now);
     this.#connection.tend();
   }
@@ -346,11 +341,9 @@ export class Viewer {
     const run = this.#run;
     if (message.type === "segment") this.#lastSegmentAt = performance.now();
     if (message.type === "segment" || message.type === "hold") this.#sendDueVotes();
-    if (message.type === "joined" || message.type === "joinRefused") this.#connection.answered(message.request);
+    this.#receiveOn(this.#ways.first, message);
     if (message.type === "terms") {
       this.#runDeadlines();
-    } else if (message.type === "voteAnswers") {
-      this.#answerVotes(message.answers, true);
     } else if (message.type === "switched") {
       this.#switched(message.tap, message.code);
     } else if (message.type === "segment" && run?.served) {
@@ -385,6 +378,7 @@ export class Viewer {
       return this.#repeatTap();
     }
     this.#stale = segment.stale;
+    if (this.#stale) this.#ways.first = {};
     if (!this.#connection.secondOpen && !this.#wantsSecond()) this.#connection.succeed();
     run.nextIndex = segment.index + 1;
     this.countdown.set(segment, segmentMs);
@@ -400,7 +394,6 @@ export class Viewer {
    * @param {string} code
    */
   #switched(number, code) {
-    this.#connection.answered(number);
     const tap = this.#taps.find((each) => each.number === number);
     if (!tap) return;
     if (code === "ok") {
@@ -413,22 +406,21 @@ export class Viewer {
   }
 
   /**
-   * @param {{tag: number, verdict: string, host: number}[]} answers
-   * @param {boolean} onFirst
+   * A slow answer only shows a crowd, and no other edge would mend `rate_limited`.
+   * @param {VoteWay} way
+   * @param {import("./connection.js").Message} message
    */
-  #answerVotes(answers, onFirst) {
-    for (const { tag, verdict, host } of answers) {
-      if (onFirst) this.#connection.answered(tag);
-      const vote = this.#votes.get(tag);
+  #receiveOn(way, message) {
+    if (message.type === "receipt" || message.type === "voteAnswers") way.unheardSince = undefined;
+    if (message.type !== "voteAnswers") return;
+    for (const { tag, verdict, host } of message.answers) {
       if (verdict === "retry") {
-        this.#firstFailsVotes ||= onFirst;
-        if (vote && !this.#connection.secondOpen) this.#markLate(vote);
-      } else if (verdict === "rate_limited") {
-        if (vote) vote.state = "limited";
-      } else {
-        if (onFirst) this.#firstFailsVotes = false;
+        this.#markFailing(way);
+      } else if (verdict !== "rate_limited") {
+        const vote = this.#votes.get(tag);
+        way.fails = false;
         this.#votes.delete(tag);
-        if ((!this.#run || !onFirst) && !this.#wantsSecond()) this.#connection.succeed();
+        if ((!this.#run || way === this.#ways.second) && !this.#wantsSecond()) this.#connection.succeed();
         vote?.resolve({ id: vote.id, verdict, host });
       }
     }

@@ -41,6 +41,13 @@ struct Terms {
 struct Ready {
   static constexpr uint8_t kType = 5;
 };
+// The edge has heard from the client since the last one. It goes just before the next Segment or Hold, or any
+// message to a host.
+struct Receipt {
+  static constexpr uint8_t kType = 6;
+  // The messages that it has read on this connection. It wraps.
+  uint16_t read = 0;
+};
 
 // From a viewer.
 

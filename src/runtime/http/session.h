@@ -58,6 +58,8 @@ class Session {
   virtual ~Session() = default;
   // One whole binary message. If this throws Refusal, the transport says Goodbye and closes.
   virtual void on_message(std::string_view message) = 0;
+  // Bytes have come that complete no message.
+  virtual void on_part() {}
   // The largest message to accept now.
   virtual size_t max_message_bytes() const = 0;
 };

@@ -77,7 +77,9 @@ class WebSocket : public Connection, public Socket {
     std::string pong;
     try {
       while (open()) {
+        const bool any = !bytes.empty();
         const auto message = reader_.next(bytes, session_->max_message_bytes());
+        if (!message && any) session_->on_part();
         if (!message) break;
         if (message->opcode == Opcode::binary) session_->on_message(message->payload);
         if (message->opcode == Opcode::ping) pong = control_frame(Opcode::pong, message->payload);

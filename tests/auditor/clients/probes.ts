@@ -32,7 +32,7 @@ export function askSocket(session: Session, edge: Edge, path: string, token: str
         for (const each of sent) link.send(each);
       },
       message: (type, reader) => {
-        if (type === Type.ready || type === Type.hold || type === Type.segment) return;
+        if ([Type.ready, Type.receipt, Type.hold, Type.segment].includes(type)) return;
         const got = describe(type, reader);
         // A Switch behind a refused Join only shares its fate.
         if (got === "not_watching" && left > 1) return;

@@ -1,0 +1,88 @@
+#include "client/rota.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace duelcast::client {
+namespace {
+
+// The longest wait after a failure starts here, and doubles with each one in a row.
+constexpr Duration kFirstRest = 30ms;
+// Attempts are no further apart than this, so that the end of an interruption is soon noticed.
+constexpr Duration kLongestRest = 1s;
+// A crowd that live edges have turned away would otherwise take half their CPU for being turned away again.
+constexpr Duration kLongestWaitIfFull = 8s;
+// The time that an attempt has before another edge is tried. It doubles with each attempt in a row.
+constexpr Duration kFirstTurn = 400ms;
+// TCP resends a lost SYN after 1 s, and on older systems only after 2 s more.
+constexpr Duration kLongestTurn = 2s;
+// The close waits for a voter to go round its edges at this pace.
+constexpr Duration kSteadyTurn = 600ms;
+// Every so many turns is a usual one, or a path that has become slower would never connect. It is prime, and
+// more than a list of edges, so each edge gets such a turn.
+constexpr uint32_t kUsualTurnEvery = 7;
+
+}  // namespace
+
+void Rota::prefer(std::vector<EdgeNumber> named) {
+  if (named.empty()) return;
+  round_.assign(named.rbegin(), named.rend());
+  std::erase_if(named, [this](EdgeNumber edge) { return std::ranges::count(*edges_, edge) > 0; });
+  if (named.empty()) return;
+  named.insert(named.end(), edges_->begin(), edges_->end());
+  edges_ = std::make_shared<const std::vector<EdgeNumber>>(std::move(named));
+}
+
+std::optional<EdgeNumber> Rota::next(EdgeNumber last, std::optional<EdgeNumber> busy) {
+  std::erase(round_, busy);
+  if (round_.empty()) {
+    round_ = *edges_;
+    std::erase(round_, busy);
+    // Unsigned differences wrap, which makes the edges a ring that starts behind `last`.
+    std::ranges::sort(round_, {}, [&](EdgeNumber edge) { return mix64(seed_, edge) - mix64(seed_, last); });
+  }
+  if (round_.empty()) return std::nullopt;
+  const EdgeNumber edge = round_.back();
+  round_.pop_back();
+  return edge;
+}
+
+void Rota::dialled(Time now) {
+  ++attempts_;
+  turn_ = std::max(turn_, kFirstTurn);
+  const Duration turn = std::max(kFirstTurn, jittered(std::min(turn_, kLongestTurn)));
+  const Duration handshake = handshake_.value_or(0s);
+  wait(now, std::max(turn + handshake, rest_), kFirstTurn + handshake);
+}
+
+void Rota::opened(Time now, Duration handshake) {
+  handshake_ = std::min(handshake_.value_or(kAttemptLife), handshake);
+  wait(now, std::max(kFirstTurn, jittered(turn_)), kFirstTurn);
+}
+
+void Rota::failed(Time now, bool overloaded) {
+  rest_ = std::max(rest_, std::clamp(2 * rest_, kFirstRest, overloaded ? kLongestWaitIfFull : kLongestRest));
+  wait(now, jittered(rest_), 0s);
+}
+
+void Rota::lengthen_turns(bool it_opened) {
+  turn_ = std::min(2 * turn_, it_opened ? kLongestWaitIfFull : kLongestTurn);
+}
+
+void Rota::forget_failures() {
+  rest_ = turn_ = {};
+  attempts_ = 0;
+  if (round_.capacity() > 0) round_ = std::vector<EdgeNumber>();
+}
+
+void Rota::wait(Time now, Duration usual, Duration least) {
+  set_due(now + usual);
+  if (attempts_ % kUsualTurnEvery != 0) steady_due_ = std::min(due_, now + std::max(kSteadyTurn, least));
+}
+
+Duration Rota::jittered(Duration longest) {
+  return longest - Duration(mix64(~seed_, ++draws_) % (longest.count() / 2 + 1));
+}
+
+}  // namespace duelcast::client

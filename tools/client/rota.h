@@ -1,0 +1,67 @@
+// Which edge a client tries next, and when.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace duelcast::client {
+
+// The owner's number for an edge's address.
+using EdgeNumber = uint32_t;
+// The best first, and never empty. Many clients may share one list.
+using Edges = std::shared_ptr<const std::vector<EdgeNumber>>;
+
+class Rota {
+ public:
+  // A dead edge and a long path look alike, so with nothing open the older attempt is kept. This is enough
+  // for a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
+  static constexpr Duration kAttemptLife = 4s;
+
+  // `seed` spreads the clients of a lost edge over the others.
+  Rota(Edges edges, uint64_t seed) : edges_(std::move(edges)), seed_(seed) {}
+
+  EdgeNumber best() const { return edges_->front(); }
+  const Edges& edges() const { return edges_; }
+  void set_edges(Edges edges) { edges_ = std::move(edges); }
+  // These are tried next, in this order, and stay known.
+  void prefer(std::vector<EdgeNumber> named);
+  // The order is random, but the same in every round, and ends with `last`. It passes over `busy`, since a
+  // browser would queue a second handshake with one edge behind the first.
+  std::optional<EdgeNumber> next(EdgeNumber last, std::optional<EdgeNumber> busy);
+
+  // When the next attempt is due. A client with a deadline takes `steady` turns, and does not back off.
+  Time due(bool steady) const { return steady ? steady_due_ : due_; }
+  void set_due(Time due) { steady_due_ = due_ = due; }
+  // Each of these sets it.
+  void dialled(Time now);
+  void opened(Time now, Duration handshake);
+  void failed(Time now, bool overloaded);
+  // The last attempt has had its turn.
+  void lengthen_turns(bool it_opened);
+  void forget_failures();
+  void forget_path() { handshake_.reset(); }
+
+ private:
+  void wait(Time now, Duration usual, Duration least);
+  Duration jittered(Duration longest);
+
+  Edges edges_;
+  // The edges that are left to try in this round, the next one last.
+  std::vector<EdgeNumber> round_;
+  uint64_t seed_;
+  Time due_ = kNever;
+  Time steady_due_ = kNever;
+  // The longest wait after the last failure, or zero if an edge has served since.
+  Duration rest_{};
+  // The longest that the newest attempt has before it is replaced, or zero likewise.
+  Duration turn_{};
+  // The least that a connection has taken to open on this path.
+  std::optional<Duration> handshake_;
+  uint32_t attempts_ = 0;
+  uint32_t draws_ = 0;
+};
+
+}  // namespace duelcast::client
