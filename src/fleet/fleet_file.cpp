@@ -38,8 +38,11 @@ Secrets Secrets::generate() { return {new_secret(), {{new_secret()}, {{"key1", n
 FleetPtr FleetFile::fleet() const {
   std::vector<Member> members;
   members.reserve(nodes.size());
-  for (const NodeEntry& node : nodes)
-    members.emplace_back(node.member).machine = node.machine.empty() ? node.address : node.machine;
+  for (const NodeEntry& node : nodes) {
+    Member& member = members.emplace_back(node.member);
+    member.machine = node.machine.empty() ? node.address : node.machine;
+    member.address = node.address;
+  }
   return std::make_shared<Fleet>(members, cells, settings);
 }
 

@@ -57,7 +57,7 @@ TEST(Fuzz, ADamagedLogFileGivesOnlyRecordsThatWereWritten) {
     const raft::FileRecords parsed = raft::parse("wal", Bytes(input));
     for (const raft::Record& record : parsed.records)
       EXPECT_THAT(written, testing::Contains(wire::encode(record)));
-    if (parsed.unreadable_bytes > 0) throw Refusal(Code::malformed, "damaged");
+    if (parsed.damaged || parsed.torn) throw Refusal(Code::malformed, "damaged");
   });
 }
 

@@ -185,9 +185,12 @@ TEST(Damage, AFlippedBitInTheLogOrASnapshotIsReportedAndRepaired) {
     const NodeId damaged = rig.members[seed % 3];
     rig.sim.crash(damaged);
     ASSERT_TRUE(rig.disks[damaged].flip_bit(rig.sim.rng(), seed % 2 == 0 ? "wal-" : "snapshot-"));
-    EXPECT_THAT(describe_logs(rig.disks[damaged]), HasSubstr("torn or damaged"));
+    // The last mark is never synced, so a flip there looks like a torn write. It costs no entry.
+    const std::string text = describe_logs(rig.disks[damaged]);
+    const bool in_last_mark = text.find("torn write") != std::string::npos;
+    EXPECT_THAT(text, HasSubstr(in_last_mark ? "up to index 71" : "is damaged"));
     rig.start(damaged);
-    EXPECT_EQ(rig.metric(damaged, "log_damaged_files_total"), 1);
+    EXPECT_EQ(rig.metric(damaged, "log_damaged_files_total"), in_last_mark ? 0 : 1);
     ASSERT_TRUE(rig.converges());
     EXPECT_EQ(rig.recorder(damaged).count(), 70U);
   }
@@ -229,13 +232,13 @@ TEST(Formats, AFolderOfAnotherVersionOrShapeIsRefusedWithTheReason) {
   EXPECT_THAT([&] { rig.restart_with(only, wider.disks.at(only)); },
               ThrowsMessage<Refusal>(HasSubstr("with 2 logs")));
 
-  const std::string head = wire::encode(uint8_t{0}, uint16_t{2});
+  const std::string head = wire::encode(uint8_t{0}, uint16_t{raft::kStorageVersion + 1});
   const auto checksum = std::bit_cast<std::array<uint32_t, 2>>(hash64("", hash64(head)));
   SimDisk future;
   future.append("wal-000000000001",
                 std::array{Bytes(wire::encode(checksum, uint32_t{3}, uint32_t{0}) + head)});
   EXPECT_THAT([&] { rig.restart_with(only, future); },
-              ThrowsMessage<Refusal>(HasSubstr("storage version 2")));
+              ThrowsMessage<Refusal>(HasSubstr("storage version 3")));
 }
 
 TEST(Formats, InspectingListsTheEntries) {

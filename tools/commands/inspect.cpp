@@ -10,6 +10,7 @@
 #include "contracts/model/segment.h"
 #include "contracts/protocol/battle_json.h"
 #include "runtime/log/folder_disk.h"
+#include "runtime/log/recovery.h"
 
 namespace duelcast {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 struct InspectOptions {
   std::filesystem::path path;
   bool all = false;
+  bool accept_loss = false;
 };
 
 void print_header(const Segment& segment) {
@@ -71,7 +73,8 @@ void print_segment(const Bytes& bytes, bool all) {
 
 void inspect(const InspectOptions& options) {
   if (is_directory(options.path)) {
-    FolderDisk disk(options.path, FolderDisk::Access::look);
+    FolderDisk disk(options.path, options.accept_loss ? FolderDisk::Access::own : FolderDisk::Access::look);
+    if (options.accept_loss) fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
     fmt::print("{}", describe_logs(disk, options.all));
     return;
   }
@@ -91,6 +94,8 @@ void add_inspect(CLI::App& app) {
   auto options = std::make_shared<InspectOptions>();
   command.add_option("path", options->path, "The file or folder")->required();
   command.add_flag("--all", options->all, "List every frame, or every log entry");
+  command.add_flag("--accept-loss", options->accept_loss,
+                   "Let a stopped node go on without the entries that its damaged disk has lost");
   command.callback([options] { inspect(*options); });
 }
 

@@ -38,6 +38,8 @@ struct Member {
   std::string machine;
   // Machines that may lose their power or network together. Every member has one, or none has.
   std::string zone;
+  // Only tells a machine from a successor of the same name.
+  std::string address;
 
   NodeId id() const { return node_id(name); }
 };

@@ -13,6 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The page cache loses this much to a bad sector.
+constexpr size_t kPageBytes = 4096;
+
 ssize_t checked(ssize_t result, const char* action, const fs::path& path) {
   if (result >= 0) return result;
   const int error = errno;
@@ -29,22 +32,33 @@ class FolderDisk::OpenFile {
         descriptor_(checked(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
-  ~OpenFile() { ::close(descriptor_); }
+  ~OpenFile() {
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
 
   void lock() const {
     checked(::flock(descriptor_, LOCK_EX | LOCK_NB), "share with another running node the folder", path_);
   }
   void sync() const { checked(::fsync(descriptor_), "sync", path_); }
-  void sync_data() const { checked(::fdatasync(descriptor_), "sync", path_); }
+  // FUSE and network file systems may report a failure only at the close.
+  void sync_and_close() {
+    checked(::fdatasync(descriptor_), "sync", path_);
+    checked(::close(std::exchange(descriptor_, -1)), "close", path_);
+  }
 
   std::string read() const {
     std::string bytes(fs::file_size(path_), '\0');
-    size_t size = 0;
-    while (const size_t got =
-               checked(::read(descriptor_, bytes.data() + size, bytes.size() - size), "read", path_)) {
-      size += got;
+    for (size_t done = 0, step = bytes.size(); done < bytes.size();) {
+      const size_t wanted = std::min(step, bytes.size() - done);
+      const ssize_t got = ::pread(descriptor_, bytes.data() + done, wanted, static_cast<off_t>(done));
+      if (got == 0) bytes.resize(done);
+      if (got >= 0 || !is_damage(errno)) {
+        done += checked(got, "read", path_);
+      } else if (std::exchange(step, kPageBytes) <= kPageBytes) {
+        std::fill_n(bytes.data() + done, wanted, '\0');
+        done += wanted;
+      }
     }
-    bytes.resize(size);
     return bytes;
   }
 
@@ -87,11 +101,14 @@ void FolderDisk::append(const std::string& name, std::span<const Bytes> pieces) 
   std::vector<iovec> vectors;
   vectors.reserve(pieces.size());
   for (const Bytes& piece : pieces) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
-  OpenFile(path_ / name, O_WRONLY | O_APPEND | O_CREAT).write(vectors);
+  auto file = take_writer(name, O_CREAT);
+  file->write(vectors);
+  const std::scoped_lock lock(mutex_);
+  writers_[name] = std::move(file);
 }
 
 void FolderDisk::sync(const std::string& name) {
-  OpenFile(path_ / name, O_WRONLY).sync_data();
+  take_writer(name, 0)->sync_and_close();
   if (is_durable(name)) return;
   folder_->sync();
   const std::scoped_lock lock(mutex_);
@@ -99,12 +116,14 @@ void FolderDisk::sync(const std::string& name) {
 }
 
 void FolderDisk::truncate(const std::string& name, size_t size) {
+  append(name, {});
   fs::resize_file(path_ / name, size);
   sync(name);
 }
 
 void FolderDisk::rename(const std::string& from, const std::string& to) {
   forget(from);
+  forget(to);
   fs::rename(path_ / from, path_ / to);
   folder_->sync();
 }
@@ -112,6 +131,14 @@ void FolderDisk::rename(const std::string& from, const std::string& to) {
 void FolderDisk::remove(const std::string& name) {
   forget(name);
   if (fs::remove(path_ / name)) folder_->sync();
+}
+
+std::unique_ptr<FolderDisk::OpenFile> FolderDisk::take_writer(const std::string& name, int flags) {
+  std::unique_lock lock(mutex_);
+  auto kept = writers_.extract(name);
+  lock.unlock();
+  return kept ? std::move(kept.mapped())
+              : std::make_unique<OpenFile>(path_ / name, O_WRONLY | O_APPEND | flags);
 }
 
 bool FolderDisk::is_durable(const std::string& name) {
@@ -122,6 +149,7 @@ bool FolderDisk::is_durable(const std::string& name) {
 void FolderDisk::forget(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   durable_names_.erase(name);
+  writers_.erase(name);
 }
 
 }  // namespace duelcast

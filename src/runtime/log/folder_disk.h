@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -31,6 +32,8 @@ class FolderDisk : public Disk {
  private:
   class OpenFile;
 
+  // The descriptor that has written to the file since its last sync, or else a new one.
+  std::unique_ptr<OpenFile> take_writer(const std::string& name, int flags);
   bool is_durable(const std::string& name);
   void forget(const std::string& name);
 
@@ -38,6 +41,8 @@ class FolderDisk : public Disk {
   std::unique_ptr<OpenFile> folder_;
   // Syncing these files again needs no sync of the folder.
   std::set<std::string> durable_names_;
+  // A failed write-back is reported only to a descriptor that was open, so each stays open until its sync.
+  std::map<std::string, std::unique_ptr<OpenFile>> writers_;
   std::mutex mutex_;
 };
 

@@ -21,14 +21,17 @@ class CellMember {
 
  private:
   Peer* find_peer(NodeId id);
-  // Null unless the sender is a member in this epoch.
-  Peer* admit(NodeId from, Epoch epoch, bool from_leader);
+  // Whether the sender is of this cell, with its epoch and its members.
+  bool admit(Peer& peer, Epoch epoch, bool from_leader);
   bool all_are_empty_or_in(Epoch epoch) const;
   template <class Message>
   void route(Peer& from, Message message);
+  template <class Message>
+  void on_flow(NodeId from, Message message);
   void on_pulse(NodeId from, const Pulse& pulse);
   void tick();
   void work();
+  void replicate(Peer& peer);
   void spread_leaders();
   void send_pulses();
   void consider_snapshots();
@@ -39,12 +42,11 @@ class CellMember {
   Timer tick_{node_, [this] { tick(); }};
   Wal wal_;
   Context context_;
+  const uint32_t seats_;
   Founding founding_;
   std::deque<Log> logs_;
   bool started_ = false;
   bool pulse_due_ = false;
-  // Rotates, so that no log always has the first claim on a full link.
-  size_t first_log_ = 0;
   Time next_handover_;
   absl::btree_set<NodeId> watchers_;
   CellNews news_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
+#include "runtime/log/thaw.h"
 
 namespace duelcast::raft {
 namespace {
@@ -24,11 +25,45 @@ std::optional<uint64_t> number_after(std::string_view prefix, std::string_view n
   return number;
 }
 
-void check_version(const std::string& name, std::string_view first_head) {
+struct Framed {
+  std::string_view head;
+  Bytes body;
+
+  size_t size() const { return sizeof(Prefix) + head.size() + body.size(); }
+};
+
+std::optional<Framed> framed_at(const Bytes& file, size_t offset) {
+  const std::string_view rest = file.view().substr(offset);
+  if (rest.size() < sizeof(Prefix)) return {};
+  const auto prefix = wire::decode<Prefix>(rest);
+  if (sizeof(Prefix) + prefix.head_size + prefix.body_size > rest.size()) return {};
+  Framed framed{rest.substr(sizeof(Prefix), prefix.head_size),
+                file.slice(offset + sizeof(Prefix) + prefix.head_size, prefix.body_size)};
+  if (checksum(framed.head, framed.body.view()) != prefix.checksum) return {};
+  return framed;
+}
+
+// The size of the file if there is none.
+size_t next_mark(const Bytes& file, size_t from) {
+  static const std::string start = wire::encode(uint32_t{0}, decltype(Record::head)(MarkHead{})).substr(0, 5);
+  constexpr size_t kStartAt = offsetof(Prefix, body_size);
+  const std::string_view bytes = file.view();
+  for (size_t found = from + kStartAt; (found = bytes.find(start, found)) != std::string_view::npos;
+       ++found) {
+    const size_t offset = found - kStartAt;
+    if (bytes.substr(found + start.size()).starts_with(wire::encode(uint64_t{offset})) &&
+        framed_at(file, offset))
+      return offset;
+  }
+  return file.size();
+}
+
+uint16_t version_of(const std::string& name, std::string_view first_head) {
   const uint16_t version = wire::decode<std::pair<uint8_t, uint16_t>>(first_head).second;
-  if (version == kStorageVersion) return;
-  throw Refusal(Code::unsupported, fmt::format("{} has storage version {}, and this build reads version {}",
-                                               name, version, kStorageVersion));
+  if (version == kStorageVersion || version == frozen::log1::kVersion) return version;
+  throw Refusal(Code::unsupported,
+                fmt::format("{} has storage version {}, and this build reads up to version {}", name, version,
+                            kStorageVersion));
 }
 
 }  // namespace
@@ -49,19 +84,21 @@ std::vector<Bytes> frame(std::span<const Record> records) {
 
 FileRecords parse(const std::string& name, const Bytes& file) {
   FileRecords parsed;
-  Bytes rest = file;
-  while (rest.size() >= sizeof(Prefix)) {
-    const auto prefix = wire::decode<Prefix>(rest.view());
-    const size_t size = sizeof(Prefix) + prefix.head_size + prefix.body_size;
-    if (size > rest.size()) break;
-    const std::string_view head = rest.view().substr(sizeof(Prefix), prefix.head_size);
-    Bytes body = rest.slice(sizeof(Prefix) + prefix.head_size, prefix.body_size);
-    if (checksum(head, body.view()) != prefix.checksum) break;
-    if (parsed.records.empty()) check_version(name, head);
-    parsed.records.push_back({wire::decode<decltype(Record::head)>(head), std::move(body)});
-    rest = rest.slice(size);
+  uint16_t version = kStorageVersion;
+  for (size_t offset = 0; offset < file.size();) {
+    auto framed = framed_at(file, offset);
+    if (!framed) {
+      offset = next_mark(file, offset);
+      (offset == file.size() ? parsed.torn : parsed.damaged) = true;
+      continue;
+    }
+    if (offset == 0) version = version_of(name, framed->head);
+    offset += framed->size();
+    parsed.records.push_back(
+        version == kStorageVersion
+            ? Record{wire::decode<decltype(Record::head)>(framed->head), std::move(framed->body)}
+            : thaw(wire::decode<frozen::log1::Head>(framed->head), std::move(framed->body)));
   }
-  parsed.unreadable_bytes = rest.size();
   return parsed;
 }
 

@@ -1,7 +1,8 @@
-// Reads a data folder back into memory, changing nothing.
+// Reads a data folder back into memory.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "runtime/log/entries.h"
 #include "runtime/log/records.h"
@@ -21,21 +22,31 @@ struct StoredLog {
   Ballot ballot;
   std::optional<Snapshot> snapshot;
   Entries entries;
+  // Where the log is known to have ended. That lies beyond its entries if the disk has lost some.
+  Position reached;
+  // The entries that lie beyond such a loss, by the position of the one before each.
+  std::map<Position, Entry> strays;
+
+  bool damaged() const { return reached > entries.last(); }
 };
 
 struct Stored {
-  // Its epoch is 0 if the disk is empty.
+  // Its epoch is 0 if the disk is empty, and its cell is 0 if no file's head can be read.
   FileHead head;
   std::vector<StoredLog> logs;
   std::vector<WalFile> files;
   // The bytes of the last of them, whose end may never have been synced.
   Bytes last_file;
-  // The bytes that could not be read, for each file that has any.
-  std::map<std::string, size_t> unreadable;
+  // The files in which something that was saved cannot be read, and those that end in a torn write.
+  std::set<std::string> damaged;
+  std::set<std::string> torn;
 };
 
-// Damage only makes the result older, which the restart rules allow for. Throws Refusal if the files are of
-// another version or of several cells.
+// Changes nothing. Damage makes the result older, which the restart rules allow for. Throws Refusal if the
+// files are of a later version or of several cells.
 Stored recover(Disk& disk);
+
+// Has the folder forget that its logs have lost entries, and returns how many logs had.
+size_t accept_loss(Disk& disk);
 
 }  // namespace duelcast::raft

@@ -61,7 +61,8 @@ struct LogStatus {
 class Replica : public Part {
  public:
   // One machine for each log of the node's cell. Nothing calls them before the constructor has returned.
-  // Throws Refusal if the disk belongs to another cell or version, and std::system_error if it is unreadable.
+  // Throws Refusal if the disk is of another cell, other members or a later version, and std::system_error if
+  // the folder cannot be read.
   Replica(Node& node, Disk& disk, std::vector<Machine*> machines);
   ~Replica() override;
 

@@ -9,8 +9,11 @@ namespace duelcast::raft {
 struct Wal::Batch {
   std::vector<Record> records;
   std::string file;
+  // The size of the file, and how much of that a sync has covered.
   size_t offset = 0;
-  size_t bytes = 0;
+  size_t synced = 0;
+  MarkHead mark;
+  size_t mark_bytes = 0;
   // The last file of the process before. What was read of it may exist only in the page cache, and a sync
   // that once failed there will now succeed without saving it, so it is written again.
   std::string inherited_file;
@@ -23,12 +26,20 @@ struct Wal::Batch {
     if (failed) {
       // After a failed sync the file may hold anything, so syncing again would prove nothing.
       disk.append(file, {});
-      disk.truncate(file, offset);
+      disk.truncate(file, synced);
+      offset = synced;
     }
-    const std::vector<Bytes> pieces = frame(records);
-    disk.append(file, pieces);
+    mark.offset = offset + append(disk, records);
     disk.sync(file);
+    mark_bytes = append(disk, std::array{Record{mark}});
+  }
+
+  size_t append(Disk& disk, std::span<const Record> some) const {
+    const std::vector<Bytes> pieces = frame(some);
+    disk.append(file, pieces);
+    size_t bytes = 0;
     for (const Bytes& piece : pieces) bytes += piece.size();
+    return bytes;
   }
 };
 
@@ -42,6 +53,8 @@ Wal::Wal(Node& node, Disk& disk, const Stored& stored, std::function<void()> cha
   for (const StoredLog& log : stored.logs) {
     ballots_.push_back(log.ballot);
     covered_.push_back(log.entries.base());
+    written_ends_.push_back(log.entries.last());
+    lost_ends_.push_back(log.damaged() ? log.reached : Position{});
   }
   node.metrics().gauge("log_disk_bytes", "Size of the write-ahead files.", [this] { return bytes(); });
   node.metrics().gauge("log_unwritten_bytes", "Entries that wait for the next group commit.",
@@ -58,6 +71,7 @@ Ticket Wal::write(LogNumber log, Ballot ballot) {
 
 Ticket Wal::write(LogNumber log, Position previous, const Entry& entry) {
   waiting_.push_back({EntryHead{log, previous, entry.term, entry.kind}, entry.data});
+  written_ends_[log] = {entry.term, previous.index + 1};
   waiting_bytes_ += sizeof(Record) + entry.data.size();
   return next_ticket_;
 }
@@ -74,6 +88,10 @@ void Wal::flush() {
   WalFile& file = files_.back();
   batch_->file = wal_name(file.number);
   batch_->offset = file.bytes;
+  batch_->synced = file.bytes - mark_bytes_;
+  batch_->mark.epoch = head_.epoch;
+  batch_->mark.reached.reserve(head_.logs);
+  for (LogNumber log = 0; log < head_.logs; ++log) batch_->mark.reached.push_back(reached(log));
   for (Record& record : waiting_) {
     if (const auto* entry = std::get_if<EntryHead>(&record.head)) file.note(*entry);
     batch_->records.push_back(std::move(record));
@@ -87,6 +105,7 @@ void Wal::flush() {
 // Each file repeats the ballots, so that only entries keep an older one alive.
 void Wal::start_file(Batch& batch) {
   files_.push_back({files_.empty() ? 1 : files_.back().number + 1});
+  mark_bytes_ = 0;
   batch.records.push_back({head_});
   for (LogNumber log = 0; log < head_.logs; ++log) batch.records.push_back({BallotHead{log, ballots_[log]}});
 }
@@ -104,8 +123,9 @@ void Wal::finish_batch(const std::string& error) {
   if (error.empty()) {
     ++saved_;
     ++syncs_;
-    written_ += batch_->bytes;
-    files_.back().bytes += batch_->bytes;
+    mark_bytes_ = batch_->mark_bytes;
+    files_.back().bytes = batch_->mark.offset + mark_bytes_;
+    written_ += files_.back().bytes - batch_->offset;
     batch_.reset();
     if (std::exchange(newest_saved_file_, files_.back().number) != files_.back().number)
       remove_covered_files();
@@ -118,6 +138,7 @@ void Wal::finish_batch(const std::string& error) {
 
 void Wal::cover(LogNumber log, Position last) {
   covered_[log] = last;
+  if (last.index > written_ends_[log].index) written_ends_[log] = last;
   remove_covered_files();
 }
 

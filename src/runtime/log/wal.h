@@ -24,6 +24,11 @@ class Wal {
   bool works() const { return error_.empty() && waiting_bytes_ < kMaxWaitingBytes; }
   std::string trouble() const { return error_.empty() ? "it is too slow" : error_; }
 
+  // Where the log ends, or ended before the disk lost entries of it. Each sync leaves a mark that says so.
+  Position reached(LogNumber log) const { return std::max(written_ends_[log], lost_ends_[log]); }
+  // The log has all that was committed, whatever the disk has lost.
+  void forget_loss(LogNumber log) { lost_ends_[log] = {}; }
+
   // The log has a saved snapshot that reaches this far.
   void cover(LogNumber log, Position last);
   bool holds_oldest_file(LogNumber log) const;
@@ -46,7 +51,11 @@ class Wal {
   FileHead head_;
   std::vector<Ballot> ballots_;
   std::vector<Position> covered_;
+  std::vector<Position> written_ends_;
+  std::vector<Position> lost_ends_;
   std::vector<WalFile> files_;
+  // The mark at the end of the newest file, which no sync has covered yet.
+  size_t mark_bytes_ = 0;
   Bytes inherited_;
   // Files from this number on are still in use, whatever their entries.
   uint64_t newest_saved_file_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <span>
 #include <string>
 #include <vector>
@@ -7,6 +8,11 @@
 #include "base/bytes.h"
 
 namespace duelcast {
+
+// Whether a failed read, by its errno, blames the medium and not the folder's rights or the process.
+inline bool is_damage(int error) {
+  return error == EIO || error == EUCLEAN || error == EBADMSG || error == ENODATA || error == EILSEQ;
+}
 
 // One node's folder of files. Calls block, so after start-up they belong in World::work jobs. Different
 // threads may use different files at once. Failures throw std::system_error.
@@ -16,6 +22,7 @@ class Disk {
 
   // In name order.
   virtual std::vector<std::string> list() = 0;
+  // Sectors that cannot be read come as zeros.
   virtual Bytes read(const std::string& name) = 0;
   // Creates the file if need be. A crash may lose or tear whatever was appended since the last sync.
   virtual void append(const std::string& name, std::span<const Bytes> pieces) = 0;

@@ -1,0 +1,113 @@
+// Who may vote and confirm entries. spec/roll.pml models these rules.
+//
+// A process counts only under the admission that the counter's own roll has for its seat, and names that
+// admission only once it is committed. So an admission takes the seat from its former holder at once, and
+// gives it to the next only when no majority can overlook that.
+#include "runtime/log/log.h"
+
+namespace duelcast::raft {
+
+Position Log::admitted() const {
+  return entries_.roll().counts(node_.id(), admission_) && context_.wal.saved(admission_ticket_) ? admission_
+                                                                                                 : Position{};
+}
+
+Standing Log::standing() const {
+  return {.last = entries_.last(),
+          .admitted = admitted(),
+          .tenure = ballot_.tenure,
+          .reached = context_.wal.reached(number_)};
+}
+
+void Log::note_admission() {
+  const Roll::Seat seat = entries_.roll().seat_of(node_.id());
+  const bool named = seat.holder.nonce == context_.nonce;
+  if (named && seat.given != admission_ && seat.given.index <= std::min(commit_, synced_)) {
+    admission_ = seat.given;
+    ballot_.tenure = admission_.index;
+    admission_ticket_ = context_.wal.write(number_, ballot_);
+    context_.wal.forget_loss(number_);
+    strays_.clear();
+  }
+  const bool votes = voter();
+  ack_due_ = ack_due_ || std::exchange(told_voter_, votes) != votes;
+  caught_up_ = caught_up_ && named;
+}
+
+bool Log::kept_out(const Peer& peer) const {
+  return entries_.roll().outlived(peer.machine, standings_[peer.number].tenure);
+}
+
+bool Log::elected_by_majority() const {
+  const size_t others = std::ranges::count_if(context_.peers, [this](const Peer& peer) {
+    const Grant& grant = grants_[peer.number];
+    return grant.standing && entries_.roll().counts(peer.id, grant.standing->admitted);
+  });
+  return voter() && 1 + others >= context_.majority();
+}
+
+// All members hold all that was committed, unless a successor took over from one of them, or too many disks
+// have lost something.
+bool Log::elected_by_all() const {
+  std::vector<Standing> all{standing()};
+  if (kept_out()) return false;
+  for (const Grant& grant : grants_) {
+    if (!grant.standing || entries_.roll().outlived(grant.machine, grant.standing->tenure)) return false;
+    all.push_back(*grant.standing);
+  }
+  return !too_damaged(all);
+}
+
+bool Log::too_damaged(std::span<const Standing> all) const {
+  const auto lost_more = [this](const Standing& member) { return member.reached > entries_.last(); };
+  const auto unsound = [&](const Standing& member) { return lost_more(member) || member.tenure == 0; };
+  return std::ranges::any_of(all, lost_more) &&
+         static_cast<size_t>(std::ranges::count_if(all, unsound)) >= context_.majority();
+}
+
+bool Log::too_damaged() const {
+  std::vector<Standing> all{standing()};
+  for (const Standing& other : standings_) {
+    // Only the member with the longest log can tell.
+    if (other.last > entries_.last()) return false;
+    all.push_back(other);
+  }
+  return too_damaged(all);
+}
+
+// Those who count keep their seats, so that a member that fails before the commit takes no votes with it.
+std::vector<Admission> Log::admitted_by_all() const {
+  std::vector<Admission> members;
+  if (!voter()) members.push_back({node_.id(), context_.nonce, context_.machine});
+  for (const Peer& peer : context_.peers) {
+    const Grant& grant = grants_[peer.number];
+    if (!entries_.roll().counts(peer.id, grant.standing->admitted))
+      members.push_back({peer.id, grant.nonce, grant.machine});
+  }
+  return members;
+}
+
+void Log::append_admissions(Kind kind, const std::vector<Admission>& members) {
+  append({term(), kind, Bytes(wire::encode(members))}, node_.now());
+}
+
+// An admission that cannot commit would only unseat a holder who may yet return.
+void Log::offer_seat(const Peer& peer) {
+  const size_t others = std::ranges::count_if(context_.peers, [&](const Peer& other) {
+    return &other != &peer && confirms(other) && context_.takes_part(other);
+  });
+  if (voter() && 1 + others >= context_.majority())
+    append_admissions(Kind::rejoin, {{peer.id, peer.nonce, peer.machine}});
+}
+
+// Its memory went back with its disk, as in a VM that was reverted, so its nonce no longer tells.
+void Log::unseat(const Peer& peer) {
+  append_admissions(Kind::rejoin, {{peer.id, peer.nonce, peer.machine}});
+  context_.count("log_unseated_total", "Members that had forgotten entries without a restart.");
+}
+
+bool Log::confirms(const Peer& peer) const {
+  return entries_.roll().counts(peer.id, progress_[peer.number].admitted);
+}
+
+}  // namespace duelcast::raft
