@@ -17,9 +17,6 @@ constexpr Duration kStartDeadline = 3s;
 // Until the battle's segment duration is known, the shortest one.
 constexpr Duration kFirstHold = 250ms;
 constexpr Duration kHoldSlack = 100ms;
-// A stage answers within this, also through an election. After it the edge goes quiet, so that the host tries
-// another.
-constexpr Duration kElection = 500ms;
 // A further chunk supersedes the oldest.
 constexpr size_t kMaxUnsaved = 4;
 constexpr int kBurstChunks = 16;
@@ -55,7 +52,7 @@ FeedHub::FeedHub(Node& own_node, Leaders& leaders)
   });
 }
 
-bool FeedHub::dry() const { return node.hearing().deaf() || answers.dry(node.now(), kElection); }
+bool FeedHub::dry() const { return node.hearing().deaf() || answers.dry(node.now(), deadline::kStageAnswer); }
 
 void FeedHub::resend(const LogId& shard) {
   for (const auto& [id, session] : sessions) {
@@ -109,7 +106,7 @@ void HostSession::await_answer() {
   hub_.answers.awaited(hub_.node.now());
 }
 
-bool HostSession::unanswered() const { return asked_ <= hub_.node.now() - kElection; }
+bool HostSession::unanswered() const { return asked_ <= hub_.node.now() - deadline::kStageAnswer; }
 
 void HostSession::supersede(const std::deque<Unsaved>::iterator& chunk) {
   ++hub_.chunks_superseded;

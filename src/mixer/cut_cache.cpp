@@ -101,9 +101,7 @@ void CutCache::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool live
 void CutCache::on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) {
   const auto found = battles_.find(battle);
   if (found == battles_.end()) return;
-  if (index && (code == Code::out_of_window || code == Code::ended))
-    return refuse(found->second, *index, code);
-  drop(battle, code);
+  index ? refuse(found->second, *index, code) : drop(battle, code);
 }
 
 void CutCache::drop(BattleId battle, Code code) {

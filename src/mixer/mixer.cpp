@@ -32,7 +32,8 @@ class Mixer::MixedStream : public Stream {
       mixer_.cuts_.get(rendition(), index,
                        [this, life = Life(life_), index](Code code, const MixInput& input) {
                          if (life.expired()) return;
-                         code == Code::ok ? mix(input) : out_of_window(index);
+                         if (code == Code::ok) return mix(input);
+                         code == Code::timeout ? lapsed(index) : out_of_window(index);
                        });
     }
   }
@@ -125,15 +126,18 @@ class Mixer::MixedStream : public Stream {
     using enum MixQueue::Urgency;
     const Index index = input.cut->header.index;
     // Were late pictures kept in the queue, a slow mixer would finish each just when it is too old to show.
-    const Time late = input.cut_at + std::max(head()->period(), deadline::kOldestPicture / 2);
+    const Time late = input.cut_at + std::max(head()->period(), deadline::kLatePicture);
     const auto urgency = rendition().layout.is_bridge() ? bridge
                          : std::exchange(cold_, false)  ? cold
                          : node_.now() < late           ? live
                                                         : backlog;
-    const auto still_wanted = [this, life = Life(life_), index, until = urgency == live ? late : kNever] {
+    const Time until = urgency == live      ? late
+                       : urgency == backlog ? node_.now() + deadline::kFetchLapse
+                                            : kNever;
+    const auto still_wanted = [this, life = Life(life_), index, until] {
       if (life.expired()) return false;
       const bool wanted = readers() > 0 && node_.now() < until;
-      if (!wanted) abandoned(index);
+      if (!wanted) lapsed(index);
       return wanted;
     };
     const Layout layout = rendition().layout;

@@ -25,11 +25,11 @@ ChunkCopier::ChunkCopier(Node& node, const Replica& replica, ChunkStore& store)
   });
 }
 
-void ChunkCopier::copy(LogNumber log, const Digest& digest, Bytes chunk, std::function<void()> taken) {
+void ChunkCopier::copy(LogNumber log, const Digest& digest, Bytes chunk, Done done) {
   backlog_ += chunk.size();
   budget_.earn(chunk.size() * store_.spares());
   store_.hold(digest, chunk);
-  copying_.push_back({log, {++last_number_, digest, std::move(chunk)}, std::move(taken)});
+  copying_.push_back({log, {++last_number_, digest, std::move(chunk)}, std::move(done), node_.now()});
   advance_.set_soon();
 }
 
@@ -58,19 +58,20 @@ void ChunkCopier::take(NodeId from, const ChunkHeld& held) {
 }
 
 void ChunkCopier::advance() {
-  for (; !copying_.empty() && done(copying_.front()); copying_.pop_front()) {
+  for (; !copying_.empty() && over(copying_.front()); copying_.pop_front()) {
     const Copying& copying = copying_.front();
     backlog_ -= copying.message.chunk.size();
-    if (copying.holders.count() >= store_.spares()) copying.taken();
+    if (replica_.leads(copying.log)) copying.done(copying.holders.count() >= store_.spares());
   }
   for (Copying& copying : copying_) {
-    if (!done(copying)) send(copying);
+    if (!over(copying)) send(copying);
   }
   if (!copying_.empty()) advance_.set_in(deadline::kLateMember / 2);
 }
 
-bool ChunkCopier::done(const Copying& copying) const {
-  return copying.holders.count() >= store_.spares() || !replica_.leads(copying.log);
+bool ChunkCopier::over(const Copying& copying) const {
+  const bool stale = copying.sent.none() && node_.now() >= copying.since + deadline::kStageAnswer;
+  return stale || copying.holders.count() >= store_.spares() || !replica_.leads(copying.log);
 }
 
 // Sending a chunk elsewhere adds nothing, so only a copy beyond the needed ones draws on the budget.

@@ -13,9 +13,11 @@ class ChunkCopier : public Part {
  public:
   ChunkCopier(Node& node, const Replica& replica, ChunkStore& store);
 
-  // Calls `taken` once they have the chunk, in the order of these calls, unless this node stops leading the
-  // log.
-  void copy(LogNumber log, const Digest& digest, Bytes chunk, std::function<void()> taken);
+  // Gets false for a chunk that waited here for so long that its host's next ones have overtaken it.
+  using Done = std::function<void(bool taken)>;
+
+  // Calls back once they have the chunk, in the order of these calls, unless this node stops leading the log.
+  void copy(LogNumber log, const Digest& digest, Bytes chunk, Done done);
   // The bytes of the chunks that are not taken yet.
   size_t backlog() const { return backlog_; }
 
@@ -25,7 +27,8 @@ class ChunkCopier : public Part {
   struct Copying {
     LogNumber log = 0;
     CopyChunk message;
-    std::function<void()> taken;
+    Done done;
+    Time since;
     ChunkStore::Members sent;
     ChunkStore::Members holders;
   };
@@ -33,7 +36,7 @@ class ChunkCopier : public Part {
   void take(NodeId from, CopyChunk copy);
   void take(NodeId from, const ChunkHeld& held);
   void advance();
-  bool done(const Copying& copying) const;
+  bool over(const Copying& copying) const;
   void send(Copying& copying);
 
   const Replica& replica_;

@@ -4,7 +4,7 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Window::Limits kWindow{.least_bytes = 256 << 10,
-                                 .first_bytes = 2 << 20,
+                                 .first_bytes = 512 << 10,
                                  .most_bytes = 16 << 20,
                                  .most_messages = 1024,
                                  .queue = deadline::kFlowQueue};
@@ -24,10 +24,12 @@ CutOutbox::CutOutbox(Node& node) : Part(node) {
   });
 }
 
-bool CutOutbox::admits(NodeId mixer, const BattleId& battle, const std::function<void()>& turn) {
+bool CutOutbox::admits(NodeId mixer, const BattleId& battle, Urgency urgency,
+                       const std::function<void()>& turn) {
   Way& way = mixers_[mixer];
-  if (way.window.open()) return true;
-  if (way.waiting.insert(battle).second) way.turns.emplace_back(battle, turn);
+  if (way.window.open() && (urgency == Urgency::live || way.live.order.empty())) return true;
+  Turns& turns = urgency == Urgency::live ? way.live : way.backlog;
+  if (turns.waiting.insert(battle).second) turns.order.emplace_back(battle, turn);
   return false;
 }
 
@@ -40,11 +42,13 @@ void CutOutbox::send(NodeId to, const CutReplies::Item& item) {
 }
 
 void CutOutbox::take_turns(Way& way) {
-  while (way.window.open() && !way.turns.empty()) {
-    const auto [battle, turn] = std::move(way.turns.front());
-    way.turns.pop_front();
-    way.waiting.erase(battle);
-    turn();
+  for (Turns* turns : {&way.live, &way.backlog}) {
+    while (way.window.open() && !turns->order.empty()) {
+      const auto [battle, turn] = std::move(turns->order.front());
+      turns->order.pop_front();
+      turns->waiting.erase(battle);
+      turn();
+    }
   }
 }
 

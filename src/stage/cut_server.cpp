@@ -64,8 +64,8 @@ CutServer::Follower* CutServer::follower_of(const BattleId& id, NodeId mixer) {
   return found != followers_.end() && found->second.contains(mixer) ? &found->second.at(mixer) : nullptr;
 }
 
-bool CutServer::admits(const BattleId& id, NodeId mixer) {
-  return services_.mixers.admits(mixer, id, [this, id, mixer] {
+bool CutServer::admits(const BattleId& id, NodeId mixer, CutOutbox::Urgency urgency) {
+  return services_.mixers.admits(mixer, id, urgency, [this, id, mixer] {
     if (Follower* follower = follower_of(id, mixer); follower != nullptr && reels_.contains(id))
       serve(id, mixer, *follower);
   });
@@ -73,7 +73,7 @@ bool CutServer::admits(const BattleId& id, NodeId mixer) {
 
 void CutServer::serve(const BattleId& id, NodeId mixer, Follower& follower) {
   send_cuts(id, mixer, follower);
-  for (const Fetch& fetch : std::exchange(follower.early, {})) take(mixer, fetch);
+  for (const auto& [fetch, came] : std::exchange(follower.early, {})) answer(mixer, fetch, came);
 }
 
 void CutServer::take(NodeId from, const Follow& follow) {
@@ -90,7 +90,7 @@ void CutServer::take(NodeId from, const Unfollow& unfollow) {
   if (found->second.empty()) followers_.erase(found);
 }
 
-void CutServer::take(NodeId from, const Fetch& fetch) {
+void CutServer::answer(NodeId from, const Fetch& fetch, Time came) {
   Follower* follower = follower_of(fetch.battle, from);
   // The end of the following has answered the fetch too.
   if (follower == nullptr) return;
@@ -100,14 +100,19 @@ void CutServer::take(NodeId from, const Fetch& fetch) {
     if (reel != nullptr && reel->over) {
       return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
     }
-    if (fetch.index < follower->next || reel == nullptr) follower->early.push_back(fetch);
+    if (fetch.index < follower->next || reel == nullptr) follower->early.emplace_back(fetch, came);
     return;
   }
   std::optional<Cut> cut = find(fetch.battle, *reel, fetch.index);
   if (!cut) return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
-  if (!admits(fetch.battle, from) || (fetch.chunks && !add_chunks(fetch.battle, *cut)))
-    return follower->early.push_back(fetch);
-  send(from, fetch.battle, 0, std::move(*cut));
+  using enum CutOutbox::Urgency;
+  if (fetch.chunks && !admits(fetch.battle, from, fetch.index == reel->newest ? live : backlog)) {
+    if (node_.now() >= came + deadline::kFetchLapse)
+      return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::timeout});
+  } else if (!fetch.chunks || add_chunks(fetch.battle, *cut)) {
+    return send(from, fetch.battle, 0, std::move(*cut));
+  }
+  follower->early.emplace_back(fetch, came);
 }
 
 void CutServer::take(NodeId from, const UseRung& use) {
@@ -229,11 +234,14 @@ void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut c
   services_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at});
 }
 
-// Cuts that a bridge may stand in for are passed over, apart from the newest. Whoever needs one fetches it.
+// Cuts that a bridge may stand in for are passed over, and all but the newest where the window is short.
+// Whoever needs one fetches it.
 void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
   const Reel& reel = reels_.at(id).reel;
   Index index = follower.next.value_or(reel.newest);
-  if (hold_.pending() || index > reel.newest || !admits(id, to)) return;
+  if (hold_.pending() || index > reel.newest) return;
+  if (std::exchange(follower.held_up, false)) index = reel.newest;
+  if (!admits(id, to, CutOutbox::Urgency::live)) return void(follower.held_up = true);
   while (index < reel.newest && time_of(id, index) < node_.now() - deadline::kYoungestBridge) ++index;
   for (; index <= reel.newest; ++index) {
     Cut cut = find(id, reel, index).value();

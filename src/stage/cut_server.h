@@ -21,7 +21,7 @@ class CutServer : public Observer {
 
   void take(NodeId from, const Follow& follow);
   void take(NodeId from, const Unfollow& unfollow);
-  void take(NodeId from, const Fetch& fetch);
+  void take(NodeId from, const Fetch& fetch) { answer(from, fetch, node_.now()); }
   void take(NodeId from, const UseRung& use);
   void take(NodeId from, const UseChunks& use);
   void forget(NodeId peer);
@@ -55,16 +55,20 @@ class CutServer : public Observer {
     uint64_t subscription = 0;
     std::optional<Index> next;
     bool chunks = true;
+    // Its next cut has had to wait for the window.
+    bool held_up = false;
     // Whether it has the chunks of the cut before `next` from this subscription.
     bool primed = false;
     // Fetches that wait for the window, for chunks, or for a cut that it had from a member ahead of this one.
-    std::vector<Fetch> early;
+    // Each has the time at which it came.
+    std::vector<std::pair<Fetch, Time>> early;
     std::optional<uint8_t> rung;
   };
 
   Follower* follower_of(const BattleId& id, NodeId mixer);
   // Whether the mixer's window has room. If not, the battle is served when its turn comes.
-  bool admits(const BattleId& id, NodeId mixer);
+  bool admits(const BattleId& id, NodeId mixer, CutOutbox::Urgency urgency);
+  void answer(NodeId from, const Fetch& fetch, Time came);
   void serve(const BattleId& id, NodeId mixer, Follower& follower);
   // Its chunks are left out, or gone once it has left the window.
   std::optional<Cut> find(const BattleId& id, const Reel& reel, Index index) const;

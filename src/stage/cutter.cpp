@@ -7,7 +7,7 @@ namespace {
 
 // A second chunk that waits this long before several cuts in a row guards against no jitter, and only delays
 // the picture by a period.
-constexpr Duration kJitter = 125ms;
+constexpr Duration kSpareAfter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
 
 }  // namespace
@@ -81,7 +81,7 @@ uint8_t Cutter::pick_skips(const Staged& staged, Clock& clock) const {
   uint8_t skips = 0;
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const bool spare = staged.timeline.seats[seat].waiting.size() == SeatQueue::kLength &&
-                       term_.node.now() - clock.arrived[seat] >= kJitter;
+                       term_.node.now() - clock.arrived[seat] >= kSpareAfter;
     clock.spare[seat] = spare ? clock.spare[seat] + 1 : 0;
     if (clock.spare[seat] < kSpareCuts) continue;
     clock.spare[seat] = 0;

@@ -29,6 +29,8 @@ class PeerWindow {
 
   // For how long the oldest message has been unanswered.
   Duration waited(Time now) const { return tickets_.empty() ? 0us : now - tickets_.front().sent; }
+  // The same, but since its last answer at most.
+  Duration quiet(Time now) const { return std::min(waited(now), now - answered_); }
   // What a new message may expect. A peer that has had no work of late counts as quick.
   Duration delay(Time now) const {
     return std::max(waited(now), now < answered_ + deadline::kLongestSegment ? last_delay_ : 0us);

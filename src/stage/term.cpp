@@ -28,7 +28,12 @@ void Term::propose_later(const Step& step, Duration tick) {
 void Term::propose_later(const step::AddChunk& chunk) {
   const step::TakeChunk take{chunk.source, chunk.sequence,
                              Digest::of(chunk.chunk, mix64(chunk.source.feed.id, chunk.sequence))};
-  services.copier.copy(shard.log, take.digest, chunk.chunk, guard([this, take] { propose_later(take); }));
+  services.copier.copy(shard.log, take.digest, chunk.chunk, guard([this, take](bool taken) {
+                         const Feed& feed = take.source.feed;
+                         taken ? propose_later(take)
+                               : services.feeds.send(feed.edge,
+                                                     FeedNews{feed.id, take.sequence, Code::overloaded});
+                       }));
 }
 
 void Term::flush() {

@@ -122,6 +122,7 @@ TEST_F(Flows, CutsWaitAtTheStageWhileAMixerTakesNone) {
   };
   sim.run_for(1s);
   const size_t usual = std::exchange(bytes, 0);
+  mixers[0]->may_be_held_up = true;
   sim.pause(mixer, true);
   sim.run_for(700ms);
   bytes = 0;

@@ -23,7 +23,7 @@ void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool i
   if (!seen.empty()) {
     const CutHeader& before = seen.back().cut->header;
     EXPECT_GT(cut->header.index, before.index);
-    if (cut->header.index > before.index + 1) {
+    if (cut->header.index > before.index + 1 && !may_be_held_up) {
       EXPECT_GT(node.now() - (cut_at - cut->media.segment()), 1s) << "a young cut was passed over";
     }
     EXPECT_GE(cut->header.phase, before.phase);

@@ -55,6 +55,8 @@ struct CutRecorder : CutSource::Listener {
   Node& node;
   Leaders leaders;
   CutSource source;
+  // A full window lets the stage skip any cut.
+  bool may_be_held_up = false;
   std::map<BattleId, std::vector<Seen>> live;
   std::vector<CutPtr> fetched;
   std::vector<std::pair<std::optional<Index>, Code>> refusals;

@@ -3,14 +3,12 @@
 #include <set>
 
 #include "common/battles/rules.h"
+#include "contracts/model/deadlines.h"
 #include "contracts/placement/placement.h"
 #include "runtime/node/link_use.h"
 
 namespace duelcast {
 namespace {
-
-// Longer than an election.
-constexpr Duration kReviewEvery = 500ms;
 
 Result<BattlePtr> shared(std::optional<Battle>& battle, const Error& otherwise) {
   if (!battle) return otherwise;
@@ -58,7 +56,7 @@ void BattleSource::watch(const BattleId& id, uint32_t viewers) {
   if (!added) return;
   found->second = {.choices = choices_for(id), .viewers = viewers};
   follow(id, found->second);
-  review_.set_by(node_.now() + kReviewEvery);
+  review_.set_by(node_.now() + deadline::kReviewWatches);
 }
 
 void BattleSource::count(const BattleId& id, uint32_t viewers) {
@@ -133,7 +131,7 @@ void BattleSource::receive(NodeId from, news::Replies::Item& item) {
 }
 
 void BattleSource::review() {
-  const bool renews = node_.now() >= renewed_ + LinkUse::kRenew - kReviewEvery;
+  const bool renews = node_.now() >= renewed_ + LinkUse::kRenew - deadline::kReviewWatches;
   if (renews) renewed_ = node_.now();
   std::set<NodeId> relays;
   std::vector<BattleId> unserved;
@@ -148,7 +146,7 @@ void BattleSource::review() {
   }
   for (const NodeId relay : relays) node_.send(relay, news::Requests{});
   for (const BattleId& id : unserved) listener_.on_unserved(id);
-  if (!watches_.empty()) review_.set_in(kReviewEvery);
+  if (!watches_.empty()) review_.set_in(deadline::kReviewWatches);
 }
 
 void BattleSource::on_peer_health(NodeId peer) {

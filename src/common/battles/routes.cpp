@@ -2,13 +2,9 @@
 
 #include <set>
 
+#include "contracts/model/deadlines.h"
+
 namespace duelcast::stage {
-namespace {
-
-// For a node that refuses or resets while it still passes for the leader.
-constexpr Duration kRouteRetry = 50ms;
-
-}  // namespace
 
 Routes::Routes(Node& node, Leaders& leaders, Pick pick, Resend resend, Needs needs)
     : Part(node), leaders_(leaders), pick_(pick), resend_(std::move(resend)), needs_(std::move(needs)) {
@@ -32,7 +28,7 @@ void Routes::on_not_leader(NodeId from, const LogId& shard) {
   const auto found = routes_.find(any_epoch(shard));
   if (found == routes_.end() || found->second != from) return;
   found->second = NodeId::none;
-  review_.set_by(node_.now() + kRouteRetry);
+  review_.set_by(node_.now() + deadline::kRouteRetry);
 }
 
 void Routes::on_peer_reset(NodeId peer) {

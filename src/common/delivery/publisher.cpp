@@ -6,12 +6,11 @@
 #include "runtime/node/peer_clocks.h"
 
 namespace duelcast::delivery {
-
 namespace {
 
-// A node pushes at most this often, so that a peer's segments share packets. First segments and fetches do
-// not wait, since a viewer is waiting for them.
-constexpr Duration kPushEvery = 15ms;
+// Of bytes that the kernel has not taken. TCP's own window is this flow's, since answers would cost packets
+// on every segment's way.
+constexpr size_t kMostQueued = 256 << 10;
 
 }  // namespace
 
@@ -23,16 +22,22 @@ class Publisher::Subscription : public Reader, public Due {
         heads_only_(request.standby || request.rendition.layout.is_bridge()),
         next_(request.demand.from) {}
 
+  NodeId peer() const { return peer_; }
   bool brings(Index index) const { return confirmed_ && stream()->coming(index); }
 
   void want(Index index) {
     if (std::ranges::find(wanted_, index) == wanted_.end()) wanted_.push_back(index);
   }
 
+  void on_lapse(Index index) override {
+    if (std::erase(wanted_, index) > 0) publisher_.node_.send(peer_, Lapsed{stream()->rendition(), index});
+  }
+
+  // First segments and fetches do not wait for the next push, since a viewer is waiting for them.
   void on_change() override {
     if (!served_ || !wanted_.empty() || !pushing_.empty() || stream()->refusal() != Code::ok) return serve();
     if (!Due::is_linked()) publisher_.due_.push_back(*this);
-    publisher_.push_.set_by(std::max(publisher_.node_.now(), publisher_.pushed_ + kPushEvery));
+    publisher_.push_.set_by(std::max(publisher_.node_.now(), publisher_.pushed_ + deadline::kPushEvery));
   }
 
   // It may destroy this subscription.
@@ -128,9 +133,19 @@ Publisher::Publisher(Node& node, Streams& streams, std::function<void()> request
 
 Publisher::~Publisher() = default;
 
+// A peer whose link has not taken the last push gets none, and later only the newest of each rendition.
 void Publisher::push() {
   pushed_ = node_.now();
-  while (!due_.empty()) static_cast<Subscription&>(due_.front()).serve();
+  absl::flat_hash_map<NodeId, bool> backed_up;
+  decltype(due_) waiting;
+  while (!due_.empty()) {
+    auto& subscription = static_cast<Subscription&>(due_.front());
+    const auto [peer, first] = backed_up.try_emplace(subscription.peer());
+    if (first) peer->second = node_.world().queued(peer->first) > kMostQueued;
+    peer->second ? waiting.splice(waiting.end(), due_, due_.begin()) : subscription.serve();
+  }
+  due_.swap(waiting);
+  if (!due_.empty()) push_.set_in(deadline::kPushEvery);
 }
 
 void Publisher::on_peer_reset(NodeId peer) {

@@ -1,21 +1,8 @@
 #include "common/delivery/remote_stream.h"
 
 #include <algorithm>
-#include <ranges>
-
-#include "contracts/model/deadlines.h"
-#include "contracts/placement/placement.h"
 
 namespace duelcast::delivery {
-namespace {
-
-constexpr Duration kPatience = Upstreams::kPatience;
-// So many other choices are pinged for a late upstream. For a failed one, all are if those are silent too.
-constexpr size_t kReach = 2;
-
-bool has(const std::vector<NodeId>& nodes, NodeId id) { return std::ranges::find(nodes, id) != nodes.end(); }
-
-}  // namespace
 
 RemoteStream::RemoteStream(Streams& streams, Upstreams& upstreams, const Rendition& rendition,
                            std::vector<NodeId> choices)
@@ -27,12 +14,12 @@ RemoteStream::RemoteStream(Streams& streams, Upstreams& upstreams, const Renditi
 void RemoteStream::start(Demand demand) {
   demand_ = demand;
   walk_ = {};
-  home_ = best_choice();
+  tried_ = best_choice();
   replace_upstream();
 }
 
 void RemoteStream::stop() {
-  end_lateness();
+  race_.reset();
   deadline_.cancel();
   unsubscribe(upstream_);
   unsubscribe(second_);
@@ -55,7 +42,12 @@ void RemoteStream::tell_interest() {
   node_.send(upstream_, Interested{rendition(), told = now});
 }
 
-bool RemoteStream::coming(Index index) const { return find(index) != nullptr || promised(); }
+// A relay that is late itself runs the race for those below it, for as long as it reaches somebody.
+bool RemoteStream::coming(Index index) const {
+  if (find(index) != nullptr) return true;
+  return race_ && !race_->long_lasting() &&
+         (race_->promised() || second_ != NodeId::none || upstreams_.answered(upstream_));
+}
 
 void RemoteStream::handle(NodeId from, const Subscribed& message) {
   const Head head{message.newest, message.last, message.segment_ms,
@@ -83,7 +75,11 @@ void RemoteStream::handle(NodeId from, const Deliver& message) {
 }
 
 void RemoteStream::handle(NodeId from, const Coming& /*message*/) {
-  if (from == upstream_ && late_) upstreams_.lateness(from, rendition()).promised = node_.now();
+  if (from == upstream_ && race_) race_->note_promise();
+}
+
+void RemoteStream::handle(NodeId from, const Lapsed& message) {
+  if (from == upstream_) lapsed(message.index);
 }
 
 void RemoteStream::handle(NodeId from, const Refuse& message) {
@@ -98,40 +94,19 @@ void RemoteStream::handle(NodeId from, const Refuse& message) {
   // A relay has asked every mixer already.
   if (message.code == Code::overloaded && is_relay(from)) return by_second ? void() : give_up(message.code);
   if (message.code == Code::unavailable && is_relay(from)) upstreams_.note_stranded_relay();
-  walk_.met_full |= message.code == Code::overloaded || message.code == kBusy;
-  if (message.code == kBusy) walk_.busy.push_back(from);
-  if (!has(walk_.asked, from)) walk_.asked.push_back(from);
+  walk_.note_refusal(from, message.code);
   by_second ? replace_second() : replace_upstream();
 }
 
 void RemoteStream::on_reset(NodeId peer) {
   if (peer == second_) {
     second_ = NodeId::none;
-    if (late_) late_->asked_second = kNever;
+    if (race_) race_->note_second_gone();
   } else if (peer == upstream_) {
-    if (!late() || second_ == NodeId::none) ++upstreams_.moves;
+    if (!race_ || second_ == NodeId::none) ++upstreams_.moves;
     upstream_ = NodeId::none;
     start(demand_);
   }
-}
-
-bool RemoteStream::promised() const {
-  return late_ && node_.now() < late_->since + kPatience &&
-         node_.now() < upstreams_.lateness(late_->of, rendition()).promised + deadline::kLateUpstream;
-}
-
-void RemoteStream::hear_second(const Head& offered) {
-  if (!sourced() || (late_ ? offered.last : offered.newest >= head()->newest)) return take_second();
-  if (!late_ || offered.newest < demand_.from) return;
-  // After an outage further up, both get the cut at about the same time, however old it is.
-  const bool had_it = late_->asked_second != kNever && node_.now() < late_->asked_second + Upstreams::kLook;
-  const Time cut_at = offered.newest > demand_.from ? kLongAgo : offered.cut_at;
-  late_->second_has = std::min(late_->second_has, had_it ? cut_at : node_.now());
-  if (second_is_ahead()) take_second();
-}
-
-bool RemoteStream::second_is_ahead() const {
-  return second_ != NodeId::none && !promised() && late_->second_has <= node_.now() - deadline::kLateUpstream;
 }
 
 bool RemoteStream::is_relay(NodeId id) const {
@@ -144,48 +119,35 @@ NodeId RemoteStream::best_choice() const {
   return best == choices_.end() ? NodeId::none : *best;
 }
 
-// The healthy choices that this walk has not asked, the best first.
-std::vector<NodeId> RemoteStream::unasked() const {
-  std::vector<NodeId> nodes = choices_;
-  std::erase_if(nodes, [&](NodeId id) { return !node_.healthy(id) || has(walk_.asked, id); });
-  return nodes;
-}
-
-// Those that may stand by. A stream leaves its tier only once that has failed, or a wide battle's would send
-// every machine to its home.
+// The healthy choices that this walk has not asked, the best first. A race leaves its tier only once that has
+// failed, or a wide battle's would send every machine to its home.
 std::vector<NodeId> RemoteStream::candidates() const {
-  std::vector<NodeId> nodes = unasked();
+  std::vector<NodeId> nodes = choices_;
+  std::erase_if(nodes, [&](NodeId id) { return !node_.healthy(id) || walk_.has_asked(id); });
+  if (!race_) return nodes;
   const auto in_tier = [&](NodeId id) { return is_relay(id) == is_relay(upstream_); };
   const bool tier_works = node_.healthy(upstream_) || std::ranges::any_of(nodes, in_tier);
   if (tier_works && !upstreams_.doubts_relays()) std::erase_if(nodes, std::not_fn(in_tier));
-  const Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
-  if (node_.now() < shared.beaten + Upstreams::kSettle)
-    std::ranges::stable_partition(nodes, [&](NodeId id) { return !has(shared.no_better, id); });
+  race_->order(nodes);
   return nodes;
 }
 
-// A walk asks up to `longest` nodes, and then the busy ones again. A relay has no more room than the mixers.
+// A relay has no more room than the mixers.
 NodeId RemoteStream::next_in_walk(size_t longest) {
-  if (!walk_.insists && walk_.asked.size() < longest) {
-    for (const NodeId id : late() ? candidates() : unasked()) {
-      if (!walk_.met_full || !is_relay(id)) return id;
-    }
-  }
-  if (walk_.busy.empty()) return NodeId::none;
-  walk_.insists = true;
-  const NodeId next = walk_.busy.front();
-  walk_.busy.erase(walk_.busy.begin());
-  return next;
+  std::vector<NodeId> nodes = candidates();
+  if (walk_.met_full()) std::erase_if(nodes, [&](NodeId id) { return is_relay(id); });
+  return walk_.next(nodes, longest);
 }
 
 void RemoteStream::subscribe(NodeId& slot, NodeId peer) {
   slot = peer;
   if (peer == NodeId::none) return;
-  if (!has(walk_.asked, peer)) walk_.asked.push_back(peer);
-  if (late_) late_->second_has = kNever;
+  walk_.note_asked(peer);
+  if (race_) race_->note_new_second();
   if (peer == upstream_) demand_.interest = interest();
-  node_.send(
-      peer, Subscribe{rendition(), {demand_.need, walk_.insists, demand_.from, interest()}, peer == second_});
+  const Demand demand{
+      .need = demand_.need, .insist = walk_.insists(), .from = demand_.from, .interest = interest()};
+  node_.send(peer, Subscribe{.rendition = rendition(), .demand = demand, .standby = peer == second_});
 }
 
 void RemoteStream::unsubscribe(NodeId& slot) {
@@ -193,9 +155,19 @@ void RemoteStream::unsubscribe(NodeId& slot) {
 }
 
 void RemoteStream::replace_upstream() {
-  if (late() && second_ != NodeId::none) return take_second();
+  if (race_ && second_ != NodeId::none) return take_second();
   unsubscribe(second_);
   move_to(next_in_walk(choices_.size()));
+}
+
+void RemoteStream::replace_second() {
+  if (race_) {
+    // In an overload everything is late, and long walks would ask every mixer for every rendition.
+    const size_t longest = upstreams_.answers(upstream_) ? 1 + Race::kReach : choices_.size();
+    return subscribe(second_, next_in_walk(longest));
+  }
+  const std::vector<NodeId> nodes = candidates();
+  if (!nodes.empty() && nodes.front() != upstream_) subscribe(second_, nodes.front());
 }
 
 void RemoteStream::move_to(NodeId peer) {
@@ -205,25 +177,18 @@ void RemoteStream::move_to(NodeId peer) {
   if (peer == NodeId::none) deadline_.set_soon();
 }
 
-void RemoteStream::replace_second() {
-  if (late()) {
-    // In an overload everything is late, and long walks would have every mixer fetch every battle's chunks.
-    const size_t longest = upstreams_.answers(upstream_) ? 1 + kReach : choices_.size();
-    return subscribe(second_, next_in_walk(longest));
-  }
-  const std::vector<NodeId> nodes = unasked();
-  if (!nodes.empty() && nodes.front() != upstream_) subscribe(second_, nodes.front());
+void RemoteStream::hear_second(const Head& offered) {
+  if (!sourced() || (race_ ? offered.last : offered.newest >= head()->newest)) return take_second();
+  if (!race_) return;
+  race_->note_offer(demand_.from, offered);
+  if (race_->second_is_ahead()) take_second();
 }
 
 void RemoteStream::take_second() {
-  if (late()) {
-    ++upstreams_.moves;
-    Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
-    if (node_.now() >= std::exchange(shared.beaten, node_.now()) + Upstreams::kSettle)
-      shared.no_better = walk_.asked;
-    std::erase(shared.no_better, second_);
-    home_ = NodeId::none;
-    settled_at_ = node_.now() + Upstreams::kSettle;
+  if (race_) {
+    race_->note_win(second_, walk_.asked());
+    tried_ = NodeId::none;
+    settled_at_ = node_.now() + deadline::kSettle;
   }
   unsubscribe(upstream_);
   move_to(std::exchange(second_, NodeId::none));
@@ -231,18 +196,21 @@ void RemoteStream::take_second() {
 
 // A relay gets one more look, in which it can replace its own upstream.
 void RemoteStream::expect(Time due) {
-  end_lateness();
-  deadline_.set(std::max(due, node_.now()) + Upstreams::kLook * (is_relay(upstream_) ? 2 : 1));
+  race_.reset();
+  deadline_.set(std::max(due, node_.now()) + deadline::kLook * (is_relay(upstream_) ? 2 : 1));
 }
 
 void RemoteStream::on_progress(Time next_due) {
-  if (late()) unsubscribe(second_);
+  if (race_) unsubscribe(second_);
   if (second_ == NodeId::none) walk_ = {};
   expect(next_due);
   // Just after a segment, a move wastes no work.
-  if (node_.now() < settled_at_ || node_.in_doubt() || best_choice() == home_) return;
-  home_ = best_choice();
-  settled_at_ = node_.now() + Upstreams::kSettle;
+  if (node_.now() >= settled_at_ && !node_.in_doubt() && best_choice() != tried_) try_best_choice();
+}
+
+void RemoteStream::try_best_choice() {
+  tried_ = best_choice();
+  settled_at_ = node_.now() + deadline::kSettle;
   unsubscribe(second_);
   walk_ = {};
   replace_second();
@@ -250,83 +218,45 @@ void RemoteStream::on_progress(Time next_due) {
 
 void RemoteStream::on_deadline() {
   // Those below a relay may have ways that it lacks, so they are told before its sessions end.
-  const bool stranded = node_.self().role == Role::relay && late() &&
-                        node_.now() >= late_->since + kPatience && best_choice() == NodeId::none;
-  if (upstream_ == NodeId::none || stranded) {
-    if (walk_.met_full) return give_up(Code::overloaded, upstreams_.note_all_full());
-    upstreams_.note_late();
-    if (best_choice() == NodeId::none) upstreams_.note_none_healthy();
-    return give_up(Code::unavailable);
-  }
+  const bool stranded =
+      node_.self().role == Role::relay && race_ && race_->long_lasting() && best_choice() == NodeId::none;
+  if (upstream_ == NodeId::none || stranded) return give_up_walk();
   if (sourced() && head()->last && demand_.from > head()->newest && !fetching()) {
-    end_lateness();
+    race_.reset();
     return unsubscribe(second_);
   }
-  if (late() && second_is_ahead()) return take_second();
-  if (!late()) begin_lateness();
-  upstreams_.note_late();
-  if (acts_on_lateness()) ask_second();
-  deadline_.set_in(Upstreams::kLook * (node_.in_doubt() ? 4 : 1));
+  if (!race_) begin_race();
+  if (second_ != NodeId::none && race_->second_is_ahead()) return take_second();
+  look();
 }
 
-void RemoteStream::begin_lateness() {
-  late_ = Lateness{.since = node_.now(), .of = upstream_};
+void RemoteStream::begin_race() {
+  race_.emplace(node_, upstreams_, rendition(), upstream_);
   // A better choice that has not confirmed by now is of no use, and stays among those asked.
-  if (second_ != NodeId::none) home_ = NodeId::none;
+  if (second_ != NodeId::none) tried_ = NodeId::none;
   unsubscribe(second_);
-  if (!has(walk_.asked, upstream_)) walk_.asked.push_back(upstream_);
+  walk_.note_asked(upstream_);
 }
 
-void RemoteStream::end_lateness() {
-  if (!late()) return;
-  Upstreams::Lateness& shared = upstreams_.lateness(late_->of, rendition());
-  if (shared.scout == rendition()) shared.scout.reset();
-  late_.reset();
-}
-
-// All of an upstream's late streams act if it is silent or has just been beaten. Otherwise one does.
-bool RemoteStream::acts_on_lateness() {
-  const Time now = node_.now();
-  if (!node_.healthy(upstream_)) return true;
-  const bool answers = upstreams_.answers(upstream_);
-  if (node_.in_doubt()) {
-    // Should the next choice have failed too, that is then known as soon.
-    if (const auto nodes = candidates(); !answers && !node_.hearing().deaf() && !nodes.empty())
-      upstreams_.answers(nodes.front());
-    return false;
-  }
-  Upstreams::Lateness& shared = upstreams_.lateness(upstream_, rendition());
-  if (!shared.scout || now >= shared.scouted + (1 + kReach) * kPatience) {
-    shared.scout = rendition();
-    shared.scouted = now;
-  }
-  const bool scouts = shared.scout == rendition();
-  if (scouts && now < late_->since + kPatience) node_.send(upstream_, Poll{rendition(), demand_.from});
-  if (scouts || !answers || now < shared.beaten + Upstreams::kSettle) return true;
-  unsubscribe(second_);
-  late_->asked_second = kNever;
-  return false;
-}
-
-void RemoteStream::ask_second() {
-  const Time now = node_.now();
-  Time& asked = late_->asked_second;
-  if (second_ != NodeId::none && !node_.healthy(second_)) asked = kNever;
-  if (asked != kNever && now < asked + kPatience) return;
-
+void RemoteStream::look() {
+  upstreams_.note_late();
+  deadline_.set_in(deadline::kLook * (node_.in_doubt() ? 4 : 1));
   const std::vector<NodeId> nodes = candidates();
-  if (nodes.empty()) walk_ = {.asked = {upstream_, second_}};
-  late_->looked = std::min(late_->looked, now);
-  const bool first_look = late_->looked == now;
-  const bool widely = !node_.healthy(upstream_) && !node_.in_doubt() && !first_look;
-  for (const NodeId id : nodes | std::views::take(widely ? nodes.size() : kReach)) {
-    if (!upstreams_.answers(id) || first_look) continue;
-    if (promised()) return;
-    ++upstreams_.second_asks;
-    asked = now;
+  if (const NodeId next = race_->look(demand_.from, second_, nodes); next != second_) {
     unsubscribe(second_);
-    return subscribe(second_, id);
+    subscribe(second_, next);
+  } else if (nodes.empty()) {
+    walk_ = {};
+    walk_.note_asked(upstream_);
+    walk_.note_asked(second_);
   }
+}
+
+void RemoteStream::give_up_walk() {
+  if (walk_.met_full()) return give_up(Code::overloaded, upstreams_.note_all_full());
+  upstreams_.note_late();
+  if (best_choice() == NodeId::none) upstreams_.note_none_healthy();
+  give_up(Code::unavailable);
 }
 
 void RemoteStream::give_up(Code code, Duration remember) {

@@ -126,6 +126,12 @@ void Stream::out_of_window(Index index) {
   notify();
 }
 
+void Stream::lapsed(Index index) {
+  fetching_.erase(index);
+  for (Reader& reader : readers_) reader.on_lapse(index);
+  notify();
+}
+
 Interest Stream::interest() const {
   return {static_cast<uint32_t>(viewers_), fixed_readers_ > 0, resting_, standby_};
 }

@@ -61,6 +61,8 @@ class Reader : public boost::intrusive::list_base_hook<> {
  protected:
   // A segment, the head or a refusal has come. It may close or destroy this reader, but no other.
   virtual void on_change() = 0;
+  // The source has dropped a fetch. An on_change follows, in which a `get` repeats it.
+  virtual void on_lapse(Index /*index*/) {}
   // Segments from this index on stay cached.
   virtual Index oldest_wanted() const { return kNoIndex; }
 
@@ -115,8 +117,8 @@ class Stream {
   void refused(Code code, Duration remember);
   void store(Index index, Stored segment);
   void out_of_window(Index index);
-  // The source has dropped a fetch, which a later `get` repeats.
-  void abandoned(Index index) { fetching_.erase(index); }
+  // The source has dropped a fetch that waited too long.
+  void lapsed(Index index);
 
   // Whether a source has accepted the stream, and is not being changed.
   bool sourced() const { return unasked_from_.has_value(); }

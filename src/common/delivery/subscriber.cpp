@@ -20,6 +20,7 @@ Subscriber::Subscriber(Node& node)
   route<Subscribed>();
   route<Deliver>();
   route<Coming>();
+  route<Lapsed>();
   route<Refuse>();
 }
 

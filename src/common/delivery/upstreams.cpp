@@ -4,6 +4,10 @@
 
 namespace duelcast::delivery {
 
+using deadline::kLook;
+using deadline::kSettle;
+using deadline::kUpstreamPatience;
+
 Upstreams::Upstreams(Node& node)
     : Part(node),
       moves(node.metrics().counter("upstream_moves_total", "Subscriptions moved off a late or failed node")),
@@ -24,12 +28,17 @@ Upstreams::Upstreams(Node& node)
 
 bool Upstreams::answers(NodeId peer) {
   Contact& contact = contacts_[peer];
-  const Duration quiet = node_.now() - contact.answered;
-  if (quiet >= kLook / 2 && contact.pinged == kNever) {
+  if (node_.now() - contact.answered >= kLook / 2 && contact.pinged == kNever) {
     contact.pinged = node_.now();
     node_.send(peer, Ping{});
   }
-  return quiet < deadline::kLateUpstream && contact.answering_since <= node_.now() - kLook;
+  return answered(peer);
+}
+
+bool Upstreams::answered(NodeId peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact != contacts_.end() && node_.now() - contact->second.answered < deadline::kLateUpstream &&
+         contact->second.answering_since <= node_.now() - kLook;
 }
 
 // Upstreams that are heard are most likely waiting for an election, which is soon over.
@@ -37,24 +46,24 @@ bool Upstreams::dry() const {
   const Time now = node_.now();
   const Time heard =
       std::max(node_.hearing().last_heard(Role::relay), node_.hearing().last_heard(Role::mixer));
-  return none_healthy_ || segments_.dry(now, now > heard + deadline::kLateUpstream ? 0us : kPatience);
+  return none_healthy_ || segments_.dry(now, now > heard + deadline::kLateUpstream ? 0us : kUpstreamPatience);
 }
 
 void Upstreams::note_late() {
   segments_.awaited(node_.now());
   if (dry() || segments_.dry(node_.now(), deadline::kLateUpstream))
-    steady_from_ = node_.now() + kPatience / 2;
+    steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
 void Upstreams::note_segment() {
+  scouting.earn(1);
   segments_.came();
   note_one_healthy();
 }
 
-// Other nodes may have just been refused, and try again only after kRetry.
+// Other nodes may have just been refused, and try again only after deadline::kAskAgain.
 void Upstreams::note_one_healthy() {
-  static_assert(kRetry < kPatience / 2);
-  if (std::exchange(none_healthy_, false)) steady_from_ = node_.now() + kPatience / 2;
+  if (std::exchange(none_healthy_, false)) steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
 void Upstreams::on_peer_health(NodeId peer) {
@@ -69,7 +78,7 @@ Duration Upstreams::note_all_full() {
   ++refused_;
   const Time now = node_.now();
   if (now - std::exchange(last_full_, now) > 2 * kSettle) full_since_ = now;
-  return std::clamp((now - full_since_) / 2, kRetry, kSettle);
+  return std::clamp((now - full_since_) / 2, deadline::kAskAgain, kSettle);
 }
 
 }  // namespace duelcast::delivery

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/budget.h"
 #include "contracts/messages/delivery.h"
 #include "contracts/model/deadlines.h"
 #include "runtime/node/peer_clocks.h"
@@ -23,19 +24,12 @@ class Upstreams : public Part {
     std::vector<NodeId> no_better;
   };
 
-  // A late stream looks this often. Its first look only pings.
-  static constexpr Duration kLook = deadline::kLateUpstream / 2;
-  // The longest that a refusal is remembered, and the least that a stream stays where it has moved.
-  static constexpr Duration kSettle = 2s;
-  // How long a stream waits for an upstream that is at work, or for a second that is no further.
-  static constexpr Duration kPatience = kSettle / 2;
-  // The least that a refusal is remembered.
-  static constexpr Duration kRetry = 300ms;
-
   explicit Upstreams(Node& node);
 
   // Whether it has answered pings promptly since the last look. It is pinged again for the next.
   bool answers(NodeId peer);
+  // The same, with no further ping.
+  bool answered(NodeId peer) const;
   Lateness& lateness(NodeId peer, const Rendition& rendition) {
     return contacts_[peer].lateness[rendition.battle.shard];
   }
@@ -49,7 +43,7 @@ class Upstreams : public Part {
   void note_none_healthy() { none_healthy_ = true; }
   // A relay has reached no mixer, which suggests that others may not either.
   void note_stranded_relay() { relay_stranded_ = node_.now(); }
-  bool doubts_relays() const { return node_.now() < relay_stranded_ + 4 * kSettle; }
+  bool doubts_relays() const { return node_.now() < relay_stranded_ + 4 * deadline::kSettle; }
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
@@ -57,6 +51,8 @@ class Upstreams : public Part {
   void on_peer_reset(NodeId peer) override { contacts_.erase(peer); }
 
   PeerClocks clocks{node_};
+  // In standbys for upstreams that are merely late. Each segment that comes on time earns a tenth of one.
+  Budget scouting{{.share = 0.1, .per_s = 2, .most = 32}};
   uint64_t& moves;
   uint64_t& second_asks;
 

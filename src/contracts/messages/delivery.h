@@ -108,6 +108,12 @@ struct Deliver {
   // With its WebSocket framing, so that no later tier copies it.
   Bytes frame;
 };
+// A fetch has waited too long for its turn, and is void.
+struct Lapsed {
+  static constexpr uint16_t kType = 415;
+  Rendition rendition;
+  Index index = 0;
+};
 struct Coming {
   static constexpr uint16_t kType = 414;
   Rendition rendition;

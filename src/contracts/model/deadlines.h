@@ -39,10 +39,38 @@ inline constexpr Duration kYoungestBridge = 1050ms;
 static_assert(kYoungestBridge > 1s && kYoungestBridge < kOldestPicture);
 static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
-// A second upstream is asked for a segment that is this late. A relay gets half as long again, and the second
-// then has that long to deliver before the player runs dry.
+// A second upstream is asked for a segment that is this late. A late stream looks twice in that time, and its
+// first look only pings.
 inline constexpr Duration kLateUpstream = 120ms;
-static_assert(kLateUpstream * 3 / 2 + kLateUpstream <= kPlayerBuffer);
+inline constexpr Duration kLook = kLateUpstream / 2;
+// A relay gets one more look, and the second then has as long again to deliver before the player runs dry.
+static_assert(kLook + 2 * kLateUpstream <= kPlayerBuffer);
+// Each tier pushes segments at most this often, so that they share packets. Three tiers make none late.
+inline constexpr Duration kPushEvery = 15ms;
+static_assert(3 * kPushEvery < kLook);
+// How long a stream waits for an upstream that is at work, or for a second that is no further. The picture
+// can still be shown afterwards.
+inline constexpr Duration kUpstreamPatience = 1s;
+static_assert(kLook + kUpstreamPatience + 2 * kLateUpstream <= kOldestPicture);
+// A refusal is remembered for at least the first span, so a tap is asked for several times. It is forgotten
+// after the second, for which a stream also stays where it has moved.
+inline constexpr Duration kAskAgain = 300ms;
+inline constexpr Duration kSettle = 2 * kUpstreamPatience;
+static_assert(2 * kAskAgain < kTapAtEdge && kAskAgain < kUpstreamPatience / 2);
+// A mixer drops a picture whose cut has become this old in its queue, or a period if that is longer.
+inline constexpr Duration kLatePicture = kOldestPicture / 2;
+// A fetch that has waited this long for its turn lapses. Whoever still needs the segment asks again.
+inline constexpr Duration kFetchLapse = 500ms;
+static_assert(kLatePicture + kFetchLapse < kOldestPicture);
+
+// A stage answers a host's edge within this, also through an election. After it the edge sends no more chunks
+// and goes quiet, so that the host tries another.
+inline constexpr Duration kStageAnswer = 500ms;
+// An edge asks again after this for a leader that has refused or reset, and moves a watch that has had no
+// leader for two of the second span.
+inline constexpr Duration kRouteRetry = 50ms;
+inline constexpr Duration kReviewWatches = kStageAnswer;
+static_assert(kStageAnswer + kRouteRetry < kYoungestBridge && 2 * kReviewWatches < kTapAtEdge);
 
 // A flow between nodes lets a queue grow to this delay, and then keeps its work at the source. A cut that
 // meets such a queue is still on time.

@@ -1,0 +1,93 @@
+#include "common/delivery/race.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace duelcast::delivery {
+
+Race::Race(Node& node, Upstreams& upstreams, const Rendition& rendition, NodeId upstream)
+    : node_(node), upstreams_(upstreams), rendition_(rendition), upstream_(upstream), since_(node.now()) {}
+
+Race::~Race() {
+  if (shared().scout == rendition_) shared().scout.reset();
+}
+
+bool Race::promised() const {
+  return !long_lasting() && node_.now() < shared().promised + deadline::kLateUpstream;
+}
+
+void Race::order(std::vector<NodeId>& candidates) const {
+  const Upstreams::Lateness& group = shared();
+  if (node_.now() >= group.beaten + deadline::kSettle) return;
+  std::ranges::stable_partition(candidates,
+                                [&](NodeId id) { return std::ranges::count(group.no_better, id) == 0; });
+}
+
+NodeId Race::look(Index awaited, NodeId second, const std::vector<NodeId>& candidates) {
+  const Time now = node_.now();
+  if (node_.healthy(upstream_) && node_.in_doubt()) {
+    // Should the next choice have failed too, that is then known as soon.
+    if (!upstreams_.answers(upstream_) && !node_.hearing().deaf() && !candidates.empty())
+      upstreams_.answers(candidates.front());
+    return second;
+  }
+  const Cause why = cause(awaited);
+  if (why == Cause::none || (second != NodeId::none && !node_.healthy(second))) note_second_gone();
+  if (why == Cause::none) return NodeId::none;
+  if (asked_ > now - deadline::kUpstreamPatience && asked_ != kNever) return second;
+
+  const NodeId next = first_that_answers(candidates);
+  if (next == NodeId::none || promised() || (why == Cause::scouting && !upstreams_.scouting.take(now, 1)))
+    return second;
+  ++upstreams_.second_asks;
+  asked_ = now;
+  return next;
+}
+
+// One of an upstream's late streams from each shard asks after its segment, and finds out for all of them.
+Race::Cause Race::cause(Index awaited) {
+  if (!node_.healthy(upstream_)) return Cause::plain;
+  const Time now = node_.now();
+  const bool answers = upstreams_.answers(upstream_);
+  Upstreams::Lateness& group = shared();
+  if (!group.scout || now >= group.scouted + (1 + kReach) * deadline::kUpstreamPatience) {
+    group.scout = rendition_;
+    group.scouted = now;
+  }
+  const bool scouts = group.scout == rendition_;
+  if (scouts && !long_lasting()) node_.send(upstream_, Poll{rendition_, awaited});
+  if (!answers || now < group.beaten + deadline::kSettle) return Cause::plain;
+  return scouts ? Cause::scouting : Cause::none;
+}
+
+// The first call only pings, which gives the upstream one look to answer.
+NodeId Race::first_that_answers(const std::vector<NodeId>& candidates) {
+  const bool first = !std::exchange(pinged_, true);
+  const bool widely = !first && !node_.healthy(upstream_) && !node_.in_doubt();
+  for (const NodeId id : candidates | std::views::take(widely ? candidates.size() : kReach)) {
+    if (upstreams_.answers(id) && !first) return id;
+  }
+  return NodeId::none;
+}
+
+void Race::note_offer(Index awaited, const Head& offered) {
+  if (offered.newest < awaited) return;
+  // After an outage further up, both get the cut at about the same time, however old it is.
+  const bool had_it = asked_ != kNever && node_.now() < asked_ + deadline::kLook;
+  const Time cut_at = offered.newest > awaited ? kLongAgo : offered.cut_at;
+  second_has_ = std::min(second_has_, had_it ? cut_at : node_.now());
+}
+
+bool Race::second_is_ahead() const {
+  return !promised() && second_has_ <= node_.now() - deadline::kLateUpstream;
+}
+
+void Race::note_win(NodeId winner, const std::vector<NodeId>& tried) {
+  ++upstreams_.moves;
+  upstreams_.scouting.refill();
+  Upstreams::Lateness& group = shared();
+  if (node_.now() >= std::exchange(group.beaten, node_.now()) + deadline::kSettle) group.no_better = tried;
+  std::erase(group.no_better, winner);
+}
+
+}  // namespace duelcast::delivery
