@@ -68,6 +68,8 @@ foreach(folder ${bench_mains})
   target_link_libraries(${folder}_bench PRIVATE bench_common)
 endforeach()
 
+add_library(slow_node MODULE EXCLUDE_FROM_ALL bench/hiccups/slow_node.cpp)
+
 if(DUELCAST_TESTS)
   enable_testing()
   add_subdirectory(tests)

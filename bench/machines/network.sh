@@ -50,6 +50,17 @@ END
   give_a_core "$1"
 }
 
+# queue_bytes MACHINE PER_SECOND: limits each way by itself, behind a queue of one second.
+queue_bytes() {
+  ip link add "q$1" up txqueuelen 10000 type ifb
+  tc -batch - <<END
+qdisc add dev $1 root tbf rate $2bps burst 64k latency 1s
+qdisc add dev q$1 root tbf rate $2bps burst 64k latency 1s
+qdisc add dev $1 ingress
+filter add dev $1 ingress u32 match u32 0 0 action mirred egress redirect dev q$1
+END
+}
+
 # Without this, the work of all queues gathers on one core, which then drops packets.
 give_a_core() {
   local core=$((${1//[^0-9]/} % $(nproc))) mask
