@@ -121,8 +121,7 @@ struct Hiccup {
 void PrintTo(const Hiccup& hiccup, std::ostream* out) { *out << hiccup.percent << '%'; }
 
 std::vector<Hiccup> hiccups() {
-  static const std::set<std::string> quick = {"tally_link_and_lag", "tally_disk_and_tally_disks_stall",
-                                              "stage_link_and_lag", "mixer_link_and_mixer_loses_stage_for_1s",
+  static const std::set<std::string> quick = {"stage_link_and_lag", "mixer_link_and_mixer_loses_stage_for_1s",
                                               "edge_cpu_and_blackout"};
   const char* percent = std::getenv("DUELCAST_HICCUPS");
   std::vector<Hiccup> chosen;
