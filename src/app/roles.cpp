@@ -51,7 +51,8 @@ class RunningStage : public RunningRole {
  public:
   RunningStage(RealWorld& world, const FleetFile& file, const std::filesystem::path& folder)
       : disk_(folder),
-        results_(results_path(folder)),
+        // In a subfolder, which the log's Disk does not list.
+        results_(folder / "results" / "results.sqlite"),
         webhook_(world.io(), world.node()),
         stage_(world.node(), disk_, results_, std::bind_front(&WebhookSender::post, &webhook_)) {
     RunningStage::configure(file);
@@ -63,12 +64,6 @@ class RunningStage : public RunningRole {
   }
 
  private:
-  // In a subfolder, which the log's Disk does not list.
-  static std::string results_path(const std::filesystem::path& folder) {
-    create_directory(folder / "results");
-    return folder / "results" / "results.sqlite";
-  }
-
   FolderDisk disk_;
   ResultStore results_;
   WebhookSender webhook_;

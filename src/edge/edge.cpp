@@ -5,6 +5,7 @@
 #include "edge/directions.h"
 #include "edge/feed_forwarder.h"
 #include "edge/fetches.h"
+#include "edge/late_gifts.h"
 #include "edge/viewer.h"
 
 namespace duelcast {
@@ -113,9 +114,13 @@ bool Edge::admit_vote(const Grant& grant, const BattleId& id, const VoteId& vote
 }
 
 void Edge::vote(const BattleId& id, const Vote& vote, std::function<void(VoteAnswer)> answered) {
+  LateGifts late;
+  late.note(id, {&vote, 1});
   parts_->voting.cast(
       id, nullptr, {&vote, 1},
-      [answered = std::move(answered)](std::span<const VoteAnswer> answers) { answered(answers[0]); });
+      std::move(late).before(stage(), [answered = std::move(answered)](std::span<const VoteAnswer> answers) {
+        answered(answers[0]);
+      }));
 }
 
 void Edge::fetch(const Rendition& rendition, std::optional<Index> index, Reply<Fetched> reply) {

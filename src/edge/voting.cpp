@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "edge/late_gifts.h"
+
 namespace duelcast {
 namespace {
 
@@ -55,6 +57,9 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
 
 // If all groups have a route they make one call to the router. Otherwise each goes by itself.
 void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered) {
+  LateGifts late;
+  for (const Group& group : groups) late.note(group.battle, votes.subspan(late.votes(), group.votes));
+  answered = std::move(late).before(battles_.stage(), std::move(answered));
   // So that no route moves meanwhile.
   routes_.reserve(routes_.size() + groups.size());
   if (!forget_routes_.pending()) forget_routes_.set_in(Battles::kKeep / 4);

@@ -9,56 +9,88 @@ namespace {
 
 constexpr Duration kTick = 500ms;
 constexpr size_t kPageResults = 2000;
-// Beyond this many jobs, a search is refused as overloaded.
-constexpr size_t kMaxJobs = 4096;
-constexpr Duration kPruneEvery = 10s;
-constexpr size_t kPruneResults = 10'000;
+constexpr size_t kPageGifts = 40'000;
+constexpr Duration kPruneEvery = 5s;
+// Other jobs get their turn between two such steps.
+constexpr size_t kPruneRows = 2000;
+
+Error store_busy() { return {Code::overloaded, "the stage's result store is busy"}; }
+Error store_unreadable() { return {Code::unavailable, "the stage cannot read its result store"}; }
 
 }  // namespace
 
-Archive::Archive(Node& node, ResultStore& store, const Replica& replica,
-                 std::vector<const ShardState*> shards)
+Archive::Archive(Node& node, ResultStore& store, const Replica& replica, Leaders& leaders,
+                 const CellSettings& settings, std::vector<const ShardState*> shards)
     : Part(node),
-      store_(store),
       replica_(replica),
+      settings_(settings),
       shards_(std::move(shards)),
-      marks_{{node.id(), store.marks()}},
+      store_(node, store),
+      ledgers_(node, store_, replica, leaders, shards_),
       writing_(shards_.size()),
       ask_at_(shards_.size()),
-      failures_(node.metrics().counter("stage_store_failures_total", "Failed calls to the result store")),
       timer_(node, [this] { tick(); }) {
+  try {
+    marks_[node.id()] = store.marks();
+    state_ = State::open;
+  } catch (const Refusal&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("starts without its results: {}", error.what());
+  }
   node.on<StoredMarks>([this](NodeId from, StoredMarks message) {
     marks_[from] = std::move(message.marks);
-    clocks_[from] = message.wall_ms;
+    news_[from] = message.news;
   });
   node.on<AskResults>([this](NodeId from, const AskResults& ask) { send_page(from, ask); });
   node.on<ResultPage>([this](NodeId /*from*/, ResultPage page) { write(std::move(page)); });
-  node.metrics().gauge("stage_store_jobs", "Calls that wait for the result store", [this] { return jobs_; });
   timer_.set_soon();
 }
 
 uint64_t Archive::stored_by_majority(const LogId& shard) const {
   std::vector<uint64_t> marks;
-  for (const NodeId member : members()) marks.push_back(mark_of(member, shard));
+  for (const NodeId member : store_.members()) marks.push_back(mark_of(member, shard));
   std::ranges::sort(marks);
   return marks[marks.size() / 2];
 }
 
+bool Archive::complete(LogNumber log) const {
+  return state_ == State::open && stored(replica_.id(log)) >= shards_[log]->books().retired;
+}
+
 void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
-  if (jobs_ >= kMaxJobs) return reply(Error{Code::overloaded, "the stage's result store is busy"});
-  auto found = std::make_shared<std::optional<Battle>>();
-  work([&store = store_, id, found] { *found = store.find(id); },
-       [found, reply = std::move(reply)](bool worked) {
-         if (!worked) return reply(Error{Code::unavailable, "the stage cannot read its result store"});
-         reply(*found ? std::make_shared<const Battle>(std::move(**found)) : nullptr);
-       });
+  if (store_.busy()) return reply(store_busy());
+  store_.run([id](ResultStore& store) { return store.find(id); },
+             [reply = std::move(reply)](std::optional<std::optional<StoredResult>> found) {
+               if (!found) return reply(store_unreadable());
+               reply(*found ? std::make_shared<const Battle>(std::move((*found)->battle)) : nullptr);
+             });
+}
+
+void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply) {
+  if (battle.outcome == Outcome::lost || (has_gifts(battle) && battle.ledger == Ledger::missing))
+    return reply(Error{Code::out_of_window, "the battle's gifts were lost, or counted before 0.4.0"});
+  if (!has_gifts(battle)) return reply(GiftPage{});
+  const bool in_memory = shards_[battle.id.shard.log]->find(battle.id) != nullptr;
+  if (awaits_ledger(battle) || (in_memory && !ledgers_.secure(battle)))
+    return reply(Error{Code::unavailable, "the battle's gifts are still being stored"});
+  if (store_.busy()) return reply(store_busy());
+  store_.run(
+      [id = battle.id, query = std::move(query)](ResultStore& store) {
+        if (query.ids.empty())
+          return store.list_gifts(id, query.from, std::min(query.limit, GiftQuery::kMost));
+        return GiftPage{.gifts = store.find_gifts(id, query.ids)};
+      },
+      [reply = std::move(reply)](std::optional<GiftPage> page) {
+        reply(page ? Result<GiftPage>(std::move(*page)) : store_unreadable());
+      });
 }
 
 void Archive::catch_up(LogNumber log) {
   const ShardState& state = *shards_[log];
   const LogId shard = replica_.id(log);
   const uint64_t mark = stored(shard);
-  if (shard.epoch == 0 || writing_[log] || mark >= state.books().settled) return;
+  if (state_ != State::open || shard.epoch == 0 || writing_[log] || mark >= state.books().settled) return;
   if (mark >= state.books().retired) {
     // One wrong clock must not drop a result early. So its age counts from the latest clock, and up to the
     // time that a majority has reached.
@@ -71,88 +103,142 @@ void Archive::catch_up(LogNumber log) {
     return write(std::move(page));
   }
   if (node_.now() < ask_at_[log]) return;
-  std::vector<NodeId> ahead = members();
-  std::erase_if(ahead, [&](NodeId peer) { return mark_of(peer, shard) <= mark || !node_.healthy(peer); });
+  std::vector<NodeId> ahead = store_.peers();
+  std::erase_if(ahead, [&](NodeId peer) { return mark_of(peer, shard) <= mark; });
   if (ahead.empty()) return;
   ask_at_[log] = node_.now() + kTick;
   node_.send(ahead[node_.world().random() % ahead.size()], AskResults{shard, mark});
 }
 
+std::optional<WallMs> Archive::due_to_drop() const {
+  const WallMs dropped = shards_[0]->books().dropped_before;
+  const WallMs before = too_old_before();
+  const auto due = [&](WallMs oldest) { return oldest >= dropped && oldest < before; };
+  const bool any =
+      due(oldest_) || std::ranges::any_of(news_, [&](const auto& peer) { return due(peer.second.oldest); });
+  return any ? std::optional(before) : std::nullopt;
+}
+
 std::string Archive::waiting_for() const {
+  if (state_ != State::open || store_.damaged()) return "its result store: " + store_.trouble();
   for (size_t log = 0; log < shards_.size(); ++log) {
-    if (stored(replica_.id(log)) < shards_[log]->books().retired) {
-      return "the stored results of shard " + std::to_string(log) + " from another member";
-    }
+    if (!complete(log)) return "the stored results of shard " + std::to_string(log) + " from another member";
   }
   return {};
 }
 
-void Archive::work(std::function<void()> job, std::function<void(bool)> done) {
-  ++jobs_;
-  auto failure = std::make_shared<std::string>();
-  const auto guarded = [job = std::move(job), failure] {
-    try {
-      job();
-    } catch (const std::runtime_error& error) {
-      *failure = error.what();
-    }
-  };
-  node_.world().work(Workers::bulk, guarded, [this, done = std::move(done), failure] {
-    --jobs_;
-    if (!failure->empty()) {
-      ++failures_;
-      spdlog::error("{}", *failure);
-    }
-    done(failure->empty());
-  });
-}
-
 void Archive::tick() {
   timer_.set_in(kTick);
-  for (const NodeId peer : members()) {
-    if (peer == node_.id() || !node_.healthy(peer)) continue;
-    node_.send(peer, StoredMarks{marks_[node_.id()], node_.world().wall_ms()});
-  }
+  open();
+  for (const NodeId peer : store_.peers())
+    node_.send(peer,
+               StoredMarks{marks_[node_.id()],
+                           {node_.world().wall_ms(), oldest_, state_ == State::open && !store_.damaged()}});
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
-  if (node_.now() < prune_at_) return;
+  prune();
+}
+
+// A damaged file stays in use until it can be replaced, since most of it may be sound.
+void Archive::open() {
+  const bool replace = store_.damaged() && peers_have_all();
+  if (state_ == State::opening || (state_ == State::open && !replace)) return;
+  state_ = State::opening;
+  marks_.erase(node_.id());
+  ledgers_.forget_all();
+  store_.run(
+      [replace](ResultStore& store) {
+        if (replace) store.set_aside();
+        return store.marks();
+      },
+      [this, replace](std::optional<std::map<LogId, uint64_t>> marks) {
+        state_ = marks ? State::open : State::closed;
+        if (!marks) return;
+        if (replace) spdlog::warn("has set its damaged result store aside, and copies the others' results");
+        store_.forget_damage();
+        marks_[node_.id()] = std::move(*marks);
+      });
+}
+
+// Those that are not retired are still in memory.
+bool Archive::peers_have_all() const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    const auto has_all = [&](const auto& peer) {
+      return peer.second.sound && mark_of(peer.first, replica_.id(log)) >= shards_[log]->books().retired;
+    };
+    if (!replica_.caught_up(log) || std::ranges::none_of(news_, has_all)) return false;
+  }
+  return true;
+}
+
+// The files and clocks must still agree, or a decision by clocks that were all far ahead would last.
+void Archive::prune() {
+  const WallMs dropped = shards_[0]->books().dropped_before;
+  if (state_ != State::open || prune_at_ == kNever || (node_.now() < prune_at_ && dropped == pruned_before_))
+    return;
   prune_at_ = kNever;
-  const WallMs now = cell_clocks()[members().size() / 2];
-  const WallMs before = now - std::min<WallMs>(now, node_.settings().keep_results / 1ms);
-  work([&store = store_, before] { store.prune(before, kPruneResults); },
-       [this](bool /*worked*/) { prune_at_ = node_.now() + kPruneEvery; });
+  pruned_before_ = dropped;
+  const WallMs before = std::min(dropped, too_old_before());
+  store_.run(
+      [before](ResultStore& store) {
+        store.prune(before, kPruneRows);
+        return store.oldest();
+      },
+      [this, before](std::optional<WallMs> oldest) {
+        oldest_ = oldest.value_or(oldest_);
+        const bool more = oldest && oldest_ < before;
+        prune_at_ = node_.now() + (more ? 0s : kPruneEvery);
+        if (more) prune();
+      });
 }
 
 void Archive::write(ResultPage page) {
   const LogNumber log = page.shard.log;
-  if (log >= shards_.size() || writing_[log] || page.after != stored(page.shard)) return;
+  if (state_ != State::open || log >= shards_.size() || writing_[log] || page.after != stored(page.shard))
+    return;
+  for (const StoredResult& result : page.results) {
+    if (!result.gifts && !ledgers_.secure(result.battle))
+      page.mark = std::min(page.mark, result.sequence - 1);
+  }
+  if (page.mark <= page.after) return;
+  std::erase_if(page.results, [&](const StoredResult& result) { return result.sequence > page.mark; });
   writing_[log] = true;
-  const auto shared = std::make_shared<const ResultPage>(std::move(page));
-  work([&store = store_, shared] { store.add(shared->shard, shared->results, shared->mark); },
-       [this, log, shared](bool worked) {
-         writing_[log] = false;
-         if (!worked) return;
-         marks_[node_.id()][shared->shard] = shared->mark;
-         ask_at_[log] = {};
-         catch_up(log);
-       });
+  const LogId shard = page.shard;
+  store_.run(
+      [page = std::move(page)](ResultStore& store) {
+        store.add(page.shard, page.results, page.mark);
+        return page.mark;
+      },
+      [this, shard](std::optional<uint64_t> mark) {
+        writing_[shard.log] = false;
+        if (!mark || state_ != State::open) return;
+        marks_[node_.id()][shard] = *mark;
+        ask_at_[shard.log] = {};
+        catch_up(shard.log);
+      });
 }
 
 void Archive::send_page(NodeId to, const AskResults& ask) {
-  if (stored(ask.shard) <= ask.after || jobs_ >= kMaxJobs) return;
-  auto page = std::make_shared<ResultPage>(ResultPage{ask.shard, ask.after, stored(ask.shard)});
-  work([&store = store_, page] { page->results = store.page(page->shard, page->after, kPageResults); },
-       [this, to, page](bool worked) {
-         if (page->results.size() == kPageResults) page->mark = page->results.back().sequence;
-         if (worked) node_.send(to, *page);
-       });
+  if (stored(ask.shard) <= ask.after || store_.busy()) return;
+  store_.run([ask](ResultStore& store) { return store.page(ask.shard, ask.after, kPageResults, kPageGifts); },
+             [this, to, ask, mark = stored(ask.shard)](std::optional<std::vector<StoredResult>> results) {
+               if (!results) return;
+               const uint64_t last = results->empty() ? mark : std::min(mark, results->back().sequence);
+               node_.send(to, ResultPage{ask.shard, ask.after, last, std::move(*results)});
+             });
 }
 
 std::vector<WallMs> Archive::cell_clocks() const {
   std::vector<WallMs> clocks{node_.world().wall_ms()};
-  for (const auto& [peer, clock] : clocks_) clocks.push_back(clock);
-  clocks.resize(members().size());
+  for (const auto& [peer, news] : news_) clocks.push_back(news.wall_ms);
+  clocks.resize(store_.members().size());
   std::ranges::sort(clocks);
   return clocks;
+}
+
+WallMs Archive::too_old_before() const {
+  const auto limits = settings_.agreed();
+  const WallMs now = cell_clocks()[store_.members().size() / 2];
+  return limits ? now - std::min(now, limits->keep_results_ms) : 0;
 }
 
 uint64_t Archive::mark_of(NodeId member, const LogId& shard) const {
@@ -160,10 +246,6 @@ uint64_t Archive::mark_of(NodeId member, const LogId& shard) const {
   if (marks == marks_.end()) return 0;
   const auto mark = marks->second.find(shard);
   return mark == marks->second.end() ? 0 : mark->second;
-}
-
-const std::vector<NodeId>& Archive::members() const {
-  return node_.fleet().find_cell(node_.self().cell)->members;
 }
 
 }  // namespace duelcast::stage

@@ -1,52 +1,67 @@
 #pragma once
 
-#include "runtime/log/replica.h"
+#include "runtime/node/cell_settings.h"
+#include "stage/ledgers.h"
 #include "stage/member_messages.h"
-#include "stage/shard_state.h"
 
 namespace duelcast::stage {
 
-// Keeps a node's result store complete. It stores each shard's results in sequence: from memory while the
-// shard has them, and otherwise from a peer's store.
+// Keeps a node's result store complete. It stores each shard's results in sequence, each after its ledger:
+// from memory while the shard has them, and otherwise from a peer's store. A store that cannot be opened
+// counts as empty, and a damaged one is set aside and copied anew.
 class Archive : public Part {
  public:
   // `shards` is by log number.
-  Archive(Node& node, ResultStore& store, const Replica& replica, std::vector<const ShardState*> shards);
+  Archive(Node& node, ResultStore& store, const Replica& replica, Leaders& leaders,
+          const CellSettings& settings, std::vector<const ShardState*> shards);
 
   // The sequence up to which this node, and a majority of the cell, have stored the shard's results.
   uint64_t stored(const LogId& shard) const { return mark_of(node_.id(), shard); }
   uint64_t stored_by_majority(const LogId& shard) const;
+  // Whether it can say that the shard has no result with some ID.
+  bool complete(LogNumber log) const;
   // Gives null for a battle that is not stored.
   void find(const BattleId& id, Reply<BattlePtr> reply);
+  // For a battle that has a final.
+  void read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply);
+  const Ledgers& ledgers() const { return ledgers_; }
   // Stores what the shard has settled, unless that is under way.
   void catch_up(LogNumber log);
+  // The time before which results are due to go, if some member has one that the first shard's log has not
+  // dropped yet.
+  std::optional<WallMs> due_to_drop() const;
 
   std::string waiting_for() const override;
-  void on_peer_reset(NodeId peer) override { clocks_.erase(peer); }
+  void on_peer_reset(NodeId peer) override { news_.erase(peer); }
 
  private:
-  // Runs `job` on the bulk thread. `done` learns whether it worked.
-  void work(std::function<void()> job, std::function<void(bool)> done);
   void tick();
+  void open();
+  bool peers_have_all() const;
+  void prune();
   void write(ResultPage page);
   void send_page(NodeId to, const AskResults& ask);
   // The members' wall clocks in rising order, with 0 for one that is not known.
   std::vector<WallMs> cell_clocks() const;
+  // By the files and clocks of the members in reach. 0 if they are too few.
+  WallMs too_old_before() const;
   uint64_t mark_of(NodeId member, const LogId& shard) const;
-  const std::vector<NodeId>& members() const;
 
-  ResultStore& store_;
   const Replica& replica_;
+  const CellSettings& settings_;
   std::vector<const ShardState*> shards_;
+  StoreWorker store_;
+  Ledgers ledgers_;
+  enum class State : uint8_t { closed, opening, open } state_ = State::closed;
   std::map<NodeId, std::map<LogId, uint64_t>> marks_;
   // As the other members last told them.
-  std::map<NodeId, WallMs> clocks_;
+  std::map<NodeId, StoreNews> news_;
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;
-  size_t jobs_ = 0;
+  WallMs oldest_ = UINT64_MAX;
+  WallMs pruned_before_ = 0;
   Time prune_at_;
-  uint64_t& failures_;
   Timer timer_;
 };
 

@@ -58,6 +58,28 @@ void Desk::list(NodeId from, const List& list) {
           });
 }
 
+void Desk::read_gifts(NodeId from, ReadGifts request) {
+  const auto refuse = [this, from, number = request.request](const Error& error) {
+    term_.services.clients.send(from, Answer{number, error});
+  };
+  const auto read = [=, this](const Result<const Battle*>& found, uint64_t /*ticket*/) {
+    if (!found) return refuse(found.error());
+    const Battle& battle = **found;
+    if (battle.phase == Phase::voting)
+      return refuse({Code::conflict, "voting is still open: send the gift again for its verdict"});
+    if (battle.outcome == Outcome::pending) return refuse({Code::unavailable, "the battle has no final yet"});
+    term_.services.archive.read_gifts(
+        battle, request.query, term_.guard([=, this](const Result<GiftPage>& page) {
+          if (!page) return refuse(page.error());
+          term_.services.clients.send(from, GiftsRead{request.request, battle, *page});
+        }));
+  };
+  // A final never changes, so it needs no entry.
+  const Staged* staged = term_.state.find(request.battle);
+  if (staged != nullptr && staged->battle.outcome != Outcome::pending) return read(&staged->battle, 0);
+  run(request.battle, command::Read{}, read);
+}
+
 void Desk::add_chunk(const step::AddChunk& chunk) {
   if (term_.backlog() < kChunkBacklog) return term_.propose_later(chunk);
   ++refused_;
@@ -114,7 +136,10 @@ void Desk::propose(step::RunCommand step, Answered answered) {
 
 bool Desk::full(const ShardState& state) { return state.battles().size() >= kMaxBattles * 3 / 4; }
 
-bool Desk::crowded() const { return full(term_.state) || term_.backlog() >= kCreateBacklog * 3 / 4; }
+bool Desk::crowded() const {
+  return full(term_.state) || !term_.services.archive.complete(term_.shard.log) ||
+         term_.backlog() >= kCreateBacklog * 3 / 4;
+}
 
 void Desk::tell_room() {
   timer_.set_in(kTellEvery);

@@ -18,6 +18,7 @@ class Desk : public Observer {
 
   void run(const BattleId& id, command::Command command, Answered answered);
   void list(NodeId from, const List& list);
+  void read_gifts(NodeId from, ReadGifts request);
   void add_chunk(const step::AddChunk& chunk);
 
   void on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) override;

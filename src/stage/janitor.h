@@ -6,8 +6,8 @@
 
 namespace duelcast::stage {
 
-// Sees finished battles out. A window after its end a battle is settled. Once its vote IDs have expired too,
-// and a majority has stored its result, it is retired from memory.
+// Sees finished battles out. Once its ledger is decided, and a window after its end, a battle is settled.
+// When its vote IDs have expired too, and a majority has stored its result, it is retired from memory.
 class Janitor : public Observer {
  public:
   explicit Janitor(Term& term);
@@ -16,11 +16,17 @@ class Janitor : public Observer {
 
  private:
   void sweep();
+  // Says whether it has proposed a decision.
+  bool decide_ledger(const Staged& staged);
   void retire();
+  void drop_results();
 
   Term& term_;
+  // Serials.
+  std::set<uint64_t> awaiting_ledgers_;
   // Times and serials.
   std::set<std::pair<Time, uint64_t>> to_settle_;
+  Time drop_from_;
   Timer timer_;
 };
 

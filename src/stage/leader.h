@@ -33,6 +33,8 @@ class Leader {
                 });
     } else if constexpr (std::is_same_v<Request, List>) {
       desk_.list(from, request);
+    } else if constexpr (std::is_same_v<Request, ReadGifts>) {
+      desk_.read_gifts(from, std::move(request));
     } else if constexpr (std::is_same_v<Request, step::OpenFeed>) {
       term_.propose(request);
     } else if constexpr (std::is_same_v<Request, step::AddChunk>) {

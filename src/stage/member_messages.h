@@ -7,10 +7,17 @@
 
 namespace duelcast::stage {
 
+struct StoreNews {
+  WallMs wall_ms = 0;
+  // See ResultStore::oldest.
+  WallMs oldest = 0;
+  // The store is open, and not known to be damaged.
+  bool sound = false;
+};
 struct StoredMarks {
   static constexpr uint16_t kType = 230;
   std::map<LogId, uint64_t> marks;
-  WallMs wall_ms = 0;
+  StoreNews news;
 };
 struct AskResults {
   static constexpr uint16_t kType = 231;
@@ -24,6 +31,22 @@ struct ResultPage {
   uint64_t after = 0;
   uint64_t mark = 0;
   std::vector<StoredResult> results;
+};
+// From a member whose own copy is damaged.
+struct AskRow {
+  static constexpr uint16_t kType = 233;
+  StoredRow row;
+};
+struct RowSent {
+  static constexpr uint16_t kType = 234;
+  BattleId battle;
+  std::optional<StoredResult> result;
+  std::optional<GiftPage> gifts;
+};
+// To the leader of battles that await their ledgers.
+struct LedgersHeld {
+  static constexpr uint16_t kType = 235;
+  std::vector<BattleId> battles;
 };
 
 struct CopyChunk {

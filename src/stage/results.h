@@ -1,12 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
 
-#include "contracts/model/battle.h"
-
-struct sqlite3;
+#include "contracts/model/gift.h"
+#include "stage/sqlite.h"
 
 namespace duelcast {
 
@@ -16,31 +16,74 @@ struct StoredResult {
   Battle battle;
   // Its time in the store counts from here.
   WallMs kept_from = 0;
+  // On its way to another member: its ledger, if that is a single page.
+  std::optional<GiftPage> gifts;
 };
 
-// One stage node's ended battles, in SQLite. Calls block, so the stage makes them on its bulk thread.
-// Failures, and a result whose checksum is wrong, throw std::runtime_error.
+// A result, or the page of its ledger that covers an ID.
+struct StoredRow {
+  BattleId battle;
+  std::optional<VoteId> gift;
+};
+
+// Its checksum is wrong, or a ledger lacks the page. The rest of the store is of use.
+struct DamagedRow : std::runtime_error {
+  DamagedRow(const std::string& message, StoredRow row) : std::runtime_error(message), row(row) {}
+  StoredRow row;
+};
+
+// One stage node's ended battles and their ledgers, in SQLite. Calls block, so the stage makes them on its
+// bulk thread. They throw DamagedRow, sqlite::DamagedFile, or std::runtime_error for what may pass.
 //
 // A simulation keeps one store in memory for each node, across crashes. It restarts a node with a new store
 // for an empty disk, and with an earlier `copy` for an old one.
 class ResultStore {
  public:
-  // Creates the file if need be. The default keeps everything in memory.
-  explicit ResultStore(const std::string& path = ":memory:");
+  // All pages of a ledger but the last have so many, so they are the same on every member.
+  static constexpr size_t kGiftsInPage = 512;
+
+  // The first call that can opens the file, and creates it and its folder if need be. The default keeps
+  // everything in memory.
+  explicit ResultStore(std::string path = ":memory:") : path_(std::move(path)) {}
   // A store in memory with the same contents.
   ResultStore copy() const;
 
-  // For each shard, the sequence up to which this store has every result that is still kept.
+  // For each shard, the sequence up to which this store has every result that is still kept. Throws Refusal
+  // for the file of a later release.
   std::map<LogId, uint64_t> marks() const;
-  // Adds the results and raises the shard's mark, in one durable step.
+  // Adds the results and raises the shard's mark to at least that, in one durable step.
   void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark);
-  std::optional<Battle> find(const BattleId& id) const;
-  std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit) const;
-  // Drops up to `limit` battles that are kept from before that time.
+  std::optional<StoredResult> find(const BattleId& id) const;
+  // It stops early once the results have `most_gifts` with them.
+  std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit,
+                                 size_t most_gifts = SIZE_MAX) const;
+
+  // The ledger is kept from that time, until its result brings its own.
+  void add_gifts(const BattleId& battle, std::span<const GiftPage> pages, WallMs kept_from);
+  // The stored page that covers the ID.
+  std::optional<GiftPage> page_at(const BattleId& battle, const VoteId& id) const;
+  // These need a whole ledger.
+  GiftPage list_gifts(const BattleId& battle, const VoteId& from, size_t limit) const;
+  std::vector<Gift> find_gifts(const BattleId& battle, std::vector<VoteId> ids) const;
+
+  // Drops up to `limit` results or pages that are kept from before that time, and gives their space back.
   void prune(WallMs before, size_t limit);
+  // When the oldest result or ledger is kept from, or UINT64_MAX.
+  WallMs oldest() const;
+  // Renames the file, so that the next call starts an empty one.
+  void set_aside();
 
  private:
-  std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
+  sqlite::Database& database() const;
+  bool has_ledgers() const;
+  void change(const std::function<void()>& statements);
+  void insert_gifts(const BattleId& battle, std::span<const GiftPage> pages);
+  StoredResult checked_result(sqlite::Query& row) const;
+  GiftPage whole_page_at(const BattleId& battle, const VoteId& id) const;
+  void give_space_back();
+
+  std::string path_;
+  mutable std::unique_ptr<sqlite::Database> database_;
 };
 
 }  // namespace duelcast

@@ -7,6 +7,11 @@
 namespace duelcast::stage {
 
 Time expiry_of(const Staged& staged, const CellSettings& settings) {
+  if (awaits_ledger(staged.battle)) return kNever;
+  return ids_kept_until(staged, settings);
+}
+
+Time ids_kept_until(const Staged& staged, const CellSettings& settings) {
   if (staged.battle.keep_ids_ms != 0) return staged.final_at + 1ms * staged.battle.keep_ids_ms;
   const auto limits = settings.agreed();
   return limits ? staged.final_at + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms) : kNever;

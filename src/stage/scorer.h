@@ -8,6 +8,8 @@ namespace duelcast::stage {
 
 // When the lanes may drop the vote IDs of a battle that has a final.
 Time expiry_of(const Staged& staged, const CellSettings& settings);
+// The same, if its ledger did not need them for longer.
+Time ids_kept_until(const Staged& staged, const CellSettings& settings);
 
 // A leader's dealings with the tally. It logs the lanes' counts, proposes each closed battle's final, and
 // tells the lanes what became of their votes.

@@ -139,9 +139,20 @@ class ShardState::Applier {
 
   void operator()(const step::Notified& step) { books_.unnotified.erase(step.serial); }
 
+  void operator()(const step::DecideLedger& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || !awaits_ledger(staged->battle)) return;
+    staged->battle.ledger = step.ledger;
+    changed(*staged);
+  }
+
+  void operator()(const step::DropResults& step) { books_.dropped_before = step.before; }
+
   void operator()(const step::Settle& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->sequence != 0) return;
+    // Only in an entry from before format 4.
+    if (awaits_ledger(staged->battle)) staged->battle.ledger = Ledger::missing;
     staged->timeline = {};
     staged->sequence = ++books_.settled;
     shard_.by_sequence_.emplace(staged->sequence, staged);

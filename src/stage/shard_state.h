@@ -27,7 +27,7 @@ class Observer {
   // `ticket` is higher than that of any earlier command.
   virtual void on_answer(uint64_t /*request*/, const Result<const Battle*>& /*result*/, uint64_t /*ticket*/) {
   }
-  // A battle is new, settled, has heard its last lane, or has a new version.
+  // A battle is new, settled, has heard its last lane, has its ledger decided, or has a new version.
   virtual void on_change(const Staged& /*staged*/) {}
   virtual void on_retire(const Staged& /*staged*/) {}
   // After each Count step: what its lane must do before it answers the votes that it reported. Those to
@@ -50,6 +50,8 @@ struct ShardBooks {
   uint64_t settled = 0;
   // Finals that the platform has not taken, by serial.
   absl::btree_map<uint64_t, BattleId> unnotified;
+  // See step::DropResults.
+  WallMs dropped_before = 0;
 };
 
 // The state that one shard's log drives.

@@ -95,7 +95,7 @@ class Stage::Parts : public Part {
         leaders_(node),
         lanes_(node, leaders_),
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
-        archive_(node, results, replica_,
+        archive_(node, results, replica_, leaders_, settings_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
         services_{node, replica_, leaders_, settings_, lanes_, archive_, chunks_, std::move(notifier)} {
     serve<ClientRequests>(services_.clients);

@@ -73,6 +73,15 @@ struct FinalizeSealed {
 struct Notified {
   uint64_t serial = 0;
 };
+// A majority has stored the battle's ledger, or none ever can. The lanes keep its IDs until then.
+struct DecideLedger {
+  uint64_t serial = 0;
+  Ledger ledger = Ledger::stored;
+};
+// In a cell's first shard, for all its results: those that are kept from before this time may go.
+struct DropResults {
+  WallMs before = 0;
+};
 // Drops an ended battle's cuts. It never changes again, so every replica stores it.
 struct Settle {
   uint64_t serial = 0;
@@ -86,6 +95,6 @@ struct Retire {
 
 using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
                           step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk>;
+                          step::LoseChunk, step::DecideLedger, step::DropResults>;
 
 }  // namespace duelcast::stage

@@ -118,7 +118,11 @@ struct Thaw : ModelThaw<Thaw> {
 
 }  // namespace
 
-Battle thaw(const format1::Battle& old) { return Thaw::of(old); }
+Battle thaw(const format1::Battle& old) {
+  Battle battle = Thaw::of(old);
+  if (awaits_ledger(battle)) battle.ledger = Ledger::missing;
+  return battle;
+}
 
 BattleId thaw(const format1::BattleId& old) { return Thaw::of(old); }
 
@@ -168,7 +172,7 @@ stage::BattleState thaw(const format2::BattleState& old) {
 }
 
 stage::BattleState thaw(const format3::BattleState& old) {
-  return {.battle = Thaw::of(old.battle),
+  return {.battle = old.sequence != 0 ? thaw(old.battle) : Thaw::of(old.battle),
           .timeline = Thaw::of(old.timeline),
           .maxima = Thaw::of(old.maxima),
           .result_cuts = old.result_cuts,

@@ -7,6 +7,7 @@
 
 namespace duelcast::frozen {
 
+// One that is settled.
 Battle thaw(const format1::Battle& old);
 BattleId thaw(const format1::BattleId& old);
 

@@ -131,6 +131,13 @@ void IdSet::share_records(std::vector<Bytes>& pieces) const {
   }
 }
 
+void IdSet::add_gifts(std::string_view records, std::vector<Gift>& gifts) {
+  for (; !records.empty(); records.remove_prefix(bytes_of(records[sizeof(VoteId)]))) {
+    const Counted counted = read(records.data());
+    if (counted.gift) gifts.push_back({wire::decode<VoteId>(records), counted.host, counted.points});
+  }
+}
+
 void IdSet::insert_records(std::string_view records, uint32_t unknown) {
   struct Record {
     VoteId id;

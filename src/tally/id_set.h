@@ -12,7 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
-#include "contracts/model/ids.h"
+#include "contracts/model/gift.h"
 #include "tally/blocks.h"
 
 namespace duelcast {
@@ -54,6 +54,8 @@ class IdSet {
   size_t size() const { return size_; }
   // Appends the records so far, without copying. Later inserts leave those bytes alone.
   void share_records(std::vector<Bytes>& pieces) const;
+  // Appends the gifts among the records of one such piece.
+  static void add_gifts(std::string_view records, std::vector<Gift>& gifts);
   // Inserts the records of one such piece. Format 1 kept no points, so `unknown` has a bit for each host
   // whose votes may have been gifts.
   void insert_records(std::string_view records, uint32_t unknown = 0);

@@ -2,10 +2,10 @@
 
 #include "runtime/log/replica.h"
 #include "runtime/node/cell_settings.h"
+#include "tally/gift_server.h"
 
 namespace duelcast {
 
-class Lane;
 class CountReporter;
 
 // The tally role: one replica of each lane of the node's cell.
@@ -37,6 +37,7 @@ class Tally : public Part {
   CellSettings settings_{node_};
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::unique_ptr<CountReporter> reporter_;
+  GiftServer gifts_{node_, lanes_};
   std::unique_ptr<Replica> replica_;
   size_t applied_since_touch_ = 0;
   bool touching_ = false;

@@ -69,6 +69,8 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_EQ(result.at_pointer("/hosts/0/points"), 0);
   EXPECT_EQ(result.at_pointer("/hosts/1/free_points"), 1);
   EXPECT_EQ(result.at_pointer("/hosts/2/gift_points"), 500);
+  EXPECT_EQ(ok("GET", battle + "/gifts").at_pointer("/gifts/0/host"), "c/é");
+  EXPECT_EQ(ok("GET", battle + "/gifts/" + to_string(VoteId{1, 0xab})).at("points"), 500);
   EXPECT_EQ(ok("POST", "/v1/battles/" + rematch + "/take-down").at("taken_down"), true);
 
   for (const auto& operation : api.operations()) {
@@ -222,9 +224,10 @@ TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
                                     }),
               1);
     using fmt::arg;
-    const std::string target = fmt::format(
-        fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"), arg("layout", "grid.portrait0"),
-        arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')));
+    const std::string target =
+        fmt::format(fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"),
+                    arg("gift", to_string(VoteId{})), arg("layout", "grid.portrait0"),
+                    arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')));
     if (callers.empty()) {
       EXPECT_THAT(refusal(method, target), StartsWith("403 forbidden: the signature"));
       continue;

@@ -6,6 +6,7 @@
 #include <boost/core/demangle.hpp>
 
 #include "contracts/messages/delivery.h"
+#include "contracts/messages/gifts.h"
 #include "contracts/messages/stage.h"
 #include "contracts/messages/tally.h"
 #include "contracts/messages/vote_batch.h"
@@ -50,7 +51,7 @@ TEST(Fuzz, LogMessages) {
 TEST(Fuzz, StageMessages) {
   using namespace stage;
   fuzz_each<ClientRequests, ClientReplies, CutRequests, CutReplies, FeedRequests, FeedReplies, StoredMarks,
-            AskResults, ResultPage, Cut>();
+            AskResults, ResultPage, AskRow, RowSent, LedgersHeld, AskGifts, GiftsSent, Cut>();
 }
 
 TEST(Fuzz, TallyMessages) {

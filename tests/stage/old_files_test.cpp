@@ -77,6 +77,18 @@ TEST_F(OldFiles, VoteIdsAreKeptAsTheCellAgreedAtTheCreation) {
   wait_for([&] { return tally.value("tally_vote_ids") == 0; });
 }
 
+TEST_F(OldFiles, OneFileDropsNoResultAndAllFilesDo) {
+  const Settings brief{.cut_window = 2s, .keep_vote_ids = 20s, .keep_results = 1s};
+  const BattleId id = create();
+  for (const LogNumber log : {0, 1}) give(leader_of(sim, kStageCell, log), brief);
+  must(id, command::End{});
+  sim.run_for(40s);
+  for (const auto& [member, store] : stores) EXPECT_TRUE(store.find(id));
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) give(member, brief);
+  sim.run_for(3s);
+  for (const auto& [member, store] : stores) EXPECT_FALSE(store.find(id));
+}
+
 TEST_F(OldFiles, ALanesLeaderWithLittleRoomInItsFileCapsNoBattle) {
   const BattleId id = create();
   give(leader_of(sim, kTallyCell, 0), {.tally_vote_ids = 100});

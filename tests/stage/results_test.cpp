@@ -168,8 +168,8 @@ TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
   reopened.prune(1, 10);
   EXPECT_FALSE(reopened.find(id));
   EXPECT_EQ(reopened.marks()[id.shard], 1U);
-  EXPECT_EQ(copy.find(id).value().spec, small_spec());
-  EXPECT_THROW(ResultStore(folder / "missing/results"), std::runtime_error);
+  EXPECT_EQ(copy.find(id).value().battle.spec, small_spec());
+  EXPECT_THROW(ResultStore(folder / "results/in a file").marks(), std::runtime_error);
 }
 
 TEST(Snapshot, HoldsOnlyTheDigestsOfTheWindow) {

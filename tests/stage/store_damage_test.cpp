@@ -9,7 +9,7 @@ namespace duelcast::test {
 namespace {
 
 // What a node would answer from this file: the points, no such battle, or an error.
-Result<std::optional<Battle>> read_from(const std::string& path, const BattleId& id) {
+Result<std::optional<StoredResult>> read_from(const std::string& path, const BattleId& id) {
   try {
     return ResultStore(path).find(id);
   } catch (const std::runtime_error& error) {
@@ -36,6 +36,139 @@ TEST(Store, AFlippedBitInAResultIsAnErrorAndNeverAnotherResult) {
     ASSERT_TRUE(read.has_error()) << "byte " << at - start;
     EXPECT_THAT(read.error().message, testing::HasSubstr("is damaged"));
   }
+}
+
+TEST(Store, DroppingResultsFreesTheirSpaceAlsoInAFileOfFormat2) {
+  for (const bool old : {false, true}) {
+    const TempFolder folder;
+    const auto bytes = [&] { return file_size(folder / "results") + file_size(folder / "results-wal"); };
+    const LogId shard{1, 2, 3};
+    std::vector<StoredResult> results;
+    for (uint64_t number = 1; number <= 3000; ++number)
+      results.push_back(
+          {number, stage::new_battle({shard, number * 0x9e3779b97f4a7c15}, small_spec(), 5), number});
+    ResultStore(folder / "results").add(shard, results, 3000);
+    if (old) {
+      sqlite::Database(folder / "results")
+          .execute(
+              "DROP TABLE gifts; DROP TABLE ledgers; PRAGMA user_version = 2; PRAGMA auto_vacuum = NONE; "
+              "VACUUM");
+    }
+    ResultStore store(folder / "results");
+    EXPECT_EQ(store.oldest(), 1U);
+    const size_t before = bytes();
+    while (store.oldest() < 2900) store.prune(2900, 1000);
+    EXPECT_LT(bytes(), before / 2) << old;
+    EXPECT_EQ(store.page(shard, 0, 3000).size(), 101U);
+  }
+}
+
+TEST(Store, OnlyALaterReleasesFileIsRefused) {
+  const TempFolder folder;
+  ResultStore(folder / "results").add({}, {}, 1);
+  sqlite::Database(folder / "results").execute("PRAGMA user_version = 68");
+  EXPECT_EQ(ResultStore(folder / "results").marks().size(), 1U) << "one flipped bit";
+  sqlite::Database(folder / "results").execute("PRAGMA application_id = 68");
+  EXPECT_THROW(ResultStore(folder / "results").marks(), Refusal);
+}
+
+// Each member's store is a file, which has one retired battle with three pages of gifts.
+class DamagedStores : public StageTest {
+ protected:
+  DamagedStores() : StageTest({.cut_window = 2s, .keep_vote_ids = 1s}) {
+    for (const NodeId member : members) restart(member, [] {});
+    id = create();
+    vote(id, 1, 1200, 3);
+    must(id, command::End{});
+    wait_for([&] { return sim.node(leader(id)).metrics().value("stage_battles") == 0; }, 20s);
+  }
+  ~DamagedStores() override {
+    for (const NodeId member : members) sim.crash(member);
+  }
+
+  std::filesystem::path path(NodeId member) const {
+    return folder / sim.fleet().find(member)->name / "results";
+  }
+  void restart(NodeId member, const std::function<void()>& while_down) {
+    sim.crash(member);
+    stores[member] = ResultStore(path(member));
+    while_down();
+    start_stage(member);
+    wait_for([&] { return settled(sim, kStageCell); });
+  }
+  void flip(NodeId member, const std::function<size_t(const std::string&)>& place) {
+    restart(member, [&] {
+      std::string file = read_whole_file(path(member));
+      file.at(place(file)) ^= 1;
+      replace_file(path(member), file);
+    });
+  }
+  size_t listed() {
+    std::optional<size_t> gifts;
+    edges[0]->client.read_gifts(id, {.limit = 2000},
+                                [&](auto read) { gifts = read ? read->page.gifts.size() : 0; });
+    wait_for([&] { return gifts.has_value(); });
+    return *gifts;
+  }
+
+  const TempFolder folder;
+  const std::vector<NodeId> members = sim.fleet().find_cell(kStageCell)->members;
+  BattleId id;
+};
+
+TEST_F(DamagedStores, EveryMemberHasAnotherRowDamagedAndAllAreAnswered) {
+  const GiftPage all = stores[members[0]].list_gifts(id, {}, 2000);
+  for (size_t number = 0; number < members.size(); ++number) {
+    const std::string gift = wire::encode(all.gifts[number * ResultStore::kGiftsInPage + 9].id);
+    flip(members[number], [&](const std::string& file) { return file.find(gift); });
+  }
+  flip(leader(id), [](const std::string& file) { return file.find("host1"); });
+  sim.run_for(5s);
+  for (int death = 0; death < 2; ++death) {
+    EXPECT_EQ(must(id, command::Read{}).points.at(1).gift, 3600U);
+    EXPECT_EQ(listed(), 1200U);
+    EXPECT_GT(sim.node(leader(id)).metrics().value("stage_store_failures_total"), 0);
+    if (death == 0) sim.crash(leader(id));
+  }
+}
+
+TEST_F(DamagedStores, AFileWithADamagedHeadOrSchemaIsSetAsideAndCopiedAnew) {
+  flip(members[0], [](const std::string& /*file*/) { return 0; });
+  flip(members[1], [](const std::string& file) { return file.find("CREATE TABLE marks") + 2; });
+  for (const NodeId member : {members[0], members[1]}) {
+    wait_for([&] { return exists(path(member).concat(".damaged")) && stores[member].find(id); });
+    EXPECT_EQ(stores[member].list_gifts(id, {}, 2000).gifts.size(), 1200U);
+  }
+}
+
+TEST_F(DamagedStores, NoneIsSetAsideWhileAllAreDamagedAndNoBattleStartsAgain) {
+  for (const NodeId member : members) sim.crash(member);
+  for (const NodeId member : members) {
+    stores[member] = ResultStore(path(member));
+    replace_file(path(member), "x" + read_whole_file(path(member)).substr(1));
+    start_stage(member);
+  }
+  sim.run_for(10s);
+  EXPECT_EQ(refusal(id, command::Create{small_spec()}).code, Code::unavailable);
+  for (const NodeId member : members) EXPECT_FALSE(exists(path(member).concat(".damaged")));
+}
+
+TEST_F(DamagedStores, AStoreThatCannotBeOpenedIsTakenUpOnceItCan) {
+  const std::filesystem::path own = path(members[0]).parent_path();
+  restart(members[0], [&] {
+    std::filesystem::rename(own, folder / "away");
+    replace_file(own, "");
+  });
+  const auto waits = [&] {
+    return std::ranges::any_of(sim.node(members[0]).parts(),
+                               [](const Part* part) { return !part->waiting_for().empty(); });
+  };
+  sim.run_for(2s);
+  EXPECT_TRUE(waits());
+  remove(own);
+  std::filesystem::rename(folder / "away", own);
+  wait_for([&] { return !waits(); });
+  EXPECT_FALSE(exists(path(members[0]).concat(".damaged")));
 }
 
 }  // namespace

@@ -167,7 +167,7 @@ TEST_F(RealDisks, EachTallyNodeInTurnRepairsAFlippedBitInItsLog) {
   EXPECT_EQ(final_points(battle), gifts * (gifts + 1) / 2);
 }
 
-TEST_F(RealDisks, ADamagedResultIsRefusedUntilTheStoreIsCopiedAgain) {
+TEST_F(RealDisks, ADamagedResultIsMendedFromAnotherMember) {
   start();
   const BattleId battle = create_battle();
   send_gift(battle, 7);
@@ -178,19 +178,12 @@ TEST_F(RealDisks, ADamagedResultIsRefusedUntilTheStoreIsCopiedAgain) {
   const fs::path results = cluster->data_folder(node) / "results";
   cluster->kill(node);
   // Opening and closing moves SQLite's own log, which has checksums, into the main file.
-  std::ignore = ResultStore(results / "results.sqlite");
+  std::ignore = ResultStore(results / "results.sqlite").marks();
   ASSERT_EQ(flip_bits(results, "ana"), 1);
   cluster->start(node);
   ASSERT_TRUE(regains_lead(node));
-  EXPECT_THROW(gateway.call({"GET", tools::battle_path(battle), cluster->file().secrets.keys.platform[0]}),
-               Refusal);
-  EXPECT_THAT(read_whole_file(cluster->log_path(node)), testing::HasSubstr("a stored result is damaged"));
-
-  cluster->kill(node);
-  remove_all(results);
-  cluster->start(node);
-  ASSERT_TRUE(regains_lead(node));
   EXPECT_EQ(final_points(battle), 7);
+  EXPECT_THAT(read_whole_file(cluster->log_path(node)), testing::HasSubstr("results.sqlite is damaged"));
 }
 
 TEST_F(RealDisks, LateFollowersTakeSnapshotsUnderLoadAndThenCarryTheirCells) {

@@ -29,17 +29,24 @@ class StageClient::Calls {
   }
 
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
-    start(Ask{battle, 0, std::move(command)}, [reply = std::move(reply)](Result<Battles> result) {
-      reply(result ? Result<BattlePtr>(result->front()) : result.error());
+    start(Ask{battle, 0, std::move(command)}, [reply = std::move(reply)](Result<Found> result) {
+      reply(result ? Result<BattlePtr>(result->battles.front()) : result.error());
+    });
+  }
+
+  void read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {
+    start(ReadGifts{battle, 0, std::move(query)}, [reply = std::move(reply)](Result<Found> result) {
+      reply(result ? Result<Gifts>(Gifts{result->battles.front(), std::move(result->gifts)})
+                   : result.error());
     });
   }
 
   // Goes from shard to shard. It asks for one battle more than the page takes, whose ID is the next cursor.
   void list(BattleId from, size_t limit, Page page, Reply<Page> reply) {
     const List request{from, 0, limit + 1 - page.battles.size()};
-    start(request, [=, this](const Result<Battles>& result) mutable {
+    start(request, [=, this](const Result<Found>& result) mutable {
       if (!result) return reply(result.error());
-      page.battles.insert(page.battles.end(), result->begin(), result->end());
+      page.battles.insert(page.battles.end(), result->battles.begin(), result->battles.end());
       const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1);
       if (page.battles.size() > limit) {
         page.cursor = to_string(page.battles.back()->id);
@@ -99,7 +106,7 @@ class StageClient::Calls {
   }
 
   void receive(Answer answer) {
-    if (answer.battle) return finish(answer.request, Battles{share(*answer.battle)});
+    if (answer.battle) return finish(answer.request, Found{{share(*answer.battle)}});
     if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
     const auto found = calls_.find(answer.request);
     if (found == calls_.end()) return;
@@ -108,10 +115,12 @@ class StageClient::Calls {
   }
 
   void receive(Listed listed) {
-    Battles battles;
-    for (Battle& battle : listed.battles) battles.push_back(share(battle));
-    finish(listed.request, std::move(battles));
+    Found found;
+    for (Battle& battle : listed.battles) found.battles.push_back(share(battle));
+    finish(listed.request, std::move(found));
   }
+
+  void receive(GiftsRead read) { finish(read.request, Found{{share(read.battle)}, std::move(read.page)}); }
 
   void receive(Watched watched) {
     if (!watched.battle) return end_watch(watched.id, no_such_battle());
@@ -128,8 +137,10 @@ class StageClient::Calls {
   Minter minter;
 
  private:
-  using Battles = std::vector<BattlePtr>;
-
+  struct Found {
+    std::vector<BattlePtr> battles;
+    GiftPage gifts;
+  };
   struct Watching {
     // The one that the watcher has.
     uint64_t version = 0;
@@ -140,7 +151,7 @@ class StageClient::Calls {
 
     LogId route;
     std::function<void()> send;
-    Reply<Battles> reply;
+    Reply<Found> reply;
     Time deadline;
     std::string trouble = "no leader of the battle's stage answered in time";
     Timer timer;
@@ -152,7 +163,7 @@ class StageClient::Calls {
     if (watches_.erase(battle) != 0) watcher_.on_watched(battle, why);
   }
 
-  void start(auto request, Reply<Battles> reply) {
+  void start(auto request, Reply<Found> reply) {
     if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
@@ -175,7 +186,7 @@ class StageClient::Calls {
     call.send();
   }
 
-  void finish(uint64_t number, Result<Battles> result) {
+  void finish(uint64_t number, Result<Found> result) {
     if (const auto call = calls_.extract(number)) call.mapped().reply(std::move(result));
   }
 
@@ -218,6 +229,10 @@ void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> repl
   if (!shard) return calls_->later([reply] { reply(Page{}); });
   const uint64_t nonce = *shard == Routes::any_epoch(from.shard) ? from.nonce : 0;
   calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), {}, std::move(reply));
+}
+
+void StageClient::read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {
+  calls_->read_gifts(battle, std::move(query), std::move(reply));
 }
 
 void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watch(battle, viewers); }

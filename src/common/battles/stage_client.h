@@ -1,6 +1,6 @@
 #pragma once
 
-#include "contracts/messages/commands.h"
+#include "contracts/messages/stage.h"
 #include "runtime/log/leaders.h"
 
 namespace duelcast {
@@ -13,6 +13,10 @@ class StageClient {
     std::vector<BattlePtr> battles;
     // Empty on the last page.
     std::string cursor;
+  };
+  struct Gifts {
+    BattlePtr battle;
+    GiftPage page;
   };
   class Watcher {
    public:
@@ -32,6 +36,8 @@ class StageClient {
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
   // The battles that have not ended.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
+  // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.
+  void read_gifts(const BattleId& battle, stage::GiftQuery query, Reply<Gifts> reply);
 
   // `viewers` are this watcher's part of the audience.
   void watch(const BattleId& battle, uint32_t viewers = 0);

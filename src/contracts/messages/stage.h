@@ -6,6 +6,7 @@
 #include "contracts/messages/basics.h"
 #include "contracts/messages/commands.h"
 #include "contracts/model/cut.h"
+#include "contracts/model/gift.h"
 #include "contracts/placement/fleet.h"
 
 namespace duelcast::stage {
@@ -45,6 +46,24 @@ struct Listed {
   uint64_t request = 0;
   std::vector<Battle> battles;
 };
+// Of a battle's ledger: those of these IDs that it has or, without any, a stretch of it.
+struct GiftQuery {
+  static constexpr uint32_t kMost = 4096;
+  std::vector<VoteId> ids;
+  VoteId from;
+  uint32_t limit = 0;
+};
+struct ReadGifts {
+  BattleId battle;
+  uint64_t request = 0;
+  GiftQuery query;
+};
+// A refusal comes as an Answer.
+struct GiftsRead {
+  uint64_t request = 0;
+  Battle battle;
+  GiftPage page;
+};
 struct Watch {
   BattleId battle;
   // Those that the watcher serves, itself or through others.
@@ -70,8 +89,8 @@ struct Counted {
 };
 
 // Nobody waits for a stream of these: if the leader fails, the next one announces itself.
-using ClientRequests = Batch<200 | kNotice, Ask, List, Watch, Unwatch, Count>;
-using ClientReplies = Batch<201 | kReply, NotLeader, Answer, Listed, Watched, Counted>;
+using ClientRequests = Batch<200 | kNotice, Ask, List, Watch, Unwatch, Count, ReadGifts>;
+using ClientReplies = Batch<201 | kReply, NotLeader, Answer, Listed, Watched, Counted, GiftsRead>;
 
 // CutSource.
 

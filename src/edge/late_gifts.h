@@ -1,0 +1,31 @@
+#pragma once
+
+#include "common/battles/stage_client.h"
+#include "contracts/model/vote.h"
+
+namespace duelcast {
+
+// Answers the gifts of one cast from their battles' ledgers, where the lanes have forgotten their IDs.
+class LateGifts {
+ public:
+  using Answered = std::function<void(std::span<const VoteAnswer>)>;
+
+  // The votes of the cast, in order.
+  void note(const BattleId& battle, std::span<const Vote> votes);
+  size_t votes() const { return votes_; }
+  // What takes the lanes' answers in place of `answered`. Without gifts, that is `answered` itself.
+  Answered before(StageClient& stage, Answered answered) &&;
+
+ private:
+  struct Noted {
+    BattleId battle;
+    Vote vote;
+    size_t place = 0;
+  };
+  struct Lookup;
+
+  std::vector<Noted> gifts_;
+  size_t votes_ = 0;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+
+#include "contracts/protocol/messages.h"
+#include "front/door.h"
+
+namespace duelcast::test {
+namespace {
+
+TEST_F(Door, AGiftsFateIsKnownLongAfterTheLanesHaveForgottenIt) {
+  using boost::json::parse;
+  using testing::StartsWith;
+  const std::string battle = create(R"("result_s": 1)");
+  const auto id = [](uint64_t number) { return to_string(VoteId{number, 0}); };
+  const auto cast = [&](uint64_t number, std::string_view more) {
+    return ok("POST", battle + "/votes", kKey,
+              fmt::format(R"({{"id": "{}", "host": "bo"{}}})", id(number), more));
+  };
+  for (const uint64_t number : {3, 1, 2}) cast(number, fmt::format(R"(, "points": {})", 10 * number));
+  cast(4, "");
+  EXPECT_THAT(refusal("GET", battle + "/gifts"), StartsWith("409 conflict: voting is still open"));
+  ok("POST", battle + "/end");
+  EXPECT_EQ(cast(5, R"(, "points": 50)").at("verdict"), "closed");
+  sim.run_for(130s);
+  ASSERT_EQ(sim.node(node_id("tally0")).metrics().value("tally_vote_ids"), 0);
+
+  EXPECT_EQ(cast(2, R"(, "points": 7)"),
+            parse(R"({"verdict": "already_counted", "host": "bo", "points": 20})"));
+  EXPECT_EQ(cast(5, R"(, "points": 50)").at("verdict"), "closed");
+  EXPECT_EQ(cast(4, "").at("verdict"), "expired");
+  Peer bulk = open_socket("/v1/votes", kKey);
+  bulk.send(client_frame(protocol::encode(
+      protocol::BulkVotes{1, {{id_of(battle), {{4, 0}, {5, 0}, {1, 0}}, {1, 1, 0}, {0, 50, 10}}}})));
+  EXPECT_THAT(wire::decode<protocol::BulkAnswers>(bulk.message().payload.substr(1)).answers,
+              testing::ElementsAre(VoteAnswer{Verdict::expired}, VoteAnswer{Verdict::closed},
+                                   VoteAnswer{Verdict::already_counted, 1}));
+
+  EXPECT_EQ(ok("GET", battle + "/gifts/" + id(3)),
+            parse(fmt::format(R"({{"id": "{}", "counted": true, "host": "bo", "points": 30}})", id(3))));
+  EXPECT_EQ(ok("GET", battle + "/gifts/" + id(5)).at("counted"), false);
+  const boost::json::value first = ok("GET", battle + "/gifts?limit=2");
+  EXPECT_EQ(first.at_pointer("/gifts/1/points"), 20);
+  EXPECT_EQ(ok("GET", battle + "/gifts?cursor=" + first.at("cursor").as_string().c_str()),
+            parse(fmt::format(R"({{"gifts": [{{"id": "{}", "host": "bo", "points": 30}}], "cursor": null}})",
+                              id(3))));
+  for (const char* bad : {"?cursor=x", "?limit=0", "?host=bo", "/17"})
+    EXPECT_THAT(refusal("GET", battle + "/gifts" + bad), StartsWith("400")) << bad;
+}
+
+}  // namespace
+}  // namespace duelcast::test
