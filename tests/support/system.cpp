@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/error.h"
@@ -36,6 +37,18 @@ SelfSigned make_self_signed(const TempFolder& folder, const std::string& name) {
                   name, files.cert.string(), files.key.string()));
   invariant(ran.status == 0, ran.output);
   return files;
+}
+
+void enter_namespace(int kind) {
+  const std::string users = fmt::format("0 {} 1", geteuid());
+  const std::string groups = fmt::format("0 {} 1", getegid());
+  const bool root = geteuid() == 0;
+  if (unshare(kind | (root ? 0 : CLONE_NEWUSER)) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot enter a namespace");
+  if (root) return;
+  std::ofstream("/proc/self/setgroups") << "deny";
+  std::ofstream("/proc/self/uid_map") << users;
+  std::ofstream("/proc/self/gid_map") << groups;
 }
 
 }  // namespace duelcast::test

@@ -27,4 +27,8 @@ struct SelfSigned {
 };
 SelfSigned make_self_signed(const TempFolder& folder, const std::string& name);
 
+// Moves this process into a new namespace of that kind, as CLONE_NEWNET, in which it is root. Throws if it
+// cannot.
+void enter_namespace(int kind);
+
 }  // namespace duelcast::test

@@ -100,15 +100,7 @@ TEST_F(RealDisks, VotingOutlivesOneFailingDiskAndWaitsForAMajority) {
 class FullDisks : public RealDisks {
  protected:
   void SetUp() override {
-    const std::string users = fmt::format("{0} {0} 1", geteuid());
-    const std::string groups = fmt::format("{0} {0} 1", getegid());
-    const bool root = geteuid() == 0;
-    ASSERT_EQ(unshare(CLONE_NEWNS | (root ? 0 : CLONE_NEWUSER)), 0) << std::strerror(errno);
-    if (!root) {
-      std::ofstream("/proc/self/setgroups") << "deny";
-      std::ofstream("/proc/self/uid_map") << users;
-      std::ofstream("/proc/self/gid_map") << groups;
-    }
+    enter_namespace(CLONE_NEWNS);
     ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0) << std::strerror(errno);
     for (const char* node : kNodes) {
       create_directory(folder / node);

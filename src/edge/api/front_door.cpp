@@ -1,6 +1,7 @@
 #include "edge/api/front_door.h"
 
 #include "edge/api/call.h"
+#include "runtime/net/resends.h"
 
 namespace duelcast {
 namespace {
@@ -41,13 +42,19 @@ struct FrontDoor::Parts {
                                        to_seconds(std::exchange(shaking, 0us)) / to_seconds(kCountPeriod));
                 count.set_in(kCountPeriod);
               }),
-        ration(node, [this, &edge] {
-          const std::optional<size_t> per_s = edge.connections_per_s();
-          server.ration(per_s ? std::optional(*per_s / kRationsInSecond) : std::nullopt);
-          ration.set_in(Duration(1s) / kRationsInSecond);
+        ration(node,
+               [this, &edge] {
+                 const std::optional<size_t> per_s = edge.connections_per_s();
+                 server.ration(per_s ? std::optional(*per_s / kRationsInSecond) : std::nullopt);
+                 ration.set_in(Duration(1s) / kRationsInSecond);
+               }),
+        press(node, [this, &node] {
+          server.press_resends(node.hearing().deaf_for(node.now()));
+          press.set_in(net::kPressEvery);
         }) {
     count.set_in(kCountPeriod);
     ration.set_soon();
+    press.set_soon();
     node.metrics().gauge("client_frame_files", "Segments held in memory files for sendfile.",
                          [this] { return files.open_files(); });
   }
@@ -62,6 +69,7 @@ struct FrontDoor::Parts {
   HttpServer server;
   Timer count;
   Timer ration;
+  Timer press;
 };
 
 FrontDoor::FrontDoor(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)

@@ -21,6 +21,8 @@ class Connection : public Pollable {
   Connection(Poller& poller, Channel channel);
   ~Connection() override;
 
+  int descriptor() const { return channel_.descriptor(); }
+
  protected:
   virtual void on_readable() { read(); }
   virtual void on_bytes(std::span<char> bytes) = 0;

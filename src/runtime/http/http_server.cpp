@@ -6,6 +6,7 @@
 
 #include "runtime/http/http_connection.h"
 #include "runtime/http/listener.h"
+#include "runtime/net/resends.h"
 #include "runtime/net/tls.h"
 
 namespace duelcast {
@@ -85,6 +86,7 @@ struct HttpServer::Parts {
   std::shared_ptr<Lobby> lobby;
   Poller poller;
   Listener* listener;
+  bool pressing = false;
 };
 
 HttpServer::HttpServer(boost::asio::io_context& io, HttpOptions options, HttpHandler handler)
@@ -101,6 +103,17 @@ size_t HttpServer::connections_in_use() const {
 size_t HttpServer::max_connections() const { return parts_->options.max_connections; }
 
 void HttpServer::ration(std::optional<size_t> clients) { parts_->listener->ration(clients); }
+
+void HttpServer::press_resends(std::optional<Duration> outage) {
+  if (parts_->listener->resends_often() || (!std::exchange(parts_->pressing, outage.has_value()) && !outage))
+    return;
+  parts_->poller.for_each([&](Pollable& each) {
+    const auto* connection = dynamic_cast<const Connection*>(&each);
+    if (connection == nullptr) return;
+    outage ? net::press_resends(connection->descriptor(), *outage)
+           : net::give_up_after(connection->descriptor(), Listener::kLongestStall);
+  });
+}
 
 void HttpServer::shake_hands() { parts_->lobby->serve(); }
 

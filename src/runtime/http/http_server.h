@@ -102,9 +102,11 @@ class HttpServer {
   size_t max_connections() const;
   // For new connections. If it throws, the old certificate stays.
   void set_tls(const Certificate& certificate);
-  // Takes so many clients, and lets as many wait until the next call. Further ones get no answer. Without a
-  // number, it takes all again.
+  // Takes about so many clients until the next call. Further ones get no answer. Without a number, it takes
+  // all again.
   void ration(std::optional<size_t> clients);
+  // For how long the network has been out, if it is. See net::press_resends.
+  void press_resends(std::optional<Duration> outage);
   // Works on TLS handshakes for a moment, and closes the connections that have waited too long for one.
   void shake_hands();
 

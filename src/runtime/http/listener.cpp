@@ -19,20 +19,17 @@ constexpr int kPlainQueue = 65535;
 constexpr int kTlsQueue = 2048;
 // Bounds the kernel's memory for a client that does not read, and leaves a fast link its full window.
 constexpr int kMaxUnsentKernelBytes = 256 * 1024;
-// The kernel drops a client that takes no bytes for this long.
-constexpr int kMaxStallMs = 120'000;
 
 // Accepted sockets inherit the options.
 tcp::acceptor listen_on(boost::asio::io_context& io, const tcp::endpoint& endpoint, int queue) {
   try {
     tcp::acceptor acceptor(io, endpoint);
     acceptor.non_blocking(true);
-    for (const auto& [option, value] : {std::pair{TCP_NODELAY, 1},
-                                        {TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes},
-                                        {TCP_USER_TIMEOUT, kMaxStallMs}}) {
+    for (const auto& [option, value] :
+         {std::pair{TCP_NODELAY, 1}, {TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes}}) {
       ::setsockopt(acceptor.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
     }
-    net::resend_every_second(acceptor.native_handle());
+    net::give_up_after(acceptor.native_handle(), Listener::kLongestStall);
     // Others take each lost packet for congestion, which stalls a phone.
     if (::setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) {
       spdlog::warn(
@@ -62,39 +59,38 @@ Listener::Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io, tc
                    bool tls, std::function<void(Descriptor)> accepted)
     : Guest(lobby), poller_(poller), tls_(tls), accepted_(std::move(accepted)) {
   tcp::acceptor acceptor = listen_on(io, endpoint, tls ? kTlsQueue : kPlainQueue);
-  endpoint = acceptor.local_endpoint();
+  endpoint_ = endpoint = acceptor.local_endpoint();
   socket_ = Descriptor(acceptor.release());
+  resends_often_ = net::resend_every_second(socket_.get());
   on_deadline();
 }
 
 void Listener::on_ready(uint32_t /*events*/) {
-  if (!tls_) return accept(kAcceptsPerTurn);
+  if (!tls_) return accept();
   poller_.watch(*this, socket_.get(), 0);
   wait_for_turn();
 }
 
 void Listener::on_deadline() {
-  if (!rationed_ && !poller_.watch(*this, socket_.get(), EPOLLIN)) rest();
+  if (!poller_.watch(*this, socket_.get(), EPOLLIN)) rest();
 }
 
 void Listener::take_turn(bool /*late*/) {
   on_deadline();
-  if (!rationed_) accept(kAcceptsPerTurn);
+  accept();
 }
 
-// The kernel ignores a SYN while the queue is full.
 void Listener::ration(std::optional<size_t> clients) {
-  if (!std::exchange(rationed_, clients.has_value()) && !rationed_) return;
-  ::listen(socket_.get(), clients ? static_cast<int>(*clients) - 1 : tls_ ? kTlsQueue : kPlainQueue);
-  if (!clients) return on_deadline();
-  poller_.watch(*this, socket_.get(), 0);
-  accept(*clients);
+  if (!clients) return gate_.reset();
+  if (!gate_) gate_.emplace(socket_.get(), endpoint_);
+  gate_->ration(*clients);
 }
 
-void Listener::accept(size_t most) {
-  for (size_t count = 0; count < most; ++count) {
+void Listener::accept() {
+  for (size_t count = 0; count < kAcceptsPerTurn; ++count) {
     Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!client) return errno == EAGAIN || errno == ECONNABORTED ? void() : rest();
+    if (gate_) gate_->count_accepted();
     if (tls_ && is_stale(client)) {
       lobby_.count_refusal();
     } else {

@@ -6,6 +6,7 @@
 #include "base/descriptor.h"
 #include "runtime/http/lobby.h"
 #include "runtime/http/poller.h"
+#include "runtime/http/syn_gate.h"
 
 namespace duelcast::front {
 
@@ -13,24 +14,31 @@ namespace duelcast::front {
 // this process nothing.
 class Listener final : public Pollable, private Lobby::Guest {
  public:
+  // The kernel drops a client that takes no bytes for this long.
+  static constexpr Duration kLongestStall = 120s;
+
   // Fills in the port if it is 0. Throws std::runtime_error, with the cause, if it cannot listen.
   Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io,
            boost::asio::ip::tcp::endpoint& endpoint, bool tls, std::function<void(Descriptor)> accepted);
 
   // See HttpServer::ration.
   void ration(std::optional<size_t> clients);
+  // Whether the kernel bounds the back-off of its clients' sockets by itself.
+  bool resends_often() const { return resends_often_; }
 
  private:
   void on_ready(uint32_t events) override;
   void on_deadline() override;
   void take_turn(bool late) override;
-  void accept(size_t most);
+  void accept();
   void rest();
 
   Poller& poller_;
   bool tls_;
-  bool rationed_ = false;
+  bool resends_often_ = false;
+  boost::asio::ip::tcp::endpoint endpoint_;
   Descriptor socket_;
+  std::optional<SynGate> gate_;
   std::function<void(Descriptor)> accepted_;
 };
 

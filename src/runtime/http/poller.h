@@ -69,6 +69,12 @@ class Poller {
   // Calls on_revisit once the calls now running have returned.
   void revisit(Pollable& pollable);
 
+  void for_each(auto visit) {
+    for (auto* list : {&settled_, &unsettled_}) {
+      for (Pollable& each : *list) visit(each);
+    }
+  }
+
   // All reads share it.
   std::span<char> read_buffer() { return read_buffer_; }
   Traffic& traffic() { return traffic_; }

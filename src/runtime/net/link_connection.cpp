@@ -30,10 +30,16 @@ LinkConnection::LinkConnection(StreamPtr stream, Listener& listener, std::string
 }
 
 void LinkConnection::start() {
-  resend_every_second(stream_->socket.native_handle());
+  resends_often_ = resend_every_second(stream_->socket.native_handle());
   ErrorCode not_tcp;
   stream_->socket.set_option(ResendWithoutBackOff(true), not_tcp);
   read();
+}
+
+void LinkConnection::press_resends(std::optional<Duration> outage) {
+  if (resends_often_ || (!std::exchange(pressing_, outage.has_value()) && !outage)) return;
+  const int socket = stream_->socket.native_handle();
+  outage ? net::press_resends(socket, *outage) : give_up_after(socket, 0s);
 }
 
 void LinkConnection::push_header(uint32_t header) {

@@ -21,6 +21,7 @@ class LinkConnection : public LinkEnd, public std::enable_shared_from_this<LinkC
   void flush() override;
   size_t queued() const override { return queued_; }
   bool has_input() const override;
+  void press_resends(std::optional<Duration> outage) override;
 
  private:
   void push_header(uint32_t header);
@@ -42,6 +43,8 @@ class LinkConnection : public LinkEnd, public std::enable_shared_from_this<LinkC
   // With TLS, the first piece may be records that the socket had no room for.
   bool first_encrypted_ = false;
   bool writing_ = false;
+  bool resends_often_ = false;
+  bool pressing_ = false;
 
   // Each message gets a buffer of its own size, so keeping one pins no other.
   std::unique_ptr<char[]> input_;

@@ -31,6 +31,10 @@ class Hearing {
   // More than one machine is awaited, and none is heard. Every open link is then put to use, so a node
   // whose busy peers have merely died is deaf for one round trip.
   bool deaf() const { return deaf_since_ != kNever; }
+  // Since the last word from another machine.
+  std::optional<Duration> deaf_for(Time now) const {
+    return deaf() ? std::optional(now - last_from_afar_) : std::nullopt;
+  }
   bool in_doubt(Time now) const { return deaf() || now < doubt_until_; }
   Time last_heard(Role role) const { return by_role_[static_cast<size_t>(role)]; }
 

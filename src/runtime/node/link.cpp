@@ -56,6 +56,7 @@ void Link::flush() {
 }
 
 Time Link::check(Time now, Duration stalled) {
+  if (connection_) connection_->press_resends(node_.hearing().deaf_for(now));
   if (connection_ && node_.hearing().deaf()) {
     wake(now);
     use_.await();

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/descriptor.h"
+
+namespace duelcast::front {
+
+// Has the kernel ignore a listener's SYNs beyond a ration, for as long as it lives.
+//
+// A short queue cannot do that: clients who are a round trip away are all answered, with cookies, before the
+// first of them fills it. A socket filter needs privileges. So a second listener shares the port, its queue
+// is kept full, and a share of the SYNs is steered to it at random. See journal/receipts.md.
+class SynGate {
+ public:
+  // It starts shut. The listener must outlive it. With no descriptors to spare, the gate
+  // has no effect.
+  SynGate(int listener, const boost::asio::ip::tcp::endpoint& endpoint);
+
+  // Call it at even times. About so many clients get in until the next call, if they come as since the last.
+  void ration(size_t clients);
+  void count_accepted();
+
+ private:
+  void let_in(double share) const;
+  uint32_t ignored() const;
+
+  int listener_;
+  Descriptor sink_;
+  // Fills the sink's queue.
+  Descriptor plug_;
+  uint32_t ignored_before_ = 0;
+  size_t ration_ = 0;
+  size_t accepted_ = 0;
+};
+
+}  // namespace duelcast::front
