@@ -6,6 +6,7 @@ namespace duelcast {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 1U << 20U;
+constexpr Duration kHoldEvery = 1s;
 
 // A list of fixed-size items, left where it lies.
 template <class Item>
@@ -35,21 +36,30 @@ void read_group(wire::Reader& reader, std::vector<Vote>& votes) {
 class BulkVotes::Connection : public Session {
  public:
   Connection(BulkVotes& owner, Socket& socket)
-      : owner_(owner), socket_(&socket, [](Socket* /*borrowed*/) {}) {}
+      : owner_(owner), client_(std::make_shared<Client>(Client{socket})) {}
 
   void on_message(std::string_view message) override {
     if (wire::decode<uint8_t>(message) != protocol::BulkVotes::kType) {
       throw Refusal(Code::malformed, "this connection takes only BulkVotes messages");
     }
     if (owner_.draining_) throw Refusal(Code::draining, "this edge is stopping");
-    owner_.take(socket_, message.substr(1));
+    owner_.take(client_, message.substr(1));
+    if (!hold_.pending()) hold_.set_in(kHoldEvery);
   }
 
   size_t max_message_bytes() const override { return kMaxBatchBytes; }
 
  private:
+  // It tells a slow edge from one that is gone.
+  void hold() {
+    if (client_->open_batches == 0) return;
+    client_->socket.send(protocol::framed(protocol::Hold{}));
+    hold_.set_in(kHoldEvery);
+  }
+
   BulkVotes& owner_;
-  std::shared_ptr<Socket> socket_;
+  std::shared_ptr<Client> client_;
+  Timer hold_{owner_.node_, [this] { hold(); }};
 };
 
 BulkVotes::BulkVotes(Node& node, Voting& voting) : Part(node), voting_(voting) {
@@ -60,7 +70,7 @@ std::unique_ptr<Session> BulkVotes::open(Socket& socket) {
   return std::make_unique<Connection>(*this, socket);
 }
 
-void BulkVotes::take(std::weak_ptr<Socket> socket, std::string_view message) {
+void BulkVotes::take(const std::shared_ptr<Client>& client, std::string_view message) {
   wire::Reader reader(message);
   const auto number = reader.get<uint32_t>();
   votes_.clear();
@@ -73,13 +83,16 @@ void BulkVotes::take(std::weak_ptr<Socket> socket, std::string_view message) {
   }
 
   ++open_batches_;
-  voting_.cast(
-      groups_, votes_, [this, socket = std::move(socket), number](std::span<const VoteAnswer> answers) {
-        --open_batches_;
-        if (const auto open = socket.lock()) {
-          open->send(protocol::framed(protocol::BulkAnswers{number, {answers.begin(), answers.end()}}));
-        }
-      });
+  ++client->open_batches;
+  voting_.cast(groups_, votes_,
+               [this, client = std::weak_ptr(client), number](std::span<const VoteAnswer> answers) {
+                 --open_batches_;
+                 if (const auto open = client.lock()) {
+                   --open->open_batches;
+                   open->socket.send(
+                       protocol::framed(protocol::BulkAnswers{number, {answers.begin(), answers.end()}}));
+                 }
+               });
 }
 
 }  // namespace duelcast

@@ -16,12 +16,16 @@ class BulkVotes : public Part {
 
  private:
   class Connection;
+  // It expires with the connection.
+  struct Client {
+    Socket& socket;
+    size_t open_batches = 0;
+  };
 
-  // The socket expires with the connection.
-  void take(std::weak_ptr<Socket> socket, std::string_view message);
+  void take(const std::shared_ptr<Client>& client, std::string_view message);
 
   Voting& voting_;
-  // The router answers every vote within seconds, which bounds these.
+  // The router's room bounds these.
   size_t open_batches_ = 0;
   bool draining_ = false;
   std::vector<Vote> votes_;

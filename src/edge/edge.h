@@ -7,7 +7,7 @@
 namespace duelcast {
 
 // The edge role, as its front door sees it. Tokens are checked before these calls. A reply may come before
-// the call returns, and always comes within a few seconds.
+// the call returns, and comes within a few seconds unless it is a vote's in a backlog.
 class Edge {
  public:
   struct Fetched {

@@ -106,7 +106,8 @@ void Viewer::vote(const protocol::CastVote& request) {
     if (viewer == nullptr || viewer->closed_) return;
     viewer->answer_vote(tag, answers[0]);
   };
-  audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered);
+  const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
+  audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker);
 }
 
 void Viewer::share_answers(const BattleId& id, size_t votes) {

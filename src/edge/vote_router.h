@@ -1,89 +1,69 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
-#include <deque>
-
-#include "common/votes/batch_sender.h"
 #include "common/votes/batch_window.h"
-#include "contracts/messages/vote_batch.h"
+#include "edge/vote_line.h"
 
 namespace duelcast {
 
-// An edge's way to the tally. It batches votes by lane and shard, and sends them again when a leader changes.
+// An edge's way to the tally. It owns each vote until a lane has decided it, however long a backlog lasts.
 class VoteRouter : public Part {
  public:
-  // Gets one answer for each vote, in order.
-  using Answered = std::function<void(std::span<const VoteAnswer>)>;
+  using Answered = HeldVotes::Answered;
+  using Asker = HeldVotes::Asker;
+  using Stretch = HeldVotes::Stretch;
 
-  static constexpr size_t kMaxWaitingVotes = 500'000;
-  // The rest is kept for votes that are cast alone, which also travel in batches of their own.
-  static constexpr size_t kMaxWaitingBulkVotes = 250'000;
-  // Beyond that, a shard with fewer than this waiting still has half of the rest, so a slow one shuts out no
-  // other.
-  static constexpr size_t kShardReserve = 20'000;
+  // As HeldVotes::bytes_of counts them. The last quarter of each is kept for battles that have no backlog.
+  static constexpr size_t kMostBytes = 160U << 20U;
+  // The rest is kept for votes that are cast alone.
+  static constexpr size_t kMostBulkBytes = 64U << 20U;
 
-  // So many votes in a row are for one battle.
-  struct Stretch {
-    const Ballot* ballot;
-    size_t votes;
+  // How a battle's votes fare at this edge.
+  struct Progress {
+    // When the oldest arrived that has been neither decided nor handed back, or kNever.
+    Time oldest = kNever;
+    // When some last went back to their senders, within the last minute or so.
+    Time returned = kLongAgo;
+    // New ones would be handed back at once.
+    bool stalled = false;
   };
 
   VoteRouter(Node& node, Leaders& leaders);
 
-  // The caller has checked the hosts. `answered` is called once, never before this returns. A vote that no
-  // lane has answered in about a second, or that finds the queue full, gets Verdict::retry.
-  void cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered);
-  void cast(std::span<const Stretch> runs, std::span<const Vote> votes, Answered answered);
+  // The caller has checked the hosts. `answered` is never called before this returns, and otherwise once,
+  // unless a resend by the same asker takes its place. A vote gets Verdict::retry if this edge is full, or if
+  // its line has stalled.
+  void cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered, Asker asker = Asker::other);
+  void cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
+            Asker asker = Asker::other);
 
-  bool drained() const override { return waiting_ == 0; }
+  // For votes that wait elsewhere in the edge. Says whether there was room for them.
+  bool reserve(size_t votes);
+  void release(size_t votes) { reserved_ -= HeldVotes::bytes_of(votes); }
+
+  Progress progress(const Ballot& ballot) const;
+
+  bool drained() const override;
   void on_fleet_change() override { relays_ = node_.fleet().own_relays(node_.id()); }
 
  private:
-  struct Call {
-    Answered answered;
-    absl::InlinedVector<VoteAnswer, 24> answers;
-    size_t unanswered = 0;
-  };
-  // Where a vote's answer goes.
-  struct Ticket {
-    uint32_t call;
-    uint32_t place;
-  };
-  struct BulkBatch {
-    BatchWriter writer;
-    std::vector<Ticket> tickets;
-  };
-  struct LoneBatch {
-    BatchWriter writer;
-    std::vector<Answered> answered;
-  };
+  using Ticket = HeldVotes::Ticket;
 
-  bool has_room(std::span<const Stretch> runs) const;
-  uint32_t open_call(size_t votes, Answered answered);
-  void finish_call(uint32_t number);
-  void refuse(size_t votes, Answered answered);
-  void add_run(const Ballot& ballot, std::span<const Vote> votes, Ticket first);
-  void cast_alone(const Poll& poll, const LogId& lane, const Vote& vote, Answered answered);
+  bool has_room(std::span<const Stretch> stretches, size_t votes) const;
+  void add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone);
+  void shed(const Poll& poll, size_t votes, Ticket ticket);
+  VoteLine& line_for(const tally::Pair& pair);
   Duration longest_window() const;
-  tally::Start start_for(size_t votes) const;
-  void send(const tally::Pair& pair, BulkBatch& batch);
-  void send(const LogId& lane, LoneBatch& batch);
-  void settle(std::span<const Ticket> tickets, std::span<const VoteAnswer> answers);
+  void check_lines();
 
-  // Of several votes each. Their places are reused.
-  std::deque<Call> calls_;
-  std::vector<uint32_t> free_calls_;
-  // Answered at the end of this turn of the loop.
-  std::vector<uint32_t> refused_;
-  size_t waiting_ = 0;
-  // By shard: the bulk votes that have left and are not answered.
-  std::map<LogId, size_t> under_way_;
-  std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
+  HeldVotes held_{node_};
   BatchSender sender_;
-  BatchWindow<BulkBatch> bulk_window_;
-  BatchWindow<LoneBatch> lone_window_;
-  Timer refuse_timer_;
+  VoteLine::Context context_;
+  std::map<tally::Pair, VoteLine> lines_;
+  BatchWindow<VoteLine*> window_;
+  absl::flat_hash_map<Poll, Time> returned_;
+  size_t reserved_ = 0;
+  std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
+  Timer check_timer_{node_, [this] { check_lines(); }};
   uint64_t& shed_;
 };
 

@@ -41,16 +41,18 @@ class Gathering {
 }  // namespace
 
 void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
-                  VoteRouter::Answered answered) {
+                  VoteRouter::Answered answered, VoteRouter::Asker asker) {
   const Battle* battle = battles_.find(id);
   if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) &&
       all_hosts_below(battle->hosts.size(), votes))
-    return cast_in(*battle, votes, std::move(answered));
+    return cast_in(*battle, votes, std::move(answered), asker);
+  if (!router_.reserve(votes.size())) return answer_all(votes.size(), Verdict::retry, answered);
   const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
   battles_.get(
       id, grant, [kept](const Battle& copy) { return all_hosts_below(copy.hosts.size(), *kept); },
-      [this, kept, answered = std::move(answered)](const Result<Battles::Held>& copy) {
-        if (copy) return cast_in(*(*copy)->battle, *kept, answered);
+      [this, kept, asker, answered = std::move(answered)](const Result<Battles::Held>& copy) {
+        router_.release(kept->size());
+        if (copy) return cast_in(*(*copy)->battle, *kept, answered, asker);
         answer_all(kept->size(), verdict_for(copy.error().code), answered);
       });
 }
@@ -75,7 +77,14 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
   }
   if (runs.size() == groups.size()) return router_.cast(runs, votes, std::move(answered));
 
-  const auto gathering = std::make_shared<Gathering>(votes.size(), std::move(answered));
+  // Its answers take an eighth of a vote's room each.
+  const size_t room = votes.size() / 8;
+  if (!router_.reserve(room)) return answer_all(votes.size(), Verdict::retry, answered);
+  const auto gathering = std::make_shared<Gathering>(
+      votes.size(), [this, room, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
+        router_.release(room);
+        answered(answers);
+      });
   place = 0;
   for (const Group& group : groups) {
     cast(group.battle, nullptr, votes.subspan(place, group.votes),
@@ -105,10 +114,11 @@ const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote>
 }
 
 // If a vote names a host that `battle` lacks, the stage has confirmed that.
-void Voting::cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered) {
+void Voting::cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
+                     VoteRouter::Asker asker) {
   if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
   if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes))
-    return router_.cast(battle.ballot, votes, std::move(answered));
+    return router_.cast(battle.ballot, votes, std::move(answered), asker);
 
   std::vector<Vote> valid;
   std::vector<size_t> places;

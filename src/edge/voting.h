@@ -21,7 +21,7 @@ class Voting {
 
   // `grant` is null for the platform. `answered` may be called before this returns.
   void cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
-            VoteRouter::Answered answered);
+            VoteRouter::Answered answered, VoteRouter::Asker asker = VoteRouter::Asker::other);
   // The platform's votes for many battles. `answered` may be called before this returns.
   void cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered);
 
@@ -37,7 +37,8 @@ class Voting {
 
   bool outlived_its_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
-  void cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered);
+  void cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
+               VoteRouter::Asker asker);
 
   Node& node_;
   Battles& battles_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/battles/outbox.h"
+#include "contracts/model/deadlines.h"
 #include "runtime/node/cell_settings.h"
 #include "stage/archive.h"
 #include "stage/chunk_copier.h"
@@ -33,7 +34,7 @@ struct Services {
 class Term {
  public:
   // Cuts are made on ticks, which all shards of a node share. So do their entries' writes and messages.
-  static constexpr Duration kTick = 25ms;
+  static constexpr Duration kTick = deadline::kStageBatch;
   static Time tick_from(Time time, Duration tick = kTick) {
     return time + (tick - time.time_since_epoch() % tick) % tick;
   }

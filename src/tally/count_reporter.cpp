@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contracts/model/deadlines.h"
 #include "runtime/node/complaints.h"
 #include "tally/lane.h"
 
@@ -12,7 +13,7 @@ namespace {
 // stage nodes there are, and a few hot battles are still answered within milliseconds.
 constexpr Duration kPausePerMessage = 400us;
 constexpr Duration kPausePerReport = 8us;
-constexpr Duration kLongestPause = 80ms;
+constexpr Duration kLongestPause = deadline::kReportBatch;
 // So many waiting votes are worth an extra commit at the stage.
 constexpr size_t kUrgentVotes = 2000;
 

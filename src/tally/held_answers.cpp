@@ -27,9 +27,7 @@ HeldAnswers::Account& HeldAnswers::account_of(const LogId& shard) {
   return found->second;
 }
 
-void HeldAnswers::hold(const LogId& shard, LogIndex index, NodeId to, Bytes batch, tally::Answers answers) {
-  account_of(shard).held.push_back({index, node_.now(), to, std::move(batch), std::move(answers)});
-}
+void HeldAnswers::hold(const LogId& shard, Held held) { account_of(shard).held.push_back(std::move(held)); }
 
 LogIndex HeldAnswers::await(const LogId& shard, LogIndex index) {
   Account& account = account_of(shard);
@@ -90,9 +88,9 @@ Time HeldAnswers::release(Account& account) {
   for (; !account.held.empty() && account.held.front().index <= reported_; account.held.pop_front()) {
     Held& held = account.held.front();
     const bool confirmed = account.confirmed >= std::min(held.index, account.awaited);
-    const Time deadline = std::min(account.since, held.since) + kLongestHold;
-    if (!confirmed && deadline > node_.now()) return deadline;
-    if (!confirmed || account.ordered >= held.index) {
+    const Time deadline = account.since + kLongestHold;
+    if (!confirmed && deadline > node_.now() && !state_.all_closed(held.batch.view())) return deadline;
+    if (!confirmed || held.looked_up || account.ordered >= held.index) {
       withheld_ += state_.revise(held.batch.view(), confirmed, held.answers.answers);
     }
     node_.send(held.to, held.answers);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "contracts/model/deadlines.h"
 #include "runtime/log/replica.h"
 #include "tally/lane_state.h"
 
@@ -13,9 +14,18 @@ namespace duelcast {
 // its own.
 class HeldAnswers {
  public:
-  // Enough for a stage's election or a recount. A vote whose shard takes longer is answered `retry`, at once
-  // from then on, so that its votes do not fill the queues on their way.
-  static constexpr Duration kLongestHold = 550ms;
+  // A vote whose shard is silent for longer is answered `retry`, at once from then on.
+  static constexpr Duration kLongestHold = deadline::kLatestHandBack;
+
+  // The answers to a batch that the entry at `index` has decided.
+  struct Held {
+    LogIndex index = 0;
+    // Some of them come from before that entry.
+    bool looked_up = false;
+    NodeId to = NodeId::none;
+    Bytes batch;
+    tally::Answers answers;
+  };
 
   HeldAnswers(Node& node, const LaneState& state);
 
@@ -24,8 +34,7 @@ class HeldAnswers {
   // The lead is lost. The senders are told to ask the next leader.
   void give_up();
 
-  // The answers to a batch that the entry at `index` has decided.
-  void hold(const LogId& shard, LogIndex index, NodeId to, Bytes batch, tally::Answers answers);
+  void hold(const LogId& shard, Held held);
   // A round of reports calls `await` for each shard whose counts have changed, and then `reported`. It gives
   // the index that the shard's report follows on.
   LogIndex await(const LogId& shard, LogIndex index);
@@ -37,13 +46,6 @@ class HeldAnswers {
   size_t size() const;
 
  private:
-  struct Held {
-    LogIndex index = 0;
-    Time since;
-    NodeId to = NodeId::none;
-    Bytes batch;
-    tally::Answers answers;
-  };
   struct Deferred {
     uint64_t proposal = 0;
     LogIndex index = 0;

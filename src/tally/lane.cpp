@@ -52,12 +52,17 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
   };
   if (!leads_) return node_.send(from, tally::Answers{votes.request});
   if (votes.lane != id()) return answer_all(Verdict::expired);
-  if (backlog() >= (votes.bulk ? kMaxBulkBacklogBytes : kMaxBacklogBytes)) {
+  if (backlog() >= kMaxBacklogBytes) {
     shed_ += count;
     return answer_all(Verdict::retry);
   }
-  batch_bytes_ += votes.batch.size();
-  senders_.push_back({from, votes.request, summary.shard, count, votes.batch});
+  Sender sender{from, votes.request, summary.shard, votes.batch, votes.batch, count};
+  if (votes.slow) {
+    sender.logged = state_.look_up(votes.batch.view(), sender.known);
+    sender.logged_votes = std::ranges::count(sender.known, Verdict::retry, &VoteAnswer::verdict);
+  }
+  batch_bytes_ += sender.logged.size();
+  senders_.push_back(std::move(sender));
   tally_.gathered(count);
 }
 
@@ -78,7 +83,7 @@ void Lane::propose() {
   std::string entry =
       wire::encode(tally::kFormat, tally::EntryHead{tally_.share(), std::exchange(orders_, {})});
   entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
-  for (const Sender& sender : senders_) entry.append(sender.batch.view());
+  for (const Sender& sender : senders_) entry.append(sender.logged.view());
   const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
   proposals_.push_back({index, node_.now(), std::exchange(senders_, {}), next_proposal_++});
 }
@@ -104,9 +109,19 @@ void Lane::answer(Proposal& proposal) {
   answered_ += answers_.size();
   auto next = answers_.begin();
   for (Sender& sender : proposal.senders) {
-    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(sender.votes));
-    held_.hold(sender.shard, proposal.index, sender.node, std::move(sender.batch),
-               {sender.request, {first, next}});
+    const bool looked_up = !sender.known.empty();
+    for (VoteAnswer& answer : sender.known) {
+      if (answer.verdict == Verdict::retry) answer = *next++;
+    }
+    if (!looked_up) {
+      sender.known.assign(next, next + static_cast<ptrdiff_t>(sender.logged_votes));
+      next += static_cast<ptrdiff_t>(sender.logged_votes);
+    }
+    held_.hold(sender.shard, {.index = proposal.index,
+                              .looked_up = looked_up,
+                              .to = sender.node,
+                              .batch = std::move(sender.batch),
+                              .answers = {sender.request, std::move(sender.known)}});
   }
 }
 

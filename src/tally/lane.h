@@ -16,10 +16,8 @@ class Tally;
 
 class Lane : public Machine {
  public:
-  // About 250,000 votes. Beyond it a batch is answered `retry` at once.
-  static constexpr size_t kMaxBacklogBytes = 4U << 20U;
-  // The rest is kept for viewers' own votes.
-  static constexpr size_t kMaxBulkBacklogBytes = 3U << 20U;
+  // The edges' windows keep it far lower. Beyond it a batch is answered `retry` at once.
+  static constexpr size_t kMaxBacklogBytes = 16U << 20U;
 
   Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number);
 
@@ -55,8 +53,12 @@ class Lane : public Machine {
     NodeId node;
     uint64_t request;
     LogId shard;
-    size_t votes;
     Bytes batch;
+    // Those of its votes that go into the entry.
+    Bytes logged;
+    size_t logged_votes = 0;
+    // Empty, or one for each vote. Those that are logged have Verdict::retry.
+    std::vector<VoteAnswer> known{};
   };
   struct Proposal {
     LogIndex index = 0;

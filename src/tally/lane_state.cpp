@@ -6,6 +6,14 @@
 #include "tally/thaw.h"
 
 namespace duelcast {
+namespace {
+
+VoteAnswer repeated(const IdSet::Counted& first, const Vote& vote) {
+  const bool other = first.points != vote.points();
+  return {Verdict::already_counted, first.host, other, other ? first.points : 0};
+}
+
+}  // namespace
 
 const LaneReport& LaneState::Box::report(LaneReport& report) const {
   report.serial = poll.serial;
@@ -70,10 +78,7 @@ inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, u
   const bool taking = box->status == Status::open && !barred && !box->full && box->ids.size() < share;
   const IdSet::Counted first =
       taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
-  if (first.host != kNoHost) {
-    const bool other = first.points != vote.points();
-    return {Verdict::already_counted, first.host, other, other ? first.points : 0};
-  }
+  if (first.host != kNoHost) return repeated(first, vote);
   if (barred && box->status == Status::open) return {Verdict::unknown_host};
   if (!taking) return {refuse(*box, share)};
 
@@ -91,6 +96,30 @@ Verdict LaneState::refuse(Box& box, uint32_t share) {
   if (share == tally::kNoShare) return Verdict::retry;
   if (!std::exchange(box.full, true)) note_change(box);
   return Verdict::full;
+}
+
+Bytes LaneState::look_up(std::string_view batch, std::vector<VoteAnswer>& answers) {
+  finish_restoring();
+  BatchWriter others;
+  Poll poll;
+  Vote vote;
+  const Box* box = nullptr;
+  for (BatchReader reader(batch); !reader.done();) {
+    if (reader.read(poll, vote)) box = find(poll);
+    const auto first = box != nullptr ? box->ids.find(vote.id, box->ids.prepare(vote.id)) : IdSet::Counted();
+    answers.push_back(first.host != kNoHost ? repeated(first, vote) : VoteAnswer{Verdict::retry});
+    if (first.host == kNoHost) others.add(poll, vote);
+  }
+  return others.take();
+}
+
+bool LaneState::all_closed(std::string_view batch) const {
+  Poll poll;
+  Vote vote;
+  for (BatchReader reader(batch); !reader.done();) {
+    if (reader.read(poll, vote) && status_of(poll) == Status::open) return false;
+  }
+  return true;
 }
 
 size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const {

@@ -25,6 +25,11 @@ class LaneState {
   // Appends one answer for each vote of the batch. A battle that wants over `share` IDs is full for good, so
   // that no copy of a refused vote can count once there is room again.
   void count(std::string_view batch, uint32_t share, std::vector<VoteAnswer>& answers);
+  // Changes nothing. Appends `already_counted` for each vote that the lane has and `retry` for the others,
+  // and gives a batch of those.
+  Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
+  // Whether every battle of the batch has closed, so that its answers need no stage.
+  bool all_closed(std::string_view batch) const;
   // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,
   // those that an open battle has saved or refused become `retry`. Gives the number of these.
   size_t revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const;

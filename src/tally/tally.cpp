@@ -1,5 +1,6 @@
 #include "tally/tally.h"
 
+#include "contracts/model/deadlines.h"
 #include "tally/count_reporter.h"
 #include "tally/lane.h"
 #include "tally/lane_formats.h"
@@ -10,7 +11,7 @@ namespace {
 // A commit costs the cell as much as some thousands of votes, however few it holds.
 constexpr Duration kProposalGap = 20ms;
 // It also takes several packets, so a cell whose commits are slow makes fewer.
-constexpr Duration kLongestProposalGap = 150ms;
+constexpr Duration kLongestProposalGap = deadline::kLaneBatch;
 constexpr size_t kFullProposalVotes = 10'000;
 constexpr size_t kVotesBetweenTouches = 50'000;
 

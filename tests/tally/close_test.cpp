@@ -8,11 +8,14 @@ TEST(Close, AnIdBeyondThePositionGetsRetryUntilTheLaneHearsAndThenClosed) {
   VoteRig rig({.logs = 1});
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::counted);
   rig.crash_stage();
-  EXPECT_EQ(rig.vote(2, 0).verdict, Verdict::retry);
-  EXPECT_EQ(rig.vote(2, 0, 1).verdict, Verdict::retry);
+  const auto vote_again = [&](size_t edge) {
+    return rig.await(rig.cast(std::array{Vote{{2, 0}, 0}}, edge), deadline::kLatestHandBack + 200ms).verdict;
+  };
+  EXPECT_EQ(vote_again(0), Verdict::retry);
+  EXPECT_EQ(vote_again(1), Verdict::retry);
   rig.sim.crash(rig.lane_leader());
   rig.sim.run_for(1s);
-  EXPECT_EQ(rig.vote(2, 0).verdict, Verdict::retry);
+  EXPECT_EQ(vote_again(0), Verdict::retry);
 
   rig.close(false);
   rig.start_stage(1);

@@ -37,7 +37,8 @@ TEST(Counts, NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong) {
   rig.keep_voting(5);
   rig.sim.run_for(100ms);
   rig.sim.pause(nth(Role::stage, 0), true);
-  EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 3s));
+  EXPECT_FALSE(
+      rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, HeldAnswers::kLongestHold + 1s));
   const Time asked = rig.sim.now();
   EXPECT_EQ(rig.vote(1, 0).verdict, Verdict::retry);
   EXPECT_LT(rig.sim.now() - asked, 50ms);
@@ -61,7 +62,7 @@ TEST(Counts, AShardWithoutALeaderHoldsUpNoVoteOfAnother) {
     const auto unsaved = vote_in_a_dead_shard(id);
     EXPECT_EQ(rig.vote(id, 0).verdict, Verdict::counted);
     EXPECT_LT(rig.sim.now() - asked, 50ms);
-    EXPECT_EQ(rig.await(unsaved).verdict, Verdict::retry);
+    EXPECT_EQ(rig.await(unsaved, 10s).verdict, Verdict::retry);
     EXPECT_LT(rig.sim.now() - asked, 50ms + (id == 0 ? HeldAnswers::kLongestHold : 0s));
   }
 }

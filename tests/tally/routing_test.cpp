@@ -3,17 +3,6 @@
 namespace duelcast::test {
 namespace {
 
-using testing::Each;
-
-std::vector<Vote> many_votes(uint64_t first, size_t count) {
-  std::vector<Vote> votes(count);
-  for (Vote& vote : votes) {
-    vote = {{first, 2}, static_cast<HostNumber>(first % 3)};
-    ++first;
-  }
-  return votes;
-}
-
 // Counts the vote batches that each role is sent.
 std::shared_ptr<std::map<Role, size_t>> count_batches(Sim& sim) {
   auto batches = std::make_shared<std::map<Role, size_t>>();
@@ -102,7 +91,10 @@ TEST(Routing, VotesTakeTheOneRelayThatWorksAndReturnOnceTheirOwnDoes) {
       EXPECT_TRUE(rig.vote(++id, 0).saved());
     std::set<NodeId> takers;
     rig.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
-      if (to == edge && wire::decode<uint16_t>(message) == tally::Answers::kType) takers.insert(from);
+      wire::Reader reader(message);
+      if (to == edge && reader.get<uint16_t>() == tally::Answers::kType &&
+          !reader.get<tally::Answers>().answers.empty())
+        takers.insert(from);
     };
     EXPECT_TRUE(rig.vote(++id, 0).saved());
     rig.sim.tap = nullptr;
@@ -187,57 +179,6 @@ TEST(Routing, OneCastOutlivesABrokenLinkAndADeadLeader) {
   rig.sim.crash(rig.lane_leader(), true);
   EXPECT_TRUE(rig.vote(1, 0).saved());
   EXPECT_EQ(rig.final_points(), 3);
-}
-
-TEST(Overload, AFullEdgeSaysRetryAtOnceAndRecovers) {
-  VoteRig rig;
-  rig.sim.isolate(nth(Role::edge, 0), true);
-  const auto waiting = rig.cast(many_votes(0, VoteRouter::kMaxWaitingVotes));
-  const auto refused = rig.cast(many_votes(0, 2));
-  rig.sim.run_for(1us);
-  EXPECT_EQ(*refused, std::vector(2, VoteAnswer{Verdict::retry}));
-  rig.await(waiting);
-  EXPECT_THAT(*waiting, Each(VoteAnswer{Verdict::retry}));
-  EXPECT_EQ(rig.metric(nth(Role::edge, 0), "edge_waiting_votes"), 0);
-}
-
-TEST(Overload, AFullLaneRefusesNewBatchesAndFinishesTheOld) {
-  VoteRig rig({.logs = 1});
-  rig.sim.work_time = [](NodeId, Workers) { return 50ms; };
-  const auto first = rig.cast(many_votes(0, 260'000));
-  rig.sim.run_for(20ms);
-  EXPECT_EQ(rig.vote(1, 0, 1).verdict, Verdict::retry);
-  EXPECT_TRUE(first->empty());
-  EXPECT_EQ(rig.await(first).verdict, Verdict::counted);
-  EXPECT_EQ(rig.vote(1, 0, 1).verdict, Verdict::counted);
-}
-
-TEST(Overload, AnEdgeOrALaneThatRefusesBulkVotesStillTakesSingleOnes) {
-  VoteRig rig({.logs = 1});
-  rig.sim.work_time = [](NodeId, Workers) { return 50ms; };
-  rig.cast(many_votes(0, 200'000));
-  rig.sim.run_for(20ms);
-  const auto refused_by_the_lane = rig.cast(many_votes(300'000, 2), 1);
-  const auto past_the_lane = rig.cast(many_votes(400'000, 1), 1);
-  rig.cast(many_votes(500'000, VoteRouter::kMaxWaitingBulkVotes - 200'000));
-  const auto refused_by_the_edge = rig.cast(many_votes(600'000, 2));
-  const auto past_the_edge = rig.cast(many_votes(700'000, 1));
-  rig.sim.run_for(1us);
-  EXPECT_EQ(*refused_by_the_edge, std::vector(2, VoteAnswer{Verdict::retry}));
-  EXPECT_EQ(rig.await(refused_by_the_lane).verdict, Verdict::retry);
-  EXPECT_EQ(rig.await(past_the_lane).verdict, Verdict::counted);
-  EXPECT_EQ(rig.await(past_the_edge).verdict, Verdict::counted);
-}
-
-TEST(Overload, ASlowShardThatFillsAnEdgeLeavesRoomForTheBulkVotesOfOthers) {
-  VoteRig rig;
-  const LogId healthy = std::exchange(rig.ballot.poll.shard, {7, 1, 1});
-  const auto waiting = rig.cast(many_votes(0, VoteRouter::kMaxWaitingBulkVotes));
-  rig.sim.run_for(100ms);
-  EXPECT_EQ(rig.await(rig.cast(many_votes(300'000, 2))).verdict, Verdict::retry);
-  rig.ballot.poll.shard = healthy;
-  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 2))).verdict, Verdict::counted);
-  EXPECT_TRUE(waiting->empty());
 }
 
 TEST(Routing, WhatAnIdFirstCountedComesBackThroughARelay) {

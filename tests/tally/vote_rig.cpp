@@ -64,18 +64,22 @@ LaneOrders VoteRig::review(const tally::Holdings& holdings) {
   return orders;
 }
 
-std::shared_ptr<std::vector<VoteAnswer>> VoteRig::cast(std::span<const Vote> votes, size_t edge) {
+std::shared_ptr<std::vector<VoteAnswer>> VoteRig::cast(std::span<const Vote> votes, size_t edge,
+                                                       VoteRouter::Asker asker) {
   auto answers = std::make_shared<std::vector<VoteAnswer>>();
-  routers_[edge]->cast(ballot, votes, [answers](std::span<const VoteAnswer> given) {
-    EXPECT_TRUE(answers->empty()) << "answered twice";
-    answers->assign(given.begin(), given.end());
-  });
+  routers_[edge]->cast(
+      ballot, votes,
+      [answers](std::span<const VoteAnswer> given) {
+        EXPECT_TRUE(answers->empty()) << "answered twice";
+        answers->assign(given.begin(), given.end());
+      },
+      asker);
   EXPECT_TRUE(answers->empty()) << "answered before the call returned";
   return answers;
 }
 
-VoteAnswer VoteRig::await(const std::shared_ptr<std::vector<VoteAnswer>>& answers) {
-  EXPECT_TRUE(sim.run_until([&] { return !answers->empty(); }, 1100ms));
+VoteAnswer VoteRig::await(const std::shared_ptr<std::vector<VoteAnswer>>& answers, Duration limit) {
+  EXPECT_TRUE(sim.run_until([&] { return !answers->empty(); }, limit));
   return answers->at(0);
 }
 

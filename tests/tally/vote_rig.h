@@ -16,6 +16,15 @@ inline NodeId nth(Role role, size_t number) {
   return node_id(std::string(name_of(role)) + std::to_string(number));
 }
 
+inline std::vector<Vote> many_votes(uint64_t first, size_t count) {
+  std::vector<Vote> votes(count);
+  for (Vote& vote : votes) {
+    vote = {{first, 2}, static_cast<HostNumber>(first % 3)};
+    ++first;
+  }
+  return votes;
+}
+
 // Logic that needs a Leaders beside it.
 template <class Logic>
 struct WithLeaders {
@@ -48,8 +57,9 @@ class VoteRig : public LaneWatcher::Listener {
   double metric(NodeId id, const std::string& name) { return sim.node(id).metrics().value(name); }
 
   // One attempt. The answers appear when they come.
-  std::shared_ptr<std::vector<VoteAnswer>> cast(std::span<const Vote> votes, size_t edge = 0);
-  VoteAnswer await(const std::shared_ptr<std::vector<VoteAnswer>>& answers);
+  std::shared_ptr<std::vector<VoteAnswer>> cast(std::span<const Vote> votes, size_t edge = 0,
+                                                VoteRouter::Asker asker = VoteRouter::Asker::other);
+  VoteAnswer await(const std::shared_ptr<std::vector<VoteAnswer>>& answers, Duration limit = 1100ms);
   VoteAnswer vote(uint64_t id, HostNumber host, size_t edge = 0);
 
   // Casts this many new votes every 10 ms, and retries each on random edges until it has a real answer.
@@ -64,6 +74,7 @@ class VoteRig : public LaneWatcher::Listener {
   // Closes amid the voting, and expects the final to be just the votes that were acknowledged.
   void expect_exact_final();
 
+  VoteRouter& router(size_t edge = 0) { return *routers_[edge]; }
   uint64_t bar() const;
   bool all_fresh() const;
 

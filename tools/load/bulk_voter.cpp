@@ -44,6 +44,7 @@ class BulkVoter::Line final : public client::Client {
   struct Batch {
     Time resend_at;
     std::vector<Parcel> parcels;
+    bool answered = false;
   };
 
   void send_batch(Time now, std::vector<Parcel> parcels) {
@@ -85,21 +86,23 @@ class BulkVoter::Line final : public client::Client {
     for (size_t i = 0; i < sent.size(); ++i) {
       if (answers[i].verdict == Verdict::retry || answers[i].verdict == Verdict::rate_limited) {
         parcels.push_back(sent[i]);
-      } else {
+      } else if (!std::exchange(*sent[i].answered, true)) {
         --voter_.open_votes_;
         voter_.answered_(now, sent[i], answers[i]);
       }
     }
-    if (parcels.empty()) batches_.erase(batch);
+    batch->second.answered = true;
+    if (parcels.empty() || batch->first < next_resend_) batches_.erase(batch);
   }
 
   void resend_due(Time by) {
-    for (; !batches_.empty() && batches_.begin()->second.resend_at <= by; batches_.erase(batches_.begin())) {
-      for (Parcel& parcel : batches_.begin()->second.parcels) {
-        parcel.avoid = edge();
-        --voter_.open_votes_;
-        voter_.send(parcel);
+    auto batch = batches_.lower_bound(next_resend_);
+    while (batch != batches_.end() && batch->second.resend_at <= by) {
+      for (const Parcel& parcel : batch->second.parcels) {
+        if (!*parcel.answered) voter_.queue({parcel.cast, parcel.standing, edge(), parcel.answered});
       }
+      next_resend_ = batch->first + 1;
+      batch = batch->second.answered ? batches_.erase(batch) : std::next(batch);
     }
   }
 
@@ -107,6 +110,7 @@ class BulkVoter::Line final : public client::Client {
   void lost(Time /*now*/, const Error& /*error*/) override {
     owes_since_.reset();
     resend_due(kNever);
+    batches_.clear();
   }
   // Its votes have other lines to go by.
   void suspected(Time now) override { fail(now, {Code::timeout, "the edge is silent"}); }
@@ -117,7 +121,8 @@ class BulkVoter::Line final : public client::Client {
     return owes_since_ ? std::optional(kSilence) : std::nullopt;
   }
   Time next_deadline() const override {
-    return batches_.empty() ? kNever : batches_.begin()->second.resend_at;
+    const auto next = batches_.lower_bound(next_resend_);
+    return next == batches_.end() ? kNever : next->second.resend_at;
   }
   void run_deadlines(Time now) override { resend_due(now); }
 
@@ -127,6 +132,8 @@ class BulkVoter::Line final : public client::Client {
   std::map<uint32_t, Batch> batches_;
   std::optional<Time> owes_since_;
   uint32_t next_batch_ = 0;
+  // Those before it have been sent again, and stay only for a late answer.
+  uint32_t next_resend_ = 0;
 };
 
 BulkVoter::BulkVoter(client::Network& network, const Platform& platform, check::Recorder& recorder,
@@ -146,7 +153,11 @@ BulkVoter::~BulkVoter() = default;
 
 void BulkVoter::send(const Parcel& parcel) {
   ++open_votes_;
-  unsent_.push_back(parcel);
+  queue({parcel.cast, parcel.standing, parcel.avoid, std::make_shared<bool>()});
+}
+
+void BulkVoter::queue(Parcel parcel) {
+  unsent_.push_back(std::move(parcel));
   alarm_.set_by(Time());
 }
 

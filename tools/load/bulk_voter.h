@@ -14,6 +14,8 @@ class BulkVoter {
     // False if the voter's own link held it up.
     check::Standing standing;
     std::optional<client::EdgeNumber> avoid;
+    // Shared by its resends, since an answer to any of them counts.
+    std::shared_ptr<bool> answered{};
   };
   // With a verdict that is not worth retrying.
   using Answered = std::function<void(Time now, const Parcel& parcel, VoteAnswer answer)>;
@@ -29,6 +31,7 @@ class BulkVoter {
  private:
   class Line;
 
+  void queue(Parcel parcel);
   void flush(Time now);
   Line& pick_line(Time now, std::optional<client::EdgeNumber> avoid);
 

@@ -9,16 +9,14 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kTick = 25ms;
-// Then its votes are told to retry, just as their clients send them again.
-constexpr Duration kPatience = deadline::kVoteRetry;
-// A race tries an edge's five other ways within the patience.
+// An older batch is not sent again.
+constexpr Duration kPatience = deadline::kLatestClose;
+// A race tries an edge's five other ways within a second.
 constexpr Duration kLate = World::kLinkSilence;
 constexpr Duration kRaceEvery = 100ms;
 constexpr Duration kLookBackEvery = 1s;
-// The budget: a copy every so often, and so much of that saved up. A race that is won fills it again, so only
-// copies that find nothing use it up.
-constexpr Duration kCopyCosts = 500ms;
-constexpr Duration kSavedUp = 15s;
+// In copies. A race that is won fills it again, so only copies that find nothing use it up.
+constexpr Budget::Limits kCopies{.per_s = 2, .most = 30};
 
 }  // namespace
 
@@ -36,16 +34,26 @@ BatchSender::BatchSender(Node& node, Leaders& leaders)
   leaders.listen([this](CellNumber) { steer_timer_.set_soon(); });
 }
 
-void BatchSender::send(const LogId& lane, Bytes batch, size_t votes, tally::Start start, bool bulk,
-                       Done done) {
-  Route& route = route_for(lane, start);
-  const uint64_t request = next_request_++;
+uint64_t BatchSender::send(tally::Votes message, size_t votes, tally::Start start, Done done) {
+  Route& route = route_for(message.lane, start);
+  const uint64_t request = message.request = next_request_++;
   Flight& flight = flights_[request];
-  tally::Votes message{request, lane, std::move(batch), bulk};
   flight = {&route, std::move(message), votes, std::move(done), node_.now()};
   tick_timer_.set_by(flight.started + kTick);
   steer(flight);
   if (node_.now() >= route.copied + kLookBackEvery) copy(flight, route.best);
+  return request;
+}
+
+BatchSender::Reached BatchSender::reached(uint64_t request) const {
+  const Flight& flight = flights_.at(request);
+  Reached reached = flight.awaits_leader ? Reached::cell : Reached::nobody;
+  for (const NodeId holder : flight.holders) {
+    const Member* member = node_.fleet().find(holder);
+    if (member != nullptr && node_.healthy(holder))
+      reached = std::max(reached, member->role == Role::tally ? Reached::cell : Reached::relay);
+  }
+  return reached;
 }
 
 void BatchSender::on_fleet_change() {
@@ -89,12 +97,21 @@ bool BatchSender::misses_a_member(CellNumber number) const {
 void BatchSender::steer(Flight& flight) {
   const Route& route = *flight.route;
   if (!flight.done || (flight.to != NodeId::none && !flight.direct && flight.sent > route.won)) return;
+  if (flight.to == NodeId::none && node_.now() >= flight.started + kPatience) return;
   const size_t way = usable_from(route, route.best);
   const NodeId to = way < route.ways.size() ? node_of(route, way) : NodeId::none;
+  flight.awaits_leader = way < route.ways.size() && to == NodeId::none;
   if (to == NodeId::none || to == flight.to) return;
   flight.to = to;
   flight.sent = node_.now();
   flight.direct = route.ways[way] == tally::kLeader;
+  if (!flight.held_by(to)) transmit(flight, to, false);
+}
+
+void BatchSender::transmit(Flight& flight, NodeId to, bool copy) {
+  flight.holders.push_back(to);
+  flight.message.copy = copy;
+  flight.message.slow |= node_.now() >= flight.started + kLate;
   ++sent_;
   node_.send(to, flight.message);
 }
@@ -103,36 +120,36 @@ void BatchSender::steer_all() {
   for (auto& [request, flight] : flights_) steer(flight);
 }
 
-// A way that answers other batches is only slow, and a copy would add to the leader's work.
+// A way that answers other batches is only slow, and so is a leader that has the batch. A copy would add to
+// the leader's work.
 bool BatchSender::late(const Flight& flight) const {
   const Route& route = *flight.route;
   const Time heard = route.answered_by == flight.to ? route.answered : kLongAgo;
   return flight.done && flight.to != NodeId::none &&
-         node_.now() >= std::max(std::max(flight.started, heard) + kLate, flight.sent + kRaceEvery);
+         node_.now() >= std::max(std::max(flight.started, heard) + kLate, flight.sent + kRaceEvery) &&
+         reached(flight.message.request) != Reached::cell;
 }
 
 void BatchSender::copy(Flight& flight, size_t ways) {
   if (ways == 0 || node_.in_doubt()) return;
   Route& route = *flight.route;
   const Time now = node_.now();
-  Time& spent = spent_.try_emplace(route.lane.cell, kLongAgo).first->second;
   // Looking back leaves half of it for races.
-  if (spent > (ways < route.ways.size() ? now - kSavedUp / 2 : now)) return;
+  const auto reserve = ways < route.ways.size() ? Budget::Reserve::half : Budget::Reserve::none;
   for (size_t step = 1; step <= ways; ++step) {
     const size_t way = (route.copied_to + step) % ways;
     const NodeId to = node_of(route, way);
-    if (to == NodeId::none || to == flight.to || !node_.healthy(to)) continue;
-    spent = std::max(spent, now - kSavedUp) + kCopyCosts;
+    if (to == NodeId::none || flight.held_by(to) || !node_.healthy(to)) continue;
+    if (!budget_for(route.lane.cell).take(now, 1, reserve)) break;
     route.copied_to = way;
     flight.copied = true;
-    ++sent_;
-    tally::Votes copy = flight.message;
-    copy.copy = true;
-    node_.send(to, copy);
+    transmit(flight, to, true);
     break;
   }
   route.copied = now;
 }
+
+Budget& BatchSender::budget_for(CellNumber cell) { return budgets_.try_emplace(cell, kCopies).first->second; }
 
 void BatchSender::recall_from(NodeId peer) {
   for (auto& [request, flight] : flights_) {
@@ -146,12 +163,16 @@ void BatchSender::on_peer_health(NodeId peer) {
   node_.healthy(peer) ? steer_timer_.set_soon() : recall_from(peer);
 }
 
-void BatchSender::on_peer_reset(NodeId peer) { recall_from(peer); }
+void BatchSender::on_peer_reset(NodeId peer) {
+  for (auto& [request, flight] : flights_) flight.forget(peer);
+  recall_from(peer);
+}
 
 void BatchSender::take(NodeId from, const tally::Answers& answers) {
   const auto found = flights_.find(answers.request);
   if (found == flights_.end()) return;
   Flight& flight = found->second;
+  flight.forget(from);
   if (answers.answers.size() != flight.votes) {
     if (flight.to != from) return;
     steer(flight);
@@ -162,8 +183,8 @@ void BatchSender::take(NodeId from, const tally::Answers& answers) {
   learn(flight, from);
   const Done done = std::exchange(flight.done, nullptr);
   flight.message = {};
-  if (!flight.copied) flights_.erase(found);
-  if (done) done(answers.answers);
+  if (!flight.copied || flight.holders.empty()) flights_.erase(found);
+  if (done) done(answers.request, answers.answers);
 }
 
 // After an outage further on, all ways answer at about the same time, and the best of them is kept.
@@ -183,7 +204,7 @@ void BatchSender::learn(const Flight& flight, NodeId from) {
   }
   // What has failed one lane has mostly failed the others.
   ++detours_;
-  spent_.erase(route.lane.cell);
+  budget_for(route.lane.cell).refill();
   const size_t failed = route.best;
   for (auto& [key, other] : routes_) {
     if (!other.beside(route) || other.best != failed) continue;
@@ -192,17 +213,22 @@ void BatchSender::learn(const Flight& flight, NodeId from) {
   }
 }
 
-// The youngest late batch races, as it has the most time left.
+// The youngest late batch races, as the others are likelier to have tried each way.
 void BatchSender::tick() {
   steer_all();
   for (auto& [request, flight] : flights_ | std::views::reverse) {
     Route& route = *flight.route;
     if (node_.now() >= route.copied + kRaceEvery && late(flight)) copy(flight, route.ways.size());
   }
-  while (!flights_.empty() && node_.now() >= flights_.begin()->second.started + kPatience) {
-    const Done done = std::move(flights_.extract(flights_.begin()).mapped().done);
-    if (done) done({});
+  std::vector<std::pair<uint64_t, Done>> given_up;
+  for (auto at = flights_.begin();
+       at != flights_.end() && node_.now() >= at->second.started + kLookBackEvery;) {
+    Flight& flight = at->second;
+    const bool lost = flight.to == NodeId::none && node_.now() >= flight.started + kPatience;
+    if (lost && flight.done) given_up.emplace_back(at->first, std::move(flight.done));
+    at = lost || !flight.done ? flights_.erase(at) : std::next(at);
   }
+  for (const auto& [request, done] : given_up) done(request, {});
   if (!flights_.empty()) tick_timer_.set_in(kTick);
 }
 

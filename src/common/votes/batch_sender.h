@@ -1,12 +1,17 @@
-// Gets vote batches decided, through changes of leader and broken links. Sending one twice is harmless.
+// Gets vote batches decided, through changes of leader and broken links. No node is sent a batch that it has,
+// and an answer counts however late it comes.
 //
-// A lane's batches take the best of their ways that is known to work. When they stay unanswered, copies of
-// one of them race along the others, and the rest follow the winner. Now and then a copy tries a better way
-// again. Copies draw on a budget for each tally cell, so an outage makes little extra work.
+// A lane's batches take the best of their ways that is known to work. When they stay unanswered before they
+// reach the leader, copies of one of them race along the others, and the rest follow the winner. Now and then
+// a copy tries a better way again. Copies draw on a budget for each tally cell, so an outage makes little
+// extra work.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 
+#include "base/budget.h"
 #include "contracts/messages/tally.h"
 #include "contracts/placement/ways.h"
 #include "runtime/log/leaders.h"
@@ -15,14 +20,17 @@ namespace duelcast {
 
 class BatchSender : public Part {
  public:
-  // Gets one answer for each vote, or none if no way has brought any in time. Never called from within
+  // Gets one answer for each vote, or none if no way is left after about a minute. Never called from within
   // `send`.
-  using Done = std::function<void(std::span<const VoteAnswer>)>;
+  using Done = std::function<void(uint64_t request, std::span<const VoteAnswer>)>;
 
   BatchSender(Node& node, Leaders& leaders);
 
-  // `bulk` is as in Votes.
-  void send(const LogId& lane, Bytes batch, size_t votes, tally::Start start, bool bulk, Done done);
+  // Fills in the request, and gives it. Requests rise.
+  uint64_t send(tally::Votes message, size_t votes, tally::Start start, Done done);
+  // How far a batch is known to have come. At its `cell`, a member has it or all are heard and none leads.
+  enum class Reached : uint8_t { nobody, relay, cell };
+  Reached reached(uint64_t request) const;
 
   void on_fleet_change() override;
   void on_peer_health(NodeId peer) override;
@@ -57,6 +65,14 @@ class BatchSender : public Part {
     Time sent{};
     bool direct = false;
     bool copied = false;
+    bool awaits_leader = false;
+    // The nodes that owe an answer in their current session.
+    absl::InlinedVector<NodeId, 2> holders{};
+
+    bool held_by(NodeId node) const { return std::ranges::count(holders, node) > 0; }
+    void forget(NodeId node) {
+      holders.erase(std::remove(holders.begin(), holders.end(), node), holders.end());
+    }
   };
 
   Route& route_for(const LogId& lane, tally::Start start);
@@ -65,10 +81,12 @@ class BatchSender : public Part {
   size_t usable_from(const Route& route, size_t first);
   bool misses_a_member(CellNumber number) const;
   void steer(Flight& flight);
+  void transmit(Flight& flight, NodeId to, bool copy);
   void steer_all();
   bool late(const Flight& flight) const;
   // Sends a copy along the next of the first `ways` ways, if the budget allows and the fault may be others'.
   void copy(Flight& flight, size_t ways);
+  Budget& budget_for(CellNumber cell);
   void recall_from(NodeId peer);
   void take(NodeId from, const tally::Answers& answers);
   void learn(const Flight& flight, NodeId from);
@@ -79,8 +97,7 @@ class BatchSender : public Part {
   std::map<uint64_t, Flight> flights_;
   uint64_t next_request_;
   std::map<std::pair<LogId, tally::Start>, Route> routes_;
-  // By tally cell: the time up to which the budget for copies is spent.
-  std::map<CellNumber, Time> spent_;
+  std::map<CellNumber, Budget> budgets_;
   Timer steer_timer_;
   Timer tick_timer_;
   uint64_t& sent_;

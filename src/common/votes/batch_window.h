@@ -31,6 +31,8 @@ class BatchWindow {
     return *batch;
   }
 
+  bool has(const tally::Pair& pair) const { return places_.contains(pair); }
+
   // Call it after adding to the batches.
   void added(size_t votes) {
     votes_ += votes;

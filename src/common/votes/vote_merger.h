@@ -28,7 +28,7 @@ class VoteMerger : public Part {
     size_t votes = 0;
     std::vector<Share> shares;
     tally::Start start = tally::Start::merged;
-    bool bulk = true;
+    bool slow = false;
   };
 
   void take(NodeId from, const tally::Votes& votes);

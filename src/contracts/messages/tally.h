@@ -14,15 +14,15 @@ struct Votes {
   LogId lane;
   // See vote_batch.h.
   Bytes batch;
-  // It has no vote that was cast alone, so it is refused first.
-  bool bulk = false;
+  // Votes have waited on this way, so many may have come by another too. The lane logs only those it lacks.
+  bool slow = false;
   // The sender has also given it to another node.
   bool copy = false;
 };
 struct Answers {
   static constexpr uint16_t kType = 301 | kReply;
   uint64_t request = 0;
-  // One for each vote. None means that this node does not lead the lane.
+  // One for each vote. None means that this node no longer has the batch, as when it does not lead.
   std::vector<VoteAnswer> answers;
 
   void write(wire::Writer& writer) const {

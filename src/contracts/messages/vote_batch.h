@@ -43,6 +43,7 @@ class BatchWriter {
     size_ = next - bytes_.data();
   }
 
+  size_t size() const { return size_; }
   Bytes take() {
     bytes_.resize(std::exchange(size_, 0));
     return Bytes(std::exchange(bytes_, {}));

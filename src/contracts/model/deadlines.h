@@ -8,6 +8,7 @@ namespace duelcast::deadline {
 // The promises.
 inline constexpr Duration kSwitch = 2s;
 inline constexpr Duration kFreshBar = 3s;
+inline constexpr Duration kVoteAnswer = 250ms;
 // A run survives an interruption of this length.
 inline constexpr Duration kInterruption = 60s;
 
@@ -84,6 +85,25 @@ static_assert(kLateMember + kFlowQueue <= kLateUpstream);
 
 // Cuts are kept this long without their chunks, which covers an interruption and the bridges after it.
 inline constexpr Duration kCutsKept = 2 * kInterruption;
+
+// The longest that a vote waits to be batched: at its edge, at a relay, a hub or a lane that has spilled, for
+// its lane's next entry, for the lane's next report, and for the stage's next entry.
+inline constexpr Duration kEdgeBatch = 25ms;
+inline constexpr Duration kMergeBatch = 10ms;
+inline constexpr Duration kLaneBatch = 60ms;
+inline constexpr Duration kReportBatch = 40ms;
+inline constexpr Duration kStageBatch = 25ms;
+// Two commits, and the hops between nodes and to the client.
+inline constexpr Duration kVoteWork = 70ms;
+static_assert(kEdgeBatch + 3 * kMergeBatch + kLaneBatch + kReportBatch + kStageBatch + kVoteWork <=
+              kVoteAnswer);
+// An edge's window shrinks while answers take longer than this, and doubles while they take under half.
+inline constexpr Duration kVoteQueue = 2 * (kVoteAnswer - 50ms);
+// An edge hands votes back when their lane has answered none for this long: if no node has taken them, if a
+// relay has, and at the latest. A lane whose stage is silent holds its answers for the last span too.
+inline constexpr Duration kHandBackUnsent = 1s;
+inline constexpr Duration kHandBackRelayed = 2s;
+inline constexpr Duration kLatestHandBack = 5s;
 
 // Voting closes this long after the countdown shows zero: a viewer's lag and buffer, a silent edge and a
 // retry.

@@ -1,0 +1,152 @@
+#include "edge/vote_line.h"
+
+#include <ranges>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+namespace {
+
+// At its smallest a window holds 30 votes, so 1,000 edges together keep a battle's lanes busy for 60 ms.
+constexpr Window::Limits kWindow{.least_bytes = 512,
+                                 .first_bytes = 4 << 10,
+                                 .most_bytes = 1 << 20,
+                                 .most_messages = 32,
+                                 .queue = deadline::kVoteQueue};
+constexpr size_t kVotesInTurn = 16;
+constexpr size_t kLargestQueuedBatchBytes = 64 << 10;
+// A relay is worth its hop only for a small batch, and only where it has many edges to merge.
+constexpr size_t kRelayFromEdges = 16;
+constexpr size_t kRelayBelowVotes = 200;
+
+}  // namespace
+
+VoteLine::VoteLine(Context& context, const tally::Pair& pair)
+    : context_(context), pair_(pair), window_(kWindow) {}
+
+void VoteLine::enqueue(uint64_t serial, Ticket ticket, bool alone) {
+  queues_[{serial, alone}].push_back(ticket);
+}
+
+void VoteLine::flush() {
+  if (!open_.tickets.empty()) send(std::exchange(open_, {}));
+  send_queued();
+}
+
+void VoteLine::send_queued() {
+  while (!queues_.empty() && window_.open()) {
+    Batch batch;
+    const size_t room = std::min(window_.room(), kLargestQueuedBatchBytes);
+    while (!queues_.empty() && batch.writer.size() < room) {
+      auto turn = queues_.upper_bound(last_turn_);
+      if (turn == queues_.end()) turn = queues_.begin();
+      last_turn_ = turn->first;
+      std::deque<Ticket>& queue = turn->second;
+      for (size_t left = std::min(kVotesInTurn, queue.size()); left > 0; --left, queue.pop_front()) {
+        const Ticket ticket = queue.front();
+        batch.add({pair_.shard, last_turn_.first}, ticket, context_.held.vote(ticket),
+                  context_.held.arrived(ticket));
+      }
+      if (queue.empty()) queues_.erase(turn);
+    }
+    send(std::move(batch));
+  }
+}
+
+void VoteLine::send(Batch batch) {
+  const Time now = context_.node.now();
+  const size_t votes = batch.tickets.size();
+  const bool merged =
+      votes < kRelayBelowVotes && context_.node.fleet().with_role(Role::edge).size() >= kRelayFromEdges;
+  const Time oldest = std::ranges::min(batch.runs, {}, &Batch::Run::arrived).arrived;
+  const Window::Ticket sent = window_.send(now, batch.writer.size());
+  const uint64_t request = context_.sender.send(
+      {.lane = pair_.lane, .batch = batch.writer.take(), .slow = now - oldest > deadline::kVoteAnswer}, votes,
+      merged ? tally::Start::merged : tally::Start::direct, std::bind_front(&VoteLine::land, this));
+  flights_.emplace(request, Flight{std::move(batch), sent});
+}
+
+// Without answers, the sender has found no way for as long as any close waits.
+void VoteLine::land(uint64_t request, std::span<const VoteAnswer> answers) {
+  Flight flight = std::move(flights_.extract(request).mapped());
+  std::vector<Ticket>& tickets = flight.batch.tickets;
+  const Time now = context_.node.now();
+  if (answers.empty() || std::ranges::count(answers, Verdict::retry, &VoteAnswer::verdict) > 0) {
+    window_.failed(now, flight.sent);
+    for (const Batch::Run& run : flight.batch.runs) context_.returned({pair_.shard, run.serial});
+  } else {
+    window_.answered(now, flight.sent);
+  }
+  if (!answers.empty() && flight.dropped.empty()) {
+    context_.held.settle(tickets, answers);
+  } else {
+    for (size_t place = 0; place < tickets.size(); ++place) {
+      if (!flight.dropped.empty() && flight.dropped[place]) continue;
+      answers.empty() ? context_.held.refuse(tickets[place])
+                      : context_.held.settle({&tickets[place], 1}, answers.subspan(place, 1));
+    }
+  }
+  if (answers.empty()) {
+    for (const auto& [turn, queue] : std::exchange(queues_, {})) {
+      for (const Ticket ticket : queue) context_.held.refuse(ticket);
+    }
+  }
+  heard_ = answers.empty() ? heard_ : now;
+  stalled_ &= answers.empty() && !flights_.empty();
+  send_queued();
+  context_.held.answer();
+}
+
+// Another edge can do no better if the votes have reached their cell, or if the whole network may be slow.
+void VoteLine::check_for_stall() {
+  using enum BatchSender::Reached;
+  if (stalled_ || flights_.empty()) return;
+  const Duration silence = context_.node.now() - std::max(heard_, flights_.begin()->second.sent.sent);
+  if (silence < deadline::kHandBackUnsent) return;
+  BatchSender::Reached reached = context_.node.in_doubt() ? cell : nobody;
+  for (const uint64_t request : std::views::keys(flights_))
+    reached = std::max(reached, context_.sender.reached(request));
+  if (reached == nobody ||
+      silence >= (reached == relay ? deadline::kHandBackRelayed : deadline::kLatestHandBack))
+    stall();
+}
+
+void VoteLine::stall() {
+  stalled_ = true;
+  flush();
+  for (Flight& flight : std::views::values(flights_)) {
+    const std::vector<Ticket>& tickets = flight.batch.tickets;
+    flight.dropped.resize(tickets.size());
+    for (size_t place = 0; place < tickets.size(); ++place)
+      flight.dropped[place] = flight.dropped[place] || !context_.held.hand_back(tickets[place]);
+    for (const Batch::Run& run : flight.batch.runs) context_.returned({pair_.shard, run.serial});
+  }
+  for (auto& [turn, queue] : queues_) {
+    std::erase_if(queue, [this](Ticket ticket) { return !context_.held.hand_back(ticket); });
+    context_.returned({pair_.shard, turn.first});
+  }
+  absl::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+size_t VoteLine::queued(uint64_t serial) const {
+  size_t votes = 0;
+  for (auto at = queues_.lower_bound({serial, false}); at != queues_.end() && at->first.first == serial; ++at)
+    votes += at->second.size();
+  return votes;
+}
+
+Time VoteLine::oldest(uint64_t serial) const {
+  Time oldest = kNever;
+  const auto look = [&](const Batch& batch) {
+    for (const Batch::Run& run : batch.runs) {
+      if (run.serial == serial) oldest = std::min(oldest, run.arrived);
+    }
+  };
+  look(open_);
+  for (const Flight& flight : std::views::values(flights_)) look(flight.batch);
+  for (auto at = queues_.lower_bound({serial, false}); at != queues_.end() && at->first.first == serial; ++at)
+    oldest = std::min(oldest, context_.held.arrived(at->second.front()));
+  return oldest;
+}
+
+}  // namespace duelcast

@@ -1,0 +1,97 @@
+// An edge's votes for one lane and shard. A window bounds those under way. The rest wait here, and their
+// battles take turns.
+//
+// A line that gets no answer for some seconds has *stalled*, and hands its votes back. Its batches stay under
+// way, and the first answer ends the stall.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/window.h"
+#include "common/votes/batch_sender.h"
+#include "contracts/messages/vote_batch.h"
+#include "edge/held_votes.h"
+
+namespace duelcast {
+
+class VoteLine {
+ public:
+  using Ticket = HeldVotes::Ticket;
+  // Hears of a battle whose votes have gone back to their senders.
+  using Returned = std::function<void(const Poll&)>;
+
+  // What the lines of one edge share.
+  struct Context {
+    Node& node;
+    HeldVotes& held;
+    BatchSender& sender;
+    Returned returned;
+  };
+
+  VoteLine(Context& context, const tally::Pair& pair);
+
+  // Votes that were cast `alone` have a turn of their own, so the platform's do not hold up viewers.
+  void add(uint64_t serial, Ticket ticket, const Vote& vote, bool alone, Time now) {
+    if (!queues_.empty() || open_.writer.size() >= window_.room()) return enqueue(serial, ticket, alone);
+    open_.add({pair_.shard, serial}, ticket, vote, now);
+  }
+  // Sends what was added and fits the window.
+  void flush();
+  // Call it a few times a second.
+  void check_for_stall();
+
+  bool stalled() const { return stalled_; }
+  size_t queued(uint64_t serial) const;
+  // When the battle's oldest vote here arrived, or kNever.
+  Time oldest(uint64_t serial) const;
+  bool empty() const { return flights_.empty() && open_.tickets.empty() && queues_.empty(); }
+  Time heard() const { return heard_; }
+
+ private:
+  struct Batch {
+    // The first of some votes in a row for one battle.
+    struct Run {
+      uint64_t serial;
+      Time arrived;
+    };
+
+    void add(const Poll& poll, Ticket ticket, const Vote& vote, Time arrived) {
+      if (runs.empty() || runs.back().serial != poll.serial || arrived < runs.back().arrived)
+        runs.push_back({poll.serial, arrived});
+      writer.add(poll, vote);
+      tickets.push_back(ticket);
+    }
+
+    BatchWriter writer;
+    std::vector<Ticket> tickets;
+    std::vector<Run> runs;
+  };
+  struct Flight {
+    Batch batch;
+    Window::Ticket sent;
+    // By place. Empty unless some votes have been handed back for good.
+    std::vector<bool> dropped;
+  };
+  // A battle's serial, and whether the votes were cast alone.
+  using Turn = std::pair<uint64_t, bool>;
+
+  void enqueue(uint64_t serial, Ticket ticket, bool alone);
+  void send(Batch batch);
+  void send_queued();
+  void land(uint64_t request, std::span<const VoteAnswer> answers);
+  void stall();
+
+  Context& context_;
+  tally::Pair pair_;
+  Window window_;
+  Batch open_;
+  // None is empty.
+  absl::btree_map<Turn, std::deque<Ticket>> queues_;
+  Turn last_turn_;
+  // By request, which is also by age.
+  absl::btree_map<uint64_t, Flight> flights_;
+  Time heard_ = context_.node.now();
+  bool stalled_ = false;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,145 @@
+// Votes that wait at their edge.
+#include "vote_rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr VoteRouter::Asker kViewer{1};
+constexpr Duration kLong = 60s;
+
+class Backlog : public testing::Test {
+ protected:
+  Backlog() {
+    rig.sim.tap = [this](NodeId from, NodeId /*to*/, const Bytes& message) {
+      if (rig.sim.fleet().find(from)->role != Role::edge) return;
+      wire::Reader reader(message);
+      if (reader.get<uint16_t>() == tally::Votes::kType)
+        sent += summarize(reader.get<tally::Votes>().batch.view()).votes;
+    };
+  }
+
+  // An answer then takes over 400 ms, so the window stays small for a while.
+  void slow_down() { rig.stage_commit = 450ms; }
+  void freeze_stage(bool frozen = true) { rig.sim.pause(nth(Role::stage, 0), frozen); }
+  void cut_off_edge(bool cut = true) {
+    for (const NodeId member : rig.members()) rig.sim.block(nth(Role::edge, 0), member, cut);
+  }
+
+  VoteRig rig{{.logs = 1}};
+  // By edges, repeats included.
+  size_t sent = 0;
+};
+
+TEST_F(Backlog, EachVoteLeavesOnceAndCountsHoweverLongItWaits) {
+  slow_down();
+  const Time began = rig.sim.now();
+  const auto answers = rig.cast(many_votes(0, 20'000));
+  rig.sim.run_for(1s);
+  EXPECT_LT(sent, 1000);
+  rig.await(answers, kLong);
+  EXPECT_GT(rig.sim.now() - began, deadline::kLatestHandBack);
+  EXPECT_THAT(*answers, Each(testing::Field(&VoteAnswer::verdict, Verdict::counted)));
+  EXPECT_EQ(sent, 20'000);
+}
+
+TEST_F(Backlog, AResendJoinsItsVoteAndIsToldWhatThatCounted) {
+  freeze_stage();
+  const auto first = rig.cast(std::array{Vote{{1, 0}, 0, 500}, Vote{{2, 0}, 1}});
+  rig.sim.run_for(1s);
+  const auto again = rig.cast(std::array{Vote{{2, 0}, 0}, Vote{{3, 0}, 1}, Vote{{1, 0}, 1, 7}});
+  const auto alone = rig.cast(std::array{Vote{{1, 0}, 0, 500}});
+  rig.sim.run_for(1s);
+  freeze_stage(false);
+  rig.await(again);
+  EXPECT_THAT(*first, ElementsAre(VoteAnswer{Verdict::counted, 0}, VoteAnswer{Verdict::counted, 1}));
+  EXPECT_THAT(*again, ElementsAre(VoteAnswer{Verdict::already_counted, 1}, VoteAnswer{Verdict::counted, 1},
+                                  VoteAnswer{Verdict::already_counted, 0, true, 500}));
+  EXPECT_THAT(*alone, ElementsAre(VoteAnswer{Verdict::already_counted, 0}));
+  EXPECT_EQ(sent, 3);
+}
+
+TEST_F(Backlog, AViewersResendsTakeNoRoomAndShareOneAnswer) {
+  freeze_stage();
+  std::vector<std::shared_ptr<std::vector<VoteAnswer>>> sendings;
+  for (int second = 0; second < 4; ++second, rig.sim.run_for(1s))
+    sendings.push_back(rig.cast(many_votes(0, 1), 0, kViewer));
+  EXPECT_EQ(rig.metric(nth(Role::edge, 0), "edge_waiting_votes"), 1);
+  freeze_stage(false);
+  EXPECT_EQ(rig.await(sendings.back()).verdict, Verdict::counted);
+  EXPECT_TRUE(sendings.front()->empty());
+}
+
+TEST_F(Backlog, ALaneLogsNoVoteThatItHasWhenItComesLateByAnotherEdge) {
+  rig.await(rig.cast(many_votes(0, 5000)));
+  rig.sim.latency = [](NodeId from, NodeId /*to*/) { return from == nth(Role::edge, 1) ? 300ms : 1ms; };
+  const size_t before = rig.disks[rig.lane_leader()].bytes();
+  const auto again = rig.cast(many_votes(0, 5001), 1);
+  rig.await(again, kLong);
+  EXPECT_LT(rig.disks[rig.lane_leader()].bytes() - before, 5000 * sizeof(VoteId) / 2);
+  EXPECT_EQ(again->at(4999), (VoteAnswer{Verdict::already_counted, 4999 % 3}));
+  EXPECT_EQ(again->at(5000), (VoteAnswer{Verdict::counted, 5000 % 3}));
+}
+
+TEST_F(Backlog, OtherBattlesAndVotesCastAloneTakeTurnsWithIt) {
+  slow_down();
+  const auto backlog = rig.cast(many_votes(0, 100'000));
+  rig.sim.run_for(1s);
+  const auto alone = rig.cast(many_votes(200'000, 1));
+  const Ballot hot = rig.ballot;
+  ++rig.ballot.poll.serial;
+  const auto other = rig.cast(many_votes(0, 2));
+  EXPECT_TRUE(rig.await(alone, 1500ms).saved());
+  EXPECT_TRUE(rig.await(other, 500ms).saved());
+  EXPECT_TRUE(backlog->empty());
+  EXPECT_LT(rig.router().progress(hot).oldest, rig.sim.now() - 1s);
+  EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kNever);
+}
+
+TEST_F(Backlog, AFullEdgeSaysRetryAtOnceToTheBattleThatFilledItAndServesTheOthers) {
+  slow_down();
+  const auto backlog = rig.cast(many_votes(0, VoteRouter::kMostBulkBytes * 3 / 4 / 128));
+  const auto refused = rig.cast(many_votes(1'000'000, 2));
+  rig.sim.run_for(1us);
+  EXPECT_EQ(*refused, std::vector(2, VoteAnswer{Verdict::retry}));
+  EXPECT_GT(rig.router().progress(rig.ballot).returned, rig.sim.now() - 1ms);
+  EXPECT_TRUE(rig.await(rig.cast(many_votes(1'000'000, 1)), 1500ms).saved());
+  ++rig.ballot.poll.serial;
+  EXPECT_TRUE(rig.await(rig.cast(many_votes(0, 2)), 1500ms).saved());
+
+  const auto filler = rig.cast(many_votes(0, VoteRouter::kMostBulkBytes / 4 / 128));
+  ++rig.ballot.poll.serial;
+  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 2)), 1ms).verdict, Verdict::retry);
+}
+
+TEST_F(Backlog, AnEdgeWithNoWayHandsVotesBackAndStillDeliversAViewers) {
+  rig.vote(9, 0);
+  cut_off_edge();
+  const auto gifts = rig.cast(many_votes(0, 5000));
+  const auto tapped = rig.cast(many_votes(10'000, 1), 0, kViewer);
+  rig.await(gifts, deadline::kLatestHandBack + 200ms);
+  EXPECT_THAT(*gifts, Each(VoteAnswer{Verdict::retry}));
+  EXPECT_THAT(*tapped, ElementsAre(VoteAnswer{Verdict::retry}));
+  EXPECT_TRUE(rig.router().progress(rig.ballot).stalled);
+  EXPECT_EQ(rig.await(rig.cast(many_votes(10'001, 1), 0, VoteRouter::Asker{2}), 1ms).verdict, Verdict::retry);
+  EXPECT_EQ(rig.metric(nth(Role::edge, 0), "edge_waiting_votes"), 2);
+
+  cut_off_edge(false);
+  rig.sim.run_for(3s);
+  EXPECT_FALSE(rig.router().progress(rig.ballot).stalled);
+  for (const uint64_t id : {10'000, 10'001})
+    EXPECT_EQ(rig.await(rig.cast(many_votes(id, 1), 1)).verdict, Verdict::already_counted);
+}
+
+TEST_F(Backlog, AnEdgeThatNeverFindsAWayLetsGoOfItsVotes) {
+  cut_off_edge();
+  for (uint64_t id = 0; id < 1000; ++id, rig.sim.run_for(10ms))
+    rig.cast(many_votes(id, 1), 0, VoteRouter::Asker{id + 1});
+  rig.sim.run_for(deadline::kLatestClose + 1s);
+  EXPECT_EQ(rig.metric(nth(Role::edge, 0), "edge_waiting_votes"), 0);
+}
+
+}  // namespace
+}  // namespace duelcast::test
