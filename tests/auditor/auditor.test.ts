@@ -31,6 +31,7 @@ const RUNS: Record<string, [string, ...string[]]> = {
   "timed closes": [
     `--seed 5 ${DRILL} close-calm,close-tally`,
     "timely_votes",
+    "outcome",
     "time_left",
     "close_time",
     "no_majority",

@@ -163,7 +163,16 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "closed before the close": set("verdict", { verdict: "closed" }),
     "unknown_battle for a valid vote": set("verdict", { verdict: "unknown_battle" }),
     "full for a valid vote": set("verdict", { verdict: "full" }),
-    "unknown_host for a valid vote": answerWith("unknown_host", ({ host }) => host >= 2),
+    "unknown_host for a valid vote": answerWith(
+      "unknown_host",
+      ({ host, answer }) => host === 1 && answer?.verdict === "counted",
+    ),
+    "unknown_host for a vote that then counts for the removed host": (record) => {
+      const refused = ({ answer }: Attempt) => answer?.verdict === "unknown_host";
+      const { first } = some(votesOf(record).find(({ first, saved }) => refused(first) && !saved));
+      const [ballot, at] = [-1, some(first.answer).at + 1];
+      record.entries.push({ ...first, ballot }, { kind: "verdict", at, ballot, verdict: "counted", host: first.host });
+    },
     "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
   },
   first_choice: {
@@ -200,10 +209,38 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       client: via,
       how: "dark",
     })),
+    "the same, with its viewer's link in trouble only after a healthy edge had read it": loseVoteBehind(
+      ({ via, at }) => ({
+        kind: "trouble",
+        at: at + 1200,
+        from: at + 1100,
+        client: via,
+        how: "dark",
+      }),
+    ),
+    "the same, with five of its edges struck": (record) => {
+      const { first } = some(votesOf(record).findLast((vote) => inLastSecond(vote.first)));
+      Object.assign(some(first.answer), { verdict: "closed" });
+      for (let edge = 0; edge < 5; edge++) addFault(record, `edge${edge}`, "kill", first.at, first.at + 1);
+    },
+    "the same, in an exact result that an outage made 60 s late": (record) => {
+      answerWith("closed", inLastSecond)(record);
+      each("answer", ({ body }) => Object.assign(body, { created_ms: body.created_ms - 61_000 }))(record);
+      const [from, at] = [record.plan.at - 61_000, some(record.entries.at(-1)).at];
+      addFault(record, "tally9", "kill", from, at);
+      record.entries.push({ kind: "outage", of: "tally", from, at, nodes: ["tally9"] });
+    },
     "the same, at a close that is 60 s late for no spell": (record) => {
       answerWith("closed", inLastSecond)(record);
       each("answer", ({ body }) => Object.assign(body, { created_ms: body.created_ms - 61_000 }))(record);
     },
+  },
+  outcome: {
+    "a result that is forced, though its close was on time": each(
+      "answer",
+      ({ body }) => Object.assign(body, { outcome: "forced" }),
+      ({ body }) => body.outcome === "exact",
+    ),
   },
   time_left: {
     "a countdown that stays while the stage goes on": each(
@@ -238,11 +275,22 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       for (const { first } of votesOf(record))
         if (first.battle === battle) some(first.answer).at = Math.max(some(first.answer).at, first.at + 200);
     },
+    "a close that waits for a relay which failed long before zero": (record) => {
+      const { at } = some(calm([...timedCloses(record).values()]));
+      closeLateBy(100, calm)(record);
+      addFault(record, "relay9", "kill", at - 9000, at);
+    },
+    "a close that waits for a door, with no loss before it": (record) => {
+      const { at } = some(calm([...timedCloses(record).values()]));
+      const { client, link } = record.all("connected")[0];
+      closeLateBy(100, calm)(record);
+      record.entries.push({ kind: "goodbye", at: at - 500, client, link, code: "overloaded", edges: [], unknown: [] });
+    },
     "a close that is over 65 s late": (record) => {
       const { battle, at, lateMs } = some(troubled([...timedCloses(record).values()]));
       for (const { body } of record.all("answer")) if (body.id === battle) body.created_ms -= 65_100 - lateMs;
-      addFault(record, "stage9", "kill", at - 70_000, at);
-      record.entries.push({ kind: "outage", of: "stage", from: at - 70_000, at, nodes: ["stage9"] });
+      addFault(record, "tally9", "kill", at - 70_000, at);
+      record.entries.push({ kind: "outage", of: "tally", from: at - 70_000, at, nodes: ["tally9"] });
     },
     "a close that is dated before a cut that still takes votes": each("content", ({ cut }) =>
       Object.assign(cut, { phase: Phase.voting }),
@@ -307,6 +355,13 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   },
   bridge_cause: {
     "a bridge for a viewer whom nothing held up": bridgeOfAge(1600),
+    "the same, while a mixer of other battles is dead": (record) => {
+      const { entry } = some(delivered(record).find(({ before }) => before));
+      bridgeOfAge(1600)(record);
+      for (const creating of record.all("creating")) creating.at -= 5000;
+      addFault(record, "mixer9", "kill", entry.at - 1000, entry.at);
+      Object.assign(some(record.entries.findLast(({ kind }) => kind === "fault")), { served: [] });
+    },
     "a bridge for a cut under a second old": (record) => {
       const { entry, content } = some(delivered(record).find((delivery) => isBridge(delivery.content)));
       entry.at = content.cut.cutMs + 900;
@@ -368,6 +423,14 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       const { client, link, at } = delivered(record)[0].entry;
       record.entries.push({ kind: "silence", client, link, at, heardAt: at - 5000, limitMs: 800 });
     },
+    "the same, while a stage cell of other battles is slow": (record) => {
+      const { client, link, at } = delivered(record)[0].entry;
+      for (const creating of record.all("creating")) creating.at -= 10_000;
+      record.entries.push(
+        { kind: "silence", client, link, at, heardAt: at - 5000, limitMs: 800 },
+        { kind: "fault", at: at - 5000, node: "stage9", action: "slow", served: [] },
+      );
+    },
   },
   switch: {
     "a switch that takes over 2 s": shift("tap", -2000),
@@ -425,6 +488,15 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       const received = record.links.get(entry.link)?.findLast(({ kind, at }) => kind === "received" && at <= entry.at);
       Object.assign(some(received), { bytes: 1.2 * 500 * record.bytesPerMs(record.content(entry.hash)) });
     }),
+    "a burst over a second after a blackout's backlog": (record) => {
+      const { link, at } = delivered(record)[0].entry;
+      addFault(record, "switch", "cut", at - 20_000, at - 1);
+      record.entries.push({ kind: "outage", of: "blackout", from: at - 20_000, at: at - 1, nodes: ["switch"] });
+      const later = record
+        .all("received")
+        .find((each) => each.client === record.links.get(link)?.[0].client && each.at > at + 1100);
+      Object.assign(some(later), { bytes: 500_000 });
+    },
     "one burst": (record) =>
       Object.assign(middle(record.all("received").filter(isViewer)), {
         bytes: 500_000,

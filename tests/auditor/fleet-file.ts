@@ -7,6 +7,7 @@ export type NodeEntry = {
   cell?: number;
   machine?: string;
   address?: string;
+  link_port: number;
   admin_port: number;
   client_address?: string;
   client_port?: number;

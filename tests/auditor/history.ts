@@ -25,6 +25,8 @@ export type Excuse =
   | "its edge failed"
   | "a starved edge"
   | "a blackout"
+  | "a screen over 4 s behind"
+  | "a move of over 3.5 s"
   | "a close that was 60 s late";
 
 /** Judges one case. The evidence is shown if it neither holds nor is excused. */
@@ -46,18 +48,23 @@ export const playsSeasons = (plan: Plan) => plan.faults !== "drills";
 export const drills = (start: string) => (plan: Plan) => plan.drills.some((name) => name.startsWith(start));
 export const ownFleet = (plan: Plan) => !plan.fleet;
 
+/** A battle that is younger may not have reached its nodes yet. */
+const SETTLING_MS = 1000;
+
+export type Fault = Span & { node: string; action: string; served?: string[]; healedAt: number };
+
 export class History {
   plan;
   contents;
   battles;
-  /** Each battle's first exact result. */
+  /** Each battle's first final. */
   finals = new Map<string, Battle>();
   /** Each viewer's entries. */
   viewers;
   /** Each connection's entries. */
   links;
   /** Each lasts until its node is ready again. */
-  faults;
+  faults: Fault[];
   /** Each lasts until its last node was started, woken or linked again. */
   outages;
   #byKind;
@@ -71,7 +78,8 @@ export class History {
     this.contents = new Map(this.all("content").map((content) => [content.hash, content]));
     this.battles = new Map(this.all("creating").map((entry) => [entry.battle, entry]));
     for (const { battle, body } of this.all("answer")) {
-      if (body.outcome === "exact" && !this.finals.has(battle)) this.finals.set(battle, body);
+      if (body.outcome !== "pending" && body.outcome !== "lost" && !this.finals.has(battle))
+        this.finals.set(battle, body);
     }
     this.viewers = groupBy(
       entries.filter((entry) => "client" in entry).filter(({ client }) => client.startsWith("viewer")),
@@ -82,10 +90,10 @@ export class History {
       (entry) => entry.link,
     );
     this.#stalls = this.all("stall");
-    this.faults = this.all("fault").map(({ node, action, at }) => {
+    this.faults = this.all("fault").map(({ node, action, served, at }) => {
       const next = (kind: "healed" | "ready") =>
         Math.min(...this.all(kind).flatMap((entry) => (entry.node === node && entry.at > at ? entry.at : [])));
-      return { node, action, from: at, healedAt: next("healed"), to: next("ready") };
+      return { node, action, served, from: at, healedAt: next("healed"), to: next("ready") };
     });
     this.#troubles = groupBy(this.all("trouble"), ({ client }) => client);
     const ends = new Map([...this.all("lost"), ...this.all("unopened")].map(({ link, at }) => [link, at]));
@@ -128,6 +136,18 @@ export class History {
   within = (from: number, to: number, limitMs: number): boolean | Excuse =>
     to - from <= limitMs || (this.elapsedMs(from, to) <= limitMs && "the auditor's own stall");
 
+  /** Whether a fault's node worked for the battle, or may have been asked to while it was down. */
+  served({ served, from, healedAt }: Fault, battle: string) {
+    const createdAt = need(this.battles, battle).at;
+    return createdAt < healedAt && (!served || served.includes(battle) || createdAt > from - SETTLING_MS);
+  }
+
+  /** The battle that a client last asked for or fed by then. */
+  battleOf(entries: Entry[], at: number) {
+    const last = entries.findLast((entry) => entry.at <= at && (entry.kind === "join" || entry.kind === "chunk"));
+    return last && "battle" in last ? last.battle : undefined;
+  }
+
   edgeOf(link: number) {
     return need(this.links, link).find((entry) => entry.kind === "dialed")?.edge;
   }
@@ -156,6 +176,10 @@ export class History {
   ownTrouble(client: string, from: number, to: number): false | Excuse {
     const trouble = this.troublesOf(client).find((span) => overlaps(span, from, to));
     return !!trouble && (trouble.how === "stalled" ? "the viewer's own stall" : "the viewer's own link");
+  }
+
+  get lags() {
+    return this.all("lag").map(({ from, at }) => ({ from, to: at }));
   }
 
   /** The outages that stop the picture. */

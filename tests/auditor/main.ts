@@ -14,7 +14,7 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --seconds N      Until the last battles close (60)
   --viewers N      In all (60)
   --battles N      At a time (3)
-  --edges N        (4), and likewise --relays (2, or 3 for the fair drills) and --mixers (3)
+  --edges N        (4, or 6 for zero-doors), and likewise --relays (2, or 3 for the fair drills) and --mixers (3)
   --cells N        Stage cells, and as many tally cells (1, or 4 for the apart drills)
   --cell-size 3|5  (3, or 5 for the fair drills)
   --segment-ms 500|250|1000
@@ -111,7 +111,7 @@ async function main() {
     viewers: whole("viewers", 60, 1),
     battles: whole("battles", 3, 1),
     // Only a battle's third edge uses a relay.
-    edges: whole("edges", 4, 2),
+    edges: drills.includes("zero-doors") ? whole("edges", 6, 6) : whole("edges", 4, 2),
     relays: whole("relays", fair ? 3 : 2, 1),
     mixers: whole("mixers", 3, 2),
     cells: apart ? whole("cells", 4, 3) : whole("cells", 1, 1),

@@ -6,6 +6,7 @@ import { Operator } from "./cluster/changes.ts";
 import { playDrills } from "./cluster/drills.ts";
 import { killEverything, playFaults } from "./cluster/faults.ts";
 import { Fleet } from "./cluster/fleet.ts";
+import { watchLeaders } from "./cluster/leaders.ts";
 import { changesFleet } from "./history.ts";
 import { now, type Plan, Recorder } from "./record.ts";
 
@@ -25,6 +26,7 @@ async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
   const webhook = await listenForResults(record);
   const fleet = await Fleet.start(folder, plan, webhook.settings, record);
   const session = new Session(plan, record, fleet.path);
+  const stopWatching = watchLeaders(session, fleet);
   const schedule = scheduleOf(plan);
   const { contests, closeAt } = schedule;
   const battles = () => contests.map(({ battle }) => battle);
@@ -38,6 +40,7 @@ async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
       playFaults(session, fleet.nodes, closeAt, () => battles().at(-1) ?? ""),
     ]);
   }
+  stopWatching();
   const { nodes } = fleet;
   await killEverything(session, nodes, 0);
   await Promise.all(contests.map((contest) => contest.revisit("read after restart")));

@@ -66,7 +66,12 @@ type Fields = {
   drill: { name: string };
   /** The auditor's own event loop did not run. */
   stall: { from: number; loadAverage: number };
-  fault: { node: string; action: string };
+  /** `served` are the battles that a relay, mixer or stage node then did work for. */
+  fault: { node: string; action: string; served?: string[] };
+  /** Every byte between nodes was delayed from `from` until now. */
+  lag: { from: number };
+  /** A stage node leads a battle, and did not at `from`. */
+  led: { node: string; battle: string; from: number };
   /** Its repair began at `from`. */
   healed: { node: string; from: number };
   /** From `from` until now, a viewer's own link dropped every packet, or the viewer read nothing. */

@@ -159,6 +159,7 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
     timings.auto_bits_asked += media_->rung_bits_per_s[layout_.rung()];
     timings.auto_bits_given += segment.layout.is_bridge() ? 0 : rate_.bits_per_s;
   }
+  if (client_ != nullptr && client_->wanted_layout() == client_->layout()) top_rung_asked_ = layout_.rung();
   check_order(segment);
   last_segment_ = now;
 }

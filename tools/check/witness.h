@@ -160,6 +160,7 @@ class Witness final : public client::ViewerListener {
   uint16_t round_trip_ms_ = 0;
   uint16_t newest_tap_ = 0;
   Layout layout_;
+  // Since a segment last came with no tap open.
   uint8_t top_rung_asked_ = 0;
   bool last_vote_timely_ = false;
   // Its own link has put its screen over 4 s behind.

@@ -107,7 +107,8 @@ export const barChecks: Record<string, Check> = {
   },
 
   no_majority: {
-    exercised: (plan) => plan.faults === "all" || drills("close-tally")(plan),
+    exercised: (plan) =>
+      plan.faults === "all" || ["close-tally", "member-old", "member-empty"].some((start) => drills(start)(plan)),
     run(history, expect) {
       const sent = sentPoints(history);
       for (const { of, from, at: to } of history.all("outage")) {

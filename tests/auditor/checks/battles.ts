@@ -104,7 +104,7 @@ export const battleChecks: Record<string, Check> = {
         expect(
           signed &&
             !!final &&
-            body.outcome === "exact" &&
+            body.outcome === history.finals.get(body.id)?.outcome &&
             body.reference === final.reference &&
             same(tallyOf(body), tallyOf(final)),
           post.at,

@@ -1,25 +1,33 @@
-import { type Check, type History, overlaps } from "../history.ts";
+import { type Check, type History, need, overlaps, type Span } from "../history.ts";
 import type { Entry } from "../record.ts";
 
 const LONG_MS = 10_000;
 const JITTER_MS = 250;
 /** A viewer has read what waited for it this long after a stall. */
 const DRAIN_MS = 100;
+/** And what a blackout held back this long after its connection flows again. */
+const FLUSH_MS = 1000;
 /** A viewer leaves a connection on which TCP holds its bytes back for longer. */
 const HELD_MS = 1400;
 
 /** `rate` is the highest in force on either side of the message, in bytes a millisecond. */
-type Message = { at: number; earliest: number; bytes: number; rate: number };
+type Message = { link: number; at: number; earliest: number; bytes: number; rate: number };
 
 function messagesOf(history: History, entries: Entry[]) {
   const messages: Message[] = [];
   let rate = 0;
+  // The highest that it has asked for since the request that was last answered.
+  let asked = 0;
   for (const entry of entries) {
     // Until its first segment, a viewer is at the rate that it asked for.
     if (entry.kind === "join" && !rate) rate = history.media(entry.battle).rungs_kbit[entry.layout.size % 4] / 8;
+    if (entry.kind === "join" || entry.kind === "switch") asked = Math.max(asked, entry.layout.size % 4);
+    if (entry.kind === "joinAnswer" && entry.layout && !entry.overtaken) asked = entry.layout.size % 4;
     if (entry.kind === "received") messages.push({ ...entry, rate });
     if (entry.kind !== "segment" && entry.kind !== "ignored") continue;
-    const next = history.bytesPerMs(history.content(entry.hash));
+    const content = history.content(entry.hash);
+    if (entry.kind === "ignored" && content.layout.size % 4 > asked) continue;
+    const next = history.bytesPerMs(content);
     messages[messages.length - 1].rate = Math.max(rate, next);
     rate = next;
   }
@@ -41,6 +49,14 @@ function excess(messages: Message[], start: number, from: number, shortOnes = tr
   }
 }
 
+/** A connection that lived through a blackout brings what it held back all at once, with its next segment. */
+function heldBack(history: History, link: number, at: number, { from, to }: Span) {
+  const entries = need(history.links, link);
+  const resumed = entries.find((entry) => (entry.kind === "segment" || entry.kind === "ignored") && entry.at > to);
+  const lived = entries.some((entry) => entry.kind === "connected" && entry.at < to);
+  return lived && at >= from && at <= (resumed?.at ?? at) + FLUSH_MS;
+}
+
 export const bitrateChecks: Record<string, Check> = {
   bitrate: {
     run(history, expect) {
@@ -50,11 +66,10 @@ export const bitrateChecks: Record<string, Check> = {
         const blackouts = history.outages.filter(({ of }) => of === "blackout");
         // The auditor does not see packets arrive, which is when the short windows count them on a lossy path.
         const losses = history.troublesOf(client).filter(({ how }) => how === "lossy");
-        for (const [start, { at, earliest }] of messages.entries()) {
+        for (const [start, { link, at, earliest }] of messages.entries()) {
           const window = excess(messages, start, at);
           const stall = stalls.find(({ to }) => at >= to && at < to + DRAIN_MS);
-          // TCP may take as long again to resend what a blackout held back.
-          const blackout = blackouts.find(({ from, to }) => at >= from && at < 2 * to - from + HELD_MS);
+          const blackout = window && blackouts.find((each) => heldBack(history, link, at, each));
           expect(
             !window ||
               (!excess(messages, start, earliest) && "the auditor's own stall") ||

@@ -1,4 +1,4 @@
-import { type Check, drills, groupBy, type History, overlaps, type Span } from "../history.ts";
+import { type Check, drills, groupBy, type History, need, overlaps, type Span } from "../history.ts";
 import type { Entry } from "../record.ts";
 import { isBridge } from "../wire.ts";
 import { deliveries, endsRun } from "./runs.ts";
@@ -28,10 +28,15 @@ const edgeFaults = (history: History, client: string) =>
     return link ? { from: Math.max(fault.from, link.from), to: fault.healedAt } : [];
   });
 
-/** From outside, there is no telling which nodes behind its edge served a viewer. */
-const upstreamFaults = (history: History) =>
+/** The faults of nodes behind its edge that served a viewer's battle. */
+const upstreamFaults = (history: History, client: string) =>
   history.faults
-    .filter(({ node }) => /^(relay|mixer|stage)/.test(node))
+    .filter((fault) => {
+      const battles = [fault.from, fault.healedAt].flatMap(
+        (at) => history.battleOf(need(history.viewers, client), at) ?? [],
+      );
+      return /^(relay|mixer|stage)/.test(fault.node) && battles.some((battle) => history.served(fault, battle));
+    })
     .map(({ from, healedAt }) => ({ from, to: healedAt }));
 
 const asMinority = ({ from, to }: Span) => ({ from, to: Math.min(to, from + MINORITY_MS) });
@@ -48,7 +53,7 @@ function interruptionsOf(history: History, client: string) {
   }
   // These lengthen no other interruption, as they may not have touched this viewer.
   const apart = (fault: Span) => !spans.some((span) => span.from < dueBack(fault) && fault.from < dueBack(span));
-  return [...spans, ...upstreamFaults(history).map(asMinority).filter(apart)];
+  return [...spans, ...upstreamFaults(history, client).map(asMinority).filter(apart)];
 }
 
 export const bridgeChecks: Record<string, Check> = {
@@ -56,7 +61,12 @@ export const bridgeChecks: Record<string, Check> = {
     exercised: (plan) => drills("live-dark")(plan) || drills("live-mixer")(plan),
     run(history, expect) {
       for (const [client, got] of groupBy(deliveries(history), ({ entry }) => entry.client)) {
-        const faults = [...edgeFaults(history, client), ...upstreamFaults(history), ...history.troublesOf(client)];
+        const faults = [
+          ...edgeFaults(history, client),
+          ...upstreamFaults(history, client),
+          ...history.troublesOf(client),
+          ...history.lags,
+        ];
         let firstCutMs: number | undefined;
         for (const { entry, content } of got) {
           firstCutMs = isBridge(content) ? (firstCutMs ?? content.cut.cutMs) : undefined;

@@ -3,6 +3,7 @@ import {
   type Content,
   type Excuse,
   type Expect,
+  type Fault,
   type History,
   need,
   overlaps,
@@ -13,10 +14,6 @@ import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../w
 
 const JOIN_MS = 2000;
 const ISOLATED_MS = 1500;
-/** An edge goes quiet when it has had no segment for this long. */
-const DRY_MS = 1000;
-/** A Hold is due at least this long before a client notices its lack. */
-const HOLD_MARGIN_MS = 150;
 /** 1.3 s and a round trip, which is short here. */
 const LONGEST_SILENCE_MS = 1400;
 /** The docs give the automatic size no deadline, so this stands for "never". */
@@ -106,20 +103,32 @@ function expectQuiet(history: History, expect: Expect, { node, at: from }: Entry
   }
 }
 
+/** The connections on which an edge then had a run under way. */
+const viewersAt = (history: History, edge: string | undefined, at: number) =>
+  [...history.links].flatMap(([link, entries]) => {
+    const last = entries.findLast(
+      (entry) => entry.at <= at && (["segment", "lost"].includes(entry.kind) || endsRun(entry)),
+    );
+    return last?.kind === "segment" && history.edgeOf(link) === edge ? [entries] : [];
+  });
+
 /** Whether a connection's edge had nothing to serve it with: the edge or its way to a role was lost, or the role itself. */
 function isStarved(history: History, link: number, from: number, to: number): false | Excuse {
-  // A slow stage cell is stopped whole for most of each second, and takes no chunk meanwhile.
-  const feeds = history.links.get(link)?.some(({ kind }) => kind === "chunk");
   const edge = history.edgeOf(link);
-  // It makes no cut either, which leaves an edge dry that has no other battle.
-  const dry = !history
-    .all("segment")
-    .some(
-      ({ link, hash, at }) =>
-        at < to - HOLD_MARGIN_MS && history.content(hash).cut.cutMs > to - DRY_MS && history.edgeOf(link) === edge,
-    );
-  const faults = history.faults.filter(({ node, action }) => node === edge || ((feeds || dry) && action === "slow"));
-  const spans = [...faults.map((fault) => ({ ...fault, to: fault.healedAt })), ...history.interruptions];
+  // A slow stage cell is stopped whole for most of each second. It then takes no chunk, and makes no cut.
+  const feeds = history.links.get(link)?.some(({ kind }) => kind === "chunk");
+  const waiting = feeds ? [need(history.links, link)] : viewersAt(history, edge, to);
+  const heldUp = (fault: Fault) =>
+    waiting.every((entries) => {
+      const battle = history.battleOf(entries, to);
+      return !battle || history.served(fault, battle);
+    });
+  const faults = history.faults.filter((fault) => fault.node === edge || (fault.action === "slow" && heldUp(fault)));
+  const spans = [
+    ...faults.map((fault) => ({ ...fault, to: fault.healedAt })),
+    ...history.interruptions,
+    ...history.lags,
+  ];
   return spans.some((span) => overlaps(span, from, to)) && "a starved edge";
 }
 

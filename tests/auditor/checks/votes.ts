@@ -24,6 +24,13 @@ export function votesOf(history: History) {
   });
 }
 
+/** From when the platform asked to remove a vote's host, and when that was confirmed. */
+function removalOf(history: History, { battle, host }: Attempt) {
+  const removal = history.all("answer").find((each) => each.call === "remove" && each.battle === battle);
+  const removed = removal?.body.hosts.find(({ id }) => id === removal.host);
+  return removal && removed?.number === host ? { from: removal.sentAt, at: removal.at } : undefined;
+}
+
 export const tallyOf = (battle: Battle) =>
   battle.hosts.map((host) => [host.points, host.free_points, host.gift_points]);
 
@@ -51,8 +58,11 @@ export const voteChecks: Record<string, Check> = {
         for (const attempt of attempts) {
           const { answer, battle } = attempt;
           const lateMs = (answer?.at ?? 0) - history.closeOf(battle);
+          const removal = removalOf(history, attempt);
+          const savedOtherwise = !saved || (saved.host !== attempt.host && saved.at > attempt.at);
           const allowed: Record<string, boolean> = {
             counted: true,
+            unknown_host: !!removal && removal.from < (answer?.at ?? 0) && savedOtherwise,
             already_counted: true,
             closed: lateMs >= 0 && !saved,
             expired: lateMs >= KEEP_IDS_MS && attempt.at > history.closeOf(battle),
@@ -112,7 +122,7 @@ export const voteChecks: Record<string, Check> = {
             body,
           );
         else if (body.outcome !== "pending" || sentAt > (seenFinal.get(battle) ?? Infinity)) {
-          expect(body.outcome === "exact" && !!final && same(tallyOf(body), tallyOf(final)), at, { call, body, final });
+          expect(body.outcome === final?.outcome && same(tallyOf(body), tallyOf(final)), at, { call, body, final });
         }
       }
       for (const { battle, cut, at } of history.contents.values()) {

@@ -76,6 +76,8 @@ export class Contest {
     this.battle = (minted?.id ? minted : await session.demand("POST", "battle-ids"))?.id;
     this.zeroAt = now() + this.#spec.voting_s * 1000;
     session.record.add("creating", { battle: this.battle, spec: this.#spec });
+    session.battles.push(this.battle);
+    if (this.ending === "timer") session.timed.add(this.battle);
     const [created] = await Promise.all([this.#put(), this.#put()]);
     if (!created) throw new Error(`could not create ${this.name}`);
     for (let number = 0; number < this.hosts; number++) this.#feed(number);
@@ -92,6 +94,14 @@ export class Contest {
     const seat = { path: `/hosts/${host}`, host, body: { name: "Guest", room } };
     if (await this.session.call("seat", "PUT", this.battle, seat)) this.#seated++;
     return this.hosts;
+  }
+
+  /** Sends this many new votes in one batch. */
+  burst(votes: number) {
+    return sendBulk(
+      this.session,
+      Array.from({ length: votes }, () => this.#choose()),
+    );
   }
 
   /** Waits for its timed close, for longer than that may take. */
@@ -115,6 +125,7 @@ export class Contest {
     }
     const read = () => session.call("read", "GET", battle);
     await until(async () => (await read())?.outcome !== "pending", session.patienceMs + this.seconds * 1000, 200);
+    session.timed.delete(battle);
     await this.revisit();
     this.#final = true;
     await until(async () => (await read())?.phase === "ended", undefined, 300);

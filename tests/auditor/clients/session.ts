@@ -19,6 +19,9 @@ export class Session {
   /** Of every edge that the fleet has had. */
   knownUrls = new Set<string>();
   platformKey;
+  /** All that were asked for, and those whose timed close is still to come. */
+  battles: string[] = [];
+  timed = new Set<string>();
   /** The newest segments that viewers got, for the samples. */
   recent: { battle: string; segment: Segment }[] = [];
   #tokenKey;

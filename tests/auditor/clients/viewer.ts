@@ -41,6 +41,8 @@ const FINALE_MS = 1000;
 export class Viewer {
   /** The battle that it watches, and those to come. */
   shows: Show[] = [];
+  /** Whether it switches now and then by itself. */
+  taps = true;
   #random;
   #route;
   #countdown;
@@ -156,7 +158,7 @@ export class Viewer {
   #act() {
     const [show] = this.shows;
     if (!show || this.#stalled) return;
-    if (this.#random.chance(0.1)) this.switchTo(show.battle, this.#random.pick(show.layouts));
+    if (this.#random.chance(0.1) && this.taps) this.switchTo(show.battle, this.#random.pick(show.layouts));
     const countdownMs = this.#countdown.shownMs();
     if (this.#random.chance(0.3) || (countdownMs && countdownMs < FINALE_MS)) {
       const choice = { battle: show.battle, id: freshId(), host: this.#random.below(show.hosts), gift: 0 };

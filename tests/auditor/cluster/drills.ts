@@ -1,90 +1,22 @@
 // Scripted situations, one after another on one fleet. Each has its own battles and viewers.
 import { setTimeout as sleep } from "node:timers/promises";
-import { Contest, type Ending } from "../clients/contest.ts";
+import type { Contest } from "../clients/contest.ts";
 import { flood } from "../clients/flood.ts";
 import { prepareInquiries } from "../clients/inquiries.ts";
-import { dismiss, gather } from "../clients/season.ts";
-import { type Edge, freshId, type Session, until } from "../clients/session.ts";
+import { freshId, type Session, until } from "../clients/session.ts";
 import type { Viewer } from "../clients/viewer.ts";
 import { now } from "../record.ts";
 import { type Blow, KEEPS_DISK, majorityOf, NEEDS, strike } from "./faults.ts";
 import { cellsOf, type Fleet } from "./fleet.ts";
-import { type Action, busiest, type Node } from "./node.ts";
+import { MEMBER_DRILLS } from "./member-drills.ts";
+import type { Action, Node } from "./node.ts";
+import { type Drill, LAGS_MS, named, Scene } from "./scene.ts";
+import { ZERO_DRILLS } from "./zero-drills.ts";
 
-const VOTING_S = 5;
-/** Of one battle, so that it has every kind. */
-const FEWEST_VIEWERS = 3;
 const GRACE_MS = 5000;
 const SHORTEST_INTERRUPTION_MS = 5000;
 /** Long enough to tell a trouble that spreads from one that does not. */
 const CELL_TROUBLE_MS = 4000;
-
-type Setting = { battles?: number; ending?: Ending; votingS?: number; lagsMs?: number[]; mintAt?: Edge };
-type Script = (contests: Contest[], viewers: Viewer[]) => Promise<unknown>;
-
-class Scene {
-  random;
-  outageMs;
-
-  constructor(
-    readonly name: string,
-    readonly session: Session,
-    readonly fleet: Fleet,
-    readonly contests: Contest[],
-  ) {
-    this.random = session.random(name);
-    this.outageMs = session.plan.outageSeconds * 1000;
-  }
-
-  /** Starts battles, plays the script once every viewer has a picture, and finishes them. */
-  async play(
-    { battles = this.session.plan.battles, ending = "close", votingS = VOTING_S, lagsMs, mintAt }: Setting,
-    script: Script,
-  ) {
-    const { session } = this;
-    session.record.add("drill", { name: this.name });
-    const shows = await Promise.all(
-      Array.from({ length: battles }, async (_, number) => {
-        const [name, room] = [`${this.name}${number}`, freshId()];
-        const contest = new Contest(session, name, room, votingS, ending, false);
-        await contest.create(mintAt);
-        const viewers = gather(
-          session,
-          name,
-          room,
-          Math.max(FEWEST_VIEWERS, Math.ceil(session.plan.viewers / battles)),
-          lagsMs,
-        );
-        for (const viewer of viewers) viewer.watch(contest);
-        return { contest, viewers };
-      }),
-    );
-    const contests = shows.map(({ contest }) => contest);
-    const viewers = shows.flatMap((show) => show.viewers);
-    this.contests.push(...contests);
-    await until(() => viewers.every((viewer) => viewer.watching));
-    await sleep(1000);
-    await script(contests, viewers);
-    await Promise.all(contests.map((contest) => contest.finish()));
-    await dismiss(session, viewers);
-  }
-
-  /** The loss of a role, of "all" nodes, or of the network in a "blackout". */
-  outageOf(role: string): Blow {
-    if (role === "all") return { victims: this.fleet.nodes, action: "kill", outage: role };
-    if (role === "blackout") return { victims: this.fleet.nodes, action: "cut", outage: role };
-    const victims = majorityOf(this.random.shuffled(this.fleet.ofRole(role)));
-    return { victims, action: this.random.pick(KEEPS_DISK), outage: role };
-  }
-
-  busiestOf = (role: string, { battle }: Contest) => busiest(this.fleet.ofRole(role), (node) => node.loadOf(battle));
-  edgeOf = (node: Node) => this.session.edges.find(({ name }) => name === node.name) as Edge;
-
-  /** Longer than the way back to live may take. */
-  recover = () => sleep(3000 + this.outageMs / 3);
-}
-
-type Drill = (scene: Scene) => Promise<unknown>;
 
 /** A timed close, with a blow between 2 s before zero and the last tap of the viewer who is furthest behind. */
 const timedClose =
@@ -94,11 +26,9 @@ const timedClose =
       if (!blow) return;
       const chosen = await blow(scene, contest);
       const at = contest.zeroAt + scene.random.between(-2000, Math.max(...lagsMs));
-      await sleep(Math.max(0, at - now()));
+      await scene.sleepUntil(at);
       await strike(scene.session, chosen, Math.max(scene.outageMs, contest.zeroAt + GRACE_MS + 1000 - now()));
     });
-
-const LAGS_MS = [0, 2000, 4000];
 
 /** These edges and relays lose the tally across the close, while the stage reaches both. */
 const closeApart = (edges: number, relays: number) =>
@@ -117,7 +47,7 @@ const ALL_BUT_ONE = -1;
 const closeUnseen: Drill = (scene) =>
   scene.play({ ending: "timer", votingS: 8, lagsMs: LAGS_MS }, async ([contest]) => {
     const { session, fleet } = scene;
-    await sleep(Math.max(0, contest.zeroAt - 5000 - now()));
+    await scene.sleepUntil(contest.zeroAt - 5000);
     const tallyOut = strike(session, scene.outageOf("tally"), 3000);
     await sleep(3000);
     const blow: Blow = { victims: fleet.ofRole("mixer"), action: "kill", outage: "mixer" };
@@ -128,7 +58,7 @@ const closeUnseen: Drill = (scene) =>
 const closeWithoutLane: Drill = (scene) =>
   scene.play({ ending: "timer", votingS: 10, lagsMs: LAGS_MS }, async ([contest]) => {
     // In a new fleet, leaders still move.
-    await sleep(Math.max(0, contest.zeroAt - 2000 - now()));
+    await scene.sleepUntil(contest.zeroAt - 2000);
     const [leader, lane] = await Promise.all(["stage", "tally"].map((role) => scene.busiestOf(role, contest)));
     await strike(scene.session, { victims: [leader], action: "half cut", peers: [lane] }, () => contest.closes());
   });
@@ -296,8 +226,6 @@ const cellsUnseen: Drill = async (scene) => {
   });
 };
 
-const named = <T>(items: readonly T[], drill: (item: T) => [string, Drill]) => Object.fromEntries(items.map(drill));
-
 export const DRILLS: Record<string, Drill> = {
   "close-calm": timedClose(LAGS_MS),
   // No grace of 5 s covers a lag of 4 s and a silent edge together.
@@ -320,6 +248,7 @@ export const DRILLS: Record<string, Drill> = {
   "fair-unseen": closeUnseen,
   "fair-lane": closeWithoutLane,
   ...named(["pause", "kill"] as const, (action) => [`fair-flapping-${action}`, closeFlapping(action)]),
+  ...ZERO_DRILLS,
   "greedy-token": greedyToken,
   "live-dark": ownInterruptions("dark"),
   "live-lossy": ownInterruptions("lossy"),
@@ -333,6 +262,7 @@ export const DRILLS: Record<string, Drill> = {
   "apart-slow-stage": stageApart(true),
   "apart-stage": stageApart(false),
   "apart-tally": tallyApart,
+  ...MEMBER_DRILLS,
   "authority-seat": seatUnseen,
   // It drains the first cells, so it comes last.
   "authority-file": cellsUnseen,

@@ -30,7 +30,9 @@ export async function strike(
   { victims, action, outage, peers }: Blow,
   meanwhile: number | (() => Promise<unknown>),
 ) {
-  await Promise.all(victims.map((node) => node.harm(action, peers)));
+  const upstream = (node: Node) => ["relay", "mixer", "stage"].includes(node.role);
+  const served = await Promise.all(victims.map((node) => (upstream(node) ? node.serves(session.battles) : undefined)));
+  await Promise.all(victims.map((node, place) => node.harm(action, peers, served[place])));
   const from = now();
   await (typeof meanwhile === "number" ? sleep(meanwhile) : meanwhile());
   if (outage) session.record.add("outage", { of: outage, from, nodes: victims.map(({ name }) => name) });

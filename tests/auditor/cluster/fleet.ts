@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parse, stringify } from "smol-toml";
 import { binary } from "../binary.ts";
-import { readFleet } from "../fleet-file.ts";
+import { type NodeEntry, readFleet } from "../fleet-file.ts";
 import { groupBy } from "../history.ts";
 import type { Plan, Recorder, Size } from "../record.ts";
 import { Network, run } from "./network.ts";
@@ -61,6 +61,24 @@ export class Fleet {
       return Object.assign(known ?? new Node(entry, this.folder, this.network, this.record), { entry });
     });
     return this.nodes.filter((node) => !before.includes(node));
+  }
+
+  /**
+   * Gives a member's seat to a new node at another address, which is a new machine with an empty disk, or a clone
+   * with a copy of its disk and its machine's name. The member runs on, but is no longer among the nodes.
+   */
+  async succeed(member: Node, how: "replaced" | "cloned") {
+    const machine = this.newMachine();
+    if (how === "replaced") await run(binary, ["fleet", this.path, "--replace", String(member.entry.machine), machine]);
+    const file = readFleet(this.path);
+    const entry = file.node.find(({ name }) => name === member.name) as NodeEntry;
+    entry.address = machine.split("=")[1];
+    writeFileSync(this.path, stringify(file));
+    const successor = new Node(entry, this.folder, this.network, this.record, `-${this.#machines}`);
+    if (how === "cloned") await member.cloneTo(successor);
+    this.nodes[this.nodes.indexOf(member)] = successor;
+    member.name += ` that was ${how}`;
+    return successor;
   }
 
   /** Brings the file up to these totals. */

@@ -10,7 +10,7 @@ import { now, type Recorder } from "../record.ts";
 import type { LinkFault, Network } from "./network.ts";
 
 export type Action =
-  "kill" | "pause" | "cut" | "isolate" | "half cut" | "slow" | "old file" | "old disk" | "empty disk";
+  "kill" | "pause" | "cut" | "isolate" | "half cut" | "split" | "slow" | "old file" | "old disk" | "empty disk";
 
 /** A slow node runs for one such step in five. */
 const SLOW_STEP_MS = 200;
@@ -25,6 +25,7 @@ export class Node {
   #exited!: Promise<string>;
   #disk;
   #file;
+  #home;
   /** What the firewall holds for it. */
   #cuts?: [LinkFault, ...string[]];
   #slowing?: NodeJS.Timeout;
@@ -34,11 +35,14 @@ export class Node {
     readonly folder: string,
     readonly network: Network,
     readonly record: Recorder,
+    /** Tells it from an earlier holder of its name. */
+    life = "",
   ) {
     this.name = entry.name;
     this.role = entry.role;
-    this.#disk = join(folder, "data", this.name);
-    this.#file = join(folder, "copies", `${this.name}.toml`);
+    this.#home = join(folder, `data${life}`);
+    this.#disk = join(this.#home, this.name);
+    this.#file = join(folder, "copies", `${this.name}${life}.toml`);
   }
 
   get address() {
@@ -53,7 +57,7 @@ export class Node {
 
   start() {
     const log = openSync(join(this.folder, `${this.name}.log`), "a");
-    const options = ["node", this.name, "--fleet", this.#file, "--data", join(this.folder, "data")];
+    const options = ["node", this.entry.name, "--fleet", this.#file, "--data", this.#home];
     // Detached, or the kernel would send a paused node SIGHUP when the shell that started the auditor exits.
     this.#child = spawn(binary, options, { stdio: ["ignore", log, log], detached: true });
     closeSync(log);
@@ -81,17 +85,21 @@ export class Node {
   }
 
   /** Keeps a copy of the disk, for a later return on an old one. */
-  async backUp() {
+  backUp = () => this.#copyDisk(`${this.#disk}.old`);
+  cloneTo = (clone: Node) => this.#copyDisk(clone.#disk);
+
+  async #copyDisk(to: string) {
     this.#child.kill("SIGSTOP");
-    await cp(this.#disk, `${this.#disk}.old`, { recursive: true });
+    await cp(this.#disk, to, { recursive: true });
     this.#child.kill("SIGCONT");
   }
 
-  /** A half cut parts it from `peers` alone. With an old file, it only misses the edits until it is healed. */
-  async harm(action: Action, peers: Node[] = []) {
-    this.record.add("fault", { node: this.name, action });
+  /** A half cut or a split parts it from `peers` alone. With an old file, it only misses the edits until it is healed. */
+  async harm(action: Action, peers: Node[] = [], served?: string[]) {
+    this.record.add("fault", { node: this.name, action, served });
     if (action === "cut" || action === "isolate") this.#cuts = [action, this.address];
-    if (action === "half cut") this.#cuts = ["pairs", ...peers.map(({ address }) => `${this.address} . ${address}`)];
+    if (action === "half cut" || action === "split")
+      this.#cuts = ["pairs", ...peers.map(({ address }) => `${this.address} . ${address}`)];
     let steps = 0;
     if (this.#cuts) await this.network.cut(...this.#cuts);
     else if (action === "pause") this.#child.kill("SIGSTOP");
@@ -125,16 +133,26 @@ export class Node {
     return status?.load ?? 0;
   }
 
+  /** The battles for which its load is at least this. A stage node's is 2 for what it leads. */
+  async serves(battles: string[], least = 1) {
+    const loads = (await (await this.ask("loads", battles.join("\n")))?.json().catch(() => undefined)) as
+      | number[]
+      | undefined;
+    return loads && battles.filter((_, place) => loads[place] >= least);
+  }
+
   /** The sum of some metrics, or NaN if one is missing. */
   async sumOf(metrics: string[]) {
     const text = await (await this.ask("metrics"))?.text();
     return metrics.reduce((sum, name) => sum + Number(text?.match(`\nduelcast_${name}(?:\\{.*\\})? (.*)`)?.[1]), 0);
   }
 
-  ask = (path: string) =>
-    fetch(`http://${this.address}:${this.entry.admin_port}/${path}`, { signal: AbortSignal.timeout(2000) }).catch(
-      () => undefined,
-    );
+  ask = (path: string, body?: string) =>
+    fetch(`http://${this.address}:${this.entry.admin_port}/${path}`, {
+      method: body === undefined ? "GET" : "POST",
+      body,
+      signal: AbortSignal.timeout(2000),
+    }).catch(() => undefined);
 }
 
 export async function busiest(nodes: Node[], loadOf: (node: Node) => Promise<number>) {
