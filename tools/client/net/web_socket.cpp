@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "runtime/net/resends.h"
+
 namespace duelcast::client {
 namespace {
 
@@ -27,6 +29,8 @@ void WebSocket::connect(Slot slot, EdgeNumber edge) {
   links_[slot] = std::make_unique<Link>(network_, edge,
                                         PolledSocket::Tuning{receive_buffer_, network_.random(), source_});
   Link& link = *links_[slot];
+  // A viewer does without, as it must in a browser.
+  if (path_ == "/v1/feed") net::resend_every_second(link.stream.descriptor());
   link.upgrade = std::make_unique<Upgrade>(network_.random());
   link.unsent = link.upgrade->request(address, path_, token_);
   link.broken = link.stream.descriptor() < 0;
