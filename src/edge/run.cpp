@@ -53,8 +53,7 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (!battle) return end(battle.error().code);
   battle_ = *battle;
   Layout layout = choose(Occasion::join, join_.layout);
-  // A client that knows no bridges resumes in the layout of its last segment.
-  if (layout.focus == protocol::kOwnRoomFocus || layout.is_bridge())
+  if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
   if (const Code code = admit(layout); code != Code::ok) return end(code);
 

@@ -42,7 +42,7 @@ export function* deliveries(history: History) {
       if (entry.kind === "joinAnswer" && entry.code === "ok" && entry.request === join?.request) {
         switched = false;
         const { focus, size } = join.layout;
-        inForce = { focus: focus === Focus.ownRoom || focus === Focus.bridge ? 1 + join.ownSeat : focus, size };
+        inForce = { focus: focus === Focus.ownRoom ? 1 + join.ownSeat : focus, size };
         if (join.nextIndex === null) before = undefined;
       }
       if (entry.kind !== "segment") continue;

@@ -156,7 +156,7 @@ export class Contest {
   #feed(number: number) {
     const { session, battle } = this;
     if (session.plan.codec === "synthetic") {
-      this.#feeds.push(new Host(session, `${this.name} ${hostId(number)}`, battle, hostId(number), number % 2 === 1));
+      this.#feeds.push(new Host(session, `${this.name} ${hostId(number)}`, battle, hostId(number)));
       return;
     }
     const child = spawn(binary, ["host", "--fleet", session.fleetPath, "--as", hostId(number), battle], {

@@ -22,6 +22,8 @@ function describe(type: number, reader: Reader) {
 export const isPassing = (got: string) =>
   isTransient(got) || ["closed connection", "silent", "idle", "retry", "no answer", "HTTP 503"].includes(got);
 
+const ASIDE: number[] = [Type.ready, Type.receipt, Type.terms, Type.hold, Type.segment];
+
 /** Sends messages on a new connection, and gives the answer to the last. */
 export function askSocket(session: Session, edge: Edge, path: string, token: string, sent: Writer[]) {
   return new Promise<string>((lost) => {
@@ -32,7 +34,7 @@ export function askSocket(session: Session, edge: Edge, path: string, token: str
         for (const each of sent) link.send(each);
       },
       message: (type, reader) => {
-        if ([Type.ready, Type.receipt, Type.hold, Type.segment].includes(type)) return;
+        if (ASIDE.includes(type)) return;
         const got = describe(type, reader);
         // A Switch behind a refused Join only shares its fate.
         if (got === "not_watching" && left > 1) return;
@@ -190,7 +192,7 @@ export async function probeRefusals(session: Session, battle: string, spec: Spec
       session.token({ role: "viewer", battle: unused }),
     ),
     watch("a Switch with no run", "not_watching", switchTo(0)),
-    watch("a Join that names the bridge", "ok", join(battle, Focus.bridge)),
+    watch("a Join that names the bridge", "unknown_layout", join(battle, Focus.bridge)),
     probeSocket(
       session,
       "a Switch to the bridge",

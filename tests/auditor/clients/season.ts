@@ -2,21 +2,16 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { phoneAddress } from "../cluster/network.ts";
 import { now } from "../record.ts";
 import { Contest, type Ending } from "./contest.ts";
-import type { Phone } from "./link.ts";
 import { freshId, type Session, until } from "./session.ts";
 import { Viewer } from "./viewer.ts";
 
 const ROUND_S = 25;
-const OLD_RELEASES = new Map<number, Phone["release"]>([
-  [2, "0.1.0"],
-  [3, "0.2.0"],
-]);
 
 /** The last battles close at `closeAt`, unless `goesOn` then asks for another round. Each is added to `contests`. */
 export type Schedule = { closeAt: number; goesOn(): boolean; contests: Contest[] };
 
 /**
- * The viewers of a room's first two hosts. Of each six, one is written for 0.1.0, one for 0.2.0, and two take the automatic size.
+ * The viewers of a room's first two hosts. One in three takes the automatic size.
  * They take turns at `lagsMs`.
  */
 export function gather(session: Session, name: string, room: string, count: number, lagsMs = [0]) {
@@ -25,7 +20,6 @@ export function gather(session: Session, name: string, room: string, count: numb
     const token = session.token({ role: "viewer", room: `${room}-${ownSeat}`, sub: `${name}.${number}` });
     return new Viewer(session, `viewer ${name}.${number}`, token, {
       ownSeat,
-      release: OLD_RELEASES.get(number % 6),
       automatic: number % 3 === 1,
       behindMs: lagsMs[Math.floor(number / 2) % lagsMs.length],
       address: session.plan.fleet ? undefined : phoneAddress(session.nextNumber()),

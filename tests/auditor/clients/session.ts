@@ -16,8 +16,8 @@ export const freshId = () => randomBytes(16).toString("hex");
 
 export class Session {
   edges: Edge[] = [];
-  /** Of every edge that the fleet has had. */
-  knownUrls = new Set<string>();
+  /** Of every edge that the fleet has had, with its name. */
+  knownUrls = new Map<string, string>();
   platformKey;
   /** All that were asked for, and those whose timed close is still to come. */
   battles: string[] = [];
@@ -47,7 +47,7 @@ export class Session {
         name: node.name,
         url: node.url ?? `http://${node.client_address ?? node.address ?? "127.0.0.1"}:${node.client_port}`,
       }));
-    for (const { url } of this.edges) this.knownUrls.add(url);
+    for (const { url, name } of this.edges) this.knownUrls.set(url, name);
   }
 
   get patienceMs() {
