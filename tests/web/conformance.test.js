@@ -4,6 +4,8 @@ import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:f
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { CODES } from "../../web/client/messages.js";
 import { Viewer } from "../../web/client/viewer.js";
 import { playTrace, titles } from "./traces.js";
 
@@ -93,3 +95,28 @@ for (const [fault, module, right, wrong] of BROKEN_RULES) {
     }, /\.txt:\d+|it did more/);
   });
 }
+
+test("a socket that says Goodbye in the same turn as it opens is left, as with the ws package", async (t) => {
+  const dialled = [];
+  const { WebSocket } = globalThis;
+  globalThis.WebSocket = class {
+    constructor(url) {
+      if (dialled.push(url) > 1) return;
+      setImmediate(() => {
+        this.onopen();
+        this.onmessage({ data: Uint8Array.of(3, CODES.indexOf("draining"), 0, 0).buffer });
+      });
+    }
+    send() {}
+    close() {}
+  };
+  const viewer = new Viewer(["http://edge1", "http://edge2"], "token", {});
+  t.after(() => {
+    viewer.close();
+    globalThis.WebSocket = WebSocket;
+  });
+  viewer.join("0".repeat(32), { focus: 0, size: 0 });
+  while (dialled.length < 2) await sleep(10);
+  assert.equal(viewer.served, false);
+  assert.match(dialled[1], /edge2/);
+});

@@ -33,6 +33,13 @@ const COUNTS = 65536;
 
 /** An open WebSocket, and what its edge has heard. */
 class Line {
+  /**
+   * Outside browsers, events can come before a promise of the opening has been kept.
+   * @type {Message[]}
+   */
+  #early = [];
+  /** @type {(message: Message) => void} */
+  #pass = (message) => this.#early.push(message);
   sent = 0;
   sentBeforeRace = 0;
   /**
@@ -50,6 +57,14 @@ class Line {
   constructor(socket, edge) {
     this.socket = socket;
     this.edge = edge;
+    socket.onmessage = ({ data }) => this.#pass(decode(data));
+    socket.onerror = socket.onclose = () => this.#pass({ type: "broken" });
+  }
+
+  /** @param {(message: Message) => void} take The socket's end comes as a broken message. */
+  listen(take) {
+    this.#pass = take;
+    for (const message of this.#early.splice(0)) take(message);
   }
 
   /** The edge speaks, but does not hear. TCP backs off in each direction by itself. */
@@ -85,7 +100,7 @@ export class Connection {
   #silence;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #secondIdle;
-  /** @type {Dialer<WebSocket>} */
+  /** @type {Dialer<Line>} */
   #dialer;
   #heardAt = 0;
   #patientUntil = 0;
@@ -104,7 +119,7 @@ export class Connection {
     this.#dialer = new Dialer({
       edges: () => edges.urls,
       attempt: (edge, signal, renewTurn) => this.#attempt(edge, signal, renewTurn),
-      won: (socket, edge) => this.#onOpen(new Line(socket, edge)),
+      won: (line) => this.#onOpen(line),
       refused: ({ code }) => (this.open ? this.#loseSecond(code) : this.fail(code)),
       connected: () => this.open,
       // A second that has taken the votes is in no hurry for Ready.
@@ -177,7 +192,7 @@ export class Connection {
    * @param {string} edge
    * @param {AbortSignal} signal
    * @param {() => void} renewTurn
-   * @returns {Promise<WebSocket>}
+   * @returns {Promise<Line>}
    */
   async #attempt(edge, signal, renewTurn) {
     const path = this.#owner.path ?? "watch";
@@ -194,7 +209,7 @@ export class Connection {
     socket.binaryType = "arraybuffer";
     signal.onabort = () => socket.close();
     return new Promise((resolve, reject) => {
-      socket.onopen = () => resolve(socket);
+      socket.onopen = () => resolve(new Line(socket, edge));
       socket.onerror = socket.onclose = reject;
     });
   }
@@ -204,14 +219,17 @@ export class Connection {
   /** @param {Line} line */
   #onOpen(line) {
     this.#attempts = 0;
-    line.socket.onerror = line.socket.onclose = () => this.#lose(line, "unavailable");
-    line.socket.onmessage = ({ data }) => this.#onMessage(line, decode(data));
-    if (!this.#first) return this.#adopt(line);
-    // An edge that speaks is as fit on a new connection as on the old one.
-    if (this.racing && this.#first.deaf && line.edge === this.#first.edge) return this.#changeOver(line);
-    this.#second = line;
-    this.#owner.secondOpened?.();
-    this.tend();
+    if (!this.#first) {
+      this.#adopt(line);
+    } else if (this.racing && this.#first.deaf && line.edge === this.#first.edge) {
+      // An edge that speaks is as fit on a new connection as on the old one.
+      this.#changeOver(line);
+    } else {
+      this.#second = line;
+      this.#owner.secondOpened?.();
+      this.tend();
+    }
+    line.listen((message) => this.#onMessage(line, message));
   }
 
   /** @param {Line} line */
