@@ -285,6 +285,8 @@ export class Connection {
   #takeWord(first, message) {
     const now = performance.now();
     const wasDeaf = first.deaf;
+    // The outage that made the attempts fail is over.
+    if (this.racing && !wasDeaf) this.#attempts = 0;
     if (message.type === "receipt") [first.receipted, first.unheedingBeats] = [message.read, 0];
     if (first.stuck && this.racing && now - this.#heardAt > SHORT_SILENCE_MS) {
       first.unheedingBeats = DEAF_BEATS;
