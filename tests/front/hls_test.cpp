@@ -98,6 +98,7 @@ TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
               HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost)));
   EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
               Not(HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost + 1))));
+  EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(), HasSubstr(fmt::format("\n{}.m4s\n", lost + 1)));
   EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, newest()), "").result_int(), 200);
 }
 

@@ -70,12 +70,9 @@ Cluster::~Cluster() {
   for (const NodeId id : with_role(Role::edge)) sim().crash(id);
 }
 
-void Cluster::on_some_edge(std::function<void(Edge&)> action) {
-  auto edges = with_role(Role::edge);
-  // A platform's load balancer passes over those that are down.
-  std::erase_if(edges, [this](NodeId id) { return !sim().running(id); });
-  if (edges.empty()) return;
-  const NodeId id = edges[draw(edges.size())];
+void Cluster::on_edge(uint64_t turn, std::function<void(Edge&)> action) {
+  const auto edges = with_role(Role::edge);
+  const NodeId id = edges[turn % edges.size()];
   if (is_cut(id)) return;
   sim().after(1ms, id, [this, id, action = std::move(action)] {
     // A story may run something else on an edge's node.
@@ -83,10 +80,12 @@ void Cluster::on_some_edge(std::function<void(Edge&)> action) {
   });
 }
 
-void Cluster::retry(Attempt attempt, std::shared_ptr<bool> done) {
+void Cluster::retry(Attempt attempt) { retry(std::move(attempt), sim().rng()(), std::make_shared<bool>()); }
+
+void Cluster::retry(Attempt attempt, uint64_t turn, std::shared_ptr<bool> done) {
   if (*done) return;
-  on_some_edge([attempt, done](Edge& edge) { attempt(edge, done); });
-  sim().after(kRetryPeriod, [this, attempt, done] { retry(attempt, done); });
+  on_edge(turn, [attempt, done](Edge& edge) { attempt(edge, done); });
+  sim().after(kRetryPeriod, [this, attempt, turn, done] { retry(attempt, turn + 1, done); });
 }
 
 void Cluster::begin_create(const BattleSpec& spec, Created created) {
@@ -151,7 +150,7 @@ VoteId Cluster::gift(const BattleId& battle, HostNumber host, uint32_t points) {
 
 void Cluster::compare_mixers(const Rendition& rendition, Index index) {
   for (const size_t rank : {0, 1}) {
-    on_some_edge([=, this](Edge& edge) {
+    on_edge(sim().rng()(), [=, this](Edge& edge) {
       edge.audit(rendition, index, rank, [=, this](const Result<Edge::Fetched>& copy) {
         if (copy) recorder_.sample(rendition.battle, copy->segment.view(), member(copy->mixer).name);
       });

@@ -80,10 +80,11 @@ class Cluster : public Machines {
   std::map<VoteId, VoteAnswer> gift_answers;
 
  private:
-  // Calls `attempt` on a random edge now and then, until it has set its flag.
+  // Calls `attempt` on one edge after another, dead ones too, until it has set its flag.
   using Attempt = std::function<void(Edge&, std::shared_ptr<bool> done)>;
-  void retry(Attempt attempt, std::shared_ptr<bool> done = std::make_shared<bool>());
-  void on_some_edge(std::function<void(Edge&)> action);
+  void retry(Attempt attempt);
+  void retry(Attempt attempt, uint64_t turn, std::shared_ptr<bool> done);
+  void on_edge(uint64_t turn, std::function<void(Edge&)> action);
 
   check::Recorder recorder_;
   Spells spells_{sim(), recorder_};

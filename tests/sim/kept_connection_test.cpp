@@ -21,8 +21,8 @@ class KeptConnection : public testing::TestWithParam<size_t> {
   }
 
   void darken(bool dark) {
-    for (const NodeId edge : cluster->with_role(Role::edge))
-      cluster->sim().network().machine_of(edge)->dark = dark;
+    for (const NodeId edge : cluster->with_role(Role::edge)) cluster->black_out_machine(edge, dark);
+    cluster->set_outage(check::Fault::Kind::role, dark);
   }
 
   void await_picture() {
@@ -45,10 +45,12 @@ TEST_P(KeptConnection, TheEdgeAnswersATapThatIsStuckBehindAVoteFromTheOutage) {
     darken(false);
     cluster->run_for(500ms);
     const Time tapped = cluster->now();
-    cluster->switch_to(*viewer, {seat_focus(1), 0});
+    EXPECT_THAT(cluster->switch_to(*viewer, {seat_focus(1), 0}), testing::AnyOf(Code::ok, Code::timeout))
+        << seed;
     EXPECT_LT(cluster->now() - tapped, deadline::kTapAtClient) << seed;
     EXPECT_EQ(cluster->switch_to(*viewer, {seat_focus(0), 0}), Code::ok) << seed;
     EXPECT_EQ(viewer->client().open_votes(), 0) << seed;
+    EXPECT_EQ(cluster->finish().scores.examples(), "") << seed;
   }
 }
 

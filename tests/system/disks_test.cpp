@@ -137,6 +137,8 @@ TEST_F(FullDisks, AStageNodeStoresWhatItMissedOnceThereIsRoomEvenIfItRestartedMe
   free(full);
   cluster->wait_until_ready();
   await_retirement();
+  const ResultStore store(cluster->data_folder(full) / "results" / "results.sqlite");
+  ASSERT_TRUE(await([&] { return store.find(battle).has_value(); })) << "before any other member restarts";
   ASSERT_TRUE(regains_lead(full));
   EXPECT_EQ(final_points(battle), 7);
 }
