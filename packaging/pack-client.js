@@ -1,5 +1,6 @@
 // usage: npm run pack-client [-- FOLDER]
-// Packs web/client for npm, with type declarations made from its JSDoc, into FOLDER or dist/. Prints the file's path.
+// Packs web/client for npm, with type declarations made from its JSDoc and the conformance traces,
+// into FOLDER or dist/. Prints the file's path.
 import { execFileSync } from "node:child_process";
 import { cpSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -16,7 +17,7 @@ const manifest = {
   sideEffects: false,
   types: "./index.d.ts",
   exports: { ".": "./index.js", "./*.js": "./*.js" },
-  files: ["*.js", "*.d.ts"],
+  files: ["*.js", "*.d.ts", "conformance"],
 };
 const compilerOptions = {
   allowJs: true,
@@ -32,6 +33,7 @@ const run = (program, ...options) =>
   execFileSync(program, options, { cwd: staging, encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] });
 try {
   cpSync(join(root, "web/client"), staging, { recursive: true });
+  cpSync(join(root, "tests/conformance"), join(staging, "conformance"), { recursive: true });
   writeFileSync(join(staging, "package.json"), JSON.stringify(manifest, null, 2));
   writeFileSync(join(staging, "tsconfig.json"), JSON.stringify({ compilerOptions }));
   run(join(root, "node_modules/.bin/tsc"));

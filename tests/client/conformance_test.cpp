@@ -1,4 +1,4 @@
-// Plays the conformance traces to the C++ viewer. tests/conformance/README.md has the format.
+// Plays the conformance traces to the C++ viewer and host. tests/conformance/README.md has the format.
 #include <absl/strings/str_join.h>
 
 #include <filesystem>
@@ -9,6 +9,7 @@
 #include <set>
 
 #include "client/fake_transport.h"
+#include "client/host.h"
 #include "client/viewer.h"
 
 namespace duelcast::test {
@@ -61,7 +62,7 @@ struct Traces {
   std::map<std::string, std::vector<TraceStep>> traces;
 };
 
-class TracePlay : client::Transport, client::ViewerListener {
+class TracePlay : client::Transport, client::ViewerListener, client::HostListener {
  public:
   TracePlay(const Traces& traces, uint64_t seed) : traces_(traces), seed_(seed) {}
 
@@ -138,7 +139,7 @@ class TracePlay : client::Transport, client::ViewerListener {
     const Time began = now_;
     while (outputs_.empty() && now_ < began + span.most * 1ms) {
       now_ += 1ms;
-      if (viewer_->next_wake() <= now_) viewer_->on_wake(now_);
+      if (client_->next_wake() <= now_) client_->on_wake(now_);
     }
     EXPECT_GE((now_ - began) / 1ms, span.least);
   }
@@ -147,10 +148,14 @@ class TracePlay : client::Transport, client::ViewerListener {
     const std::string bytes = encode(words);
     if (verb == "edges") {
       client::Transport& transport = *this;
-      client::ViewerListener& listener = *this;
-      viewer_.emplace(transport,
-                      std::make_shared<std::vector<client::EdgeNumber>>(bytes.begin(), bytes.end()), seed_,
-                      listener);
+      const auto edges = std::make_shared<std::vector<client::EdgeNumber>>(bytes.begin(), bytes.end());
+      client_ = &viewer_.emplace(transport, edges, seed_, static_cast<client::ViewerListener&>(*this));
+      host_.emplace(transport, edges, seed_, static_cast<client::HostListener&>(*this));
+    } else if (verb == "feed") {
+      client_ = &*host_;
+      host_->feed(now_, wire::decode<BattleId>(bytes));
+    } else if (verb == "chunk") {
+      host_->send_chunk(Bytes(bytes));
     } else if (verb == "join") {
       const auto [battle, layout] = wire::decode<std::pair<BattleId, Layout>>(bytes);
       viewer_->join(now_, battle, layout, {});
@@ -164,13 +169,13 @@ class TracePlay : client::Transport, client::ViewerListener {
     } else if (verb == "open") {
       const client::Slot slot = newest_at(bytes.at(0));
       open_.push_back(slot);
-      viewer_->on_open(now_, slot);
+      client_->on_open(now_, slot);
     } else if (verb == "close") {
       const client::Slot slot = newest_at(bytes.at(0));
       forget(slot);
-      viewer_->on_closed(now_, slot);
+      client_->on_closed(now_, slot);
     } else if (verb == "receive" || verb == "receive2") {
-      viewer_->on_message(now_, open_.at(verb == "receive" ? 0 : 1), bytes);
+      client_->on_message(now_, open_.at(verb == "receive" ? 0 : 1), bytes);
     } else if (verb == "sleep") {
       now_ += range(words.at(0)).least * 1ms;
     } else if (verb == "wait") {
@@ -226,11 +231,22 @@ class TracePlay : client::Transport, client::ViewerListener {
     output("verdict", answer.verdict);
   }
 
+  void on_feed_started(Time /*now*/, const protocol::FeedStarted& /*feed*/) override { output("started"); }
+  void on_chunk_answered(Time /*now*/, const protocol::ChunkAnswer& answer) override {
+    output("answered", answer.number, answer.code);
+  }
+  // A viewer has told of its run's end already.
+  void on_stopped(Time /*now*/, const Error& error) override {
+    if (client_ == &*host_) output("ended", error.code);
+  }
+
   const Traces& traces_;
   uint64_t seed_;
   Time now_{1h};
   std::optional<client::Viewer> viewer_;
-  // What the viewer has done and no step has expected yet, by kind.
+  std::optional<client::Host> host_;
+  client::Client* client_ = nullptr;
+  // What the client has done and no step has expected yet, by kind.
   std::multimap<std::string, std::string> outputs_;
   std::map<std::string, uint64_t> variables_;
   // Both have the oldest first.
@@ -239,7 +255,7 @@ class TracePlay : client::Transport, client::ViewerListener {
   std::set<uint64_t> tried_;
 };
 
-TEST(Conformance, TheViewerFollowsEveryTrace) {
+TEST(Conformance, TheClientsFollowEveryTrace) {
   const Traces all;
   ASSERT_FALSE(all.traces.empty());
   for (const auto& [title, steps] : all.traces) {

@@ -1,7 +1,7 @@
 // The JavaScript client as an app gets it: packed, installed, checked by TypeScript and run.
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath, pathToFileURL } from "node:url";
@@ -48,6 +48,7 @@ test("an app in TypeScript watches and votes with the packed client", { timeout:
   writeFileSync(join(app, "app.ts"), APP);
   const packed = run(process.execPath, inSource("packaging/pack-client.js"), cluster.folder);
   run("npm", "install", "--offline", "--no-audit", packed);
+  assert.ok(existsSync(join(app, "node_modules/duelcast-client/conformance/hosting.txt")));
   run(inSource("node_modules/.bin/tsc"), "--strict", "--module", "nodenext", "--target", "es2022", "app.ts");
 
   await cluster.start("--cell-size", "1");

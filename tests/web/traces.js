@@ -21,7 +21,9 @@ for (const file of readdirSync(FOLDER).filter((name) => name.endsWith(".txt"))) 
   }
 }
 
-export const titles = [...blocks.trace.keys()];
+export const titles = [...blocks.trace]
+  .filter(([, [{ place }]]) => !place.startsWith("hosting"))
+  .map(([title]) => title);
 
 const expand = (words) => words.flatMap((word) => (blocks.let.has(word) ? expand(blocks.let.get(word)) : word));
 const bytesOf = (value, width) => Array.from({ length: width }, (_, i) => Math.floor(value / 256 ** i) % 256);
