@@ -43,6 +43,7 @@ const RUNS: Record<string, [string, ...string[]]> = {
     "starved",
     "authority",
   ],
+  "a cut at zero, and members that return after their replacement": [`--seed 9 ${DRILL} zero-all-cut,member-replaced`],
   "links that lose a quarter of their packets": [`--seed 8 ${DRILL} live-lossy`],
   "a slow stage cell": [`--seed 7 --cells 3 ${DRILL} apart-slow-stage`, "apart"],
 };

@@ -132,21 +132,6 @@ function isStarved(history: History, link: number, from: number, to: number): fa
   return spans.some((span) => overlaps(span, from, to)) && "a starved edge";
 }
 
-/**
- * A Join cannot pass what its connection lost on the viewer's own link before. TCP sends that again after no longer
- * than the trouble lasted, and has done so once a Switch from after the trouble's start is answered.
- */
-function resentBy(history: History, join: Entry<"join">) {
-  const entries = need(history.links, join.link);
-  const lost = history
-    .troublesOf(join.client)
-    .findLast(({ how, to }) => how !== "stalled" && entries[0].at < to && to < join.at);
-  if (!lost) return join.at;
-  const taps = entries.flatMap((entry) => (entry.kind === "switch" && entry.at > lost.from ? entry.tap : []));
-  const answer = entries.find((entry) => entry.kind === "switched" && entry.at > lost.to && taps.includes(entry.tap));
-  return Math.min(answer?.at ?? Infinity, lost.to + (lost.to - lost.from));
-}
-
 export const runChecks: Record<string, Check> = {
   gapless: continuity(() => true),
   resume: { ...continuity(({ resumed }) => resumed), exercised: playsSeasons },
@@ -198,8 +183,7 @@ export const runChecks: Record<string, Check> = {
           const inTime =
             history.within(from, answer.at, JOIN_MS) ||
             history.edgeFailed(link, join.at, answer.at) ||
-            history.ownTrouble(join.client, join.at, answer.at) ||
-            (history.within(resentBy(history, join), answer.at, JOIN_MS) && "the viewer's own link");
+            history.ownTrouble(join.client, join.at, answer.at);
           expect(inTime, answer.at, { join, answer });
         }
       }
