@@ -23,26 +23,31 @@ const ATTEMPTS = 40;
 const MAX_WEBHOOK_AGE_S = 300;
 
 export class Duelcast {
+  private edge = 0;
+
   constructor(
     private readonly edges: string[],
     private readonly platformKey: string,
   ) {}
 
-  /** Every call is safe to repeat, so a passing failure is tried again on the next edge. */
+  /** Every call is safe to repeat, so a passing failure is tried again on the next edge, which later calls keep. */
   async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
     let trouble = "";
     for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
-      const { status, text } = await fetch(`${this.edges[attempt % this.edges.length]}/v1/${path}`, {
+      const edge = this.edge;
+      const { status, text } = await fetch(`${this.edges[edge]}/v1/${path}`, {
         method,
         headers: { Authorization: `Bearer ${this.platformKey}` },
         body: JSON.stringify(body),
-        signal: AbortSignal.timeout(5000),
+        // A gift must not spend its grace on a silent edge.
+        signal: AbortSignal.timeout(attempt < this.edges.length ? 1000 : 10_000),
       })
         .then(async (response) => ({ status: response.status, text: await response.text() }))
         .catch((error) => ({ status: 503, text: String(error.cause ?? error) }));
       if (status === 200) return JSON.parse(text);
       trouble = text;
       if (status < 500 && status !== 429) break;
+      this.edge = (edge + 1) % this.edges.length;
       await sleep(250);
     }
     throw new Error(`${method} ${path} failed: ${trouble}`);

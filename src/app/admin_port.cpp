@@ -1,5 +1,6 @@
 #include "app/admin_port.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <sstream>
 
 #include "base/crypto.h"
+#include "fleet/admin_client.h"
 #include "runtime/log/replica.h"
 
 namespace duelcast {
@@ -59,6 +61,7 @@ json::array logs_to_json(const Replica& replica, const Fleet& fleet) {
 
 AdminPort::AdminPort(boost::asio::io_context& io, Node& node, const boost::asio::ip::tcp::endpoint& endpoint)
     : Part(node),
+      challenge_(absl::BytesToHexString(random_bytes(16))),
       sampler_(node,
                [this] {
                  sample_cpu();
@@ -122,7 +125,7 @@ void AdminPort::handle(const HttpRequest& request, const Respond& respond) {
 }
 
 void AdminPort::found(const HttpRequest& request, const Respond& respond) {
-  if (!same_secret(request.header("Authorization"), "Bearer " + secret_)) {
+  if (!same_secret(request.header("Authorization"), founding_proof(secret_, challenge_))) {
     throw Refusal(Code::unauthorized, "founding needs the fleet's node secret");
   }
   Replica* replica = replica_of(node_);
@@ -187,11 +190,12 @@ json::object AdminPort::status(const HttpRequest& request) const {
     if (const std::string fault = part->fault(); !fault.empty()) faults.emplace_back(fault);
   }
   if (expiry_ && !expiry_notice_.empty())
-    (expiry_->passed(node_.world().wall_ms()) ? faults : warnings).emplace_back(expiry_notice_);
+    (expiry_->valid(node_.world().wall_ms()) ? warnings : faults).emplace_back(expiry_notice_);
   status["warnings"] = std::move(warnings);
   status["faults"] = std::move(faults);
   if (const Replica* replica = replica_of(node_)) {
     status["cell"] = self.cell;
+    status["challenge"] = challenge_;
     status["epoch"] = replica->id(0).epoch;
     status["logs"] = logs_to_json(*replica, node_.fleet());
   }

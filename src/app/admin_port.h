@@ -32,6 +32,8 @@ class AdminPort : public Part {
   void check_expiry();
 
   std::string secret_;
+  // New in each run, and a disk can be emptied only between two. So a replayed proof founds nothing.
+  std::string challenge_;
   std::string fleet_trouble_;
   std::string fault_;
   std::optional<Expiry> expiry_;

@@ -32,24 +32,32 @@ std::vector<Expiry> expiries_in(const std::filesystem::path& path) {
 
 }  // namespace
 
-bool Expiry::passed(WallMs now) const { return std::cmp_greater(now / 1000, until_s); }
-
-std::string Expiry::notice(WallMs now) const {
-  if (until_s - static_cast<int64_t>(now / 1000) > std::min(kNoticeS, (until_s - from_s) / 4)) return "";
-  return fmt::format("a certificate in {} {} at {:%F %R} UTC", file.string(),
-                     passed(now) ? "expired" : "expires", fmt::gmtime(until_s));
+bool Expiry::valid(WallMs now) const {
+  return std::cmp_less_equal(from_s, now / 1000) && std::cmp_less_equal(now / 1000, until_s);
 }
 
-std::optional<Expiry> first_expiry(const FleetFile& file, Role role) {
+std::string Expiry::notice(WallMs now) const {
+  if (std::cmp_greater(from_s, now / 1000))
+    return fmt::format("a certificate in {} is not valid before {:%F %R} UTC", file.string(),
+                       fmt::gmtime(from_s));
+  if (until_s - static_cast<int64_t>(now / 1000) > std::min(kNoticeS, (until_s - from_s) / 4)) return "";
+  return fmt::format("a certificate in {} {} at {:%F %R} UTC", file.string(),
+                     valid(now) ? "expires" : "expired", fmt::gmtime(until_s));
+}
+
+std::optional<Expiry> first_expiry(const FleetFile& file, Role role, WallMs now) {
   std::vector<Expiry> all;
   if (file.client_tls && role == Role::edge) all = expiries_in(file.client_tls->cert);
   if (file.link_tls) {
     std::ranges::copy(expiries_in(file.link_tls->cert), std::back_inserter(all));
     // An old authority may be listed beside its successor.
-    const std::vector<Expiry> authorities = expiries_in(file.link_tls->ca);
+    std::vector<Expiry> authorities = expiries_in(file.link_tls->ca);
+    std::erase_if(authorities,
+                  [now](const Expiry& each) { return std::cmp_greater(each.from_s, now / 1000); });
     if (!authorities.empty()) all.push_back(std::ranges::max(authorities, {}, &Expiry::until_s));
   }
-  return all.empty() ? std::nullopt : std::optional(std::ranges::min(all, {}, &Expiry::until_s));
+  const auto urgency = [now](const Expiry& each) { return std::pair(each.valid(now), each.until_s); };
+  return all.empty() ? std::nullopt : std::optional(std::ranges::min(all, {}, urgency));
 }
 
 }  // namespace duelcast

@@ -9,8 +9,8 @@ namespace duelcast {
 
 // When a certificate runs out.
 struct Expiry {
-  bool passed(WallMs now) const;
-  // Empty until its last 14 days, or the last quarter of a shorter life.
+  bool valid(WallMs now) const;
+  // Empty from its start until its last 14 days, or the last quarter of a shorter life.
   std::string notice(WallMs now) const;
 
   std::filesystem::path file;
@@ -19,7 +19,8 @@ struct Expiry {
   int64_t until_s = 0;
 };
 
-// The first among the certificates that a node of this role shows or trusts on its own ports.
-std::optional<Expiry> first_expiry(const FleetFile& file, Role role);
+// One that is not valid yet, or else the first to run out, among the certificates that a node of this role
+// shows or trusts on its own ports.
+std::optional<Expiry> first_expiry(const FleetFile& file, Role role, WallMs now);
 
 }  // namespace duelcast

@@ -68,7 +68,7 @@ class NodeProcess {
  private:
   void inform_admin() {
     admin_.set_secret(file_.secrets.node);
-    admin_.set_expiry(first_expiry(file_, self_.member.role));
+    admin_.set_expiry(first_expiry(file_, self_.member.role, world_.wall_ms()));
     admin_.set_fault(role_->fault());
   }
 

@@ -42,7 +42,9 @@ class BulkVotes::Connection : public Session {
     if (wire::decode<uint8_t>(message) != protocol::BulkVotes::kType) {
       throw Refusal(Code::malformed, "this connection takes only BulkVotes messages");
     }
-    if (owner_.draining_) throw Refusal(Code::draining, "this edge is stopping");
+    // Closing would cut off the answers to earlier batches.
+    if (owner_.draining_ && client_->open_batches == 0)
+      throw Refusal(Code::draining, "this edge is stopping");
     owner_.take(client_, message.substr(1));
     if (!hold_.pending()) hold_.set_in(kHoldEvery);
   }
@@ -82,6 +84,10 @@ void BulkVotes::take(const std::shared_ptr<Client>& client, std::string_view mes
     if (votes_.size() > before) groups_.push_back({battle, votes_.size() - before});
   }
 
+  if (draining_) {
+    const std::vector<VoteAnswer> answers(votes_.size(), {Verdict::retry});
+    return client->socket.send(protocol::framed(protocol::BulkAnswers{number, answers}));
+  }
   ++open_batches_;
   ++client->open_batches;
   voting_.cast(groups_, votes_,

@@ -65,9 +65,9 @@ Edge::Edge(Node& node) : parts_(std::make_unique<Parts>(node)) {}
 
 Edge::~Edge() = default;
 
-std::unique_ptr<Session> Edge::open_viewer(Socket& socket, Grant grant) {
+std::unique_ptr<Session> Edge::open_viewer(Socket& socket, Grant grant, const TokenChecker* keys) {
   parts_->refuse_if_draining();
-  return std::make_unique<Viewer>(parts_->audience, socket, std::move(grant));
+  return std::make_unique<Viewer>(parts_->audience, socket, std::move(grant), keys);
 }
 
 std::unique_ptr<Session> Edge::open_host(Socket& socket, Grant grant) {

@@ -22,7 +22,7 @@ class Edge {
   ~Edge();
 
   // These throw Refusal if the edge is draining. Sessions must be destroyed before the edge.
-  std::unique_ptr<Session> open_viewer(Socket& socket, Grant grant);
+  std::unique_ptr<Session> open_viewer(Socket& socket, Grant grant, const TokenChecker* keys = nullptr);
   std::unique_ptr<Session> open_host(Socket& socket, Grant grant);
   std::unique_ptr<Session> open_bulk(Socket& socket);
   // How many new connections it takes in a second, if there is a limit. While it is in doubt, those who race

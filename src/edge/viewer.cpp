@@ -9,19 +9,22 @@ namespace {
 
 // For a connection with no run.
 constexpr Duration kIdleLimit = 120s;
+// Of any message but NewToken.
+constexpr size_t kMostMessageBytes = 256;
 // With no run to carry a Receipt, a vote that has no answer by then gets one alone.
 constexpr Duration kLoneReceipt = 500ms;
 
 }  // namespace
 
-Viewer::Viewer(Audience& audience, Socket& socket, Grant grant)
+Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys)
     : audience_(audience),
       number_(audience.add(*this)),
       wake_(
           audience.node(), [this] { step(); }, this),
       outlet_(socket, audience.node().now(), audience.node().settings().viewer_votes_per_s),
       last_heard_(audience.node().now()),
-      grant_(std::move(grant)) {
+      grant_(std::move(grant)),
+      keys_(keys) {
   wake_.set_in(kIdleLimit);
   audience.welcome(number_, socket);
 }
@@ -32,6 +35,8 @@ void Viewer::on_message(std::string_view message) {
   if (closed_) return;
   last_heard_ = audience_.node().now();
   outlet_.receipts().count_message();
+  if (message.size() > kMostMessageBytes && message[0] != protocol::NewToken::kType)
+    throw Refusal(Code::too_large, fmt::format("this message may have at most {} bytes", kMostMessageBytes));
   wire::Reader reader(message);
   switch (const auto type = reader.get<uint8_t>()) {
     case protocol::CastVote::kType:
@@ -47,6 +52,9 @@ void Viewer::on_message(std::string_view message) {
       break;
     case protocol::Switch::kType:
       tap(reader.get<protocol::Switch>());
+      break;
+    case protocol::NewToken::kType:
+      take_token(reader.get<protocol::NewToken>().token);
       break;
     case protocol::Leave::kType:
       leave();
@@ -93,9 +101,13 @@ void Viewer::tap(const protocol::Switch& request) {
 void Viewer::vote(const protocol::CastVote& request) {
   if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
   if (grant_.only_watches) return answer_vote(request.tag, {Verdict::forbidden});
-  // With a transient code, every client connects again, renews its token there and resends the vote.
-  if (audience_.node().world().wall_ms() >= grant_.expires)
-    return close(Code::timeout, "the token has expired: connect with a new one to vote");
+  if (token_lapsed()) {
+    if (last_heard_ >= ask_for_token_from_) {
+      outlet_.queue(protocol::TokenAnswer{Code::unauthorized});
+      ask_for_token_from_ = last_heard_ + deadline::kVoteRetry / 2;
+    }
+    return answer_vote(request.tag, {Verdict::retry});
+  }
   if (!audience_.allowance.admit(grant_.token, request.battle, request.id)) {
     ++audience_.counters.limited;
     return answer_vote(request.tag, {Verdict::rate_limited});
@@ -108,6 +120,22 @@ void Viewer::vote(const protocol::CastVote& request) {
   };
   const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker);
+}
+
+void Viewer::take_token(const std::string& token) {
+  if (keys_ == nullptr) return outlet_.queue(protocol::TokenAnswer{Code::unsupported});
+  if (!may_tap()) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
+  try {
+    grant_ = keys_->check_viewer(token);
+    outlet_.queue(protocol::TokenAnswer{Code::ok});
+  } catch (const Refusal& refusal) {
+    outlet_.queue(protocol::TokenAnswer{refusal.code()});
+  }
+}
+
+bool Viewer::token_lapsed() const {
+  return audience_.node().world().wall_ms() >= grant_.expires ||
+         (keys_ != nullptr && !keys_->holds(grant_.key));
 }
 
 void Viewer::share_answers(const BattleId& id, size_t votes) {

@@ -8,11 +8,12 @@ namespace duelcast {
 // One viewer's connection: its messages, its limits, its votes and its run.
 class Viewer : public Session, private Prefetching {
  public:
-  Viewer(Audience& audience, Socket& socket, Grant grant);
+  // Without `keys`, its token cannot be replaced or revoked.
+  Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys);
   ~Viewer() override;
 
   void on_message(std::string_view message) override;
-  size_t max_message_bytes() const override { return 256; }
+  size_t max_message_bytes() const override { return protocol::NewToken::kMostBytes; }
 
   // Asks it to go on at another edge, just after its first segment from that time on.
   void send_away(Time when, Code why);
@@ -24,6 +25,8 @@ class Viewer : public Session, private Prefetching {
   void join(const protocol::Join& request);
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request);
+  void take_token(const std::string& token);
+  bool token_lapsed() const;
   void leave();
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
@@ -48,6 +51,8 @@ class Viewer : public Session, private Prefetching {
   Time receipt_at_ = kNever;
   Time leave_at_ = kNever;
   Grant grant_;
+  const TokenChecker* keys_;
+  Time ask_for_token_from_;
 };
 
 }  // namespace duelcast

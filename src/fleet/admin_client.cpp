@@ -1,20 +1,23 @@
 #include "fleet/admin_client.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <boost/json/parse.hpp>
 #include <thread>
 
+#include "base/crypto.h"
+
 namespace duelcast {
 namespace {
 
-HttpCall founding_call(const FleetFile& file, CellNumber cell) {
+std::string founder_of(const FleetFile& file, CellNumber cell) {
   const auto member =
       std::ranges::find(file.nodes, cell, [](const NodeEntry& node) { return node.member.cell; });
   if (cell == 0 || member == file.nodes.end()) {
     throw Refusal(Code::malformed, fmt::format("the fleet has no cell {}", cell));
   }
-  return {member->admin_url() + "/found", "", {{"Authorization", "Bearer " + file.secrets.node}}, 3s};
+  return member->member.name;
 }
 
 Result<Epoch> read_founding(const Result<HttpAnswer>& answer) {
@@ -26,7 +29,19 @@ Result<Epoch> read_founding(const Result<HttpAnswer>& answer) {
   return Error{Code::unavailable, message};
 }
 
+// Empty unless the status is that of a cell's member.
+std::string challenge_in(const HttpAnswer& status) {
+  boost::system::error_code unreadable;
+  const boost::json::value body = boost::json::parse(status.body, unreadable);
+  const boost::json::value* challenge = body.find_pointer("/challenge", unreadable);
+  return challenge != nullptr && challenge->is_string() ? std::string(challenge->get_string()) : "";
+}
+
 }  // namespace
+
+std::string founding_proof(std::string_view secret, std::string_view challenge) {
+  return "Proof " + absl::BytesToHexString(hmac_sha256(secret, fmt::format("found {}", challenge)));
+}
 
 std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vector<std::string>& names,
                                           const std::string& target, Duration limit) {
@@ -50,13 +65,21 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
   std::map<CellNumber, Epoch> epochs;
   repeat_until_done(limit, [&] {
     check();
+    std::vector<std::string> founders;
+    founders.reserve(cells.size());
+    for (const CellNumber cell : cells) founders.push_back(founder_of(file, cell));
+    const std::vector<Result<HttpAnswer>> statuses = ask_nodes(file, founders, "/status", 3s);
     std::vector<HttpCall> calls;
     calls.reserve(cells.size());
-    for (const CellNumber cell : cells) calls.push_back(founding_call(file, cell));
+    for (size_t i = 0; i < cells.size(); ++i) {
+      const std::string proof =
+          founding_proof(file.secrets.node, statuses[i] ? challenge_in(*statuses[i]) : "");
+      calls.push_back({file.node(founders[i]).admin_url() + "/found", "", {{"Authorization", proof}}, 3s});
+    }
     const std::vector<Result<HttpAnswer>> answers = call_http(calls);
     std::string trouble;
     for (size_t i = 0; i < cells.size(); ++i) {
-      if (const Result<Epoch> epoch = read_founding(answers[i])) {
+      if (const Result<Epoch> epoch = read_founding(statuses[i] ? answers[i] : statuses[i])) {
         epochs[cells[i]] = *epoch;
       } else {
         trouble =

@@ -19,4 +19,7 @@ std::map<CellNumber, Epoch> found_cells(
     const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
     const std::function<void()>& check = [] {});
 
+// The Authorization header of POST /found, which shows the node secret without giving it away.
+std::string founding_proof(std::string_view secret, std::string_view challenge);
+
 }  // namespace duelcast

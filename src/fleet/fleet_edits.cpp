@@ -62,6 +62,10 @@ void remove_drained(FleetFile& file, const std::string& name) {
   if (const Cell* cell = find_cell(file, name)) {
     check_drained(cell->draining, "cell " + name);
     const CellNumber number = cell->number;
+    file.removed.highest = std::max(file.removed.highest, number);
+    for (const NodeEntry& node : file.nodes) {
+      if (node.member.cell == number) file.removed.members.push_back(node.member.name);
+    }
     std::erase_if(file.nodes, [=](const NodeEntry& node) { return node.member.cell == number; });
     std::erase_if(file.cells, [=](const Cell& other) { return other.number == number; });
     return;

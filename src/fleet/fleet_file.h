@@ -57,6 +57,12 @@ struct Webhook {
   std::filesystem::path ca;
 };
 
+// A running node or an old data folder may still know these, so no new cell or member gets them again.
+struct RemovedCells {
+  CellNumber highest = 0;
+  std::vector<std::string> members;
+};
+
 struct FleetFile {
   static constexpr int kVersion = 1;
 
@@ -67,6 +73,7 @@ struct FleetFile {
   std::optional<TlsFiles> client_tls;
   std::optional<TlsFiles> link_tls;
   std::optional<Webhook> webhook;
+  RemovedCells removed;
 
   // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
   // paths in the file count from its folder. Logs a warning for each zone that the fleet cannot do without.

@@ -67,6 +67,10 @@ class FleetReader {
     top.table("link_tls", [this](TomlReader& table) {
       file.link_tls = {read_path(table, "cert"), read_path(table, "key"), read_path(table, "ca")};
     });
+    top.table("removed", [this](TomlReader& table) {
+      file.removed = {static_cast<CellNumber>(table.integer("highest_cell", 1, UINT16_MAX)),
+                      table.texts("members")};
+    });
     top.tables("cell", [this](TomlReader& table) { read_cell(table); });
     top.tables("node", [this](TomlReader& table) { read_node(table); });
     // After the nodes, whose addresses decide how good a secret must be.

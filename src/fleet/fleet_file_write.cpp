@@ -20,6 +20,7 @@ class FleetWriter {
     if (file.client_tls) put_certificate("[client_tls]", *file.client_tls);
     if (file.link_tls) put_certificate("[link_tls]", *file.link_tls);
     if (file.webhook) put_webhook(*file.webhook);
+    if (file.removed.highest != 0) put_removed(file.removed);
     for (const Cell& cell : file.cells) put_cell(cell);
     for (const NodeEntry& node : file.nodes) put_node(node, file.client_tls.has_value());
   }
@@ -34,6 +35,12 @@ class FleetWriter {
     out_ << toml::toml_formatter(toml::table{{key, value}}, toml::format_flags::none) << '\n';
   }
 
+  void put_texts(std::string_view key, const std::vector<std::string>& texts) {
+    toml::array items;
+    items.insert(items.end(), texts.begin(), texts.end());
+    put(key, items);
+  }
+
   // Files beside the fleet file stay relative to it, so that the folder can be copied to other machines.
   void put_path(std::string_view key, const std::filesystem::path& path) {
     if (path.empty()) return;
@@ -44,9 +51,7 @@ class FleetWriter {
   void put_secrets(const Secrets& secrets) {
     begin("[secrets]");
     put("node", secrets.node);
-    toml::array platform;
-    platform.insert(platform.end(), secrets.keys.platform.begin(), secrets.keys.platform.end());
-    put("platform_keys", platform);
+    put_texts("platform_keys", secrets.keys.platform);
     for (const TokenKey& key : secrets.keys.tokens) {
       begin("[[secrets.token_keys]]");
       put("id", key.id);
@@ -66,6 +71,12 @@ class FleetWriter {
     put("url", webhook.url);
     put("secret", webhook.secret);
     put_path("ca", webhook.ca);
+  }
+
+  void put_removed(const RemovedCells& removed) {
+    begin("[removed]");
+    put("highest_cell", removed.highest);
+    put_texts("members", removed.members);
   }
 
   void put_cell(const Cell& cell) {

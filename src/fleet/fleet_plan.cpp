@@ -81,7 +81,7 @@ bool placed(const NodeEntry& node) { return node.link_port != 0; }
 void add_nodes(FleetFile& file, Role role, size_t count, CellNumber cell = 0) {
   for (size_t number = 0; count > 0; ++number) {
     const std::string name = fmt::format("{}{}", name_of(role), number);
-    if (file.find(name) != nullptr) continue;
+    if (file.find(name) != nullptr || std::ranges::count(file.removed.members, name) > 0) continue;
     file.nodes.push_back({{name, role, cell}});
     --count;
   }
@@ -96,8 +96,9 @@ void grow_role(FleetFile& file, Role role, size_t wanted) {
 void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumber logs) {
   const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
   for (size_t present = std::ranges::count_if(file.cells, serves); present < wanted; ++present) {
-    const CellNumber number =
-        1 + (file.cells.empty() ? 0 : std::ranges::max(file.cells, {}, &Cell::number).number);
+    CellNumber number = file.removed.highest;
+    for (const Cell& cell : file.cells) number = std::max(number, cell.number);
+    if (++number == 0) throw Refusal(Code::malformed, "no cell number above 65535 can be given out");
     file.cells.push_back({number, role, logs});
     add_nodes(file, role, size, number);
   }

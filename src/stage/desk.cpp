@@ -18,8 +18,9 @@ void check_on_stored(Battle battle, const command::Command& command) { amend(bat
 
 }  // namespace
 
-Desk::Desk(Term& term)
+Desk::Desk(Term& term, Bars& bars)
     : term_(term),
+      bars_(bars),
       refused_(
           term.node.metrics().counter("stage_overloaded_total", "Commands and chunks refused as overload")),
       timer_(term.node, [this] { tell_room(); }) {
@@ -36,6 +37,15 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered) 
   if (waiting_.size() >= kMaxWaiting) {
     ++refused_;
     return answered(Error{Code::overloaded, "too many commands wait for the battle's shard"}, 0);
+  }
+  if (const auto* unseat = std::get_if<command::UnseatHost>(&command); unseat != nullptr && unseat->remove) {
+    // So that no gift which is first sent after this answer counts for her.
+    answered = [this, answered = std::move(answered)](const Result<const Battle*>& result, uint64_t ticket) {
+      if (!result || bars_.insist(**result)) return answered(result, ticket);
+      answered(
+          Error{Code::unavailable, "the host is out of the picture, but the tally may still take her votes"},
+          0);
+    };
   }
   step::RunCommand step{.battle = id, .command = std::move(command)};
   if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "stage/term.h"
+#include "stage/bars.h"
 
 namespace duelcast::stage {
 
@@ -11,7 +11,7 @@ class Desk : public Observer {
   // May be called at once, and is never called once the term is over.
   using Answered = std::function<void(const Result<const Battle*>&, uint64_t ticket)>;
 
-  explicit Desk(Term& term);
+  Desk(Term& term, Bars& bars);
 
   // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
   static bool full(const ShardState& state);
@@ -33,6 +33,7 @@ class Desk : public Observer {
   void tell_room();
 
   Term& term_;
+  Bars& bars_;
   absl::flat_hash_map<uint64_t, Answered> waiting_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.

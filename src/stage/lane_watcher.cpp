@@ -18,6 +18,10 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
       tick_timer_(node, [this] { tick(); }) {
   node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
   node.on<tally::Holdings>([this](NodeId from, const tally::Holdings& holdings) { take(from, holdings); });
+  node.on<tally::Barred>([this](NodeId /*from*/, const tally::Barred& barred) {
+    if (const auto shard = shards_.find(barred.bar.poll.shard); shard != shards_.end())
+      shard->second->on_barred(barred.lane, barred.bar);
+  });
   tick_timer_.set_soon();
 }
 

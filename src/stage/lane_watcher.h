@@ -23,6 +23,7 @@ class LaneWatcher : public Part {
     virtual void on_blank(const LogId& /*lane*/, const VoteId& /*id*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
+    virtual void on_barred(const LogId& /*lane*/, const Bar& /*bar*/) {}
     // They may be of another epoch of the shard.
     virtual LaneOrders review(const tally::Holdings& holdings) = 0;
   };

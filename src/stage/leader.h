@@ -61,7 +61,7 @@ class Leader {
   Cutter cutter_{term_, scorer_};
   Janitor janitor_{term_};
   Announcer announcer_{term_};
-  Desk desk_{term_};
+  Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
   std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &watchers_};
   // By node and kind of client, until its session ends.

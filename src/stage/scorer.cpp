@@ -54,8 +54,8 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     const auto unheard = [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; };
     reports = Bytes(std::string(reports.view()) + blank_reports(lane, LaneReport::State::open, unheard));
   }
-  if (!bars_.empty()) {
-    committed = [committed = std::move(committed), bars = bars_in(lane)](LaneOrders orders) {
+  if (std::vector<Bar> bars = bars_.due_in(lane); !bars.empty()) {
+    committed = [committed = std::move(committed), bars = std::move(bars)](LaneOrders orders) {
       orders.bar = bars;
       committed(std::move(orders));
     };
@@ -107,31 +107,12 @@ LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
   return orders;
 }
 
-std::vector<Bar> Scorer::bars_in(const LogId& lane) const {
-  std::vector<Bar> bars;
-  for (const auto& [serial, bar] : bars_) {
-    if (std::ranges::count(term_.state.find(serial)->battle.ballot.lanes, lane) > 0) bars.push_back(bar);
-  }
-  return bars;
-}
-
-void Scorer::note_removals(const Battle& battle) {
-  Bar bar{battle.ballot.poll};
-  for (size_t host = 0; host < battle.hosts.size(); ++host) {
-    if (battle.hosts[host].removed) bar.hosts |= 1U << host;
-  }
-  bars_.erase(bar.poll.serial);
-  if (bar.hosts == 0 || battle.phase != Phase::voting) return;
-  bars_.emplace(bar.poll.serial, bar);
-  for (const LogId& lane : battle.ballot.lanes) term_.services.lanes.bar(lane, bar);
-}
-
 void Scorer::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   const auto [found, added] = battles_.try_emplace(staged.serial());
   bool& finalizing = found->second;
   if (added) term_.services.lanes.add(battle.ballot, battle.newest == 0);
-  note_removals(battle);
+  bars_.on_change(battle);
   inherited_ |= !staged.unheard.empty();
 
   if (battle.outcome == Outcome::pending) {

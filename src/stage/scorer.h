@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "stage/term.h"
+#include "stage/bars.h"
 
 namespace duelcast::stage {
 
@@ -19,9 +19,11 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   ~Scorer() override;
 
   bool stale(const Battle& battle) const;
+  Bars& bars() { return bars_; }
 
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
   void on_blank(const LogId& lane, const VoteId& id) override { term_.proof.take(lane, id); }
+  void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 
@@ -34,13 +36,10 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
   void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
   LaneOrders abandon(const tally::Holdings& holdings) const;
-  void note_removals(const Battle& battle);
-  std::vector<Bar> bars_in(const LogId& lane) const;
 
   Term& term_;
   Time began_ = term_.node.now();
-  // The battles that are voting and have a removed host, by serial.
-  absl::btree_map<uint64_t, Bar> bars_;
+  Bars bars_{term_};
   // For each battle in memory, by serial: whether its final is proposed and not yet applied.
   absl::flat_hash_map<uint64_t, bool> battles_;
   // Some battle had unheard lanes when this term began.

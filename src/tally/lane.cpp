@@ -67,7 +67,11 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
 }
 
 // Orders get room that votes cannot use up.
-void Lane::take(NodeId /*from*/, const tally::Orders& orders) {
+void Lane::take(NodeId from, const tally::Orders& orders) {
+  for (const Bar& bar : orders.orders.bar) {
+    if (leads_ && (orders.lane != id() || state_.obeys(bar)))
+      node_.send(from, tally::Barred{orders.lane, bar});
+  }
   if (!leads_ || orders.lane != id() || backlog() >= 2 * kMaxBacklogBytes) return;
   if (state_.sift(orders.orders, orders_)) tally_.gathered(0);
 }

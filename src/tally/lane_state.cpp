@@ -175,12 +175,14 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
   keep(orders.expire, open.expire, [this](const Poll& poll) { return status_of(poll) != Status::expired; });
   keep(orders.forget_below, open.forget_below,
        [this](const Poll& mark) { return mark.serial > forgotten_below(mark.shard); });
-  keep(orders.bar, open.bar, [this](const Bar& order) {
-    const Box* box = find(order.poll);
-    return status_of(order.poll) == Status::open && (box == nullptr || (order.hosts & ~box->barred) != 0);
-  });
+  keep(orders.bar, open.bar, [this](const Bar& order) { return !obeys(order); });
   keep(orders.abandon, open.abandon, [this](const Poll& poll) { return status_of(poll) < Status::expired; });
   return any;
+}
+
+bool LaneState::obeys(const Bar& bar) const {
+  const Box* box = find(bar.poll);
+  return !open(bar.poll) || (box != nullptr && (bar.hosts & ~box->barred) == 0);
 }
 
 void LaneState::bar(std::span<const Bar> bars) {

@@ -35,6 +35,7 @@ class LaneState {
   size_t revise(std::string_view batch, bool confirmed, std::span<VoteAnswer> answers) const;
   // Before the votes of the same entry, which may have been sent just after the host's removal.
   void bar(std::span<const Bar> bars);
+  bool obeys(const Bar& bar) const;
   void obey(const LaneOrders& orders);
   // Adds those of `orders` that would still change something to `open`, and says whether there were any.
   bool sift(const LaneOrders& orders, LaneOrders& open) const;

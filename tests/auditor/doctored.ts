@@ -173,6 +173,15 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       const [ballot, at] = [-1, some(first.answer).at + 1];
       record.entries.push({ ...first, ballot }, { kind: "verdict", at, ballot, verdict: "counted", host: first.host });
     },
+    "a new vote that counts for a removed host": each(
+      "verdict",
+      (answer, record) =>
+        Object.assign(answer, {
+          verdict: "counted",
+          host: record.all("vote").find(({ ballot }) => ballot === answer.ballot)?.host,
+        }),
+      ({ verdict }) => verdict === "unknown_host",
+    ),
     "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
   },
   first_choice: {

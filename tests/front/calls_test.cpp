@@ -19,15 +19,6 @@ std::string vote_body(uint64_t number, std::string_view host, std::string_view m
   return fmt::format(R"({{"id": "{}", "host": "{}"{}}})", to_string(VoteId{number, 0xab}), host, more);
 }
 
-template <class Message>
-Message next(Peer& peer) {
-  for (;;) {
-    const Bytes payload(peer.message().payload);
-    wire::Reader reader(payload);
-    if (reader.get<uint8_t>() == Message::kType) return reader.get<Message>();
-  }
-}
-
 TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   const std::string battle = create(R"("reference": "ours", "result_s": 2)");
   const std::string viewer = token({.room = "bo"});
@@ -355,26 +346,6 @@ TEST_F(Door, ASpectatorWatchesAndNoVoteOfItsCounts) {
   EXPECT_EQ(next<protocol::VoteAnswers>(socket).items.at(0).answer.verdict, Verdict::forbidden);
   next<Segment>(socket);
   EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote_body(1, "bo")).at("verdict"), "counted");
-}
-
-TEST_F(Door, ASocketWhoseTokenHasExpiredWatchesUntilItVotes) {
-  const std::string battle = create();
-  const auto vote = [&](uint64_t number) { return protocol::CastVote{1, id_of(battle), {number, 0xab}, 1}; };
-  const Claims brief{.grant = {.room = "bo"}, .expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 10)};
-  Peer socket = open_socket("/v1/watch", sign_token(kTokenKey, brief));
-  socket.send(client_frame(protocol::encode(vote(1))));
-  EXPECT_EQ(next<protocol::VoteAnswers>(socket).items.at(0).answer.verdict, Verdict::counted);
-
-  sim.run_for(10s);
-  socket.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
-  EXPECT_EQ(next<protocol::Joined>(socket).request, 1);
-  socket.send(client_frame(protocol::encode(protocol::CastVotes{{vote(2), vote(3)}})));
-  const auto goodbye = next<protocol::Goodbye>(socket);
-  EXPECT_TRUE(is_transient(goodbye.code));
-  EXPECT_THAT(goodbye.message, HasSubstr("expired"));
-  sim.run_for(1s);
-  for (const uint64_t number : {2, 3})
-    EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote_body(number, "bo")).at("verdict"), "counted");
 }
 
 TEST_F(Door, ATokenKeepsOnlyItsNewestSockets) {

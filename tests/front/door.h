@@ -13,6 +13,16 @@
 
 namespace duelcast::test {
 
+// Skips the messages of other types.
+template <class Message>
+Message next(Peer& peer) {
+  for (;;) {
+    const Bytes payload(peer.message().payload);
+    wire::Reader reader(payload);
+    if (reader.get<uint8_t>() == Message::kType) return reader.get<Message>();
+  }
+}
+
 class Door : public testing::Test {
  protected:
   static constexpr const char* kKey = "the-platform-key";

@@ -30,7 +30,7 @@ TEST_F(Door, AGiftsFateIsKnownLongAfterTheLanesHaveForgottenIt) {
   Peer bulk = open_socket("/v1/votes", kKey);
   bulk.send(client_frame(protocol::encode(
       protocol::BulkVotes{1, {{id_of(battle), {{4, 0}, {5, 0}, {1, 0}}, {1, 1, 0}, {0, 50, 10}}}})));
-  EXPECT_THAT(wire::decode<protocol::BulkAnswers>(bulk.message().payload.substr(1)).answers,
+  EXPECT_THAT(next<protocol::BulkAnswers>(bulk).answers,
               testing::ElementsAre(VoteAnswer{Verdict::expired}, VoteAnswer{Verdict::closed},
                                    VoteAnswer{Verdict::already_counted, 1}));
 

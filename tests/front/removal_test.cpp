@@ -19,6 +19,10 @@ TEST_F(Door, ARemovedHostKeepsWhatWasCountedAndTakesNoMore) {
     EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(1, "bo")).at("verdict"), "already_counted");
   };
   ok("POST", battle + "/votes", kKey, gift(1, "bo"));
+  sim.crash(node_id("tally0"));
+  EXPECT_THAT(refusal("POST", battle + "/hosts/bo/remove"), testing::StartsWith("503"));
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/removed"), true);
+  boot_cell<Tally>(sim, 101, disks);
   ok("POST", battle + "/hosts/bo/remove");
   check(100);
 

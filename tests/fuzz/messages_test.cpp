@@ -40,7 +40,8 @@ void fuzz_each() {
 TEST(Fuzz, ClientMessages) {
   using namespace protocol;
   fuzz_each<Segment, Goodbye, Join, Switch, CastVote, CastVotes, Joined, JoinRefused, Switched, VoteAnswers,
-            RunEnded, StartFeed, Chunk, FeedStarted, ChunkAnswer, BulkVotes, BulkAnswers>();
+            RunEnded, NewToken, TokenAnswer, StartFeed, Chunk, FeedStarted, ChunkAnswer, BulkVotes,
+            BulkAnswers>();
 }
 
 TEST(Fuzz, LogMessages) {

@@ -4,7 +4,13 @@ import WebSocket from "ws";
 import { GRID, Viewer } from "../../web/client/index.js";
 import { Cluster, until } from "../support/cluster.js";
 
-globalThis.WebSocket ??= WebSocket;
+let sockets = 0;
+globalThis.WebSocket = class extends WebSocket {
+  constructor(url) {
+    super(url);
+    sockets++;
+  }
+};
 
 test("a vote after a token's expiry counts only with a new token, and the run skips no index", async (t) => {
   const cluster = new Cluster();
@@ -26,13 +32,17 @@ test("a vote after a token's expiry counts only with a new token, and the run sk
   }
   await until("the expiry", () => renewing.served && lapsing.served && Date.now() > exp * 1000);
 
-  lapsing.vote(battle, 0);
+  const waiting = lapsing.vote(battle, 0);
   const began = performance.now();
   assert.equal((await renewing.vote(battle, 1)).verdict, "counted");
   t.diagnostic(`the vote took ${Math.round(performance.now() - began)} ms`);
-  assert.equal(await until("the other run's end", () => ending), "unauthorized");
   const seen = indexes.length;
-  await until("more segments", () => indexes.length > seen + 1);
+  await until("more segments", () => indexes.length > seen + 4);
+  assert.ok(lapsing.served && ending === undefined);
+  assert.equal((await cluster.call("GET", `battles/${battle}`)).hosts[0].points, 0);
+  lapsing.setToken(cluster.token({ role: "viewer", battle }));
+  assert.equal((await waiting).verdict, "counted");
+  assert.equal(sockets, 2, "no viewer has dialled again");
   assert.deepEqual(
     indexes,
     indexes.map((_, place) => indexes[0] + place),
@@ -43,6 +53,6 @@ test("a vote after a token's expiry counts only with a new token, and the run sk
   const { hosts } = await read();
   assert.deepEqual(
     hosts.map(({ points }) => points),
-    [0, 1],
+    [1, 1],
   );
 });

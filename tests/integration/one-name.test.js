@@ -1,8 +1,12 @@
 // All edges behind one name, with the recipe of docs/operations.md.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { after, test } from "node:test";
+import { connect, createServer } from "node:net";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
 import { binary, Cluster, until } from "../support/cluster.js";
 import { startNginx } from "../support/nginx.js";
 
@@ -12,13 +16,33 @@ after(() => cluster.stop());
 function recipe() {
   const manual = readFileSync(new URL("../../docs/operations.md", import.meta.url), "utf8");
   const [, lines] = manual.match(/## Edges behind one name.*?```nginx\n(.*?)```/s);
-  return lines.replace(/http:\/\/10\.0\.0\.(\d):7000/g, (_, number) => cluster.edges[number - 1]);
+  return lines
+    .replace(/10\.0\.0\.(\d):7000/g, (_, number) => new URL(cluster.edges[number - 1]).host)
+    .replaceAll("/var/log/nginx", cluster.folder);
 }
 
-test("a viewer is sent to its battle's home, and leaves it when it falls silent", async () => {
+/** An address whose kernel ignores a SYN, as its listener never accepts and its queue is full. */
+async function silentPort(t) {
+  const program = `const server = require("net").createServer().listen({ port: 0, host: "127.0.0.1", backlog: 1 }, () => {
+    require("fs").writeSync(1, String(server.address().port));
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+  });`;
+  const port = Number(await once(cluster.spawn(process.execPath, ["-e", program]).stdout, "data"));
+  for (let place = 0; place < 2; place++) {
+    const filler = connect(port, "127.0.0.1");
+    t.after(() => filler.destroy());
+    await once(filler, "connect");
+  }
+  return `127.0.0.1:${port}`;
+}
+
+let url;
+before(async () => {
   await cluster.start("--edges", "2", "--cell-size", "1");
-  const servers = cluster.edges.map((edge) => `server ${new URL(edge).host};`).join(" ");
-  const url = await startNginx(cluster, { http: `access_log off; upstream edges { ${servers} }`, server: recipe() });
+  url = await startNginx(cluster, { http: recipe() });
+});
+
+test("a viewer is sent to its battle's home, and leaves it when it falls silent", async () => {
   execFileSync(binary, ["fleet", cluster.fleetPath, "--proxy", url]);
   const battle = await cluster.create(["Ana", "Bo"]);
   const askers = cluster.edges.map((edge) => `${edge}/v1/battles/${battle}/edges`);
@@ -45,4 +69,41 @@ test("a viewer is sent to its battle's home, and leaves it when it falls silent"
   } finally {
     process.kill(reports[home].pid, "SIGCONT");
   }
+});
+
+test("gifts go round a frozen edge and then a silent one within the grace, and no log has a token", async (t) => {
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const key = cluster.fleet.secrets.platform_keys[0];
+  const sendGifts = async (limitMs) => {
+    const gift = async () => {
+      const body = JSON.stringify({ id: randomUUID(), host: "host1", points: 5 });
+      const signal = AbortSignal.timeout(limitMs);
+      return (await fetch(`${url}/v1/battles/${battle}/votes?token=${key}`, { method: "POST", body, signal })).json();
+    };
+    for (const { verdict } of await Promise.all(Array.from({ length: 20 }, gift))) assert.match(verdict, /counted/);
+  };
+  const edge = cluster.fleet.node.find(({ role }) => role === "edge");
+  const { pid } = JSON.parse(await cluster.admin(edge, "status"));
+  process.kill(pid, "SIGSTOP");
+  t.after(() => process.kill(pid, "SIGCONT"));
+  await sendGifts(5000);
+
+  url = await startNginx(cluster, { http: recipe().replaceAll(new URL(cluster.edges[0]).host, await silentPort(t)) });
+  await sendGifts(5000);
+  await fetch(`${url}/edge0/v1/watch?token=${key}`);
+  const logs = ["duelcast.log", "duelcast-error.log"].map((name) => readFileSync(join(cluster.folder, name), "utf8"));
+  assert.match(logs[0], /votes 200 .* 504, 200/);
+  assert.ok(!logs.join().includes(key));
+});
+
+test("a command tries every edge, however many are silent", async (t) => {
+  const mute = createServer(() => {}).listen(0, "127.0.0.1");
+  await once(mute, "listening");
+  t.after(() => mute.close());
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const edges = [0, 1, 2].map((path) => `http://127.0.0.1:${mute.address().port}/${path}`).concat(cluster.edges[1]);
+  const host = cluster.feed(battle, 0, ...edges.flatMap((edge) => ["--edge", edge]));
+  const [first] = await Promise.race([once(host.stdout, "data"), once(host, "exit")]);
+  assert.match(String(first), /Feeding as host 0/);
+  host.kill();
 });

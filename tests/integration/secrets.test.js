@@ -4,8 +4,10 @@ import { spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { after, before, test } from "node:test";
+import { stringify } from "smol-toml";
 import WebSocket from "ws";
 import { binary, Cluster, until } from "../support/cluster.js";
 
@@ -117,5 +119,27 @@ test("a mistake beside a secret is named without it", () => {
       assert.match(stderr, /mistaken.toml:\d+: /);
       assertNoSecretIn(stderr, mistake);
     }
+  }
+});
+
+test("founding proves the node secret without sending it, and the proof opens no other node", async (t) => {
+  const requests = [];
+  const tap = createServer((request, response) => {
+    requests.push(request.headers);
+    response.end(JSON.stringify({ challenge: "of another run", epoch: 1 }));
+  });
+  await once(tap.listen(0, "127.0.0.1"), "listening");
+  t.after(() => tap.close());
+  const fleet = structuredClone(cluster.fleet);
+  const member = fleet.node.find(({ cell }) => cell === 1);
+  const realPort = `http://${member.address}:${member.admin_port}`;
+  Object.assign(member, { address: "127.0.0.1", admin_port: tap.address().port });
+  const path = join(cluster.folder, "tapped.toml");
+  writeFileSync(path, stringify(fleet));
+  assert.deepEqual(await once(cluster.spawn(binary, ["found", "1", "--fleet", path]), "exit"), [0, null]);
+
+  assertNoSecretIn(JSON.stringify(requests), "founding");
+  for (const authorization of [requests.at(-1).authorization, `Bearer ${fleet.secrets.node}`]) {
+    assert.equal((await fetch(`${realPort}/found`, { method: "POST", headers: { authorization } })).status, 401);
   }
 });

@@ -52,8 +52,9 @@ class FaultyNodes : public ClusterTest {
 TEST_F(FaultyNodes, ACertificateIsReportedBeforeAndAfterItsEndUntilItIsRenewed) {
   start();
   const std::string lasting = certificate(-1, 90);
-  replace_file(files.cert, certificate(-80, 10));
-  replace_file(folder / "ca.crt", certificate(-90, -1) + lasting);
+  const std::string ending = certificate(-80, 10);
+  replace_file(files.cert, ending);
+  replace_file(folder / "ca.crt", ending + certificate(-90, -1) + lasting);
   FleetFile file = cluster->file();
   file.link_tls = {files.cert, files.key, folder / "ca.crt"};
   file.save(cluster->fleet_path());
@@ -66,9 +67,40 @@ TEST_F(FaultyNodes, ACertificateIsReportedBeforeAndAfterItsEndUntilItIsRenewed) 
   expect_status(1, "faulty");
   expect_status(1, "edge.crt expired at");
 
+  replace_file(files.cert, lasting + certificate(1, 100));
+  expect_status(1, "edge.crt is not valid before");
+
   replace_file(files.cert, lasting);
   expect_status(0, "ready");
   EXPECT_THAT(metrics_of("edge0"), HasSubstr("duelcast_certificate_expiring 0"));
+}
+
+TEST_F(FaultyNodes, LinksTakeAnIntermediateAuthorityAndNoCertificateThatPeersWouldRefuse) {
+  const auto issue = [&](const std::string& name, const std::string& signer, const std::string& extension) {
+    const Ran ran = shell(fmt::format(
+        "cd '{0}' && openssl req -x509 -key edge.key -subj /CN={1} -days 90 -out {1}.crt -addext {2} {3}",
+        folder.path().string(), name, extension,
+        signer.empty() ? "" : "-CAkey edge.key -CA " + signer + ".crt"));
+    EXPECT_EQ(ran.status, 0) << ran.output;
+    return read_whole_file(folder / (name + ".crt"));
+  };
+  const std::string authority = "basicConstraints=critical,CA:TRUE";
+  issue("root", "", authority);
+  issue("issuer", "root", authority);
+  const std::string good = issue("node", "issuer", "basicConstraints=CA:FALSE");
+  start();
+  FleetFile file = cluster->file();
+  file.link_tls = {folder / "node.crt", files.key, folder / "issuer.crt"};
+  file.save(cluster->fleet_path());
+
+  for (const auto& [bad, cause] :
+       {std::pair{issue("other", "root", authority), "would refuse it as a server's"},
+        {issue("web", "issuer", "extendedKeyUsage=serverAuth"), "as a client's"}}) {
+    replace_file(folder / "node.crt", bad);
+    expect_status(1, cause);
+    replace_file(folder / "node.crt", good);
+    expect_status(0, "ready");
+  }
 }
 
 TEST_F(FaultyNodes, AMixerWhoseEncoderDiffersSaysSo) {

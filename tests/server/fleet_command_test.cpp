@@ -159,6 +159,17 @@ TEST_F(FleetCommand, OnlyWhatHasDrainedCanBeRemoved) {
   EXPECT_EQ(after.cells.size(), 2);
 }
 
+TEST_F(FleetCommand, ARemovedCellsNumberAndMembersAreNeverGivenOutAgain) {
+  const FleetFile running = write(machines(1, 5) + "--tally-cells 2");
+  write("--drain 3");
+  write("--remove 3");
+  const FleetFile next = write("--tally-cells 2 --stage-cells 2");
+  EXPECT_EQ(next.fleet()->find_cell(3), nullptr);
+  EXPECT_NO_THROW(running.check_change(next));
+  for (const NodeEntry& node : running.nodes)
+    EXPECT_EQ(next.find(node.member.name) == nullptr, node.member.cell == 3) << node.member.name;
+}
+
 TEST_F(FleetCommand, ADeadMachinesNodesMoveUnderTheirOwnNames) {
   const FleetFile before = write(machines(1, 5));
   expect_refusal("--replace m1 m2=127.9.0.3", "m2 already runs");

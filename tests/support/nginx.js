@@ -12,14 +12,18 @@ async function freePort() {
   return port;
 }
 
-/** Starts a stock nginx that ends with the cluster, and gives its address. `http` and `server` go into those blocks. */
+/**
+ * Starts a stock nginx that ends with the cluster, and gives its address. `http` and `server` go into those blocks.
+ * Without `server`, `http` has that block too.
+ */
 export async function startNginx(cluster, { http = "access_log off;", server }) {
   const port = await freePort();
   const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${kind};`);
+  const blocks = server === undefined ? http : `${http} server { ${server} }`;
   writeFileSync(
     join(cluster.folder, "nginx.conf"),
     `daemon off; master_process off; pid nginx.pid; events {}
-    http { ${temporary.join(" ")} ${http} server { listen 127.0.0.1:${port}; ${server} } }`,
+    http { ${temporary.join(" ")} ${blocks.replace("server {", `server { listen 127.0.0.1:${port};`)} }`,
   );
   cluster.spawn("/usr/sbin/nginx", ["-p", cluster.folder, "-c", "nginx.conf", "-e", "stderr"]);
   const url = `http://127.0.0.1:${port}`;

@@ -177,7 +177,9 @@ void status(const StatusOptions& options) {
     print_cells(file, reports);
   }
   for (size_t i = 0; i < names.size(); ++i) {
-    const bool well = reports[i].at("ready").as_bool() && !faulty(reports[i]);
+    // A node that has refused its files would not start again.
+    const bool well =
+        reports[i].at("ready").as_bool() && !faulty(reports[i]) && reports[i].at("fleet_file_error") == "";
     // A cell counts on a member that drains, too.
     const Member& member = file.nodes[i].member;
     if (!well && (!member.draining || member.cell != 0)) throw CLI::RuntimeError(1);

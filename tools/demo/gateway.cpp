@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kPatience = 8s;
 constexpr Duration kRetryPause = 200ms;
+// A silent edge costs no more than this at first. Later rounds wait longer, for an edge that is only slow.
+constexpr Duration kFirstTimeout = 1s;
 
 }  // namespace
 
@@ -42,17 +44,24 @@ bool Gateway::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void Gateway::send(client::HttpRequest request, Reply<boost::json::value> reply) {
-  attempt(std::move(request), std::move(reply), client::steady_now() + kPatience);
+  attempt(std::move(request), std::move(reply), client::steady_now() + kPatience, 0);
 }
 
-void Gateway::attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline) {
+void Gateway::attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline,
+                      size_t tries) {
   const client::EdgeNumber edge = (*edges_)[failures_ % edges_->size()];
-  http_.send(edge, request, [=, this](Result<client::HttpAnswer> answer) {
+  const size_t round = tries / std::max<size_t>(edges_->size(), 3);
+  client::HttpRequest timed = request;
+  timed.timeout = std::min(request.timeout, kFirstTimeout * static_cast<int64_t>(1 + 3 * round));
+  http_.send(edge, std::move(timed), [=, this](Result<client::HttpAnswer> answer) {
     if (answer) return reply(parse_json(answer->body));
-    if (!is_transient(answer.error().code) || client::steady_now() >= deadline) return reply(answer.error());
+    if (!is_transient(answer.error().code) || (round > 0 && client::steady_now() >= deadline))
+      return reply(answer.error());
     ++failures_;
     auto pause = std::make_shared<boost::asio::steady_timer>(io_, kRetryPause);
-    pause->async_wait([this, pause, request, reply, deadline](auto) { attempt(request, reply, deadline); });
+    pause->async_wait([this, pause, request, reply, deadline, tries](auto) {
+      attempt(request, reply, deadline, tries + 1);
+    });
   });
 }
 

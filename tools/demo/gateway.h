@@ -33,7 +33,7 @@ class Gateway {
   // Runs the loop until `done` holds, which it returns, or the limit passes. Throws Interrupted.
   bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::years(1));
 
-  // After a transient error it tries the next edge, for some seconds.
+  // After a transient error it tries the next edge, for some seconds and until each has had its turn.
   void send(client::HttpRequest request, Reply<boost::json::value> reply);
   // The same, running the loop meanwhile. Throws Refusal.
   boost::json::value call(client::HttpRequest request);
@@ -41,7 +41,7 @@ class Gateway {
   client::Edges find_edges(const BattleId& battle, const std::string& token);
 
  private:
-  void attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline);
+  void attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline, size_t tries);
 
   boost::asio::io_context io_;
   boost::asio::signal_set signals_;

@@ -10,6 +10,11 @@ export class Edges {
   #renewal;
   /** @type {Set<() => void>} */
   #cancellations = new Set();
+  #endRenewal = () => {};
+  /** The token that took the place of the first, if any has. */
+  newToken = "";
+  /** Hears of each such token. */
+  onToken = () => {};
   #given;
   #token;
   #renew;
@@ -50,6 +55,30 @@ export class Edges {
     return this.#token;
   }
 
+  /** @param {string} token */
+  setToken(token) {
+    const changed = token !== this.#token;
+    this.#token = token;
+    this.#endRenewal();
+    this.#renewal = undefined;
+    if (!changed) return;
+    this.newToken = token;
+    this.onToken();
+  }
+
+  /** Asks the app for a token, unless that is under way. If it fails, the next refusal asks again. */
+  renew() {
+    if (!this.#renew || this.#renewal) return;
+    const renewal = new Promise((resolve) => {
+      this.#endRenewal = () => resolve(undefined);
+    });
+    this.#renewal = renewal;
+    Promise.resolve()
+      .then(this.#renew)
+      .catch(() => this.#token)
+      .then((token) => this.#renewal === renewal && this.setToken(token));
+  }
+
   /**
    * Tries until some edge gives a lasting answer. It rejects only with a Refusal.
    * @param {string} path Below /v1/.
@@ -88,19 +117,11 @@ export class Edges {
     const body = await response.json();
     if (typeof body.error !== "string" || typeof body.message !== "string") throw new Error("no edge answered");
     if (body.error !== "unauthorized" || !this.#renew) throw new Refusal(body);
-    if (token === this.#token) this.#renewal ??= this.#replaceToken(this.#renew);
+    if (token === this.#token) this.renew();
     throw new Error("the token is being replaced");
   }
 
   close() {
     for (const cancel of this.#cancellations) cancel();
-  }
-
-  /** @param {() => Promise<string>} renew If it fails, the next refusal calls it again. */
-  async #replaceToken(renew) {
-    this.#token = await Promise.resolve()
-      .then(renew)
-      .catch(() => this.#token);
-    this.#renewal = undefined;
   }
 }

@@ -59,6 +59,12 @@ export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegm
  */
 export const encodeSwitch = (tap, { focus, size }, ageMs) => Uint8Array.of(17, ...u16(tap), focus, size, ...age(ageMs));
 
+/** @param {string} token */
+export function encodeToken(token) {
+  const bytes = new TextEncoder().encode(token);
+  return Uint8Array.of(30, ...varint(bytes.length), ...bytes);
+}
+
 export const encodeLeave = () => Uint8Array.of(19);
 
 /**
@@ -173,6 +179,8 @@ function read(reader) {
       return /** @type {const} */ ({ type: "voteAnswers", answers: reader.list(answer) });
     case 24:
       return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
+    case 31:
+      return /** @type {const} */ ({ type: "tokenAnswer", code: code() });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

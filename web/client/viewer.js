@@ -3,7 +3,7 @@ import { Connection } from "./connection.js";
 import { Countdown } from "./countdown.js";
 import { Edges } from "./edges.js";
 import { OWN_ROOM } from "./layouts.js";
-import { encodeJoin, encodeLeave, encodeSwitch, encodeVotes, isTransient, NO_VOTES } from "./messages.js";
+import { encodeJoin, encodeLeave, encodeSwitch, encodeToken, encodeVotes, isTransient, NO_VOTES } from "./messages.js";
 import { checkId, checkWhole, toHex } from "./wire.js";
 
 export { Refusal } from "./dialer.js";
@@ -67,6 +67,8 @@ export class Viewer {
   #stale = false;
   /** @type {{first: VoteWay, second: VoteWay}} */
   #ways = { first: {}, second: {} };
+  /** Votes wait for a new token, which no other edge would mend. */
+  #tokenRefused = false;
   #edges;
   #connection;
   #listener;
@@ -93,6 +95,7 @@ export class Viewer {
   constructor(edges, token, listener) {
     this.#listener = listener;
     this.#edges = new Edges(edges, token, listener.token?.bind(listener));
+    this.#edges.onToken = () => this.#useNewToken();
     this.#connection = new Connection(this.#edges, {
       opened: () => this.#resume(),
       received: (message) => this.#receive(message),
@@ -107,6 +110,7 @@ export class Viewer {
       wantsSecond: () => this.#wantsSecond(),
       secondOpened: () => {
         this.#ways.second = {};
+        this.#showToken();
         this.#sendVotes([...this.#votes]);
         this.#runDeadlines();
       },
@@ -196,6 +200,11 @@ export class Viewer {
     });
   }
 
+  /** @param {string} token For later joins and votes, such as a viewer's in place of a spectator's. The run goes on. */
+  setToken(token) {
+    this.#edges.setToken(token);
+  }
+
   /** Open votes get the verdict "retry": they may or may not be saved. */
   close() {
     this.#connection.close();
@@ -204,6 +213,24 @@ export class Viewer {
     for (const { id, host, resolve } of this.#votes.values()) resolve({ id, verdict: "retry", host });
     this.#votes.clear();
     clearTimeout(this.#timer);
+  }
+
+  #useNewToken() {
+    this.#showToken();
+    this.#sendVotes([...this.#votes]);
+  }
+
+  /** Also on a new connection, which may have been dialled with the token before. */
+  #showToken() {
+    if (this.#edges.newToken) this.#connection.sendOnBoth(encodeToken(this.#edges.newToken));
+  }
+
+  /** @param {string} code */
+  #tokenAnswered(code) {
+    this.#tokenRefused = code !== "ok";
+    if (code === "ok") return;
+    this.#ways = { first: {}, second: {} };
+    if (!isTransient(code)) this.#edges.renew();
   }
 
   #wantsSecond() {
@@ -239,6 +266,7 @@ export class Viewer {
   #resume() {
     this.#wasSilent = false;
     this.#ways.first = {};
+    this.#showToken();
     if (this.#run) this.#askToJoin(this.#run);
     this.#sendVotes([...this.#votes]);
     this.#repeatTap();
@@ -311,7 +339,7 @@ export class Viewer {
   /** @param {VoteWay} way Every edge fails votes while the tally is silent. */
   #markFailing(way) {
     way.unheardSince = undefined;
-    way.fails = !this.#stale;
+    way.fails = !this.#stale && !this.#tokenRefused;
     if (way.fails) this.#connection.keepSecond();
   }
 
@@ -412,6 +440,7 @@ export class Viewer {
    */
   #receiveOn(way, message) {
     if (message.type === "receipt" || message.type === "voteAnswers") way.unheardSince = undefined;
+    if (message.type === "tokenAnswer") this.#tokenAnswered(message.code);
     if (message.type !== "voteAnswers") return;
     for (const { tag, verdict, host } of message.answers) {
       if (verdict === "retry") {

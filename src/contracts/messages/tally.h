@@ -102,6 +102,12 @@ struct Orders {
   LogId lane;
   LaneOrders orders;
 };
+// The answer to an order that was not needed: the lane takes no new votes for these hosts.
+struct Barred {
+  static constexpr uint16_t kType = 332;
+  LogId lane;
+  Bar bar;
+};
 // Every few seconds from a lane's leader to each shard that it keeps anything of. Orders say what may go.
 struct Holdings {
   static constexpr uint16_t kType = 315 | kNotice;

@@ -18,6 +18,8 @@ struct Grant {
   // A connection may go on watching after this, but not voting.
   WallMs expires = std::numeric_limits<WallMs>::max();
   bool only_watches = false;
+  // The fingerprint of the key that signed it.
+  uint64_t key = 0;
 
   bool opens(const Battle& candidate) const {
     const auto banned = [this](const Host& member) { return member.removed && member.spec.id == host; };
@@ -28,6 +30,15 @@ struct Grant {
     }
     return false;
   }
+};
+
+// What a viewer's open socket needs of the keys in force.
+class TokenChecker {
+ public:
+  virtual ~TokenChecker() = default;
+  // Throws Refusal.
+  virtual Grant check_viewer(std::string_view token) const = 0;
+  virtual bool holds(uint64_t key) const = 0;
 };
 
 }  // namespace duelcast

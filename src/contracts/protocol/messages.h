@@ -101,8 +101,20 @@ struct CastVotes {
     if (!reader.rest().empty()) reader.get(doubled);
   }
 };
+// Takes the place of the socket's token, for later joins and votes.
+struct NewToken {
+  static constexpr uint8_t kType = 30;
+  static constexpr size_t kMostBytes = 4096;
+  std::string token;
+};
 
 // To a viewer.
+
+// To each NewToken. With `unauthorized` it also comes unasked, when a vote needs a new token.
+struct TokenAnswer {
+  static constexpr uint8_t kType = 31;
+  Code code = Code::ok;
+};
 
 // Comes just before the first segment of the run.
 struct Joined {

@@ -61,8 +61,8 @@ std::string signature_of(const TokenKey& key, const std::string& signed_part) {
   return absl::WebSafeBase64Escape(hmac_sha256(key.secret, signed_part));
 }
 
-// Gives the claims, which are not parsed unless the signature is right.
-boost::json::value verify(const Keys& keys, const std::string& token) {
+// Gives the claims, which are not parsed unless the signature is right, and the key's fingerprint.
+std::pair<boost::json::value, uint64_t> verify(const Keys& keys, const std::string& token) {
   const std::vector<std::string> parts = absl::StrSplit(token, absl::MaxSplits('.', 3));
   boost::json::value decoded = parts.size() == 3 ? decode(parts[0]) : nullptr;
   demand(decoded.is_object() && token.find('\0') == std::string::npos,
@@ -78,7 +78,7 @@ boost::json::value verify(const Keys& keys, const std::string& token) {
          "the token's signature is wrong");
   boost::json::value claims = decode(parts[1]);
   demand(claims.is_object(), "the token's claims are not a JSON object");
-  return claims;
+  return {std::move(claims), fingerprint(*key)};
 }
 
 // RFC 7519, section 4.1.3.
@@ -141,11 +141,12 @@ std::string sign_token(const TokenKey& key, const Claims& claims) {
 }
 
 Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
-  const boost::json::value body = verify(keys, std::string(token));
+  const auto [body, key] = verify(keys, std::string(token));
   demand(is_for_us(body.get_object().if_contains("aud")),
          "the token's aud must be \"duelcast\", list it, or be left out");
   try {
     Claims claims = read_claims(JsonReader(body), static_cast<double>(now) / 1000);
+    claims.grant.key = key;
     // Only the signed part counts, so that another spelling of the signature makes no other viewer.
     claims.grant.token = hash64(token.substr(0, token.find('.', token.find('.') + 1)));
     return claims;
@@ -158,6 +159,10 @@ bool is_platform_key(const Keys& keys, std::string_view credential) {
   return std::ranges::any_of(keys.platform,
                              [&](const auto& key) { return !key.empty() && same_secret(key, credential); });
 }
+
+uint64_t fingerprint(std::string_view platform_key) { return hash64(platform_key); }
+
+uint64_t fingerprint(const TokenKey& key) { return hash64(key.secret, hash64(key.id)); }
 
 std::string sign_battle(const Keys& keys, const BattleId& battle) {
   if (keys.tokens.empty()) throw Refusal(Code::unsupported, "this edge has no token key to sign with");

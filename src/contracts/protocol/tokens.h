@@ -32,6 +32,9 @@ std::string sign_token(const TokenKey& key, const Claims& claims);
 // Throws Refusal(unauthorized).
 Claims check_token(const Keys& keys, std::string_view token, WallMs now);
 bool is_platform_key(const Keys& keys, std::string_view credential);
+// Tells one key from another. It never leaves the process.
+uint64_t fingerprint(std::string_view platform_key);
+uint64_t fingerprint(const TokenKey& key);
 
 // Opens one battle's HLS addresses. It is the same for all viewers and edges, so that caches can share them.
 std::string sign_battle(const Keys& keys, const BattleId& battle);

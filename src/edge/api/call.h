@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "contracts/protocol/tokens.h"
+#include "edge/api/keyring.h"
 #include "edge/api/playlists.h"
 #include "edge/api/token_limits.h"
 #include "edge/edge.h"
@@ -29,7 +29,7 @@ struct Call {
 
   Edge& edge;
   Node& node;
-  const Keys& keys;
+  Keyring& keyring;
   FrameFiles& files;
   TokenLimits& limits;
   Playlists& playlists;

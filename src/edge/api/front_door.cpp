@@ -21,9 +21,10 @@ HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time
 
 }  // namespace
 
-struct FrontDoor::Parts {
+struct FrontDoor::Parts : Part {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
-      : keys(std::move(options.keys)),
+      : Part(node),
+        keys(node, std::move(options.keys)),
         limits(node),
         playlists(node),
         spare_time(node,
@@ -59,7 +60,10 @@ struct FrontDoor::Parts {
                          [this] { return files.open_files(); });
   }
 
-  Keys keys;
+  void on_drain() override { server.stop_listening(); }
+  bool drained() const override { return !server.owes_responses(); }
+
+  front::Keyring keys;
   front::FrameFiles files;
   front::TokenLimits limits;
   front::Playlists playlists;
@@ -79,7 +83,7 @@ FrontDoor::~FrontDoor() = default;
 
 boost::asio::ip::tcp::endpoint FrontDoor::endpoint() const { return parts_->server.endpoint(); }
 
-void FrontDoor::set_keys(Keys keys) { parts_->keys = std::move(keys); }
+void FrontDoor::set_keys(Keys keys) { parts_->keys.set(std::move(keys)); }
 
 void FrontDoor::set_tls(const Certificate& certificate) { parts_->server.set_tls(certificate); }
 

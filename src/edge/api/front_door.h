@@ -20,8 +20,9 @@ class FrontDoor {
   ~FrontDoor();
 
   boost::asio::ip::tcp::endpoint endpoint() const;
-  // Both apply to new requests and connections. If set_tls throws, the old certificate stays.
+  // See Keyring for the sockets that are open.
   void set_keys(Keys keys);
+  // For new connections. If it throws, the old certificate stays.
   void set_tls(const Certificate& certificate);
 
  private:

@@ -15,7 +15,7 @@ constexpr const char* kImmutable = "public, max-age=60, immutable";
 
 Rendition signed_rendition(const Call& call) {
   const BattleId id = call.battle_id();
-  if (!is_battle_signature(call.keys, id, call.arguments[1])) {
+  if (!is_battle_signature(call.keyring.keys(), id, call.arguments[1])) {
     throw Refusal(Code::forbidden, "the signature does not open this battle");
   }
   return {id, parse_layout(call.arguments[2])};
@@ -48,7 +48,7 @@ HttpResponse media_playlist(const Battle& battle, const Playlist& playlist) {
 
 void entry(const Call& call) {
   const Layout layout = parse_layout(call.arguments[1]);
-  const std::string signature = sign_battle(call.keys, call.battle_id());
+  const std::string signature = sign_battle(call.keyring.keys(), call.battle_id());
   call.with_battle(
       [respond = call.respond, layout, signature](const BattlePtr& battle) {
         require_playable(*battle, layout);

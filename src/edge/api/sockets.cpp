@@ -11,19 +11,24 @@ void upgrade(const Call& call, Pings pings, OpenSession open_session) {
 
 void watch(const Call& call) {
   upgrade(call, Pings::no,
-          [&edge = call.edge, &limits = call.limits, grant = call.claims->grant](Socket& socket) {
-            return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant));
+          [&edge = call.edge, &limits = call.limits, &keys = call.keyring,
+           grant = call.claims->grant](Socket& socket) {
+            return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant, &keys));
           });
 }
 
 void feed(const Call& call) {
-  upgrade(call, Pings::yes, [&edge = call.edge, grant = call.claims->grant](Socket& socket) {
-    return edge.open_host(socket, grant);
-  });
+  upgrade(call, Pings::yes,
+          [&edge = call.edge, &keys = call.keyring, grant = call.claims->grant](Socket& socket) {
+            return keys.tie(grant.key, socket, edge.open_host(socket, grant));
+          });
 }
 
 void bulk(const Call& call) {
-  upgrade(call, Pings::yes, [&edge = call.edge](Socket& socket) { return edge.open_bulk(socket); });
+  upgrade(call, Pings::yes,
+          [&edge = call.edge, &keys = call.keyring, key = fingerprint(call.credential())](Socket& socket) {
+            return keys.tie(key, socket, edge.open_bulk(socket));
+          });
 }
 
 }  // namespace

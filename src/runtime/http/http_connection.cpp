@@ -169,8 +169,8 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
   poller_.set_deadline(*this, options_.idle_time);
   // One that makes progress goes to the back of those who may be turned away.
   hold(0);
-  exchange_ =
-      std::make_shared<Exchange>(Exchange{*this, message.keep_alive(), message.method() == http::verb::head});
+  exchange_ = std::make_shared<Exchange>(
+      Exchange{*this, lobby_.request_mark(), message.keep_alive(), message.method() == http::verb::head});
   const Respond respond = [weak = std::weak_ptr(exchange_)](HttpResponse response) {
     if (const auto exchange = weak.lock()) exchange->connection.respond(std::move(response));
   };
@@ -198,7 +198,7 @@ void HttpConnection::send_response() {
   if (!exchange_ || !exchange_->response) return;
   const std::shared_ptr<Exchange> exchange = std::exchange(exchange_, nullptr);
   HttpResponse& response = *exchange->response;
-  const bool keep_alive = exchange->keep_alive && !response.closes;
+  const bool keep_alive = exchange->keep_alive && !response.closes && options_.keeps_alive;
   std::string head = head_of(response, keep_alive, options_.headers);
   if (response.upgrade) {
     upgrade_ = std::bind_front(std::move(response.upgrade), std::move(head));

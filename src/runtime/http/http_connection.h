@@ -26,6 +26,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   // The request whose response is due.
   struct Exchange {
     HttpConnection& connection;
+    std::shared_ptr<void> mark;
     bool keep_alive = false;
     bool head_only = false;
     std::optional<HttpResponse> response;

@@ -115,6 +115,13 @@ void HttpServer::press_resends(std::optional<Duration> outage) {
   });
 }
 
+void HttpServer::stop_listening() {
+  parts_->listener->close();
+  parts_->options.keeps_alive = false;
+}
+
+bool HttpServer::owes_responses() const { return parts_->lobby->busy(); }
+
 void HttpServer::shake_hands() { parts_->lobby->serve(); }
 
 void HttpServer::set_tls(const Certificate& certificate) { parts_->tls = load_tls(certificate); }

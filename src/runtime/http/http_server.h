@@ -80,6 +80,7 @@ struct HttpOptions {
   // From a connection's start, or a later request's first byte, to the request's last byte.
   Duration request_time = 10s;
   Duration idle_time = 75s;
+  bool keeps_alive = true;
   // Header lines for every response, each ending in CRLF.
   std::string headers;
   // Gets the client_* metrics, if set.
@@ -107,6 +108,10 @@ class HttpServer {
   void ration(std::optional<size_t> clients);
   // For how long the network has been out, if it is. See net::press_resends.
   void press_resends(std::optional<Duration> outage);
+  // Takes no further connection, and ends each HTTP one after its next response.
+  void stop_listening();
+  // Whether a request has begun whose response has not been written whole.
+  bool owes_responses() const;
   // Works on TLS handshakes for a moment, and closes the connections that have waited too long for one.
   void shake_hands();
 

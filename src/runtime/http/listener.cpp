@@ -86,6 +86,12 @@ void Listener::ration(std::optional<size_t> clients) {
   gate_->ration(*clients);
 }
 
+// Each later accept fails, which rests the listener.
+void Listener::close() {
+  accept();
+  ::shutdown(socket_.get(), SHUT_RD);
+}
+
 void Listener::accept() {
   for (size_t count = 0; count < kAcceptsPerTurn; ++count) {
     Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));

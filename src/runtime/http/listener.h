@@ -25,6 +25,8 @@ class Listener final : public Pollable, private Lobby::Guest {
   void ration(std::optional<size_t> clients);
   // Whether the kernel bounds the back-off of its clients' sockets by itself.
   bool resends_often() const { return resends_often_; }
+  // Takes those who wait. The kernel refuses later ones, who then try another edge at once.
+  void close();
 
  private:
   void on_ready(uint32_t events) override;

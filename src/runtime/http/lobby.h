@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <chrono>
 #include <functional>
+#include <memory>
 
 #include "base/time.h"
 #include "runtime/node/metrics.h"
@@ -61,6 +62,10 @@ class Lobby {
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
   size_t idle() const { return idle_count_; }
+  // A guest holds one while its request is being handled.
+  std::shared_ptr<void> request_mark() const { return requests_; }
+  // Whether any handshake, request or response is unfinished.
+  bool busy() const { return bytes_ > 0 || !line_.empty() || requests_.use_count() > 1; }
 
  private:
   template <Guest::Hook Guest::*kHook>
@@ -73,6 +78,7 @@ class Lobby {
   std::function<void()> want_turn_;
   uint64_t& refused_handshakes_;
   uint64_t& displaced_;
+  std::shared_ptr<bool> requests_ = std::make_shared<bool>();
   size_t bytes_ = 0;
   size_t idle_count_ = 0;
   // Each has the longest there first.

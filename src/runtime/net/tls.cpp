@@ -30,6 +30,30 @@ void check(const boost::system::error_code& error, std::string_view what, const 
 void trust(ssl::context& context, const std::filesystem::path& ca) {
   boost::system::error_code error;
   check(context.load_verify_file(ca, error), "authority", ca);
+  // The operator's file is trusted as it is, also if it holds an intermediate without its root.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context.native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
+}
+
+// As every peer will, at either end of a link. An expiry is reported elsewhere.
+void check_own_certificate(SSL_CTX* context, const std::filesystem::path& cert,
+                           const std::filesystem::path& ca) {
+  X509* own = SSL_CTX_get0_certificate(context);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
+    const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> trial(X509_STORE_CTX_new(),
+                                                                                X509_STORE_CTX_free);
+    X509_STORE_CTX_init(trial.get(), SSL_CTX_get_cert_store(context), own, chain);
+    X509_STORE_CTX_set_purpose(trial.get(), purpose);
+    X509_STORE_CTX_set_flags(trial.get(), X509_V_FLAG_NO_CHECK_TIME);
+    if (X509_verify_cert(trial.get()) == 1) continue;
+    ERR_clear_error();
+    throw Refusal(
+        Code::malformed,
+        fmt::format("cannot use the TLS certificate {}: nodes that trust {} would refuse it as a {}'s: {}",
+                    cert.string(), ca.string(), purpose == X509_PURPOSE_SSL_SERVER ? "server" : "client",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(trial.get()))));
+  }
 }
 
 }  // namespace
@@ -64,6 +88,7 @@ TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::
   TlsContext context = server_tls(cert, key);
   context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   trust(*context, ca);
+  check_own_certificate(context->native_handle(), cert, ca);
   return context;
 }
 

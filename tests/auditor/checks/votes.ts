@@ -61,7 +61,7 @@ export const voteChecks: Record<string, Check> = {
           const removal = removalOf(history, attempt);
           const savedOtherwise = !saved || (saved.host !== attempt.host && saved.at > attempt.at);
           const allowed: Record<string, boolean> = {
-            counted: true,
+            counted: !removal || attempt.at < removal.at,
             unknown_host: !!removal && removal.from < (answer?.at ?? 0) && savedOtherwise,
             already_counted: true,
             closed: lateMs >= 0 && !saved,

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "contracts/protocol/tokens.h"
+#include "runtime/http/session.h"
+#include "runtime/node/node.h"
+
+namespace duelcast::front {
+
+// The keys in force. One that is taken away ends what its open sockets may change: a host's and the
+// platform's are closed, and a viewer's goes on watching while its votes wait for a new token.
+class Keyring final : public TokenChecker {
+ public:
+  Keyring(Node& node, Keys keys) : node_(node) { set(std::move(keys)); }
+
+  const Keys& keys() const { return keys_; }
+  void set(Keys keys);
+  // Closes the socket if that key goes while the returned session lives.
+  std::unique_ptr<Session> tie(uint64_t key, Socket& socket, std::unique_ptr<Session> session);
+
+  Grant check_viewer(std::string_view token) const override;
+  bool holds(uint64_t key) const override { return std::ranges::count(fingerprints_, key) > 0; }
+
+ private:
+  class Tied;
+
+  Node& node_;
+  Keys keys_;
+  std::vector<uint64_t> fingerprints_;
+  std::set<Tied*> tied_;
+};
+
+}  // namespace duelcast::front

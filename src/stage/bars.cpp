@@ -1,0 +1,42 @@
+#include "stage/bars.h"
+
+namespace duelcast::stage {
+
+void Bars::on_change(const Battle& battle) {
+  Bar bar{battle.ballot.poll};
+  for (size_t host = 0; host < battle.hosts.size(); ++host) {
+    if (battle.hosts[host].removed) bar.hosts |= 1U << host;
+  }
+  if (bar.hosts == 0 || battle.phase != Phase::voting) {
+    entries_.erase(bar.poll.serial);
+    return;
+  }
+  if (Entry& entry = entries_[bar.poll.serial]; entry.bar.hosts != bar.hosts) entry = {bar};
+  insist(battle);
+}
+
+void Bars::on_barred(const LogId& lane, const Bar& bar) {
+  const auto found = entries_.find(bar.poll.serial);
+  if (found != entries_.end() && found->second.bar.hosts == bar.hosts) found->second.logged.insert(lane);
+}
+
+std::vector<Bar> Bars::due_in(const LogId& lane) const {
+  std::vector<Bar> bars;
+  for (const auto& [serial, entry] : entries_) {
+    const std::vector<LogId>& lanes = term_.state.find(serial)->battle.ballot.lanes;
+    if (!entry.logged.contains(lane) && std::ranges::count(lanes, lane) > 0) bars.push_back(entry.bar);
+  }
+  return bars;
+}
+
+bool Bars::insist(const Battle& battle) {
+  const auto found = entries_.find(battle.ballot.poll.serial);
+  if (found == entries_.end()) return true;
+  const auto& [bar, logged] = found->second;
+  for (const LogId& lane : battle.ballot.lanes) {
+    if (!logged.contains(lane)) term_.services.lanes.bar(lane, bar);
+  }
+  return logged.size() == battle.ballot.lanes.size();
+}
+
+}  // namespace duelcast::stage

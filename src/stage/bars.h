@@ -1,0 +1,31 @@
+#pragma once
+
+#include "stage/term.h"
+
+namespace duelcast::stage {
+
+// Has the lanes of each voting battle refuse new votes for its removed hosts. Only a lane can tell those
+// from the repeats of votes that have counted.
+class Bars {
+ public:
+  explicit Bars(Term& term) : term_(term) {}
+
+  void on_change(const Battle& battle);
+  void on_barred(const LogId& lane, const Bar& bar);
+  // Those that the lane may still lack.
+  std::vector<Bar> due_in(const LogId& lane) const;
+  // Whether every lane has logged the battle's bar, if it has one. The others are sent it again.
+  bool insist(const Battle& battle);
+
+ private:
+  struct Entry {
+    Bar bar;
+    std::set<LogId> logged;
+  };
+
+  Term& term_;
+  // By serial.
+  std::map<uint64_t, Entry> entries_;
+};
+
+}  // namespace duelcast::stage

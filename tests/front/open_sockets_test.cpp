@@ -1,0 +1,123 @@
+// What becomes of open connections when a token expires, a key is removed or the edge stops.
+#include <fmt/format.h>
+
+#include "contracts/protocol/messages.h"
+#include "front/door.h"
+
+namespace duelcast::test {
+namespace {
+
+class OpenSockets : public Door {
+ protected:
+  static void send(Peer& peer, const auto& message) { peer.send(client_frame(protocol::encode(message))); }
+  Verdict vote(Peer& peer, uint64_t number) {
+    send(peer, protocol::CastVote{1, id, {number, 1}, 1});
+    return next<protocol::VoteAnswers>(peer).items.at(0).answer.verdict;
+  }
+  static Code show(Peer& peer, const std::string& token) {
+    send(peer, protocol::NewToken{token});
+    return next<protocol::TokenAnswer>(peer).code;
+  }
+  Peer watch(const std::string& token) {
+    Peer peer = open_socket("/v1/watch", token);
+    send(peer, protocol::Join{1, id});
+    next<Segment>(peer);
+    return peer;
+  }
+  std::span<Part* const> parts() { return sim.node(node_id("edge0")).parts(); }
+  void drain() {
+    for (Part* part : parts()) part->on_drain();
+  }
+  bool drained() { return std::ranges::all_of(parts(), &Part::drained); }
+
+  const std::string battle = create();
+  const BattleId id = id_of(battle);
+};
+
+TEST_F(OpenSockets, AfterItsTokenExpiresAViewerWatchesOnAndItsVotesWaitForANewOne) {
+  const std::string brief =
+      sign_token(kTokenKey, {.grant = {id}, .expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 4)});
+  Peer viewer = watch(brief);
+  EXPECT_EQ(vote(viewer, 1), Verdict::counted);
+  sim.run_for(4s);
+  send(viewer, protocol::CastVote{1, id, {2, 1}, 1});
+  EXPECT_EQ(next<protocol::TokenAnswer>(viewer).code, Code::unauthorized);
+  EXPECT_EQ(vote(viewer, 2), Verdict::retry);
+  next<Segment>(viewer);
+
+  for (const std::string& bad : {brief, std::string(kKey), std::string(3000, 'x')})
+    EXPECT_EQ(show(viewer, bad), Code::unauthorized);
+  EXPECT_EQ(show(viewer, token({id, "", "bo"})), Code::forbidden);
+  EXPECT_EQ(vote(viewer, 2), Verdict::retry);
+  EXPECT_EQ(show(viewer, token({id})), Code::ok);
+  EXPECT_EQ(vote(viewer, 2), Verdict::counted);
+}
+
+TEST_F(OpenSockets, ASocketHasTheRightsOfItsNewestToken) {
+  Peer viewer = watch(token({.room = "bo", .only_watches = true}));
+  EXPECT_EQ(show(viewer, token({.room = "bo"})), Code::ok);
+  EXPECT_EQ(vote(viewer, 1), Verdict::counted);
+  EXPECT_EQ(show(viewer, token({.room = "elsewhere"})), Code::ok);
+  EXPECT_EQ(vote(viewer, 2), Verdict::forbidden);
+}
+
+TEST_F(OpenSockets, NoneChangesABattleOnceItsKeyIsRemoved) {
+  const TokenKey next_key{"one", "another secret under the same ID"};
+  door->set_keys({{"next-key", kKey}, {kTokenKey}});
+  Peer old_bulk = open_socket("/v1/votes", kKey);
+  Peer new_bulk = open_socket("/v1/votes", "next-key");
+  Peer host = open_socket("/v1/feed", token({id, "", "bo"}));
+  Peer viewer = watch(token({id}));
+  door->set_keys({{"next-key"}, {next_key}});
+
+  for (Peer* closed : {&old_bulk, &host})
+    EXPECT_EQ(next<protocol::Goodbye>(*closed).code, Code::unauthorized);
+  send(new_bulk, protocol::BulkVotes{1, {{id, {{9, 9}}, {1}, {40}}}});
+  EXPECT_EQ(next<protocol::BulkAnswers>(new_bulk).answers.at(0).verdict, Verdict::counted);
+  EXPECT_EQ(vote(viewer, 1), Verdict::retry);
+  EXPECT_EQ(show(viewer, token({id}, next_key)), Code::ok);
+  EXPECT_EQ(vote(viewer, 1), Verdict::counted);
+}
+
+TEST_F(OpenSockets, AnEdgeThatStopsFirstAnswersEachRequestUnderWay) {
+  const auto gift = [&](uint64_t number) {
+    return request_text(
+        "POST", battle + "/votes", kKey,
+        fmt::format(R"({{"id": "{}", "host": "bo", "points": 5}})", to_string(VoteId{number, 1})));
+  };
+  const uint64_t coming = ok("GET", battle).at("newest_index").to_number<uint64_t>() + 2;
+  const std::vector<std::string> requests = {
+      gift(1), request_text("GET", fmt::format("{}/segments/grid.portrait0/{}", battle, coming), kKey),
+      gift(2)};
+  std::deque<Peer> peers;
+  // The last has not arrived whole.
+  for (const std::string& request : requests) {
+    const size_t missing = peers.size() == 2 ? 5 : 0;
+    peers.emplace_back(loop, door->endpoint()).send(request.substr(0, request.size() - missing));
+  }
+  drain();
+  for (int turn = 0; turn < 20; ++turn) loop.turn();
+  peers.back().send(requests.back().substr(requests.back().size() - 5));
+  loop.until([&] { return drained(); });
+  door.reset();
+  for (Peer& peer : peers) {
+    const Response response = peer.response();
+    EXPECT_EQ(response.result_int(), 200);
+    EXPECT_FALSE(response.keep_alive());
+  }
+}
+
+TEST_F(OpenSockets, AFurtherBatchDoesNotCutOffTheAnswersThatAStoppingEdgeOwes) {
+  Peer bulk = open_socket("/v1/votes", kKey);
+  sim.pause(node_id("tally0"), true);
+  send(bulk, protocol::BulkVotes{1, {{id, {{1, 1}}, {1}, {40}}}});
+  loop.until([&] { return sim.node(node_id("edge0")).metrics().value("bulk_batches") == 1; });
+  drain();
+  send(bulk, protocol::BulkVotes{2, {{id, {{2, 1}}, {1}, {40}}}});
+  EXPECT_EQ(next<protocol::BulkAnswers>(bulk).answers.at(0).verdict, Verdict::retry);
+  sim.pause(node_id("tally0"), false);
+  EXPECT_TRUE(next<protocol::BulkAnswers>(bulk).answers.at(0).saved());
+}
+
+}  // namespace
+}  // namespace duelcast::test
