@@ -1,6 +1,8 @@
 // The browser's link to the edges, which a test can slow down or darken below TCP. Other clients have other addresses.
 import { Network, run } from "../auditor/cluster/network.ts";
 
+const hosts = (edges) => edges.map((edge) => new URL(edge).hostname);
+
 export class Link {
   /** Call it before the cluster starts. It refuses any network but the test's own. */
   static async open() {
@@ -20,10 +22,12 @@ export class Link {
 
   /** `how` is "dark", or "slow" for 450 kbit/s. */
   impair(how, edges) {
-    return run("nft", [`add element ip phone ${how} { ${edges.map((edge) => new URL(edge).hostname)} }`]);
+    return run("nft", [`add element ip phone ${how} { ${hosts(edges)} }`]);
   }
 
-  heal() {
+  /** All of them, unless some dark ones are named. */
+  heal(edges) {
+    if (edges) return run("nft", [`delete element ip phone dark { ${hosts(edges)} }`]);
     return run("nft", ["flush set ip phone dark; flush set ip phone slow"]);
   }
 }
