@@ -231,3 +231,68 @@ This is a model-made review too, by a model that had written none of these chang
 | `ZoneLoss` asks its 3 s only of viewers that use the edges that they are told | The promises set no such limit. The other viewers stay, under every promise and the limit on the way back |
 | A stall's speed limit is read from `new_speed_limit` | The bound of 200 ms is the same. It would pass with no limit at all, but another test requires one |
 | The token fuzzer's expiry, the playlist's `Cache-Control`, the unknown codec version, and the HLS tests' nginx | Each follows a deliberate change, and no assertion is weaker. The new cache key is the documented one |
+
+## Making the checks strict again
+
+A model that had written none of the checks went through both sets against the promises, sentence by sentence. This is a model-made review.
+
+| Was | Is | What the strict form showed |
+|---|---|---|
+| 1 s, 8 round trips and up to 1 s more after a stall | 1 s | Nothing in CI |
+| A handover was assumed where it suited the system | None is assumed. The auditor and the simulator see real ones | Nothing |
+| A blackout counted as a tally outage | A bar that is cut in one is judged from its cut | Nothing |
+| A slow viewer's run could end early, uncounted | Only after an interruption or in an outage, once the battle is over, and counted | Nothing |
+| Any link failure before the close excused a timely vote | Not if a healthy edge had had 1 s to read it | Nothing |
+| Any failed relay, mixer or stage node explained bridges everywhere | Only in the battles that it served, in the simulator and the auditor | Nothing |
+| Wild seeds declared a total outage | An outage lasts only while a role or a majority is lost | An election that a lag of 150 ms holds up until it ends, in 1 seed of 2,400 |
+| The auditor excused a blackout's backlog for as long again | For 1 s after the next segment | Nothing |
+| An edge that delivered nothing counted as starved | Only if all its battles are on the slow cell | Nothing |
+| A Join had extra time after its viewer's own trouble | It has none | Nothing, once the auditor drove the web client |
+| An ignored segment could have any rung that was ever asked for | Only one of the open requests | Nothing |
+| A wait with no samples was 0 | It fails the run | Nothing |
+| A stuck tap's test judged no promise. A disk test let peers' restarts do the copying. The HLS gap needed no successor | Each has the strict form that the last review named | Nothing |
+
+I had expected most of these to fail at once, and all passed on their first run. So each has a doctored record, which shows that it can fail.
+
+Two stay as they are. With 40 mixers, the spared one is among the battle's 16: no promise covers the loss of 39, the design forbids a search that widens with delay, and
+the guarantees state the 16. The growth test runs at 64 machines in CI, because 250 take 280 s. At 250 it still fails, with 1.53 times the packets and 1.58 times the relay links of a wide battle.
+
+### The level after faults is noisy
+
+Four of the ten seeds that failed at 0.3.0 had links or packets at 1.30 to 1.32 times those of the faultless run. The two runs draw different taps and battles, so I measured
+what that alone does, on 300 seeds.
+
+| Ratio to the faultless run | Mean | Deviation | Largest |
+|---|---|---|---|
+| Links, 10 s after the faults | 1.01 | 0.057 | 1.25 |
+| Links, 30 s after them | 1.01 | 0.052 | 1.24 |
+| Links, another faultless run | 1.00 | 0.044 | 1.15 |
+| Packets, 10 s after the faults | 1.00 | 0.055 | 1.18 |
+| Packets, another faultless run | 1.00 | 0.056 | 1.26 |
+
+A fleet with no fault would thus fail now and then, and such a failure proves little by itself. The limit stays. A crowd that holds still would have less noise, but
+would also leave those seconds without taps and closes.
+
+### Drills for zero and for members that return
+
+| Drill | 0.3.0 |
+|---|---|
+| `zero-doors` | 99 of 8,767 timely votes lost |
+| `zero-all-cut` | 77 to 126 of about 650 lost, in each of three runs |
+| `member-replaced`, `member-cloned` | Two leaders: finals that lack saved votes or are `lost`, and two different segments for one index |
+| `zero-edge-*`, `zero-lag`, `member-old-*`, `member-empty-*` | They pass |
+
+My first `zero-all-cut` lost no vote. Its viewers tapped, and an unanswered tap moved each off its dead connection. The test machines have no `netem`, so the lag is a proxy
+in the auditor, and TCP does not feel it. A clone runs at another address under its original's machine name, which is what two routes to one address look like to the peers.
+
+### The tests that were replaced meanwhile
+
+| Replacement | Verdict |
+|---|---|
+| The simulated platform passed over dead edges, after a test had run out of tries by luck | Rejected: no test's platform met a dead edge any more. It now goes round all edges in turn |
+| The second connection's test bounds its open votes. A damaged result is mended from another member | Stricter |
+| IDs of another epoch stay for their usual time | Accepted. The expiry is bounded from both sides |
+| A mixer may miss cuts that are over 1 s old | Accepted. It follows the design, and viewers must still get every index |
+| A healed link has 210 ms, not 200 | Accepted. It tests the simulator, which now runs the real handshake |
+| A flip in a log's last mark need not be reported | Accepted. That case must keep every entry |
+| The tally's overload tests became backlog tests, and `retry` may take 5 s | Accepted, as the design gives a slow vote no `retry` |
