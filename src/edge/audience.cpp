@@ -27,6 +27,8 @@ constexpr Duration kLeavingSpread = 2s;
 // Of its audience in a second, and at least so many.
 constexpr double kAdmittedInDoubt = 0.08;
 constexpr double kLeastAdmitted = 50;
+// An edge has the packets for a further one for each viewer that it has fewer than this.
+constexpr double kSmallAudience = 300;
 constexpr Duration kWelcomeEvery = 50ms;
 
 }  // namespace
@@ -87,7 +89,8 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 
 std::optional<size_t> Audience::connections_per_s() const {
   if (!node_.in_doubt() && !pressure_.jammed()) return std::nullopt;
-  return static_cast<size_t>(std::max(kLeastAdmitted, kAdmittedInDoubt * static_cast<double>(runs_)));
+  const auto runs = static_cast<double>(runs_);
+  return static_cast<size_t>(std::max({kLeastAdmitted, kAdmittedInDoubt * runs, kSmallAudience - runs}));
 }
 
 void Audience::welcome_waiting() {

@@ -157,7 +157,10 @@ void Client::take_word(Time now, uint8_t type, wire::Reader fields) {
   const bool stuck = unreceipted && static_cast<int16_t>(*socket.receipted - socket.sent_before_race) <= 0;
   if (stuck && racing() && now - heard_ > kShortSilence) {
     socket.unheeding_beats = kDeafBeats;
-    if (!was_deaf) start_race(now);
+    if (was_deaf) return;
+    start_race(now);
+    // It has got through a rationed door, and edges come back together, so its Ready is near.
+    if (second_open()) rota_.set_due(now + deadline::kTransit);
     return;
   }
   if (socket.unheeding_beats == 0) {

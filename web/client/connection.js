@@ -12,6 +12,7 @@ const PATIENT_FOR_MS = 5000;
 const SECOND_KEPT_MS = 5000;
 // After a longer silence, TCP's next resend is further off than a new connection.
 const SHORT_SILENCE_MS = 3000;
+const READY_NEAR_MS = 300;
 const DEAF_BEATS = 2;
 const COUNTS = 65536;
 
@@ -290,7 +291,10 @@ export class Connection {
     if (message.type === "receipt") [first.receipted, first.unheedingBeats] = [message.read, 0];
     if (first.stuck && this.racing && now - this.#heardAt > SHORT_SILENCE_MS) {
       first.unheedingBeats = DEAF_BEATS;
-      if (!wasDeaf) this.#startRace(first);
+      if (wasDeaf) return;
+      this.#startRace(first);
+      // It has got through a rationed door, and edges come back together, so its Ready is near.
+      if (this.#second) this.#dialer.hurry(READY_NEAR_MS);
       return;
     }
     if (first.unheedingBeats === 0) {

@@ -90,9 +90,9 @@ export class Dialer {
     else this.#tryAnother();
   }
 
-  /** The next attempt is due at once. */
-  hurry() {
-    this.#dueAt = this.#steadyDueAt = 0;
+  /** The next attempt is due at once, or after so long. */
+  hurry(ms = 0) {
+    this.#dueAt = this.#steadyDueAt = performance.now() + ms;
   }
 
   /** @param {string[]} edges They are tried next, in this order. */

@@ -69,6 +69,7 @@ export class Link {
 
   /** While a join, run or feed is open, a silence beyond the edge's terms is recorded. */
   expectWords(owed: boolean) {
+    if (owed === this.#owed) return;
     this.#owed = owed;
     this.#hear();
   }
