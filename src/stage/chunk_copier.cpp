@@ -77,6 +77,9 @@ bool ChunkCopier::over(const Copying& copying) const {
 // Sending a chunk elsewhere adds nothing, so only a copy beyond the needed ones draws on the budget.
 void ChunkCopier::send(Copying& copying) {
   const std::vector<NodeId>& members = store_.others(copying.log);
+  // One member alone has kept the chunk waiting here for half of the time that it has.
+  const bool overdue = copying.holders.count() + 1 == store_.spares() &&
+                       node_.now() >= copying.since + deadline::kStageAnswer / 2;
   ChunkStore::Members in_reach;
   ChunkStore::Members prompt;
   for (size_t place = 0; place < members.size(); ++place) {
@@ -87,8 +90,9 @@ void ChunkCopier::send(Copying& copying) {
   size_t expected = (copying.holders | (copying.sent & prompt)).count();
   for (size_t place = 0; place < members.size() && expected < store_.spares(); ++place) {
     if (copying.sent[place] || !prompt[place]) continue;
-    ++expected;
-    if (!windows_.open(members[place])) continue;
+    const bool open = windows_.open(members[place]);
+    if (open || !overdue) ++expected;
+    if (!open) continue;
     if ((copying.holders | (copying.sent & in_reach)).count() >= store_.spares()) {
       if (!budget_.take(node_.now(), bytes)) return;
       ++extra_;

@@ -26,12 +26,11 @@ class MemberWindows {
     if (const auto found = windows_.find(peer); found != windows_.end()) found->second.reset();
   }
 
-  // Whether it has stopped answering, or its window is full, while some other member would answer much
-  // sooner. When all are slow, none lags.
+  // Whether it has stopped answering for much longer than some other member takes. When all are slow, none
+  // lags.
   bool lags(NodeId member) const {
     const Time now = node_.now();
-    const PeerWindow& window = windows_.at(member);
-    const Duration over = (window.open() ? window.quiet(now) : window.waited(now)) - deadline::kLateMember;
+    const Duration over = windows_.at(member).quiet(now) - deadline::kLateMember;
     return over > 0us && std::ranges::any_of(windows_, [&](const auto& other) {
              return other.first != member && node_.healthy(other.first) && 2 * other.second.delay(now) < over;
            });

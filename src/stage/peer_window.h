@@ -27,9 +27,7 @@ class PeerWindow {
     for (const Window::Ticket& ticket : std::exchange(tickets_, {})) window_.forget(ticket);
   }
 
-  // For how long the oldest message has been unanswered.
-  Duration waited(Time now) const { return tickets_.empty() ? 0us : now - tickets_.front().sent; }
-  // The same, but since its last answer at most.
+  // For how long it has owed an answer and given none.
   Duration quiet(Time now) const { return std::min(waited(now), now - answered_); }
   // What a new message may expect. A peer that has had no work of late counts as quick.
   Duration delay(Time now) const {
@@ -37,6 +35,8 @@ class PeerWindow {
   }
 
  private:
+  Duration waited(Time now) const { return tickets_.empty() ? 0us : now - tickets_.front().sent; }
+
   Window window_;
   std::deque<Window::Ticket> tickets_;
   Duration last_delay_{};
