@@ -38,7 +38,9 @@ class Mixer::MixedStream : public Stream {
     }
   }
 
-  bool coming(Index index) const override { return head() && index <= head()->newest; }
+  bool coming(Index index) const override {
+    return head() && index <= head()->newest && (current() || fetching());
+  }
 
   void refuse(Code code) {
     stop();

@@ -3,9 +3,11 @@
 namespace duelcast::stage {
 namespace {
 
+// What is under way when a link stalls is stale when it moves again, so the most is small. It still carries a
+// mixer's planned feeds from one member that is 30 ms away.
 constexpr Window::Limits kWindow{.least_bytes = 256 << 10,
                                  .first_bytes = 512 << 10,
-                                 .most_bytes = 16 << 20,
+                                 .most_bytes = 2 << 20,
                                  .most_messages = 1024,
                                  .queue = deadline::kFlowQueue};
 // Each mark costs a packet back, so small cuts share one.

@@ -62,8 +62,8 @@ TEST(Fuzz, TallyMessages) {
 
 TEST(Fuzz, DeliveryMessages) {
   using namespace delivery;
-  fuzz_each<Subscribe, Unsubscribe, Fetch, delivery::Poll, Interested, Subscribed, Deliver, Coming, Refuse,
-            Audit, Audited>();
+  fuzz_each<Subscribe, Unsubscribe, Fetch, delivery::Ping, Pong, Lapsed, Via, Interested, Subscribed, Deliver,
+            Refuse, Audit, Audited>();
 }
 
 TEST(Fuzz, VoteBatches) {

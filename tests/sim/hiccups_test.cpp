@@ -122,7 +122,8 @@ void PrintTo(const Hiccup& hiccup, std::ostream* out) { *out << hiccup.percent <
 
 std::vector<Hiccup> hiccups() {
   static const std::set<std::string> quick = {"stage_link_and_lag", "mixer_link_and_mixer_loses_stage_for_1s",
-                                              "edge_cpu_and_blackout"};
+                                              "edge_cpu_and_blackout",
+                                              "mixer_cpu_and_mixer_loses_stage_for_1s"};
   const char* percent = std::getenv("DUELCAST_HICCUPS");
   std::vector<Hiccup> chosen;
   for (const Tight& tight : tight_resources()) {

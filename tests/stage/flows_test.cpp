@@ -110,7 +110,7 @@ TEST_F(Flows, AMixerThatReturnsGetsOnlyTheCutsThatCanBeShown) {
 TEST_F(Flows, CutsWaitAtTheStageWhileAMixerTakesNone) {
   BattleSpec spec = small_spec(6);
   spec.media = {};
-  for (int battles = 0; battles < 3; ++battles) {
+  for (int battles = 0; battles < 8; ++battles) {
     battle = create(spec);
     for (int i = 0; i < 6; ++i) stream(connect(battle, "host" + std::to_string(i)));
   }

@@ -23,10 +23,19 @@ class Publisher::Subscription : public Reader, public Due {
         next_(request.demand.from) {}
 
   NodeId peer() const { return peer_; }
-  bool brings(Index index) const { return confirmed_ && stream()->coming(index); }
+  bool brings(Index index) const { return stream()->coming(index); }
 
   void want(Index index) {
     if (std::ranges::find(wanted_, index) == wanted_.end()) wanted_.push_back(index);
+  }
+
+  void on_via() override {
+    Node& node = publisher_.node_;
+    const Member* peer = node.fleet().find(peer_);
+    if (node.self().role != Role::relay || peer == nullptr || peer->role != Role::relay) return;
+    Via via{stream()->rendition(), stream()->via()};
+    via.relays.push_back(node.id());
+    node.send(peer_, via);
   }
 
   void on_lapse(Index index) override {
@@ -114,16 +123,11 @@ Publisher::Publisher(Node& node, Streams& streams, std::function<void()> request
     : Part(node), streams_(streams), requested_(std::move(requested)), push_(node, [this] { push(); }) {
   node.on<Subscribe>([this](NodeId from, const Subscribe& message) { on_subscribe(from, message); });
   node.on<Fetch>([this](NodeId from, const Fetch& message) { on_fetch(from, message); });
-  node.on<Poll>([this](NodeId from, const Poll& poll) {
-    const auto found = subscriptions_.find(Key{from, poll.rendition});
-    if (found != subscriptions_.end() && found->second->brings(poll.index))
-      node_.send(from, Coming{poll.rendition});
-  });
   node.on<Interested>([this](NodeId from, const Interested& message) {
     const auto found = subscriptions_.find(Key{from, message.rendition});
     if (found != subscriptions_.end()) found->second->set_interest(message.interest);
   });
-  node.on<Ping>([this](NodeId from, Ping /*ping*/) { node_.send(from, Pong{}); });
+  node.on<Ping>([this](NodeId from, const Ping& ping) { on_ping(from, ping); });
   node.on<Unsubscribe>([this](NodeId from, const Unsubscribe& message) {
     subscriptions_.erase(Key{from, message.rendition});
   });
@@ -164,6 +168,7 @@ void Publisher::on_subscribe(NodeId from, const Subscribe& message) {
   // A relay's next subscriber is likely to want the newest segment, which then costs no second request.
   if (node_.self().role == Role::relay) demand.from = 0;
   subscription.open(streams_, message.rendition, demand);
+  subscription.on_via();
   subscription.serve();
 }
 
@@ -173,6 +178,16 @@ void Publisher::on_fetch(NodeId from, const Fetch& message) {
   if (found == subscriptions_.end()) return;
   found->second->want(message.index);
   found->second->serve();
+}
+
+void Publisher::on_ping(NodeId from, const Ping& ping) {
+  Pong pong;
+  for (const auto& [rendition, index] : ping.late) {
+    const auto found = subscriptions_.find(Key{from, rendition});
+    if (found != subscriptions_.end() && found->second->brings(index))
+      pong.coming.push_back(rendition.battle.shard);
+  }
+  node_.send(from, pong);
 }
 
 const Bytes& Publisher::delivery(const Rendition& rendition, Index index, const Stored& segment) {

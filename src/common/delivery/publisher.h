@@ -23,6 +23,7 @@ class Publisher : public Part {
   void push();
   void on_subscribe(NodeId from, const Subscribe& message);
   void on_fetch(NodeId from, const Fetch& message);
+  void on_ping(NodeId from, const Ping& ping);
   const Bytes& delivery(const Rendition& rendition, Index index, const Stored& segment);
 
   Streams& streams_;

@@ -36,35 +36,52 @@ NodeId Race::look(Index awaited, NodeId second, const std::vector<NodeId>& candi
   if (why == Cause::none) return NodeId::none;
   if (asked_ > now - deadline::kUpstreamPatience && asked_ != kNever) return second;
 
+  if (promised() || !pay(why, 0)) return second;
   const NodeId next = first_that_answers(candidates);
-  if (next == NodeId::none || promised() || (why == Cause::scouting && !upstreams_.scouting.take(now, 1)))
-    return second;
+  if (next == NodeId::none || !pay(why, 1)) return second;
   ++upstreams_.second_asks;
   asked_ = now;
+  for_slowness_ = why == Cause::slowness;
   return next;
 }
 
-// One of an upstream's late streams from each shard asks after its segment, and finds out for all of them.
 Race::Cause Race::cause(Index awaited) {
   if (!node_.healthy(upstream_)) return Cause::plain;
   const Time now = node_.now();
+  const bool slow = upstreams_.slow(upstream_);
+  // Being asked is work for it too.
+  if (slow && now < upstreams_.last_ping(upstream_) + deadline::kAskAgain) return Cause::slowness;
   const bool answers = upstreams_.answers(upstream_);
-  Upstreams::Lateness& group = shared();
-  if (!group.scout || now >= group.scouted + (1 + kReach) * deadline::kUpstreamPatience) {
-    group.scout = rendition_;
-    group.scouted = now;
-  }
-  const bool scouts = group.scout == rendition_;
-  if (scouts && !long_lasting()) node_.send(upstream_, Poll{rendition_, awaited});
-  if (!answers || now < group.beaten + deadline::kSettle) return Cause::plain;
-  return scouts ? Cause::scouting : Cause::none;
+  const bool scout = scouts();
+  if (scout) upstreams_.ask_after(upstream_, rendition_, awaited);
+  if (slow || now < shared().promised + deadline::kAskAgain) return Cause::slowness;
+  if (!answers || now < shared().beaten + deadline::kSettle) return Cause::plain;
+  return scout ? Cause::scouting : Cause::none;
 }
 
-// The first call only pings, which gives the upstream one look to answer.
+// One of an upstream's late streams from each shard finds out for all of them. It keeps that place for as
+// long as it needs to try the choices in its reach.
+bool Race::scouts() {
+  Upstreams::Lateness& group = shared();
+  if (!group.scout || node_.now() >= group.scouted + (1 + kReach) * deadline::kUpstreamPatience) {
+    group.scout = rendition_;
+    group.scouted = node_.now();
+  }
+  return group.scout == rendition_;
+}
+
+bool Race::pay(Cause cause, size_t standbys) {
+  const auto reserve = cause == Cause::slowness ? Budget::Reserve::half : Budget::Reserve::none;
+  return cause == Cause::plain || upstreams_.standbys.take(node_.now(), standbys, reserve);
+}
+
+// The first call only pings, which gives the upstream one look to answer. No slow node stands in for another.
 NodeId Race::first_that_answers(const std::vector<NodeId>& candidates) {
   const bool first = !std::exchange(pinged_, true);
   const bool widely = !first && !node_.healthy(upstream_) && !node_.in_doubt();
+  const bool only_prompt = node_.healthy(upstream_) && upstreams_.slow(upstream_);
   for (const NodeId id : candidates | std::views::take(widely ? candidates.size() : kReach)) {
+    if (only_prompt && upstreams_.slow(id)) continue;
     if (upstreams_.answers(id) && !first) return id;
   }
   return NodeId::none;
@@ -84,7 +101,7 @@ bool Race::second_is_ahead() const {
 
 void Race::note_win(NodeId winner, const std::vector<NodeId>& tried) {
   ++upstreams_.moves;
-  upstreams_.scouting.refill();
+  if (!for_slowness_) upstreams_.standbys.refill();
   Upstreams::Lateness& group = shared();
   if (node_.now() >= std::exchange(group.beaten, node_.now()) + deadline::kSettle) group.no_better = tried;
   std::erase(group.no_better, winner);

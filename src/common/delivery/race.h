@@ -5,11 +5,12 @@
 // for deadline::kLateUpstream. Only a node that answers pings is asked, so nothing moves when a whole role is
 // gone or this node's own network stalls. At each look, the first row that fits says whether there is a race:
 //
-//   The upstream's link is unhealthy                   yes
-//   This node is in doubt                              no
-//   The upstream says that the segment is coming       no, for deadline::kUpstreamPatience at most
-//   It answers no ping, or has just lost a race        yes
-//   It is merely late                                  only for its scout, and on the node's budget
+//   The upstream's link is unhealthy                Yes
+//   This node is in doubt                           No
+//   The upstream says that the segment is coming    No, for deadline::kUpstreamPatience at most
+//   It is slow: at work still, or late to answer    While over half of the node's budget is left
+//   It answers no ping, or has just lost a race     Yes
+//   It answers, and lacks the segment               Only for one scout, on the budget. A win refills that
 #pragma once
 
 #include "common/delivery/stream.h"
@@ -29,7 +30,6 @@ class Race {
 
   // Whether it has lasted for longer than any upstream is waited for.
   bool long_lasting() const { return node_.now() >= since_ + deadline::kUpstreamPatience; }
-  void note_promise() { shared().promised = node_.now(); }
   bool promised() const;
   // Puts those last that were no better for the stream that has just won a race against the same upstream.
   void order(std::vector<NodeId>& candidates) const;
@@ -44,10 +44,12 @@ class Race {
   void note_win(NodeId winner, const std::vector<NodeId>& tried);
 
  private:
-  enum class Cause : uint8_t { none, plain, scouting };
+  enum class Cause : uint8_t { none, plain, scouting, slowness };
 
   Upstreams::Lateness& shared() const { return upstreams_.lateness(upstream_, rendition_); }
   Cause cause(Index awaited);
+  bool scouts();
+  bool pay(Cause cause, size_t standbys);
   NodeId first_that_answers(const std::vector<NodeId>& candidates);
 
   Node& node_;
@@ -56,6 +58,7 @@ class Race {
   NodeId upstream_;
   Time since_;
   bool pinged_ = false;
+  bool for_slowness_ = false;
   // When the second was asked, and since when it has had the cut.
   Time asked_ = kNever;
   Time second_has_ = kNever;

@@ -42,11 +42,11 @@ void RemoteStream::tell_interest() {
   node_.send(upstream_, Interested{rendition(), told = now});
 }
 
-// A relay that is late itself runs the race for those below it, for as long as it reaches somebody.
+// A relay runs the race for the nodes below it, for as long as it reaches anybody.
 bool RemoteStream::coming(Index index) const {
-  if (find(index) != nullptr) return true;
-  return race_ && !race_->long_lasting() &&
-         (race_->promised() || second_ != NodeId::none || upstreams_.answered(upstream_));
+  if (find(index) != nullptr || (race_ ? second_ != NodeId::none : sourced())) return true;
+  return upstream_ != NodeId::none && node_.healthy(upstream_) &&
+         (upstreams_.answered(upstream_) || upstreams_.slow(upstream_));
 }
 
 void RemoteStream::handle(NodeId from, const Subscribed& message) {
@@ -74,12 +74,22 @@ void RemoteStream::handle(NodeId from, const Deliver& message) {
     on_progress((in_step ? node_.now() : cut_at) + head()->period());
 }
 
-void RemoteStream::handle(NodeId from, const Coming& /*message*/) {
-  if (from == upstream_ && race_) race_->note_promise();
-}
-
 void RemoteStream::handle(NodeId from, const Lapsed& message) {
   if (from == upstream_) lapsed(message.index);
+}
+
+void RemoteStream::handle(NodeId from, const Via& message) {
+  if (from != upstream_ && from != second_) return;
+  if (std::ranges::count(message.relays, node_.id()) == 0)
+    return from == upstream_ ? set_via(message.relays) : void();
+  // It may be the best choice all the same, once it has moved itself.
+  tried_ = NodeId::none;
+  settled_at_ = node_.now() + deadline::kSettle;
+  walk_.note_asked(from);
+  const bool by_second = from == second_;
+  unsubscribe(by_second ? second_ : upstream_);
+  if (!by_second) replace_upstream();
+  if (by_second && race_) race_->note_second_gone();
 }
 
 void RemoteStream::handle(NodeId from, const Refuse& message) {
@@ -209,6 +219,7 @@ void RemoteStream::on_progress(Time next_due) {
 }
 
 void RemoteStream::try_best_choice() {
+  if (upstreams_.slow(best_choice())) return;
   tried_ = best_choice();
   settled_at_ = node_.now() + deadline::kSettle;
   unsubscribe(second_);

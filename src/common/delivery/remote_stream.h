@@ -1,9 +1,9 @@
 // A stream that an edge or a relay fills from the tier above. It has one upstream, and at most one *second*
 // that stands by. Only three things change its upstream:
 //
-//   A refusal or a reset    It walks on through its choices (walk.h).
-//   Lateness                The second wins a race (race.h).
-//   A better choice         While it is on time, that stands by, and takes over once it is current.
+//   A refusal, reset or ring  It walks on through its choices (walk.h).
+//   Lateness                  The second wins a race (race.h).
+//   A better choice           While it is on time, that stands by, and takes over once it is current.
 #pragma once
 
 #include "common/delivery/race.h"
@@ -21,8 +21,8 @@ class RemoteStream : public Stream {
   bool coming(Index index) const override;
   void handle(NodeId from, const Subscribed& message);
   void handle(NodeId from, const Deliver& message);
-  void handle(NodeId from, const Coming& message);
   void handle(NodeId from, const Lapsed& message);
+  void handle(NodeId from, const Via& message);
   void handle(NodeId from, const Refuse& message);
   // The peer has forgotten this node's subscriptions.
   void on_reset(NodeId peer);

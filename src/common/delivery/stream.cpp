@@ -91,6 +91,7 @@ void Stream::accepted(Head head, Index from) {
 }
 
 void Stream::interrupted() {
+  set_via({});
   unasked_from_.reset();
   fetching_.clear();
 }
@@ -130,6 +131,11 @@ void Stream::lapsed(Index index) {
   fetching_.erase(index);
   for (Reader& reader : readers_) reader.on_lapse(index);
   notify();
+}
+
+void Stream::set_via(const std::vector<NodeId>& relays) {
+  if (std::exchange(via_, relays) == relays) return;
+  for (Reader& reader : readers_) reader.on_via();
 }
 
 Interest Stream::interest() const {

@@ -63,6 +63,8 @@ class Reader : public boost::intrusive::list_base_hook<> {
   virtual void on_change() = 0;
   // The source has dropped a fetch. An on_change follows, in which a `get` repeats it.
   virtual void on_lapse(Index /*index*/) {}
+  // The stream's `via` has changed.
+  virtual void on_via() {}
   // Segments from this index on stay cached.
   virtual Index oldest_wanted() const { return kNoIndex; }
 
@@ -89,7 +91,7 @@ class Stream {
   bool current() const;
   // The latest that an index can have been cut, without fetching it. kNever if it is past the head.
   Time cut_at(Index index) const;
-  // Whether the index has been cut, and a mixer that has its cut is known to be at work on it.
+  // Whether a reader had better wait for the index than look elsewhere.
   virtual bool coming(Index index) const = 0;
   void prefetch_newest() const;
   // These pointers last until the stream next changes.
@@ -101,6 +103,8 @@ class Stream {
   Code refusal(Index index) const;
   // The source has refused the index before this one as gone, and is not asked for earlier ones.
   Index window_from() const { return window_from_; }
+  // On a relay, the other relays through which it comes.
+  const std::vector<NodeId>& via() const { return via_; }
 
  protected:
   // The source's side. These four must not call the ones below before they return.
@@ -119,6 +123,7 @@ class Stream {
   void out_of_window(Index index);
   // The source has dropped a fetch that waited too long.
   void lapsed(Index index);
+  void set_via(const std::vector<NodeId>& relays);
 
   // Whether a source has accepted the stream, and is not being changed.
   bool sourced() const { return unasked_from_.has_value(); }
@@ -163,6 +168,7 @@ class Stream {
   Code refusal_ = Code::ok;
   Need started_for_ = Need::switching;
   Time refused_until_;
+  std::vector<NodeId> via_;
   Timer timer_;
 };
 

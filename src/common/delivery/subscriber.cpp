@@ -19,7 +19,7 @@ Subscriber::Subscriber(Node& node)
       }) {
   route<Subscribed>();
   route<Deliver>();
-  route<Coming>();
+  route<Via>();
   route<Lapsed>();
   route<Refuse>();
 }

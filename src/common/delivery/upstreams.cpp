@@ -16,23 +16,54 @@ Upstreams::Upstreams(Node& node)
       refused_(node.metrics().counter("renditions_refused_total", "Renditions for which no mixer had room")) {
   node.metrics().gauge("mixer_short", "1 if a rendition has of late found no mixer with room",
                        [this] { return refused_ > 0 && node_.now() < last_full_ + 5 * kSettle ? 1 : 0; });
-  node.on<Pong>([this](NodeId from, Pong /*pong*/) {
+  node.on<Pong>([this](NodeId from, const Pong& pong) {
     Contact& contact = contacts_[from];
+    for (const LogId& shard : pong.coming) contact.lateness[shard].promised = node_.now();
+    if (!contact.questions.empty()) want_ping(from);
     const Time pinged = std::exchange(contact.pinged, kNever);
     const Time recent = node_.now() - deadline::kLateUpstream;
     // A pong that waited out a stall is likely to be followed by the late segments.
+    if (pinged <= recent) contact.slow_until = node_.now() + kSettle;
     if (pinged == kNever || pinged <= recent) return;
     if (std::exchange(contact.answered, node_.now()) <= recent) contact.answering_since = pinged;
   });
 }
 
 bool Upstreams::answers(NodeId peer) {
-  Contact& contact = contacts_[peer];
-  if (node_.now() - contact.answered >= kLook / 2 && contact.pinged == kNever) {
-    contact.pinged = node_.now();
-    node_.send(peer, Ping{});
-  }
+  const Contact& contact = contacts_[peer];
+  if (node_.now() - contact.answered >= kLook / 2 && contact.pinged == kNever) want_ping(peer);
   return answered(peer);
+}
+
+bool Upstreams::slow(NodeId peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact != contacts_.end() && node_.now() < contact->second.slow_until;
+}
+
+void Upstreams::ask_after(NodeId peer, const Rendition& rendition, Index index) {
+  Contact& contact = contacts_[peer];
+  contact.questions[rendition.battle.shard] = {rendition, index};
+  if (contact.pinged == kNever) want_ping(peer);
+}
+
+void Upstreams::want_ping(NodeId peer) {
+  to_ping_.insert(peer);
+  ping_.set_soon();
+}
+
+void Upstreams::send_pings() {
+  std::erase_if(to_ping_, [this](NodeId peer) {
+    Contact& contact = contacts_[peer];
+    if (const Time due = contact.last_ping + kLook / 2; due > node_.now()) {
+      ping_.set_by(due);
+      return false;
+    }
+    Ping ping;
+    for (const auto& [shard, question] : std::exchange(contact.questions, {})) ping.late.push_back(question);
+    contact.pinged = contact.last_ping = node_.now();
+    node_.send(peer, ping);
+    return true;
+  });
 }
 
 bool Upstreams::answered(NodeId peer) const {
@@ -56,7 +87,7 @@ void Upstreams::note_late() {
 }
 
 void Upstreams::note_segment() {
-  scouting.earn(1);
+  standbys.earn(1);
   segments_.came();
   note_one_healthy();
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "base/budget.h"
 #include "contracts/messages/delivery.h"
 #include "contracts/model/deadlines.h"
@@ -30,6 +33,11 @@ class Upstreams : public Part {
   bool answers(NodeId peer);
   // The same, with no further ping.
   bool answered(NodeId peer) const;
+  // Whether it has of late answered a ping, but not promptly.
+  bool slow(NodeId peer) const;
+  Time last_ping(NodeId peer) { return contacts_[peer].last_ping; }
+  // The next ping asks whether that segment is being made.
+  void ask_after(NodeId peer, const Rendition& rendition, Index index);
   Lateness& lateness(NodeId peer, const Rendition& rendition) {
     return contacts_[peer].lateness[rendition.battle.shard];
   }
@@ -48,11 +56,14 @@ class Upstreams : public Part {
   Duration note_all_full();
 
   void on_peer_health(NodeId peer) override;
-  void on_peer_reset(NodeId peer) override { contacts_.erase(peer); }
+  void on_peer_reset(NodeId peer) override {
+    contacts_.erase(peer);
+    to_ping_.erase(peer);
+  }
 
   PeerClocks clocks{node_};
   // In standbys for upstreams that are merely late. Each segment that comes on time earns a tenth of one.
-  Budget scouting{{.share = 0.1, .per_s = 2, .most = 32}};
+  Budget standbys{{.share = 0.1, .per_s = 1, .most = 8}};
   uint64_t& moves;
   uint64_t& second_asks;
 
@@ -60,14 +71,22 @@ class Upstreams : public Part {
   struct Contact {
     // Of the ping that is out.
     Time pinged = kNever;
+    Time last_ping = kLongAgo;
+    // For the next, by shard.
+    std::map<LogId, std::pair<Rendition, Index>> questions;
     Time answered;
     Time answering_since;
+    Time slow_until;
     absl::flat_hash_map<LogId, Lateness> lateness;
   };
 
   void note_one_healthy();
+  void want_ping(NodeId peer);
+  void send_pings();
 
   absl::flat_hash_map<NodeId, Contact> contacts_;
+  std::set<NodeId> to_ping_;
+  Timer ping_{node_, [this] { send_pings(); }};
   Supply segments_;
   bool none_healthy_ = false;
   Time steady_from_;

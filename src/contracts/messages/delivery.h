@@ -66,15 +66,12 @@ struct Fetch {
   Rendition rendition;
   Index index = 0;
 };
-// Sent when a segment is late, and answered at once. It finds an upstream that is worth asking.
+// Sent when a segment is late, and answered at once. It finds an upstream that is worth asking. One at a time
+// is under way to each, so a slow one gets fewer.
 struct Ping {
   static constexpr uint16_t kType = 403 | kNotice;
-};
-// Asks after one of the late segments. It is answered only if that is being made.
-struct Poll {
-  static constexpr uint16_t kType = 404;
-  Rendition rendition;
-  Index index = 0;
+  // At most one of each shard's.
+  std::vector<std::pair<Rendition, Index>> late;
 };
 
 // Sent at most once a period, unless `resting` or `standby` changes.
@@ -114,12 +111,18 @@ struct Lapsed {
   Rendition rendition;
   Index index = 0;
 };
-struct Coming {
-  static constexpr uint16_t kType = 414;
+// The relays through which a rendition comes, the sender last. One relay tells another whenever they change,
+// so that relays which disagree on the tree, as after a change of the fleet, never wait for each other in a
+// ring.
+struct Via {
+  static constexpr uint16_t kType = 416;
   Rendition rendition;
+  std::vector<NodeId> relays;
 };
 struct Pong {
   static constexpr uint16_t kType = 413 | kReply;
+  // The shards of those late segments that are being made.
+  std::vector<LogId> coming;
 };
 // Without an index it ends the subscription. With one, that index and all before it are out of the window.
 struct Refuse {
