@@ -20,13 +20,14 @@ target_link_libraries(duelcast_dependencies INTERFACE
   tomlplusplus::tomlplusplus
   PkgConfig::hashes)
 
-# The H.264 codec, and the font that is built into it.
-pkg_check_modules(video REQUIRED IMPORTED_TARGET libavcodec libavformat libavutil libswscale x264 freetype2 fribidi)
+# The H.264 codec, its sound, and the fonts that are built into it.
+pkg_check_modules(video REQUIRED IMPORTED_TARGET
+  libavcodec libavformat libavutil libswresample libswscale x264 opus freetype2 fribidi harfbuzz)
 find_library(YUV_LIBRARY yuv REQUIRED)
 target_link_libraries(duelcast_dependencies INTERFACE PkgConfig::video ${YUV_LIBRARY})
-find_path(UNIFONT_DIR unifont_upper.otf PATHS /usr/share/fonts/opentype/unifont REQUIRED)
-set_source_files_properties(src/common/media/h264/font.cpp PROPERTIES
-  COMPILE_DEFINITIONS DUELCAST_UNIFONT_DIR="${UNIFONT_DIR}")
+find_path(FONT_DIR opentype/inter/Inter-Bold.otf PATHS /usr/share/fonts REQUIRED)
+set_source_files_properties(src/common/media/h264/font_files.cpp PROPERTIES
+  COMPILE_DEFINITIONS DUELCAST_FONT_DIR="${FONT_DIR}")
 
 # It replaces malloc, whose lists of free blocks are slow once they have left the cache. ASan brings its own.
 if(NOT DUELCAST_SANITIZE)

@@ -12,7 +12,7 @@ const destination = resolve(process.argv[2] ?? join(root, "dist"));
 const manifest = {
   name: "duelcast-client",
   version: readFileSync(join(root, "CMakeLists.txt"), "utf8").match(/project\(duelcast VERSION (\S+)/)[1],
-  description: "Watch and vote in Duelcast battles",
+  description: "Watch, vote in and host Duelcast battles",
   type: "module",
   sideEffects: false,
   types: "./index.d.ts",

@@ -7,7 +7,7 @@ import { GRID, LEADER, seatFocus, tilesOf } from "./client/layouts.js";
  */
 
 /** @param {string} id */
-const element = (id) => /** @type {HTMLButtonElement} */ (document.getElementById(id));
+export const element = (id) => /** @type {HTMLButtonElement} */ (document.getElementById(id));
 
 /** @type {Map<string, string>} */
 const drawn = new Map();
@@ -28,7 +28,7 @@ function fill(id, inputs, children) {
  * @param {string} id
  * @param {string} text
  */
-const write = (id, text) => fill(id, text, () => (text ? [text] : []));
+export const write = (id, text) => fill(id, text, () => (text ? [text] : []));
 
 /** @param {string} text Over the picture. */
 export const say = (text) => write("trouble", text);
@@ -112,8 +112,9 @@ function drawVotes(show) {
  */
 function resultOf(show, { counts, lost, inexact }) {
   if (lost) return "No result";
-  const top = Math.max(...counts);
-  const winners = [...counts.keys()].filter((host) => counts[host] === top);
+  const rivals = [...counts.keys()].filter((host) => show.mayWin(host));
+  const top = Math.max(0, ...rivals.map((host) => counts[host]));
+  const winners = rivals.filter((host) => counts[host] === top);
   const points = top.toLocaleString("en");
   const result = winners.length === 1 ? `${show.nameOf(winners[0])} wins with ${points}` : `A tie at ${points}`;
   return inexact ? `Not all votes counted. ${result}` : result;
@@ -142,6 +143,12 @@ export function draw(show) {
   write("notice", show?.notice ?? "");
   element("play").hidden = !show?.screen?.needsTap;
   onTap("play", () => show?.screen?.play());
+  const video = /** @type {HTMLVideoElement} */ (document.getElementById("picture"));
+  write("sound", video.muted ? "Unmute" : "Mute");
+  element("sound").className = video.muted ? "calling" : "";
+  onTap("sound", () => {
+    video.muted = !video.muted;
+  });
   drawTiles(show);
   drawVotes(show);
 }

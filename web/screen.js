@@ -7,19 +7,28 @@ const BUFFER_S = 0.25;
 const CATCH_UP_ABOVE_S = 0.32;
 const SKIP_ABOVE_S = 1.5;
 const KEPT_S = 20;
-const TYPE = 'video/mp4; codecs="avc1.640020"';
+const TYPES = ['video/mp4; codecs="avc1.640020"', 'audio/mp4; codecs="mp4a.40.2"'];
 
 // iPhones have only the managed kind.
 const Managed = /** @type {typeof MediaSource | undefined} */ (Reflect.get(globalThis, "ManagedMediaSource"));
 const Source = Managed ?? globalThis.MediaSource;
 
-export const canPlay = () => Source?.isTypeSupported(TYPE) ?? false;
+export const canPlay = () => TYPES.every((type) => Source?.isTypeSupported(type));
 
 /**
  * @param {EventTarget} target
  * @param {string} name
  */
 const event = (target, name) => new Promise((resolve) => target.addEventListener(name, resolve, { once: true }));
+
+/**
+ * @param {SourceBuffer} buffer
+ * @param {BufferSource} bytes
+ */
+function append(buffer, bytes) {
+  buffer.appendBuffer(bytes);
+  return event(buffer, "updateend");
+}
 
 export class Screen {
   /** @type {Segment[]} */
@@ -37,12 +46,12 @@ export class Screen {
   #failed = false;
   #source = new Source();
   /** Each append waits for the one before. */
-  #buffer;
+  #buffers;
 
   /**
    * @param {HTMLVideoElement} video
    * @param {number} segmentMs
-   * @param {(size: number) => Promise<ArrayBuffer>} initSegment
+   * @param {(size?: number) => Promise<ArrayBuffer>} initSegment With no size, that of the sound.
    */
   constructor(video, segmentMs, initSegment) {
     this.video = video;
@@ -50,9 +59,9 @@ export class Screen {
     this.initSegment = initSegment;
     video.disableRemotePlayback = true;
     video.src = URL.createObjectURL(this.#source);
-    this.#buffer = event(this.#source, "sourceopen").then(() => {
+    this.#buffers = event(this.#source, "sourceopen").then(() => {
       this.#source.duration = Infinity;
-      return this.#source.addSourceBuffer(TYPE);
+      return TYPES.map((type) => this.#source.addSourceBuffer(type));
     });
   }
 
@@ -89,30 +98,30 @@ export class Screen {
   /** @param {Segment} segment Not a bridge. */
   add(segment) {
     this.#segments = [...this.#segments.slice(1 - KEPT_S / this.period), segment];
-    this.#buffer = this.#buffer.then(async (buffer) => {
-      await this.#append(buffer, segment).catch(() => {
+    this.#buffers = this.#buffers.then(async (buffers) => {
+      await this.#append(buffers, segment).catch(() => {
         this.#failed = true;
       });
-      return buffer;
+      return buffers;
     });
   }
 
   /**
-   * @param {SourceBuffer} buffer
+   * @param {SourceBuffer[]} buffers
    * @param {Segment} segment
    */
-  async #append(buffer, { layout, index, video }) {
-    if (!video || this.#failed) return;
+  async #append([pictures, sounds], { layout, index, video, sound }) {
+    if (!video || !sound || this.#failed) return;
+    if (this.#size === undefined) await append(sounds, await this.initSegment());
     if (this.#size !== layout.size) {
       this.#size = layout.size;
-      buffer.appendBuffer(await this.initSegment(layout.size));
-      await event(buffer, "updateend");
+      await append(pictures, await this.initSegment(layout.size));
     }
-    buffer.appendBuffer(video);
-    await event(buffer, "updateend");
+    await Promise.all([append(pictures, video), append(sounds, sound)]);
     if (this.#failed) return;
     this.#steer(index);
-    if (index * this.period - buffer.buffered.start(0) > 2 * KEPT_S) {
+    if (index * this.period - pictures.buffered.start(0) <= 2 * KEPT_S) return;
+    for (const buffer of [pictures, sounds]) {
       buffer.remove(0, index * this.period - KEPT_S);
       await event(buffer, "updateend");
     }
@@ -143,7 +152,16 @@ export class Screen {
   #goOnFrom(start) {
     // After a suspension the video's clock may be there already, while its decoder still waits before the gap.
     if (this.#started) this.video.currentTime = Math.max(this.video.currentTime, start);
-    else this.video.play().catch(() => {});
+    else this.#start();
     this.#started = true;
+  }
+
+  /** Until the page has been tapped, most browsers play only in silence. */
+  #start() {
+    this.video.play().catch(({ name }) => {
+      if (name !== "NotAllowedError" || this.video.muted) return;
+      this.video.muted = true;
+      this.#start();
+    });
   }
 }

@@ -7,7 +7,7 @@ import { Screen } from "./screen.js";
 /**
  * @typedef {import("./client/messages.js").Segment} Segment
  * @typedef {object} Battle
- * @property {{name: string, points?: number}[]} hosts
+ * @property {{id: string, name: string, points?: number, blanked: boolean, muted: boolean, removed: boolean}[]} hosts
  * @property {number} version
  * @property {string} phase
  * @property {string} outcome
@@ -38,7 +38,7 @@ const ENDINGS = new Map([
 const votes = (count) => `${count} ${count === 1 ? "vote" : "votes"}`;
 
 /** @param {string} token One that the edges refuse. */
-function tokenTrouble(token) {
+export function tokenTrouble(token) {
   const { exp, nbf = 0 } = claimsOf(token);
   if (!exp || !/^[^.]+\.[^.]+\.[^.]{43}$/.test(token)) return "This link is incomplete. Open the whole link.";
   if (nbf * 1000 > Date.now()) return "This link is not valid yet. The battle will open here when it is.";
@@ -65,7 +65,7 @@ export class Show {
    * @type {{host: number, from: number}[]}
    */
   #seats = [];
-  /** @type {Map<number, Promise<ArrayBuffer>>} */
+  /** @type {Map<number | undefined, Promise<ArrayBuffer>>} */
   #inits = new Map();
   /** @type {Set<{at: number}>} */
   #openVotes = new Set();
@@ -152,6 +152,16 @@ export class Show {
     return this.#battle?.hosts[number]?.name ?? `Host ${number + 1}`;
   }
 
+  /** @param {number} number A removed host cannot. */
+  mayWin(number) {
+    return !this.#battle?.hosts[number]?.removed;
+  }
+
+  /** @param {string} [id] The platform's. */
+  hostWithId(id) {
+    return this.#battle?.hosts.find((host) => host.id === id);
+  }
+
   /** Why the picture is not live, if it is not. */
   get trouble() {
     if (this.#ending) return this.#ending;
@@ -164,7 +174,7 @@ export class Show {
   }
 
   get mayVote() {
-    return claimsOf(this.#token).role !== "spectator";
+    return claimsOf(this.#token).role === "viewer";
   }
 
   /** @param {number} seat */
@@ -233,9 +243,9 @@ export class Show {
     return sizes.find((size) => sizeName(size) === this.#size) ?? sizes[0] + AUTO;
   }
 
-  /** @param {number} size */
+  /** @param {number} [size] None for the sound. */
   #init(size) {
-    const path = `${this.#id}/init/${sizeName(size)}.mp4`;
+    const path = `${this.#id}/${size === undefined ? "sound" : `init/${sizeName(size)}`}.mp4`;
     const init = this.#inits.get(size) ?? this.viewer.get(path).then((body) => body.arrayBuffer());
     this.#inits.set(size, init);
     return init;
@@ -265,7 +275,7 @@ export class Show {
     if (!battle.focuses.includes(this.#focus === GRID ? "grid" : "leader") && isNew) this.#focus = OWN_ROOM;
     this.#join();
     // A change of size must not wait for one, or need a token that has expired. In turn, they share a connection.
-    for (const size of this.#sizes()) await this.#init(size).catch(() => this.#inits.delete(size));
+    for (const size of [undefined, ...this.#sizes()]) await this.#init(size).catch(() => this.#inits.delete(size));
   }
 
   /** @param {string} id A next battle may be named before it is created. */

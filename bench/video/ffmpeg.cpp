@@ -57,7 +57,7 @@ void film(const std::string& file, int seconds, uint32_t seed) {
       seed % 7, scene, figure, seconds, file));
 }
 
-// It draws no names and no vote bar, and is not charged for starting up. Both favour ffmpeg.
+// It draws no names and no vote bar, mixes no sound, and is not charged for starting up. All favour ffmpeg.
 double run_pipeline(const Cut& cut, Layout layout, size_t frames, const std::string& output) {
   std::string inputs;
   std::string filters;
@@ -67,9 +67,10 @@ double run_pipeline(const Cut& cut, Layout layout, size_t frames, const std::str
   for (size_t i = 0; i < tiles.size(); ++i) {
     const h264::Rect rect = tiles[i].picture;
     inputs += fmt::format("-threads 1 -probesize 32 -r {} -i host{}.h264 ", cut.media.fps, tiles[i].seat);
-    filters +=
-        fmt::format("[{0}]crop='min(iw,ih*{1}/{2})':'min(ih,iw*{2}/{1})',scale={1}:{2}:flags=bilinear[t{0}];",
-                    i, rect.width, rect.height);
+    filters += fmt::format(
+        "[{0}]crop='min(iw,ih*{1}/{2})':'min(ih,iw*{2}/{1})':(iw-ow)/2:(ih-oh)/"
+        "4,scale={1}:{2}:flags=bilinear[t{0}];",
+        i, rect.width, rect.height);
     labels += fmt::format("[t{}]", i);
     corners.push_back(fmt::format("{}_{}", rect.x, rect.y));
   }

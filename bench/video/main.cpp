@@ -8,6 +8,7 @@
 #include "base/wire.h"
 #include "common/media/codec.h"
 #include "common/media/h264/chunk.h"
+#include "common/media/sound/test_sound.h"
 #include "common/media/tracks.h"
 #include "common/report.h"
 #include "contracts/model/segment.h"
@@ -39,7 +40,8 @@ std::vector<CutPtr> record_battle() {
     tools::VideoFile camera("camera.mp4");
     std::ofstream stream(fmt::format("host{}.h264", seat));
     for (Index index = 0; index < kSegments; ++index) {
-      const Bytes chunk = h264::make_chunk(kMedia, camera.clip(kMedia, index));
+      const Bytes chunk = h264::make_chunk(kMedia, camera.take(kMedia, index).pictures,
+                                           sound::test_sound(kMedia, seat, index));
       for (const auto frame : h264::read_frames(kMedia, video_track(chunk.view()))) stream << frame;
       cuts[index].tiles[seat] = {TileState::live, fmt::format("Host {}", seat), chunk};
       cuts[index].header.index = index;

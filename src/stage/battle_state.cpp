@@ -92,7 +92,11 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
   header.version = battle.version;
   if (battle.outcome == Outcome::pending) battle.points = sum();
   for (const Points& points : sum()) header.counts.push_back(points.total());
+  battle.on_air = {.countdown = header.countdown, .clock_stopped = header.has(CutHeader::kClockStopped)};
   timeline.cut(battle, std::move(header));
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (timeline.seats[seat].shown != 0 && battle.phase != Phase::ended) battle.on_air.feeding |= 1U << seat;
+  }
 }
 
 std::vector<Points>* BattleState::open_maxima(const LogId& lane) {

@@ -12,6 +12,10 @@ constexpr Index kPageCuts = 16;
 
 void Reel::add(const Battle& battle, const KeptCut& kept) {
   media = battle.spec.media;
+  if (!battle.former_names.empty()) {
+    former_names = battle.former_names;
+    names.clear();
+  }
   while (names.size() < battle.hosts.size()) names.push_back(battle.hosts[names.size()].spec.name);
   newest = kept.header.index;
   over = kept.header.has(CutHeader::kLast);
@@ -31,7 +35,8 @@ std::optional<Cut> Reel::find(Index index) const {
     Cut cut{.media = media, .header = bare.header, .chunks = Chunks::gone};
     for (Seat seat = 0; seat < kSeats; ++seat) {
       const HostNumber host = bare.header.seating[seat];
-      if (host != kNoHost) cut.tiles[seat] = {bare.states[seat], names[host]};
+      if (host != kNoHost)
+        cut.tiles[seat] = {bare.states[seat], name_at(index, host, names[host], former_names)};
     }
     return cut;
   }

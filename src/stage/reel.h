@@ -22,6 +22,7 @@ struct Reel {
   bool over = false;
   // Runs of consecutive cuts, by the lowest index that each can hold.
   absl::btree_map<Index, std::string> pages;
+  std::vector<FormerName> former_names;
 
   void add(const Battle& battle, const KeptCut& kept);
   // Its chunks are `gone`.

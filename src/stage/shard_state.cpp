@@ -238,7 +238,7 @@ class ShardState::Applier {
     const bool settled = staged.sequence != 0;
     if (settled && std::holds_alternative<command::TakeDown>(command)) return;
     if (amend(staged.battle, command, wall_ms_)) changed(staged);
-    staged.ending |= std::holds_alternative<command::End>(command);
+    staged.ending |= std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
   }
 
   // Ends the feeds that the change has left without a seat.

@@ -10,7 +10,9 @@ struct Thaw : ModelThaw<Thaw> {
 
   static command::Create of(const format1::Create& old) { return {.spec = of(old.spec)}; }
   static command::Read of(format1::Read /*old*/) { return {}; }
-  static command::SeatHost of(const format1::SeatHost& old) { return {.host = of(old.host)}; }
+  static command::SeatHost of(const format1::SeatHost& old) {
+    return {.host = of(old.host), .renames = false};
+  }
   static command::UnseatHost of(const format1::UnseatHost& old) {
     return {.host = old.host, .remove = old.remove};
   }

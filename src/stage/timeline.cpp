@@ -50,8 +50,10 @@ void Timeline::cut(const Battle& battle, CutHeader header) {
   kept.states.fill(TileState::placeholder);
   for (size_t number = 0; number < battle.hosts.size(); ++number) {
     const Host& host = battle.hosts[number];
+    if (host.removed) kept.removed |= uint64_t{1} << number;
     if (!host.seat) continue;
     const Seat seat = *host.seat;
+    if (host.muted) kept.muted |= 1U << seat;
     kept.header.seating[seat] = number;
     kept.states[seat] = advance(seats[seat], host, battle.spec.media);
     kept.chunks[seat] = seats[seat].shown;
@@ -65,10 +67,15 @@ bool Timeline::keeps_any_up_to(Index index, ChunkNumber chunk) const {
 }
 
 Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
-  Cut cut{.media = battle.spec.media, .header = kept.header, .chunks = Chunks::left_out};
+  Cut cut{
+      .media = battle.spec.media, .header = kept.header, .chunks = Chunks::left_out, .removed = kept.removed};
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const HostNumber host = kept.header.seating[seat];
-    if (host != kNoHost) cut.tiles[seat] = {kept.states[seat], battle.hosts[host].spec.name};
+    if (host == kNoHost) continue;
+    cut.tiles[seat] = {
+        .state = kept.states[seat],
+        .name = name_at(kept.header.index, host, battle.hosts[host].spec.name, battle.former_names),
+        .muted = (kept.muted >> seat & 1U) != 0};
   }
   return cut;
 }

@@ -32,6 +32,9 @@ struct KeptCut {
   CutHeader header;
   std::array<TileState, kSeats> states{};
   std::array<ChunkNumber, kSeats> chunks{};
+  // One bit for each such seat, and for each such host.
+  uint8_t muted = 0;
+  uint64_t removed = 0;
 };
 
 struct Timeline {

@@ -110,7 +110,7 @@ type Fields = {
   flood: { from: number; sent: number; points: number; firstAnswers: string[]; resentAnswers: string[] };
   content: Segment & { battle: string; hash: string; bytes: number };
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
-  init: { battle: string; size: number; data: string };
+  init: { battle: string; size: number | "sound"; data: string };
   dialed: OnLink & { edge: string };
   /** The attempt has ended. */
   unopened: OnLink;

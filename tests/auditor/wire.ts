@@ -150,7 +150,7 @@ export function readCut(reader: Reader) {
   };
 }
 
-/** A synthetic segment gets its `frames`, and an H.264 one its `fragment` in base64. */
+/** A synthetic segment gets its `frames`, and an H.264 one its `fragment` and `sound` in base64. */
 export function readSegment(data: Buffer, codec: string) {
   const reader = new Reader(data);
   reader.u8();
@@ -161,7 +161,9 @@ export function readSegment(data: Buffer, codec: string) {
   const tracks = reader.list(() => ({ kind: reader.u8(), data: reader.bytes() }));
   const video = new Reader(tracks.find((track) => track.kind === 0)?.data ?? Buffer.of(0));
   const frames = codec === "synthetic" ? video.list(() => readFrame(video)) : [];
-  return { layout, cut, cutChecksum, frames, fragment: codec === "h264" ? video.data.toString("base64") : "" };
+  const fragment = codec === "h264" ? video.data.toString("base64") : "";
+  const sound = tracks.find((track) => track.kind === 1)?.data.toString("base64") ?? "";
+  return { layout, cut, cutChecksum, frames, fragment, sound };
 }
 
 export type Segment = ReturnType<typeof readSegment>;

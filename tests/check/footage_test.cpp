@@ -44,7 +44,9 @@ TEST(Footage, ASmallerFeedCostsLessToDecode) {
   EXPECT_EQ(h264::pixels_in(small.view()), 2 * 288 * 512);
   EXPECT_LE(small.size(), kVideo.segment_budget(1));
   const Codec& codec = *find_codec(kVideo);
-  EXPECT_LT(codec.decode_cost(cut_of(kVideo, {small})) * 3, codec.decode_cost(cut_with({0}, 0)));
+  const Duration sound = codec.decode_cost(cut_of(kVideo, {}));
+  EXPECT_LT((codec.decode_cost(cut_of(kVideo, {small})) - sound) * 3,
+            codec.decode_cost(cut_with({0}, 0)) - sound);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ std::string vote_body(uint64_t number, std::string_view host, std::string_view m
 }
 
 TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
-  const std::string battle = create(R"("reference": "ours", "result_s": 2)");
+  const std::string battle = create(R"("reference": "ours", "result_s": 2, "rooms": ["guests"])");
   const std::string viewer = token({.room = "bo"});
   EXPECT_EQ(ok("GET", "/v1/battles?limit=5").at_pointer("/battles/0/reference"), "ours");
   EXPECT_EQ(ok("GET", battle + "/edges", viewer).at("edges").as_array().size(), 1);
@@ -32,6 +32,11 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
             json::parse(R"({"verdict": "counted", "host": "c/é", "points": 500})"));
   EXPECT_EQ(ok("POST", guest + "/blank").at_pointer("/hosts/2/blanked"), true);
   EXPECT_EQ(ok("POST", guest + "/unblank").at_pointer("/hosts/2/blanked"), false);
+  EXPECT_EQ(ok("POST", guest + "/mute").at_pointer("/hosts/2/muted"), true);
+  EXPECT_EQ(ok("POST", guest + "/unmute").at_pointer("/hosts/2/muted"), false);
+  EXPECT_EQ(ok("PUT", guest, kKey, R"({"name": "Cy"})").at_pointer("/hosts/2/name"), "Cy");
+  EXPECT_EQ(ok("GET", battle, token({.room = "guests"})).at("phase"), "voting");
+  EXPECT_NEAR(ok("GET", battle).at("time_left_s").to_number<double>(), 298, 2);
   EXPECT_EQ(ok("DELETE", guest).at_pointer("/hosts/2/seat"), nullptr);
   EXPECT_EQ(ok("POST", guest + "/remove").at_pointer("/hosts/2/removed"), true);
 

@@ -104,7 +104,8 @@ TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
 
 TEST_F(Hls, TheVariantNamesItsCodecAndEverySegmentHasADate) {
   sim.run_for(3s);
-  EXPECT_THAT(call("GET", entry(), viewer).body(), HasSubstr(R"(CODECS="avc1.640020",RESOLUTION=288x512)"));
+  EXPECT_THAT(call("GET", entry(), viewer).body(),
+              HasSubstr(R"(CODECS="avc1.640020,mp4a.40.2",RESOLUTION=288x512)"));
   const std::string playlist = call("GET", signed_folder(viewer) + "live.m3u8", "").body();
   for (const int64_t index : {0, 1, 2}) {
     const absl::Time date = absl::FromUnixMillis(ok("GET", battle).at("created_ms").as_int64() + 500 * index);
@@ -143,6 +144,33 @@ TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndOnlyEverAppendedTo) {
   EXPECT_GE(addresses_in(last).size(), listed + 2);
 }
 
+TEST_F(Hls, ThroughAStallThePlaylistKeepsChangingAndStaysLongEnough) {
+  sim.run_for(10s);
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  std::vector<std::string> last = addresses_in(call("GET", playlist, "").body());
+  Time changed = sim.now();
+  sim.crash(node_id("stage0"));
+  loop.tick = [this] { sim.run_for(50ms); };
+  for (const Time end = sim.now() + 10s; sim.now() < end; sim.run_for(1s)) {
+    const std::vector<std::string> names = addresses_in(call("GET", playlist, "").body());
+    if (names != last) changed = sim.now();
+    EXPECT_LT(sim.now() - changed, 3500ms);
+    EXPECT_GE(std::stoull(names.at(0)), std::stoull(last[0]));
+    EXPECT_GE(names.size(), 6);
+    last = names;
+  }
+}
+
+TEST_F(Hls, SoundHasAPlaylistOfItsOwn) {
+  sim.run_for(3s);
+  const std::string folder = signed_folder(viewer);
+  const std::string name = addresses_in(call("GET", folder + "sound.m3u8", "").body()).at(1);
+  const Bytes whole(call("GET", battle + "/segments/grid.landscape3/1").body());
+  EXPECT_EQ(call("GET", folder + name, "").body(),
+            wire::decode<Segment>(whole.slice(1)).tracks.at(1).data.view());
+  EXPECT_EQ(call("GET", folder + "sound.mp4", "").body(), call("GET", battle + "/sound.mp4", viewer).body());
+}
+
 TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {
   const std::string folder = signed_folder(viewer);
   const std::string other = create(R"("media": {"codec": "h264"})");
@@ -156,7 +184,8 @@ TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {
 
 TEST_F(Hls, FfmpegDecodesEveryFrameOfALiveBattleToItsEnd) {
   const std::string command = fmt::format(
-      "no_proxy=127.0.0.1 timeout 120 ffprobe -v error -live_start_index 0 -count_frames -show_entries "
+      "no_proxy=127.0.0.1 timeout 120 ffprobe -v error -live_start_index 0 -select_streams v -count_frames "
+      "-show_entries "
       "stream=nb_read_frames -of csv=p=0 "
       "'http://127.0.0.1:{}{}?token={}'",
       door->endpoint().port(), entry(), viewer);

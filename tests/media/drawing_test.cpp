@@ -2,7 +2,9 @@
 
 #include "common/media/h264/backdrop.h"
 #include "common/media/h264/font.h"
+#include "common/media/h264/panel.h"
 #include "common/media/h264/scaler.h"
+#include "common/media/h264/typeface.h"
 #include "common/media/scoreboard.h"
 #include "video.h"
 
@@ -21,7 +23,8 @@ TEST(Geometry, TilesCoverEverythingBelowThePanelOnce) {
       const Layout layout{static_cast<Focus>(number / kSizes), static_cast<Size>(number % kSizes)};
       std::vector<Rect> rects = {panel_bounds(layout.size)};
       for (const PlacedTile& tile : place_tiles(layout, roster(hosts).header)) {
-        rects.insert(rects.end(), {tile.picture, tile.strip});
+        rects.push_back(tile.strip);
+        if (!tile.inset) rects.push_back(tile.picture);
       }
       int area = 0;
       for (const Rect& a : rects) {
@@ -43,6 +46,19 @@ TEST(Geometry, TheExampleInTheDocsHolds) {
   EXPECT_EQ(tiles[0].picture, (Rect{0, 106, 360, 384}));
   EXPECT_EQ(tiles[2].seat, 2);
   EXPECT_EQ(tiles[2].strip, (Rect{120, 624, 120, 16}));
+}
+
+TEST(Geometry, EveryTileShowsAtLeastHalfOfAnUprightOrATurnedPhone) {
+  for (size_t number = 0; number < kSeats * kFocuses * kSizes; ++number) {
+    const Layout layout{static_cast<Focus>(number / kSizes % kFocuses), static_cast<Size>(number % kSizes)};
+    for (const PlacedTile& tile : place_tiles(layout, roster(1 + number / kSizes / kFocuses).header)) {
+      for (const Rect phone : {Rect{0, 0, 720, 1280}, Rect{0, 0, 1280, 720}}) {
+        const Rect place = fitted_in(tile.picture, phone);
+        const double stretch = 1.0 * place.width * phone.height / (place.height * phone.width);
+        ASSERT_GE(std::min(stretch, 1 / stretch), 0.5) << to_string(layout);
+      }
+    }
+  }
 }
 
 TEST(Scaler, AnyRatioGivesTheSamePixelsWithAndWithoutSimd) {
@@ -93,6 +109,55 @@ TEST(Font, ControlsAndBrokenBytesAreLeftOut) {
   EXPECT_TRUE(typeset("\u0301\u200d").empty());
 }
 
+TEST(Typeface, ANameLooksTheSameHoweverAKeyboardSpellsIt) {
+  EXPECT_EQ(set_line("Zoe\u0308 Vie\u0323\u0302t", 16), set_line("Zo\u00eb Vi\u1ec7t", 16));
+  EXPECT_EQ(set_line("\u1112\u1161\u11ab", 16), set_line("한", 16));
+  EXPECT_EQ(set_line("A\n\xff\u200b👍\U0001f3fd\ufe0f", 16), set_line("A👍", 16));
+  // Letters join, and a non-joiner parts them.
+  EXPECT_LT(set_line("क्ष", 16).width, set_line("क", 16).width + set_line("ष", 16).width);
+  EXPECT_NE(set_line("می\u200cخ", 16), set_line("میخ", 16));
+}
+
+TEST(Typeface, ALongNameLosesItsEndInEitherDirection) {
+  EXPECT_EQ(set_line("Alexandra", 16, set_line("Alex…", 16).width), set_line("Alex…", 16));
+  EXPECT_EQ(set_line("אבגדהוזחט", 16, set_line("אבגד…", 16).width), set_line("אבגד…", 16));
+}
+
+TEST(Panel, OnlyTheLeadersCardIsLitAndNoBarShrinksWhenHostsCome) {
+  for (Size size = 0; size < kSizes; ++size) {
+    for (const auto& counts : {std::vector<uint64_t>{51, 49}, {10'000, 100'000}}) {
+      Cut cut = roster(2);
+      cut.header.counts = counts;
+      const Picture picture = play(cut, {kGridFocus, size});
+      for (Seat seat = 0; seat < 2; ++seat) {
+        const Rect card = panel_parts(size, cut.header.seating).cards[seat];
+        EXPECT_EQ(looks_like(picture, card.x + card.width - 16, card.y + 8, kSeatColours[seat]),
+                  counts[seat] > counts[1 - seat]);
+        EXPECT_EQ(panel_parts(size, roster(6).header.seating).cards[seat].width, card.width);
+      }
+    }
+  }
+}
+
+TEST(Scoreboard, TheMarginIsInWordsAndARemovedHostCannotWin) {
+  Cut cut = roster(3);
+  const auto margin = [&](std::vector<uint64_t> counts) {
+    cut.header.counts = std::move(counts);
+    const Lead lead = lead_in(cut);
+    return (lead.leader ? name_of(cut, *lead.leader) : "") + margin_text(cut.header, lead);
+  };
+  EXPECT_EQ(margin({0, 0, 0}), "No votes yet");
+  EXPECT_EQ(margin({49, 51, 3}), "Host 1 leads by 2");
+  EXPECT_EQ(margin({100'000, 0, 10'000}), "Host 0 leads by 10×");
+  EXPECT_EQ(margin({7, 9, 9}), "Level at 9");
+  cut.header.phase = Phase::result;
+  cut.removed = 0b100;
+  EXPECT_EQ(margin({7, 9, 90}), "Host 1 wins by 2");
+  cut.header.flags = CutHeader::kInexact;
+  EXPECT_EQ(margin({7, 9, 0}), "Host 1 ahead by 2");
+  EXPECT_EQ(clock_text(cut.media, cut.header), "Votes missing");
+}
+
 TEST(Backdrop, LongNamesAndHugeCountsFitEverySize) {
   Cut cut = roster(6);
   for (Tile& tile : cut.tiles) tile.name = std::string(5000, 'W');
@@ -114,6 +179,8 @@ TEST(Backdrop, EveryFactChangesThePicture) {
   EXPECT_TRUE(changes(cut.tiles[0].name, "Ana"));
   EXPECT_TRUE(changes(cut.header.phase, Phase::counting));
   EXPECT_TRUE(changes(cut.header.phase, Phase::result));
+  EXPECT_TRUE(changes(cut.header.flags, CutHeader::kInexact));
+  EXPECT_TRUE(changes(cut.tiles[1].muted, true));
   EXPECT_TRUE(changes(cut.header.flags, CutHeader::kLost));
 }
 

@@ -4,6 +4,7 @@ extern "C" {
 #include <libavutil/cpu.h>
 }
 
+#include "base/hash.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/golden.h"
@@ -21,7 +22,9 @@ Cut noisy_battle(Media media) {
   generous.rung_bits_per_s.back() = 20'000'000;
   Clip pictures;
   for (size_t k = 0; k < media.frames_in(0); ++k) pictures.push_back(noise(96, 160, k));
-  return cut_of(media, std::vector(6, make_chunk(generous, pictures)));
+  sound::Samples roar(sound::span_size(media));
+  for (size_t at = 0; at < roar.size(); ++at) roar[at] = static_cast<int16_t>(mix64(1, at));
+  return cut_of(media, std::vector(6, make_chunk(generous, pictures, roar)));
 }
 
 TEST(H264, TheGoldenSegmentIsTheSameWithAndWithoutSimd) {
@@ -81,7 +84,7 @@ TEST(H264, ASuddenChangeOfSceneIsShownWithinTheCap) {
   cut.tiles[0].chunk = make_chunk(cut.media, pictures);
   const Layout layout{seat_focus(0), 1};
   EXPECT_LE(mix_afresh(cut, layout).size(), segment_room(cut.media, layout));
-  EXPECT_TRUE(looks_like(play(cut, layout), 180, 300, kSeatColours[2]));
+  EXPECT_TRUE(looks_like(play(cut, layout), 180, 390, kSeatColours[2]));
 }
 
 TEST(H264, FfmpegPlaysAcrossSwitchesUnderOneInitSegment) {
@@ -104,12 +107,22 @@ TEST(H264, EachTileShowsItsHostAboveItsSeatsColour) {
   for (const Layout layout : {Layout{kGridFocus, 0}, Layout{seat_focus(3), 1}, Layout{pair_focus(4, 1), 5},
                               Layout{kLeaderFocus, 2}}) {
     const Picture picture = play(cut, layout);
-    for (const auto& [seat, at, strip, shared] : place_tiles(layout, cut.header)) {
+    for (const auto& [seat, at, strip, shared, inset] : place_tiles(layout, cut.header)) {
       EXPECT_TRUE(
           looks_like(picture, at.x + at.width / 4, at.y + at.height / 2, kSeatColours[seat == 0 ? 5 : seat]));
       EXPECT_TRUE(
           looks_like(picture, strip.x + strip.width - 4, strip.y + strip.height / 2, kSeatColours[seat]));
     }
+  }
+}
+
+TEST(H264, AnInsetStaysInFrontOfAMovingPictureWithOrWithoutItsOwn) {
+  Cut cut = video_battle(kSlowVideo, 2);
+  const Rect inset = place_tiles(kFirstSeat, cut.header)[1].picture;
+  for (const TileState state : {TileState::held, TileState::placeholder}) {
+    cut.tiles[1].state = state;
+    EXPECT_TRUE(looks_like(play(cut, kFirstSeat), inset.x + 12, inset.y + inset.height - 8,
+                           state == TileState::held ? kSeatColours[1] : dimmed(kSeatColours[1])));
   }
 }
 
@@ -179,6 +192,9 @@ TEST(H264, ChunksThatBreakTheFormatAreRefusedWithTheirCause) {
   std::string sliced;
   for (int slice = 0; slice < 17; ++slice) sliced += good[1];
   EXPECT_THAT(checking({good[0], sliced}), is_refused(Code::bad_chunk, "16 slices"));
+  EXPECT_THAT(checking({good[0] + good[1]}), is_refused(Code::bad_chunk, "one whole picture"));
+  EXPECT_THAT(checking({good[0], std::string("\0\0\1\x09\x10", 5)}),
+              is_refused(Code::bad_chunk, "one whole picture"));
   EXPECT_THAT(checking(huge), is_refused(Code::bad_chunk, "1920x1088"));
   EXPECT_THAT(checking({good[0], huge[0]}), is_refused(Code::bad_chunk, "SPS must not change"));
 }

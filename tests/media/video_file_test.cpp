@@ -1,7 +1,10 @@
 #include "demo/video_file.h"
 
+#include <sys/wait.h>
+
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
-#include <future>
+#include <csignal>
 
 #include "common/media/h264/chunk.h"
 #include "support/system.h"
@@ -22,7 +25,9 @@ class VideoFileTest : public testing::Test {
   TempFolder folder_;
 };
 
-Picture first_picture(const std::string& path) { return tools::VideoFile(path).clip(kSlowVideo, 0)[0]; }
+Picture first_picture(const std::string& path) {
+  return tools::VideoFile(path).take(kSlowVideo, 0).pictures[0];
+}
 
 // Clockwise from the top left.
 std::string corners_of(const Picture& picture) {
@@ -57,7 +62,7 @@ TEST_F(VideoFileTest, AnySizeAndFormatBecomesAChunkThatEdgesTake) {
       {"wide-pixels.ts", "s=720x576,setsar=64/45 -f lavfi -i sine=d=0.1", {0, 0, 1024, 576}}};
   for (const auto& [name, arguments, bounds] : cases) {
     const Clip clip =
-        tools::VideoFile(made(name, "-f lavfi -i testsrc=d=0.1:" + arguments)).clip(kSlowVideo, 0);
+        tools::VideoFile(made(name, "-f lavfi -i testsrc=d=0.1:" + arguments)).take(kSlowVideo, 0).pictures;
     EXPECT_EQ(clip[0].bounds(), bounds) << name;
     const Bytes chunk = make_chunk(kSlowVideo, clip);
     EXPECT_NO_THROW(find_codec(kSlowVideo)->check_chunk(kSlowVideo, 0, chunk.view())) << name;
@@ -73,7 +78,7 @@ TEST_F(VideoFileTest, AnyFrameRatePlaysAtItsOwnSpeedAndRepeats) {
         rate + ".mkv", "-f lavfi -i \"color=black:s=32x32:d=1:r=" + rate + ",negate=enable='gte(t,0.5)'\""));
     std::string shown;
     for (Index index = 0; index < 8; ++index) {
-      for (const Picture& picture : file.clip(kSlowVideo, index)) shown += corners_of(picture)[0];
+      for (const Picture& picture : file.take(kSlowVideo, index).pictures) shown += corners_of(picture)[0];
     }
     EXPECT_EQ(shown, "......######......######") << rate;
   }
@@ -86,7 +91,7 @@ TEST_F(VideoFileTest, OneFrameStampedFarAheadFreezesNothing) {
            "-bsf:v \"setts=pts='PTS+eq(N,2)*30/TB':dts=DTS\""));
   std::string shown;
   for (Index index = 0; index < 4; ++index) {
-    for (const Picture& picture : file.clip(kSlowVideo, index)) shown += corners_of(picture)[0];
+    for (const Picture& picture : file.take(kSlowVideo, index).pictures) shown += corners_of(picture)[0];
   }
   EXPECT_EQ(shown, "......######");
 }
@@ -133,31 +138,138 @@ TEST_F(VideoFileTest, InterlacedVideoIsNotCombed) {
   for (int y = 0; y < 480; ++y) ASSERT_NEAR(picture.planes[0].row(y)[8], 200, 6);
 }
 
-TEST_F(VideoFileTest, AStreamGoesOnWithItsNextSenderAndAWaitCanBeInterrupted) {
-  boost::asio::io_context io;
-  const uint16_t port =
-      boost::asio::ip::udp::socket(io, {boost::asio::ip::address_v4::loopback(), 0}).local_endpoint().port();
-  const std::string url = "srt://127.0.0.1:" + std::to_string(port);
-  const auto send = [&](const std::string& size) {
-    return std::async(std::launch::async, [=] {
-      return test::shell("timeout 60 ffmpeg -nostdin -v error -re -f lavfi -i testsrc=d=1:s=" + size +
-                         " -f mpegts '" + url + "?connect_timeout=50000'");
-    });
-  };
-  auto sender = send("64x32");
-  tools::VideoFile stream(url + "?mode=listener&listen_timeout=60000000");
-  Index index = 0;
-  EXPECT_EQ(stream.clip(kSlowVideo, index++)[0].width(), 64);
-  sender.wait();
+TEST_F(VideoFileTest, AFileThatChangesItsShapeIsNotSqueezed) {
+  made("wide.ts", "-f lavfi -i testsrc=d=1:s=128x64 -c:v libx264");
+  made("tall.ts", "-f lavfi -i testsrc=d=1:s=64x128 -c:v libx264");
+  tools::VideoFile file(made("both.ts", "-i 'concat:wide.ts|tall.ts' -c copy"));
+  std::vector<int> widths;
+  for (Index index = 0; index < 7; ++index)
+    widths.push_back(file.take(kSlowVideo, index).pictures[0].width());
+  EXPECT_EQ(widths.front(), 128);
+  EXPECT_EQ(widths.back(), 64);
+}
+
+TEST_F(VideoFileTest, SoundOfAnyFormStaysWithItsPictureAlsoWhenTheFileRepeats) {
+  for (const auto& [name, form] : {std::pair{"a.mp4", "-ar 44100 -ac 2"},
+                                   {"b.ts", "-c:v libx264 -c:a aac"},
+                                   {"c.mkv", "-c:a pcm_s24le -ar 96000 -ac 6"},
+                                   {"d.webm", ""}}) {
+    tools::VideoFile file(
+        made(name, std::string("-f lavfi -i \"color=black:s=32x32:d=1:r=12,negate=enable='gte(t,0.5)'\" "
+                               "-f lavfi -i \"aevalsrc='gte(t,0.5)*sin(3000*t)/2':d=1\" ") +
+                       form));
+    for (Index index = 0; index < 8; ++index) {
+      const auto [pictures, span] = file.take(kSlowVideo, index);
+      // From 40 ms after its start to 40 ms before its end.
+      for (int64_t at = 40; at < 210; at += 10) {
+        const auto part = std::span(span).subspan(sound::kLeadIn + at * sound::kSamplesPerMs, 480);
+        ASSERT_EQ(std::ranges::max(part) > 1000, corners_of(pictures[1])[0] == '#')
+            << name << " " << index << " " << at;
+      }
+    }
+  }
+}
+
+// Its brightness counts its tenths of a second, in steps of two.
+class Sender {
+ public:
+  Sender(const std::string& url, const std::string& size) {
+    const std::string command =
+        "exec ffmpeg -nostdin -v fatal -re -f lavfi -i \"color=d=60:r=10:s=" + size +
+        ",geq=lum='16+mod(2*N,200)':cb=128:cr=128\" -f lavfi -i sine -c:v libx264 -tune zerolatency -g 5 "
+        "-c:a aac -pes_payload_size 0 -flush_packets 1 -f mpegts '" +
+        url + "'";
+    id_ = fork();
+    if (id_ == 0) _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
+  }
+  Sender(const Sender&) = delete;
+  Sender& operator=(const Sender&) = delete;
+  ~Sender() {
+    kill(id_, SIGKILL);
+    waitpid(id_, nullptr, 0);
+  }
+
+  void signal(int number) const { kill(id_, number); }
+  bool gave_up() const {
+    siginfo_t info{};
+    return waitid(P_PID, id_, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
+  }
+
+ private:
+  pid_t id_ = 0;
+};
+
+// Takes from a listening address at a host's pace.
+class Listener {
+ public:
+  Listener(const std::string& url, const std::string& key)
+      : thread_([=, this](const std::stop_token& stop) {
+          tools::VideoFile stream(url, key);
+          const std::stop_callback interrupt(stop, [&] { stream.set_interrupted(true); });
+          try {
+            for (auto due = std::chrono::steady_clock::now(); !stop.stop_requested();
+                 std::this_thread::sleep_until(due)) {
+              const Picture last = stream.take(kSlowVideo, 0).pictures.back();
+              width = last.width();
+              tenths = (last.planes[0].row(8)[8] - 15) / 2;
+              due = std::max(due + kSlowVideo.segment(), std::chrono::steady_clock::now());
+            }
+          } catch (const tools::WaitInterrupted&) {
+            return;
+          }
+        }) {
+    std::this_thread::sleep_for(200ms);
+  }
+
   std::atomic<int> width = 0;
-  auto reader = std::async(std::launch::async, [&] {
-    while (true) width = stream.clip(kSlowVideo, index++)[0].width();
-  });
-  EXPECT_TRUE(test::eventually([&] { return send("32x64").get().status == 0; }));
-  EXPECT_TRUE(test::eventually([&] { return width == 32; }));
-  stream.interrupt();
-  EXPECT_EQ(reader.wait_for(30s), std::future_status::ready);
-  EXPECT_THROW(reader.get(), Refusal);
+  std::atomic<int> tenths = 0;
+
+ private:
+  std::jthread thread_;
+};
+
+template <class Protocol>
+std::string free_address() {
+  boost::asio::io_context io;
+  const typename Protocol::socket socket(io, {boost::asio::ip::address_v4::loopback(), 0});
+  return "127.0.0.1:" + std::to_string(socket.local_endpoint().port());
+}
+
+TEST(LiveSource, OverSrtOnlyTheKeyOpensAndTheNewestSenderWins) {
+  const std::string url = "srt://" + free_address<boost::asio::ip::udp>();
+  const Listener listener(url + "?mode=listener", "the right key");
+  const std::string keyed = url + "?passphrase=the right key";
+  const Sender first(keyed, "64x32");
+  ASSERT_TRUE(test::eventually([&] { return listener.width == 64; }));
+  for (const char* query : {"", "?passphrase=another long key"}) {
+    const Sender stranger(url + query, "48x48");
+    EXPECT_TRUE(test::eventually([&] { return stranger.gave_up(); }));
+  }
+  EXPECT_EQ(listener.width, 64);
+  const Sender second(keyed, "32x64");
+  EXPECT_TRUE(test::eventually([&] { return listener.width == 32; }));
+  EXPECT_TRUE(test::eventually([&] { return first.gave_up(); }));
+}
+
+TEST(LiveSource, ABacklogIsSkippedAndASilentSenderLocksNobodyOut) {
+  const std::string url = "tcp://" + free_address<boost::asio::ip::tcp>();
+  const Listener listener(url + "?listen=1", "");
+  const Sender first(url, "64x32");
+  ASSERT_TRUE(test::eventually([&] { return listener.tenths > 0; }));
+  const auto began = std::chrono::steady_clock::now() - listener.tenths.load() * 100ms;
+  // On waking it sends what it has missed.
+  first.signal(SIGSTOP);
+  std::this_thread::sleep_for(3s);
+  first.signal(SIGCONT);
+  const auto behind = [&] {
+    return ((std::chrono::steady_clock::now() - began) / 100ms - listener.tenths + 120) % 100 - 20;
+  };
+  EXPECT_GE(behind(), 15);
+  EXPECT_TRUE(test::eventually([&] { return behind() <= 3; }));
+
+  first.signal(SIGSTOP);
+  const Sender second(url, "32x64");
+  EXPECT_TRUE(test::eventually([&] { return listener.width == 32; }));
 }
 
 TEST_F(VideoFileTest, AFileWithoutVideoIsRefusedByName) {

@@ -92,8 +92,10 @@ TEST_F(Timeline, AFetchBringsTheSameCutAndTheEndBoundsFollowing) {
 
   const BattleId next = mint();
   must(id, command::End{next});
-  wait_for([&] { return newest(id).header.has(CutHeader::kLast); }, 1s);
-  EXPECT_EQ(newest(id).header.phase, Phase::result);
+  wait_for([&] { return newest(id).header.has(CutHeader::kLast); }, 1s + 1ms * small_spec().result_ms);
+  const auto shows_result = [](const auto& seen) { return seen.cut->header.phase == Phase::result; };
+  EXPECT_EQ(std::ranges::count_if(cuts(id), shows_result),
+            small_spec().result_ms / small_spec().media.segment_ms);
   const Battle ended = must(id, command::Read{});
   EXPECT_EQ(ended.phase, Phase::ended);
   EXPECT_EQ(ended.next, next);
@@ -107,6 +109,41 @@ TEST_F(Timeline, AFetchBringsTheSameCutAndTheEndBoundsFollowing) {
   mixers[1]->source.follow(id);
   sim.run_for(1s);
   EXPECT_THAT(mixers[1]->refusals, ElementsAre(Pair(std::nullopt, Code::ended)));
+}
+
+TEST_F(Timeline, ANewNameOrAMuteActsFromTheNextCutAndChangesNoEarlierOne) {
+  const BattleId id = create();
+  HostSpec host = small_spec().hosts[1];
+  const std::string first_name = host.name;
+  for (const char* name : {"Second", "Third"}) {
+    sim.run_for(10s);
+    host.name = name;
+    const Index before = *must(id, command::SeatHost{host}).newest;
+    must(id, command::MuteHost{host.id, host.name == "Third"});
+    sim.run_for(1s);
+    EXPECT_NE(cuts(id)[before].cut->tiles[1].name, name);
+    EXPECT_EQ(cuts(id)[before + 1].cut->tiles[1].name, name);
+    EXPECT_EQ(newest(id).tiles[1].muted, host.name == "Third");
+  }
+  // The first has only its reel left.
+  for (const Index index : {2, 35}) mixers[0]->source.fetch(id, index);
+  sim.run_for(100ms);
+  ASSERT_EQ(mixers[0]->fetched.size(), 2U);
+  EXPECT_EQ(mixers[0]->fetched[0]->tiles[1].name, first_name);
+  EXPECT_EQ(wire::encode(*mixers[0]->fetched[1]), wire::encode(*cuts(id)[35].cut));
+}
+
+TEST_F(Timeline, TheBattleSaysWhoIsFeedingAndWhatTheCountdownShows) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host1");
+  stream(host);
+  sim.run_for(2s);
+  const Battle battle = must(id, command::Read{});
+  EXPECT_EQ(battle.on_air.feeding, 0b10);
+  EXPECT_EQ(battle.on_air.countdown, cuts(id).at(*battle.newest).cut->header.countdown);
+  host.streaming = false;
+  sim.run_for(4s);
+  EXPECT_EQ(must(id, command::Read{}).on_air.feeding, 0);
 }
 
 TEST_F(Timeline, TakingDownStopsThePictureAndStillCountsTheVotes) {

@@ -134,13 +134,13 @@ TEST_F(Commands, MistakesAreNamed) {
   }
 }
 
-TEST(Demo, BothBattlesEndExactlyAndNothingIsLeftBehind) {
+TEST(Demo, AllBattlesEndExactlyAndNothingIsLeftBehind) {
   const TempFolder folder;
   const Ran ran =
       shell(fmt::format("TMPDIR='{}' '{}' demo --seconds 4", folder.path().string(), DUELCAST_BINARY));
   EXPECT_EQ(ran.status, 0) << ran.output;
-  EXPECT_THAT(ran.output,
-              ContainsRegex("Killed mixer.*The result is exact.*/player/#battle=.*The result is exact"));
+  EXPECT_THAT(ran.output, ContainsRegex("Killed mixer.*The result is exact.*/player/#battle=.*The result is "
+                                        "exact.*A rematch.*Next battle.*The result is exact"));
   EXPECT_TRUE(is_empty(folder.path()));
 }
 

@@ -3,9 +3,9 @@ import { execFileSync } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
-export async function openPhone() {
+export async function openPhone(...flags) {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", ...flags] });
   return { browser, page: await newPage(browser) };
 }
 
@@ -48,6 +48,27 @@ export function recordFrames() {
   };
   video.requestVideoFrameCallback(onFrame);
 }
+
+/** Runs in the page. It notes the loudness of each 20 ms that the video element plays, with the time. */
+export async function recordSound() {
+  const context = new AudioContext({ sampleRate: 48_000 });
+  const analyser = new AnalyserNode(context, { fftSize: 1024 });
+  context.createMediaElementSource(document.querySelector("video")).connect(analyser).connect(context.destination);
+  await context.resume();
+  const samples = new Float32Array(analyser.fftSize);
+  window.heard = [];
+  setInterval(() => {
+    analyser.getFloatTimeDomainData(samples);
+    window.heard.push({ at: performance.now(), level: Math.max(...samples) });
+  }, 10);
+}
+
+/** Waits until the loudest of the last 2.2 s is above or below a whisper. */
+export const soundIs = (page, loud) =>
+  page.waitForFunction((wanted) => {
+    const recent = window.heard.filter(({ at }) => at > performance.now() - 2200);
+    return recent.length < window.heard.length && recent.some(({ level }) => level > 0.02) === wanted;
+  }, loud);
 
 export const bigSeatIs = (page, seat) =>
   page.waitForFunction((wanted) => window.frames_shown.at(-1)?.big === wanted, seat, { polling: 10 });

@@ -4,32 +4,34 @@ import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Cluster, until } from "../support/cluster.js";
 import { startNginx } from "../support/nginx.js";
-import { bigSeatIs, openPhone, recordFrames } from "./browser.js";
+import { bigSeatIs, openPhone, recordFrames, recordSound, soundIs } from "./browser.js";
 
 const FPS = 10;
 const cluster = new Cluster();
 let battle;
 let cache;
 
-/** A stock nginx cache in front of one edge. */
-const startCache = () =>
-  startNginx(cluster, {
-    http: `log_format cache "$upstream_cache_status $uri"; access_log access.log cache;
-      proxy_cache_path cache keys_zone=hls:1m;
-      map $uri $second { ~live[.]m3u8$ $time_iso8601; }`,
-    server: `location / { proxy_pass ${cluster.edges[0]}; proxy_cache hls; proxy_cache_lock on; proxy_cache_key $uri$second; }`,
-  });
+/** The cache as the docs print it, apart from its addresses and folders, in front of one edge. */
+function startCache() {
+  const docs = readFileSync(new URL("../../docs/web-player.md", import.meta.url), "utf8");
+  const [, http, server] = docs
+    .replace("http://edge0.example:7000", cluster.edges[0])
+    .replace(/\/var\/log\/nginx\/|\/var\/cache\//g, "")
+    .match(/```nginx\n(.*?)server \{(.*?)\}\n```/s);
+  return startNginx(cluster, { http, server });
+}
 
 const playlist = (origin, viewer) =>
   `${origin}/v1/battles/${battle}/hls/seat1.portrait0.m3u8?token=${cluster.token({ role: "viewer", battle, sub: viewer })}`;
 
 /** Decodes four seconds, and gives each frame's checksum by its number on the timeline. */
 async function decode(url) {
-  const output = ["-frames:v", `${4 * FPS}`, "-fps_mode", "passthrough", "-f", "framemd5", "-"];
+  const output = ["-an", "-frames:v", `${4 * FPS}`, "-fps_mode", "passthrough", "-f", "framemd5", "-"];
   const { stdout } = await promisify(execFile)("ffmpeg", ["-v", "error", "-xerror", "-copyts", "-i", url, ...output]);
   const rows = stdout.split("\n").filter((line) => line.startsWith("0,"));
   const frames = new Map(rows.map((row) => row.split(/, */)).map((cells) => [Number(cells[2]), cells[5]]));
@@ -60,19 +62,41 @@ test("ffmpeg decodes the same consecutive frames from an edge and through the ca
   assert.ok(new Set(direct.values()).size > FPS, "the picture moves");
 
   // Two viewers with their own tokens cost the edge each segment once.
-  const log = readFileSync(join(cluster.folder, "access.log"), "utf8");
+  const log = readFileSync(join(cluster.folder, "duelcast-hls.log"), "utf8");
   const missed = log.match(/^MISS .*\.m4s$/gm);
   assert.equal(new Set(missed).size, missed.length);
   assert.match(log, /^HIT .*\.m4s$/m);
+  assert.doesNotMatch(log, /token/);
+});
+
+test("joins do not queue behind each other in the cache", async () => {
+  const began = performance.now();
+  const joins = Array.from({ length: 60 }, async (_, viewer) => (await fetch(playlist(cache, `${viewer}`))).text());
+  for (const text of await Promise.all(joins)) assert.match(text, /live.m3u8/);
+  const log = readFileSync(join(cluster.folder, "duelcast-hls.log"), "utf8");
+  assert.doesNotMatch(log, /^[A-Z]+ .*portrait0\.m3u8$/m, `they took ${performance.now() - began} ms`);
+});
+
+test("ffmpeg hears the hosts' tune with no click, through a mixer's crash", async () => {
+  const options = ["-v", "error", "-live_start_index", "-2", "-i", playlist(cluster.edges[0], "ear"), "-t", "5"];
+  const decoding = promisify(execFile)("ffmpeg", [...options, "-f", "s16le", "-"], { encoding: "buffer" });
+  await sleep(2000);
+  await cluster.killBusiest("mixer", battle);
+  const { stdout } = await decoding;
+  const samples = new Int16Array(new Uint8Array(stdout).buffer).subarray(2048);
+  const most = (value) => samples.reduce((best, _, at) => Math.max(best, Math.abs(value(at)) || 0), 0);
+  assert.ok(samples.length > 4.5 * 48_000 && most((at) => samples[at]) > 2000);
+  assert.ok(most((at) => samples[at] - 2 * samples[at - 1] + samples[at - 2]) < 300);
 });
 
 test("hls.js plays from an edge and through the cache", async (t) => {
-  const { browser, page } = await openPhone();
+  const { browser, page } = await openPhone("--autoplay-policy=no-user-gesture-required");
   t.after(() => browser.close());
   for (const origin of [cluster.edges[0], cache]) {
-    await page.goto(`${origin}/player/`);
+    await page.goto(`${cluster.edges[0]}/player/`);
     await page.addScriptTag({ path: fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")) });
     await page.evaluate(recordFrames);
+    await page.evaluate(recordSound);
     await page.evaluate(
       (url) => {
         const [hls, video] = [new window.Hls({ liveSyncDuration: 1 }), document.querySelector("video")];
@@ -84,6 +108,7 @@ test("hls.js plays from an edge and through the cache", async (t) => {
     );
     await page.waitForFunction((count) => window.frames_shown.length > count, 3 * FPS);
     await bigSeatIs(page, 1);
+    await soundIs(page, true);
     assert.equal(await page.evaluate(() => window.frames_shown.at(-1).ranges), 1);
   }
 });

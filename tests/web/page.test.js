@@ -6,6 +6,7 @@ import { Cluster, until } from "../support/cluster.js";
 import { newPage, openPhone } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
+const [VOTE, VOTES] = [18, 25];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
 
 const cluster = new Cluster();
@@ -145,19 +146,16 @@ test("an old link leads to the running battle, a late one is waited for, and the
 
 test("votes that miss the close are said not to count", async () => {
   const id = await cluster.create(["A", "B"], { ...LIGHT, result_s: 30 });
-  let held;
+  let lost = true;
   await page.routeWebSocket(/watch/, (socket) => {
     const server = socket.connectToServer();
-    socket.onMessage((message) => (held ? held.push(() => server.send(message)) : server.send(message)));
+    socket.onMessage((message) => (lost && [VOTE, VOTES].includes(message[0])) || server.send(message));
   });
   await open(id);
-  held = [];
   for (let count = 0; count < 4; count++) await page.tap('#votes button[data-seat="0"]');
   await cluster.call("POST", `battles/${id}/close`);
   await sees("A tie at 0");
-  const waiting = held;
-  held = undefined;
-  for (const send of waiting) send();
+  lost = false;
   await sees("4 votes did not count");
   await cluster.call("POST", `battles/${id}/take-down`);
 });

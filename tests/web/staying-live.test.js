@@ -326,8 +326,8 @@ test("a refused token is named when a host is seated, the edge drains or a battl
 
   await refuseOldest();
   await cluster.call("POST", `battles/${first}/end`, { next });
+  await until("the result's end", async () => (await page.locator("#votes button").count()) === 0);
   await sees("This link has expired");
-  assert.equal(await page.locator("#votes button").count(), 0);
   await setAddress(first, tokenFor());
   await sees("Fern");
   await cluster.call("POST", `battles/${next}/take-down`);

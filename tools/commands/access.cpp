@@ -17,8 +17,9 @@ void Access::add_options(CLI::App& command) {
   add_fleet_option(command, fleet_);
 }
 
-std::string Access::token(const std::string& host) const {
-  return has_token() ? token_ : tools::own_token(fleet("--token").secrets.keys, battle(), host);
+std::string Access::token(const std::string& host, const std::optional<BattleId>& other) const {
+  return has_token() ? token_
+                     : tools::own_token(fleet("--token").secrets.keys, other.value_or(battle()), host);
 }
 
 std::string Access::platform_key() const {

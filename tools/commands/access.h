@@ -14,8 +14,8 @@ class Access {
 
   BattleId battle() const { return parse_battle_id(battle_); }
   bool has_token() const { return !token_.empty(); }
-  // The one given, or else a new one for a viewer, or for the host with this ID.
-  std::string token(const std::string& host = {}) const;
+  // The one given, or else a new one for a viewer, or for the host with this ID, and for BATTLE or another.
+  std::string token(const std::string& host = {}, const std::optional<BattleId>& other = {}) const;
   // The token given, or else the fleet's key.
   std::string platform_key() const;
   std::unique_ptr<tools::Gateway> connect() const;

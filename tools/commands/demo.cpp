@@ -50,13 +50,14 @@ void demo(const DemoOptions& options) {
   cluster.start(mixer);
   cluster.wait_until_ready();
 
-  screen.say("\nNow real video, in H.264.");
+  screen.say("\nNow real video with sound, which the web player shows.");
   tools::DemoBattle second(gateway, screen, fleet.secrets.keys, CodecKind::h264,
                            options.keep ? kKeptVoting : voting);
   screen.say(fmt::format("Web player: {}/player/#battle={}&token={}", fleet.edge_urls().at(0),
                          to_string(second.id()), second.viewer_token()));
   screen.say(options.keep ? "It runs for an hour. Ctrl-C stops it."
                           : "With --keep, it runs until you stop it.");
+  second.rematch(true);
   second.finish(true);
 }
 
@@ -64,7 +65,7 @@ void demo(const DemoOptions& options) {
 
 void add_demo(CLI::App& app) {
   CLI::App& command =
-      *app.add_subcommand("demo", "Run two battles on a cluster of its own, and kill a mixer");
+      *app.add_subcommand("demo", "Run two battles and a rematch on a cluster of its own, and kill a mixer");
   auto options = std::make_shared<DemoOptions>();
   command.add_option("--seconds", options->seconds, "The voting time of each battle")
       ->check(CLI::Range(4, 3600))

@@ -1,6 +1,8 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "commands/access.h"
+#include "contracts/protocol/battle_json.h"
 #include "demo/feeder.h"
 
 namespace duelcast {
@@ -10,36 +12,84 @@ struct HostOptions {
   Access access;
   std::string id;
   std::string video;
+  std::string listen;
+  std::string key;
 };
+
+constexpr Duration kAskAgain = 1s;
+
+std::shared_ptr<tools::VideoFile> open_video(const HostOptions& options) {
+  if (options.listen.empty())
+    return options.video.empty() ? nullptr : std::make_shared<tools::VideoFile>(options.video);
+  // FFmpeg's RTMP listener takes any stream key.
+  if (!options.listen.starts_with("srt://") || options.listen.find('?') != std::string::npos)
+    throw Refusal(Code::malformed, "--listen takes srt://ADDRESS:PORT, since only SRT checks its key");
+  if (options.key.size() < 10 || options.key.size() > 79)
+    throw Refusal(Code::malformed, "--listen needs a --key of 10 to 79 characters");
+  fmt::print("Waiting for a sender at {}?passphrase=KEY\n", options.listen);
+  std::fflush(stdout);
+  return std::make_shared<tools::VideoFile>(options.listen + "?mode=listener", options.key);
+}
+
+// Feeds a battle until it has ended, which it may have already, and gives the one that follows it.
+std::optional<BattleId> feed(tools::Gateway& gateway, const BattleId& battle, const std::string& token,
+                             const std::shared_ptr<tools::VideoFile>& video, uint64_t& chunks) {
+  tools::Feeder feeder(gateway, battle, token, video);
+  const absl::Cleanup count = [&] { chunks += feeder.saved_chunks(); };
+  gateway.run_until([&] { return feeder.feed() || feeder.end(); });
+  if (feeder.feed()) fmt::print("Feeding as host {}. Ctrl-C stops.\n", feeder.feed()->host);
+  std::fflush(stdout);
+  gateway.run_until([&] { return feeder.end().has_value(); });
+  if (feeder.end()->code != Code::ended) throw Refusal(feeder.end()->code, feeder.end()->message);
+  while (true) {
+    // An edge's copy may not have ended yet.
+    const Battle ended =
+        battle_from_json(gateway.call({.target = tools::battle_path(battle), .bearer = token}));
+    if (ended.phase == Phase::ended) return ended.next;
+    gateway.run_until([] { return false; }, kAskAgain / 10);
+  }
+}
 
 void host(const HostOptions& options) {
   if (options.id.empty() && !options.access.has_token()) {
     throw Refusal(Code::malformed, "give the host's ID with --as, or its token with --token");
   }
-  auto video = options.video.empty() ? nullptr : std::make_unique<tools::VideoFile>(options.video);
+  const auto video = open_video(options);
   const auto gateway = options.access.connect();
-  tools::Feeder feeder(*gateway, options.access.battle(), options.access.token(options.id), std::move(video));
+  uint64_t chunks = 0;
   try {
-    gateway->run_until([&] { return feeder.feed() || feeder.end(); });
-    if (feeder.feed()) fmt::print("Feeding as host {}. Ctrl-C stops.\n", feeder.feed()->host);
-    std::fflush(stdout);
-    gateway->run_until([&] { return feeder.end().has_value(); });
-    if (feeder.end()->code != Code::ended) throw Refusal(feeder.end()->code, feeder.end()->message);
-    fmt::print("The battle has ended. {} chunks were taken.\n", feeder.saved_chunks());
+    for (std::optional<BattleId> battle = options.access.battle(); battle;) {
+      try {
+        battle = feed(*gateway, *battle, options.access.token(options.id, battle), video, chunks);
+      } catch (const Refusal& refusal) {
+        // A next battle may be named before it is created, and need not seat this host.
+        const bool followed = battle != options.access.battle();
+        if (followed && refusal.code() == Code::forbidden) break;
+        if (!followed || refusal.code() != Code::unknown_battle) throw;
+        gateway->run_until([] { return false; }, kAskAgain);
+      }
+    }
+    fmt::print("The battle has ended. {} chunks were taken.\n", chunks);
   } catch (const tools::Interrupted&) {
-    fmt::print("Stopped. {} chunks were taken.\n", feeder.saved_chunks());
+    fmt::print("Stopped. {} chunks were taken.\n", chunks);
   }
 }
 
 }  // namespace
 
 void add_host(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("host", "Send a host's picture to a battle");
+  CLI::App& command =
+      *app.add_subcommand("host", "Send a host's picture and sound to a battle, and to those that follow it");
   auto options = std::make_shared<HostOptions>();
   options->access.add_options(command);
   command.add_option("--as", options->id, "The host's ID, unless --token names it");
-  command.add_option("--video", options->video,
-                     "For an H.264 battle: a video to loop in place of the test picture");
+  auto* video =
+      command.add_option("--video", options->video,
+                         "For an H.264 battle: a file to loop or a stream, in place of the test picture");
+  command.add_option("--listen", options->listen, "Take the video from OBS or ffmpeg at srt://ADDRESS:PORT")
+      ->excludes(video);
+  command.add_option("--key", options->key, "The passphrase that a sender must give")
+      ->envname("DUELCAST_STREAM_KEY");
   command.callback([options] { host(*options); });
 }
 

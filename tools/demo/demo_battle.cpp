@@ -28,12 +28,25 @@ BattleSpec demo_spec(CodecKind codec, Duration voting) {
   return spec;
 }
 
-BattleId create(Gateway& gateway, const std::string& key, const BattleSpec& spec) {
-  const auto minted = gateway.call({.method = "POST", .target = "/v1/battle-ids", .bearer = key});
-  const BattleId id = parse_battle_id(minted.at("id").as_string());
-  gateway.call(
-      {.method = "PUT", .target = battle_path(id), .bearer = key, .body = serialize(spec_to_json(spec))});
+BattleId mint(Gateway& gateway, const Keys& keys) {
+  const auto minted =
+      gateway.call({.method = "POST", .target = "/v1/battle-ids", .bearer = keys.platform.at(0)});
+  return parse_battle_id(minted.at("id").as_string());
+}
+
+BattleId create(Gateway& gateway, const Keys& keys, const BattleId& id, const BattleSpec& spec) {
+  gateway.call({.method = "PUT",
+                .target = battle_path(id),
+                .bearer = keys.platform.at(0),
+                .body = serialize(spec_to_json(spec))});
   return id;
+}
+
+// It opens the rematch too.
+std::string room_token(const Keys& keys, const std::string& room) {
+  return sign_token(
+      keys.tokens.at(0),
+      {.grant = {.room = room}, .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
 }
 
 }  // namespace
@@ -41,15 +54,20 @@ BattleId create(Gateway& gateway, const std::string& key, const BattleSpec& spec
 DemoBattle::DemoBattle(Gateway& gateway, Screen& screen, const Keys& keys, CodecKind codec, Duration voting)
     : gateway_(gateway),
       screen_(screen),
-      platform_key_(keys.platform.at(0)),
+      keys_(keys),
       spec_(demo_spec(codec, voting)),
-      id_(create(gateway, platform_key_, spec_)),
-      viewer_token_(own_token(keys, id_)),
-      crowd_(gateway, id_, keys, spec_.hosts.size()),
+      id_(create(gateway, keys, mint(gateway, keys), spec_)),
+      viewer_token_(room_token(keys, spec_.hosts[0].room)),
       watcher_(gateway, screen, id_, viewer_token_, {kGridFocus, kSize}),
       tap_alarm_(gateway.network(), [this](Time now) { switch_layout(now); }) {
-  for (const HostSpec& host : spec_.hosts) feeders_.emplace_back(gateway, id_, own_token(keys, id_, host.id));
+  bring_people();
   tap_alarm_.set(client::steady_now() + kTapPeriod);
+}
+
+void DemoBattle::bring_people() {
+  crowds_.emplace_back(gateway_, id_, keys_, spec_.hosts.size());
+  for (const HostSpec& host : spec_.hosts)
+    feeders_.emplace_back(gateway_, id_, own_token(keys_, id_, host.id));
 }
 
 void DemoBattle::switch_layout(Time now) {
@@ -71,8 +89,24 @@ void DemoBattle::play_for(Duration picture) {
   wait_for([&] { return watcher_.totals().segments >= segments || watcher_.end(); }, picture);
 }
 
+void DemoBattle::rematch(bool others_vote) {
+  const BattleId next = mint(gateway_, keys_);
+  gateway_.call({.method = "PUT",
+                 .target = battle_path(id_) + "/next",
+                 .bearer = keys_.platform.at(0),
+                 .body = fmt::format(R"({{"next": "{}"}})", to_string(next))});
+  const auto shows = [&](Phase phase) { return watcher_.view().header.phase == phase; };
+  wait_for([&] { return shows(Phase::result) && crowds_.back().finished(); },
+           1ms * spec_.voting_ms + deadline::kGrace);
+  check_result(others_vote);
+  screen_.say("\nA rematch. The viewer follows on its connection.");
+  id_ = create(gateway_, keys_, next, spec_);
+  bring_people();
+  wait_for([&] { return shows(Phase::voting); }, 1ms * spec_.result_ms);
+}
+
 void DemoBattle::finish(bool others_vote) {
-  wait_for([&] { return watcher_.end() && crowd_.finished(); },
+  wait_for([&] { return watcher_.end() && crowds_.back().finished(); },
            1ms * (spec_.voting_ms + spec_.result_ms) + deadline::kGrace);
   const Watcher::Totals& totals = watcher_.totals();
   screen_.say(fmt::format(
@@ -88,9 +122,9 @@ void DemoBattle::finish(bool others_vote) {
 
 void DemoBattle::check_result(bool others_vote) {
   const Battle battle =
-      battle_from_json(gateway_.call({.target = battle_path(id_), .bearer = platform_key_}));
+      battle_from_json(gateway_.call({.target = battle_path(id_), .bearer = keys_.platform.at(0)}));
   if (battle.outcome != Outcome::exact) throw std::runtime_error("the battle has no exact result");
-  const std::vector<uint64_t> acknowledged = crowd_.acknowledged();
+  const std::vector<uint64_t> acknowledged = crowds_.back().acknowledged();
   bool agrees = true;
   uint64_t from_others = 0;
   screen_.say(fmt::format("  {:<8}{:>14}{:>14}{:>14}", "Host", "Final tally", "On screen", "Acknowledged"));
@@ -105,8 +139,8 @@ void DemoBattle::check_result(bool others_vote) {
   if (!agrees || (from_others > 0 && !others_vote)) {
     throw std::runtime_error("the final tally differs from the acknowledged votes");
   }
-  screen_.say(
-      fmt::format("The result is exact. {} votes were sent twice, and each counted once.", crowd_.repeats()));
+  screen_.say(fmt::format("The result is exact. {} votes were sent twice, and each counted once.",
+                          crowds_.back().repeats()));
   if (from_others > 0) screen_.say(fmt::format("{} more votes came from outside the demo.", from_others));
 }
 

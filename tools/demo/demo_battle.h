@@ -1,4 +1,4 @@
-// One battle of the demo, with its hosts, its voters and a viewer who keeps switching.
+// One battle of the demo and its rematch, with its hosts, its voters and a viewer who keeps switching.
 #pragma once
 
 #include "demo/crowd.h"
@@ -17,23 +17,27 @@ class DemoBattle {
 
   // Runs until the viewer has had this much of the picture.
   void play_for(Duration picture);
+  // Runs to the result and prints it, as `finish` does, and then until the viewer has followed to a rematch.
+  void rematch(bool others_vote);
   // Runs to the end and prints the result. Throws unless the run was whole and the final tally holds exactly
   // the acknowledged votes, or at least those if `others_vote`.
   void finish(bool others_vote);
 
  private:
+  void bring_people();
   void switch_layout(Time now);
   void wait_for(const std::function<bool()>& done, Duration limit);
   void check_result(bool others_vote);
 
   Gateway& gateway_;
   Screen& screen_;
-  std::string platform_key_;
+  Keys keys_;
   BattleSpec spec_;
   BattleId id_;
   std::string viewer_token_;
   std::deque<Feeder> feeders_;
-  Crowd crowd_;
+  // One for each battle.
+  std::deque<Crowd> crowds_;
   Watcher watcher_;
   client::Alarm tap_alarm_;
   size_t taps_ = 0;

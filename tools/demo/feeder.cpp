@@ -4,12 +4,13 @@
 
 #include "common/media/feed_size.h"
 #include "common/media/h264/test_picture.h"
+#include "common/media/sound/test_sound.h"
 #include "common/media/synthetic/frames.h"
 
 namespace duelcast::tools {
 
 Feeder::Feeder(Gateway& gateway, const BattleId& battle, const std::string& token,
-               std::unique_ptr<VideoFile> video)
+               std::shared_ptr<VideoFile> video)
     : video_(std::move(video)),
       socket_(gateway.network(), "/v1/feed", token),
       host_(socket_, gateway.find_edges(battle, token), random_number(), *this),
@@ -19,7 +20,10 @@ Feeder::Feeder(Gateway& gateway, const BattleId& battle, const std::string& toke
 }
 
 Feeder::~Feeder() {
-  if (video_) video_->interrupt();
+  if (!video_ || !next_.valid()) return;
+  video_->set_interrupted(true);
+  next_.wait();
+  video_->set_interrupted(false);
 }
 
 void Feeder::on_feed_started(Time now, const protocol::FeedStarted& feed) {
@@ -52,13 +56,19 @@ void Feeder::on_stopped(Time /*now*/, const Error& error) {
   alarm_.set(kNever);
 }
 
-void Feeder::prepare_next() {
+void Feeder::start_making() {
   next_ = std::async(std::launch::async,
                      [this, index = index_, size = size_] { return make_chunk(index, size); });
+}
+
+// A live stream's chunk would only grow old if it were made early.
+void Feeder::prepare_next() {
+  if (!video_ || !video_->live()) start_making();
   alarm_.set(start_ + feed_->media.segment() * static_cast<int64_t>(index_));
 }
 
 void Feeder::send_due(Time now) {
+  if (!next_.valid()) start_making();
   if (next_.wait_for(0s) != std::future_status::ready) return alarm_.set(now + 5ms);
   host_.send_chunk(next_.get());
   // A host that has fallen behind goes on from now. Catching up would only flood the battle's queue.
@@ -73,12 +83,15 @@ Bytes Feeder::make_chunk(Index index, protocol::FeedSize size) {
   if (media.codec == CodecKind::synthetic) {
     return synthetic::make_chunk(media, feed_->host, first, media.frames_in(index), random_number()).chunk;
   }
-  if (video_) return chunk_within(media, size, video_->clip(media, index));
+  if (video_) {
+    VideoFile::Take take = video_->take(media, index);
+    return chunk_within(media, size, std::move(take.pictures), take.sound);
+  }
   h264::Clip clip;
   for (size_t k = 0; k < media.frames_in(index); ++k) {
     clip.push_back(h264::test_picture(360, 640, feed_->host, first + k));
   }
-  return chunk_within(media, size, std::move(clip));
+  return chunk_within(media, size, std::move(clip), sound::test_sound(media, feed_->host, index));
 }
 
 }  // namespace duelcast::tools

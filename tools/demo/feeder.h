@@ -12,9 +12,9 @@ namespace duelcast::tools {
 
 class Feeder final : client::HostListener {
  public:
-  // Without a video it sends synthetic frames or the test picture, as the battle's codec asks.
+  // Without a video it sends synthetic frames or the test picture and its tune, as the battle's codec asks.
   Feeder(Gateway& gateway, const BattleId& battle, const std::string& token,
-         std::unique_ptr<VideoFile> video = {});
+         std::shared_ptr<VideoFile> video = {});
   ~Feeder() override;
 
   const std::optional<protocol::FeedStarted>& feed() const { return feed_; }
@@ -30,10 +30,11 @@ class Feeder final : client::HostListener {
   void on_stopped(Time now, const Error& error) override;
 
   void prepare_next();
+  void start_making();
   void send_due(Time now);
   Bytes make_chunk(Index index, protocol::FeedSize size);
 
-  std::unique_ptr<VideoFile> video_;
+  std::shared_ptr<VideoFile> video_;
   client::WebSocket socket_;
   client::Host host_;
   client::Alarm alarm_;

@@ -44,7 +44,8 @@ int matrix_of(const AVFrame& frame) {
 
 }  // namespace
 
-FrameFitter::FrameFitter(AVFormatContext& format, AVStream& stream, AVFrame& first) {
+FrameFitter::FrameFitter(AVFormatContext& format, AVStream& stream, AVFrame& first)
+    : first_pixel_(first.sample_aspect_ratio) {
   const AVFrameSideData* of_frame = av_frame_get_side_data(&first, AV_FRAME_DATA_DISPLAYMATRIX);
   const uint8_t* side_data =
       of_frame ? of_frame->data : av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr);
@@ -54,14 +55,17 @@ FrameFitter::FrameFitter(AVFormatContext& format, AVStream& stream, AVFrame& fir
     degrees_ = static_cast<int>(std::lround(std::atan2(-1.0 * matrix[3], matrix[4]) * 2 / M_PI) + 4) % 4 * 90;
   }
   const AVRational pixel = av_guess_sample_aspect_ratio(&format, &stream, &first);
-  const double width = first.width * (pixel.num > 0 ? av_q2d(pixel) : 1);
-  const double height = first.height;
-  const double scale = std::min({1.0, 1280 / std::max(width, height), 720 / std::min(width, height)});
-  width_ = std::max(16, h264::even(std::lround(width * scale)));
-  height_ = std::max(16, h264::even(std::lround(height * scale)));
+  if (pixel.num > 0) pixel_shape_ = av_q2d(pixel);
 }
 
 Picture FrameFitter::fit(const AVFrame& frame) {
+  const AVRational pixel = frame.sample_aspect_ratio;
+  const double width =
+      frame.width * (pixel.num > 0 && av_cmp_q(pixel, first_pixel_) != 0 ? av_q2d(pixel) : pixel_shape_);
+  const double height = frame.height;
+  const double shrink = std::min({1.0, 1280 / std::max(width, height), 720 / std::min(width, height)});
+  width_ = std::max(16, h264::even(std::lround(width * shrink)));
+  height_ = std::max(16, h264::even(std::lround(height * shrink)));
   // swscale writes whole vectors, so the rows get room to spare.
   const int room = (width_ + 127) / 64 * 64;
   const Picture picture = Picture::allocate(room, height_).part({0, 0, width_, height_});
@@ -98,8 +102,8 @@ void FrameFitter::scale(const AVFrame& frame, AVPixelFormat output, std::array<u
                         std::array<int, 4> strides) {
   const int fields = frame.interlaced_frame != 0 && frame.height >= 4 ? 2 : 1;
   const int rows = fields == 2 ? h264::even(frame.height / 2) : frame.height;
-  prepare_scaler(
-      {frame.width, rows, frame.format, matrix_of(frame), frame.color_range == AVCOL_RANGE_JPEG, output});
+  prepare_scaler({frame.width, rows, frame.format, matrix_of(frame), frame.color_range == AVCOL_RANGE_JPEG,
+                  output, width_, height_});
   std::array<int, 4> steps;
   for (size_t i = 0; i < steps.size(); ++i) steps[i] = frame.linesize[i] * fields;
   av::check(sws_scale(scaler_.get(), frame.data, steps.data(), 0, rows, planes.data(), strides.data()),

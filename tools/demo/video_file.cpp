@@ -3,117 +3,121 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
-#include <utility>
 
 namespace duelcast::tools {
 namespace {
 
-using h264::Picture;
-
-// A longer step between two timestamps is a break in the clock. Formats such as MPEG-TS expect breaks.
-Duration longest_frame(const AVFormatContext& format) {
-  return (format.iformat->flags & AVFMT_TS_DISCONT) != 0 ? 10s : 60s;
-}
-
-Duration timestamp_of(const AVFrame& frame, const AVStream& stream) {
-  if (frame.best_effort_timestamp == AV_NOPTS_VALUE) return 0us;
-  return Duration(av_rescale_q(frame.best_effort_timestamp, stream.time_base, {1, 1'000'000}));
-}
+// A live stream keeps this much in hand, and a skip must gain as much again.
+constexpr Duration kInHand = 100ms;
+// Longer than the pauses of a source that comes in bursts, such as HLS.
+constexpr Duration kLongestBurst = 12s;
+constexpr size_t kSteadyTakes = 3;
 
 }  // namespace
 
-VideoFile::VideoFile(std::string path) : path_(std::move(path)) {
+VideoFile::VideoFile(std::string path, std::string key) : path_(std::move(path)), key_(std::move(key)) {
   // swscale would warn about every frame of some formats.
   av_log_set_level(AV_LOG_ERROR);
-  next_ = open();
-  after_next_ = decode_frame();
+  current_ = open();
+  live_ = current_->live();
+  if (live_) opener_ = std::jthread([this] { keep_opening(path_.find("listen") != std::string::npos); });
 }
 
-h264::Clip VideoFile::clip(const Media& media, Index index) {
-  h264::Clip clip;
-  for (uint64_t frame = media.first_frame(index); frame < media.first_frame(index + 1); ++frame) {
-    // In the middle of a frame's time, rounded timestamps cannot tip the choice.
-    clip.push_back(at(from_seconds((frame + 0.5) / media.fps)));
-    if (clip[0].bounds() != shown_.bounds()) std::ranges::fill(clip, shown_);
-  }
-  return clip;
+std::shared_ptr<Opening> VideoFile::open() {
+  return std::make_shared<Opening>(path_, key_, closing_, interrupted_);
 }
 
-Picture VideoFile::at(Duration time) {
-  Frame due;
-  while (next_time_ <= time) {
-    due = std::move(next_);
-    read_ahead(due.timestamp);
-  }
-  if (due.decoded) shown_ = due.fitter->fit(*due.decoded);
-  return shown_;
-}
-
-VideoFile::Frame VideoFile::open() {
-  // A listener's port must be free before it is taken again.
-  format_.reset();
-  AVFormatContext* format = av::own(avformat_alloc_context()).release();
-  format->interrupt_callback = {
-      [](void* flag) { return static_cast<std::atomic<bool>*>(flag)->load() ? 1 : 0; }, &interrupted_};
-  av::check(avformat_open_input(&format, path_.c_str(), nullptr, nullptr), "open " + path_);
-  format_.reset(format);
-  av::check(avformat_find_stream_info(format, nullptr), "read " + path_);
-  const AVCodec* codec = nullptr;
-  stream_ = format->streams[av::check(av_find_best_stream(format, AVMEDIA_TYPE_VIDEO, -1, -1, &codec, 0),
-                                      "find video in " + path_)];
-  decoder_ = av::own(avcodec_alloc_context3(codec));
-  av::check(avcodec_parameters_to_context(decoder_.get(), stream_->codecpar), "decode " + path_);
-  decoder_->thread_count = 0;
-  av::check(avcodec_open2(decoder_.get(), codec, nullptr), "decode " + path_);
-  Frame first = decode_frame();
-  if (!first.decoded) throw Refusal(Code::malformed, path_ + " has no picture that can be decoded");
-  first.fitter = fitter_ = std::make_shared<FrameFitter>(*format, *stream_, *first.decoded);
-  return first;
-}
-
-VideoFile::Frame VideoFile::reopen() {
-  for (bool told = false;; told = true) {
+// FFmpeg's listeners take one sender each, so another listens while the last one's sender is read.
+void VideoFile::keep_opening(bool listens) {
+  for (bool told = false; !closing_; std::this_thread::sleep_for(told ? 200ms : 20ms)) {
+    if (const std::scoped_lock lock(mutex_); !listens && (current_ || waiting_)) continue;
     try {
-      return open();
+      std::shared_ptr<Opening> opening = open();
+      const std::scoped_lock lock(mutex_);
+      if (current_) current_->packets().end();
+      std::swap(waiting_, opening);
+      told = false;
     } catch (const Refusal& refusal) {
-      if (interrupted_ || path_.find("://") == std::string::npos) throw;
-      if (!told) spdlog::warn("waiting for the next sender: {}", refusal.what());
-      std::this_thread::sleep_for(200ms);
+      if (!std::exchange(told, true) && !closing_)
+        spdlog::warn("waiting for the next sender: {}", refusal.what());
     }
   }
 }
 
-// Damaged packets are skipped, as a player would.
-VideoFile::Frame VideoFile::decode_frame() {
-  auto frame = av::own(av_frame_alloc());
-  const auto packet = av::own(av_packet_alloc());
-  while (true) {
-    const int result = avcodec_receive_frame(decoder_.get(), frame.get());
-    if (result == 0) {
-      const Duration timestamp = timestamp_of(*frame, *stream_);
-      return {std::move(frame), timestamp, fitter_};
-    }
-    if (result == AVERROR_EOF) return {};
-    if (av_read_frame(format_.get(), packet.get()) < 0) {
-      if (avcodec_send_packet(decoder_.get(), nullptr) == AVERROR_EOF) return {};
-    } else if (packet->stream_index == stream_->index) {
-      avcodec_send_packet(decoder_.get(), packet.get());
-    }
-    av_packet_unref(packet.get());
+void VideoFile::go_to_next_opening() {
+  backlogs_.clear();
+  if (!live_) return void(current_ = open());
+  for (std::unique_lock lock(mutex_); !(current_ = std::exchange(waiting_, nullptr)); lock.lock()) {
+    lock.unlock();
+    if (interrupted_) throw WaitInterrupted();
+    std::this_thread::sleep_for(20ms);
   }
 }
 
-void VideoFile::read_ahead(Duration last_timestamp) {
-  const bool repeats = !after_next_.decoded;
-  next_ = repeats ? reopen() : std::move(after_next_);
-  after_next_ = decode_frame();
-  const AVRational rate = av_guess_frame_rate(format_.get(), stream_, nullptr);
-  Duration step = rate.num > 0 ? std::max<Duration>(1ms, from_seconds(av_q2d(av_inv_q(rate)))) : 40ms;
-  const Duration since_last = next_.timestamp - last_timestamp;
-  const bool in_line = !after_next_.decoded || after_next_.timestamp >= next_.timestamp;
-  if (!repeats && in_line && since_last > 0us && since_last < longest_frame(*format_)) step = since_last;
-  next_time_ += step;
+void VideoFile::read_until(Duration time) {
+  while (read_ <= time) {
+    Opening::Frame frame = current_ ? current_->next(sound_) : Opening::Frame();
+    if (frame.decoded) {
+      const Duration start = std::exchange(read_, read_ + frame.length);
+      frames_.push_back({start, std::move(frame)});
+      continue;
+    }
+    go_to_next_opening();
+    if (!live_) continue;
+    // What the last sender left is old by now.
+    frames_.clear();
+    sound_.assign(sound::kLeadIn, 0);
+    time -= std::exchange(time_, read_) - read_;
+  }
+}
+
+void VideoFile::pass(Duration time) {
+  while (frames_.size() > 1 && frames_[1].time <= time) frames_.pop_front();
+}
+
+// A backlog that does not shrink from take to take is never made up. One that does is a burst being played,
+// and only what outlasts the longest burst is spare.
+Duration VideoFile::lasting_backlog(Duration period) {
+  if (!current_) return 0us;
+  backlogs_.push_front(current_->packets().backlog());
+  const auto longest = static_cast<size_t>(kLongestBurst / period);
+  backlogs_.resize(std::min(backlogs_.size(), longest));
+  bool steady = backlogs_.size() >= kSteadyTakes;
+  for (size_t at = 1; steady && at < kSteadyTakes; ++at)
+    steady = backlogs_[at - 1] > backlogs_[at] - period / 2;
+  if (!steady && backlogs_.size() < longest) return 0us;
+  const Duration spare =
+      *std::min_element(backlogs_.begin(), backlogs_.begin() + (steady ? kSteadyTakes : longest)) - kInHand;
+  if (spare < kInHand) return 0us;
+  backlogs_.clear();
+  return spare;
+}
+
+VideoFile::Take VideoFile::take(const Media& media, Index index) {
+  // In steps, so that few frames are held.
+  for (Duration skip = live_ ? lasting_backlog(media.segment()) : 0us; skip > 0us; skip -= kInHand) {
+    time_ += std::min(skip, kInHand);
+    read_until(time_);
+    pass(time_);
+  }
+  read_until(time_ + media.segment() + 1ms * (sound::kLeadOut / sound::kSamplesPerMs));
+
+  Take take;
+  const auto count = static_cast<int64_t>(media.frames_in(index));
+  for (int64_t k = 0; k < count; ++k) {
+    // In the middle of a frame's time, rounded timestamps cannot tip the choice.
+    pass(time_ + media.segment() * (2 * k + 1) / (2 * count));
+    if (Opening::Frame& due = frames_.front().frame; due.decoded)
+      shown_ = due.fitter->fit(*std::exchange(due.decoded, nullptr));
+    take.pictures.push_back(shown_);
+    if (take.pictures[0].bounds() != shown_.bounds()) std::ranges::fill(take.pictures, shown_);
+  }
+  const int64_t needed = samples_in(read_) - samples_in(time_) + sound::kLeadIn;
+  sound_.erase(sound_.begin(), sound_.end() - std::min(needed, std::ssize(sound_)));
+  take.sound = sound_;
+  take.sound.resize(sound::span_size(media));
+  time_ += media.segment();
+  return take;
 }
 
 }  // namespace duelcast::tools

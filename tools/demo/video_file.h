@@ -1,52 +1,68 @@
-// Any video that FFmpeg's libraries read, as pictures that a host may send.
+// Any video that FFmpeg's libraries read, as pictures and sound that a host may send.
 #pragma once
 
-#include <atomic>
-
-#include "contracts/model/media.h"
-#include "demo/frame_fitter.h"
+#include "demo/opening.h"
 
 namespace duelcast::tools {
 
 class VideoFile {
  public:
-  // Throws Refusal if it holds no video.
-  explicit VideoFile(std::string path);
-
-  // The pictures of chunk `index`, which must not go backwards, at the battle's frame rate and all of one
-  // size. A file repeats. At the end of a stream from the network, it waits for the next.
-  h264::Clip clip(const Media& media, Index index);
-  // From any thread. A call of `clip` that waits for the network throws Refusal.
-  void interrupt() { interrupted_ = true; }
-
- private:
-  struct Frame {
-    av::Ptr<AVFrame> decoded;
-    Duration timestamp = 0us;
-    // One for each opening, since the next sender may have another shape.
-    std::shared_ptr<FrameFitter> fitter;
+  struct Take {
+    // At the battle's frame rate, and all of one size.
+    h264::Clip pictures;
+    // A span.
+    sound::Samples sound;
   };
 
-  h264::Picture at(Duration time);
-  // Both give the first frame.
-  Frame open();
-  Frame reopen();
-  // With nothing decoded at the end of the file.
-  Frame decode_frame();
-  void read_ahead(Duration last_timestamp);
+  // Throws Refusal if it holds no video. An address that listens waits for its first sender, and later the
+  // newest sender wins. `key` is an SRT passphrase.
+  explicit VideoFile(std::string path, std::string key = {});
+  VideoFile(const VideoFile&) = delete;
+  VideoFile& operator=(const VideoFile&) = delete;
+  ~VideoFile() { closing_ = true; }
+
+  bool live() const { return live_; }
+  // The next segment duration, with the frames of chunk `index`. A file repeats. A live stream waits for its
+  // sender or for the next one, and skips a backlog that stays.
+  Take take(const Media& media, Index index);
+  // From any thread. While it is set, a `take` that waits for a sender throws WaitInterrupted.
+  void set_interrupted(bool interrupted) { interrupted_ = interrupted; }
+
+ private:
+  struct Due {
+    Duration time;
+    Opening::Frame frame;
+  };
+
+  std::shared_ptr<Opening> open();
+  void keep_opening(bool listens);
+  void go_to_next_opening();
+  void read_until(Duration time);
+  // Forgets the frames that are over by then.
+  void pass(Duration time);
+  Duration lasting_backlog(Duration period);
 
   std::string path_;
+  std::string key_;
+  std::atomic<bool> closing_ = false;
   std::atomic<bool> interrupted_ = false;
-  av::Ptr<AVFormatContext> format_;
-  AVStream* stream_ = nullptr;
-  av::Ptr<AVCodecContext> decoder_;
-  std::shared_ptr<FrameFitter> fitter_;
+  bool live_ = false;
 
-  Frame next_;
-  // It shows whether the timestamp of `next_` is out of line.
-  Frame after_next_;
-  Duration next_time_ = 0us;
+  // The start of the next take, and the end of what has been read.
+  Duration time_ = 0us;
+  Duration read_ = 0us;
+  std::deque<Due> frames_;
   h264::Picture shown_;
+  // It ends at `read_`.
+  sound::Samples sound_ = sound::Samples(sound::kLeadIn);
+  // At the last takes, the newest first.
+  std::deque<Duration> backlogs_;
+
+  // For the two openings, which the opener's thread also sees.
+  std::mutex mutex_;
+  std::shared_ptr<Opening> current_;
+  std::shared_ptr<Opening> waiting_;
+  std::jthread opener_;
 };
 
 }  // namespace duelcast::tools

@@ -63,7 +63,7 @@ std::vector<std::string> draw_tiles(const View& view, int columns, int rows) {
   std::vector<std::map<int, std::string>> pieces(rows);
   const auto placed = h264::place_tiles(view.layout, view.header);
   for (size_t i = 0; i < placed.size(); ++i) {
-    const auto& [seat, picture, strip, shared] = placed[i];
+    const auto& [seat, picture, strip, shared, inset] = placed[i];
     const int first = row_at(picture.y);
     const int end = row_at(strip.y + strip.height);
     const int left = column_at(picture.x);
@@ -72,7 +72,9 @@ std::vector<std::string> draw_tiles(const View& view, int columns, int rows) {
       const std::string text = row == name_row       ? view.name_of(view.tiles[i].host)
                                : row == name_row + 1 ? state_of(view, view.tiles[i])
                                                      : "";
-      pieces[row][left] = coloured(seat, fitted(text, column_at(picture.x + picture.width) - left, true));
+      const bool beside_inset = placed.back().inset && row >= row_at(placed.back().picture.y);
+      const h264::Rect& span = beside_inset ? strip : picture;
+      pieces[row][left] = coloured(seat, fitted(text, column_at(span.x + span.width) - left, true));
     }
   }
   std::vector<std::string> lines(rows);

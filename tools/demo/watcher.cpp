@@ -18,7 +18,10 @@ Watcher::Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, const
       token_(token),
       footer_(std::move(footer)),
       socket_(gateway.network(), "/v1/watch", token),
-      viewer_(socket_, gateway.find_edges(battle, token), random_number(), *this) {
+      viewer_(socket_, gateway.find_edges(battle, token), random_number(), *this),
+      join_alarm_(gateway.network(), [this](Time now) {
+        viewer_.join(now, *next_, {protocol::kOwnRoomFocus, view_.layout.size}, {now});
+      }) {
   take_names(gateway.call({.target = battle_path(battle), .bearer = token}));
   socket_.drive(viewer_);
   const Time now = client::steady_now();
@@ -39,7 +42,10 @@ void Watcher::vote_for(Seat seat) {
   socket_.review_deadline();
 }
 
-void Watcher::on_joined(Time /*now*/, Layout /*layout*/, const Media& media) { view_.media = media; }
+void Watcher::on_joined(Time /*now*/, Layout /*layout*/, const Media& media) {
+  view_.media = media;
+  next_.reset();
+}
 
 void Watcher::on_segment(Time /*now*/, const client::Arrival& arrival) {
   const auto segment = wire::decode<Segment>(arrival.bytes.substr(1));
@@ -94,6 +100,7 @@ void Watcher::show() {
 
 void Watcher::on_run_ended(Time now, Code code, std::optional<BattleId> next) {
   screen_.keep_drawing();
+  if (next_ && code == Code::unknown_battle) return join_alarm_.set(now + 500ms);
   if (!next) {
     end_ = {code, fmt::format("the run is over: {}", name_of(code))};
     return;
@@ -102,6 +109,7 @@ void Watcher::on_run_ended(Time now, Code code, std::optional<BattleId> next) {
   next_index_.reset();
   names_version_ = 0;
   view_.names.clear();
+  next_ = next;
   viewer_.join(now, *next, {protocol::kOwnRoomFocus, viewer_.layout().size}, {now});
 }
 

@@ -54,6 +54,9 @@ class Watcher final : client::ViewerListener {
   std::string footer_;
   client::WebSocket socket_;
   client::Viewer viewer_;
+  // A next battle that has not been joined yet. It may be named before it is created.
+  std::optional<BattleId> next_;
+  client::Alarm join_alarm_;
   View view_;
   // The battle's version when the names were last asked for.
   uint64_t names_version_ = 0;

@@ -59,6 +59,8 @@ BattleSpec Platform::spec(BattleNumber battle) const {
   const Duration segment = scenario_.media.segment();
   BattleSpec spec{.media = scenario_.media};
   spec.voting_ms = std::max<int64_t>(1, (voting + segment - 1us) / segment) * scenario_.media.segment_ms;
+  // A scenario's `end` moves the audience at once.
+  if (!planned.timed) spec.result_ms = 0;
   for (HostNumber host = 0; host < planned.hosts; ++host) {
     spec.hosts.push_back({host_id(host), fmt::format("Host {}", host), room(planned.rank, host)});
   }

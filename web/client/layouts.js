@@ -63,13 +63,14 @@ function grid(area, count, landscape) {
  */
 function focused(area, big, small, landscape) {
   if (small === 0) return split(area, "x", big);
+  if (big === 1 && small === 1 && !landscape) return [area, split(split(area, "y", 3)[2], "x", 3)[2]];
   const quarter = split(area, landscape ? "x" : "y", 4)[3];
   const rest = landscape ? { ...area, width: area.width * 0.75 } : { ...area, height: area.height * 0.75 };
   return [...split(rest, "x", big), ...split(quarter, landscape ? "y" : "x", small)];
 }
 
 /**
- * The tiles of a segment's picture, the big ones first. A bridge has none.
+ * The tiles of a segment's picture, the big ones first. A later one may lie over an earlier one. A bridge has none.
  * @param {Segment} segment
  * @returns {(Rect & {seat: number, big: boolean})[]}
  */

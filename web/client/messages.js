@@ -1,10 +1,11 @@
-// A viewer's WebSocket messages, as docs/protocol.md defines them.
+// A viewer's and a host's WebSocket messages, as docs/protocol.md defines them.
 import { BRIDGE } from "./layouts.js";
-import { id, Reader, u16, varint } from "./wire.js";
+import { id, joined, Reader, u16, u32, varint } from "./wire.js";
 
 /**
  * @typedef {{focus: number, size: number}} Layout
- * @typedef {{codec: "synthetic" | "h264" | "unknown", segmentMs: number}} Media
+ * @typedef {{codec: "synthetic" | "h264" | "unknown", segmentMs: number, fps: number, topBitsPerS: number}} Media
+ * @typedef {{frames: Uint8Array[], packets: Uint8Array[], start: number}} Chunk H.264 and Opus.
  * @typedef {object} Segment
  * @property {Layout} layout
  * @property {boolean} bridge It stands in for a picture that came too late. A player passes over it.
@@ -20,6 +21,7 @@ import { id, Reader, u16, varint } from "./wire.js";
  * @property {(number | null)[]} seating Each seat's host number.
  * @property {number[]} counts Points by host number.
  * @property {Uint8Array<ArrayBuffer> | undefined} video
+ * @property {Uint8Array<ArrayBuffer> | undefined} sound The same in every layout. A bridge has none.
  */
 
 export const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
@@ -88,6 +90,20 @@ export function* encodeVotes(votes, doubled) {
   }
 }
 
+/** @param {string} battle */
+export const encodeStartFeed = (battle) => Uint8Array.of(32, ...id(battle));
+
+/**
+ * @param {number} number
+ * @param {Chunk} chunk
+ */
+export function encodeChunk(number, { frames, packets, start }) {
+  const sized = (/** @type {Uint8Array} */ bytes) => joined([varint(bytes.length), bytes]);
+  const list = (/** @type {Uint8Array[]} */ items) => joined([varint(items.length), ...items.map(sized)]);
+  const tracks = joined([[2, 0], sized(list(frames)), [1], sized(joined([varint(start), list(packets)]))]);
+  return joined([[33], u32(number), sized(tracks)]);
+}
+
 /**
  * @param {Reader} reader
  * @returns {Segment}
@@ -110,13 +126,14 @@ function readSegment(reader) {
     stale: !!(flags & 1),
     lost: !!(flags & 4),
     clockStopped: !!(flags & 8),
-    inexact: !!(flags & 16),
+    inexact: !!(flags & (16 | 32)),
     cutMs,
     countdown,
     version,
     seating,
     counts,
     video,
+    sound: tracks.find((track) => track.kind === 1)?.data,
   };
 }
 
@@ -130,7 +147,9 @@ const readLayout = (reader) => ({ focus: reader.uint(1), size: reader.uint(1) })
 function readMedia(reader) {
   const codec = CODECS[reader.uint(1)] ?? "unknown";
   reader.uint(2);
-  return { codec, segmentMs: reader.uint(2) };
+  const [segmentMs, fps] = [reader.uint(2), reader.uint(1)];
+  reader.take(12);
+  return { codec, segmentMs, fps, topBitsPerS: reader.uint(4) };
 }
 
 /** @param {ArrayBuffer} message */
@@ -181,6 +200,22 @@ function read(reader) {
       return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
     case 31:
       return /** @type {const} */ ({ type: "tokenAnswer", code: code() });
+    case 34:
+      return /** @type {const} */ ({ type: "feedStarted", host: reader.uint(1), media: readMedia(reader) });
+    case 35:
+      return /** @type {const} */ ({
+        type: "chunkAnswer",
+        number: reader.uint(4),
+        code: code(),
+        message: reader.text(),
+      });
+    case 36:
+      return /** @type {const} */ ({
+        type: "feedSize",
+        shortSide: reader.uint(2),
+        longSide: reader.uint(2),
+        bitsPerS: reader.uint(4),
+      });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

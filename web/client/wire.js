@@ -77,6 +77,20 @@ export const id = (hex) => (hex.replaceAll("-", "").match(/../g) ?? []).map((pai
 /** @param {number} value */
 export const u16 = (value) => [value & 255, (value >> 8) & 255];
 
+/** @param {number} value */
+export const u32 = (value) => [...u16(value), ...u16(value >> 16)];
+
+/** @param {ArrayLike<number>[]} parts */
+export function joined(parts) {
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    whole.set(part, offset);
+    offset += part.length;
+  }
+  return whole;
+}
+
 /**
  * @param {number} value
  * @returns {number[]}

@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kMaxIdBytes = 128;
 constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kMaxReferenceBytes = 256;
+constexpr size_t kMaxRooms = 256;
+constexpr size_t kMaxFormerNames = 64;
+// Longer than any cut is kept.
+constexpr Duration kFormerNamesKept = 900s;
 constexpr uint32_t kMaxVotingMs = 24 * 3'600'000;
 constexpr uint32_t kMaxResultMs = 3'600'000;
 
@@ -47,6 +51,11 @@ void check_spec(const BattleSpec& spec) {
       require(earlier.id != host.id, Code::malformed, "two hosts have the id '", host.id, "'");
       check_rooms_differ(earlier, host, Code::malformed);
     }
+  }
+  require(spec.rooms.size() <= kMaxRooms, Code::malformed, "rooms may name ", kMaxRooms, " at most");
+  for (const std::string& room : spec.rooms) {
+    require(!room.empty(), Code::malformed, "one of the rooms is empty");
+    check_length("a room", room, kMaxIdBytes);
   }
   check_length("the reference", spec.reference, kMaxReferenceBytes);
   require(spec.voting_ms > 0 && spec.voting_ms <= kMaxVotingMs, Code::malformed,
@@ -87,9 +96,9 @@ struct Amendment {
     const Host* known = find_host(battle, spec.id);
     if (known != nullptr) {
       require(!known->removed, Code::forbidden, "host '", spec.id, "' was removed from this battle");
-      // Names are in the pictures of kept cuts, which must not change.
-      require(known->spec == spec, Code::conflict, "host '", spec.id, "' has another name or room here");
-      if (known->seat) return false;
+      require(known->spec.room == spec.room && (command.renames || known->spec == spec), Code::conflict,
+              "host '", spec.id, "' has another room here");
+      if (known->seat) return rename(spec);
     }
     require_running();
     const Seat seat = seat_for(spec);
@@ -99,6 +108,7 @@ struct Amendment {
       battle.hosts.push_back({spec});
       if (battle.outcome != Outcome::lost) battle.points.emplace_back();
     }
+    rename(spec);
     host(spec.id).seat = seat;
     battle.seats_used |= 1U << seat;
     return true;
@@ -118,6 +128,14 @@ struct Amendment {
     if (target.blanked == command.blanked) return false;
     require_running();
     target.blanked = command.blanked;
+    return true;
+  }
+
+  bool operator()(const command::MuteHost& command) const {
+    Host& target = host(command.host);
+    if (target.muted == command.muted) return false;
+    require_running();
+    target.muted = command.muted;
     return true;
   }
 
@@ -147,6 +165,7 @@ struct Amendment {
     (*this)(command::Close{});
     battle.phase = Phase::ended;
     battle.taken_down = true;
+    battle.on_air = {};
     return true;
   }
 
@@ -156,6 +175,22 @@ struct Amendment {
     const Host* found = find_host(battle, id);
     require(found != nullptr, Code::unknown_host, "the battle has no host '", id.substr(0, kMaxIdBytes), "'");
     return battle.hosts[found - battle.hosts.data()];
+  }
+
+  bool rename(const HostSpec& spec) const {
+    Host& target = host(spec.id);
+    if (target.spec.name == spec.name) return false;
+    require_running();
+    const Index newest = battle.newest.value_or(0);
+    const auto number = static_cast<HostNumber>(&target - battle.hosts.data());
+    std::vector<FormerName>& former = battle.former_names;
+    std::erase_if(former, [&](const FormerName& old) {
+      return (newest - old.until) * battle.spec.media.segment() > kFormerNamesKept;
+    });
+    require(former.size() < kMaxFormerNames, Code::conflict, "a battle can change ", kMaxFormerNames,
+            " names in a quarter of an hour");
+    former.push_back({number, newest, std::exchange(target.spec.name, spec.name)});
+    return true;
   }
 
   Seat seat_for(const HostSpec& spec) const {

@@ -54,7 +54,7 @@ void Codec::check_chunk(const Media& media, HostNumber host, std::string_view ch
                                                chunk.size(), media.max_chunk_bytes()));
   }
   try {
-    check_video(media, host, video_track(chunk));
+    check_tracks(media, host, chunk);
   } catch (const Refusal& refusal) {
     throw Refusal(Code::bad_chunk, refusal.what());
   }

@@ -34,7 +34,7 @@ class Codec {
  private:
   // The checks that differ between codecs. Both throw Refusal.
   virtual void check_rungs(const Media& media) const = 0;
-  virtual void check_video(const Media& media, HostNumber host, std::string_view video) const = 0;
+  virtual void check_tracks(const Media& media, HostNumber host, std::string_view chunk) const = 0;
 };
 
 // Null if this build would not make the same bytes as that codec and version.

@@ -15,7 +15,7 @@ protocol::FeedSize feed_size_for(const Media& media, size_t rung) {
           media.rung_bits_per_s[std::min(rung + 1, kRungs - 1)]};
 }
 
-Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures) {
+Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures, const sound::Samples& sound) {
   constexpr int kShortestSide = 16;
   const int width = pictures.at(0).width();
   const int height = pictures[0].height();
@@ -32,7 +32,7 @@ Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures) {
   }
   media.rung_bits_per_s.back() =
       std::clamp(size.bits_per_s, media.rung_bits_per_s.front(), media.rung_bits_per_s.back());
-  return h264::make_chunk(media, pictures);
+  return h264::make_chunk(media, pictures, sound);
 }
 
 }  // namespace duelcast

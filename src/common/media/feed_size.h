@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/media/h264/picture.h"
+#include "common/media/sound/samples.h"
 #include "contracts/protocol/messages.h"
 
 namespace duelcast {
@@ -10,6 +11,7 @@ namespace duelcast {
 protocol::FeedSize feed_size_for(const Media& media, size_t rung = kRungs - 1);
 
 // An H.264 chunk of the pictures, scaled down if they are larger than the size.
-Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures);
+Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures,
+                   const sound::Samples& sound = {});
 
 }  // namespace duelcast

@@ -13,8 +13,10 @@ constexpr uint64_t kDoublings = 30;
 std::string result_text(const CutHeader& header, const std::function<std::string(HostNumber)>& name_of_host) {
   if (header.has(CutHeader::kLost)) return "No result: votes were lost";
   const auto best = std::ranges::max_element(header.counts);
-  if (best == header.counts.end() || std::ranges::count(header.counts, *best) > 1) return "Result: a tie";
-  return "Winner: " + name_of_host(best - header.counts.begin());
+  const std::string doubt = header.has(CutHeader::kInexact) ? "Votes missing. " : "";
+  if (best == header.counts.end() || std::ranges::count(header.counts, *best) > 1)
+    return doubt + "Result: a tie";
+  return doubt + "Winner: " + name_of_host(best - header.counts.begin());
 }
 
 }  // namespace
@@ -32,14 +34,58 @@ std::string points_text(uint64_t points) {
                        : fmt::format("{},{:03}", points_text(points / 1000), points % 1000);
 }
 
-std::string status_text(const Media& media, const CutHeader& header,
-                        const std::function<std::string(HostNumber)>& name_of_host) {
-  if (header.phase >= Phase::result) return result_text(header, name_of_host);
+uint64_t points_of_seat(const CutHeader& header, Seat seat) {
+  const HostNumber host = header.seating[seat];
+  return host < header.counts.size() ? header.counts[host] : 0;
+}
+
+std::string name_of(const Cut& cut, HostNumber host) {
+  const auto* seat = std::ranges::find(cut.header.seating, host);
+  return seat == cut.header.seating.end() ? "a host who left"
+                                          : cut.tiles[seat - cut.header.seating.begin()].name;
+}
+
+Lead lead_in(const Cut& cut) {
+  Lead lead;
+  if (cut.header.has(CutHeader::kLost)) return lead;
+  for (size_t host = 0; host < std::min(cut.header.counts.size(), kMaxHosts); ++host) {
+    if ((cut.removed >> host & 1U) != 0) continue;
+    const uint64_t points = cut.header.counts[host];
+    lead.second = std::max(lead.second, std::min(lead.first, points));
+    if (points > lead.first) lead = {host, points, lead.second};
+  }
+  if (lead.first == lead.second) lead.leader.reset();
+  return lead;
+}
+
+bool crowned(const CutHeader& header, const Lead& lead) {
+  return lead.leader && !header.has(CutHeader::kInexact);
+}
+
+std::string margin_text(const CutHeader& header, const Lead& lead) {
+  const bool over = header.phase >= Phase::result;
+  if (header.has(CutHeader::kLost)) return "Votes were lost";
+  if (!lead.leader && lead.first == 0 && !over) return "No votes yet";
+  if (!lead.leader) return (over ? "A tie at " : "Level at ") + points_text(lead.first);
+  const char* verb = !over ? "leads" : header.has(CutHeader::kInexact) ? "ahead" : "wins";
+  const uint64_t times = lead.second > 0 ? lead.first / lead.second : 0;
+  if (times >= 3) return fmt::format(" {} by {}×", verb, points_text(times));
+  return fmt::format(" {} by {}", verb, points_text(lead.first - lead.second));
+}
+
+std::string clock_text(const Media& media, const CutHeader& header) {
+  if (header.has(CutHeader::kLost)) return "No result";
+  if (header.phase >= Phase::result) return header.has(CutHeader::kInexact) ? "Votes missing" : "Final";
   const uint64_t seconds = (header.countdown * media.segment_ms + 999) / 1000;
   const std::string status =
       header.phase == Phase::voting ? fmt::format("{}:{:02}", seconds / 60, seconds % 60) : "Counting";
   if (header.has(CutHeader::kClockStopped)) return status + " (clock stopped)";
   return header.has(CutHeader::kStale) ? status + " (votes delayed)" : status;
+}
+
+std::string status_text(const Media& media, const CutHeader& header,
+                        const std::function<std::string(HostNumber)>& name_of_host) {
+  return header.phase >= Phase::result ? result_text(header, name_of_host) : clock_text(media, header);
 }
 
 }  // namespace duelcast

@@ -14,6 +14,25 @@ int bar_length(uint64_t points, int full);
 // 1234567 as "1,234,567".
 std::string points_text(uint64_t points);
 
+uint64_t points_of_seat(const CutHeader& header, Seat seat);
+std::string name_of(const Cut& cut, HostNumber host);
+
+// Among the hosts who were not removed, seated or not.
+struct Lead {
+  // None on a tie.
+  std::optional<HostNumber> leader;
+  uint64_t first = 0;
+  uint64_t second = 0;
+};
+Lead lead_in(const Cut& cut);
+// There is a leader, and no doubt about the result.
+bool crowned(const CutHeader& header, const Lead& lead);
+
+// The countdown or the counting notice with the stale mark, or the kind of result.
+std::string clock_text(const Media& media, const CutHeader& header);
+// What follows the leader's name, such as " leads by 2", or stands alone if there is no leader.
+std::string margin_text(const CutHeader& header, const Lead& lead);
+
 // The countdown, the counting notice or the result, with the stale mark.
 std::string status_text(const Media& media, const CutHeader& header,
                         const std::function<std::string(HostNumber)>& name_of_host);

@@ -22,13 +22,18 @@ size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header)
   return room - std::min(room, wire::encode(Segment::kType, layout, header).size());
 }
 
-std::string_view video_track(std::string_view tracks) {
+std::optional<std::string_view> find_track(std::string_view tracks, TrackKind wanted) {
   wire::Reader reader(tracks);
   for (auto left = reader.get<uint64_t>(); left > 0; --left) {
     const auto kind = reader.get<TrackKind>();
     const auto data = reader.get<std::string_view>();
-    if (kind == TrackKind::video) return data;
+    if (kind == wanted) return data;
   }
+  return std::nullopt;
+}
+
+std::string_view video_track(std::string_view tracks) {
+  if (const auto video = find_track(tracks, TrackKind::video)) return *video;
   throw Refusal(Code::malformed, "there is no video track");
 }
 

@@ -24,7 +24,9 @@ size_t segment_room(const Media& media, Layout layout);
 // What that leaves for the encoded list of tracks.
 size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header);
 
-// The first video track of an encoded list, without copying. Throws Refusal(malformed) if there is none.
+// The first such track of an encoded list, without copying.
+std::optional<std::string_view> find_track(std::string_view tracks, TrackKind wanted);
+// Throws Refusal(malformed) if there is none.
 std::string_view video_track(std::string_view tracks);
 // A chunk of one video track.
 Bytes video_chunk(std::string video);

@@ -13,9 +13,11 @@ struct Create {
   uint64_t request_hash = 0;
 };
 struct Read {};
-// Seats a new or returning host in the lowest free seat.
+// Seats a new or returning host in the lowest free seat, and gives a known one this name.
 struct SeatHost {
   HostSpec host;
+  // Before 0.4.0, another name was a conflict.
+  bool renames = true;
 };
 struct UnseatHost {
   std::string host;
@@ -26,8 +28,13 @@ struct BlankHost {
   std::string host;
   bool blanked = true;
 };
+struct MuteHost {
+  std::string host;
+  bool muted = true;
+};
 struct Close {};
-// Closes the battle, and ends it as soon as the picture has shown the result.
+// Closes the battle, and ends it as soon as the picture has shown the result. If another follows, and would
+// take the result off the screen, that shows for its full length first.
 struct End {
   std::optional<BattleId> next;
 };
@@ -38,6 +45,7 @@ struct NameNext {
   std::optional<BattleId> next;
 };
 
-using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext>;
+using Command =
+    std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext, MuteHost>;
 
 }  // namespace duelcast::command

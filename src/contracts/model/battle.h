@@ -31,6 +31,8 @@ struct BattleSpec {
   uint8_t sizes = 0xff;
   // The platform's own ID for the battle.
   std::string reference;
+  // Rooms whose viewers may watch and vote, though they have no host here.
+  std::vector<std::string> rooms;
 
   bool operator==(const BattleSpec&) const = default;
 };
@@ -42,6 +44,31 @@ struct Host {
   bool blanked = false;
   // Removed by a moderator: its token no longer connects, and it cannot be seated again.
   bool removed = false;
+  bool muted = false;
+};
+
+// What a host was called up to a cut, whose pictures must not change.
+struct FormerName {
+  HostNumber host = 0;
+  Index until = 0;
+  std::string name;
+};
+
+// `former` is in the order of time.
+inline const std::string& name_at(Index index, HostNumber host, const std::string& now,
+                                  const std::vector<FormerName>& former) {
+  const auto found = std::ranges::find_if(
+      former, [&](const FormerName& old) { return old.host == host && index <= old.until; });
+  return found != former.end() ? found->name : now;
+}
+
+// What the newest cut showed. All is zero once the battle has ended.
+struct OnAir {
+  // One bit for each seat that has a picture from its host.
+  uint8_t feeding = 0;
+  // In segments.
+  uint64_t countdown = 0;
+  bool clock_stopped = false;
 };
 
 struct Points {
@@ -85,7 +112,7 @@ enum class Ledger : uint8_t { pending = 0, stored = 1, missing = 2 };
 // Committed state only.
 struct Battle {
   BattleId id;
-  // Rises with every change, apart from `newest`, `ledger` and the running `points`.
+  // Rises with every change, apart from `newest`, `on_air`, `ledger` and the running `points`.
   uint64_t version = 0;
   // As created. `hosts` below is the roster now.
   BattleSpec spec;
@@ -110,6 +137,8 @@ struct Battle {
   // How long after the final the lanes keep its vote IDs, at least. 0 before 0.4.0.
   uint32_t keep_ids_ms = 0;
   Ledger ledger = Ledger::pending;
+  std::vector<FormerName> former_names;
+  OnAir on_air;
 };
 
 using BattlePtr = std::shared_ptr<const Battle>;

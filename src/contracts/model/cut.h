@@ -28,6 +28,8 @@ struct CutHeader {
   static constexpr uint8_t kLost = 4;
   // The battle cannot take votes, so its countdown stands still.
   static constexpr uint8_t kClockStopped = 8;
+  // Either says that the final may lack valid votes.
+  static constexpr uint8_t kInexact = 16 | 32;
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   bool operator==(const CutHeader&) const = default;
 };
@@ -37,6 +39,7 @@ struct Tile {
   std::string name;
   // As the host sent it, for a live or held tile. A held tile shows its last frame.
   Bytes chunk;
+  bool muted = false;
 };
 
 // Without its chunks, a cut is enough for a bridge.
@@ -48,6 +51,8 @@ struct Cut {
   // By seat.
   std::array<Tile, kSeats> tiles;
   Chunks chunks = Chunks::included;
+  // One bit for each host who cannot win, by its number.
+  uint64_t removed = 0;
 };
 
 using CutPtr = std::shared_ptr<const Cut>;

@@ -28,7 +28,7 @@ struct Grant {
     for (const Host& member : candidate.hosts) {
       if (!room.empty() && member.spec.room == room) return true;
     }
-    return false;
+    return std::ranges::count(candidate.spec.rooms, room) > 0;
   }
 };
 

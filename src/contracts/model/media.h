@@ -36,7 +36,7 @@ struct Media {
   bool operator==(const Media&) const = default;
 };
 
-enum class TrackKind : uint8_t { video = 0 };
+enum class TrackKind : uint8_t { video = 0, sound = 1 };
 
 // A chunk is an encoded list of tracks, and so is the body of a segment. Readers skip unknown kinds.
 struct Track {

@@ -100,6 +100,7 @@ void write_settings(const BattleSpec& spec, json::object& out) {
   out["result_s"] = from_thousandths(spec.result_ms);
   out["media"] = media_to_json(spec.media);
   out["focuses"] = list_bits(spec.focuses, kFocuses, focus_name);
+  out["rooms"] = json::array(spec.rooms.begin(), spec.rooms.end());
   out["sizes"] = list_bits(spec.sizes, kSizes, size_name);
 }
 
@@ -111,6 +112,9 @@ BattleSpec read_settings(const JsonReader& reader) {
   if (const auto media = reader.find("media")) spec.media = read_media(*media);
   if (const auto focuses = reader.find("focuses")) spec.focuses = read_bits(*focuses, kFocuses, parse_focus);
   if (const auto sizes = reader.find("sizes")) spec.sizes = read_bits(*sizes, kSizes, parse_size);
+  if (const auto rooms = reader.find("rooms")) {
+    for (const JsonReader& room : rooms->items(0, SIZE_MAX)) spec.rooms.emplace_back(room.text());
+  }
   return spec;
 }
 
@@ -122,6 +126,7 @@ json::array roster_to_json(const Battle& battle, bool with_points) {
     out["number"] = number;
     out["seat"] = or_null(host.seat);
     out["blanked"] = host.blanked;
+    out["muted"] = host.muted;
     out["removed"] = host.removed;
     if (with_points) {
       const Points points = number < battle.points.size() ? battle.points[number] : Points{};
@@ -132,6 +137,17 @@ json::array roster_to_json(const Battle& battle, bool with_points) {
     hosts.emplace_back(std::move(out));
   }
   return hosts;
+}
+
+// It changes without a new version, so an edge's copy would be old.
+void add_on_air(const Battle& battle, json::object& out) {
+  const bool voting = battle.phase == Phase::voting;
+  out["time_left_s"] = from_thousandths(voting ? battle.on_air.countdown * battle.spec.media.segment_ms : 0);
+  out["clock_stopped"] = voting && battle.on_air.clock_stopped;
+  for (size_t number = 0; number < battle.hosts.size(); ++number) {
+    const std::optional<Seat> seat = battle.hosts[number].seat;
+    out["hosts"].at(number).as_object()["feeding"] = seat && (battle.on_air.feeding >> *seat & 1U) != 0;
+  }
 }
 
 }  // namespace
@@ -158,7 +174,8 @@ json::object spec_to_json(const BattleSpec& spec) {
 
 BattleSpec spec_from_json(const json::value& json) {
   const JsonReader reader(json);
-  reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "next"});
+  reader.allow_only(
+      {"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "rooms", "next"});
   if (const auto media = reader.find("media")) {
     media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
   }
@@ -190,7 +207,12 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
       battle, battle.outcome == Outcome::pending ? for_platform : battle.outcome != Outcome::lost);
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
-  if (!for_platform) out.erase("reference");
+  if (for_platform) {
+    add_on_air(battle, out);
+  } else {
+    out.erase("reference");
+    out.erase("rooms");
+  }
   out["grace_s"] = from_thousandths(deadline::kGrace / 1ms);
   return out;
 }

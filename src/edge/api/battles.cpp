@@ -82,6 +82,8 @@ void unseat(const Call& call) { run_plain(call, command::UnseatHost{host_id(call
 void remove(const Call& call) { run_plain(call, command::UnseatHost{host_id(call), true}); }
 void blank(const Call& call) { run_plain(call, command::BlankHost{host_id(call), true}); }
 void unblank(const Call& call) { run_plain(call, command::BlankHost{host_id(call), false}); }
+void mute(const Call& call) { run_plain(call, command::MuteHost{host_id(call), true}); }
+void unmute(const Call& call) { run_plain(call, command::MuteHost{host_id(call), false}); }
 void close(const Call& call) { run_plain(call, command::Close{}); }
 void take_down(const Call& call) { run_plain(call, command::TakeDown{}); }
 
@@ -115,6 +117,8 @@ std::span<const Route> battle_routes() {
       {verb::delete_, "/v1/battles/{battle}/hosts/{host}", kPlatform, unseat},
       {verb::post, "/v1/battles/{battle}/hosts/{host}/blank", kPlatform, blank},
       {verb::post, "/v1/battles/{battle}/hosts/{host}/unblank", kPlatform, unblank},
+      {verb::post, "/v1/battles/{battle}/hosts/{host}/mute", kPlatform, mute},
+      {verb::post, "/v1/battles/{battle}/hosts/{host}/unmute", kPlatform, unmute},
       {verb::post, "/v1/battles/{battle}/hosts/{host}/remove", kPlatform, remove},
       {verb::post, "/v1/battles/{battle}/close", kPlatform, close},
       {verb::post, "/v1/battles/{battle}/end", kPlatform, run_with_next<command::End>},

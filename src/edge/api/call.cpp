@@ -138,7 +138,8 @@ const std::vector<Route>& routes() {
 void dispatch(Call call) {
   const HttpRequest& request = call.request;
   if (request.method() == verb::options) return call.respond(preflight());
-  if (request.method() == verb::get && request.url.encoded_path().starts_with("/player")) {
+  if (request.method() == verb::get && (request.url.encoded_path().starts_with("/player") ||
+                                        request.url.encoded_path().starts_with("/host"))) {
     return call.respond(player_file(request));
   }
   const Route& route = find_route(call);

@@ -40,9 +40,9 @@ void with_rendition(const Call& call, Next next) {
 }
 
 // A player's own cache would add a second to the age that a shared one has already given it.
-HttpResponse media_playlist(const Battle& battle, const Playlist& playlist) {
+HttpResponse media_playlist(const Battle& battle, const Playlist& playlist, TrackKind kind) {
   return {.content_type = kPlaylistType,
-          .body = Bytes(playlist.text(battle)),
+          .body = Bytes(playlist.text(battle, kind)),
           .cache_control = "public, max-age=0, s-maxage=1"};
 }
 
@@ -57,8 +57,11 @@ void entry(const Call& call) {
         const h264::Rect bounds = h264::picture_bounds(layout.size);
         std::string text = fmt::format(
             "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n"
-            "#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"avc1.640020\",RESOLUTION={}x{},FRAME-RATE={}.000\n{}/{}/"
-            "live.m3u8\n",
+            "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"mix\",NAME=\"Hosts\",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="
+            "\"1\","
+            "URI=\"{4}/{5}/sound.m3u8\"\n"
+            "#EXT-X-STREAM-INF:BANDWIDTH={0},CODECS=\"avc1.640020,mp4a.40.2\",RESOLUTION={1}x{2},"
+            "FRAME-RATE={3}.000,AUDIO=\"mix\"\n{4}/{5}/live.m3u8\n",
             media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
             to_string(layout));
         respond({.content_type = kPlaylistType, .body = Bytes(std::move(text))});
@@ -66,12 +69,13 @@ void entry(const Call& call) {
       Battles::offering(layout));
 }
 
+template <TrackKind kKind>
 void playlist(const Call& call) {
   with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond](
                            const BattlePtr& battle, const Rendition& rendition) {
     const auto extend = [=, &playlists](Index newest, bool ended, Index kept_from) {
-      respond(
-          media_playlist(*battle, playlists.extend(rendition, battle->spec.media, newest, ended, kept_from)));
+      respond(media_playlist(
+          *battle, playlists.extend(rendition, battle->spec.media, newest, ended, kept_from), kKind));
     };
     if (battle->phase == Phase::ended && battle->newest) return extend(*battle->newest, true, 0);
     const auto reply = then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
@@ -80,9 +84,10 @@ void playlist(const Call& call) {
     });
     edge.fetch(rendition, std::nullopt, [=, &playlists](const Result<Edge::Fetched>& fetched) {
       // Players give up at an error, and wait while a playlist stands still.
-      const Playlist* last =
-          !fetched && is_transient(fetched.error().code) ? playlists.repeat(rendition) : nullptr;
-      if (last != nullptr) return respond(media_playlist(*battle, *last));
+      const Playlist* last = !fetched && is_transient(fetched.error().code)
+                                 ? playlists.repeat(rendition, battle->spec.media)
+                                 : nullptr;
+      if (last != nullptr) return respond(media_playlist(*battle, *last, kKind));
       reply(fetched);
     });
   });
@@ -96,14 +101,23 @@ void signed_init(const Call& call) {
   });
 }
 
+void signed_sound_init(const Call& call) {
+  with_rendition(call, [respond = call.respond](const BattlePtr& battle, const Rendition& /*rendition*/) {
+    respond({.content_type = "audio/mp4", .body = sound_init_segment(*battle), .cache_control = kImmutable});
+  });
+}
+
+template <TrackKind kKind>
 void fragment(const Call& call) {
   const Index index = parse_whole("the index", call.arguments[3], 0, kMaxIndex);
   const auto answer = [respond = call.respond](const Edge::Fetched& fetched) {
     for (const Track& track : wire::decode<Segment>(fetched.segment.slice(1)).tracks) {
-      if (track.kind != TrackKind::video) continue;
-      return respond({.content_type = "video/mp4", .body = track.data, .cache_control = kImmutable});
+      if (track.kind != kKind) continue;
+      return respond({.content_type = kKind == TrackKind::video ? "video/mp4" : "audio/mp4",
+                      .body = track.data,
+                      .cache_control = kImmutable});
     }
-    throw Refusal(Code::not_found, "the segment has no video");
+    throw Refusal(Code::not_found, "the segment has no such track");
   };
   with_rendition(call, [&edge = call.edge, index, reply = then<Edge::Fetched>(call.respond, answer)](
                            const BattlePtr& /*battle*/, const Rendition& rendition) {
@@ -115,10 +129,14 @@ void fragment(const Call& call) {
 
 std::span<const Route> hls_routes() {
   using boost::beast::http::verb;
+  using enum TrackKind;
   static constexpr auto kRoutes = std::to_array<Route>({
-      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/{index}.m4s", kPublic, fragment},
-      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/live.m3u8", kPublic, playlist},
+      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/{index}.m4s", kPublic, fragment<video>},
+      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/{index}.m4a", kPublic, fragment<sound>},
+      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/live.m3u8", kPublic, playlist<video>},
+      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/sound.m3u8", kPublic, playlist<sound>},
       {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/init.mp4", kPublic, signed_init},
+      {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/sound.mp4", kPublic, signed_sound_init},
       {verb::get, "/v1/battles/{battle}/hls/{layout}.m3u8", kAnyone, entry},
   });
   return kRoutes;

@@ -31,10 +31,11 @@ HttpResponse player_file(const HttpRequest& request) {
 #include "web_files.inc"
   };
   std::string path = request.path();
-  if (path == "/player") {
+  if (path == "/player" || path == "/host") {
     const std::string query = request.url.has_query() ? "?" + std::string(request.url.encoded_query()) : "";
-    return HttpResponse{.status = 302}.with_header("Location", "player/" + query);
+    return HttpResponse{.status = 302}.with_header("Location", path.substr(1) + "/" + query);
   }
+  if (path == "/host/") path = "/player/host.html";
   if (path.ends_with('/')) path += "index.html";
   const auto found = files.find(path);
   if (found == files.end()) throw Refusal(Code::not_found, "the player has no such file");

@@ -2,21 +2,38 @@
 
 #include <fmt/chrono.h>
 
-namespace duelcast::front {
+#include "common/media/sound/mix.h"
 
-std::string Playlist::text(const Battle& battle) const {
+namespace duelcast::front {
+namespace {
+
+// RFC 8216 wants three target durations in a live playlist, and a change within one and a half.
+constexpr Duration kShortestList = 3s;
+constexpr Duration kLongestStill = 1500ms;
+
+Index fewest_segments(const Media& media) {
+  return (kShortestList + media.segment() - 1us) / media.segment();
+}
+
+}  // namespace
+
+std::string Playlist::text(const Battle& battle, TrackKind kind) const {
+  const bool video = kind == TrackKind::video;
   const Media& media = battle.spec.media;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{}\n"
-      "#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-MAP:URI=\"init.mp4\"\n",
-      first);
+      "#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-MAP:URI=\"{}.mp4\"\n",
+      first, video ? "init" : "sound");
   for (Index index = first; index <= newest; ++index) {
     // By the timeline, so that an index has one date on every edge and in every layout.
     const WallMs date = battle.created_ms + index * media.segment_ms;
     text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n",
                         fmt::gmtime(static_cast<time_t>(date / 1000)), date % 1000);
     if (gaps.contains(index)) text += "#EXT-X-GAP\n";
-    text += fmt::format("#EXTINF:{:.3f},\n{}.m4s\n", to_seconds(media.segment()), index);
+    const int64_t frames = sound::first_frame(media, index + 1) - sound::first_frame(media, index);
+    text += video ? fmt::format("#EXTINF:{:.3f},\n{}.m4s\n", to_seconds(media.segment()), index)
+                  : fmt::format("#EXTINF:{:.5f},\n{}.m4a\n",
+                                1.0 * frames * sound::kFrameSamples / sound::kSampleRate, index);
   }
   if (ended) text += "#EXT-X-ENDLIST\n";
   return text;
@@ -29,12 +46,15 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Media& media
   entry->second.asked = node_.now();
   Playlist& playlist = entry->second.playlist;
   const Index unlisted = fresh ? 0 : playlist.newest + 1;
+  if (newest >= unlisted) entry->second.changed = node_.now();
   playlist.newest = std::max(playlist.newest, newest);
   playlist.ended = playlist.ended || ended;
   // HLS keeps a segment available for a playlist's length after it leaves the list, so that is half the
   // window.
-  const Index count = std::max<int64_t>(node_.settings().cut_window / 2 / media.segment() - 1, 1);
-  playlist.first = playlist.newest + 1 - std::min(count, playlist.newest + 1);
+  const Index count =
+      std::max<int64_t>(node_.settings().cut_window / 2 / media.segment() - 1, fewest_segments(media));
+  playlist.first = std::max(playlist.first, playlist.newest + 1 - std::min(count, playlist.newest + 1));
+  keep_moving(entry->second, media);
   playlist.gaps.erase(playlist.gaps.begin(), playlist.gaps.lower_bound(playlist.first));
   for (Index index = std::max(unlisted, playlist.first); index < std::min(kept_from, newest + 1); ++index) {
     playlist.gaps.insert(index);
@@ -42,12 +62,23 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Media& media
   return playlist;
 }
 
-const Playlist* Playlists::repeat(const Rendition& rendition) {
+const Playlist* Playlists::repeat(const Rendition& rendition, const Media& media) {
   forget_idle();
   const auto entry = entries_.find(rendition);
   if (entry == entries_.end()) return nullptr;
   entry->second.asked = node_.now();
+  keep_moving(entry->second, media);
   return &entry->second.playlist;
+}
+
+// Android's player gives up on a playlist that stands still for 3.5 target durations. While there is nothing
+// to add, this one loses its oldest segments, which are the first to go anyway.
+void Playlists::keep_moving(Entry& entry, const Media& media) {
+  Playlist& playlist = entry.playlist;
+  if (playlist.ended || node_.now() - entry.changed < kLongestStill) return;
+  if (playlist.newest + 1 - playlist.first <= fewest_segments(media)) return;
+  ++playlist.first;
+  entry.changed = node_.now();
 }
 
 void Playlists::forget_idle() {

@@ -14,7 +14,7 @@ struct Playlist {
   bool ended = false;
   std::set<Index> gaps;
 
-  std::string text(const Battle& battle) const;
+  std::string text(const Battle& battle, TrackKind kind) const;
 };
 
 // The playlists that this edge has given out. A player may rely on every line that it has seen, so each only
@@ -27,14 +27,16 @@ class Playlists {
   const Playlist& extend(const Rendition& rendition, const Media& media, Index newest, bool ended,
                          Index kept_from);
   // Null if nobody has asked for it lately.
-  const Playlist* repeat(const Rendition& rendition);
+  const Playlist* repeat(const Rendition& rendition, const Media& media);
 
  private:
   struct Entry {
     Playlist playlist;
     Time asked;
+    Time changed;
   };
 
+  void keep_moving(Entry& entry, const Media& media);
   void forget_idle();
 
   Node& node_;

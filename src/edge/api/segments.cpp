@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/media/codec.h"
+#include "common/media/h264/cmaf.h"
 
 namespace duelcast::front {
 namespace {
@@ -43,6 +44,14 @@ void init(const Call& call) {
   });
 }
 
+void sound_init(const Call& call) {
+  call.with_battle([respond = call.respond](const BattlePtr& battle) {
+    respond({.content_type = "audio/mp4",
+             .body = sound_init_segment(*battle),
+             .cache_control = kImmutableForCaller});
+  });
+}
+
 }  // namespace
 
 void require_h264(const Battle& battle) {
@@ -62,10 +71,17 @@ Bytes init_segment(const Battle& battle, Size size) {
   return init;
 }
 
+Bytes sound_init_segment(const Battle& battle) {
+  require_h264(battle);
+  static const Bytes init(h264::cmaf_sound_init());
+  return init;
+}
+
 std::span<const Route> segment_routes() {
   using boost::beast::http::verb;
   static constexpr auto kRoutes = std::to_array<Route>({
       {verb::get, "/v1/battles/{battle}/segments/{layout}/{index}", kAnyone, segment},
+      {verb::get, "/v1/battles/{battle}/sound.mp4", kAnyone, sound_init},
       {verb::get, "/v1/battles/{battle}/init/{size}.mp4", kAnyone, init},
   });
   return kRoutes;

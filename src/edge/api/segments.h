@@ -7,5 +7,6 @@ namespace duelcast::front {
 // Both throw Refusal(unsupported) for a battle of another codec.
 void require_h264(const Battle& battle);
 Bytes init_segment(const Battle& battle, Size size);
+Bytes sound_init_segment(const Battle& battle);
 
 }  // namespace duelcast::front

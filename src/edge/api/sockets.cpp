@@ -10,9 +10,10 @@ void upgrade(const Call& call, Pings pings, OpenSession open_session) {
 }
 
 void watch(const Call& call) {
+  Grant grant = call.claims->grant;
+  grant.only_watches |= call.claims->role == TokenRole::host;
   upgrade(call, Pings::no,
-          [&edge = call.edge, &limits = call.limits, &keys = call.keyring,
-           grant = call.claims->grant](Socket& socket) {
+          [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant](Socket& socket) {
             return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant, &keys));
           });
 }
@@ -36,7 +37,7 @@ void bulk(const Call& call) {
 std::span<const Route> socket_routes() {
   using boost::beast::http::verb;
   static constexpr auto kRoutes = std::to_array<Route>({
-      {verb::get, "/v1/watch", kViewer, watch},
+      {verb::get, "/v1/watch", kViewer | kHost, watch},
       {verb::get, "/v1/feed", kHost, feed},
       {verb::get, "/v1/votes", kPlatform, bulk},
   });

@@ -19,8 +19,8 @@ function decode(history: History, contents: Content[]) {
   const [{ battle, layout }] = contents;
   const init = history.all("init").find((each) => each.battle === battle && each.size === layout.size)?.data ?? "";
   const [width, height] = PORTRAITS[layout.size];
-  const panel = even(height / 6);
-  const filter = `crop=2:2:${width - 4}:${panel + even(((height - panel) * 3) / 4) - 8},scale=1:1:in_color_matrix=bt709`;
+  // The other host's inset takes the last third of the strip's row.
+  const filter = `crop=2:2:${even((width * 2) / 3) - 6}:${height - 8},scale=1:1:in_color_matrix=bt709`;
   const options =
     "-v error -threads 1 -filter_threads 1 -xerror -err_detect explode -f mp4 -i - -fps_mode passthrough -pix_fmt rgb24 -f rawvideo".split(
       " ",

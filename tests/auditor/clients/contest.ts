@@ -229,8 +229,9 @@ export class Contest {
   }
 
   async #fetchInits() {
-    for (const size of [0, 1]) {
-      const { data } = await this.session.request("GET", `battles/${this.battle}/init/portrait${size}.mp4`);
+    for (const size of [0, 1, "sound"] as const) {
+      const name = size === "sound" ? size : `init/portrait${size}`;
+      const { data } = await this.session.request("GET", `battles/${this.battle}/${name}.mp4`);
       this.session.record.add("init", { battle: this.battle, size, data: data.toString("base64") });
     }
   }

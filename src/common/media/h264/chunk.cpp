@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/wire.h"
 #include "common/media/h264/conversion.h"
 #include "common/media/h264/ffmpeg.h"
+#include "common/media/sound/host_track.h"
 #include "common/media/tracks.h"
 
 namespace duelcast::h264 {
@@ -27,10 +27,8 @@ void require(bool holds, const char* problem) {
   if (!holds) throw Refusal(Code::malformed, problem);
 }
 
-// A host's damage is reported to that host, and must not fill a node's log.
 av::Ptr<AVCodecContext> quiet_context() {
-  static std::once_flag silenced;
-  std::call_once(silenced, av_log_set_level, AV_LOG_FATAL);
+  av::silence_log();
   return av::own(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)));
 }
 
@@ -53,6 +51,9 @@ std::vector<std::string_view> units_of_type(std::string_view frame, int type) {
   return units;
 }
 
+// Its first macroblock is number 0.
+bool begins_picture(std::string_view slice) { return slice.size() > 1 && (slice[1] & 0x80) != 0; }
+
 // With a single SPS, the size that the first frame claims holds for them all.
 void check_units(const std::vector<std::string_view>& frames) {
   const auto first = units_of_type(frames[0], kSpsUnit);
@@ -62,8 +63,11 @@ void check_units(const std::vector<std::string_view>& frames) {
     require(
         frame.starts_with(kStartCode) || (frame.starts_with('\0') && frame.substr(1).starts_with(kStartCode)),
         "a frame must begin with a start code");
-    require(units_of_type(frame, kSliceUnit).size() + units_of_type(frame, kIdrUnit).size() <= kMaxSlices,
-            "a frame may have 16 slices at most");
+    auto slices = units_of_type(frame, kSliceUnit);
+    std::ranges::copy(units_of_type(frame, kIdrUnit), std::back_inserter(slices));
+    require(slices.size() <= kMaxSlices, "a frame may have 16 slices at most");
+    require(std::ranges::count_if(slices, begins_picture) == 1,
+            "each frame must hold one whole picture, with any headers before it");
     for (const std::string_view sps : units_of_type(frame, kSpsUnit)) {
       require(sps == first[0], "the SPS must not change within a chunk");
     }
@@ -139,14 +143,17 @@ Picture picture_of(av::Ptr<AVFrame> frame) {
 
 }  // namespace
 
-Bytes make_chunk(const Media& media, const Clip& pictures) {
+Bytes make_chunk(const Media& media, const Clip& pictures, const sound::Samples& sound) {
+  std::vector<Track> tracks(1);
+  if (!sound.empty()) tracks.push_back({TrackKind::sound, sound::make_host_track(sound)});
   Encoding encoding{pictures.at(0).width(), pictures[0].height(), media.fps, Packing::chunk};
   Bytes chunk;
   // A host's picture will be encoded a second time, so it starts fine.
   for (const int finest : {18, 38, 51}) {
     encoding.finest = finest;
-    chunk = video_chunk(wire::encode(encode(encoding, pictures.size(), media.segment_budget(kRungs - 1),
-                                            [&](size_t k) { return pictures[k]; })));
+    tracks[0].data = Bytes(wire::encode(encode(encoding, pictures.size(), media.segment_budget(kRungs - 1),
+                                               [&](size_t k) { return pictures[k]; })));
+    chunk = Bytes(wire::encode(tracks));
     if (chunk.size() <= media.max_chunk_bytes()) break;
   }
   return chunk;

@@ -2,12 +2,13 @@
 #pragma once
 
 #include "common/media/h264/encoder.h"
-#include "contracts/model/media.h"
+#include "common/media/sound/samples.h"
 
 namespace duelcast::h264 {
 
-// Pictures of one size, encoded as a chunk of about the top rung's bytes at most.
-Bytes make_chunk(const Media& media, const Clip& pictures);
+// Pictures of one size, encoded as a chunk of about the top rung's bytes at most. The sound is a span,
+// or empty.
+Bytes make_chunk(const Media& media, const Clip& pictures, const sound::Samples& sound = {});
 
 // In all its frames, by its headers. 0 if those are damaged.
 size_t pixels_in(std::string_view chunk);

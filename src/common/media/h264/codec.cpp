@@ -4,10 +4,12 @@
 
 #include "base/error.h"
 #include "common/media/h264/backdrop.h"
+#include "common/media/h264/bridge.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/cmaf.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/h264/tile_store.h"
+#include "common/media/sound/host_track.h"
 #include "common/media/tracks.h"
 
 namespace duelcast::h264 {
@@ -20,6 +22,8 @@ constexpr uint32_t kMinBitsPerS = 100'000;
 constexpr int kDecodedPixelsPerMicrosecond = 750;
 constexpr int kDecodedBytesPerMicrosecond = 16;
 constexpr Duration kBridgeCost = 6ms;
+// For each second of the mix. The hosts' sound is charged with their bytes.
+constexpr Duration kMixSoundCost = 6ms;
 constexpr int kMixedPixelsPerMicrosecond = 90;
 
 enum class Detail : uint8_t { moving, still, no_pictures, black };
@@ -71,12 +75,13 @@ class VideoScene final : public Scene {
       : cut_(std::move(cut)), frames_(cut_->media.frames_in(cut_->header.index)), store_(*cut_) {}
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
-    const size_t room = track_room(budget);
-    if (layout.is_bridge()) return {{TrackKind::video, Bytes(make_bridge(layout.size, room))}};
+    if (layout.is_bridge()) return {{TrackKind::video, Bytes(make_bridge(layout.size, track_room(budget)))}};
     store_.share_decoding();
+    std::call_once(sound_made_, [&] { sound_ = {TrackKind::sound, Bytes(cmaf_sound_fragment(*cut_))}; });
+    const size_t room = track_room(budget - std::min(budget, wire::encode(sound_).size()));
     for (const Step step : kLadder) {
       std::string fragment = make_fragment(layout, step, room);
-      if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}};
+      if (fragment.size() <= room) return {{TrackKind::video, Bytes(std::move(fragment))}, sound_};
     }
     invariant_broken("a black picture fits the lowest bitrate", std::source_location::current());
   }
@@ -106,9 +111,14 @@ class VideoScene final : public Scene {
     const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
     Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
     if (detail == Detail::black) canvas.fill(kBlack);
+    const Picture under_inset =
+        !tiles.empty() && tiles.back().inset ? canvas.part(tiles.back().picture).copy() : Picture();
     const auto draw_frame = [&](size_t k) {
-      if (detail == Detail::moving || (detail == Detail::still && k == 0)) {
-        for (const PlacedTile& tile : tiles) draw_picture(canvas.part(tile.picture), tile, k);
+      if (detail != Detail::moving && (detail != Detail::still || k > 0)) return canvas;
+      for (const PlacedTile& tile : tiles) {
+        if (tile.inset) canvas.part(tile.picture).copy_from(under_inset);
+        draw_picture(canvas, tile, k);
+        if (tile.inset) draw_border(canvas, tile);
       }
       return canvas;
     };
@@ -119,21 +129,34 @@ class VideoScene final : public Scene {
         encode(encoding, frames_, bytes - std::min(bytes, fragment_overhead(frames_)), draw_frame));
   }
 
-  void draw_picture(const Picture& target, const PlacedTile& tile, size_t k) {
-    const Clip& clip =
-        tile.shared ? store_.scaled(tile.seat, tile.picture) : store_.source_for(tile.seat, tile.picture);
+  void draw_picture(const Picture& canvas, const PlacedTile& tile, size_t k) {
+    const Clip& whole = store_.source_for(tile.seat, {0, 0, INT_MAX, INT_MAX});
+    if (whole.empty()) return;
+    const Rect place = fitted_in(tile.picture, whole[0].bounds());
+    const Clip& clip = tile.shared ? store_.scaled(tile.seat, place) : store_.source_for(tile.seat, place);
     const auto shown = [&](size_t frame) { return frame * clip.size() / frames_; };
-    if (clip.empty() || (k > 0 && shown(k) == shown(k - 1))) return;
+    if (k > 0 && shown(k) == shown(k - 1) && !tile.inset) return;
+    if (place != tile.picture && (k == 0 || tile.inset))
+      canvas.part(tile.picture).fill(dimmed(kSeatColours[tile.seat]));
     if (tile.shared) {
-      target.copy_from(clip[shown(k)]);
+      canvas.part(place).copy_from(clip[shown(k)]);
     } else {
-      scale_to_fill(clip[shown(k)], target);
+      scale_to_fill(clip[shown(k)], canvas.part(place));
     }
+  }
+
+  static void draw_border(const Picture& canvas, const PlacedTile& tile) {
+    const auto [x, y, width, height] = tile.picture;
+    const int thickness = even(tile.strip.height / 8);
+    for (const Rect side : {Rect{x, y, width, thickness}, Rect{x, y, thickness, height}})
+      canvas.part(side).fill(kSeatColours[tile.seat]);
   }
 
   CutPtr cut_;
   size_t frames_;
   TileStore store_;
+  std::once_flag sound_made_;
+  Track sound_;
 };
 
 class VideoCodec final : public Codec {
@@ -150,7 +173,7 @@ class VideoCodec final : public Codec {
   Duration decode_cost(const Cut& cut) const override {
     const Media& media = cut.media;
     const Rect largest = picture_bounds(kRungs - 1);
-    Duration cost{};
+    Duration cost = kMixSoundCost * media.segment_ms / 1000;
     for (Seat seat = 0; seat < kSeats; ++seat) {
       if (cut.header.seating[seat] == kNoHost || cut.tiles[seat].state == TileState::blanked) continue;
       const Bytes& chunk = cut.tiles[seat].chunk;
@@ -173,8 +196,9 @@ class VideoCodec final : public Codec {
       throw Refusal(Code::malformed, "rungs_kbit must be at least 100 for H.264");
     }
   }
-  void check_video(const Media& media, HostNumber /*host*/, std::string_view video) const override {
-    read_frames(media, video);
+  void check_tracks(const Media& media, HostNumber /*host*/, std::string_view chunk) const override {
+    read_frames(media, video_track(chunk));
+    if (const auto track = find_track(chunk, TrackKind::sound)) sound::check_host_track(media, *track);
   }
 };
 

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string_view>
 
 extern "C" {
 #include <libavcodec/avcodec.h>
 #include <libavformat/avformat.h>
+#include <libavutil/opt.h>
+#include <libswresample/swresample.h>
 #include <libswscale/swscale.h>
 }
 
@@ -20,6 +23,7 @@ struct Free {
   void operator()(AVFormatContext* format) const { avformat_close_input(&format); }
   void operator()(AVFrame* frame) const { av_frame_free(&frame); }
   void operator()(AVPacket* packet) const { av_packet_free(&packet); }
+  void operator()(SwrContext* resampler) const { swr_free(&resampler); }
   void operator()(SwsContext* scaler) const { sws_freeContext(scaler); }
 };
 
@@ -30,6 +34,12 @@ template <class T>
 Ptr<T> own(T* allocated) {
   if (allocated == nullptr) throw std::bad_alloc();
   return Ptr<T>(allocated);
+}
+
+// A host's damage is reported to that host, and must not fill a node's log.
+inline void silence_log() {
+  static std::once_flag silenced;
+  std::call_once(silenced, av_log_set_level, AV_LOG_FATAL);
 }
 
 // Passes a result on, or throws Refusal(malformed) for an error. A lack of memory says nothing about the

@@ -10,16 +10,7 @@
 #include <mutex>
 
 #include "base/error.h"
-
-// Unifont has one file for the Basic Multilingual Plane, and one for the planes above, where emoji are.
-asm(".pushsection .rodata\n"
-    "duelcast_font_basic: .incbin \"" DUELCAST_UNIFONT_DIR
-    "/unifont.otf\"\n"
-    "duelcast_font_upper: .incbin \"" DUELCAST_UNIFONT_DIR
-    "/unifont_upper.otf\"\n"
-    "duelcast_font_end:\n"
-    ".popsection");
-extern "C" const FT_Byte duelcast_font_basic[], duelcast_font_upper[], duelcast_font_end[];
+#include "common/media/h264/font_files.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -39,7 +30,7 @@ class Font {
  public:
   Font() {
     invariant(FT_Init_FreeType(&library_) == 0, "FreeType starts");
-    faces_ = {open(duelcast_font_basic, duelcast_font_upper), open(duelcast_font_upper, duelcast_font_end)};
+    faces_ = {open(font_files().last(2)[0]), open(font_files().back())};
   }
   ~Font() { FT_Done_FreeType(library_); }
 
@@ -54,9 +45,10 @@ class Font {
   }
 
  private:
-  FT_Face open(const FT_Byte* begin, const FT_Byte* end) {
+  FT_Face open(std::string_view file) {
     FT_Face face = nullptr;
-    invariant(FT_New_Memory_Face(library_, begin, end - begin, 0, &face) == 0 &&
+    invariant(FT_New_Memory_Face(library_, reinterpret_cast<const FT_Byte*>(file.data()), file.size(), 0,
+                                 &face) == 0 &&
                   FT_Set_Pixel_Sizes(face, 0, kDotsHigh) == 0,
               "the built-in font opens");
     return face;

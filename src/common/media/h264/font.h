@@ -1,4 +1,4 @@
-// GNU Unifont, built into the program so that every mixer draws the same pixels for any name.
+// Text in the dots of GNU Unifont, which take the fewest bytes in a bridge.
 #pragma once
 
 #include <cstdint>

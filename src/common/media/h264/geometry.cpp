@@ -55,8 +55,10 @@ std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header) {
   area.height -= area.y;
   const int count = static_cast<int>(seats.size());
   const int big = layout.focus == kLeaderFocus ? 1 : static_cast<int>(named_seats(layout.focus).size());
-  const std::vector<Rect> rects =
-      big == 0 ? grid(area, count, layout.landscape()) : focused(area, big, count - big, layout.landscape());
+  const bool inset = big == 1 && count == 2 && !layout.landscape();
+  const std::vector<Rect> rects = big == 0 ? grid(area, count, layout.landscape())
+                                  : inset  ? std::vector{area, column_of(row_of(area, 2, 3), 2, 3)}
+                                           : focused(area, big, count - big, layout.landscape());
 
   const int strip = text_height(layout.size);
   std::vector<PlacedTile> tiles;
@@ -65,9 +67,17 @@ std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header) {
     tiles.push_back({.seat = seats[i],
                      .picture = {x, y, width, height - strip},
                      .strip = {x, y + height - strip, width, strip},
-                     .shared = big == 2 || (big == 1 && i > 0)});
+                     .shared = big == 2 || (big == 1 && i > 0),
+                     .inset = inset && i == 1});
   }
+  if (inset) tiles[0].strip.width -= tiles[1].strip.width;
   return tiles;
+}
+
+Rect fitted_in(Rect tile, Rect source) {
+  const int width = std::clamp(even(2 * tile.height * source.width / source.height), 2, tile.width);
+  const int height = std::clamp(even(2 * tile.width * source.height / source.width), 2, tile.height);
+  return {tile.x + even((tile.width - width) / 2), tile.y + even((tile.height - height) / 2), width, height};
 }
 
 Rect column_of(Rect rect, int index, int count) {

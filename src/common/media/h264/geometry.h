@@ -9,6 +9,8 @@ namespace duelcast::h264 {
 inline constexpr std::array<Colour, kSeats> kSeatColours = {rgb(220, 40, 40),  rgb(40, 100, 230),
                                                             rgb(30, 150, 50),  rgb(200, 140, 0),
                                                             rgb(170, 50, 210), rgb(0, 160, 170)};
+// Text on those colours, with a contrast of 4.5 or more.
+inline constexpr std::array<Colour, kSeats> kSeatInks = {kWhite, kWhite, kBlack, kBlack, kWhite, kBlack};
 
 Rect picture_bounds(Size size);
 // The status line and the vote bar, above the tiles.
@@ -22,9 +24,14 @@ struct PlacedTile {
   Rect strip;
   // Whether other layouts of this size show the seat at the same scale.
   bool shared = false;
+  // It lies over a corner of the big tile.
+  bool inset = false;
 };
 
 std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header);
+
+// Where a host's picture goes in a tile. It is cropped to fill that, but never by more than half.
+Rect fitted_in(Rect tile, Rect source);
 
 // Part `index` of `count` equal parts, side by side or one above the other.
 Rect column_of(Rect rect, int index, int count);

@@ -12,6 +12,20 @@
 #include "common/media/tracks.h"
 
 namespace duelcast::h264 {
+namespace {
+
+// An Opus encoder's bytes differ between CPUs, but any bytes behind a valid first one decode.
+Bytes opus_noise() {
+  constexpr std::array<char, 3> kKindsOf20Ms = {'\x48', '\x78', '\xf8'};
+  std::vector<std::string> packets(36);
+  for (size_t k = 0; k < packets.size(); ++k) {
+    packets[k] = kKindsOf20Ms[k / 12];
+    for (int at = 0; at < 60; ++at) packets[k] += static_cast<char>(mix64(k, at));
+  }
+  return Bytes(wire::encode(uint64_t{9600}, packets));
+}
+
+}  // namespace
 
 uint64_t golden_hash() {
   const auto cut = std::make_shared<Cut>(Cut{
@@ -26,7 +40,9 @@ uint64_t golden_hash() {
   for (HostNumber host = 0; host < 2; ++host) {
     Clip pictures;
     for (uint64_t frame = 0; frame < 4; ++frame) pictures.push_back(test_picture(320, 240, host, frame));
-    cut->tiles[host].chunk = make_chunk(cut->media, pictures);
+    auto tracks = wire::decode<std::vector<Track>>(make_chunk(cut->media, pictures));
+    tracks.push_back({TrackKind::sound, opus_noise()});
+    cut->tiles[host].chunk = Bytes(wire::encode(tracks));
   }
   const Layout layout{seat_focus(0), 0};
   return hash64(make_segment(*codec().open(cut), *cut, layout).view(),
@@ -55,7 +71,8 @@ std::optional<std::string> find_difference() {
   try {
     if (const uint64_t hash = golden_hash(); hash != kGoldenHash) {
       return fmt::format(
-          "the golden segment's hash is {:#x}, so x264, FFmpeg or the font differs from Debian 12's", hash);
+          "the golden segment's hash is {:#x}, so a codec's library or a font differs from Debian 12's",
+          hash);
     }
     if (overflow_hash() != kOverflowHash)
       return "the decoder does not treat a damaged chunk as x86-64 mixers do";

@@ -6,11 +6,12 @@
 
 namespace duelcast::h264 {
 
-// What golden_hash gives with the reference libraries. A change that alters it needs a new codec version.
-inline constexpr uint64_t kGoldenHash = 0x8884fc5cc3d1ee7c;
+// What golden_hash gives with the reference libraries. Pictures are made only from chunks, which are in
+// memory, so a change that alters it needs a new version of the links, or else of the codec.
+inline constexpr uint64_t kGoldenHash = 0xb6a6f630ddd46e95;
 
-// The hash of a small segment and its init segment, which between them use the decoder, the scaler, the font,
-// the encoder under its cap, and the muxer.
+// The hash of a small segment and its init segment, which between them use the decoders, the scaler, the
+// fonts, the encoders under their caps, and the muxer.
 uint64_t golden_hash();
 
 // A chunk that breaks the standard's limits on coefficients can still decode, and the pixels then depend on

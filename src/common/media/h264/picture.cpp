@@ -34,6 +34,12 @@ void Picture::fill(Colour colour) const {
   }
 }
 
+Picture Picture::copy() const {
+  Picture copy = allocate(width(), height());
+  copy.copy_from(*this);
+  return copy;
+}
+
 void Picture::copy_from(const Picture& source) const {
   for (size_t i = 0; i < planes.size(); ++i) {
     libyuv::CopyPlane(source.planes[i].data, source.planes[i].stride, planes[i].data, planes[i].stride,

@@ -62,6 +62,8 @@ struct Picture {
   Rect bounds() const { return {0, 0, width(), height()}; }
   Picture part(Rect rect) const;
   void fill(Colour colour) const;
+  // With pixels of its own.
+  Picture copy() const;
   // The source has the same size.
   void copy_from(const Picture& source) const;
 };

@@ -13,7 +13,8 @@ Picture halved(const Picture& source);
 // Fills `target` with all of `source`, whatever their shapes.
 void stretch(const Picture& source, const Picture& target);
 
-// Fills `target` with the largest centred part of `source` that has its shape. It is bilinear, so a source of
+// Fills `target` with the largest part of `source` that has its shape: the middle, but higher, where heads
+// are. It is bilinear, so a source of
 // more than twice the size should be halved first.
 void scale_to_fill(const Picture& source, const Picture& target);
 

@@ -151,8 +151,8 @@ class SyntheticCodec final : public Codec {
     }
   }
 
-  void check_video(const Media& /*media*/, HostNumber host, std::string_view video) const override {
-    read_host_track(host, video, [](const HostFrame&) {});
+  void check_tracks(const Media& /*media*/, HostNumber host, std::string_view chunk) const override {
+    read_host_track(host, video_track(chunk), [](const HostFrame&) {});
   }
 };
 

@@ -1,0 +1,17 @@
+// The still picture of a bridge, which is drawn for the fewest bytes. Players pass over it.
+#pragma once
+
+#include "common/media/h264/geometry.h"
+
+namespace duelcast::h264 {
+
+// How much a bridge says of each host beside its bar. Text takes most of its bytes.
+struct BridgeText {
+  // Of the name, in the width of a Latin one.
+  int letters = 0;
+  bool points = false;
+  bool status = true;
+};
+Picture draw_bridge(const Cut& cut, Size size, BridgeText shown);
+
+}  // namespace duelcast::h264

@@ -1,0 +1,145 @@
+#include "common/media/h264/panel.h"
+
+#include <algorithm>
+
+#include "common/media/h264/typeface.h"
+#include "common/media/scoreboard.h"
+
+namespace duelcast::h264 {
+namespace {
+
+constexpr Colour kNight = rgb(12, 13, 20);
+constexpr Colour kSlate = rgb(48, 52, 66);
+constexpr Colour kSilver = rgb(200, 204, 216);
+constexpr Colour kUrgent = rgb(215, 25, 60);
+constexpr Duration kLastSeconds = 10s;
+
+Rect inset(Rect rect, int x, int y) {
+  return {rect.x + x, rect.y + y, rect.width - 2 * x, rect.height - 2 * y};
+}
+
+// Lengths are written for the rung of 360 lines.
+int scaled(int length, Size size) {
+  const Rect bounds = picture_bounds(size);
+  return even(length * std::min(bounds.width, bounds.height) / 360 + 1);
+}
+
+// The largest that fits, down to two thirds of the size.
+Mask shrunk_line(std::string_view text, int size, int room) {
+  const int width = std::max(set_line(text, size).width, 1);
+  return set_line(text, std::clamp(size * (room - 1) / width, size * 2 / 3, size), room);
+}
+
+// Gives its width.
+int draw_clock(const Picture& box, const Cut& cut, bool centred) {
+  const CutHeader& header = cut.header;
+  const bool over = header.phase >= Phase::result;
+  const bool troubled = header.has(over ? CutHeader::kLost | CutHeader::kInexact
+                                        : CutHeader::kStale | CutHeader::kClockStopped);
+  const bool urgent = header.phase == Phase::voting && header.countdown * cut.media.segment() <= kLastSeconds;
+  const int pad = box.height() / 2;
+  const Mask words = shrunk_line(clock_text(cut.media, header), box.height() * 2 / 3, box.width() - 2 * pad);
+  const int width = even(words.width + 2 * pad);
+  const Picture pill = box.part({centred ? even((box.width() - width) / 2) : 0, 0, width, box.height()});
+  pill.fill(troubled ? kAmber : over ? kWhite : urgent ? kUrgent : kSlate);
+  round_corners(pill, pad, kNight);
+  paint(pill, pad, words, troubled || over ? kNight : kWhite);
+  return width;
+}
+
+// A long name gives way to the margin. Only an exact result, or a lead while it runs, earns the crown.
+void draw_headline(const Picture& box, const Cut& cut, const Lead& lead, bool centred) {
+  const int size = box.height() * 2 / 3;
+  const Mask mark = crowned(cut.header, lead) ? crown(size) : Mask();
+  const int gap = mark.width > 0 ? size / 3 : 0;
+  const int room = box.width() - mark.width - gap;
+  const Mask margin = shrunk_line(margin_text(cut.header, lead), size, lead.leader ? room * 3 / 4 : room);
+  const Mask name =
+      lead.leader ? set_line(name_of(cut, *lead.leader), margin.height / 2, room - margin.width) : Mask();
+  const int left = (room - name.width - margin.width) / (centred ? 2 : 1);
+  paint(box, left, mark, kGold);
+  paint(box, left + mark.width + gap, name, kWhite);
+  paint(box, left + mark.width + gap + name.width, margin, mark.width > 0 ? kGold : kSilver);
+}
+
+// The leader's card is lit, and the others are dark.
+void draw_card(const Picture& card, const Cut& cut, Seat seat, bool leads, int bar_height) {
+  const Colour colour = kSeatColours[seat];
+  const Colour ink = leads ? kSeatInks[seat] : kWhite;
+  card.fill(leads ? colour : dimmed(colour));
+  const uint64_t points = points_of_seat(cut.header, seat);
+  const int top = card.height() - bar_height;
+  card.part({0, top, even(bar_length(points, card.width())), bar_height}).fill(leads ? kGold : colour);
+  round_corners(card, 2 * bar_height, kNight);
+
+  const int pad = 2 * bar_height;
+  const int room = card.width() - 2 * pad;
+  const std::string number = cut.header.has(CutHeader::kLost) ? "" : points_text(points);
+  if (top * 4 > card.width()) {
+    const int split = even(top * 3 / 8);
+    paint(card.part({0, 2, card.width(), split}), pad, set_line(cut.tiles[seat].name, split * 5 / 8, room),
+          ink);
+    paint(card.part({0, split, card.width(), top - split}), pad,
+          shrunk_line(number, (top - split) * 7 / 8, room), ink);
+    return;
+  }
+  const Picture line = card.part({0, 0, card.width(), top});
+  const Mask figure = shrunk_line(number, top * 3 / 4, room * 2 / 3);
+  paint(line, pad + room - figure.width, figure, ink);
+  paint(line, pad,
+        set_line(cut.tiles[seat].name, std::min(top * 2 / 3, card.width() / 12), room - figure.width - pad),
+        ink);
+}
+
+}  // namespace
+
+PanelParts panel_parts(Size size, const Seating& seating) {
+  const int gap = scaled(2, size);
+  const Rect panel = inset(panel_bounds(size), gap, gap);
+  const bool landscape = size >= kRungs;
+  PanelParts parts;
+  Rect cards = panel;
+  if (landscape) {
+    const Rect middle = column_of(panel, 1, 3);
+    const int line = scaled(26, size);
+    const int top = middle.y + even(middle.height / 2);
+    parts.clock = {middle.x + gap, top - gap - line, middle.width - 2 * gap, line};
+    parts.headline = {middle.x + gap, top + gap, middle.width - 2 * gap, line};
+  } else {
+    parts.clock = parts.headline = {panel.x + gap, panel.y + gap, panel.width - 2 * gap, scaled(24, size)};
+    parts.clock.width = even(parts.clock.width / 2);
+    cards.y += parts.clock.height + 2 * gap;
+    cards.height -= parts.clock.height + 2 * gap;
+  }
+  int rows = 1;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (seating[seat] != kNoHost) rows = 1 + seat / 2;
+  }
+  for (Seat seat = 0; seat < 2 * rows; ++seat) {
+    const Rect row = row_of(cards, seat / 2, rows);
+    parts.cards[seat] =
+        inset(landscape ? column_of(row, seat % 2 * 2, 3) : column_of(row, seat % 2, 2), gap, 0);
+    parts.cards[seat].height -= 2;
+  }
+  return parts;
+}
+
+void draw_panel(const Picture& picture, const Cut& cut, Size size) {
+  picture.part(panel_bounds(size)).fill(kNight);
+  const bool landscape = size >= kRungs;
+  PanelParts parts = panel_parts(size, cut.header.seating);
+  const int taken = draw_clock(picture.part(parts.clock), cut, landscape) + scaled(4, size);
+  if (!landscape) {
+    parts.headline.x += taken;
+    parts.headline.width -= taken;
+  }
+  const Lead lead = lead_in(cut);
+  draw_headline(picture.part(parts.headline), cut, lead, landscape);
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const HostNumber host = cut.header.seating[seat];
+    if (host != kNoHost)
+      draw_card(picture.part(parts.cards[seat]), cut, seat, lead.leader == host, scaled(4, size));
+  }
+}
+
+}  // namespace duelcast::h264

@@ -1,0 +1,82 @@
+#include "common/media/sound/host_track.h"
+
+#include <opus.h>
+
+#include <memory>
+
+#include "base/wire.h"
+
+namespace duelcast::sound {
+namespace {
+
+constexpr int kPacketSamples = 20 * kSamplesPerMs;
+constexpr int kLongestPacket = 120 * kSamplesPerMs;
+constexpr int kShortestPacket = 10 * kSamplesPerMs;
+constexpr int kHostBitsPerS = 64'000;
+
+template <class Packet>
+struct HostTrack {
+  // The decoded sample that goes with the chunk's first picture.
+  uint64_t start = 0;
+  std::vector<Packet> packets;
+};
+
+const uint8_t* bytes_of(std::string_view packet) { return reinterpret_cast<const uint8_t*>(packet.data()); }
+
+// The limits bound the work of decoding.
+HostTrack<std::string_view> read_host_track(const Media& media, std::string_view bytes) {
+  auto track = wire::decode<HostTrack<std::string_view>>(bytes);
+  size_t samples = 0;
+  for (const std::string_view packet : track.packets) {
+    const int count =
+        packet.empty() ? 0 : opus_packet_get_nb_samples(bytes_of(packet), packet.size(), kSampleRate);
+    if (count < kShortestPacket) throw Refusal(Code::malformed, "sound must be Opus packets of 10 to 120 ms");
+    samples += count;
+  }
+  if (std::max<uint64_t>(samples, track.start) > span_size(media) + 2 * kLongestPacket)
+    throw Refusal(Code::malformed,
+                  "the sound is too long: send from 200 ms before the pictures to 45 ms after");
+  return track;
+}
+
+}  // namespace
+
+Bytes make_host_track(const Samples& span) {
+  const std::unique_ptr<OpusEncoder, decltype(&opus_encoder_destroy)> encoder(
+      opus_encoder_create(kSampleRate, 1, OPUS_APPLICATION_RESTRICTED_LOWDELAY, nullptr),
+      opus_encoder_destroy);
+  if (!encoder) throw std::bad_alloc();
+  opus_int32 delay = 0;
+  opus_encoder_ctl(encoder.get(), OPUS_SET_BITRATE(kHostBitsPerS));
+  opus_encoder_ctl(encoder.get(), OPUS_GET_LOOKAHEAD(&delay));
+  Samples padded = span;
+  padded.resize((span.size() + delay + kPacketSamples - 1) / kPacketSamples * kPacketSamples);
+  HostTrack<std::string> track{.start = static_cast<uint64_t>(kLeadIn + delay)};
+  for (size_t at = 0; at < padded.size(); at += kPacketSamples) {
+    uint8_t packet[1500];
+    const int size = opus_encode(encoder.get(), &padded[at], kPacketSamples, packet, sizeof packet);
+    invariant(size > 0, "Opus encodes a packet");
+    track.packets.emplace_back(packet, packet + size);
+  }
+  return Bytes(wire::encode(track));
+}
+
+void check_host_track(const Media& media, std::string_view track) { read_host_track(media, track); }
+
+Samples decode_host_track(const Media& media, std::string_view track) {
+  const auto [start, packets] = read_host_track(media, track);
+  const std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> decoder(
+      opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy);
+  if (!decoder) throw std::bad_alloc();
+  Samples samples(kLeadIn);
+  for (const std::string_view packet : packets) {
+    int16_t decoded[kLongestPacket];
+    const int count = opus_decode(decoder.get(), bytes_of(packet), packet.size(), decoded, kLongestPacket, 0);
+    if (count < 0) throw Refusal(Code::malformed, "a packet of sound is damaged");
+    samples.insert(samples.end(), decoded, decoded + count);
+  }
+  samples.resize(start + span_size(media));
+  return {samples.begin() + start, samples.end()};
+}
+
+}  // namespace duelcast::sound

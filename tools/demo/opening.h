@@ -1,0 +1,56 @@
+#pragma once
+
+#include "demo/frame_fitter.h"
+#include "demo/packets.h"
+#include "demo/sound_queue.h"
+
+namespace duelcast::tools {
+
+// One pass through a file, or one sender of a stream: its frames in turn, each with its length and its sound.
+class Opening {
+ public:
+  struct Frame {
+    av::Ptr<AVFrame> decoded;
+    Duration length = 0us;
+    std::shared_ptr<FrameFitter> fitter;
+  };
+
+  // Waits for the first picture. Throws Refusal if there is none.
+  Opening(const std::string& path, const std::string& key, const std::atomic<bool>& closing,
+          const std::atomic<bool>& interrupted);
+
+  // Its sender sets the pace.
+  bool live() const { return live_; }
+  Packets& packets() { return packets_; }
+  // Appends the frame's sound. With nothing decoded at the end. Throws WaitInterrupted.
+  Frame next(sound::Samples& sound);
+
+ private:
+  // Both say whether there was any.
+  bool decode_frame();
+  bool read_packet();
+  Duration timestamp_of(const AVFrame& frame) const;
+  Duration length_of_next() const;
+
+  const std::atomic<bool>& interrupted_;
+  Packets packets_;
+  int video_stream_ = 0;
+  int sound_stream_ = -1;
+  av::Ptr<AVCodecContext> video_decoder_;
+  av::Ptr<AVCodecContext> sound_decoder_;
+  std::shared_ptr<FrameFitter> fitter_;
+  bool live_ = false;
+  Duration usual_frame_ = 40ms;
+  // A longer step between two timestamps is a break in the clock.
+  Duration longest_frame_ = 60s;
+
+  std::deque<av::Ptr<AVPacket>> video_packets_;
+  // The next frame, and the two that show its length and whether a timestamp is out of line.
+  std::deque<av::Ptr<AVFrame>> frames_;
+  SoundQueue sound_;
+  Duration played_ = 0us;
+};
+
+constexpr int64_t samples_in(Duration time) { return time.count() * sound::kSamplesPerMs / 1000; }
+
+}  // namespace duelcast::tools

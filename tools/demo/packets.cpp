@@ -1,0 +1,87 @@
+#include "demo/packets.h"
+
+namespace duelcast::tools {
+namespace {
+
+// A longer backlog is dropped whole at the next keyframe, as when nobody takes packets between two battles.
+constexpr Duration kLongestBacklog = 15s;
+constexpr size_t kMostQueuedBytes = 128 << 20;
+constexpr Duration kLongestSilence = 10s;
+
+}  // namespace
+
+Packets::Packets(const std::string& path, const std::string& key, const std::atomic<bool>& closing)
+    : closing_(closing) {
+  AVFormatContext* format = av::own(avformat_alloc_context()).release();
+  format->interrupt_callback = {[](void* self) {
+                                  const auto& packets = *static_cast<Packets*>(self);
+                                  return packets.closing_ || packets.ended_ ? 1 : 0;
+                                },
+                                this};
+  AVDictionary* options = nullptr;
+  av_dict_set_int(&options, "rw_timeout", kLongestSilence.count(), 0);
+  if (!key.empty()) av_dict_set(&options, "passphrase", key.c_str(), 0);
+  const int result = avformat_open_input(&format, path.c_str(), nullptr, &options);
+  av_dict_free(&options);
+  av::check(result, "open " + path);
+  format_.reset(format);
+  av::check(avformat_find_stream_info(format, nullptr), "read " + path);
+}
+
+void Packets::keep_reading(const AVStream& video) {
+  video_ = video.index;
+  time_base_ = video.time_base;
+  reader_ = std::jthread([this] { pump(); });
+}
+
+av::Ptr<AVPacket> Packets::read() {
+  auto packet = av::own(av_packet_alloc());
+  return av_read_frame(format_.get(), packet.get()) >= 0 ? std::move(packet) : nullptr;
+}
+
+void Packets::pump() {
+  for (bool more = true; more;) {
+    av::Ptr<AVPacket> packet = ended_ ? nullptr : read();
+    more = packet != nullptr;
+    const bool restarts = more && packet->stream_index == video_ && (packet->flags & AV_PKT_FLAG_KEY) != 0 &&
+                          backlog() > kLongestBacklog;
+    const std::scoped_lock lock(mutex_);
+    if (restarts || bytes_ > kMostQueuedBytes) {
+      queue_.clear();
+      bytes_ = 0;
+    }
+    bytes_ += more ? packet->size : 0;
+    queue_.push_back(std::move(packet));
+    arrived_.notify_one();
+  }
+}
+
+av::Ptr<AVPacket> Packets::next(const std::atomic<bool>& interrupted) {
+  if (!reader_.joinable()) return read();
+  std::unique_lock lock(mutex_);
+  while (queue_.empty() && !ended_) {
+    if (interrupted) throw WaitInterrupted();
+    arrived_.wait_for(lock, 20ms);
+  }
+  if (ended_ || !queue_.front()) return nullptr;
+  av::Ptr<AVPacket> packet = std::move(queue_.front());
+  queue_.pop_front();
+  bytes_ -= packet->size;
+  return packet;
+}
+
+Duration Packets::backlog() {
+  const std::scoped_lock lock(mutex_);
+  Duration sum = 0us;
+  int64_t last = AV_NOPTS_VALUE;
+  for (const auto& packet : queue_) {
+    if (!packet || packet->stream_index != video_ || packet->dts == AV_NOPTS_VALUE) continue;
+    // A break in the clock adds little.
+    if (last != AV_NOPTS_VALUE)
+      sum += std::clamp<Duration>(duration_of(packet->dts - last, time_base_), 0s, 1s);
+    last = packet->dts;
+  }
+  return sum;
+}
+
+}  // namespace duelcast::tools
