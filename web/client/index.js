@@ -1,8 +1,11 @@
 // What an app imports. docs/web-player.md describes it.
+export { canHost } from "./camera.js";
+export { Host } from "./host.js";
 export { AUTO, GRID, LEADER, OWN_ROOM, seatFocus, sizeName, tilesOf } from "./layouts.js";
 export { Refusal, Viewer } from "./viewer.js";
 
 /**
+ * @typedef {import("./host.js").HostListener} HostListener
  * @typedef {import("./messages.js").Layout} Layout
  * @typedef {import("./messages.js").Media} Media
  * @typedef {import("./messages.js").Segment} Segment

@@ -1,0 +1,193 @@
+// Turns a camera and a microphone into a host's chunks, with WebCodecs. The sound's samples are the one clock, which
+// keeps picture and sound together and runs on where a page's timers are throttled.
+
+/**
+ * @typedef {import("./messages.js").Media} Media
+ * @typedef {{shortSide: number, longSide: number, bitsPerS: number}} Limit
+ */
+
+const RATE = 48_000;
+const PACKET = 960;
+// A chunk's sound overlaps its neighbours' by this many samples.
+const LEAD_IN = 9600;
+const LEAD_OUT = 2160;
+const LEAST_BITS_PER_S = 150_000;
+
+const TAP = `registerProcessor("tap", class extends AudioWorkletProcessor {
+  block = new Float32Array(384);
+  filled = 0;
+  process([[samples]]) {
+    this.block.set(samples ?? new Float32Array(128), this.filled);
+    this.filled = (this.filled + 128) % this.block.length;
+    if (this.filled === 0) this.port.postMessage(this.block);
+    return true;
+  }
+})`;
+
+export const canHost = () => "VideoEncoder" in globalThis && "AudioEncoder" in globalThis;
+
+/** @param {EncodedVideoChunk | EncodedAudioChunk} encoded */
+function bytesOf(encoded) {
+  const bytes = new Uint8Array(encoded.byteLength);
+  encoded.copyTo(bytes);
+  return bytes;
+}
+
+export class Camera {
+  #context = new AudioContext({ sampleRate: RATE });
+  #video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
+  #canvas = new OffscreenCanvas(16, 16);
+  /** @type {{number: number, key: boolean, bytes: Uint8Array}[]} */
+  #frames = [];
+  /** @type {Uint8Array[]} */
+  #packets = [];
+  /** @type {Limit | undefined} */
+  #limit;
+  /** The number of the first of `#packets`. */
+  #firstPacket = 0;
+  #samples = 0;
+  #nextFrame = 0;
+  /** The chunk that is being filmed, and the next one to give. */
+  #filming = -1;
+  #nextChunk = 0;
+  /** Of the allowed bitrate, as the uplink bears it. */
+  #share = 0.5;
+  #settings = "";
+  #pictures;
+  #sounds;
+  #give;
+
+  /**
+   * @param {MediaStream} stream
+   * @param {Media} media
+   * @param {(chunk: import("./messages.js").Chunk) => void} give
+   * @param {(error: Error) => void} failed
+   */
+  constructor(stream, media, give, failed) {
+    this.media = media;
+    this.#give = give;
+    this.failed = failed;
+    this.#pictures = this.#newPictureEncoder();
+    this.#sounds = new AudioEncoder({
+      output: (packet) => {
+        this.#packets.push(bytesOf(packet));
+        this.#giveWhatIsWhole();
+      },
+      error: failed,
+    });
+    this.#sounds.configure({ codec: "opus", sampleRate: RATE, numberOfChannels: 1, bitrate: 48_000 });
+    this.#video.srcObject = stream;
+    this.#listen(stream).catch((error) => this.#context.state === "closed" || failed(error));
+  }
+
+  /** @param {Limit} [limit] For later chunks. */
+  limit(limit) {
+    this.#limit = limit;
+  }
+
+  /** @param {boolean} late The chunk before this one is still on its way. */
+  adapt(late) {
+    this.#share = late ? Math.max(this.#share * 0.7, 0.05) : Math.min(this.#share * 1.05, 1);
+  }
+
+  close() {
+    this.#video.srcObject = null;
+    for (const part of [this.#context, this.#pictures, this.#sounds]) if (part.state !== "closed") part.close();
+  }
+
+  #newPictureEncoder() {
+    this.#settings = "";
+    return new VideoEncoder({
+      output: (frame) => {
+        const number = Math.round((frame.timestamp * this.media.fps) / 1e6);
+        this.#frames.push({ number, key: frame.type === "key", bytes: bytesOf(frame) });
+        this.#giveWhatIsWhole();
+      },
+      error: this.failed,
+    });
+  }
+
+  /** @param {MediaStream} stream */
+  async #listen(stream) {
+    const address = URL.createObjectURL(new Blob([TAP], { type: "text/javascript" }));
+    await Promise.all([this.#video.play(), this.#context.audioWorklet.addModule(address)]);
+    URL.revokeObjectURL(address);
+    const tap = new AudioWorkletNode(this.#context, "tap", { channelCount: 1, channelCountMode: "explicit" });
+    tap.port.onmessage = ({ data }) => this.#hear(data);
+    if (stream.getAudioTracks().length > 0) this.#context.createMediaStreamSource(stream).connect(tap);
+    // It writes silence, but runs only while it is connected.
+    tap.connect(this.#context.destination);
+    await this.#context.resume();
+  }
+
+  /** @param {number} chunk */
+  #firstFrame(chunk) {
+    return Math.floor((chunk * this.media.segmentMs * this.media.fps) / 1000);
+  }
+
+  /** @param {Float32Array<ArrayBuffer>} data */
+  #hear(data) {
+    if (this.#sounds.state !== "configured") return;
+    const timestamp = (this.#samples * 1e6) / RATE;
+    const form = { sampleRate: RATE, numberOfChannels: 1, numberOfFrames: data.length };
+    const sound = new AudioData({ format: "f32-planar", ...form, timestamp, data });
+    this.#sounds.encode(sound);
+    sound.close();
+    this.#samples += data.length;
+    if (this.#nextFrame * RATE <= this.#samples * this.media.fps) this.#shoot(this.#nextFrame++);
+  }
+
+  /** @param {number} number */
+  #shoot(number) {
+    const keyFrame = number >= this.#firstFrame(this.#filming + 1);
+    if (keyFrame) {
+      this.#filming++;
+      this.#configure();
+    }
+    // A slow encoder gets fewer frames.
+    if (this.#pictures.state !== "configured" || this.#pictures.encodeQueueSize > (keyFrame ? 8 : 2)) return;
+    this.#canvas
+      .getContext("2d", { alpha: false })
+      ?.drawImage(this.#video, 0, 0, this.#canvas.width, this.#canvas.height);
+    const frame = new VideoFrame(this.#canvas, { timestamp: Math.round((number * 1e6) / this.media.fps) });
+    this.#pictures.encode(frame, { keyFrame });
+    frame.close();
+  }
+
+  /** The phone may have been turned, or the system may have taken the encoder away. */
+  #configure() {
+    if (this.#pictures.state === "closed") this.#pictures = this.#newPictureEncoder();
+    const { shortSide = 720, longSide = 1280, bitsPerS = this.media.topBitsPerS } = this.#limit ?? {};
+    const sides = [this.#video.videoWidth || 16, this.#video.videoHeight || 16];
+    const scale = Math.min(1, shortSide / Math.min(...sides), longSide / Math.max(...sides));
+    const [width, height] = sides.map((side) => Math.max(16, 2 * Math.round((side * scale) / 2)));
+    // In steps, so that the encoder is seldom disturbed.
+    const stepped = bitsPerS * 2 ** (Math.round(2 * Math.log2(this.#share)) / 2);
+    const bitrate = Math.round(Math.max(stepped, Math.min(LEAST_BITS_PER_S, bitsPerS)));
+    if (this.#settings === `${[width, height, bitrate]}`) return;
+    this.#settings = `${[width, height, bitrate]}`;
+    Object.assign(this.#canvas, { width, height });
+    const form = { width, height, bitrate, framerate: this.media.fps };
+    this.#pictures.configure({ codec: "avc1.420020", avc: { format: "annexb" }, latencyMode: "realtime", ...form });
+  }
+
+  #giveWhatIsWhole() {
+    const length = (this.media.segmentMs * RATE) / 1000;
+    const [start, endFrame] = [this.#nextChunk * length, this.#firstFrame(this.#nextChunk + 1)];
+    const packets = Math.ceil((start + length + LEAD_OUT) / PACKET) - this.#firstPacket;
+    const filmed = (this.#frames.at(-1)?.number ?? -1) >= endFrame - 1 || this.#filming > this.#nextChunk + 1;
+    if (!filmed || this.#packets.length < packets) return;
+    const own = this.#frames.filter(({ number }) => number < endFrame);
+    this.#frames.splice(0, own.length);
+    const chunk = {
+      frames: own.map(({ bytes }) => bytes),
+      packets: this.#packets.slice(0, packets),
+      start: start - this.#firstPacket * PACKET,
+    };
+    const spent = Math.max(0, Math.floor((start + length - LEAD_IN) / PACKET) - this.#firstPacket);
+    this.#packets.splice(0, spent);
+    this.#firstPacket += spent;
+    this.#nextChunk++;
+    if (own[0]?.key) this.#give(chunk);
+  }
+}
