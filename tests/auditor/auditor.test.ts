@@ -21,6 +21,7 @@ const RUNS: Record<string, [string, ...string[]]> = {
   "a mixer outage in H.264": [
     "--seed 3 --outage-s 5 --viewers 3 --battles 1 --codec h264 --drills live-mixer",
     "video",
+    "sound",
   ],
   "fleet changes": [
     "--seed 4 --seconds 16 --viewers 12 --battles 2 --faults changes",

@@ -565,4 +565,8 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     ),
     "a wrong timestamp": each("content", ({ cut }) => cut.index++),
   },
+  sound: {
+    "a segment with no sound": (record) =>
+      Object.assign(some(record.all("content").findLast((content) => !isBridge(content))), { sound: "" }),
+  },
 };

@@ -6,6 +6,7 @@ import { changeChecks } from "./checks/changes.ts";
 import { closeChecks } from "./checks/close.ts";
 import { pictureChecks } from "./checks/pictures.ts";
 import { runChecks } from "./checks/runs.ts";
+import { soundChecks } from "./checks/sound.ts";
 import { switchChecks } from "./checks/switches.ts";
 import { troubleChecks } from "./checks/troubles.ts";
 import { videoChecks } from "./checks/video.ts";
@@ -23,6 +24,7 @@ export const CHECKS: Record<string, Check> = {
   ...switchChecks,
   ...pictureChecks,
   ...videoChecks,
+  ...soundChecks,
   ...bitrateChecks,
   ...battleChecks,
   ...changeChecks,
