@@ -14,7 +14,7 @@ export interface Battle {
   id: string;
   reference: string;
   outcome: "pending" | "exact" | "capped" | "lost";
-  hosts: (Host & { free_points?: number; gift_points?: number })[];
+  hosts: (Host & { points?: number; free_points?: number; gift_points?: number })[];
 }
 
 export type Claims = { role: "viewer"; room: string } | { role: "host"; room: string; sub: string };

@@ -5,7 +5,8 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
-import { type Battle, Duelcast, type Host, isSigned, signToken } from "./duelcast.ts";
+import { type Battle, type Host, isSigned, signToken } from "./duelcast.ts";
+import { duelcast, setting, tokenKey, votingS } from "./settings.ts";
 
 const HOSTS: Host[] = [
   { id: "ana", name: "Ana", room: "room-1" },
@@ -13,21 +14,7 @@ const HOSTS: Host[] = [
 ];
 const MAX_BODY_BYTES = 1 << 20;
 
-function setting(name: string, fallback?: string): string {
-  const value = process.env[name] ?? fallback;
-  if (value === undefined) throw new Error(`set ${name}`);
-  return value;
-}
-
-const duelcast = new Duelcast(
-  setting("EDGES")
-    .replace(/\/+(?=,|$)/g, "")
-    .split(","),
-  setting("PLATFORM_KEY"),
-);
-const tokenKey = { id: setting("TOKEN_KEY_ID"), secret: setting("TOKEN_SECRET") };
 const webhookSecret = setting("WEBHOOK_SECRET");
-const votingS = Number(setting("VOTING_S", "30"));
 
 /** A real back end keeps these in its database. */
 interface Round {

@@ -5,7 +5,9 @@ import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
+import WebSocket from "ws";
 import { signToken } from "../../examples/backend/duelcast.ts";
+import { OWN_ROOM, Viewer } from "../../web/client/index.js";
 import { Cluster, until } from "../support/cluster.js";
 
 /** Takes the cluster's webhooks and leaves them unanswered, for the test to pass on. */
@@ -24,15 +26,16 @@ async function holdPosts(t) {
 }
 
 /** Gives a function that waits for a pattern in the back end's output. */
-function startBackend(cluster) {
+function startBackend(cluster, program = "main.ts") {
   const { platform_keys, token_keys } = cluster.fleet.secrets;
-  const main = fileURLToPath(new URL("../../examples/backend/main.ts", import.meta.url));
+  const main = fileURLToPath(new URL(`../../examples/backend/${program}`, import.meta.url));
   const backend = cluster.spawn(process.execPath, ["--import", "tsx", main], {
     EDGES: cluster.edges.join(),
     PLATFORM_KEY: platform_keys[0],
     TOKEN_KEY_ID: token_keys[0].id,
     TOKEN_SECRET: token_keys[0].secret,
-    WEBHOOK_SECRET: cluster.fleet.webhook.secret,
+    WEBHOOK_SECRET: cluster.fleet.webhook?.secret,
+    RESULT_S: "0.5",
     VOTING_S: "3600",
     PORT: "0",
   });
@@ -89,4 +92,41 @@ test("a result that comes twice, across a stage failover, starts one next round"
     posts.map(({ body }) => JSON.parse(body)).find(({ id }) => id === second),
   );
   assert.equal(result.hosts[0].gift_points, 200);
+});
+
+test("the audiences of both semi-finals, the losers' too, follow to the final and vote in it", async (t) => {
+  globalThis.WebSocket ??= WebSocket;
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start("--cell-size", "1");
+  const prints = startBackend(cluster, "bracket.ts");
+  const fans = [];
+  for (const name of ["Ana", "Bo", "Cy", "Di"]) {
+    const [, battle, token] = await prints(new RegExp(`${name}'s fans watch at .*battle=(\\w+)&token=(.*)\\n`));
+    const fan = { battle, segments: 0 };
+    fan.viewer = await Viewer.connect(cluster.edges, token, battle, {
+      segment: () => fan.segments++,
+      ended: (_, next) => Object.assign(fan, { next, segments: 0 }),
+    });
+    t.after(() => fan.viewer.close());
+    fan.viewer.join(battle, { focus: OWN_ROOM, size: 0 });
+    await until("a picture", () => fan.segments);
+    fans.push(fan);
+  }
+  await fans[1].viewer.vote(fans[1].battle, 1);
+  for (const { battle } of fans) await cluster.call("POST", `battles/${battle}/close`);
+  const [, final] = await prints(/The final is (\w+)/);
+  for (const fan of fans) {
+    assert.equal(await until("the next battle", () => fan.next), final);
+    fan.viewer.join(final, { focus: OWN_ROOM, size: 0 });
+    await until("the final's picture", () => fan.segments);
+    assert.equal((await fan.viewer.vote(final, 1)).verdict, "counted");
+  }
+  await cluster.call("POST", `battles/${final}/close`);
+  await prints(new RegExp(`Cy wins ${final}`));
+  const { hosts } = await cluster.call("GET", `battles/${final}`);
+  assert.deepEqual(
+    hosts.map(({ name, points }) => `${name} ${points}`),
+    ["Bo 0", "Cy 4"],
+  );
 });

@@ -1,0 +1,47 @@
+// Two semi-finals and a final, which the audiences of all four hosts watch. Each link lasts the whole bracket.
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Battle, type Host, signToken } from "./duelcast.ts";
+import { duelcast, setting, tokenKey, votingS } from "./settings.ts";
+
+const HOSTS: Host[] = ["Ana", "Bo", "Cy", "Di"].map((name) => {
+  const id = name.toLowerCase();
+  return { id, name, room: `room-${id}` };
+});
+const [edge] = setting("EDGES").split(",");
+const settings = { voting_s: votingS, result_s: Number(setting("RESULT_S", "10")), media: { codec: "h264" } };
+
+const mint = async () => (await duelcast.call<{ id: string }>("POST", "battle-ids")).id;
+
+/** A tie, or a result that was lost, goes to the first host. */
+async function winnerOf(battle: string): Promise<Host> {
+  for (;;) {
+    const { outcome, hosts } = await duelcast.call<Battle>("GET", `battles/${battle}`);
+    const [{ id, name, room }] = hosts.sort((a, b) => (b.points ?? 0) - (a.points ?? 0));
+    if (outcome !== "pending") {
+      console.log(`${name} wins ${battle} (${outcome})`);
+      return { id, name, room };
+    }
+    await sleep(500);
+  }
+}
+
+async function semiFinal(hosts: Host[], final: string): Promise<Host> {
+  const battle = await mint();
+  // The final is named before it exists. An audience that comes early waits for it.
+  await duelcast.call("PUT", `battles/${battle}`, { ...settings, hosts, next: final });
+  for (const { id, name, room } of hosts) {
+    console.log(
+      `${name} hosts at ${edge}/host/#battle=${battle}&token=${signToken(tokenKey, { role: "host", room, sub: id })}`,
+    );
+    console.log(
+      `${name}'s fans watch at ${edge}/player/#battle=${battle}&token=${signToken(tokenKey, { role: "viewer", room })}`,
+    );
+  }
+  return winnerOf(battle);
+}
+
+const final = await mint();
+const hosts = await Promise.all([semiFinal(HOSTS.slice(0, 2), final), semiFinal(HOSTS.slice(2), final)]);
+await duelcast.call("PUT", `battles/${final}`, { ...settings, hosts, rooms: HOSTS.map(({ room }) => room) });
+console.log(`The final is ${final}`);
+await winnerOf(final);
