@@ -12,7 +12,7 @@ let show;
 function followAddress() {
   const address = new URLSearchParams(location.hash.slice(1));
   const [battle, token, size] = [address.get("battle"), address.get("token"), address.get("size")];
-  if (battle && token && show?.goesOnWith(battle, token)) return show.update(token, size);
+  if (battle && token && show?.goesOnWith(battle)) return show.update(token, size);
   show?.retire();
   show = battle && token && canPlay() ? new Show(video, EDGE, battle, token, size) : undefined;
   if (!canPlay()) say("This browser cannot play live H.264. Use the battle's HLS address.");

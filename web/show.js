@@ -110,23 +110,14 @@ export class Show {
       },
       segment: (segment) => this.#receive(segment),
       ended: (code, next) => this.#ended(code, next),
-      token: async () => {
-        if (this.#token === token) await this.#waitForToken();
-        token = this.#token;
-        return token;
-      },
+      token: () => this.#waitForToken(),
     });
     this.#watch(id);
   }
 
-  /**
-   * Whether such an address needs no new start. A socket keeps the role of the token that opened it.
-   * @param {string} id
-   * @param {string} token
-   */
-  goesOnWith(id, token) {
-    const sameRole = claimsOf(token).role === claimsOf(this.#token).role;
-    return !this.#ending && sameRole && (id === this.#firstId || id === this.#id);
+  /** @param {string} id Whether an address with this battle needs no new start. */
+  goesOnWith(id) {
+    return !this.#ending && (id === this.#firstId || id === this.#id);
   }
 
   /**
@@ -134,8 +125,10 @@ export class Show {
    * @param {string | null} size
    */
   update(token, size) {
-    this.#token = token;
     this.#size = size;
+    if (token === this.#token) return;
+    this.#token = token;
+    this.viewer.setToken(token);
     this.#giveToken?.();
   }
 
@@ -229,6 +222,7 @@ export class Show {
       this.#closeIfDone();
     });
     this.#giveToken = undefined;
+    return this.#token;
   }
 
   /** The allowed sizes, from the one that suits the screen best. */

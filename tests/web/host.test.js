@@ -16,7 +16,7 @@ const errors = [];
 let browser;
 
 const read = (id) => cluster.call("GET", `battles/${id}`);
-const feeds = (id, wanted = true) => until("the feed", async () => (await read(id)).hosts[0].feeding === wanted);
+const feeds = (id) => until("the feed", async () => (await read(id)).feeding.includes("host0"));
 
 async function open(path, battle, claims, prepare = () => {}) {
   const page = await newPage(browser);

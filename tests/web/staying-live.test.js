@@ -310,9 +310,10 @@ test("a refused token is named when a host is seated, the edge drains or a battl
   await cluster.call("PUT", `battles/${first}/hosts/host2`, { name: "Cedar", room: "room2" });
   await sees("This link has expired", "expired");
   await vote(2);
-  await sees("Counted for Host 3. Your votes: 1");
+  await sees("1 vote is waiting");
   await setAddress(first, tokenFor(keys[1]));
-  await sees("Cedar");
+  await sees(/Counted for .* Your votes: 1/);
+  await page.getByLabel("Vote for Cedar").waitFor();
   assert.equal(sockets.length, 1);
 
   await refuseOldest();

@@ -144,9 +144,9 @@ void add_on_air(const Battle& battle, json::object& out) {
   const bool voting = battle.phase == Phase::voting;
   out["time_left_s"] = from_thousandths(voting ? battle.on_air.countdown * battle.spec.media.segment_ms : 0);
   out["clock_stopped"] = voting && battle.on_air.clock_stopped;
-  for (size_t number = 0; number < battle.hosts.size(); ++number) {
-    const std::optional<Seat> seat = battle.hosts[number].seat;
-    out["hosts"].at(number).as_object()["feeding"] = seat && (battle.on_air.feeding >> *seat & 1U) != 0;
+  json::array& feeding = out["feeding"].emplace_array();
+  for (const Host& host : battle.hosts) {
+    if (host.seat && (battle.on_air.feeding >> *host.seat & 1U) != 0) feeding.emplace_back(host.spec.id);
   }
 }
 
