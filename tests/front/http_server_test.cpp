@@ -262,6 +262,31 @@ TEST(Tls, HandshakesWaitForSpareTimeAndThoseThatWaitTooLongAreRefused) {
   EXPECT_EQ(Peer(loop, server.endpoint(), true).call(request_text("GET", "/")).body(), "ok");
 }
 
+TEST(Tls, InARushClientsAreAskedForACheapKeyIfTheyKnowOne) {
+  Loop loop;
+  const TestCertificate certificate;
+  HttpServer server(loop.io, {.tls = certificate.files(), .want_spare_time = [] {}},
+                    [](const HttpRequest&, const Respond& respond) { respond(HttpResponse::text("ok")); });
+  const auto groups_chosen = [&](const std::vector<const char*>& offers) {
+    std::deque<Peer> peers;
+    for (const char* groups : offers) {
+      Peer& peer = peers.emplace_back(loop, server.endpoint(), true);
+      SSL_set1_groups_list(peer.session(), groups);
+      peer.offer("G");
+    }
+    loop.tick = [&] { server.shake_hands(); };
+    std::vector<int> chosen;
+    for (Peer& peer : peers) {
+      EXPECT_EQ(peer.call(request_text("GET", "/")).body(), "ok");
+      chosen.push_back(SSL_get_negotiated_group(peer.session()));
+    }
+    return chosen;
+  };
+  EXPECT_THAT(groups_chosen({"P-384:X25519"}), testing::ElementsAre(NID_secp384r1));
+  EXPECT_THAT(groups_chosen({"P-384:X25519", "P-384", "X25519", "X25519"}),
+              testing::ElementsAre(NID_X25519, NID_secp384r1, NID_X25519, NID_X25519));
+}
+
 TEST(Tls, ANewCertificateServesNewConnectionsAndABadOneChangesNothing) {
   Loop loop;
   const TestCertificate first("first");

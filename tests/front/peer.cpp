@@ -131,11 +131,16 @@ uint32_t Peer::packets_received() const {
   return info.back();
 }
 
-std::string Peer::server_name() const {
+SSL* Peer::session() const {
   SSL* tls = nullptr;
   BIO_get_ssl(stream_.get(), &tls);
+  return tls;
+}
+
+std::string Peer::server_name() const {
   std::array<char, 100> name{};
-  return X509_NAME_oneline(X509_get_subject_name(SSL_get0_peer_certificate(tls)), name.data(), name.size());
+  return X509_NAME_oneline(X509_get_subject_name(SSL_get0_peer_certificate(session())), name.data(),
+                           name.size());
 }
 
 void Peer::read_more() {

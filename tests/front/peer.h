@@ -1,7 +1,7 @@
 // A client on a real loopback socket. It shares one thread with the server, and runs the loop while it waits.
 #pragma once
 
-#include <openssl/bio.h>
+#include <openssl/ssl.h>
 
 #include <boost/asio/io_context.hpp>
 
@@ -61,6 +61,7 @@ class Peer {
   // Reads to the end of the connection, and gives what came.
   std::string rest();
 
+  SSL* session() const;
   std::string server_name() const;
   // Those with data.
   uint32_t packets_received() const;

@@ -26,11 +26,31 @@ size_t connections_that_fit() {
   return limit.rlim_cur - std::min<size_t>(1200, limit.rlim_cur / 2);
 }
 
+// Some clients bring a key for P-384, which costs the edge ten times as much as all the rest of a handshake.
+// While others wait, they are asked for a cheap one if they know any, at the price of a round trip.
+int ask_for_cheap_key(SSL* session, int* /*alert*/, void* lobby) {
+  const unsigned char* data = nullptr;
+  size_t size = 0;
+  if (!static_cast<const Lobby*>(lobby)->has_line() ||
+      SSL_client_hello_get0_ext(session, TLSEXT_TYPE_supported_groups, &data, &size) != 1)
+    return SSL_CLIENT_HELLO_SUCCESS;
+  constexpr int kP256 = 23;
+  constexpr int kX25519 = 29;
+  // A length and then the groups, each in two bytes.
+  for (size_t at = 2; at + 1 < size; at += 2) {
+    if (data[at] != 0 || (data[at + 1] != kP256 && data[at + 1] != kX25519)) continue;
+    SSL_set1_groups_list(session, "X25519:P-256");
+    break;
+  }
+  return SSL_CLIENT_HELLO_SUCCESS;
+}
+
 // Clients resume with tickets, so the server keeps nothing for those that have left.
-TlsContext load_tls(const Certificate& certificate) {
+TlsContext load_tls(const Certificate& certificate, Lobby& lobby) {
   TlsContext context = server_tls(certificate.chain_file, certificate.key_file);
   SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context->native_handle(), 1);
+  SSL_CTX_set_client_hello_cb(context->native_handle(), ask_for_cheap_key, &lobby);
   return context;
 }
 
@@ -47,7 +67,7 @@ struct HttpServer::Parts {
         poller(io, metrics) {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
     refusal_options.request_time = kRefusalTime;
-    if (options.tls) tls = load_tls(*options.tls);
+    if (options.tls) tls = load_tls(*options.tls, *lobby);
     listener = &poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
                                       [this](Descriptor socket) { accept(std::move(socket)); });
   }
@@ -124,6 +144,8 @@ bool HttpServer::owes_responses() const { return parts_->lobby->busy(); }
 
 void HttpServer::shake_hands() { parts_->lobby->serve(); }
 
-void HttpServer::set_tls(const Certificate& certificate) { parts_->tls = load_tls(certificate); }
+void HttpServer::set_tls(const Certificate& certificate) {
+  parts_->tls = load_tls(certificate, *parts_->lobby);
+}
 
 }  // namespace duelcast

@@ -61,6 +61,8 @@ class Lobby {
   void count_refusal() { ++refused_handshakes_; }
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
+  // Somebody waits for a turn.
+  bool has_line() const { return !line_.empty(); }
   size_t idle() const { return idle_count_; }
   // A guest holds one while its request is being handled.
   std::shared_ptr<void> request_mark() const { return requests_; }
