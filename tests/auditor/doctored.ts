@@ -182,6 +182,16 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
         }),
       ({ verdict }) => verdict === "unknown_host",
     ),
+    ...Object.fromEntries(
+      ["closed", "expired"].map((verdict) => [
+        `${verdict} for a gift that counted, three minutes after the close`,
+        (record: History) => {
+          const { counted } = some(votesOf(record).find(({ counted }) => counted && counted.gift > 1));
+          const [ballot, at] = [-1, some(record.entries.at(-1)).at + 180_000];
+          record.entries.push({ ...some(counted), ballot, at }, { kind: "verdict", at, ballot, verdict, host: 255 });
+        },
+      ]),
+    ),
     "a vote with no answer": (record) => drop(record, record.all("verdict")[0]),
   },
   first_choice: {

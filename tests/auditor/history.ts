@@ -166,6 +166,11 @@ export class History {
     return failed.some((fault) => overlaps({ ...fault, to: fault.healedAt }, from, to)) && "its edge failed";
   }
 
+  /** When a connection last brought anything before then. A failure of its edge counts if nothing has come since. */
+  heardBy(link: number, at: number) {
+    return need(this.links, link).findLast((entry) => entry.kind === "received" && entry.at <= at)?.at ?? at;
+  }
+
   /** A viewer's connections, and attempts at one, during the span. Each lasts until another is dialed after its end. */
   linksOf(client: string, from: number, to: number) {
     return (this.#dials.get(client) ?? []).filter((span) => overlaps(span, from, to));

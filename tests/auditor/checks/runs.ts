@@ -222,7 +222,7 @@ export const runChecks: Record<string, Check> = {
         const isOpen = history.links.get(link)?.some(({ kind }) => kind === "join" || kind === "chunk");
         if (!isOpen || client === "probe" || client === "backend") continue;
         const heard =
-          history.edgeFailed(link, heardAt, at) ||
+          history.edgeFailed(link, history.heardBy(link, heardAt), at) ||
           isStarved(history, link, heardAt, at) ||
           history.ownTrouble(client, heardAt, at) ||
           history.within(heardAt, at, limitMs - READ_MS);

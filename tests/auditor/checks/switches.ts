@@ -36,7 +36,8 @@ function mayGiveUp(history: History, tap: Entry<"tap">, at: number, sent?: Entry
   if (own) return own;
   const askedAt = Math.max(sent?.at ?? Infinity, tap.at + REFUSAL_MS);
   const stayed = sent && !history.links.get(sent.link)?.some((entry) => entry.kind === "lost" && entry.at < at);
-  const hadTime = stayed && !history.edgeFailed(sent.link, sent.at, at) && at - askedAt > ANSWER_MS;
+  const hadTime =
+    stayed && !history.edgeFailed(sent.link, history.heardBy(sent.link, sent.at), at) && at - askedAt > ANSWER_MS;
   if (hadTime) return history.elapsedMs(askedAt, at) <= ANSWER_MS && "the auditor's own stall";
   const links = history.linksOf(tap.client, tap.at, at);
   const failed = links.some(({ link, from, to }) =>
