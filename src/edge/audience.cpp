@@ -60,7 +60,7 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
       upstreams_(subscriber.upstreams()),
       directions_(directions),
       draining_(node.self().draining) {
-  node.metrics().gauge("viewers", "Viewers with a run", [this] { return runs_; });
+  node.metrics().gauge("viewers", "Viewers with a run, unless they seem gone", [this] { return runs_; });
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, joins are refused",
                        [this] { return to_seconds(pressure_.lateness()); });
@@ -89,7 +89,7 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 
 std::optional<size_t> Audience::connections_per_s() const {
   if (!node_.in_doubt() && !pressure_.jammed()) return std::nullopt;
-  const auto runs = static_cast<double>(runs_);
+  const auto runs = static_cast<double>(runs_ + lent_places);
   return static_cast<size_t>(std::max({kLeastAdmitted, kAdmittedInDoubt * runs, kSmallAudience - runs}));
 }
 

@@ -8,6 +8,7 @@
 
 namespace duelcast {
 
+class Place;
 class Viewer;
 
 // Who asks for a run: a new viewer, one from another edge, or one whose connection has had a run here.
@@ -40,6 +41,9 @@ class Audience : public Part {
   delivery::Streams& streams;
   Counters counters;
   VoteAllowance allowance{node_};
+  // The newest of each token, and how many of all are lent.
+  absl::flat_hash_map<uint64_t, Place*> places;
+  int64_t lent_places = 0;
 
   Pressure& pressure() { return pressure_; }
   // Where a viewer of this battle can go on, without this edge.

@@ -10,6 +10,11 @@ constexpr size_t kMaxAnswers = 512;
 // TCP resends a lost packet after one round trip if three more have followed it, and otherwise after two or
 // more. So on a lossy path, the terms are repeated behind each segment in packets of their own.
 constexpr int kTrailers = 3;
+// TCP finds a resend lost only once a later packet has arrived, or else after a timeout that stalls the
+// player. So a few more follow a picture, half a round trip apart, until its report has come. They also help
+// a proxy's TCP, which merges the trailers. The first of them go before the report is due.
+constexpr int kChasers = 6;
+constexpr int kEarlyChasers = 2;
 constexpr Duration kMostOwed = 5s;
 constexpr size_t kMergeFrom = 4;
 constexpr size_t kAnswersFrameBytes = 4;
@@ -80,28 +85,73 @@ Time Outlet::take(Time now, std::string& out) {
 
 void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
                           absl::FunctionRef<Time()> clock) {
-  const bool trailed = transit_.needs_trailers(segment.bytes.size());
-  const bool restart = transit_.needs_restart(segment.bytes.size(), pacer_.rising());
-  if (picture) {
-    if (const auto speed = transit_.new_speed_limit(segment.bytes.size(), pacer_.period(), restart))
-      socket_.limit_speed(*speed);
-  }
-  if (restart) socket_.probe_speed();
-  const std::string trailer = trailed ? protocol::framed(terms_) : "";
-  const size_t bytes = prefix.size() + segment.bytes.size() + (1 + kTrailers) * trailer.size();
+  const size_t size = segment.bytes.size();
+  const Duration paced = picture ? steering_.prepare(socket_, {size, pacer_.period(), transit_.usual(),
+                                                               pacer_.rising(), transit_.unacknowledged()})
+                                 : 0us;
+  const Duration unfinished = picture ? transit_.least_way(size, paced) : 0us;
+  const std::string trailer = steering_.needs_trailers(size) ? protocol::framed(terms_) : "";
+  const size_t bytes = prefix.size() + size + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture);
+  finish_segment();
   std::string frames;
   take(now, frames);
-  const size_t along = frames.size();
+  transit_.sent_messages(frames.size());
   frames += prefix;
   // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
   frames.insert(0, trailer);
-  socket_.send(frames, &segment);
-  for (int i = 0; trailed && i < kTrailers; ++i) socket_.send(trailer);
+  unfinished > 0us ? socket_.send_unfinished(frames, segment) : socket_.send(frames, &segment);
+  trailed_ = !trailer.empty();
+  if (unfinished == 0us) send_trailers();
   last_beat_ = now;
   const Time written = clock();
   pacer_.postpone(written - now);
-  transit_.sent_segment(written, along + bytes, picture);
+  steering_.sent_segment(written);
+  transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every);
+  if (unfinished > 0us) finish_at_ = written + unfinished;
+  chasers_ = size > Steering::kFirstFlightBytes ? 0 : kChasers;
+}
+
+void Outlet::finish_segment() {
+  if (std::exchange(finish_at_, {}) == Time()) return;
+  socket_.send({});
+  send_trailers();
+}
+
+void Outlet::send_trailers() {
+  for (int i = 0; trailed_ && i < kTrailers; ++i) socket_.send(protocol::framed(terms_));
+}
+
+void Outlet::look(Time now) {
+  const Flight flight = socket_.flight();
+  steering_.look(now, flight);
+  transit_.look(now, flight, steering_, pacer_);
+}
+
+void Outlet::take(Time now, const protocol::Report& report) {
+  if (transit_.unacknowledged() && !transit_.hidden()) look(now);
+  if (!transit_.take(now, report, pacer_)) return;
+  // Under these terms, a viewer answers Hold with a report.
+  terms_.report_every = 1;
+  terms_.report_waits = false;
+  queue(terms_);
+  hold(now);
+}
+
+Time Outlet::follow_up(Time now) {
+  if (now < finish_at_) return finish_at_;
+  finish_segment();
+  if (chasers_ == kChasers || transit_.report_due() == kNever) return kNever;
+  const Duration gap = std::max<Duration>(transit_.round_trip() / 2, Beat::kMoment);
+  if (const Time due = transit_.report_due() + gap / 2 + gap * (chasers_ - kEarlyChasers); now < due)
+    return due;
+  // A viewer answers Hold with another report, which does the same for one that was lost.
+  const std::string chaser =
+      chasers_++ == kEarlyChasers ? protocol::framed(protocol::Hold{}) : protocol::framed(terms_);
+  pacer_.sent_message(now, chaser.size());
+  socket_.send(chaser);
+  transit_.sent_messages(chaser.size());
+  return now + gap;
 }
 
 void Outlet::hold(Time now) {
@@ -111,10 +161,12 @@ void Outlet::hold(Time now) {
 }
 
 Time Outlet::flush(Time now) {
+  if (now < finish_at_) return finish_at_;
+  finish_segment();
   std::string frames;
   const Time more = take(now, frames);
   if (!frames.empty()) {
-    if (transit_.following()) look(now);
+    if (transit_.unacknowledged()) look(now);
     socket_.send(frames);
     transit_.sent_messages(frames.size());
   }

@@ -19,6 +19,7 @@ class Outlet {
   Pacer& pacer() { return pacer_; }
   Transit& transit() { return transit_; }
   Receipts& receipts() { return receipts_; }
+  const Steering& steering() const { return steering_; }
   Beat beat() const { return beat_; }
   // A connection keeps its descriptor just before its Socket.
   void prefetch_socket() const { prefetch_around(&socket_, 112, 16); }
@@ -48,7 +49,8 @@ class Outlet {
   Time last_beat() const { return last_beat_; }
 
   // Asks the socket how the segments in flight have fared.
-  void look(Time now) { transit_.look(now, socket_.flight(), pacer_); }
+  void look(Time now);
+  void take(Time now, const protocol::Report& report);
   // The frame that states these terms, or none if the client's are as good. `stated` follows once it is sent.
   std::string restate(const protocol::Terms& terms) const;
   void stated(const protocol::Terms& terms) { terms_ = terms; }
@@ -56,6 +58,8 @@ class Outlet {
   // write, as the process may have been stopped since `now`.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
                     absl::FunctionRef<Time()> clock);
+  // Sends the last byte of a picture, and small packets until its report has come. Returns when to go on.
+  Time follow_up(Time now);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
   Time flush(Time now);
   // Not paced, as it is the last.
@@ -64,6 +68,8 @@ class Outlet {
  private:
   // Moves what may go to `out`, and returns as flush does.
   Time take(Time now, std::string& out);
+  void finish_segment();
+  void send_trailers();
 
   Socket& socket_;
   Pacer pacer_;
@@ -74,7 +80,12 @@ class Outlet {
   std::string messages_;
   std::vector<protocol::VoteAnswers::Item> answers_;
   Transit transit_;
+  Steering steering_;
   Time last_beat_;
+  // Of the last segment.
+  Time finish_at_;
+  uint8_t chasers_ = 0;
+  bool trailed_ = false;
 };
 
 }  // namespace duelcast

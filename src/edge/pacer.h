@@ -28,6 +28,10 @@ class Pacer {
   void arrived_late(Time as_if_sent, size_t packets, size_t messages);
   // A picture arrived as if sent at this time, and so many have been sent since. The next keeps its distance.
   void space_from(Time as_if_sent, size_t since);
+  // What has been sent takes this much longer to pay for.
+  void charge_time(Duration more) { paid_until_ += more; }
+  // The next picture goes no sooner.
+  void wait_until(Time time) { space_from(time - spacing(), 0); }
 
   Duration period() const { return segment_ms_ * 1ms; }
   bool started() const { return started_; }

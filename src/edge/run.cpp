@@ -11,6 +11,8 @@ using Occasion = SizeChoice::Occasion;
 constexpr Duration kBridgedAhead = 4s;
 // Segments in flight are looked at this often in a period, when the next one depends on them.
 constexpr int kLooksInPeriod = 8;
+// A viewer that has not got a segment in this time seems gone. A live one has raced other edges long before.
+constexpr Duration kGoneAfter = 3s;
 
 }  // namespace
 
@@ -39,10 +41,6 @@ Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& 
                 : join.next_index ? Newcomer::resuming
                                   : Newcomer::fresh) {}
 
-Run::~Run() {
-  if (carried_bits_per_s_ > 0) audience_.carry(-1, -int64_t{carried_bits_per_s_});
-}
-
 Duration Run::hold_after() const {
   return started_ ? media().segment() + deadline::kHoldAfter : kPlayerBuffer;
 }
@@ -55,9 +53,10 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   Layout layout = choose(Occasion::join, join_.layout);
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
+  if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_, grant.token);
   if (const Code code = admit(layout); code != Code::ok) return end(code);
 
-  audience_.carry(1, 0);
+  place_.take(grant.token);
   size_.ask(join_.layout);
   follow(layout, can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment) {
@@ -82,7 +81,7 @@ void Run::follow(Layout layout, Need need) {
   current_.open(audience_.streams, {join_.battle, layout},
                 {need, false, next_.value_or(0), {1, !can_shrink(layout, size_.automatic() != nullptr)}});
   outlet_.pacer().set_rendition(media(), layout.rung());
-  audience_.carry(0, int64_t{bits_per_s(layout)} - std::exchange(carried_bits_per_s_, bits_per_s(layout)));
+  place_.set_bits_per_s(bits_per_s(layout));
 }
 
 Layout Run::choose(Occasion occasion, Layout asked) const {
@@ -108,16 +107,23 @@ void Run::vouch_for_tap(uint16_t number, Code code) {
 // Starts on a layout to change to, unless the edge has no bandwidth for it.
 bool Run::aim_at(Layout layout, Need need) {
   const uint32_t bits = bits_per_s(layout);
-  if (bits > carried_bits_per_s_ && !audience_.has_room(0, bits - carried_bits_per_s_, Newcomer::fresh))
+  if (bits > place_.bits_per_s() && !audience_.has_room(0, bits - place_.bits_per_s(), Newcomer::fresh))
     return false;
   target_.open(audience_.streams, {join_.battle, layout},
                {need, false, next_.value_or(0), {1, !can_shrink(layout, !tap_ || is_auto(tap_->layout))}});
   return true;
 }
 
+// What TCP's slow start adds to the way of the open tap's segment.
+Duration Run::first_flights() const {
+  if (started_) return 0us;
+  return outlet_.transit().slow_start(
+      media().segment_budget(is_auto(tap_->layout) ? 0 : tap_->layout.rung()));
+}
+
 // Opens the target of a new tap, and gives up a target that is refused or too late.
 void Run::settle_target(Time now) {
-  if (tap_ && now >= tap_->refuse_at) return answer_tap(Code::timeout);
+  if (tap_ && now >= tap_->refuse_at - first_flights()) return answer_tap(Code::timeout);
   if (tap_ && tap_->vouched && target_.stream() == nullptr) {
     const Layout layout = choose(tap_->smallest ? Occasion::refusal : Occasion::tap, tap_->layout);
     if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
@@ -151,11 +157,31 @@ void Run::answer_tap(Code code) {
   tap_.reset();
 }
 
+bool Run::take(Time now, const protocol::Report& report) {
+  const Transit& path = outlet_.transit();
+  const bool waited = held_up_since_ != kNever && path.awaits_report();
+  const bool known = path.delay_of(0).has_value();
+  outlet_.take(now, report);
+  if (!started_ || size_.automatic() == nullptr) return waited;
+  if (path.too_slow(media().segment_budget(current_.layout().rung()))) step_down(now);
+  if (!known) resize();
+  return waited || target_.stream() != nullptr;
+}
+
+// While the next segment waits for the path.
+void Run::heed_path(Time now) {
+  if (outlet_.transit().unacknowledged()) outlet_.look(now);
+  const Time allowed = allowed_at(current_, media().segment_budget(current_.layout().rung()));
+  if (size_.automatic()->wants_lower(std::max(now, allowed) - held_up_since_)) step_down(now);
+}
+
+// It may go further down than an earlier step, once the late picture has shown the path's speed.
 void Run::step_down(Time now) {
-  if (tap_ || target_.stream() != nullptr || current_.layout().rung() == 0) return;
+  if (tap_ || current_.layout().rung() == 0) return;
   const Layout lower = choose(Occasion::strain, size_.asked(current_.layout().focus));
-  size_.automatic()->stepped_down(now);
-  if (lower != current_.layout()) aim_at(lower, Need::switching);
+  const size_t aim = (target_.stream() != nullptr ? target_ : current_).layout().rung();
+  if (aim >= current_.layout().rung()) size_.automatic()->stepped_down(now);
+  if (lower.rung() < aim && lower != current_.layout()) aim_at(lower, Need::switching);
 }
 
 void Run::resize() {
@@ -213,6 +239,7 @@ Time Run::step(Time now) {
   next_send_ = kNever;
   Time wake = kNever;
   if (battle_ && !over_) {
+    if (started_ && held_up_since_ != kNever && size_.automatic() != nullptr) heed_path(now);
     settle_target(now);
     if (outlet_.transit().overlapping()) outlet_.look(now);
     do wake = advance(now);
@@ -259,6 +286,9 @@ Time Run::advance(Time now) {
 // comes first, so a player with little in its buffer would never switch, did it not wait a moment anyway, and
 // longer at the last chance. It never waits until it would have to go as a bridge.
 Time Run::wait_for_target(Index index, const delivery::Stored& old) const {
+  // On a path that is too slow, the old one would arrive later still.
+  if (!tap_ && held_up_since_ != kNever && target_.layout().rung() < current_.layout().rung())
+    return too_old_at(index) - Beat::kMoment;
   const bool last_chance = tap_ && old.arrived + media().segment() + deadline::kJitter > tap_->refuse_at;
   const Time patience = std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
                                  old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
@@ -298,58 +328,91 @@ Time Run::try_bridge(Time now, Index index) {
   return showable && current_.stream()->find(index) != nullptr ? try_picture(now, index) : kNever;
 }
 
+// Sends the segment and returns `now`, or returns when to try again.
 Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due) {
   // The answers of the run before must go first.
   if (!started_ && outlet_.has_messages()) return now + Beat::kTick;
+  // On a long path, so must the refusal of a tap that has followed the Join.
+  if (!started_ && outlet_.transit().slow_start(segment.frame.bytes.size()) > deadline::kJitter)
+    due = std::max(due, joined_at_ + Beat::kMoment);
   if (due > now) return next_send_ = due;
-
-  const bool picture = &from != &bridge_;
-  const size_t rung = from.layout().rung();
-  const Duration period = media().segment();
-  std::string prefix;
-  if (!started_) prefix += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
-  if (&from == &target_ && tap_) prefix += protocol::framed(protocol::Switched{tap_->number, Code::ok});
-  const auto allowed_at = [&](size_t bytes) {
-    Pacer pacer = outlet_.pacer();
-    pacer.set_rendition(media(), rung);
-    return picture ? pacer.picture_time(bytes) : pacer.bridge_time();
-  };
-  if (due = allowed_at(prefix.size() + segment.frame.bytes.size()); due > now) return next_send_ = due;
+  const Bytes& frame = segment.frame.bytes;
+  std::string prefix = answers_before(from);
+  if (due = allowed_at(from, prefix.size() + frame.size()); due > now) return next_send_ = due;
 
   // The first packet's bytes load during the look's system call.
-  prefetch(segment.frame.bytes.data(), std::min<size_t>(segment.frame.bytes.size(), 1500));
+  prefetch(frame.data(), std::min<size_t>(frame.size(), 1500));
   outlet_.look(now);
-  Pressure& pressure = audience_.pressure();
-  // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
-  const Duration since = now - pressure.overloaded_at(outlet_.transit().lost_at());
-  const bool may_be_late =
-      rung > current_.layout().rung() || pressure.step() != Pressure::none || since < 2 * kTroubleRemembered;
-  const protocol::Terms terms =
-      terms_for(now, outlet_.transit(), period, media().segment_budget(rung), may_be_late,
-                since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX);
+  const protocol::Terms terms = terms_at(now, from.layout().rung());
   const std::string restated = outlet_.restate(terms);
   prefix.insert(0, outlet_.receipts().frame() + restated);
-  const size_t bytes = prefix.size() + segment.frame.bytes.size();
-  if (!outlet_.transit().has_room(bytes, outlet_.pacer())) {
-    held_up_since_ = std::min(held_up_since_, now);
-    if (size_.automatic() != nullptr && size_.automatic()->wants_lower(now - held_up_since_)) step_down(now);
-    return next_send_ = now + period / kLooksInPeriod;
-  }
-  if (due = allowed_at(bytes); due > now) return next_send_ = due;
+  if (!outlet_.transit().has_room(prefix.size() + frame.size(), outlet_.pacer()))
+    return next_send_ = hold_up(now);
+  if (due = allowed_at(from, prefix.size() + frame.size()); due > now) return next_send_ = due;
+  displaced_ = !place_.reclaim();
+  if (displaced_) return kNever;
 
-  pressure.note_loss(now, outlet_.transit().fresh_loss_share());
+  if (!restated.empty()) outlet_.stated(terms);
+  send(now, index, segment, from, prefix);
+  return now;
+}
+
+// Those that the next segment from there bears out.
+std::string Run::answers_before(const Feed& from) const {
+  std::string frames;
+  if (!started_) frames += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
+  if (&from == &target_ && tap_) frames += protocol::framed(protocol::Switched{tap_->number, Code::ok});
+  return frames;
+}
+
+Time Run::allowed_at(const Feed& from, size_t bytes) const {
+  Pacer pacer = outlet_.pacer();
+  pacer.set_rendition(media(), from.layout().rung());
+  return &from != &bridge_ ? pacer.picture_time(bytes) : pacer.bridge_time();
+}
+
+protocol::Terms Run::terms_at(Time now, size_t rung) const {
+  const Pressure& pressure = audience_.pressure();
+  // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
+  const Duration since = now - pressure.overloaded_at(outlet_.steering().lost_at());
+  const bool pooled = since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX;
+  const bool may_be_late =
+      rung > current_.layout().rung() || pressure.step() != Pressure::none || since < 2 * kTroubleRemembered;
+  return terms_for(now, outlet_.transit(), outlet_.steering(), media().segment(),
+                   media().segment_budget(rung), may_be_late, pooled);
+}
+
+// The path has no room for the next segment. Returns when to look again.
+Time Run::hold_up(Time now) {
+  held_up_since_ = std::min(held_up_since_, now);
+  if (now - outlet_.transit().awaited_since() > kGoneAfter) place_.lend();
+  return now + media().segment() / kLooksInPeriod;
+}
+
+void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix) {
+  const bool picture = &from != &bridge_;
+  const bool switching = &from == &target_;
+  const bool last = segment.last;
+  audience_.pressure().note_loss(now, outlet_.steering().fresh_loss_share());
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
-  if (&from == &target_ || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
-  if (!restated.empty()) outlet_.stated(terms);
+  if (switching || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
   outlet_.receipts().sent();
   outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
+  move_slot(now, index, picture);
+  if (!std::exchange(started_, true)) ++audience_.counters.joins;
+  if (picture) size_.allow(segment.sizes);
+  if (picture) sent_picture(now, switching);
+  if (last && battle().phase == Phase::ended) end(Code::ended);
+}
 
+// Once this index has been sent.
+void Run::move_slot(Time now, Index index, bool picture) {
+  const Duration period = media().segment();
   const auto& head = current_.stream()->head();
   const auto behind = static_cast<int64_t>(head && head->newest > index ? head->newest - index : 0);
-  if (!std::exchange(started_, true)) {
-    ++audience_.counters.joins;
+  if (!started_) {
     slot_ = outlet_.beat().slot_near(now) - period * behind;
     needed_at_ = now + kPlayerBuffer;
   }
@@ -357,11 +420,6 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   if (behind > 1) slot_ = std::min(slot_, now - period * (behind - 1));
   // After a bridge the slot must not lie ahead, or each picture could grow too old while it waits for it.
   if (picture || slot_ + period <= now) slot_ += period;
-  const bool last = segment.last;
-  if (picture) size_.allow(segment.sizes);
-  if (picture) sent_picture(now, &from == &target_);
-  if (last && battle().phase == Phase::ended) end(Code::ended);
-  return now;
 }
 
 void Run::sent_picture(Time now, bool switching) {

@@ -7,6 +7,7 @@
 
 #include "edge/audience.h"
 #include "edge/outlet.h"
+#include "edge/place.h"
 #include "edge/size_choice.h"
 
 namespace duelcast {
@@ -17,7 +18,6 @@ class Run {
   Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching);
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
-  ~Run();
 
   // The stage's answer about the battle.
   void open(const Result<Battles::Held>& battle, const Grant& grant);
@@ -27,6 +27,8 @@ class Run {
   void vouch_for_tap(uint16_t number, Code code);
   // Does nothing if none is open.
   void answer_tap(Code code);
+  // True if `step` has something new to look at. Most reports change nothing before the next slot.
+  bool take(Time now, const protocol::Report& report);
   // Sends what is due, and returns when to look again.
   Time step(Time now);
   void prefetch_parts(Prefetching::Reach reach) const;
@@ -35,6 +37,8 @@ class Run {
 
   const BattleId& battle_id() const { return join_.battle; }
   bool over() const { return over_; }
+  // Its viewer seemed gone, and others have taken its place.
+  bool displaced() const { return displaced_; }
   bool started() const { return started_; }
   Time joined_at() const { return joined_at_; }
   // When the next segment is to go, or kNever if it is overdue.
@@ -73,7 +77,9 @@ class Run {
   Time rests_until() const;
   Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
+  Duration first_flights() const;
   void settle_target(Time now);
+  void heed_path(Time now);
   void step_down(Time now);
   void resize();
   Code obstacle(Index index) const;
@@ -83,6 +89,12 @@ class Run {
   Time try_picture(Time now, Index index);
   Time try_bridge(Time now, Index index);
   Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);
+  std::string answers_before(const Feed& from) const;
+  protocol::Terms terms_at(Time now, size_t rung) const;
+  Time allowed_at(const Feed& from, size_t bytes) const;
+  Time hold_up(Time now);
+  void send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix);
+  void move_slot(Time now, Index index, bool picture);
   void sent_picture(Time now, bool switching);
 
   Audience& audience_;
@@ -106,12 +118,13 @@ class Run {
   Time needed_at_;
   Time held_up_since_ = kNever;
   SizeChoice size_;
-  uint32_t carried_bits_per_s_ = 0;
+  Place place_{audience_};
   // Its place among those who stop pooling their votes.
   uint8_t turn_;
   Newcomer newcomer_;
   bool started_ = false;
   bool over_ = false;
+  bool displaced_ = false;
 };
 
 }  // namespace duelcast

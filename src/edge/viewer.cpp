@@ -33,7 +33,8 @@ Viewer::~Viewer() { audience_.remove(number_); }
 
 void Viewer::on_message(std::string_view message) {
   if (closed_) return;
-  last_heard_ = audience_.node().now();
+  const Time before = std::exchange(last_heard_, audience_.node().now());
+  if (!std::exchange(spoken_, true)) outlet_.transit().answered_in(last_heard_ - before);
   outlet_.receipts().count_message();
   if (message.size() > kMostMessageBytes && message[0] != protocol::NewToken::kType)
     throw Refusal(Code::too_large, fmt::format("this message may have at most {} bytes", kMostMessageBytes));
@@ -47,6 +48,8 @@ void Viewer::on_message(std::string_view message) {
       for (const protocol::CastVote& request : votes) vote(request);
       return;
     }
+    case protocol::Report::kType:
+      return take(reader.get<protocol::Report>());
     case protocol::Join::kType:
       join(reader.get<protocol::Join>());
       break;
@@ -81,10 +84,16 @@ void Viewer::join(const protocol::Join& request) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
   ++runs_;
+  if (request.reports) outlet_.transit().expect_reports();
   run_.emplace(audience_, outlet_, wake_, request, watched_);
   ask_stage(request.layout, [](Viewer& viewer, const Result<Battles::Held>& battle) {
     viewer.run_->open(battle, viewer.grant_);
   });
+}
+
+void Viewer::take(const protocol::Report& report) {
+  if (!run_) return outlet_.take(last_heard_, report);
+  if (run_->take(last_heard_, report) || outlet_.has_messages()) step();
 }
 
 void Viewer::tap(const protocol::Switch& request) {
@@ -179,7 +188,9 @@ void Viewer::step() {
   const Time now = audience_.node().now();
   if (outlet_.flooded()) return close(Code::rate_limited, "too many requests");
   Time wake = run_ ? run_->step(now) : kNever;
+  if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");
   if (run_ && run_->over()) leave();
+  wake = std::min(wake, outlet_.follow_up(now));
   const Time alive_until = keep_alive(now);
   if (now >= receipt_at_ && !run_) outlet_.queue_receipt();
   if (now >= receipt_at_) receipt_at_ = kNever;

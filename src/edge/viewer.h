@@ -23,6 +23,7 @@ class Viewer : public Session, private Prefetching {
  private:
   void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
+  void take(const protocol::Report& report);
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request);
   void take_token(const std::string& token);
@@ -40,6 +41,7 @@ class Viewer : public Session, private Prefetching {
   uint32_t number_;
   // Tells an answer for the present run from one for an earlier.
   uint16_t runs_ = 0;
+  bool spoken_ = false;
   bool watched_ = false;
   bool closed_ = false;
   Code leave_for_ = Code::draining;

@@ -7,82 +7,156 @@
 #include <random>
 
 #include "check/meter.h"
-#include "edge/terms.h"
+#include "client/reporter.h"
+#include "edge/outlet.h"
 
 namespace duelcast {
 namespace {
 
 constexpr Duration kPeriod = 500ms;
+enum class Kind : uint8_t { direct, without_reports, behind_a_proxy };
 
-// A sender with every segment in hand at its slot, and a path that delays each as `delay_of` says.
-class Path {
+// A sender with every segment in hand at its slot, a path that delays each as `delay_of` says, and a viewer.
+class Path : private Socket {
  public:
-  explicit Path(Duration round_trip) : flight_{.least_round_trip = round_trip} {
-    pacer_.set_rendition(media_, 3);
+  explicit Path(Duration round_trip, Kind kind = Kind::direct)
+      : kind_(kind),
+        one_way_(std::max<Duration>(round_trip / 2, kind == Kind::behind_a_proxy ? 10ms : 0ms)),
+        flight_{.least_round_trip = kind == Kind::behind_a_proxy ? 0us : round_trip} {
+    outlet.pacer().set_rendition(media_, 3);
+    outlet.transit().answered_in(2 * one_way_);
+    if (kind != Kind::without_reports) outlet.transit().expect_reports();
   }
 
   void play(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) step();
   }
+  void fall_behind(Duration span) { slot_ -= span; }
   Duration behind() const { return now_ - slot_; }
-  protocol::Terms terms(bool late = false, bool pooled = false) const {
-    return terms_for(now_, transit, kPeriod, bytes_, late, pooled);
+  protocol::Terms terms(bool late = false, bool pooled = false) {
+    return terms_for(now_, outlet.transit(), outlet.steering(), kPeriod, bytes(), late, pooled);
   }
+  size_t bytes() const { return segment_.bytes.size(); }
 
   // Beyond half a round trip. Messages stay in order.
   std::function<Duration(size_t)> delay_of = [](size_t) { return 0ms; };
+  Duration way_up{};
+  Duration viewer_clock = 1000h;
   uint32_t resends_of_each = 0;
-  bool restarts = false;
-  Transit transit;
+  Outlet outlet{*this, Time(1h) - 1s, 30};
   uint64_t speed_limit = UINT64_MAX;
   size_t most_in_flight = 0;
+  size_t reports = 0;
+  size_t writes = 0;
   std::optional<std::string> excess;
 
  private:
-  void step() {
-    const Duration one_way = flight_.least_round_trip / 2;
-    if (!arrivals_.empty()) flight_.waited += 1ms;
-    for (; !arrivals_.empty() && arrivals_.front() + one_way <= now_; arrivals_.pop_front())
-      flight_.unsent -= bytes_;
-    if (now_ < next_look_) return;
-    const bool due = now_ >= std::max(slot_, pacer_.picture_time(bytes_));
-    if (!due && !transit.overlapping()) return;
-    transit.look(now_, flight_, pacer_);
-    if (now_ >= std::max(slot_, pacer_.picture_time(bytes_)) && transit.has_room(bytes_, pacer_))
-      send(one_way);
-    next_look_ = now_ >= slot_ ? now_ + 20ms : std::min(now_ + kPeriod / 8, slot_);
+  struct Write {
+    Time arrives;
+    size_t bytes = 0;
+    std::string frames;
+    bool segment = false;
+  };
+
+  void send_unfinished(std::string_view frames, const SharedFrame& /*shared*/) override {
+    unfinished_ = {now_, std::string(frames)};
   }
-  void send(Duration one_way) {
-    pacer_.sent_segment(now_, bytes_, true);
-    speed_limit = transit.new_speed_limit(bytes_, kPeriod, restarts).value_or(speed_limit);
-    transit.sent_segment(now_, bytes_, true);
-    arrived_ = std::max(arrived_, now_ + one_way + delay_of(sent_++));
-    arrivals_.push_back(arrived_);
-    most_in_flight = std::max(most_in_flight, arrivals_.size());
-    flight_.unsent += bytes_;
+  void send(std::string_view frames, const SharedFrame* shared) override {
+    if (const auto begun = std::exchange(unfinished_, {})) write(begun->first, begun->second, &segment_);
+    if (!frames.empty() || shared != nullptr) write(now_, frames, shared);
+  }
+  void write(Time began, std::string_view frames, const SharedFrame* shared) {
+    arrived_ =
+        std::max(arrived_, std::max(now_, began + (shared != nullptr ? delay_of(sent_++) : 0us)) + one_way_);
+    const size_t size = frames.size() + (shared != nullptr ? bytes() : 0);
+    down_.push_back({arrived_, size, std::string(frames), shared != nullptr});
+    ++writes;
+    if (auto over = meter_.add(arrived_, size, 3, media_); over && !excess) excess = over;
+    acknowledgements_.emplace_back(kind_ == Kind::behind_a_proxy ? now_ : arrived_ + one_way_, size);
+    flight_.unsent += size;
+    if (shared == nullptr) return;
+    most_in_flight = std::max<size_t>(most_in_flight, sent_ - received_);
     flight_.resends += resends_of_each;
     flight_.packets += 100;
-    slot_ += kPeriod;
-    if (auto over = meter_.add(arrived_, bytes_, 3, media_); over && !excess) excess = over;
+  }
+  size_t unsent() override { return flight_.unsent; }
+  Flight flight() override { return flight_; }
+  void limit_speed(uint64_t most) override { speed_limit = most; }
+  void close() override {}
+
+  void step() {
+    if (!acknowledgements_.empty()) flight_.waited += 1ms;
+    for (; !acknowledgements_.empty() && acknowledgements_.front().first <= now_;
+         acknowledgements_.pop_front())
+      flight_.unsent -= acknowledgements_.front().second;
+    for (; !down_.empty() && down_.front().arrives <= now_; down_.pop_front()) receive(down_.front());
+    if (const Time now = now_ + viewer_clock; reporter_.wait_due(heard_) <= now)
+      report(reporter_.on_wait(now, heard_));
+    for (; !up_.empty() && up_.front().first <= now_; up_.pop_front()) outlet.take(now_, up_.front().second);
+    outlet.flush(now_);
+    outlet.follow_up(now_);
+    if (now_ >= next_look_) try_send();
+  }
+  void try_send() {
+    const auto due = [this] { return now_ >= std::max(slot_, outlet.pacer().picture_time(bytes())); };
+    if (!due() && !outlet.transit().overlapping()) return;
+    outlet.look(now_);
+    if (due() && outlet.transit().has_room(bytes(), outlet.pacer())) {
+      const protocol::Terms wanted = terms();
+      std::string prefix = outlet.restate(wanted);
+      if (!prefix.empty()) outlet.stated(wanted);
+      if (sent_ == 0) prefix += protocol::framed(protocol::Joined{});
+      outlet.send_segment(now_, prefix, segment_, true, [this] { return now_; });
+      slot_ += kPeriod;
+    }
+    next_look_ = now_ >= slot_ ? now_ + 20ms : std::min(now_ + kPeriod / 8, slot_);
+  }
+  void receive(const Write& write) {
+    const Time now = now_ + viewer_clock;
+    for (wire::Reader frames(write.frames); !frames.rest().empty();) {
+      wire::Reader message(frames.take(frames.get<uint16_t>() >> 8U));
+      const auto type = message.get<uint8_t>();
+      if (type == protocol::Terms::kType) heard_ = message.get<protocol::Terms>();
+      if (type == protocol::Joined::kType) report(reporter_.on_joined(now, kPeriod, heard_));
+      if (type == protocol::Hold::kType) report(reporter_.on_hold(now, heard_));
+    }
+    if (write.segment) report(reporter_.on_segment(now, heard_));
+    received_ += write.segment ? 1 : 0;
+  }
+  void report(const client::Reporter::Report& report) {
+    if (!report) return;
+    up_.emplace_back(now_ + one_way_ + way_up, *report);
+    ++reports;
   }
 
+  Kind kind_;
+  Duration one_way_;
   Media media_;
-  size_t bytes_ = media_.segment_budget(3);
+  SharedFrame segment_{Bytes(std::string(media_.segment_budget(3), 0))};
   Time now_{1h};
   Time slot_ = now_;
   Time next_look_;
   Time arrived_;
   size_t sent_ = 0;
-  Pacer pacer_{now_ - 1s, 30};
+  size_t received_ = 0;
   Flight flight_;
-  std::deque<Time> arrivals_;
+  std::optional<std::pair<Time, std::string>> unfinished_;
+  std::deque<Write> down_;
+  std::deque<std::pair<Time, size_t>> acknowledgements_;
+  std::deque<std::pair<Time, protocol::Report>> up_;
+  client::Reporter reporter_;
+  protocol::Terms heard_;
   check::Meter meter_;
 };
 
-TEST(Transit, NoRoundTripAndNoLinkWithRoomPutsAViewerBehind) {
+class AnyPath : public testing::TestWithParam<Kind> {};
+INSTANTIATE_TEST_SUITE_P(Transit, AnyPath,
+                         testing::Values(Kind::direct, Kind::without_reports, Kind::behind_a_proxy));
+
+TEST_P(AnyPath, NoRoundTripAndNoLinkWithRoomPutsAViewerBehind) {
   for (const Duration round_trip : {0ms, 80ms, 200ms, 480ms, 600ms}) {
     for (const Duration delay : {0ms, 240ms, 340ms}) {
-      Path path(round_trip);
+      Path path(round_trip, GetParam());
       path.delay_of = [&](size_t) { return delay; };
       path.play(60s);
       EXPECT_LE(path.behind(), 0ms) << round_trip / 1ms << " ms and " << delay / 1ms;
@@ -91,10 +165,10 @@ TEST(Transit, NoRoundTripAndNoLinkWithRoomPutsAViewerBehind) {
   }
 }
 
-TEST(Transit, SegmentsThatAreHeldUpAtRandomNeverBreakTheCap) {
+TEST_P(AnyPath, SegmentsThatAreHeldUpAtRandomNeverBreakTheCap) {
   for (uint32_t seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
-    Path path(seed % 5 * 80ms);
+    Path path(seed % 5 * 80ms, GetParam());
     path.delay_of = [&](size_t index) {
       return index % 3 == 0 ? static_cast<int>(random() % 2000) * 1ms : 0ms;
     };
@@ -104,10 +178,10 @@ TEST(Transit, SegmentsThatAreHeldUpAtRandomNeverBreakTheCap) {
 }
 
 // As on a machine that is nearly full.
-TEST(Transit, AFewLateSegmentsInARowDoNotExcuseTheNext) {
+TEST_P(AnyPath, AFewLateSegmentsInARowDoNotExcuseTheNext) {
   for (size_t late = 1; late <= 4; ++late) {
     for (Duration delay = 100ms; delay <= 700ms; delay += 50ms) {
-      Path path(0ms);
+      Path path(0ms, GetParam());
       path.delay_of = [&](size_t index) { return index % 10 >= 10 - late ? delay : 0ms; };
       path.play(20s);
       EXPECT_EQ(path.excess, std::nullopt) << late << " by " << delay / 1ms;
@@ -118,7 +192,7 @@ TEST(Transit, AFewLateSegmentsInARowDoNotExcuseTheNext) {
 TEST(Transit, AStallDoesNotSlowTheSegmentsAfterIt) {
   Path path(220ms);
   path.delay_of = [](size_t index) { return index == 10 ? 6s : 200ms; };
-  path.restarts = true;
+  path.resends_of_each = 1;
   uint64_t least_speed = UINT64_MAX;
   for (int i = 0; i < 200; ++i) {
     path.play(100ms);
@@ -140,26 +214,40 @@ TEST(Transit, OnlyHeavyLossesLimitTheSpeedAndThatWearsOff) {
   EXPECT_EQ(path.speed_limit, UINT64_MAX);
 }
 
-TEST(Transit, ASmallPictureOfAHigherRungDoesNotGoAtTheLowerRungsLimit) {
-  constexpr size_t kSmall = Transit::kFirstFlightBytes / 2;
-  Path path(80ms);
-  path.play(5s);
-  EXPECT_FALSE(path.transit.needs_restart(kSmall, true));
-  path.resends_of_each = 60;
-  path.play(5s);
-  EXPECT_TRUE(path.transit.needs_restart(kSmall, true));
-  EXPECT_FALSE(path.transit.needs_restart(kSmall, false));
+// What the edge has told TCP.
+struct Told : Socket {
+  void send(std::string_view /*frames*/, const SharedFrame* /*shared*/) override {}
+  size_t unsent() override { return 0; }
+  void limit_speed(uint64_t most) override { speed_limit = most; }
+  void probe_speed() override { ++restarts; }
+  void close() override {}
+
+  uint64_t speed_limit = UINT64_MAX;
+  int restarts = 0;
+};
+
+TEST(Steering, ASmallPictureOfAHigherRungDoesNotGoAtTheLowerRungsLimit) {
+  Steering steering;
+  Told tcp;
+  const Steering::Picture small{Steering::kFirstFlightBytes / 2, kPeriod};
+  const Steering::Picture higher{.bytes = small.bytes, .period = kPeriod, .rising = true};
+  steering.prepare(tcp, higher);
+  steering.look(Time(1h), {.resends = 60, .packets = 100});
+  steering.prepare(tcp, small);
+  steering.prepare(tcp, small);
+  EXPECT_EQ(tcp.restarts, 0);
+  steering.prepare(tcp, higher);
+  EXPECT_EQ(tcp.restarts, 1);
 }
 
-TEST(Transit, TheLimitOfAFreshStartDoesNotOutlastIt) {
-  Path path(80ms);
-  path.restarts = true;
-  path.delay_of = [](size_t) { return 300ms; };
-  path.play(5s);
-  EXPECT_LT(path.speed_limit, Media().segment_budget(3) * 1s / 190ms);
-  path.restarts = false;
-  path.play(1s);
-  EXPECT_EQ(path.speed_limit, UINT64_MAX);
+TEST(Steering, TheLimitOfAFreshStartDoesNotOutlastIt) {
+  Steering steering;
+  Told tcp;
+  steering.prepare(tcp, {.bytes = 100'000, .period = kPeriod, .usual = 300ms, .follows = true});
+  EXPECT_EQ(tcp.restarts, 1);
+  EXPECT_EQ(tcp.speed_limit, 500'000);
+  steering.prepare(tcp, {.bytes = 100'000, .period = kPeriod, .usual = 100ms});
+  EXPECT_EQ(tcp.speed_limit, UINT64_MAX);
 }
 
 TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
@@ -168,10 +256,10 @@ TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
   path.resends_of_each = 60;
   path.delay_of = [](size_t) { return 350ms; };
   path.play(10s);
-  EXPECT_LT(path.transit.delay_of(bytes), 50ms);
+  EXPECT_LT(path.outlet.transit().delay_of(bytes), 50ms);
   path.delay_of = [](size_t) { return 450ms; };
   path.play(10s);
-  EXPECT_GT(path.transit.delay_of(bytes), 440ms);
+  EXPECT_GT(path.outlet.transit().delay_of(bytes), 440ms);
 }
 
 TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
@@ -180,24 +268,99 @@ TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
   pacer.set_rendition({}, 0);
   Transit transit;
   pacer.sent_segment(start, 17'000, true);
-  transit.sent_segment(start, 17'000, true);
-  for (int i = 0; i < 3; ++i) transit.sent_segment(start + 2s, 1000, false);
-  transit.look(start + 2s, {.unsent = 3000, .resends = 1}, pacer);
+  transit.sent_segment(start, 17'000, true, 0us, 0);
+  for (int i = 0; i < 3; ++i) transit.sent_segment(start + 2s, 1000, false, 0us, 0);
+  const Flight flight{.unsent = 3000, .resends = 1};
+  Steering steering;
+  steering.look(start + 2s, flight);
+  transit.look(start + 2s, flight, steering, pacer);
   EXPECT_LT(pacer.picture_time(17'000), start + 2500ms);
 }
 
-TEST(Transit, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {
-  Path path(100ms);
+TEST_P(AnyPath, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {
+  Path path(100ms, GetParam());
   path.delay_of = [](size_t index) { return 50ms * static_cast<int64_t>(index); };
   path.play(60s);
   EXPECT_EQ(path.most_in_flight, 2);
 }
 
+TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
+  Path path(80ms, Kind::behind_a_proxy);
+  const auto reports_in = [&](Duration span) {
+    path.reports = 0;
+    path.play(span);
+    return path.reports;
+  };
+  EXPECT_EQ(reports_in(1s), 2);
+  EXPECT_EQ(reports_in(32s), 4);
+  path.delay_of = [](size_t) { return 300ms; };
+  path.play(2s);
+  EXPECT_EQ(reports_in(10s), 20);
+  path.delay_of = [](size_t) { return 0ms; };
+  path.play(61s);
+  EXPECT_EQ(reports_in(32s), 4);
+}
+
+TEST(Reports, AFastPathThatStopsBehindAProxyIsSentNoMore) {
+  Path path(80ms, Kind::behind_a_proxy);
+  path.play(10s);
+  path.delay_of = [](size_t) { return 20s; };
+  path.play(10s);
+  EXPECT_EQ(path.most_in_flight, 1);
+}
+
+TEST(Reports, NeitherASlowWayUpNorTheViewersClockPassesForASlowWayDown) {
+  Path path(80ms);
+  path.delay_of = [](size_t) { return 200ms; };
+  const auto delay_ms = [&] { return *path.outlet.transit().delay_of(path.bytes()) / 1ms; };
+  path.play(5s);
+  path.way_up = 150ms;
+  path.play(2s);
+  EXPECT_NEAR(delay_ms(), 200, 10);
+  path.way_up = 0ms;
+  for (const Duration step : {-600s, 600s, -1s}) {
+    path.viewer_clock += step;
+    path.play(2s);
+    EXPECT_NEAR(delay_ms(), 200, 10) << step / 1s;
+  }
+}
+
+TEST(Reports, SmallPacketsFollowAPictureUntilItsReportHasCome) {
+  Path path(80ms, Kind::behind_a_proxy);
+  path.delay_of = [](size_t index) { return index == 20 ? 450ms : 200ms; };
+  const auto writes_in = [&](Duration span) {
+    path.writes = 0;
+    path.play(span);
+    return path.writes;
+  };
+  path.play(5s);
+  EXPECT_EQ(writes_in(5s), 10 * (1 + 2));
+  EXPECT_EQ(writes_in(499ms), 1 + 6);
+}
+
+TEST(Reports, ALinkThatWidensAtAnyPaceNeverBreaksTheCap) {
+  for (const Kind kind : {Kind::direct, Kind::behind_a_proxy}) {
+    for (Duration narrow = 250ms; narrow < kPeriod; narrow += 30ms) {
+      for (const Duration step : {50ms, 100ms, 200ms, 500ms}) {
+        Path path(60ms, kind);
+        path.delay_of = [&](size_t index) {
+          return std::clamp<Duration>(narrow - step * (static_cast<int>(index) - 20), 0us, narrow);
+        };
+        path.fall_behind(1s);
+        path.play(20s);
+        EXPECT_EQ(path.excess, std::nullopt) << narrow / 1ms << " ms, less " << step / 1ms;
+      }
+    }
+  }
+}
+
+std::pair<int, int> waits_of(const protocol::Terms& terms) { return {terms.silence_ms, terms.vote_gap_ms}; }
+
 TEST(Terms, ACleanPathBearsTheLeastSilenceOnceASegmentHasCrossedIt) {
   Path path(10ms);
-  EXPECT_EQ(path.terms(), (protocol::Terms{1300, 0}));
+  EXPECT_EQ(waits_of(path.terms()), std::pair(1300 + 5 * 10, 0));
   path.play(1s);
-  EXPECT_EQ(path.terms(), (protocol::Terms{800, 0}));
+  EXPECT_EQ(waits_of(path.terms()), std::pair(800, 0));
   path.delay_of = [](size_t) { return 199ms; };
   path.play(1s);
   EXPECT_NEAR(path.terms().silence_ms, 1000, 5);
@@ -207,17 +370,25 @@ TEST(Terms, LossesLengthenTheSilenceUntilTheyStop) {
   Path path(80ms);
   path.resends_of_each = 1;
   path.play(2s);
-  EXPECT_EQ(path.terms(), (protocol::Terms{1380, 0}));
+  EXPECT_EQ(waits_of(path.terms()), std::pair(1380, 0));
   path.resends_of_each = 0;
   path.play(6s);
-  EXPECT_EQ(path.terms(), (protocol::Terms{800, 0}));
+  EXPECT_EQ(waits_of(path.terms()), std::pair(800, 0));
+}
+
+TEST(Terms, OnlyAViewerBeyondTheSightOfTcpReportsThatItWaits) {
+  for (const Kind kind : {Kind::direct, Kind::behind_a_proxy}) {
+    Path path(80ms, kind);
+    path.play(2s);
+    EXPECT_EQ(path.terms().report_waits, kind == Kind::behind_a_proxy);
+  }
 }
 
 TEST(Terms, AnEdgeUnderPressureAsksForPatienceAndThenForPooledVotes) {
   Path path(0ms);
   path.play(1s);
-  EXPECT_EQ(path.terms(/*late=*/true), (protocol::Terms{1300, 0}));
-  EXPECT_EQ(path.terms(/*late=*/true, /*pooled=*/true), (protocol::Terms{1300, 600}));
+  EXPECT_EQ(waits_of(path.terms(/*late=*/true)), std::pair(1300, 0));
+  EXPECT_EQ(waits_of(path.terms(/*late=*/true, /*pooled=*/true)), std::pair(1300, 600));
 }
 
 }  // namespace

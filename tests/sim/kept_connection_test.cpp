@@ -68,6 +68,32 @@ TEST_P(KeptConnection, AFirstPictureThatWaitedAtTheEdgeIsNotShown) {
   }
 }
 
+TEST_P(KeptConnection, NoOldPictureIsShownWhenASecondOutageFollowsTheFirst) {
+  uint64_t seed = 0;
+  for (const Duration second : {1800ms, 2500ms, 4000ms}) {
+    for (Duration between = 0ms; between < 1500ms; between += 100ms) {
+      start(++seed);
+      viewer->line().latency = 150ms;
+      viewer->witness().set_path(nullptr, 300ms);
+      viewer->line().offline = true;
+      cluster->run_for(3s);
+      viewer->line().offline = false;
+      cluster->await("a bridge", [&] { return viewer->segments.back().layout.is_bridge(); });
+      cluster->run_for(between);
+      viewer->after_segment = [&] {
+        const Segment& shown = viewer->segments.back();
+        if (shown.layout.is_bridge()) return;
+        EXPECT_LE(cluster->sim().wall_ms() - shown.header.cut_ms, 3000) << "seed " << seed;
+      };
+      viewer->line().offline = true;
+      cluster->run_for(second);
+      viewer->line().offline = false;
+      await_picture();
+      cluster->run_for(1s);
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Edges, KeptConnection, testing::Values(1, 3), testing::PrintToStringParamName());
 
 }  // namespace

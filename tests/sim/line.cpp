@@ -73,7 +73,7 @@ void Pipe::pump_in(Queue& queue, Duration delay) {
   machines_.sim().after(delay, [self = shared_from_this(), &queue] { self->pump(queue); });
 }
 
-bool Pipe::path_down() const { return line_.offline || machines_.silent(edge_); }
+bool Pipe::path_down() const { return address_gone_ || line_.offline || machines_.silent(edge_); }
 
 void Pipe::count_wait() {
   const Time now = machines_.now();

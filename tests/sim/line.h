@@ -18,6 +18,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
 
   void to_edge(Signal signal, std::string_view message = {});
   void lose_client() { client_gone_ = true; }
+  void lose_address() { address_gone_ = true; }
   void lose_edge();
 
   void send(std::string_view frames, const SharedFrame* shared) override;
@@ -66,6 +67,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   Duration least_latency_ = 1h;
   uint32_t resends_ = 0;
   bool client_gone_ = false;
+  bool address_gone_ = false;
   bool edge_closed_ = false;
   bool edge_lost_ = false;
 };
@@ -86,6 +88,10 @@ class Line final : public client::Transport {
 
   // Schedules the client's next wake-up. Call it after each direct call to the client.
   void arm();
+  // Nothing passes on its present connections ever again, not even their close.
+  void lose_address() {
+    for (const auto& [slot, pipe] : pipes_) pipe->lose_address();
+  }
 
   // Nothing passes either way, and nothing is closed.
   bool offline = false;

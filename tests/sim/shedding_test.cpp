@@ -98,6 +98,61 @@ TEST_F(Delivery, AFullEdgeSendsViewersOnAndKeepsItsOwn) {
   EXPECT_EQ(cluster->total(Role::edge, "viewers"), 10);
 }
 
+class OneFullEdge : public Delivery {
+ protected:
+  void SetUp() override {
+    Delivery::SetUp();
+    start({.edges = 1,
+           .relays = 1,
+           .mixers = 1,
+           .stage_cells = 1,
+           .tally_cells = 1,
+           .settings = {.edge_viewers = 100}});
+    people = crowd(80);
+    cluster->run_for(2s);
+  }
+  // Their connections stay open at the edge.
+  void lose_half() {
+    for (SimViewer* viewer : std::span(people).first(40)) viewer->line().lose_address();
+  }
+  size_t served_in(Duration span) {
+    const Time since = cluster->now();
+    cluster->run_for(span);
+    return std::ranges::count_if(people, [&](SimViewer* viewer) { return viewer->last_picture > since; });
+  }
+
+  std::vector<SimViewer*> people;
+};
+
+TEST_F(OneFullEdge, ViewersWhoChangeTheirAddressTakeOverTheirOwnPlaces) {
+  lose_half();
+  for (SimViewer* viewer : std::span(people).first(40)) {
+    viewer->go_offline(true);
+    viewer->go_offline(false);
+  }
+  EXPECT_EQ(served_in(1s), 80);
+  EXPECT_EQ(cluster->total(Role::edge, R"(joins_total{outcome="refused"})"), 0);
+}
+
+TEST_F(OneFullEdge, ViewersWhoAreGoneLoseTheirPlacesToNewOnes) {
+  lose_half();
+  for (SimViewer* viewer : std::span(people).first(40)) viewer->close();
+  cluster->run_for(4s);
+  crowd(60);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 100);
+}
+
+TEST_F(OneFullEdge, AViewerThatSeemedGoneHasItsPlaceAgainOnlyIfThereIsRoom) {
+  for (SimViewer* viewer : std::span(people).first(40)) viewer->stall(true);
+  cluster->await(
+      "their loss", [&] { return cluster->total(Role::edge, "viewers") == 40; }, 15s);
+  crowd(60);
+  for (SimViewer* viewer : std::span(people).first(40)) viewer->stall(false);
+  cluster->run_for(3s);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 108);
+  for (SimViewer* viewer : people) viewer->close();
+}
+
 TEST_F(Delivery, AnEdgeThatRunsLateTakesNoMoreViewersUntilItHasCaughtUp) {
   start({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1});
   crowd(260);

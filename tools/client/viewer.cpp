@@ -39,7 +39,7 @@ void Viewer::ask_to_join(Time now) {
   asked_at_ = now;
   accepted_.reset();
   send(protocol::Join{++request_, battle_, layout_, next_index_,
-                      last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment});
+                      last_segment_ ? age_ms(now - *last_segment_) : protocol::kNoLastSegment, true});
 }
 
 void Viewer::send_tap(uint16_t number, Layout layout, Duration age) {
@@ -122,6 +122,7 @@ void Viewer::send_votes(Time now, std::span<OpenVotes::Entry> entries) {
 void Viewer::opened(Time now) {
   was_silent_ = false;
   first_way_ = {};
+  reporter_ = {};
   if (run_ != RunState::none) ask_to_join(now);
   send_votes(now, votes_.entries());
   repeat_tap(now);
@@ -197,6 +198,8 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
   switch (type) {
     case Segment::kType:
       return handle_segment(now, message);
+    case protocol::Hold::kType:
+      return report(reporter_.on_hold(now, terms()));
     case protocol::Joined::kType:
       return handle(now, wire::decode<protocol::Joined>(fields));
     case protocol::JoinRefused::kType:
@@ -214,6 +217,7 @@ void Viewer::received(Time now, uint8_t type, std::string_view message) {
 }
 
 void Viewer::handle(Time now, const protocol::Joined& joined) {
+  report(reporter_.on_joined(now, joined.media.segment(), terms()));
   if (run_ != RunState::asking || joined.request != request_) return;
   run_ = RunState::served;
   segment_ = joined.media.segment();
@@ -253,7 +257,10 @@ void Viewer::answer_tap(Time now, uint16_t sent_as, Code code) {
 }
 
 void Viewer::handle_segment(Time now, std::string_view message) {
+  // So long a wait starts no race while the client is patient, but it ages a picture all the same.
+  was_silent_ |= watching() && excused(*last_segment_ + terms().silence_ms * 1ms) < now;
   last_segment_ = now;
+  report(reporter_.on_segment(now, terms()));
   Arrival segment{.bytes = message};
   WallMs cut_ms = 0;
   uint64_t countdown = 0;
@@ -263,7 +270,7 @@ void Viewer::handle_segment(Time now, std::string_view message) {
   const bool bridge = segment.layout.is_bridge();
   // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
   const Time due = watching() ? std::max(asked_at_, countdown_.due(now, cut_ms, segment_)) : asked_at_;
-  if (std::exchange(was_silent_, racing()) && !bridge && now - due > kOverdue) {
+  if (!bridge && std::exchange(was_silent_, racing()) && now - due > kOverdue) {
     tell(&ViewerListener::on_ignored, now, segment);
     ask_to_join(now);
     return repeat_tap(now);
@@ -308,11 +315,20 @@ Time Viewer::tap_due() const {
   return taps_.empty() ? kNever : excused(taps_.front().tap.at + deadline::kTapAtClient);
 }
 
+void Viewer::report(const Reporter::Report& report) {
+  if (report) send(*report);
+}
+
+Time Viewer::report_due() const {
+  return connected() && run_ == RunState::served ? excused(reporter_.wait_due(terms())) : kNever;
+}
+
 Time Viewer::next_deadline() const {
-  return std::min({votes_due(), tap_due(), unheard_at(first_way_), unheard_at(second_way_)});
+  return std::min({votes_due(), tap_due(), report_due(), unheard_at(first_way_), unheard_at(second_way_)});
 }
 
 void Viewer::run_deadlines(Time now) {
+  if (report_due() <= now) report(reporter_.on_wait(now, terms()));
   while (tap_due() <= now) give_up_tap(now);
   for (VoteWay* way : {&first_way_, &second_way_}) {
     if (unheard_at(*way) <= now) mark_failing(now, *way);

@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "client/countdown.h"
 #include "client/open_votes.h"
+#include "client/reporter.h"
 
 namespace duelcast::client {
 
@@ -141,6 +142,8 @@ class Viewer final : public Client {
   void repeat_tap(Time now);
   void give_up_tap(Time now);
   Time tap_due() const;
+  void report(const Reporter::Report& report);
+  Time report_due() const;
   void handle(Time now, const protocol::Joined& joined);
   void handle(Time now, const protocol::JoinRefused& refused);
   void handle(Time now, const protocol::Switched& switched);
@@ -163,6 +166,7 @@ class Viewer final : public Client {
   std::optional<Time> last_segment_;
   Time asked_at_;
   Countdown countdown_;
+  Reporter reporter_;
   Duration segment_{};
   Duration vote_timeout_ = deadline::kVoteRetry;
   boost::container::small_vector<OpenTap, 1> taps_;
@@ -177,7 +181,7 @@ class Viewer final : public Client {
   Phase phase_ = Phase::voting;
   RunState run_ = RunState::none;
   bool announced_ = false;
-  // On this connection, since the last segment.
+  // On this connection, since the last picture.
   bool was_silent_ = false;
   // The last segment said that the tally is silent, which it is for every edge.
   bool stale_ = false;

@@ -4,10 +4,6 @@ namespace duelcast::load {
 namespace {
 
 constexpr Duration kStepDownEvery = 2s;
-// Of a stalling viewer. With room for only one, the kernel would hold it back even while it keeps up.
-constexpr uint32_t kSegmentsBuffered = 4;
-// The kernel doubles it, for its own overhead.
-constexpr Duration kSlowQueue = 250ms;
 
 }  // namespace
 
@@ -18,23 +14,15 @@ BadLink::BadLink(Context& context, client::WebSocket& socket, client::Viewer& vi
       witness_(witness),
       alarm_(context.network, [this](Time now) { on_alarm(now); }) {}
 
-// The edge must feel the link. It cannot see what the receive buffer has taken, so that holds no more than a
-// link's queue would, beside what is on the way.
 void BadLink::make_slow(uint32_t bits_per_s) {
-  const auto& viewers = context_.scenario.viewers;
-  slow_bytes_per_s_ = std::max(1.0, viewers.slow_ratio * bits_per_s / 8);
+  slow_bytes_per_s_ = std::max(1.0, context_.scenario.viewers.slow_ratio * bits_per_s / 8);
   witness_.set_slow(slow_bytes_per_s_);
-  impair(slow_bytes_per_s_ * (kSlowQueue + 2 * viewers.round_trip) / 1s);
-}
-
-void BadLink::make_stalling(uint32_t bits_per_s, Duration phase) {
-  if (!impaired()) impair(kSegmentsBuffered * bits_per_s / 8 * context_.scenario.media.segment() / 1s);
-  stall_phase_ = phase;
-}
-
-void BadLink::impair(uint32_t buffer_bytes) {
   witness_.set_impaired();
-  socket_.set_receive_buffer(std::max<uint32_t>(buffer_bytes, 1));
+}
+
+void BadLink::make_stalling(Duration phase) {
+  witness_.set_impaired();
+  stall_phase_ = phase;
 }
 
 void BadLink::on_segment(Time now, bool bridge) {

@@ -11,9 +11,9 @@ class BadLink {
  public:
   BadLink(Context& context, client::WebSocket& socket, client::Viewer& viewer, check::Witness& witness);
 
-  // Both are called before the viewer connects, with the bitrate that it joins with.
+  // Both are called before the viewer connects. The bitrate is the one that it joins with.
   void make_slow(uint32_t bits_per_s);
-  void make_stalling(uint32_t bits_per_s, Duration phase);
+  void make_stalling(Duration phase);
   // Slowness and stalls begin with the first segment.
   void on_segment(Time now, bool bridge);
   void drop(Time now, Time until);
@@ -24,7 +24,6 @@ class BadLink {
   void forget_steps() { steps_down_ = bridges_ = 0; }
 
  private:
-  void impair(uint32_t buffer_bytes);
   void on_alarm(Time now);
   void step_down(Time now);
   void apply(Time now);

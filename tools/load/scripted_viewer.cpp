@@ -37,7 +37,7 @@ ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
   const uint32_t bitrate = scenario.media.rung_bits_per_s[layout_.rung()];
   if (random_.chance(scenario.viewers.slow_share)) link().make_slow(bitrate);
   if (random_.chance(scenario.viewers.stall_share)) {
-    link().make_stalling(bitrate, Duration(random_.below(kMishapPeriod.count())));
+    link().make_stalling(Duration(random_.below(kMishapPeriod.count())));
   }
 }
 

@@ -33,6 +33,7 @@ const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
+const REPORTS = 1;
 const VOTES_IN_MESSAGE = 7;
 
 /** @param {string} code A code or a verdict. */
@@ -51,7 +52,7 @@ const age = (ms) => u16(Math.min(Math.floor(ms), NO_LAST_SEGMENT));
  */
 export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs) {
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
-  return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs));
+  return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs), REPORTS);
 }
 
 /**
@@ -66,6 +67,20 @@ export function encodeToken(token) {
   const bytes = new TextEncoder().encode(token);
   return Uint8Array.of(30, ...varint(bytes.length), ...bytes);
 }
+
+/**
+ * @param {number} count
+ * @param {number} atMs
+ * @param {number} waitedMs
+ */
+export const encodeReport = (count, atMs, waitedMs) =>
+  Uint8Array.of(
+    28,
+    count,
+    ...u16(Math.floor(atMs) % 65536),
+    ...u16(Math.floor(atMs / 65536) % 65536),
+    ...age(waitedMs),
+  );
 
 export const encodeLeave = () => Uint8Array.of(19);
 
@@ -178,7 +193,12 @@ function read(reader) {
         edges: reader.list(() => reader.text()),
       });
     case 4:
-      return /** @type {const} */ ({ type: "terms", silenceMs: reader.uint(2), voteGapMs: reader.uint(2) });
+      return /** @type {const} */ ({
+        type: "terms",
+        silenceMs: reader.uint(2),
+        voteGapMs: reader.uint(2),
+        ...(reader.ended ? {} : { reportEvery: reader.uint(1), reportWaits: reader.uint(1) !== 0 }),
+      });
     case 5:
       return /** @type {const} */ ({ type: "ready" });
     case 6:

@@ -4,6 +4,7 @@ import { Countdown } from "./countdown.js";
 import { Edges } from "./edges.js";
 import { OWN_ROOM } from "./layouts.js";
 import { encodeJoin, encodeLeave, encodeSwitch, encodeToken, encodeVotes, isTransient, NO_VOTES } from "./messages.js";
+import { Reporter } from "./reporter.js";
 import { checkId, checkWhole, toHex } from "./wire.js";
 
 export { Refusal } from "./dialer.js";
@@ -61,7 +62,7 @@ export class Viewer {
   #number = 0;
   #lastSegmentAt = -Infinity;
   #askedAt = 0;
-  /** On this connection, since the last segment. */
+  /** On this connection, since the last picture. */
   #wasSilent = false;
   /** The last segment said that the tally is silent, which it is for every edge. */
   #stale = false;
@@ -69,6 +70,8 @@ export class Viewer {
   #ways = { first: {}, second: {} };
   /** Votes wait for a new token, which no other edge would mend. */
   #tokenRefused = false;
+  /** @type {Reporter | undefined} */
+  #reporter;
   #edges;
   #connection;
   #listener;
@@ -264,6 +267,7 @@ export class Viewer {
   }
 
   #resume() {
+    this.#reporter = new Reporter(this.#connection);
     this.#wasSilent = false;
     this.#ways.first = {};
     this.#showToken();
@@ -292,6 +296,7 @@ export class Viewer {
   }
 
   #lose() {
+    this.#reporter?.rest();
     this.#accepted = undefined;
     if (this.#run) this.#run.served = false;
   }
@@ -305,6 +310,7 @@ export class Viewer {
   #endRun() {
     for (const tap of this.#taps) this.#answerTap(tap, "ended");
     this.#run = undefined;
+    this.#reporter?.rest();
     this.#stale = false;
     this.countdown = new Countdown();
   }
@@ -367,7 +373,13 @@ export class Viewer {
   /** @param {ReturnType<typeof import("./messages.js").decode>} message */
   #receive(message) {
     const run = this.#run;
-    if (message.type === "segment") this.#lastSegmentAt = performance.now();
+    this.#reporter?.heard(message);
+    if (message.type === "segment") {
+      // So long a wait starts no race while the viewer is patient, but it ages a picture all the same.
+      const waitedMs = performance.now() - this.#lastSegmentAt;
+      this.#wasSilent ||= run?.nextIndex !== undefined && waitedMs > this.#connection.terms.silenceMs;
+      this.#lastSegmentAt = performance.now();
+    }
     if (message.type === "segment" || message.type === "hold") this.#sendDueVotes();
     this.#receiveOn(this.#ways.first, message);
     if (message.type === "terms") {
@@ -400,7 +412,7 @@ export class Viewer {
     // A kept connection still delivers what it held when it fell silent. The Join gets bridges for that.
     const lateMs = run.nextIndex === undefined ? Infinity : this.countdown.lateMs(segment, segmentMs);
     const overdue = this.#wasSilent && Math.min(lateMs, performance.now() - this.#askedAt) > OVERDUE_MS;
-    this.#wasSilent = this.#connection.racing;
+    if (!segment.bridge) this.#wasSilent = this.#connection.racing;
     if (overdue && !segment.bridge) {
       this.#askToJoin(run);
       return this.#repeatTap();

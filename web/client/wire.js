@@ -7,6 +7,10 @@ export class Reader {
     this.offset = 0;
   }
 
+  get ended() {
+    return this.offset === this.bytes.length;
+  }
+
   /** @param {number} count */
   take(count) {
     if (this.offset + count > this.bytes.length) throw new RangeError("the message ends too early");

@@ -32,6 +32,9 @@ static_assert(kLongestSilence >= kLongestSegment + kTransit && kLongestSilence +
 inline constexpr Duration kHoldAfter = 100ms;
 inline constexpr Duration kLeastSlack = 200ms;
 static_assert(kLongestSegment + kHoldAfter + kLeastSlack <= kLongestSilence);
+// A viewer reports a segment that is this late.
+inline constexpr Duration kReportAfter = 150ms;
+static_assert(kReportAfter > kHoldAfter && kReportAfter < kJitter);
 
 // An index whose cut is older is sent as a bridge. A cut has every vote that was acknowledged before it.
 inline constexpr Duration kOldestPicture = 1500ms;

@@ -34,7 +34,22 @@ struct Terms {
   uint16_t silence_ms = 0;
   // A vote waits this long at most for a segment or a Hold, and then goes with all others that wait.
   uint16_t vote_gap_ms = 0;
+  // A viewer reports each segment whose count is a multiple of this. 0 asks for no reports at all.
+  uint8_t report_every = 0;
+  // It also reports when a segment is overdue, and not only once that has come.
+  bool report_waits = false;
 
+  void write(wire::Writer& writer) const {
+    writer.put(std::tie(silence_ms, vote_gap_ms));
+    if (report_every != 0) writer.put(std::tie(report_every, report_waits));
+  }
+  void read(wire::Reader& reader) {
+    reader.get(silence_ms);
+    reader.get(vote_gap_ms);
+    if (reader.rest().empty()) return;
+    reader.get(report_every);
+    reader.get(report_waits);
+  }
   bool operator==(const Terms&) const = default;
 };
 // This edge would take the client now. It comes once on a viewer's or host's connection.
@@ -66,6 +81,17 @@ struct Join {
   std::optional<Index> next_index;
   // Since the last segment on an earlier connection.
   uint16_t last_segment_age_ms = kNoLastSegment;
+  // The viewer sends Report as the terms ask.
+  bool reports = false;
+
+  void write(wire::Writer& writer) const {
+    writer.put(std::tie(request, battle, layout, next_index, last_segment_age_ms, reports));
+  }
+  void read(wire::Reader& reader) {
+    auto needed = std::tie(request, battle, layout, next_index, last_segment_age_ms);
+    reader.get(needed);
+    if (!reader.rest().empty()) reader.get(reports);
+  }
 };
 struct Switch {
   static constexpr uint8_t kType = 17;
@@ -100,6 +126,15 @@ struct CastVotes {
     reader.get(votes);
     if (!reader.rest().empty()) reader.get(doubled);
   }
+};
+// What the viewer has got, as Terms ask.
+struct Report {
+  static constexpr uint8_t kType = 28;
+  // The low byte of the count of segments on this connection, with bridges and ignored ones.
+  uint8_t count = 0;
+  // When the last of them arrived, on any steady clock, and how long ago that is.
+  uint32_t at_ms = 0;
+  uint16_t waited_ms = 0;
 };
 // Takes the place of the socket's token, for later joins and votes.
 struct NewToken {

@@ -39,6 +39,8 @@ class Socket {
   virtual ~Socket() = default;
   // Sends whole WebSocket frames: `frames`, and then `shared` if given.
   virtual void send(std::string_view frames, const SharedFrame* shared = nullptr) = 0;
+  // The same, but the last byte waits for the next `send`, which may be empty.
+  virtual void send_unfinished(std::string_view frames, const SharedFrame& shared) { send(frames, &shared); }
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
   virtual Flight flight() { return {unsent()}; }

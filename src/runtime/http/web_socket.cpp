@@ -54,10 +54,15 @@ class WebSocket : public Connection, public Socket {
 
   void send(std::string_view frames, const SharedFrame* shared) override {
     if (shared == nullptr) return say(frames);
-    if (frames.empty() && head_ == nullptr && plain() && !blocked()) {
+    if (frames.empty() && head_ == nullptr && !last_byte_ && plain() && !blocked()) {
       if (const auto file = files_.file_for(*shared)) return write_file(*file, shared->bytes);
     }
     say(frames, shared->bytes);
+  }
+
+  void send_unfinished(std::string_view frames, const SharedFrame& shared) override {
+    say(frames, shared.bytes.slice(0, shared.bytes.size() - 1));
+    last_byte_ = shared.bytes.view().back();
   }
 
   size_t unsent() override { return unacknowledged(); }
@@ -90,7 +95,7 @@ class WebSocket : public Connection, public Socket {
     } catch (const Refusal& refusal) {
       say_goodbye(refusal);
     }
-    if (!pong.empty()) write(pong);
+    if (!pong.empty()) say(pong);
   }
 
   void on_progress() override {
@@ -98,6 +103,7 @@ class WebSocket : public Connection, public Socket {
   }
 
   void say(std::string_view frames, const Bytes& body = {}) {
+    if (last_byte_) return write(*std::exchange(last_byte_, {}) + std::string(frames), body);
     write(head_ == nullptr ? frames : std::exchange(head_, nullptr)->append(frames), body);
   }
 
@@ -107,6 +113,8 @@ class WebSocket : public Connection, public Socket {
     finish();
   }
 
+  // Of an unfinished frame.
+  std::optional<char> last_byte_;
   FrameFiles& files_;
   // The upgrade's response, until the first write.
   std::string* head_ = nullptr;

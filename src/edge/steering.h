@@ -1,0 +1,61 @@
+#pragma once
+
+#include "runtime/http/session.h"
+
+namespace duelcast {
+
+// Lost packets, late segments and overload count for this long.
+inline constexpr Duration kTroubleRemembered = 5s;
+
+// Counts the packets that a viewer's connection loses, and helps TCP on a troubled path.
+class Steering {
+ public:
+  // TCP starts a connection with ten packets a round trip, and doubles that with each.
+  static constexpr size_t kFirstFlightBytes = 14'000;
+
+  struct Picture {
+    size_t bytes = 0;
+    Duration period{};
+    // What the path has added to the way of the last ones.
+    Duration usual{};
+    // It is the first of a higher rung.
+    bool rising = false;
+    // An earlier segment has not been acknowledged.
+    bool follows = false;
+  };
+
+  void look(Time now, const Flight& flight);
+  // Sets TCP's top speed, and has it start afresh if that helps. Returns the least time that sending takes.
+  Duration prepare(Socket& socket, const Picture& picture);
+  void sent_segment(Time now);
+
+  // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
+  bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
+  // When a packet was last found lost.
+  Time lost_at() const { return lost_at_; }
+  // Of the packets since the last segment was sent. Empty if the path had lately lost others, as a bad link
+  // does.
+  std::optional<double> fresh_loss_share() const;
+
+ private:
+  struct Counts {
+    uint32_t resends = 0;
+    uint32_t packets = 0;
+  };
+
+  uint32_t lost_packets() const { return now_.resends - std::min(now_.resends, at_segment_.resends); }
+  double loss_share() const;
+  bool needs_restart(const Picture& picture) const;
+  void limit_speed(Socket& socket, const Picture& picture, bool restart);
+
+  Counts now_;
+  Counts at_segment_;
+  // The least time for the sending of a picture: what losses call for, and what the last one was given.
+  Duration spread_{};
+  Duration least_sending_{};
+  Time lost_at_;
+  bool recovering_ = false;
+  bool was_clean_ = true;
+};
+
+}  // namespace duelcast

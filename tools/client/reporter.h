@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "contracts/model/deadlines.h"
+#include "contracts/protocol/messages.h"
+
+namespace duelcast::client {
+
+// Says when a viewer tells its edge what it has got. It lasts for one connection. Each event gives the report
+// to send, if there is one.
+class Reporter {
+ public:
+  using Report = std::optional<protocol::Report>;
+
+  // The first report shows the edge the round trip.
+  Report on_joined(Time now, Duration period, const protocol::Terms& terms) {
+    period_ = period;
+    due_ = kNever;
+    if (std::exchange(joined_, true)) return {};
+    arrived_ = now;
+    return report(now, terms);
+  }
+
+  Report on_segment(Time now, const protocol::Terms& terms) {
+    ++count_;
+    arrived_ = now;
+    answers_hold_ = true;
+    const bool wanted = now >= overdue_at() || (terms.report_every != 0 && count_ % terms.report_every == 0);
+    // Lateness adds up until it has been told.
+    expect_after(wanted ? now : std::min(now, due_));
+    return wanted ? report(now, terms) : Report();
+  }
+
+  // The edge may be waiting for a report that was lost, or that it had not asked for.
+  Report on_hold(Time now, const protocol::Terms& terms) {
+    if (due_ != kNever) expect_after(now);
+    return terms.report_every == 1 && std::exchange(answers_hold_, false) ? report(now, terms) : Report();
+  }
+
+  // When to call `on_wait`, while a run is served.
+  Time wait_due(const protocol::Terms& terms) const {
+    return terms.report_waits && !wait_told_ ? overdue_at() : kNever;
+  }
+  Report on_wait(Time now, const protocol::Terms& terms) {
+    wait_told_ = true;
+    return report(now, terms);
+  }
+
+ private:
+  Time overdue_at() const { return due_ == kNever ? kNever : due_ + deadline::kReportAfter; }
+
+  void expect_after(Time last) {
+    due_ = last + period_;
+    wait_told_ = false;
+  }
+
+  Report report(Time now, const protocol::Terms& terms) {
+    if (terms.report_every == 0) return {};
+    return protocol::Report{count_, static_cast<uint32_t>(arrived_.time_since_epoch() / 1ms),
+                            static_cast<uint16_t>(std::min<int64_t>((now - arrived_) / 1ms, UINT16_MAX))};
+  }
+
+  Time arrived_;
+  // Of the next segment.
+  Time due_ = kNever;
+  Duration period_{};
+  uint8_t count_ = 0;
+  bool joined_ = false;
+  // No Hold has been answered since the last segment.
+  bool answers_hold_ = false;
+  bool wait_told_ = false;
+};
+
+}  // namespace duelcast::client

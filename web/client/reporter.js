@@ -1,0 +1,71 @@
+// Tells a viewer's edge what the viewer has got. It lasts for one connection.
+import { encodeReport } from "./messages.js";
+
+// A live edge has sent a segment or a Hold before the segment is this late.
+const REPORT_AFTER_MS = 150;
+
+export class Reporter {
+  #count = 0;
+  #arrivedAt = 0;
+  /** Of the next segment. */
+  #dueAt = Infinity;
+  #periodMs = 0;
+  /** No Hold has been answered since the last segment. */
+  #answersHold = false;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #wait;
+  #connection;
+
+  /** @param {{terms: {silenceMs: number, reportEvery?: number, reportWaits?: boolean}, send: (message: Uint8Array<ArrayBuffer>) => void}} connection */
+  constructor(connection) {
+    this.#connection = connection;
+  }
+
+  /** @param {ReturnType<typeof import("./messages.js").decode>} message Any of the first connection's. */
+  heard(message) {
+    const now = performance.now();
+    if (message.type === "joined") {
+      const first = this.#periodMs === 0;
+      this.#periodMs = message.media.segmentMs;
+      this.rest();
+      if (!first) return;
+      // This one shows the edge the round trip.
+      this.#arrivedAt = now;
+      this.#report();
+    } else if (message.type === "segment") {
+      this.#count = (this.#count + 1) % 256;
+      this.#arrivedAt = now;
+      this.#answersHold = true;
+      const wanted =
+        now >= this.#dueAt + REPORT_AFTER_MS || this.#count % (this.#connection.terms.reportEvery ?? 0) === 0;
+      // Lateness adds up until it has been told.
+      this.#expectAfter(wanted ? now : Math.min(now, this.#dueAt));
+      if (wanted) this.#report();
+    } else if (message.type === "hold") {
+      if (this.#dueAt < Infinity) this.#expectAfter(now);
+      // The edge may be waiting for a report that was lost, or that it had not asked for.
+      if (this.#connection.terms.reportEvery !== 1 || !this.#answersHold) return;
+      this.#answersHold = false;
+      this.#report();
+    }
+  }
+
+  /** No segment is expected for now. */
+  rest() {
+    this.#dueAt = Infinity;
+    clearTimeout(this.#wait);
+  }
+
+  /** @param {number} lastAt */
+  #expectAfter(lastAt) {
+    this.#dueAt = lastAt + this.#periodMs;
+    clearTimeout(this.#wait);
+    if (!this.#connection.terms.reportWaits) return;
+    this.#wait = setTimeout(() => this.#report(), this.#dueAt + REPORT_AFTER_MS - performance.now());
+  }
+
+  #report() {
+    if (!this.#connection.terms.reportEvery) return;
+    this.#connection.send(encodeReport(this.#count, this.#arrivedAt, performance.now() - this.#arrivedAt));
+  }
+}
