@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "common/media/h264/geometry.h"
+#include "common/media/sound/mix.h"
 
 namespace duelcast::bench {
 namespace {
@@ -27,9 +28,10 @@ double ffmpeg(const std::string& arguments) {
 }
 
 // The settings of common/media/h264/encoder.cpp, with a keyframe for each segment. x264's own rate control
-// stands in for ours, at the same bitrate.
+// stands in for ours, at the bitrate that the sound leaves.
 std::string encoder_options(const Media& media, Layout layout) {
-  const size_t bits = 8 * media.segment_budget(layout.rung());
+  const size_t bits =
+      8 * media.segment_budget(layout.rung()) - sound::bits_per_s(media) * media.segment_ms / 1000;
   return fmt::format(
       "-c:v libx264 -threads 1 -preset superfast -tune zerolatency -crf 26 -maxrate {} -bufsize {} -level "
       "3.2 "

@@ -36,14 +36,17 @@ void WebhookSender::configure(std::optional<Webhook> webhook, TlsContext tls) {
 }
 
 void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
-  if (!webhook_) {
+  const std::string url = !webhook_                            ? ""
+                          : battle.outcome == Outcome::pending ? webhook_->feeds_url
+                                                               : webhook_->url;
+  if (url.empty()) {
     boost::asio::post(io_, [done = std::move(done)] { done(true); });
     return;
   }
   const std::string body = json_text(battle_to_json(battle));
   const std::string time = std::to_string(node_.world().wall_ms() / 1000);
   const std::string signature = absl::BytesToHexString(hmac_sha256(webhook_->secret, time + "." + body));
-  HttpCall call{webhook_->url,
+  HttpCall call{url,
                 body,
                 {{"Content-Type", "application/json"},
                  {"Duelcast-Timestamp", time},

@@ -7,8 +7,8 @@
 
 namespace duelcast {
 
-// Posts final tallies to the platform, signed as docs/integration.md describes. The stage does the
-// retrying.
+// Posts final tallies, and who is feeding, to the platform, signed as docs/integration.md describes. The
+// stage does the retrying.
 class WebhookSender {
  public:
   WebhookSender(boost::asio::io_context& io, Node& node);

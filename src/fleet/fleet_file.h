@@ -55,6 +55,8 @@ struct Webhook {
   std::string secret;
   // Trusted in place of the system's authorities, if set.
   std::filesystem::path ca;
+  // Where changes of who is feeding go, if set. A receiver at `url` may take every post for a final.
+  std::string feeds_url;
 };
 
 // A running node or an old data folder may still know these, so no new cell or member gets them again.

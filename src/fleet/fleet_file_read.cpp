@@ -29,11 +29,11 @@ Role read_role(TomlReader& table) {
   table.refuse("role", fmt::format("must be edge, relay, mixer, stage or tally, not \"{}\"", name));
 }
 
-std::string read_url(TomlReader& table, std::optional<std::string> fallback = {}) {
-  std::string text = table.text("url", std::move(fallback));
+std::string read_url(TomlReader& table, std::optional<std::string> fallback = {}, const char* key = "url") {
+  std::string text = table.text(key, std::move(fallback));
   const auto url = boost::urls::parse_absolute_uri(text);
   if (!url || (url->scheme() != "http" && url->scheme() != "https") || url->encoded_host().empty()) {
-    table.refuse("url", "must be an http:// or https:// address");
+    table.refuse(key, "must be an http:// or https:// address");
   }
   return text;
 }
@@ -77,7 +77,8 @@ class FleetReader {
     top.table("secrets", [this](TomlReader& table) { read_secrets(table); });
     top.table("webhook", [this](TomlReader& table) {
       file.webhook = {read_url(table), check_secret(table, "secret", table.text("secret")),
-                      table.has("ca") ? read_path(table, "ca") : ""};
+                      table.has("ca") ? read_path(table, "ca") : "",
+                      table.has("feeds_url") ? read_url(table, {}, "feeds_url") : ""};
     });
     if (!top.has("secrets")) top.refuse("secrets", "is missing");
   }

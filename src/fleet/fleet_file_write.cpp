@@ -71,6 +71,7 @@ class FleetWriter {
     put("url", webhook.url);
     put("secret", webhook.secret);
     put_path("ca", webhook.ca);
+    if (!webhook.feeds_url.empty()) put("feeds_url", webhook.feeds_url);
   }
 
   void put_removed(const RemovedCells& removed) {

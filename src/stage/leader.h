@@ -2,6 +2,7 @@
 
 #include "stage/announcer.h"
 #include "stage/cutter.h"
+#include "stage/feed_announcer.h"
 #include "stage/janitor.h"
 #include "stage/watchers.h"
 
@@ -61,9 +62,11 @@ class Leader {
   Cutter cutter_{term_, scorer_};
   Janitor janitor_{term_};
   Announcer announcer_{term_};
+  FeedAnnouncer feed_announcer_{term_};
   Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
-  std::array<Observer*, 6> observers_{&scorer_, &cutter_, &janitor_, &announcer_, &desk_, &watchers_};
+  std::array<Observer*, 7> observers_{&scorer_,         &cutter_, &janitor_, &announcer_,
+                                      &feed_announcer_, &desk_,   &watchers_};
   // By node and kind of client, until its session ends.
   std::map<std::pair<NodeId, uint16_t>, std::function<void()>> callers_;
 };

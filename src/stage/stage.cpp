@@ -112,6 +112,7 @@ class Stage::Parts : public Part {
   }
 
   Replica& replica() { return replica_; }
+  Services& services() { return services_; }
 
   void on_peer_reset(NodeId peer) override {
     for (Shard& shard : shards_) {
@@ -216,5 +217,7 @@ Stage::Stage(Node& node, Disk& disk, ResultStore& results, Notifier notifier)
 Stage::~Stage() = default;
 
 Replica& Stage::replica() { return parts_->replica(); }
+
+void Stage::announce_feeds(bool wanted) { parts_->services().announces_feeds = wanted; }
 
 }  // namespace duelcast

@@ -17,6 +17,8 @@ class Stage {
   ~Stage();
 
   Replica& replica();
+  // Whether the notifier also gets battles that are still voting, when the hosts who are feeding change.
+  void announce_feeds(bool wanted);
 
  private:
   class Parts;

@@ -23,6 +23,7 @@ struct Services {
   Archive& archive;
   ChunkStore& chunks;
   Notifier notifier;
+  bool announces_feeds = false;
   ChunkCopier copier{node, replica, chunks};
   LaneChoice choice{node, leaders};
   Outbox<ClientReplies> clients{node};

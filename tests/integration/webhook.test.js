@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer as createHttpServer } from "node:http";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { createServer } from "node:tls";
 import { fileURLToPath } from "node:url";
@@ -62,4 +64,29 @@ test("results get past a silent first name server and a silent first address", {
   const script = fileURLToPath(new URL("silent-names.js", import.meta.url));
   const { status, stderr } = spawnSync("unshare", [...OWN_NETWORK, process.execPath, script], { encoding: "utf8" });
   assert.equal(status, 0, stderr);
+});
+
+test("a host's drop is posted, also after a refusal, and never where results go", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start("--cell-size", "1");
+  const posts = [];
+  const server = createHttpServer(async (request, response) => {
+    const { outcome, feeding } = await json(request);
+    response.writeHead(posts.push(`${request.url} ${outcome} [${feeding}]`) === 2 ? 503 : 204).end();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  const origin = `http://127.0.0.1:${server.address().port}`;
+  await cluster.edit((fleet) => {
+    fleet.webhook = { url: `${origin}/results`, feeds_url: `${origin}/feeds`, secret: "hook" };
+  });
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const host = cluster.feed(battle, 1);
+  await until("its arrival", () => posts[0]);
+  host.kill("SIGKILL");
+  await until("its drop, twice", () => posts[2]);
+  await cluster.call("POST", `battles/${battle}/close`);
+  await until("the result", () => posts[3]);
+  assert.deepEqual(posts, ["/feeds pending [host1]", "/feeds pending []", "/feeds pending []", "/results exact []"]);
 });
