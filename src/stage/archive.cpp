@@ -13,6 +13,9 @@ constexpr size_t kPageGifts = 40'000;
 constexpr Duration kPruneEvery = 5s;
 // Other jobs get their turn between two such steps.
 constexpr size_t kPruneRows = 2000;
+// 100 results a second, which is over ten times what a full cell adds.
+constexpr Duration kScrubEvery = 5s;
+constexpr size_t kScrubRows = 500;
 
 Error store_busy() { return {Code::overloaded, "the stage's result store is busy"}; }
 Error store_unreadable() { return {Code::unavailable, "the stage cannot read its result store"}; }
@@ -136,6 +139,7 @@ void Archive::tick() {
                            {node_.world().wall_ms(), oldest_, state_ == State::open && !store_.damaged()}});
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
   prune();
+  scrub();
 }
 
 // A damaged file stays in use until it can be replaced, since most of it may be sound.
@@ -189,6 +193,17 @@ void Archive::prune() {
         prune_at_ = node_.now() + (more ? 0s : kPruneEvery);
         if (more) prune();
       });
+}
+
+void Archive::scrub() {
+  if (state_ != State::open || node_.now() < scrub_at_) return;
+  scrub_at_ = kNever;
+  store_.run(
+      [](ResultStore& store) {
+        store.scrub(kScrubRows);
+        return true;
+      },
+      [this](std::optional<bool> /*sound*/) { scrub_at_ = node_.now() + kScrubEvery; });
 }
 
 void Archive::write(ResultPage page) {

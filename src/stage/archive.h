@@ -39,6 +39,7 @@ class Archive : public Part {
   void open();
   bool peers_have_all() const;
   void prune();
+  void scrub();
   void write(ResultPage page);
   void send_page(NodeId to, const AskResults& ask);
   // The members' wall clocks in rising order, with 0 for one that is not known.
@@ -62,6 +63,7 @@ class Archive : public Part {
   WallMs oldest_ = UINT64_MAX;
   WallMs pruned_before_ = 0;
   Time prune_at_;
+  Time scrub_at_;
   Timer timer_;
 };
 

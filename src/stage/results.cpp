@@ -246,6 +246,22 @@ WallMs ResultStore::oldest() const {
   return oldest;
 }
 
+// An index has no checksums, and a result that it has lost would pass for a battle that never was.
+void ResultStore::scrub(size_t limit) {
+  Query rows(database(),
+             "SELECT id, battle, checksum, sequence, kept_from, rowid, "
+             "rowid = (SELECT rowid FROM results AS keyed WHERE keyed.id = results.id) "
+             "FROM results WHERE rowid > ? ORDER BY rowid LIMIT ?",
+             std::exchange(scrubbed_row_, 0), limit);
+  size_t count = 0;
+  for (; rows.step(); ++count) {
+    scrubbed_row_ = rows.number(5);
+    if (rows.number(6) == 0) throw sqlite::DamagedFile(path_ + " is damaged: its index lacks a result");
+    checked_result(rows);
+  }
+  if (count < limit) scrubbed_row_ = 0;
+}
+
 void ResultStore::set_aside() {
   database_.reset();
   // The file itself goes last. SQLite would play its log into a new one.

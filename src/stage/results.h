@@ -70,6 +70,8 @@ class ResultStore {
   void prune(WallMs before, size_t limit);
   // When the oldest result or ledger is kept from, or UINT64_MAX.
   WallMs oldest() const;
+  // Checks the next so many results, and that each is found by its ID. After the last it starts again.
+  void scrub(size_t limit);
   // Renames the file, so that the next call starts an empty one.
   void set_aside();
 
@@ -83,6 +85,7 @@ class ResultStore {
   void give_space_back();
 
   std::string path_;
+  uint64_t scrubbed_row_ = 0;
   mutable std::unique_ptr<sqlite::Database> database_;
 };
 

@@ -141,6 +141,17 @@ TEST_F(DamagedStores, AFileWithADamagedHeadOrSchemaIsSetAsideAndCopiedAnew) {
   }
 }
 
+TEST_F(DamagedStores, AResultThatTheIndexHasLostComesBackUnasked) {
+  size_t page = 0;
+  restart(members[0], [&] {
+    page = sqlite::Database(path(members[0]))
+               .number("SELECT rootpage FROM sqlite_schema WHERE name = 'sqlite_autoindex_results_1'");
+  });
+  flip(members[0],
+       [&](const std::string& file) { return file.find(wire::encode(id), (page - 1) * 4096) + 12; });
+  wait_for([&] { return exists(path(members[0]).concat(".damaged")) && stores[members[0]].find(id); });
+}
+
 TEST_F(DamagedStores, NoneIsSetAsideWhileAllAreDamagedAndNoBattleStartsAgain) {
   for (const NodeId member : members) sim.crash(member);
   for (const NodeId member : members) {
