@@ -57,6 +57,9 @@ groups:
       - alert: ResultStoreFailing
         expr: increase(duelcast_stage_store_failures_total[10m]) > 0
         annotations: {summary: "A stage node cannot read or write its results. Its log has the cause."}
+      - alert: GiftsNotStored
+        expr: min_over_time(duelcast_stage_ledgers_wanted[10m]) > 20
+        annotations: {summary: "Finals wait for their gifts to be copied from a tally cell or another member."}
       - alert: WebhookGivenUp
         expr: increase(duelcast_stage_webhooks_given_up_total[1h]) > 0
         labels: {severity: page}

@@ -133,7 +133,7 @@ void IdSet::share_records(std::vector<Bytes>& pieces) const {
 
 void IdSet::add_gifts(std::string_view records, std::vector<Gift>& gifts) {
   for (; !records.empty(); records.remove_prefix(bytes_of(records[sizeof(VoteId)]))) {
-    const Counted counted = read(records.data());
+    const Counted counted = read(&records.front());
     if (counted.gift) gifts.push_back({wire::decode<VoteId>(records), counted.host, counted.points});
   }
 }

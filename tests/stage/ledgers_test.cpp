@@ -16,8 +16,9 @@ class GiftLedgers : public StageTest {
     const Ballot ballot = must(id, command::Read{}).ballot;
     std::vector<Vote> votes;
     for (size_t number = 0; number < gifts * 3 / 2; ++number) {
-      const Vote vote{
-          {sim.rng()(), sim.rng()()}, HostNumber(number % 2), uint32_t(number % 3 == 2 ? 0 : number + 1)};
+      const Vote vote{{sim.rng()(), sim.rng()()},
+                      static_cast<HostNumber>(number % 2),
+                      static_cast<uint32_t>(number % 3 == 2 ? 0 : number + 1)};
       if (vote.gift != 0) sent[id].push_back({vote.id, vote.host, vote.gift});
       votes.push_back(vote);
     }

@@ -1,8 +1,6 @@
 // A battle's ledger is the gifts in its final, in the order of their IDs' bytes.
 #pragma once
 
-#include <cstring>
-
 #include "contracts/model/battle.h"
 
 namespace duelcast {
@@ -15,7 +13,10 @@ struct Gift {
   bool operator==(const Gift&) const = default;
 };
 
-inline bool comes_before(const VoteId& a, const VoteId& b) { return std::memcmp(&a, &b, sizeof a) < 0; }
+inline bool comes_before(const VoteId& a, const VoteId& b) {
+  return std::pair(__builtin_bswap64(a.low), __builtin_bswap64(a.high)) <
+         std::pair(__builtin_bswap64(b.low), __builtin_bswap64(b.high));
+}
 
 // All gifts from one ID on and before the `next`, so it also proves that others are not in the final.
 struct GiftPage {

@@ -39,7 +39,7 @@ void check_own_certificate(SSL_CTX* context, const std::filesystem::path& cert,
                            const std::filesystem::path& ca) {
   X509* own = SSL_CTX_get0_certificate(context);
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
     const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> trial(X509_STORE_CTX_new(),
                                                                                 X509_STORE_CTX_free);
