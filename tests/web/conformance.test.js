@@ -5,16 +5,19 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { pathToFileURL } from "node:url";
 import { CODES } from "../../web/client/messages.js";
-import { Viewer } from "../../web/client/viewer.js";
-import { playTrace, titles } from "./traces.js";
+import { loadClient, playTrace, titles } from "./traces.js";
+
+const FOLDER = new URL("../../web/client/", import.meta.url);
+const client = await loadClient(FOLDER);
 
 // Waits and the order of edges are random.
 const REPEATS = 20;
 
 for (const title of titles) {
   test(title, async () => {
-    for (let count = 0; count < REPEATS; count++) await playTrace(title, Viewer);
+    for (let count = 0; count < REPEATS; count++) await playTrace(title, client);
   });
 }
 
@@ -33,7 +36,7 @@ const BROKEN_RULES = [
   ["backs off with open votes", "viewer", "inAHurry: () => this.#votes.size > 0", "inAHurry: () => false"],
   ["never gives a slow path its time", "dialer", "USUAL_TURN_EVERY = 7", "USUAL_TURN_EVERY = 700"],
   ["ignores the edges of a Goodbye", "connection", "message.code, message.edges", "message.code"],
-  ["goes on after a lasting Goodbye", "connection", "if (!isTransient(code))", "if (false)"],
+  ["goes on after a lasting Goodbye", "connection", "if (isTransient(code))", "if (true)"],
   ["ignores the stated silence", "connection", "this.terms.silenceMs * (", "1300 * ("],
   ["keeps the terms of an old connection", "connection", "this.terms = FIRST_TERMS;", ""],
   ["moves without Ready", "connection", 'message.type === "ready" &&', ""],
@@ -74,6 +77,9 @@ const BROKEN_RULES = [
   ["dials while the tally is silent", "viewer", "this.#stale = segment.stale;", ""],
   ["closes a second connection that it needs", "viewer", "if (first.fails)", "if (false)"],
   ["leaves its votes behind", "viewer", "this.#sendVotes([...this.#votes]);", ""],
+  ["sends chunks into a silence", "feed", " && !this.#connection.racing", ""],
+  ["fights its successor for good", "feed", "LATEST_START_MS = 30_000", "LATEST_START_MS = Infinity"],
+  ["yields to its own old connection", "feed", "this.#unconfirmed.push(performance.now())", "0"],
   ["counts down from a segment's arrival", "countdown", "DRIFT = 0.01", "DRIFT = 1000"],
   ["holds a stopped clock for good", "countdown", "clockStopped ? segmentMs", "clockStopped ? Infinity"],
   ["does not count sleep", "countdown", "+ this.#sleptMs", ""],
@@ -84,14 +90,14 @@ for (const [fault, module, right, wrong] of BROKEN_RULES) {
   test(`the traces fail a client that ${fault}`, async (t) => {
     const folder = mkdtempSync(join(tmpdir(), "duelcast-"));
     t.after(() => rmSync(folder, { recursive: true }));
-    cpSync(new URL("../../web/client", import.meta.url), folder, { recursive: true });
+    cpSync(FOLDER, folder, { recursive: true });
     writeFileSync(join(folder, "package.json"), '{"type": "module"}');
     const source = readFileSync(join(folder, `${module}.js`), "utf8");
     assert.ok(source.includes(right), "the client has changed, and this fault must follow it");
     writeFileSync(join(folder, `${module}.js`), source.replace(right, wrong));
-    const broken = await import(join(folder, "viewer.js"));
+    const broken = await loadClient(pathToFileURL(`${folder}/`));
     await assert.rejects(async () => {
-      for (const title of titles) await playTrace(title, broken.Viewer);
+      for (const title of titles) await playTrace(title, broken);
     }, /\.txt:\d+|it did more/);
   });
 }
@@ -110,7 +116,7 @@ test("a socket that says Goodbye in the same turn as it opens is left, as with t
     send() {}
     close() {}
   };
-  const viewer = new Viewer(["http://edge1", "http://edge2"], "token", {});
+  const viewer = new client.Viewer(["http://edge1", "http://edge2"], "token", {});
   t.after(() => {
     viewer.close();
     globalThis.WebSocket = WebSocket;

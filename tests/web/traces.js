@@ -1,4 +1,4 @@
-// Plays the conformance traces to a JavaScript viewer, on a clock and sockets of its own. See tests/conformance.
+// Plays the conformance traces to a JavaScript client, on a clock and sockets of its own. See tests/conformance.
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { setImmediate as settle } from "node:timers/promises";
@@ -21,9 +21,7 @@ for (const file of readdirSync(FOLDER).filter((name) => name.endsWith(".txt"))) 
   }
 }
 
-export const titles = [...blocks.trace]
-  .filter(([, [{ place }]]) => !place.startsWith("hosting"))
-  .map(([title]) => title);
+export const titles = [...blocks.trace.keys()];
 
 const expand = (words) => words.flatMap((word) => (blocks.let.has(word) ? expand(blocks.let.get(word)) : word));
 const bytesOf = (value, width) => Array.from({ length: width }, (_, i) => Math.floor(value / 256 ** i) % 256);
@@ -40,8 +38,8 @@ class Play {
   variables = new Map();
   tried = new Set();
 
-  constructor(Viewer) {
-    this.Viewer = Viewer;
+  constructor(client) {
+    this.client = client;
   }
 
   /** In place of the runtime's. */
@@ -144,11 +142,18 @@ class Play {
     const actions = {
       edges: () => {
         const urls = bytes.map((edge) => `http://edge${edge}`);
-        this.viewer = new this.Viewer(urls, "token", {
+        this.viewer = new this.client.Viewer(urls, "token", {
           segment: ({ layout, index }) => this.output("segment", layout.focus, layout.size, index),
           ended: (code) => this.output("ended", CODES.indexOf(code)),
         });
+        this.feed = new this.client.Feed(new this.client.Edges(urls, "token"), {
+          started: () => this.output("started"),
+          answered: ({ number, code }) => this.output("answered", number, CODES.indexOf(code)),
+          stopped: (code) => this.output("ended", CODES.indexOf(code)),
+        });
       },
+      feed: () => this.feed.start(hex(bytes)),
+      chunk: () => this.feed.send(Uint8Array.from(bytes)),
       join: () => this.viewer.join(hex(bytes.slice(0, 16)), layout),
       leave: () => this.viewer.leave(),
       tap: () => this.viewer.switchTo(layout).then((code) => this.output("tapped", CODES.indexOf(code))),
@@ -186,9 +191,15 @@ class Play {
   }
 }
 
-/** Throws if the viewer does not follow the trace. */
-export async function playTrace(title, Viewer) {
-  const play = new Play(Viewer);
+/** The classes that traces play, from a folder's URL. */
+export async function loadClient(folder) {
+  const modules = await Promise.all(["viewer", "feed", "edges"].map((name) => import(new URL(`${name}.js`, folder))));
+  return Object.assign({}, ...modules);
+}
+
+/** Throws if the client does not follow the trace. */
+export async function playTrace(title, client) {
+  const play = new Play(client);
   const fakes = play.globals();
   const real = Object.fromEntries(Object.keys(fakes).map((name) => [name, globalThis[name]]));
   Object.assign(globalThis, fakes);

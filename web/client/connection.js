@@ -377,7 +377,16 @@ export class Connection {
    */
   fail(code, named = []) {
     this.close();
-    if (!isTransient(code)) return this.#owner.stopped(code);
+    if (isTransient(code)) this.moveOn(code, named);
+    else this.#owner.stopped(code);
+  }
+
+  /**
+   * Rests, and dials another edge. It must be closed.
+   * @param {string} code
+   * @param {string[]} named
+   */
+  moveOn(code, named = []) {
     this.#state = "connecting";
     this.#dialer.retry(code, this.#edges.add(named));
     this.#owner.lost(code);

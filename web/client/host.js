@@ -1,9 +1,9 @@
 // A Duelcast host: it carries one feed across connections, and on to the battles that follow.
 import { Camera } from "./camera.js";
-import { Connection } from "./connection.js";
 import { Refusal } from "./dialer.js";
 import { Edges } from "./edges.js";
-import { encodeChunk, encodeStartFeed } from "./messages.js";
+import { Feed } from "./feed.js";
+import { encodeTracks } from "./messages.js";
 
 /**
  * @typedef {import("./messages.js").Media} Media
@@ -14,8 +14,6 @@ import { encodeChunk, encodeStartFeed } from "./messages.js";
  * @property {() => Promise<string>} [token] Gives a token in place of a refused one.
  */
 
-// After this long, whoever displaces the host is another device and not a connection that it gave up.
-const LATEST_START_MS = 30_000;
 const ASK_AGAIN_MS = 500;
 // With this many unanswered, the uplink is too slow, and another chunk would only wait behind them.
 const MOST_UNANSWERED = 3;
@@ -25,18 +23,10 @@ export class Host {
   battle = "";
   /** @type {Camera | undefined} */
   #camera;
-  /**
-   * Connections given up before FeedStarted, by time. Each may yet start, and so displace a later one.
-   * @type {number[]}
-   */
-  #unconfirmed = [];
-  #started = false;
   #closed = false;
-  #number = 0;
-  #unanswered = 0;
   #stream;
   #edges;
-  #connection;
+  #feed;
   #listener;
 
   /**
@@ -51,30 +41,27 @@ export class Host {
     this.#stream = stream;
     this.#listener = listener;
     this.#edges = new Edges([edges].flat(), token, listener.token?.bind(listener));
-    this.#connection = new Connection(this.#edges, {
-      path: "feed",
-      opened: () => this.#connection.send(encodeStartFeed(this.battle)),
-      received: (message) => this.#receive(message),
-      lost: () => {
-        if (!this.#started) this.#unconfirmed.push(performance.now());
-        this.#started = false;
+    this.#feed = new Feed(this.#edges, {
+      started: (media) => {
+        this.#film(media);
+        listener.started?.(this.battle, media);
       },
-      stopped: (code) => this.#stopped(code),
-      owed: () => true,
-      inAHurry: () => true,
+      answered: ({ code, message }) => listener.answered?.(code, message),
+      sized: (size) => this.#camera?.limit(size),
+      stopped: (code) => (code === "ended" ? this.#follow(this.battle, false, true) : this.#end(code)),
     });
     this.#follow(battle, false);
   }
 
   /** Whether an edge is taking its chunks. */
   get feeding() {
-    return this.#started && !this.#connection.racing;
+    return this.#feed.feeding;
   }
 
   /** The stream's tracks stay open. */
   close() {
-    [this.#closed, this.#started] = [true, false];
-    this.#connection.close();
+    this.#closed = true;
+    this.#feed.close();
     this.#edges.close();
     this.#camera?.close();
   }
@@ -95,7 +82,7 @@ export class Host {
       if (media.codec !== "h264") return this.#end("unsupported");
       if (!hasEnded) {
         this.#edges.replace((await (await this.#edges.get(`battles/${id}/edges`)).json()).edges);
-        return this.#closed ? undefined : this.#connection.start();
+        return this.#closed ? undefined : this.#feed.start(id);
       }
     } catch (error) {
       const code = error instanceof Refusal ? error.code : "malformed";
@@ -105,34 +92,10 @@ export class Host {
   }
 
   /** @param {string} code */
-  #stopped(code) {
-    this.#started = false;
-    this.#unconfirmed = this.#unconfirmed.filter((at) => performance.now() - at < LATEST_START_MS);
-    if (code === "displaced" && this.#unconfirmed.shift()) this.#connection.start();
-    else if (code === "ended") this.#follow(this.battle, false, true);
-    else this.#end(code);
-  }
-
-  /** @param {string} code */
   #end(code) {
     if (this.#closed) return;
     this.close();
     this.#listener.ended?.(code);
-  }
-
-  /** @param {import("./connection.js").Message} message */
-  #receive(message) {
-    if (message.type === "feedStarted") {
-      [this.#started, this.#unanswered] = [true, 0];
-      this.#connection.succeed();
-      this.#film(message.media);
-      this.#listener.started?.(this.battle, message.media);
-    } else if (message.type === "chunkAnswer") {
-      this.#unanswered--;
-      this.#listener.answered?.(message.code, message.message);
-    } else if (message.type === "feedSize") {
-      this.#camera?.limit(message);
-    }
   }
 
   /** @param {Media} media */
@@ -147,10 +110,7 @@ export class Host {
 
   /** @param {import("./messages.js").Chunk} chunk */
   #send(chunk) {
-    if (!this.feeding) return;
-    this.#camera?.adapt(this.#unanswered > 0);
-    if (this.#unanswered >= MOST_UNANSWERED) return;
-    this.#unanswered++;
-    this.#connection.send(encodeChunk(this.#number++, chunk));
+    if (this.feeding) this.#camera?.adapt(this.#feed.unanswered > 0);
+    if (this.#feed.unanswered < MOST_UNANSWERED) this.#feed.send(encodeTracks(chunk));
   }
 }

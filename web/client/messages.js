@@ -108,16 +108,20 @@ export function* encodeVotes(votes, doubled) {
 /** @param {string} battle */
 export const encodeStartFeed = (battle) => Uint8Array.of(32, ...id(battle));
 
+/** @param {Uint8Array} bytes */
+const sized = (bytes) => joined([varint(bytes.length), bytes]);
+
+/** @param {Chunk} chunk */
+export function encodeTracks({ frames, packets, start }) {
+  const list = (/** @type {Uint8Array[]} */ items) => joined([varint(items.length), ...items.map(sized)]);
+  return joined([[2, 0], sized(list(frames)), [1], sized(joined([varint(start), list(packets)]))]);
+}
+
 /**
  * @param {number} number
- * @param {Chunk} chunk
+ * @param {Uint8Array} tracks
  */
-export function encodeChunk(number, { frames, packets, start }) {
-  const sized = (/** @type {Uint8Array} */ bytes) => joined([varint(bytes.length), bytes]);
-  const list = (/** @type {Uint8Array[]} */ items) => joined([varint(items.length), ...items.map(sized)]);
-  const tracks = joined([[2, 0], sized(list(frames)), [1], sized(joined([varint(start), list(packets)]))]);
-  return joined([[33], u32(number), sized(tracks)]);
-}
+export const encodeChunk = (number, tracks) => joined([[33], u32(number), sized(tracks)]);
 
 /**
  * @param {Reader} reader

@@ -1,0 +1,105 @@
+// A host's feed to one battle, carried across connections. The owner makes the chunks and decides when to send them.
+import { Connection } from "./connection.js";
+import { encodeChunk, encodeStartFeed } from "./messages.js";
+
+/**
+ * @typedef {object} FeedListener
+ * @property {(media: import("./messages.js").Media) => void} started On every connection.
+ * @property {(answer: {number: number, code: string, message: string}) => void} answered
+ * @property {(size: {shortSide: number, longSide: number, bitsPerS: number}) => void} [sized] Until the next `started`.
+ * @property {(code: string) => void} stopped The battle ended, or the host was displaced, unseated or refused.
+ */
+
+// After this long, whoever displaces the host is another device and not a connection that it gave up.
+const LATEST_START_MS = 30_000;
+
+export class Feed {
+  /** Chunks that this connection has not answered yet. */
+  unanswered = 0;
+  #battle = "";
+  #started = false;
+  #number = 0;
+  /** @type {Uint8Array<ArrayBuffer> | undefined} */
+  #waiting;
+  /**
+   * Connections given up before FeedStarted, by time. Each may yet start, and so displace a later one.
+   * @type {number[]}
+   */
+  #unconfirmed = [];
+  #connection;
+  #listener;
+
+  /**
+   * @param {import("./edges.js").Edges} edges
+   * @param {FeedListener} listener
+   */
+  constructor(edges, listener) {
+    this.#listener = listener;
+    this.#connection = new Connection(edges, {
+      path: "feed",
+      opened: () => this.#connection.send(encodeStartFeed(this.#battle)),
+      received: (message) => this.#receive(message),
+      lost: (code) => {
+        if (!this.#started && code !== "displaced") this.#unconfirmed.push(performance.now());
+        this.#started = false;
+      },
+      stopped: (code) => this.#stop(code),
+      owed: () => true,
+      inAHurry: () => true,
+    });
+  }
+
+  /** Whether an edge is taking its chunks. */
+  get feeding() {
+    return this.#started && !this.#connection.racing;
+  }
+
+  /** @param {string} battle */
+  start(battle) {
+    this.close();
+    this.#battle = battle;
+    this.#connection.start();
+  }
+
+  /** @param {Uint8Array} tracks An encoded list. Unless it is feeding, only the newest chunk waits. */
+  send(tracks) {
+    this.#waiting = encodeChunk(this.#number++, tracks);
+    this.#sendWaiting();
+  }
+
+  close() {
+    this.#connection.close();
+    this.#started = false;
+    this.#waiting = undefined;
+  }
+
+  #sendWaiting() {
+    if (!this.#waiting || !this.feeding) return;
+    this.#connection.send(this.#waiting);
+    this.#waiting = undefined;
+    this.unanswered++;
+  }
+
+  /** @param {import("./connection.js").Message} message */
+  #receive(message) {
+    if (message.type === "feedStarted") {
+      [this.#started, this.unanswered] = [true, 0];
+      this.#connection.succeed();
+      this.#listener.started(message.media);
+    } else if (message.type === "chunkAnswer") {
+      this.unanswered--;
+      this.#listener.answered(message);
+    } else if (message.type === "feedSize") {
+      this.#listener.sized?.(message);
+    }
+    this.#sendWaiting();
+  }
+
+  /** @param {string} code */
+  #stop(code) {
+    this.#unconfirmed = this.#unconfirmed.filter((at) => performance.now() - at < LATEST_START_MS);
+    if (code === "displaced" && this.#unconfirmed.shift() !== undefined) return this.#connection.moveOn(code);
+    this.close();
+    this.#listener.stopped(code);
+  }
+}
