@@ -89,7 +89,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   const Duration paced = picture ? steering_.prepare(socket_, {size, pacer_.period(), transit_.usual(),
                                                                pacer_.rising(), transit_.unacknowledged()})
                                  : 0us;
-  const Duration unfinished = picture ? transit_.least_way(size, paced) : 0us;
+  const Duration unfinished = picture ? transit_.least_way(size) : 0us;
   const std::string trailer = steering_.needs_trailers(size) ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + size + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture);

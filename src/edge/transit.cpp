@@ -9,6 +9,7 @@ namespace duelcast {
 namespace {
 
 using deadline::kJitter;
+using deadline::kLongestSegment;
 using deadline::kPlayerBuffer;
 
 constexpr uint8_t kRarely = 16;
@@ -44,6 +45,7 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   // Bytes have waited without a break from the last look until now, or until the last was acknowledged.
   const Time acknowledged = std::min(now, looked_ + flight.waited - std::exchange(waited_, flight.waited));
   looked_ = now;
+  lossy_ = losses.lost_at() != Time();
   hop_round_trip_ = flight.least_round_trip;
   for (Sent& sent : std::span(sent_).subspan(open_)) {
     if (sent.acknowledged) continue;
@@ -133,7 +135,7 @@ void Transit::take_arrival(Time now, const Sent& sent, Duration delay, Pacer& pa
 void Transit::charge(const Sent& sent, Duration excess, Pacer& pacer) const {
   if (excess <= 0us) return;
   size_t bytes = sent.bytes + (written_ - sent.end);
-  if (sent.acknowledged) bytes = std::min(bytes, pacer.bytes_in(deadline::kLongestSegment));
+  if (sent.acknowledged) bytes = std::min(bytes, pacer.bytes_in(kLongestSegment));
   pacer.arrived_late(sent.at + excess, repairing_ ? std::min<size_t>(missing_, bytes) : bytes, bytes);
 }
 
@@ -152,9 +154,10 @@ void Transit::learn_service(const Sent& sent, Duration delay, Pacer& pacer) {
       arrival - std::max(sent.at, std::exchange(last_arrival_, arrival)), 0us, pacer.period());
   const Duration before = std::exchange(last_own_, own);
   // The one before may have been of a higher rung.
-  const Duration service = last_bytes_ > sent.bytes * 5 / 4 ? 0us : std::min(own, before);
-  too_slow_ = service > pacer.period() * 95 / 100;
-  if (too_slow_) pacer.wait_until(arrival + service * (written_ - sent.end) / sent.bytes - kSlack / 2);
+  service_ = last_bytes_ > sent.bytes * 5 / 4 ? 0us : std::min(own, before);
+  too_slow_ = service_ > pacer.period() * 95 / 100;
+  if (too_slow_)
+    pacer.wait_until(arrival + Duration(service_) * (written_ - sent.end) / sent.bytes - kSlack / 2);
 }
 
 // A delay never becomes usual through losses. Half of the first is enough to begin with.
@@ -166,11 +169,13 @@ void Transit::learn_delay(const Sent& sent, Duration delay, bool disturbed, Pace
       delay < sent.paced * 5 / 4 ? std::max<Duration>(delay - sent.paced, 0us) : delay, Span::max());
   const bool first = std::exchange(last_bytes_, sent.bytes) == 0;
   if (disturbed && delay > usual(sent.bytes)) return;
-  const float pace = static_cast<float>(delay.count()) / static_cast<float>(sent.bytes);
-  if (first) us_per_byte_.fill(pace / 2);
+  const auto pace = [&](Duration span) {
+    return static_cast<float>(span.count()) / static_cast<float>(sent.bytes);
+  };
+  if (first) us_per_byte_.fill(pace(std::min(delay, kLongestSegment / 2) / 2));
   std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), 1);
-  us_per_byte_.back() = pace;
-  most_usual_ = std::max(pacer.period(), deadline::kLongestSegment / 2) - kSlack;
+  us_per_byte_.back() = pace(delay);
+  most_usual_ = std::max(pacer.period(), kLongestSegment / 2) - kSlack;
   // A link that widens brings pictures closer together, by more than the cap allows for jitter.
   if (before > kJitter) pacer.charge_time(before - std::clamp(steady_way(sent.bytes), kJitter, before));
 }
@@ -181,16 +186,17 @@ Duration Transit::usual(size_t bytes) const {
   return std::min<Duration>(Duration(us), most_usual_);
 }
 
+// Where TCP has seen a loss, the short windows count packets. Those of a narrow link are far enough apart.
 Duration Transit::steady_way(size_t bytes) const {
-  return std::max<Duration>(usual(bytes), too_slow(bytes) ? last_own_ : Span());
+  if (lossy_ && !hidden()) return 0us;
+  return std::max<Duration>(usual(bytes), last_bytes_ < bytes * 5 / 4 ? service_ : Span());
 }
 
 // If a narrow link widens, the next picture would come too soon after the last. On the narrow one, its end
 // waits longer than this anyway.
-Duration Transit::least_way(size_t bytes, Duration paced) const {
+Duration Transit::least_way(size_t bytes) const {
   const Duration way = steady_way(bytes);
-  const Duration least = way - kJitter * 3 / 4;
-  return reporting_ && way > kJitter * 4 / 3 && (hidden() || least > paced) ? least : 0us;
+  return reporting_ && way > kJitter * 4 / 3 ? way - kJitter * 3 / 4 : 0us;
 }
 
 Duration Transit::slow_start(size_t bytes) const {
@@ -211,8 +217,9 @@ uint8_t Transit::report_every(Time now, Duration period, Time lost_at) const {
   // A large picture needs chasers, and so reports, for as long as the path may lose another packet.
   const bool rough =
       last_bytes_ > Steering::kFirstFlightBytes && now < std::max(late_at_, lost_at) + kRoughFor;
-  return !measured_ || far || rough || usual() > period / 4 || now < slow_at_ + kTroubleRemembered ? 1
-                                                                                                   : kRarely;
+  const bool narrow =
+      std::max<Duration>(usual(), service_) > period / 4 || now < slow_at_ + kTroubleRemembered;
+  return !measured_ || far || rough || narrow ? 1 : kRarely;
 }
 
 bool Transit::hidden() const {
@@ -239,7 +246,7 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
     return !sent.acknowledged || looked_ > doubted_until;
   });
   if (oldest == sent_.end()) return true;
-  const Duration most = std::max(deadline::kLongestSegment, round_trip() + pacer.period() + usual());
+  const Duration most = std::max(kLongestSegment, round_trip() + pacer.period() + usual());
   if (oldest + 1 != sent_.end() && oldest->bytes + (written_ - oldest->end) + bytes > pacer.bytes_in(most))
     return false;
   return looked_ <= overdue_at(*oldest) || (repairing_ && missing_ <= pacer.bytes_in(kJitter));

@@ -47,8 +47,8 @@ class Transit {
 
   // What a narrow link or a standing queue adds to the way of every picture like the last.
   Duration usual() const { return usual(last_bytes_); }
-  // For how long the end of a picture must be kept back, or 0 if it needs no more than TCP's pace.
-  Duration least_way(size_t bytes, Duration paced) const;
+  // For how long the end of a picture must be kept back.
+  Duration least_way(size_t bytes) const;
   // The further round trips that TCP's slow start adds to so many bytes, until a picture has arrived.
   Duration slow_start(size_t bytes) const;
   // How long so many bytes would take at the pace of the last picture, aside from the round trip and from
@@ -98,6 +98,7 @@ class Transit {
   bool too_slow_ = false;
   bool reporting_ = false;
   bool measured_ = false;
+  bool lossy_ = false;
   bool found_hidden_ = false;
   // The oldest in flight has many packets, and waits for a few that were lost.
   bool repairing_ = false;
@@ -112,8 +113,9 @@ class Transit {
   // Of the last picture, without what the edge itself held back.
   Span last_delay_{};
   Span most_usual_{};
-  // What the last picture took by itself, and not behind the one before.
+  // What the last picture took by itself, and not behind the one before, and the lesser of the last two.
   Span last_own_{};
+  Span service_{};
   Time last_arrival_;
   Time looked_;
   Duration waited_{};

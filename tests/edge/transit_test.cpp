@@ -80,7 +80,11 @@ class Path : private Socket {
     flight_.packets += 100;
   }
   size_t unsent() override { return flight_.unsent; }
-  Flight flight() override { return flight_; }
+  Flight flight() override {
+    Flight flight = flight_;
+    if (unfinished_ && kind_ != Kind::behind_a_proxy) flight.unsent += bytes();
+    return flight;
+  }
   void limit_speed(uint64_t most) override { speed_limit = most; }
   void close() override {}
 
