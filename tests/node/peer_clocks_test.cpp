@@ -83,6 +83,24 @@ TEST_F(TwoClocks, APauseThatNeitherClockCountsMisplacesOneMessage) {
   EXPECT_EQ(std::ranges::count_if(at_b.errors_ms, [](int64_t error) { return error > 5; }), 1);
 }
 
+TEST_F(TwoClocks, TheWaitOfASessionsFirstMomentShowsIfThePeerWasMet) {
+  // The session stays, and `a` knows nothing of the other's clock. It reads its answer 1.2 s late.
+  const size_t before = at_a.errors_ms.size();
+  at_b.timer.cancel();
+  sim.run_for(50ms);
+  at_a.clocks.on_peer_reset(b);
+  sim.after(0ms, a, [&] { at_a.clocks.meet(b); });
+  sim.after(10ms, b, [&] { at_b.timer.set_soon(); });
+  sim.run_for(1us);
+  sim.pause(a, true);
+  sim.run_for(1200ms);
+  sim.pause(a, false);
+  sim.run_for(1s);
+  ASSERT_GT(at_a.errors_ms.size(), before + 15);
+  EXPECT_THAT(at_a.errors_ms, Each(Le(620)));
+  EXPECT_LE(at_a.errors_ms.back(), 5);
+}
+
 TEST_F(TwoClocks, AMomentFromBeforeALongPauseIsOld) {
   const Time before = sim.node(a).now();
   pause_vm(a, 3s);

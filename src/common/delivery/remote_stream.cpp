@@ -129,14 +129,16 @@ NodeId RemoteStream::best_choice() const {
   return best == choices_.end() ? NodeId::none : *best;
 }
 
-// The healthy choices that this walk has not asked, the best first. A race leaves its tier only once that has
-// failed, or a wide battle's would send every machine to its home.
+// The healthy choices that this walk has not asked, the best first. A race stays in its tier while the
+// upstream lives, and leaves the relays only once all have failed, or a wide battle's would send every
+// machine to its home.
 std::vector<NodeId> RemoteStream::candidates() const {
   std::vector<NodeId> nodes = choices_;
   std::erase_if(nodes, [&](NodeId id) { return !node_.healthy(id) || walk_.has_asked(id); });
   if (!race_) return nodes;
   const auto in_tier = [&](NodeId id) { return is_relay(id) == is_relay(upstream_); };
-  const bool tier_works = node_.healthy(upstream_) || std::ranges::any_of(nodes, in_tier);
+  const bool tier_works =
+      node_.healthy(upstream_) || (is_relay(upstream_) && std::ranges::any_of(nodes, in_tier));
   if (tier_works && !upstreams_.doubts_relays()) std::erase_if(nodes, std::not_fn(in_tier));
   race_->order(nodes);
   return nodes;
@@ -152,6 +154,7 @@ NodeId RemoteStream::next_in_walk(size_t longest) {
 void RemoteStream::subscribe(NodeId& slot, NodeId peer) {
   slot = peer;
   if (peer == NodeId::none) return;
+  upstreams_.clocks.meet(peer);
   walk_.note_asked(peer);
   if (race_) race_->note_new_second();
   if (peer == upstream_) demand_.interest = interest();

@@ -16,7 +16,7 @@ struct AskClock {
 struct ClockReading {
   static constexpr uint16_t kType = 21 | kReply;
   uint64_t asked_us = 0;
-  uint64_t read_us = 0;
+  Aged read;
 };
 
 uint64_t reading(Time now) { return now.time_since_epoch().count(); }
@@ -34,13 +34,27 @@ Aged aged_moment(Time moment, const Node& node) {
 
 PeerClocks::PeerClocks(Node& node) : Part(node) {
   node.on<AskClock>([this](NodeId from, AskClock ask) {
-    node_.send(from, ClockReading{ask.asked_us, reading(node_.now())});
+    node_.send(from, ClockReading{ask.asked_us, aged_moment(node_.now(), node_)});
   });
   node.on<ClockReading>([this](NodeId from, ClockReading answer) {
-    const auto peer = peers_.find(from);
-    if (peer == peers_.end()) return;
-    peer->second.lead = std::max(peer->second.lead, bounded(answer.asked_us) - bounded(answer.read_us));
+    const Time now = node_.now();
+    const Duration least = bounded(answer.asked_us) - bounded(answer.read.sent_us);
+    // Either way may have held the first answer up, and the next question tells which.
+    const Duration guess = least + (now.time_since_epoch() - bounded(answer.asked_us)) / 2;
+    Peer& peer =
+        peers_.try_emplace(from, Peer{guess, answer.read.apart_ms, now, node_.world().missed.total()})
+            .first->second;
+    peer.lead = std::max(peer.lead, least);
   });
+}
+
+void PeerClocks::meet(NodeId peer) {
+  if (met_.insert(peer).second) node_.send(peer, AskClock{reading(node_.now())});
+}
+
+void PeerClocks::on_peer_reset(NodeId peer) {
+  peers_.erase(peer);
+  met_.erase(peer);
 }
 
 Time PeerClocks::place(NodeId from, const Aged& aged) {

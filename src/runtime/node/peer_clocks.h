@@ -16,11 +16,14 @@ class PeerClocks : public Part {
  public:
   explicit PeerClocks(Node& node);
 
+  // Call it before asking a peer for anything with an age. Otherwise the wait of its first answer cannot be
+  // seen.
+  void meet(NodeId peer);
   // The moment on this node's clock, for a message that has just come from `peer`.
   Time place(NodeId peer, const Aged& aged);
 
   // The peer may come back with another clock.
-  void on_peer_reset(NodeId peer) override { peers_.erase(peer); }
+  void on_peer_reset(NodeId peer) override;
 
  private:
   struct Peer {
@@ -34,6 +37,7 @@ class PeerClocks : public Part {
   };
 
   absl::flat_hash_map<NodeId, Peer> peers_;
+  absl::flat_hash_set<NodeId> met_;
 };
 
 }  // namespace duelcast
