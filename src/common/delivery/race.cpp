@@ -13,7 +13,10 @@ Race::~Race() {
 }
 
 bool Race::promised() const {
-  return !long_lasting() && node_.now() < shared().promised + deadline::kLateUpstream;
+  // Another relay could only ask the same mixers.
+  const Member* member = node_.fleet().find(upstream_);
+  const bool deputy = member != nullptr && member->role == Role::relay && !upstreams_.slow(upstream_);
+  return (deputy || !long_lasting()) && node_.now() < shared().promised + deadline::kLateUpstream;
 }
 
 void Race::order(std::vector<NodeId>& candidates) const {
@@ -89,10 +92,15 @@ NodeId Race::first_that_answers(const std::vector<NodeId>& candidates) {
 
 void Race::note_offer(Index awaited, const Head& offered) {
   if (offered.newest < awaited) return;
-  // After an outage further up, both get the cut at about the same time, however old it is.
-  const bool had_it = asked_ != kNever && node_.now() < asked_ + deadline::kLook;
-  const Time cut_at = offered.newest > awaited ? kLongAgo : offered.cut_at;
-  second_has_ = std::min(second_has_, had_it ? cut_at : node_.now());
+  const Time now = node_.now();
+  if (asked_ != kNever && now < asked_ + deadline::kLook) {
+    second_has_ = std::min(second_has_, offered.newest > awaited ? kLongAgo : offered.cut_at);
+    return;
+  }
+  // It had to wait for the cut too, however old that is. Nodes come back from a common outage one by one, and
+  // the first must not draw the others' work, so the upstream gets about as long again.
+  const Duration common = node_.healthy(upstream_) ? now - since_ - 2 * deadline::kLateUpstream : 0us;
+  second_has_ = std::min(second_has_, now + std::clamp<Duration>(common, 0us, deadline::kUpstreamPatience));
 }
 
 bool Race::second_is_ahead() const {

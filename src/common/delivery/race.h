@@ -7,7 +7,7 @@
 //
 //   The upstream's link is unhealthy                Yes
 //   This node is in doubt                           No
-//   The upstream says that the segment is coming    No, for deadline::kUpstreamPatience at most
+//   The upstream says that the segment is coming    No. A mixer or a slow relay gets 1 s at most
 //   It is slow: at work still, or late to answer    While over half of the node's budget is left
 //   It answers no ping, or has just lost a race     Yes
 //   It answers, and lacks the segment               Only for one scout, on the budget. A win refills that

@@ -222,8 +222,11 @@ void RemoteStream::on_progress(Time next_due) {
 }
 
 void RemoteStream::try_best_choice() {
-  if (upstreams_.slow(best_choice())) return;
-  tried_ = best_choice();
+  const NodeId best = best_choice();
+  if (best != upstream_ &&
+      (upstreams_.slow(best) || !upstreams_.standbys.take(node_.now(), 1, Budget::Reserve::half)))
+    return;
+  tried_ = best;
   settled_at_ = node_.now() + deadline::kSettle;
   unsubscribe(second_);
   walk_ = {};

@@ -74,10 +74,13 @@ bool Upstreams::answered(NodeId peer) const {
 
 // Upstreams that are heard are most likely waiting for an election, which is soon over.
 bool Upstreams::dry() const {
-  const Time now = node_.now();
+  return none_healthy_ || segments_.dry(node_.now(), hears_none() ? 0us : kUpstreamPatience);
+}
+
+bool Upstreams::hears_none() const {
   const Time heard =
       std::max(node_.hearing().last_heard(Role::relay), node_.hearing().last_heard(Role::mixer));
-  return none_healthy_ || segments_.dry(now, now > heard + deadline::kLateUpstream ? 0us : kUpstreamPatience);
+  return node_.now() > heard + deadline::kLateUpstream;
 }
 
 void Upstreams::note_late() {
@@ -99,9 +102,10 @@ void Upstreams::note_one_healthy() {
 
 void Upstreams::on_peer_health(NodeId peer) {
   const Member* member = node_.fleet().find(peer);
-  if (member != nullptr && (member->role == Role::relay || member->role == Role::mixer) &&
-      node_.healthy(peer))
-    note_one_healthy();
+  if (member == nullptr || (member->role != Role::relay && member->role != Role::mixer)) return;
+  if (node_.healthy(peer)) return note_one_healthy();
+  // Its next segments will be late, though none is yet.
+  if (hears_none()) steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
 // The longer the mixers have been full, the less likely a retry is to find room.

@@ -62,7 +62,7 @@ class Upstreams : public Part {
   }
 
   PeerClocks clocks{node_};
-  // In standbys for upstreams that are merely late. Each segment that comes on time earns a tenth of one.
+  // In standbys beside an upstream that lives. Each new segment earns a tenth of one.
   Budget standbys{{.share = 0.1, .per_s = 1, .most = 8}};
   uint64_t& moves;
   uint64_t& second_asks;
@@ -80,6 +80,7 @@ class Upstreams : public Part {
     absl::flat_hash_map<LogId, Lateness> lateness;
   };
 
+  bool hears_none() const;
   void note_one_healthy();
   void want_ping(NodeId peer);
   void send_pings();
