@@ -21,6 +21,8 @@ add_machine() {
   address_of[$1]=10.9.1.$((${#address_of[@]} + 1))
   ip netns add "$1"
   ip link add "$1" up type veth peer uplink netns "$1"
+  # Some systems answer ARP only for the addresses of the link that it came on.
+  ip address add 10.9.0.1/32 dev "$1"
   ip route add "${address_of[$1]}" dev "$1"
   on "$1" ip link set lo up
   on "$1" ip link set uplink up
