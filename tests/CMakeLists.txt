@@ -48,3 +48,6 @@ add_test(NAME a_wrong_include_is_refused
 set_tests_properties(a_wrong_include_is_refused PROPERTIES
   PASS_REGULAR_EXPRESSION "CMake Error.*src/edge/wrong.h may not include stage/stage.h"
   FAIL_REGULAR_EXPRESSION "base/time.h")
+
+# Stands in for a disk with a bad sector.
+target_link_options(log_test PRIVATE -Wl,--wrap=pread)

@@ -1,8 +1,24 @@
 #include "runtime/log/folder_disk.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "support/system.h"
+
+namespace {
+
+// While it is not negative, a read of this test program that covers that offset fails.
+off_t bad_sector = -1;
+
+}  // namespace
+
+extern "C" ssize_t __wrap_pread(int descriptor, void* bytes, size_t size, off_t offset) {  // NOLINT
+  if (bad_sector < offset || bad_sector >= offset + static_cast<off_t>(size))
+    return syscall(SYS_pread64, descriptor, bytes, size, offset);
+  errno = EIO;
+  return -1;
+}
 
 namespace duelcast {
 namespace {
@@ -36,6 +52,29 @@ TEST_F(Folder, KeepsWhatIsAppendedTruncatedAndRenamed) {
   EXPECT_THAT(disk.list(), ElementsAre("kept"));
   EXPECT_EQ(disk.read("kept").view(), "abac");
   EXPECT_THAT([&] { disk.read("gone"); }, ThrowsMessage<std::system_error>(HasSubstr("gone")));
+}
+
+// The device takes every write and fails every sync. The file that then gets its name would sync well.
+TEST_F(Folder, SyncsThroughTheDescriptorThatWrote) {
+  FolderDisk disk(path_);
+  std::filesystem::create_symlink("/dev/null", path_ / "wal");
+  disk.append("wal", std::array{Bytes("never saved")});
+  disk.append("sound", {});
+  std::filesystem::rename(path_ / "sound", path_ / "wal");
+  EXPECT_THROW(disk.sync("wal"), std::system_error);
+  EXPECT_NO_THROW(disk.sync("wal"));
+}
+
+TEST_F(Folder, AnUnreadableSectorCostsOnlyItsPage) {
+  FolderDisk disk(path_);
+  disk.append("wal", std::array{Bytes(std::string(10'000, 'x'))});
+  bad_sector = 5000;
+  const Bytes read = disk.read("wal");
+  bad_sector = 9000;
+  const Bytes bad_end = disk.read("wal");
+  bad_sector = -1;
+  EXPECT_TRUE(bad_end.view() == std::string(8192, 'x') + kBadPage);
+  EXPECT_TRUE(read.view() == std::string(4096, 'x') + kBadPage + std::string(1808, 'x'));
 }
 
 TEST_F(Folder, HasOneOwnerAndAnyNumberOfReaders) {

@@ -8,18 +8,11 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-template <size_t kCount>
-std::array<NodeId, kCount> leader_first(Rig& rig) {
-  std::array<NodeId, kCount> members{};
-  std::ranges::copy(rig.by_role(), members.begin());
-  return members;
-}
-
 uint64_t term_of(Rig& rig, NodeId id) { return rig.replica(id).status()[0].term; }
 
 TEST(Restart, MembersThatOnlyHeardTheOthersCannotTakeOverFromWhatTheyHeard) {
   Rig rig({.members = 5});
-  const auto [a, b, c, d, e] = leader_first<5>(rig);
+  const auto [a, b, c, d, e] = rig.leader_first<5>();
   ASSERT_TRUE(rig.commit("early"));
   rig.restart_with(d, {});
   rig.restart_with(e, {});
@@ -40,7 +33,7 @@ TEST(Restart, MembersThatOnlyHeardTheOthersCannotTakeOverFromWhatTheyHeard) {
 
 TEST(Restart, VotingInAnElectionByAllMakesNobodyAVoter) {
   Rig rig;
-  const auto [a, b, c] = leader_first<3>(rig);
+  const auto [a, b, c] = rig.leader_first<3>();
   rig.partition({{a, b}});
   ASSERT_TRUE(rig.commit("on A and B"));
   for (const NodeId id : rig.members) rig.sim.crash(id);
@@ -109,7 +102,7 @@ TEST(Restart, AVoteFromBeforeAnEmptyRestartCannotMakeASecondLeader) {
 
 TEST(Restart, ALeaderWhoseFollowersBothRestartedIsElectedAgainByAll) {
   Rig rig;
-  const auto [a, b, c] = leader_first<3>(rig);
+  const auto [a, b, c] = rig.leader_first<3>();
   ASSERT_TRUE(rig.commit("before"));
   const uint64_t term = term_of(rig, a);
   rig.restart(b);
@@ -122,7 +115,7 @@ TEST(Restart, ALeaderWhoseFollowersBothRestartedIsElectedAgainByAll) {
 // The model in spec/ found this one.
 TEST(Restart, AnElectionByAllCannotJoinAnOldVoteToThatOfAMemberWhoRestartedSince) {
   Rig rig;
-  const auto [a, b, c] = leader_first<3>(rig);
+  const auto [a, b, c] = rig.leader_first<3>();
   const uint64_t term = term_of(rig, a);
   const SimDisk old = rig.disks[c];
   rig.partition({{a, b}, {a, c}});
@@ -157,7 +150,7 @@ class LostDisk : public testing::TestWithParam<bool> {};
 
 TEST_P(LostDisk, TheCellWaitsForTheOnlyMemberThatIsUpToDate) {
   Rig rig;
-  const auto [a, b, c] = leader_first<3>(rig);
+  const auto [a, b, c] = rig.leader_first<3>();
   const SimDisk old_or_empty = GetParam() ? rig.disks[b] : SimDisk();
   rig.partition({{a, b}});
   ASSERT_TRUE(rig.commit("on A and B"));

@@ -75,15 +75,16 @@ Rig::Rig(const RigOptions& options)
 void Rig::start(NodeId id) {
   sim.start(id, [this, id](Node& node) {
     auto process = std::make_shared<Process>();
-    recorders_[id].clear();
+    std::vector<Recorder*>& recorders = recorders_[{id, holders.present(id)}];
+    recorders.clear();
+    sim.hardware(id).disk_bytes = [this, id] { return disks[id].written; };
     for (LogNumber log = 0; log < options.logs; ++log) {
-      recorders_[id].push_back(&process->recorders.emplace_back(histories[log], [this, id, log] {
+      recorders.push_back(&process->recorders.emplace_back(histories[log], [this, id, log] {
         const uint64_t term = replica(id).status()[log].term;
         EXPECT_TRUE(histories[log].leaders.emplace(term, id).second) << "two leaders in term " << term;
       }));
     }
-    process->replica.emplace(node, disks[id],
-                             std::vector<Machine*>(recorders_[id].begin(), recorders_[id].end()));
+    process->replica.emplace(node, disks[id], std::vector<Machine*>(recorders.begin(), recorders.end()));
     return process;
   });
 }
@@ -97,6 +98,17 @@ void Rig::restart_with(NodeId id, const SimDisk& disk) {
   if (sim.running(id)) sim.crash(id);
   disks[id] = SimDisk(disk);
   start(id);
+}
+
+void Rig::replace(NodeId id, const std::vector<NodeId>& untold) {
+  holders.add(sim, id, /*clone=*/false, untold);
+  start(id);
+}
+
+void Rig::clone(NodeId id) {
+  const SimDisk copy = disks[id];
+  holders.add(sim, id, /*clone=*/true);
+  restart_with(id, copy);
 }
 
 void Rig::partition(const std::vector<std::vector<NodeId>>& groups) {

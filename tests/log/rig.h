@@ -5,6 +5,7 @@
 
 #include "runtime/log/leaders.h"
 #include "support/cells.h"
+#include "support/holders.h"
 
 namespace duelcast::test {
 
@@ -63,15 +64,27 @@ class Rig {
   // From a copy of an old disk, or from an empty one.
   void restart_with(NodeId id, const SimDisk& disk);
   void restart(NodeId id) { restart_with(id, disks[id]); }
+  // These start the node on a further machine, while the one before is frozen out of reach.
+  void replace(NodeId id, const std::vector<NodeId>& untold = {});
+  void clone(NodeId id);
+  void bring_back(NodeId id, size_t machine, const std::vector<NodeId>& untold = {}) {
+    holders.bring(sim, id, machine, untold);
+  }
   // Members hear only those of their own group. Those in no group hear nobody.
   void partition(const std::vector<std::vector<NodeId>>& groups);
   void heal() { partition({members}); }
 
   Replica& replica(NodeId id) { return replica_of(sim, id); }
-  Recorder& recorder(NodeId id, LogNumber log = 0) { return *recorders_[id][log]; }
+  Recorder& recorder(NodeId id, LogNumber log = 0) { return *recorders_[{id, holders.present(id)}][log]; }
   NodeId leader(LogNumber log = 0) { return leader_of(sim, kCell, log); }
   // The leader of log 0 first, then the others.
   std::vector<NodeId> by_role();
+  template <size_t kCount>
+  std::array<NodeId, kCount> leader_first() {
+    std::array<NodeId, kCount> order{};
+    std::ranges::copy(by_role(), order.begin());
+    return order;
+  }
   bool voter(NodeId id) { return replica(id).status()[0].voter; }
   double metric(NodeId id, const std::string& name) { return sim.node(id).metrics().value(name); }
   std::string name(NodeId id) const { return sim.fleet().find(id)->name; }
@@ -86,12 +99,13 @@ class Rig {
   const RigOptions options;
   std::vector<History> histories;
   SimDisks disks;
+  Holders<SimDisk> holders{disks};
   Sim sim;
   const std::vector<NodeId> members;
   const NodeId edge = node_id("edge0");
 
  private:
-  std::map<NodeId, std::vector<Recorder*>> recorders_;
+  std::map<std::pair<NodeId, size_t>, std::vector<Recorder*>> recorders_;
 };
 
 }  // namespace duelcast::test

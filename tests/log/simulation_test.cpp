@@ -4,14 +4,16 @@
 #include <csignal>
 
 #include "log/rig.h"
+#include "runtime/log/inspect.h"
 
 namespace duelcast::test {
 namespace {
 
 class Storm {
  public:
-  Storm(size_t members, uint64_t seed)
-      : rig_({.members = members,
+  Storm(size_t members, uint64_t seed, bool moves_machines)
+      : moves_machines_(moves_machines),
+        rig_({.members = members,
               .logs = static_cast<LogNumber>(1 + seed % 3),
               .seed = seed,
               .snapshot_bytes = 256U << (seed / 3 % 4 * 3)}) {
@@ -32,11 +34,13 @@ class Storm {
       disturb(leader != NodeId::none && pick(4) == 0 ? leader : rig_.members[pick(rig_.members.size())]);
       pick(2) == 0 ? sim_.run_for(sim_.between(0s, longest_calm)) : run_to_a_delicate_moment();
     }
+    rig_.holders.tell_all(sim_);
     for (const NodeId id : rig_.members) mend(id);
     rig_.heal();
     sim_.run_for(2s);
     proposing_ = false;
-    ASSERT_TRUE(rig_.converges()) << rig_.replica(rig_.members[0]).waiting_for();
+    if (moves_machines_ && must_wait()) return;
+    ASSERT_TRUE(rig_.converges()) << waits();
     // A handover may drop one proposal, as the contract allows.
     for (LogNumber log = 0; log < rig_.options.logs; ++log) {
       EXPECT_TRUE(rig_.commit("after the healing", log) || rig_.commit("after the handover", log));
@@ -45,7 +49,18 @@ class Storm {
   }
 
  private:
+  // A seat, and the number of a machine that has held it.
+  using Holder = std::pair<NodeId, size_t>;
+
   size_t pick(size_t choices) { return sim_.rng()() % choices; }
+
+  std::string waits() {
+    std::string text;
+    for (const NodeId id : rig_.members)
+      text += fmt::format("{} waits for: {}\n{}", rig_.name(id), rig_.replica(id).waiting_for(),
+                          describe_logs(rig_.disks[id]));
+    return text;
+  }
 
   // Just after a commit, or after some member's term, leader or right to vote has changed.
   void run_to_a_delicate_moment() {
@@ -78,6 +93,7 @@ class Storm {
 
   void disturb(NodeId id) {
     const NodeId other = rig_.members[pick(rig_.members.size())];
+    if (moves_machines_ && pick(4) == 0) return move_machine(id);
     switch (pick(16)) {
       case 0:
         return stop(id);
@@ -88,7 +104,7 @@ class Storm {
       case 3:
         return spoil_disk(id);
       case 4:
-        backups_[id] = rig_.disks[id];
+        backups_[holder(id)] = rig_.disks[id];
         return;
       case 5:
         return split();
@@ -136,22 +152,81 @@ class Storm {
     rig_.partition(sides);
   }
 
-  // Only a minority may be old or empty at once. A disk is good again when its node votes in all logs.
-  void spoil_disk(NodeId id) {
+  Holder holder(NodeId id) { return {id, rig_.holders.present(id)}; }
+
+  // Only a minority of the seats may be old, empty or cloned at once. A disk is good again when its node
+  // votes in all logs. A replaced machine that still runs does not count.
+  bool may_spoil(NodeId id) {
     forgive_repaired_disks();
-    if (!spoilt_.contains(id) && spoilt_.size() >= rig_.members.size() / 2) return;
+    std::set<NodeId> seats = cloned_;
+    seats.insert(id);
+    for (const Holder& spoilt : spoilt_) seats.insert(spoilt.first);
+    return seats.size() <= rig_.members.size() / 2;
+  }
+
+  // Any machine that ever held a seat may return, and any member may have missed that.
+  void move_machine(NodeId id) {
+    std::vector<NodeId> untold;
+    std::ranges::copy_if(rig_.members, std::back_inserter(untold),
+                         [&](NodeId other) { return other != id && pick(3) == 0; });
+    const bool may = may_spoil(id);
+    if (const size_t how = pick(12); how > 3 || !may) {
+      const size_t machine = pick(rig_.holders.count(id));
+      machine == holder(id).second ? rig_.holders.tell_all(sim_) : rig_.bring_back(id, machine, untold);
+    } else if (how == 0) {
+      cloned_.insert(id);
+      rig_.clone(id);
+    } else {
+      rig_.replace(id, untold);
+      spoilt_.insert(holder(id));
+    }
+  }
+
+  std::set<NodeId> kept_out() {
+    std::set<NodeId> members;
+    for (const NodeId id : rig_.members) {
+      for (const LogStatus& log : rig_.replica(id).status())
+        members.insert(log.waits_for.begin(), log.waits_for.end());
+    }
+    return members;
+  }
+
+  // Does what an operator does about a member that is kept out: empties its disk, or tries the seat's other
+  // machines. The cell is right to wait if none of them will do, and no further disk may be given up.
+  bool must_wait() {
+    for (int round = 0; round < 20; ++round) {
+      if (rig_.converges(2s)) return false;
+      for (const NodeId id : kept_out()) {
+        if (may_spoil(id)) {
+          spoilt_.insert(holder(id));
+          rig_.restart_with(id, {});
+        } else if (const size_t machine = pick(rig_.holders.count(id)); machine != holder(id).second) {
+          rig_.bring_back(id, machine);
+          mend(id);
+        }
+      }
+    }
+    return !rig_.converges(2s) && std::ranges::any_of(kept_out(), [this](NodeId id) {
+      return rig_.holders.count(id) > 1 && !may_spoil(id);
+    });
+  }
+
+  void spoil_disk(NodeId id) {
+    if (!may_spoil(id)) return;
     stop(id);
-    spoilt_.insert(id);
+    spoilt_.insert(holder(id));
     const size_t how = pick(3);
     if (how == 0) rig_.disks[id].wipe();
-    if (how == 1) rig_.disks[id] = backups_[id];
+    if (how == 1) rig_.disks[id] = backups_[holder(id)];
     if (how == 2) rig_.disks[id].flip_bit(sim_.rng());
     rig_.start(id);
   }
 
   void forgive_repaired_disks() {
-    std::erase_if(spoilt_, [this](NodeId id) {
-      return sim_.running(id) && std::ranges::all_of(rig_.replica(id).status(), &LogStatus::voter);
+    std::erase_if(spoilt_, [this](const Holder& spoilt) {
+      const NodeId id = spoilt.first;
+      return spoilt == holder(id) && sim_.running(id) &&
+             std::ranges::all_of(rig_.replica(id).status(), &LogStatus::voter);
     });
   }
 
@@ -161,10 +236,12 @@ class Storm {
     sim_.running(id) ? sim_.pause(id, false) : rig_.start(id);
   }
 
+  bool moves_machines_;
   Rig rig_;
   Sim& sim_ = rig_.sim;
-  SimDisks backups_;
-  std::set<NodeId> spoilt_;
+  std::map<Holder, SimDisk> backups_;
+  std::set<Holder> spoilt_;
+  std::set<NodeId> cloned_;
   bool proposing_ = true;
   uint64_t proposals_ = 0;
 };
@@ -175,25 +252,32 @@ void print_replay_hint(int /*signal*/) {
   std::ignore = ::write(STDERR_FILENO, replay_hint.data(), replay_hint.size());
 }
 
-class RandomFaults : public testing::TestWithParam<size_t> {};
-
-TEST_P(RandomFaults, LoseNothingCommittedAndEndInProgress) {
+void play_storms(size_t members, uint64_t last, bool moves_machines) {
   uint64_t first = 1;
-  uint64_t last = 150;
   if (const char* range = std::getenv("DUELCAST_SEEDS")) {
     // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion)
     ASSERT_EQ(std::sscanf(range, "%lu-%lu", &first, &last), 2) << "DUELCAST_SEEDS must be first-last";
   }
   const auto earlier_handler = std::signal(SIGABRT, print_replay_hint);
-  for (uint64_t seed = first; seed <= last && !HasFailure(); ++seed) {
+  for (uint64_t seed = first; seed <= last && !testing::Test::HasFailure(); ++seed) {
     replay_hint = fmt::format("replay with DUELCAST_SEEDS={0}-{0}\n", seed);
     SCOPED_TRACE(replay_hint);
-    EXPECT_NO_THROW(Storm(GetParam(), seed).run());
+    EXPECT_NO_THROW(Storm(members, seed, moves_machines).run());
   }
   std::signal(SIGABRT, earlier_handler);
 }
 
+class RandomFaults : public testing::TestWithParam<size_t> {};
+class RandomMachines : public testing::TestWithParam<size_t> {};
+
+TEST_P(RandomFaults, LoseNothingCommittedAndEndInProgress) { play_storms(GetParam(), 150, false); }
+
+TEST_P(RandomMachines, SuccessorsClonesAndStaleFilesLoseNothingCommitted) {
+  play_storms(GetParam(), 60, true);
+}
+
 INSTANTIATE_TEST_SUITE_P(Cells, RandomFaults, testing::Values(1, 3, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Cells, RandomMachines, testing::Values(3, 5), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace duelcast::test

@@ -89,6 +89,21 @@ void Machines::restart(NodeId id, DiskState disk) {
   start(id);
 }
 
+void Machines::replace(NodeId id, bool clone, const std::vector<NodeId>& untold) {
+  note(fmt::format("{} is {}, and {} nodes are not told", member(id).name, clone ? "cloned" : "replaced",
+                   untold.size()));
+  back_up(id);
+  holders_.add(sim_, id, clone, untold);
+  restart(id, clone ? DiskState::old : DiskState::empty);
+}
+
+void Machines::bring_back(NodeId id, size_t machine, const std::vector<NodeId>& untold) {
+  note(fmt::format("{} is machine {} again, and {} nodes are not told", member(id).name, machine,
+                   untold.size()));
+  holders_.bring(sim_, id, machine, untold);
+  sim_.hardware(id).disk_bytes = [&disk = disk(id)] { return disk.written; };
+}
+
 void Machines::drain(NodeId id) {
   note(member(id).name + " drains");
   for (Part* part : sim_.node(id).parts()) part->on_drain();

@@ -5,6 +5,7 @@
 #include "edge/edge.h"
 #include "stage/results.h"
 #include "support/cells.h"
+#include "support/holders.h"
 
 namespace duelcast::test {
 
@@ -44,6 +45,13 @@ class Machines {
 
   void crash(NodeId id, Crash how = Crash::kill);
   void restart(NodeId id, DiskState disk = DiskState::intact);
+  // The member starts on a new machine, empty or as a clone, and the one before is frozen out of reach.
+  // `untold` keep their fleet files, until the next such call.
+  void replace(NodeId id, bool clone, const std::vector<NodeId>& untold);
+  // The member's machine of that number is back as it was, in place of the present one. The first is 0.
+  void bring_back(NodeId id, size_t machine, const std::vector<NodeId>& untold);
+  size_t machines_of(NodeId id) { return holders_.count(id); }
+  void tell_all() { holders_.tell_all(sim_); }
   // As on SIGTERM: it hands over what it can.
   void drain(NodeId id);
   void pause(NodeId id, bool paused = true);
@@ -86,6 +94,7 @@ class Machines {
 
   std::map<NodeId, Storage> storage_;
   std::map<NodeId, Storage> backups_;
+  Holders<Storage> holders_{storage_};
   std::map<NodeId, std::weak_ptr<EdgeProcess>> edges_;
   std::set<NodeId> cut_;
   std::set<NodeId> powerless_;

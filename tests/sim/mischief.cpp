@@ -271,7 +271,7 @@ bool Mischief::has_lost(Role role, CellNumber cell) {
     ++nodes;
     const bool bad_disk = cell != 0 && (cluster_.damaged(id) || cluster_.disk(id).append_error != 0 ||
                                         cluster_.disk(id).sync_error != 0);
-    working += cluster_.sim().failing(id) || bad_disk ? 0 : 1;
+    working += cluster_.sim().failing(id) || bad_disk || id == returned_ ? 0 : 1;
   }
   return cell == 0 ? working == 0 : 2 * working <= nodes;
 }
@@ -398,6 +398,43 @@ void Mischief::bend_clocks() {
     await_way_back(0s);
     cluster_.await("the cells to settle", [&] { return cluster_.cells_settled(); });
   }
+}
+
+void Mischief::swap_machines() {
+  cluster_.run_for(between(500ms, 4s));
+  const Role role = chance(2) ? Role::stage : Role::tally;
+  const std::vector<NodeId> cell = groups(role).front();
+  const NodeId seat = cell.front();
+  const auto middle = cell.begin() + 1 + std::ssize(cell) / 2;
+  const std::vector<NodeId> behind(cell.begin() + 1, middle);
+  const std::vector<NodeId> ahead(middle, cell.end());
+  const auto cut = [this](const std::vector<NodeId>& nodes, bool off) {
+    for (const NodeId id : nodes) cluster_.cut(id, off);
+  };
+  watching_for_outages_ = true;
+  watch_for_outages();
+
+  for (uint64_t successors = chance(3) ? 2 : 1; successors > 0; --successors) {
+    cluster_.replace(seat, /*clone=*/chance(3), chance(2) ? behind : std::vector<NodeId>());
+    cluster_.run_for(between(10ms, 1500ms));
+    cluster_.tell_all();
+    cluster_.await("the cells to settle", [&] { return cluster_.cells_settled(); });
+  }
+  cut(behind, true);
+  cluster_.run_for(between(1s, 3s));
+
+  const size_t latest = cluster_.machines_of(seat) - 1;
+  cut(ahead, true);
+  cut(behind, false);
+  returned_ = seat;
+  cluster_.bring_back(seat, cluster_.draw(latest), ahead);
+  const Duration span = between(500ms, 4s);
+  cluster_.run_for(span);
+  cluster_.bring_back(seat, latest, {});
+  returned_.reset();
+  cut(ahead, false);
+  watching_for_outages_ = false;
+  await_way_back(span);
 }
 
 void Mischief::disturb_network() {

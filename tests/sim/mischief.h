@@ -31,6 +31,8 @@ class Mischief {
   void bend_clocks();
   // Blackouts and lags, often on links that are a third to a half full.
   void disturb_network();
+  // A member is replaced or cloned. The machine before it returns, and meets those who have missed the most.
+  void swap_machines();
 
  private:
   void fail(NodeId id, Duration span);
@@ -68,6 +70,8 @@ class Mischief {
   bool long_interruptions_;
   BattleId target_ = crowd_.long_battle();
   std::set<NodeId> failing_;
+  // A member that runs on a machine which has lost its seat.
+  std::optional<NodeId> returned_;
   size_t open_faults_ = 0;
   // With the stage cell that each is confined to, or 0.
   std::set<std::pair<check::Fault::Kind, CellNumber>> outages_;

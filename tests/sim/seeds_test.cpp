@@ -53,7 +53,9 @@ const Way& way_of(uint64_t seed) {
                                        kPart,
                                        kNetwork,
                                        kNetwork};
-  return kWays[seed / 2 % kWays.size()];
+  static constexpr Way kSwap{"swap_machines", &Mischief::swap_machines};
+  // A prime, so that it takes as much from each way, and meets every shape.
+  return seed % 17 == 16 ? kSwap : kWays[seed / 2 % kWays.size()];
 }
 
 // These go on until the ended battles have left the logs for the stored results, and then read them again.

@@ -15,6 +15,7 @@ Sim::Sim(FleetPtr fleet, uint64_t seed) : fleet_(std::move(fleet)), rng_(seed) {
 
 Sim::~Sim() {
   for (auto& [id, process] : processes_) crash(id, true);
+  for (const auto& process : aside_) process->die(true);
 }
 
 void Sim::start(NodeId id, const Boot& boot) {
@@ -68,11 +69,52 @@ void Sim::step_wall_clock(NodeId id, std::chrono::milliseconds step) { clocks_[i
 
 void Sim::slew_clock(NodeId id, Duration by, int one_in) { clocks_[id].slew(now_, by, one_in); }
 
-void Sim::change_fleet(FleetPtr fleet) {
+void Sim::change_fleet(FleetPtr fleet, const std::vector<NodeId>& untold) {
+  std::map<NodeId, FleetPtr> stale;
+  for (const NodeId id : untold) stale[id] = file_of(id);
+  std::map<NodeId, bool> failed;
+  for (const auto& [id, process] : processes_) failed[id] = failing(id);
+  stale_files_ = std::move(stale);
   fleet_ = std::move(fleet);
   for (auto& [id, process] : processes_) {
-    if (running(id)) process->run([&changed = *process, fleet = fleet_] { changed.change_fleet(fleet); });
+    if (running(id) && !stale_files_.contains(id))
+      process->run([&changed = *process, fleet = fleet_] { changed.change_fleet(fleet); });
+    if (failed[id] != failing(id)) on_fault(id);
   }
+}
+
+const FleetPtr& Sim::file_of(NodeId id) const {
+  const auto stale = stale_files_.find(id);
+  return stale == stale_files_.end() ? fleet_ : stale->second;
+}
+
+bool Sim::knows_address(NodeId id, NodeId other) const {
+  if (!stale_files_.contains(id)) return true;
+  const Member* known = file_of(id)->find(other);
+  const Member* real = fleet_->find(other);
+  return known != nullptr && real != nullptr && known->address == real->address;
+}
+
+// A process that has vanished stands in for it.
+SimProcess* Sim::set_aside(NodeId id) {
+  if (!running(id)) return nullptr;
+  SimProcess& process = *aside_.emplace_back(processes_[id]);
+  process.set_paused(true);
+  process.links_.close_all(false);
+  processes_[id] = std::make_shared<SimProcess>(*this, id);
+  crash(id, true);
+  return &process;
+}
+
+void Sim::bring_back(NodeId id, SimProcess* process) {
+  invariant(!running(id), "a process returns while its node is down");
+  processes_[id] = process->shared_from_this();
+  std::erase(aside_, processes_[id]);
+  process->stirred_ = false;
+  process->change_fleet(file_of(id));
+  process->set_paused(false);
+  process->links_.end_sessions();
+  on_fault(id);
 }
 
 void Sim::charge(NodeId id, size_t bytes) { find(id)->charge(bytes); }
@@ -84,7 +126,8 @@ bool Sim::paused(NodeId id) const { return running(id) && find(id)->paused_; }
 bool Sim::failing(NodeId id) const {
   const auto ends_here = [id](const auto& link) { return link.first == id || link.second == id; };
   return !running(id) || paused(id) || isolated_.contains(id) || find(id)->links_.dark() ||
-         std::ranges::any_of(blocked_, ends_here);
+         std::ranges::any_of(blocked_, ends_here) ||
+         std::ranges::any_of(stale_files_, [&](const auto& file) { return !knows_address(file.first, id); });
 }
 
 Node& Sim::node(NodeId id) {
@@ -102,7 +145,8 @@ size_t Sim::open_links() const {
 }
 
 bool Sim::open_path(NodeId from, NodeId to) const {
-  return !isolated_.contains(from) && !isolated_.contains(to) && !blocked_.contains({from, to});
+  return !isolated_.contains(from) && !isolated_.contains(to) && !blocked_.contains({from, to}) &&
+         knows_address(from, to) && knows_address(to, from);
 }
 
 WallMs Sim::wall_ms() const { return 1'800'000'000'000 + now_.time_since_epoch() / 1ms; }

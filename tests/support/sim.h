@@ -56,11 +56,17 @@ class Sim {
   void step_wall_clock(NodeId id, std::chrono::milliseconds step);
   // Its wall clock runs fast by one part in `one_in` until it has gained `by`, or slow if that is negative.
   void slew_clock(NodeId id, Duration by, int one_in = 12);
-  void change_fleet(FleetPtr fleet);
+  // `untold` keep the file that they have. They reach no node whose address has changed since.
+  void change_fleet(FleetPtr fleet, const std::vector<NodeId>& untold = {});
+  // Freezes a node's process and takes it off the network, so that another can start in its place. Null if
+  // the node is down.
+  SimProcess* set_aside(NodeId id);
+  // The node must be down.
+  void bring_back(NodeId id, SimProcess* process);
 
   bool running(NodeId id) const;
   bool paused(NodeId id) const;
-  // It is down or paused, or one of its links is blocked.
+  // It is down or paused, one of its links is blocked, or some node has its old address.
   bool failing(NodeId id) const;
   bool open_path(NodeId from, NodeId to) const;
   Node& node(NodeId id);
@@ -114,10 +120,13 @@ class Sim {
   };
 
   SimProcess* find(NodeId id) const;
+  const FleetPtr& file_of(NodeId id) const;
+  bool knows_address(NodeId id, NodeId other) const;
   void review_alarms();
   bool step(Time limit);
 
   FleetPtr fleet_;
+  std::map<NodeId, FleetPtr> stale_files_;
   std::mt19937_64 rng_;
   Time now_{1h};
   SimNetwork network_{*this};
@@ -132,6 +141,7 @@ class Sim {
   std::map<NodeId, Time> alarm_of_;
   std::vector<NodeId> stirred_;
   std::map<NodeId, std::shared_ptr<SimProcess>> processes_;
+  std::vector<std::shared_ptr<SimProcess>> aside_;
 };
 
 // Nodes are named "edge0", "relay0", "mixer0", "stage0", "tally0" and so on, cell after cell. Stage cells are

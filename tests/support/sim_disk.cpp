@@ -24,7 +24,10 @@ std::vector<std::string> SimDisk::list() {
   return names;
 }
 
-Bytes SimDisk::read(const std::string& name) { return Bytes(existing(name).bytes); }
+Bytes SimDisk::read(const std::string& name) {
+  fail_if(read_error, name);
+  return Bytes(existing(name).bytes);
+}
 
 void SimDisk::append(const std::string& name, std::span<const Bytes> pieces) {
   std::string& bytes = files_[name].bytes;

@@ -30,6 +30,7 @@ class SimDisk : public Disk {
   // failed sync loses the bytes that it should have saved.
   int append_error = 0;
   int sync_error = 0;
+  int read_error = 0;
   // All that was ever appended.
   uint64_t written = 0;
 

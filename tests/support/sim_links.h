@@ -13,6 +13,10 @@ class SimLinks : public LinkSet {
   // Shakes hands as the listener.
   void accept(const std::shared_ptr<SimWire>& wire);
   void on_fleet_change();
+  // The process finds that its connections are gone.
+  void end_sessions() {
+    review([](NodeId) { return true; });
+  }
   // The process has died.
   void close_all(bool orderly);
   bool dark() const { return machine_->dark; }

@@ -13,7 +13,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
         id_(id),
         clock_(sim.clocks_[id]),
         hardware_(sim.hardware(id)),
-        node_(*this, sim.fleet_, id),
+        node_(*this, sim.file_of(id), id),
         links_(sim, *this, node_) {}
 
   Time now() override;

@@ -13,9 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The page cache loses this much to a bad sector.
-constexpr size_t kPageBytes = 4096;
-
 ssize_t checked(ssize_t result, const char* action, const fs::path& path) {
   if (result >= 0) return result;
   const int error = errno;
@@ -54,9 +51,11 @@ class FolderDisk::OpenFile {
       if (got == 0) bytes.resize(done);
       if (got >= 0 || !is_damage(errno)) {
         done += checked(got, "read", path_);
-      } else if (std::exchange(step, kPageBytes) <= kPageBytes) {
-        std::fill_n(bytes.data() + done, wanted, '\0');
-        done += wanted;
+      } else if (wanted > kBadPage.size()) {
+        step = kBadPage.size();
+      } else {
+        bytes.replace(done, wanted, kBadPage);
+        done += kBadPage.size();
       }
     }
     return bytes;

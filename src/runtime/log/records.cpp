@@ -59,7 +59,9 @@ size_t next_mark(const Bytes& file, size_t from) {
 }
 
 uint16_t version_of(const std::string& name, std::string_view first_head) {
-  const uint16_t version = wire::decode<std::pair<uint8_t, uint16_t>>(first_head).second;
+  const auto [type, version] = wire::decode<std::pair<uint8_t, uint16_t>>(first_head);
+  // A file that accepts a loss has only a mark.
+  if (type != 0) return kStorageVersion;
   if (version == kStorageVersion || version == frozen::log1::kVersion) return version;
   throw Refusal(Code::unsupported,
                 fmt::format("{} has storage version {}, and this build reads up to version {}", name, version,
@@ -88,8 +90,10 @@ FileRecords parse(const std::string& name, const Bytes& file) {
   for (size_t offset = 0; offset < file.size();) {
     auto framed = framed_at(file, offset);
     if (!framed) {
+      const std::string_view rest = file.view().substr(offset);
       offset = next_mark(file, offset);
-      (offset == file.size() ? parsed.torn : parsed.damaged) = true;
+      parsed.end_unknown = offset == file.size() && rest.find(kBadPage) != std::string_view::npos;
+      (offset == file.size() && !parsed.end_unknown ? parsed.torn : parsed.damaged) = true;
       continue;
     }
     if (offset == 0) version = version_of(name, framed->head);

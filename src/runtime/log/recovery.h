@@ -18,6 +18,8 @@ struct WalFile {
   void note(const EntryHead& entry) { newest[entry.log] = std::max(newest[entry.log], entry.position()); }
 };
 
+inline constexpr Position kUnknownEnd{UINT64_MAX, UINT64_MAX};
+
 struct StoredLog {
   Ballot ballot;
   std::optional<Snapshot> snapshot;

@@ -14,6 +14,9 @@ inline bool is_damage(int error) {
   return error == EIO || error == EUCLEAN || error == EBADMSG || error == ENODATA || error == EILSEQ;
 }
 
+// Stands in for each page that a bad sector makes unreadable.
+inline const std::string kBadPage(4096, '\xBD');
+
 // One node's folder of files. Calls block, so after start-up they belong in World::work jobs. Different
 // threads may use different files at once. Failures throw std::system_error.
 class Disk {
@@ -22,7 +25,7 @@ class Disk {
 
   // In name order.
   virtual std::vector<std::string> list() = 0;
-  // Sectors that cannot be read come as zeros.
+  // It may hold kBadPage.
   virtual Bytes read(const std::string& name) = 0;
   // Creates the file if need be. A crash may lose or tear whatever was appended since the last sync.
   virtual void append(const std::string& name, std::span<const Bytes> pieces) = 0;

@@ -1,0 +1,202 @@
+// Executions in which a seat has two holders, or the members disagree on who they are.
+#include "log/rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class Roll : public testing::Test {
+ protected:
+  Roll() { EXPECT_TRUE(rig_.commit("first")); }
+
+  void replace(NodeId id) {
+    rig_.replace(id);
+    ASSERT_TRUE(rig_.converges());
+  }
+
+  // Whoever believes that it leads proposes, and no member may apply that.
+  void expect_no_commit() {
+    const size_t before = rig_.histories[0].commands.size();
+    for (int i = 0; i < 100; ++i, rig_.sim.run_for(50ms)) {
+      for (const NodeId id : rig_.members) rig_.propose(id, "astray");
+    }
+    EXPECT_EQ(rig_.histories[0].commands.size(), before);
+    EXPECT_EQ(rig_.leader(), NodeId::none);
+  }
+
+  void expect_recovery(const std::string& command) {
+    rig_.holders.tell_all(rig_.sim);
+    rig_.heal();
+    ASSERT_TRUE(rig_.converges());
+    for (const NodeId id : rig_.members) EXPECT_TRUE(rig_.recorder(id).has(command));
+    EXPECT_TRUE(rig_.commit("last") || rig_.commit("after the handover"));
+  }
+
+  Rig rig_;
+  const std::array<NodeId, 3> order_ = rig_.leader_first<3>();
+  const NodeId a_ = order_[0];
+  const NodeId b_ = order_[1];
+  const NodeId c_ = order_[2];
+};
+
+enum class Second : uint8_t { successor, clone, second_successor };
+
+class TwoHolders : public Roll, public testing::WithParamInterface<std::tuple<Second, bool>> {};
+
+TEST_P(TwoHolders, TheEarlierHasNoVoteAndItsCopiesDoNotCount) {
+  const auto [second, led] = GetParam();
+  const NodeId seat = led ? a_ : b_;
+  const NodeId behind = led ? b_ : a_;
+  if (second == Second::second_successor) replace(seat);
+  const size_t earlier = rig_.holders.present(seat);
+  second == Second::clone ? rig_.clone(seat) : rig_.replace(seat);
+  ASSERT_TRUE(rig_.converges());
+  rig_.partition({{seat, c_}});
+  rig_.sim.run_for(1s);
+  ASSERT_TRUE(rig_.commit("with the later holder"));
+
+  rig_.partition({{seat, behind}});
+  rig_.bring_back(seat, earlier, {c_});
+  expect_no_commit();
+
+  rig_.bring_back(seat, earlier + 1);
+  expect_recovery("with the later holder");
+}
+
+INSTANTIATE_TEST_SUITE_P(Roll, TwoHolders,
+                         testing::Combine(testing::Values(Second::successor, Second::clone,
+                                                          Second::second_successor),
+                                          testing::Bool()));
+
+TEST_F(Roll, AMachineThatIsPutBackIsAdmittedAgainByTheOthers) {
+  replace(a_);
+  ASSERT_TRUE(rig_.commit("with the successor"));
+  rig_.bring_back(a_, 0);
+  rig_.sim.run_for(1s);
+  expect_recovery("with the successor");
+  for (const NodeId id : rig_.members) rig_.restart(id);
+  EXPECT_TRUE(rig_.converges());
+}
+
+TEST_F(Roll, TwoReplacedMachinesElectNobodyEvenWithTheThird) {
+  replace(a_);
+  replace(b_);
+  rig_.sim.crash(c_);
+  rig_.sim.run_for(1s);
+  ASSERT_TRUE(rig_.commit("on the successors"));
+  rig_.bring_back(a_, 0);
+  rig_.bring_back(b_, 0);
+  expect_no_commit();
+
+  for (const NodeId id : rig_.members) rig_.restart(id);
+  expect_no_commit();
+  EXPECT_THAT(rig_.replica(c_).status()[0].waits_for, testing::UnorderedElementsAre(a_, b_));
+  EXPECT_THAT(rig_.replica(c_).waiting_for(),
+              HasSubstr(rig_.name(a_) + " is kept out, as its machine was replaced"));
+
+  rig_.bring_back(a_, 1);
+  rig_.bring_back(b_, 1);
+  expect_recovery("on the successors");
+}
+
+// The leader offers each of them its seat again, and neither entry commits.
+TEST_F(Roll, AnAttemptToReadmitReplacedMachinesDoesNotLetThemElect) {
+  replace(b_);
+  replace(c_);
+  ASSERT_EQ(rig_.leader(), a_);
+  rig_.sim.work_time = [this](NodeId id, Workers) { return id == c_ ? 200ms : 1ms; };
+  const size_t written = rig_.disks[a_].written;
+  rig_.bring_back(b_, 0);
+  ASSERT_TRUE(rig_.sim.run_until([&] { return rig_.disks[a_].written > written; }));
+  rig_.bring_back(c_, 0);
+  rig_.sim.run_for(1s);
+  for (const NodeId id : rig_.members) rig_.restart(id);
+  rig_.bring_back(c_, 1);
+  rig_.restart(c_);
+  EXPECT_TRUE(rig_.stays_leaderless());
+  EXPECT_THAT(rig_.replica(a_).status()[0].waits_for, Contains(b_));
+}
+
+TEST_F(Roll, AMachineThatIsKeptOutTakesPartOnceItsDiskIsEmpty) {
+  replace(a_);
+  ASSERT_TRUE(rig_.commit("with the successor"));
+  rig_.bring_back(a_, 0);
+  for (const NodeId id : rig_.members) rig_.restart(id);
+  ASSERT_TRUE(rig_.stays_leaderless());
+  rig_.restart_with(a_, {});
+  expect_recovery("with the successor");
+}
+
+TEST_F(Roll, DisksMayMoveToOtherMachinesAndBackAllAtOnce) {
+  for (const size_t machine : {1, 0}) {
+    for (const NodeId id : rig_.members) rig_.sim.crash(id);
+    for (const NodeId id : rig_.members) {
+      const SimDisk disk = rig_.disks[id];
+      machine == 0 ? rig_.bring_back(id, 0) : rig_.holders.add(rig_.sim, id, /*clone=*/false);
+      rig_.restart_with(id, disk);
+    }
+    expect_recovery("first");
+  }
+}
+
+TEST_F(Roll, ASnapshotCarriesIt) {
+  Rig rig({.snapshot_bytes = 256});
+  const auto [a, b, c] = rig.leader_first<3>();
+  rig.replace(c);
+  ASSERT_TRUE(rig.converges());
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(rig.commit(std::string(100, 'x')));
+  rig.restart_with(b, {});
+  ASSERT_TRUE(rig.converges());
+  ASSERT_EQ(rig.metric(b, "log_snapshots_installed_total"), 1);
+  rig.bring_back(c, 0);
+  for (const NodeId id : rig.members) rig.restart(id);
+  EXPECT_TRUE(rig.stays_leaderless());
+  for (const NodeId id : {a, b}) EXPECT_THAT(rig.replica(id).status()[0].waits_for, Contains(c));
+}
+
+// Its earlier answer is played again, as a VM that went back to a snapshot with its memory would give it.
+TEST_F(Roll, ALeaderUnseatsAMemberThatForgetsWithoutARestart) {
+  Bytes earlier;
+  rig_.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
+    if (from == b_ && to == a_) earlier = message;
+  };
+  rig_.sim.run_for(200ms);
+  rig_.sim.tap = nullptr;
+  ASSERT_TRUE(rig_.commit("second"));
+  rig_.sim.run_for(200ms);
+  rig_.sim.crash(c_);
+  rig_.sim.node(a_).receive(b_, earlier);
+  EXPECT_EQ(rig_.metric(a_, "log_unseated_total"), 1);
+  expect_no_commit();
+  rig_.start(c_);
+  expect_recovery("second");
+}
+
+TEST(Seats, AFolderRefusesAFleetFileWithOtherMembers) {
+  for (const size_t members : {1, 3}) {
+    const Rig five({.members = 5});
+    Rig fewer({.members = members, .founded = false});
+    const NodeId id = fewer.members[0];
+    EXPECT_THAT([&] { fewer.restart_with(id, five.disks.at(id)); },
+                ThrowsMessage<Refusal>(HasSubstr("cell 1 was founded with 5 members")));
+  }
+}
+
+TEST(Seats, AnEmptyMemberWithOtherMembersInItsFileIsNotAdmitted) {
+  Rig rig({.members = 5});
+  const NodeId odd = rig.members[1];
+  rig.sim.crash(odd);
+  std::vector<NodeId> others = rig.members;
+  std::erase(others, odd);
+  rig.sim.change_fleet(make_fleet({.edges = 1, .stage_cells = 1, .cell_size = 3, .logs = 1}), others);
+  rig.restart_with(odd, {});
+  rig.sim.run_for(3s);
+  EXPECT_EQ(rig.replica(odd).id(0).epoch, 0U);
+  EXPECT_THAT(rig.replica(odd).waiting_for(), HasSubstr("has a fleet file with other members"));
+}
+
+}  // namespace
+}  // namespace duelcast::test
