@@ -94,6 +94,22 @@ TEST_P(Leadership, APathThatSlowsDownDeposesNobody) {
   EXPECT_FALSE(rig_.sim.run_until([&] { return rig_.metric(first_, "log_leading") == 0; }, 2s));
 }
 
+// The last beat's way, the silence, and a round trip each for the pre-vote, the vote, the opening and a
+// proposal.
+TEST_P(Leadership, AnElectionOnASlowPathTakesOneRound) {
+  for (const Duration lag : {50ms, 150ms, 400ms}) {
+    for (uint64_t seed = 1; seed <= 10; ++seed) {
+      Rig rig({.members = GetParam(), .seed = seed});
+      for (; rig.sim.network().lag < lag; rig.sim.run_for(300ms)) rig.sim.network().lag += 50ms;
+      rig.sim.run_for(1s + seed * 7ms);
+      const Time crashed = rig.sim.now();
+      rig.sim.crash(rig.leader(), true);
+      ASSERT_TRUE(rig.commit("afterwards", 0, 5s));
+      EXPECT_LT(rig.sim.now() - crashed, 500ms + 9 * lag) << seed;
+    }
+  }
+}
+
 TEST_P(Leadership, ADrainingMemberHandsOverEverythingAndTakesNothingBack) {
   rig_.sim.run_for(200ms);
   rig_.replica(first_).on_drain();
