@@ -80,7 +80,11 @@ class DamagedStores : public StageTest {
     id = create();
     vote(id, 1, 1200, 3);
     must(id, command::End{});
-    wait_for([&] { return sim.node(leader(id)).metrics().value("stage_battles") == 0; }, 20s);
+    // The lead goes back to its first member meanwhile.
+    const auto retired = [&] {
+      return leader(id) != NodeId::none && sim.node(leader(id)).metrics().value("stage_battles") == 0;
+    };
+    wait_for(retired, 20s);
   }
   ~DamagedStores() override {
     for (const NodeId member : members) sim.crash(member);
