@@ -19,8 +19,8 @@ class Flapping : public testing::TestWithParam<std::tuple<size_t, int>> {
     cluster.emplace(Shape{.edges = edges, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1},
                     seed);
     const BattleId battle = cluster->create();
-    std::vector<std::string> urls;
-    for (size_t i = 0; i < kServing; ++i) urls.push_back(cluster->member(edge(i)).url);
+    std::vector<std::string> urls(kServing);
+    for (size_t i = 0; i < kServing; ++i) urls[i] = cluster->member(edge(i)).url;
     for (size_t i = kServing; i-- > 0;) {
       viewer = &cluster->join(battle, {}, i);
       viewer->use_edges(urls);

@@ -1,7 +1,6 @@
 #include "sim/line.h"
 
 #include "contracts/protocol/frame.h"
-#include "runtime/http/syn_gate.h"
 
 namespace duelcast::test {
 namespace {
@@ -34,10 +33,7 @@ Pipe::Pipe(Line& line, client::Slot slot, client::EdgeNumber edge)
   tcp_.admits = [this] {
     EdgeProcess* process = machines_.edge(edge_);
     const auto per_s = process != nullptr ? process->edge.connections_per_s() : std::nullopt;
-    const bool admitted =
-        !per_s ||
-        process->door.take(machines_.sim().now(), *per_s,
-                           std::max<Duration>(100ms, Duration(1s) * front::SynGate::kBurst / *per_s));
+    const bool admitted = !per_s || process->door.take(machines_.sim().now(), *per_s, 100ms);
     if (!admitted) machines_.on_turned_away();
     return admitted;
   };

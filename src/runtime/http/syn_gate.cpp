@@ -27,16 +27,14 @@ SynGate::SynGate(int listener, const boost::asio::ip::tcp::endpoint& endpoint)
 
 void SynGate::ration(size_t clients) {
   const uint32_t so_far = ignored();
-  const size_t came = so_far - std::exchange(ignored_before_, so_far) + accepted_;
-  credit_ = std::max(clients, std::min(credit_ - std::min(credit_, accepted_) + clients, kBurst));
-  accepted_ = 0;
-  shut_at_ = credit_ + clients;
-  let_in(came > credit_ ? static_cast<double>(credit_) / static_cast<double>(came) : 1);
+  const size_t came = so_far - std::exchange(ignored_before_, so_far) + std::exchange(accepted_, 0);
+  ration_ = clients;
+  let_in(came > clients ? static_cast<double>(clients) / static_cast<double>(came) : 1);
 }
 
 // A rush has begun since the share was set.
 void SynGate::count_accepted() {
-  if (++accepted_ == shut_at_) let_in(0);
+  if (++accepted_ == 2 * ration_) let_in(0);
 }
 
 // The program gives the number of a socket, in the order in which they began to listen.

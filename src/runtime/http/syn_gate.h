@@ -13,9 +13,6 @@ namespace duelcast::front {
 // is kept full, and a share of the SYNs is steered to it at random. See journal/receipts.md.
 class SynGate {
  public:
-  // Unused rations add up to this, since so few clients harm no link.
-  static constexpr size_t kBurst = 50;
-
   // It starts shut. The listener must outlive it. With no descriptors to spare, the gate
   // has no effect.
   SynGate(int listener, const boost::asio::ip::tcp::endpoint& endpoint);
@@ -33,8 +30,7 @@ class SynGate {
   // Fills the sink's queue.
   Descriptor plug_;
   uint32_t ignored_before_ = 0;
-  size_t credit_ = kBurst;
-  size_t shut_at_ = 0;
+  size_t ration_ = 0;
   size_t accepted_ = 0;
 };
 
