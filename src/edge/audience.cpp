@@ -27,6 +27,7 @@ constexpr Duration kLeavingSpread = 2s;
 // Of its audience in a second, and at least so many.
 constexpr double kAdmittedInDoubt = 0.08;
 constexpr double kLeastAdmitted = 50;
+constexpr double kAdmittedInOutage = 10;
 // An edge has the packets for a further one for each viewer that it has fewer than this.
 constexpr double kSmallAudience = 300;
 constexpr Duration kWelcomeEvery = 50ms;
@@ -90,7 +91,11 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 std::optional<size_t> Audience::connections_per_s() const {
   if (!node_.in_doubt() && !pressure_.jammed()) return std::nullopt;
   const auto runs = static_cast<double>(runs_ + lent_places);
-  return static_cast<size_t>(std::max({kLeastAdmitted, kAdmittedInDoubt * runs, kSmallAudience - runs}));
+  // Until TCP has resent, nearly all who dial are about to hear from their own connections.
+  const double ration = node_.hearing().heard_again(node_.now())
+                            ? std::max(kLeastAdmitted, kAdmittedInDoubt * runs)
+                            : kAdmittedInOutage;
+  return static_cast<size_t>(std::max(ration, kSmallAudience - runs));
 }
 
 void Audience::welcome_waiting() {

@@ -35,6 +35,8 @@ class Hearing {
   std::optional<Duration> deaf_for(Time now) const {
     return deaf() ? std::optional(now - last_from_afar_) : std::nullopt;
   }
+  // Its last deafness ended over a second ago, so TCP has resent on every connection that lived through it.
+  bool heard_again(Time now) const { return !deaf() && now >= excused_until_ + 1s; }
   bool in_doubt(Time now) const { return deaf() || now < doubt_until_; }
   Time last_heard(Role role) const { return by_role_[static_cast<size_t>(role)]; }
 
