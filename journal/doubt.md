@@ -58,7 +58,4 @@ We expected about 1,000 lines to go. Starvation and the guess at an audience wen
 - **A lag makes a close late.** The blank vote that proves the way takes over a second at 150 ms a hop, and a battle in which no real vote waited has no spell to allow for that.
 - **Seven of the seeds 3000001 to 3020000 failed** at `0e24a8b`. 3010483 shows a picture of 3.7 s as young after a blackout and a paused VM. 3004438 and 3010484 save no vote in time afterwards, and 3002164 none within 2 s.
   3002458 is back to live 8 ms late. Packets stay up in 3013764, and links in 3018533. None lost or doubled a vote.
-- **The auditor** still finds refused taps and late returns after all edges have been cut off for seconds (`--seed 203 --drills close-one,close-edge`). Ready came 2.5 s after the repair, since doubt holds it back.
-  A model that wrote none of the code ran six more audits at `cf59952`. Five passed, and `--seed 11421132 --outage-s 5 --viewers 12 --battles 2 --drills close` failed the same way: two viewers took 3.5 and 2.53 s
-  against 2.51 s. Each had given up a tap in the outage, and sent a Join into the dead connection. That connection brought pictures again 1.4 s after the repair, but the Join stayed unanswered, presumably
-  in TCP's back-off, so they were ignored. The racer was already open at another edge, and waited for Ready. Treating an unanswered Join like an unanswered tap, by racing the same edge, is untried.
+- **The auditor** found refused taps and late returns after all edges had been cut off for seconds. [Receipts](receipts.md) cured that, and replaced the clients' doubt.
