@@ -190,10 +190,7 @@ std::map<std::string, Figures> figures_of(size_t machines) {
     fleet.black_out_machine(edge, false);
     measure(state);
   };
-  // A cell's members may run anywhere, and the loss of the battle's leader is a case of its own.
-  MachineNumber far = (homes.home_of(top.nonce) + machines / 2) % machines;
-  if (far == homes.machine_of(fleet.stage_leader(top))) far = (far + 1) % machines;
-  stall("wide, far one stalled", far);
+  stall("wide, far one stalled", (homes.home_of(top.nonce) + machines / 2) % machines);
   stall("wide, home stalled", homes.home_of(top.nonce));
   elect("wide, election", fleet.stage_leader(top));
   fleet.run_for(kSpan);

@@ -1,6 +1,8 @@
 // What edges and relays do about late upstreams: viewers must not notice one, and many must not cause a herd.
 #include <gmock/gmock.h>
 
+#include "contracts/messages/delivery.h"
+#include "contracts/messages/stage.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
@@ -163,6 +165,26 @@ TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
   EXPECT_LE(moves(), 5);
   EXPECT_EQ(cluster->total(Role::mixer, "mixer_battles"), 20);
   EXPECT_LT(mixed_per_watched(), 1.05);
+}
+
+TEST_P(LateUpstreams, AMixerThatStandsByDrawsNoChunks) {
+  start(1);
+  const NodeId first = cluster->busiest(Role::mixer, battle);
+  const auto rendition = Rendition{battle, {}};
+  const NodeId other = cluster->sim().fleet().homes().ranked(battle, Role::mixer, 2).back();
+  ASSERT_NE(other, first);
+  std::map<NodeId, size_t> bytes;
+  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId, NodeId to, const Bytes& message) {
+    if (wire::decode<uint16_t>(message) == stage::CutReplies::kType) bytes[to] += message.size();
+  });
+  const NodeId relay = node_id("relay0");
+  cluster->sim().after(0ms, relay, [&] {
+    cluster->sim().node(relay).send(other, delivery::Subscribe{.rendition = rendition, .standby = true});
+  });
+  cluster->run_for(5s);
+  cluster->sim().tap = tap;
+  EXPECT_GT(bytes[other], 0U);
+  EXPECT_LT(bytes[other], bytes[first] / 10);
 }
 
 TEST_P(LateUpstreams, AStageOutageWastesLittleAndLeavesEnoughForADeadMixer) {

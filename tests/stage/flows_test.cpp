@@ -133,6 +133,27 @@ TEST_F(Flows, CutsWaitAtTheStageWhileAMixerTakesNone) {
   EXPECT_LT(sim.now() - cuts(battle).back().cut_at, 700ms);
 }
 
+TEST_F(Flows, CommandsWaitAtTheEdgeWhileTheirShardAnswersNone) {
+  start();
+  ASSERT_TRUE(run(battle, command::Read{}, 1));
+  sent.clear();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.pause(member, true);
+  size_t answered = 0;
+  for (int i = 0; i < 5000; ++i)
+    edges[1]->client.run(battle, command::Read{}, [&](const auto& reply) { answered += reply ? 1 : 0; });
+  sim.run_for(200ms);
+  size_t asks = 0;
+  for (const Sent& each : sent) {
+    wire::Reader reader(each.message);
+    if (reader.get<uint16_t>() == stage::ClientRequests::kType)
+      asks += reader.get<stage::ClientRequests>().items.size();
+  }
+  EXPECT_THAT(asks, testing::AllOf(testing::Gt(0), testing::Le(256)));
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.pause(member, false);
+  sim.run_for(2s);
+  EXPECT_EQ(answered, 5000U);
+}
+
 TEST_F(Flows, ABackEndThatIsSlowGetsEachFinalOnce) {
   // It stores eight posts a second in order, and the sender gives one up after 5 s.
   Time free_at;

@@ -83,12 +83,16 @@ TEST_F(Results, AResultStampedByAClockFarBehindIsKeptForItsTime) {
 TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
   const LogId shard = mint().shard;
   constexpr uint64_t kBattles = 2400;
-  for (uint64_t nonce = 0; nonce < kBattles; ++nonce) {
-    edges[0]->client.run({shard, nonce}, command::Create{small_spec()}, [=, this](auto /*created*/) {
-      edges[0]->client.run({shard, nonce}, command::End{}, [](auto /*ended*/) {});
+  uint64_t ended = 0;
+  std::function<void(uint64_t)> create_and_end = [&](uint64_t nonce) {
+    edges[0]->client.run({shard, nonce}, command::Create{small_spec()}, [&, nonce](const auto& created) {
+      if (!created) return create_and_end(nonce);
+      edges[0]->client.run({shard, nonce}, command::End{},
+                           [&, nonce](const auto& reply) { reply ? void(++ended) : create_and_end(nonce); });
     });
-  }
-  sim.run_for(1s);
+  };
+  for (uint64_t nonce = 0; nonce < kBattles; ++nonce) create_and_end(nonce);
+  wait_for([&] { return ended == kBattles; });
   wait_until_retired({shard});
   trim_log(shard);
   size_t pages = 0;

@@ -1,10 +1,14 @@
 #include "common/battles/stage_client.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/budget.h"
+#include "base/window.h"
 #include "common/battles/minter.h"
 #include "common/battles/routes.h"
 #include "common/battles/unlisted.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast {
 
@@ -13,7 +17,15 @@ using namespace stage;
 namespace {
 
 constexpr Duration kDeadline = 3s;
-constexpr Duration kWatchRetry = 100ms;
+// A call that a leader cannot serve just now is repeated after this, if the budget allows. It counts calls.
+constexpr Duration kRetry = 100ms;
+constexpr Budget::Limits kRetries{.share = 0.2, .per_s = 30, .most = 300};
+// For each shard, in calls. The others wait here, and one whose time is nearly out is not sent.
+constexpr Window::Limits kWindow{.least_bytes = 32,
+                                 .first_bytes = 256,
+                                 .most_bytes = 4096,
+                                 .most_messages = 4096,
+                                 .queue = deadline::kStageAnswer / 2};
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
@@ -93,17 +105,14 @@ class StageClient::Calls {
 
   void resend(const LogId& shard) {
     for (const auto& [number, call] : calls_) {
-      if (call.route == shard) call.send();
+      if (call.route == shard && call.ticket) call.send();
     }
     for_route(watches_, shard, [&](const BattleId& battle, const Watching& watching) {
       caller_.send(Watch{battle, watching.viewers});
     });
   }
 
-  bool needs(const LogId& shard) const {
-    return has_route(watches_, shard) ||
-           std::ranges::any_of(calls_, [&](const auto& call) { return call.second.route == shard; });
-  }
+  bool needs(const LogId& shard) const { return has_route(watches_, shard) || lines_.contains(shard); }
 
   void receive(Answer answer) {
     if (answer.battle) return finish(answer.request, Found{{share(*answer.battle)}});
@@ -111,7 +120,7 @@ class StageClient::Calls {
     const auto found = calls_.find(answer.request);
     if (found == calls_.end()) return;
     found->second.trouble = std::move(answer.error.message);
-    found->second.timer.set_by(node_.now() + kWatchRetry);
+    found->second.timer.set_by(node_.now() + kRetry);
   }
 
   void receive(Listed listed) {
@@ -153,8 +162,16 @@ class StageClient::Calls {
     std::function<void()> send;
     Reply<Found> reply;
     Time deadline;
+    // Empty until it is sent.
+    std::optional<Window::Ticket> ticket;
     std::string trouble = "no leader of the battle's stage answered in time";
     Timer timer;
+  };
+
+  // The open calls of one route.
+  struct Line {
+    Window window{kWindow};
+    std::set<uint64_t> waiting;
   };
 
   static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
@@ -176,18 +193,45 @@ class StageClient::Calls {
     call.reply = std::move(reply);
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
-    call.send();
+    retries_.earn(1);
+    lines_[call.route].waiting.insert(last_call_);
+    send_waiting(call.route);
+  }
+
+  void send_waiting(const LogId& route) {
+    Line& line = lines_.at(route);
+    while (line.window.open() && !line.waiting.empty()) {
+      Call& call = calls_.at(line.waiting.extract(line.waiting.begin()).value());
+      if (node_.now() >= call.deadline - kRetry) continue;
+      call.ticket = line.window.send(node_.now(), 1);
+      call.send();
+    }
+    if (line.window.messages() == 0) lines_.erase(route);
   }
 
   void retry(uint64_t number) {
     Call& call = calls_.at(number);
-    if (node_.now() >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
-    call.timer.set(call.deadline);
-    call.send();
+    const Time now = node_.now();
+    if (now >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
+    const bool paid = retries_.take(now, 1);
+    call.timer.set(paid ? call.deadline : std::min(call.deadline, now + kRetry));
+    if (paid) call.send();
   }
 
   void finish(uint64_t number, Result<Found> result) {
-    if (const auto call = calls_.extract(number)) call.mapped().reply(std::move(result));
+    const auto entry = calls_.extract(number);
+    if (!entry) return;
+    const Call& call = entry.mapped();
+    Line& line = lines_[call.route];
+    if (!call.ticket) {
+      line.waiting.erase(number);
+    } else if (node_.now() >= call.deadline) {
+      line.window.failed(node_.now(), *call.ticket);
+    } else {
+      line.window.answered(node_.now(), *call.ticket);
+    }
+    send_waiting(call.route);
+    call.reply(std::move(result));
   }
 
   Node& node_;
@@ -196,6 +240,8 @@ class StageClient::Calls {
   // It starts at random, so that an answer for this node's previous life matches no call.
   uint64_t last_call_ = node_.world().random() >> 1U;
   std::map<uint64_t, Call> calls_;
+  std::map<LogId, Line> lines_;
+  Budget retries_{kRetries};
   absl::btree_map<BattleId, Watching, ByRoute> watches_;
   std::vector<std::function<void()>> later_;
   Timer later_timer_{node_, [this] {
