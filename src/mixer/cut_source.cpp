@@ -107,7 +107,6 @@ class CutSource::Followed {
   void subscribe(const BattleId& battle, Following& following) {
     const NodeId former = std::exchange(following.member, caller_.route(battle.shard));
     if (former != following.member) caller_.send(former, Unfollow{battle});
-    if (following.member != NodeId::none) clocks_.meet(following.member);
     following.subscription = ++last_subscription_;
     caller_.send(Follow{battle, following.subscription, following.next, following.with_chunks});
     if (following.rung) caller_.send(UseRung{battle, *following.rung});

@@ -43,6 +43,10 @@ inline constexpr Duration kYoungestBridge = 1050ms;
 static_assert(kYoungestBridge > 1s && kYoungestBridge < kOldestPicture);
 static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
+// The longest wait of a session's first segment that may go unseen.
+inline constexpr Duration kUnseenWait = 600ms;
+static_assert(kOldestPicture + kUnseenWait + 2 * kTransit < kFreshBar);
+
 // A second upstream is asked for a segment that is this late. A late stream looks twice in that time, and its
 // first look only pings.
 inline constexpr Duration kLateUpstream = 120ms;

@@ -1,5 +1,6 @@
 #include "runtime/node/peer_clocks.h"
 
+#include "contracts/model/deadlines.h"
 #include "runtime/node/link_use.h"
 
 namespace duelcast {
@@ -39,8 +40,10 @@ PeerClocks::PeerClocks(Node& node) : Part(node) {
   node.on<ClockReading>([this](NodeId from, ClockReading answer) {
     const Time now = node_.now();
     const Duration least = bounded(answer.asked_us) - bounded(answer.read.sent_us);
-    // Either way may have held the first answer up, and the next question tells which.
-    const Duration guess = least + (now.time_since_epoch() - bounded(answer.asked_us)) / 2;
+    // Either way may have held the first answer up. The next question tells which, and until then ages err on
+    // the old side.
+    const Duration guess =
+        least + std::min(now.time_since_epoch() - bounded(answer.asked_us), deadline::kUnseenWait);
     Peer& peer =
         peers_.try_emplace(from, Peer{guess, answer.read.apart_ms, now, node_.world().missed.total()})
             .first->second;
