@@ -28,3 +28,25 @@ The figures are of the worst node or machine, in one run each, with one battle w
 | In the 3 s after the whole network does | 16,715 | 65,017 |
 
 The mean over the machines hides this: it grew 0.95 and 1.43 times after those two stalls. So the test judges the worst machine as well.
+
+## Bytes, disks and CPU
+
+At 0.3.0 a real fleet had seven loops that outlasted a hiccup, and no simulated test saw one. Its links counted only packets, its disks and loops took no time for their work, and it ran a copy of the link's rules.
+
+| Question | Options | Choice |
+|---|---|---|
+| Whose link logic? | Keep the copy and its short cuts, or run the server's | The server's. `Link` lost its sockets, and the simulator gives it wires. Pings and handshakes are now always events. At once 11 of 1,091 tests failed: 7 for my model, and 4 for timing that the copy had hidden. The copy also let a process's next life join a connection of its last, which was the "leaderless" run of the roll's first sketch |
+| A window for TCP | None, a fixed 64 KB, or one that grows | With none, one large message takes a link's whole queue. I guessed that a fixed one would do, but it starved six hosts at a lag of 150 ms. It now grows by slow start while the path lags |
+| The cost of CPU | By message type, or one price | One price: 10 µs and 2 ns a byte, scaled until the busiest node is at 60%. It ignores that a busy node shares system calls between messages, so it is harsher than real processes |
+| Slow cores for real processes | Control groups, or a preloaded library | The library. It needs no particular kernel set-up, and slows disks too |
+
+Of 252 pairs of a tight resource and a strike, 23 did not heal before any cure (`6ffd9d3` with this test):
+
+| Tight | Failed | The known loop |
+|---|---|---|
+| A tally member's disk, and its link | 7, and 4 | Votes and gifts |
+| A mixer's link | 3 | Standbys, and stale cuts |
+| A stage member's link | 2 | Chunk copies |
+| A mixer's CPU | 7 | None. It was new, and outlived the first windows for chunks and cuts |
+
+The simulator has no webhooks or HTTP, so those loops have tests of their own.
