@@ -69,7 +69,8 @@ void put_edges_on_one_core(const FleetFile& fleet) {
   }
 }
 
-void measure(Report& report, const std::string& name, const std::vector<std::string>& options) {
+void measure(Report& report, const std::string& name, std::vector<std::string> options) {
+  options.emplace_back("--picture-first");
   const std::string prefix = name + "_";
   Play play(read_scenario_file("bench/overload/" + name + ".toml"), options);
   if (name == "cpu") put_edges_on_one_core(play.fleet());

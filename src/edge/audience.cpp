@@ -9,11 +9,17 @@ namespace {
 
 constexpr double kTakeoverSlack = 1.08;
 // A loop that is this busy counts as full, so a slow machine is sent fewer viewers.
-constexpr double kFullBusyShare = 0.7;
-// Handshakes give way to viewers, so a rush of them fills the core to the brim before anything is late. While
-// they take over the first share, the other work may grow to the second.
-constexpr double kRushShare = 0.02;
-constexpr double kBusyShareInRush = 0.8;
+constexpr double kFullBusyShare = 0.8;
+// One that spends this much on sending takes no new ones. The rest is for its input, and for those who
+// resume.
+const double kFullSendingShare = getenv("FULL") ? atof(getenv("FULL")) : 0.65;
+// Those who are turned away may keep it this busy, and so many of its audience get in each second regardless.
+constexpr double kMostBusyShare = 0.9;
+constexpr double kAdmittedWhenFull = 0.02;
+// A rush is slowed down from this share of that on.
+constexpr double kCarefulAbove = 0.5;
+// Where the neighbours are this full too, a refused viewer would only go round them.
+constexpr double kNoRoomAbove = 0.85;
 // An edge with fewer runs and connections is not late because of them.
 constexpr int64_t kFewRuns = 250;
 // An edge that is far fuller than the others sends a share of its viewers away at each probe.
@@ -89,7 +95,7 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 }
 
 std::optional<size_t> Audience::connections_per_s() const {
-  if (!node_.in_doubt() && !pressure_.jammed()) return std::nullopt;
+  if (!node_.in_doubt() && !pressure_.jammed()) return turnstile_.connections_per_s();
   const auto runs = static_cast<double>(runs_ + lent_places);
   // Until TCP has resent, nearly all who dial are about to hear from their own connections.
   const double ration = node_.hearing().heard_again(node_.now())
@@ -112,7 +118,7 @@ Viewer* Audience::find(uint32_t number) const {
 }
 
 std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
-  std::vector<std::string> urls = directions_.away_from_here(battle, battles.viewers(battle));
+  std::vector<std::string> urls = directions_.away_from_here(battle, Directions::viewers_of(battles, battle));
   urls.resize(std::min(urls.size(), kEdgesNamed));
   return urls;
 }
@@ -122,25 +128,58 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
   if (runs > 0 && who != Newcomer::staying &&
       pressure_.step() >= (watching ? Pressure::refuse_resuming : Pressure::refuse_new))
     return false;
-  if (runs > 0 && !watching && handshake_share_ > kRushShare &&
-      pressure_.busy_share() - handshake_share_ > kBusyShareInRush)
-    return false;
+  if (runs > 0 && !watching && !has_time_for(runs) && !getenv("NOPROJ")) return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&
          static_cast<double>(bits_per_s_ + bits_per_s) <= settings.edge_mbit_per_s * 1e6 * slack;
 }
 
-double Audience::load() const {
+// Handshakes and requests take only the time that is left over, so theirs is not counted.
+double Audience::sending_load() const {
+  return (pressure_.sending_share() - handshake_share_) / kFullSendingShare;
+}
+
+// The measure trails a rush, so it is scaled to the runs of now.
+bool Audience::has_time_for(size_t runs) const {
+  if (pressure_.busy_share() - handshake_share_ > kFullBusyShare) return false;
+  return sending_load() < kCarefulAbove ||
+         sending_load() * static_cast<double>(runs_ + runs) < pressure_.mean_runs();
+}
+
+std::optional<Duration> Audience::turn_away(Newcomer who) {
+  turnstile_.note_refusal(node_.now());
+  if (getenv("NOLINE")) return std::nullopt;
+  if (who != Newcomer::fresh || fullness() < kNoRoomAbove || directions_.loads().least() < kNoRoomAbove)
+    return std::nullopt;
+  return turnstile_.join_line(node_.now(), node_.world().random());
+}
+
+double Audience::fullness() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
-                   connection_share_, pressure_.busy_share() / kFullBusyShare});
+                   sending_load()});
+}
+
+double Audience::load() const {
+  return std::max({fullness(), connection_share_, pressure_.busy_share() / kFullBusyShare});
 }
 
 void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;
-  pressure_.set_on(std::max(runs_, connections_) >= kFewRuns);
+  pressure_.count_runs(runs_);
+  const bool many = std::max(runs_, connections_) >= kFewRuns;
+  pressure_.set_on(many);
+  if (!many) turnstile_.open();
+}
+
+void Audience::on_probe() {
+  const bool full =
+      !getenv("NOGATE") && (pressure_.busy_share() > kMostBusyShare || pressure_.step() != Pressure::none);
+  turnstile_.adjust(node_.now(), full,
+                    std::max(kLeastAdmitted, kAdmittedWhenFull * static_cast<double>(runs_)));
+  shed_if_behind();
 }
 
 void Audience::count_connections(size_t in_use, size_t most, double handshake_share) {

@@ -3,6 +3,7 @@
 #include "common/delivery/subscriber.h"
 #include "edge/directions.h"
 #include "edge/pressure.h"
+#include "edge/turnstile.h"
 #include "edge/vote_allowance.h"
 #include "edge/voting.h"
 
@@ -58,6 +59,9 @@ class Audience : public Part {
   // go a little over the limits, which is the slack for taking over from a dead edge. An edge under pressure
   // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
+  // Notes a refusal for lack of room. Gives how long the viewer should stay away, if no edge nearby could
+  // take it either.
+  std::optional<Duration> turn_away(Newcomer who);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
   void carry(int runs, int64_t bits_per_s);
@@ -69,6 +73,7 @@ class Audience : public Part {
   bool supplied() const { return !node_.hearing().deaf() && !upstreams_.dry(); }
   // See Edge::connections_per_s.
   std::optional<size_t> connections_per_s() const;
+  Duration door_rest() const { return turnstile_.rest(); }
   // Says Ready to the viewer, as soon as this edge would take it.
   void welcome(uint32_t number, Socket& socket);
 
@@ -82,6 +87,11 @@ class Audience : public Part {
  private:
   void welcome_waiting();
   void send_away();
+  // The share in use of the nearest limit on runs: their number, their bitrate, or the time to send to them.
+  double fullness() const;
+  double sending_load() const;
+  bool has_time_for(size_t runs) const;
+  void on_probe();
   void shed_if_behind();
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
@@ -95,8 +105,9 @@ class Audience : public Part {
   const delivery::Upstreams& upstreams_;
   absl::btree_map<uint32_t, Socket*> unwelcomed_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};
+  Turnstile turnstile_;
   Directions& directions_;
-  Pressure pressure_{node_, [this] { shed_if_behind(); }};
+  Pressure pressure_{node_, [this] { on_probe(); }};
   bool stopping_ = false;
   bool draining_ = false;
 };

@@ -17,9 +17,20 @@ constexpr double kOverPart = 1.1;
 Directions::Directions(Node& node, std::function<double()> own_load)
     : node_(node), loads_(node, std::move(own_load)) {}
 
+Directions::Viewers Directions::viewers_of(Battles& battles, const BattleId& battle) {
+  const Battle* copy = battles.find(battle);
+  return {.everywhere = battles.viewers(battle),
+          .here = battles.viewers_here(battle),
+          .bits_per_s = copy != nullptr ? copy->spec.media.rung_bits_per_s.back() : 0};
+}
+
+size_t Directions::width_for(Viewers viewers) const {
+  return edges_for_audience(viewers.everywhere, viewers.bits_per_s, node_.settings());
+}
+
 std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) const {
   const size_t edges = node_.fleet().with_role(Role::edge).size();
-  const size_t width = edges_for_audience(viewers.everywhere, node_.settings());
+  const size_t width = width_for(viewers);
   std::vector<NodeId> wide = node_.fleet().homes().ranked(battle, Role::edge, width);
   while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
 
@@ -34,7 +45,7 @@ std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers 
   // they have caught up.
   const bool even = width >= 2 * edges;
   const NodeId edge = stays ? node_.id() : wide[even ? draw() : std::max(draw(), draw())];
-  std::vector<NodeId> choices = starting_at(edge, key_for(battle, viewers.everywhere));
+  std::vector<NodeId> choices = starting_at(edge, key_for(battle, viewers));
   choices.resize(std::min(choices.size(), kChoices));
   scatter_fallbacks(choices, wide);
   return urls_of(choices);
@@ -60,7 +71,7 @@ std::vector<std::string> Directions::for_host(const BattleId& battle) const {
   return urls_of(starting_at(node_.fleet().homes().ranked(battle, Role::edge, 1).front(), battle.nonce));
 }
 
-std::vector<std::string> Directions::away_from_here(const BattleId& battle, uint32_t viewers) const {
+std::vector<std::string> Directions::away_from_here(const BattleId& battle, Viewers viewers) const {
   return urls_of(fallbacks(node_.id(), key_for(battle, viewers)));
 }
 
@@ -72,9 +83,8 @@ MachineNumber Directions::home_after(const BattleId& battle) const {
 double Directions::crowded_above() const { return std::max(kCrowded, loads_.mean()); }
 
 // A battle's viewers share its fallbacks, unless they are too many for those. Then each has its own.
-uint64_t Directions::key_for(const BattleId& battle, uint32_t viewers) const {
-  const size_t width = edges_for_audience(viewers, node_.settings());
-  return width > 1 + Homes::kNeighbours ? node_.world().random() : battle.nonce;
+uint64_t Directions::key_for(const BattleId& battle, Viewers viewers) const {
+  return width_for(viewers) > 1 + Homes::kNeighbours ? node_.world().random() : battle.nonce;
 }
 
 // Those with room come first. Edges on the same machine are the last resort, as they fail with it.

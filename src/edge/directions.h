@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/battles/battles.h"
 #include "contracts/placement/homes.h"
 #include "edge/edge_loads.h"
 
@@ -15,7 +16,10 @@ class Directions {
   struct Viewers {
     uint32_t everywhere = 0;
     uint32_t here = 0;
+    // Of the highest rung, or 0 if this edge has no copy of the battle.
+    uint32_t bits_per_s = 0;
   };
+  static Viewers viewers_of(Battles& battles, const BattleId& battle);
 
   Directions(Node& node, std::function<double()> own_load);
 
@@ -24,13 +28,14 @@ class Directions {
   std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
   std::vector<std::string> for_host(const BattleId& battle) const;
   // Where a viewer can go on without this edge.
-  std::vector<std::string> away_from_here(const BattleId& battle, uint32_t viewers) const;
+  std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
   // For a new battle: the home of the one before it, or its first fallback that has room.
   MachineNumber home_after(const BattleId& battle) const;
 
  private:
+  size_t width_for(Viewers viewers) const;
   double crowded_above() const;
-  uint64_t key_for(const BattleId& battle, uint32_t viewers) const;
+  uint64_t key_for(const BattleId& battle, Viewers viewers) const;
   std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;
   void scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const;
   std::vector<NodeId> starting_at(NodeId edge, uint64_t key) const;

@@ -82,6 +82,8 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
 
 std::optional<size_t> Edge::connections_per_s() const { return parts_->audience.connections_per_s(); }
 
+Duration Edge::door_rest() const { return parts_->audience.door_rest(); }
+
 void Edge::count_connections(size_t in_use, size_t most, double handshake_share) {
   parts_->audience.count_connections(in_use, most, handshake_share);
 }
@@ -104,7 +106,7 @@ void Edge::battle(const BattleId& id, const Grant* grant, Battles::Test test, Re
 std::vector<std::string> Edge::find_edges(const BattleId& id, bool for_host) {
   if (for_host) return parts_->directions.for_host(id);
   parts_->count_asker(id);
-  return parts_->directions.for_viewer(id, {parts_->battles.viewers(id), parts_->battles.viewers_here(id)});
+  return parts_->directions.for_viewer(id, Directions::viewers_of(parts_->battles, id));
 }
 
 bool Edge::admit_vote(const Grant& grant, const BattleId& id, const VoteId& vote) {

@@ -28,8 +28,10 @@ class Edge {
   // How many new connections it takes in a second, if there is a limit. While it is in doubt, those who race
   // to it will mostly hear from their own edges again. An ignored SYN costs one packet, and a move fifteen.
   std::optional<size_t> connections_per_s() const;
-  // For its load: the connections that a new one could not displace, and how many there may be. TLS
-  // handshakes have taken that share of the loop's time since the last call.
+  // How long handshakes and requests should wait after each of their turns. It is 0 unless the edge is full.
+  Duration door_rest() const;
+  // For its load: the connections that a new one could not displace, and how many there may be. Handshakes
+  // and requests that waited have taken that share of the loop's time since the last call.
   void count_connections(size_t in_use, size_t most, double handshake_share);
 
   StageClient& stage();

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <cmath>
-
 #include "runtime/node/node.h"
 
 namespace duelcast {
 
-// Whether an edge has more work than it can do. Its one measure for taking viewers is how late its timers
+// Whether an edge has more work than it can do. It measures how busy its loop is, and how late its timers
 // have fired. A network that is full leaves those on time, and shows as packets lost on all its connections
 // at once.
 class Pressure {
@@ -23,8 +21,12 @@ class Pressure {
 
   Duration lateness() const { return lateness_; }
   Step step() const { return step_; }
-  // The share of the last second or two in which the event loop was busy.
+  // The share of the last second or so in which the event loop was busy.
   double busy_share() const { return busy_share_; }
+  // The part of that which went to sending, and the runs that it had meanwhile.
+  double sending_share() const { return sending_share_; }
+  double mean_runs() const { return mean_runs_; }
+  void count_runs(int64_t runs) { runs_ = runs; }
   // How long a message that is read now may have lain unread, and how late its answer may be, together.
   Duration own_delay() const {
     return std::max(last_late_, node_.now() - std::min(node_.now(), due_)) + 2 * lateness_;
@@ -53,7 +55,8 @@ class Pressure {
     if (on == probe_.pending()) return;
     lateness_ = last_late_ = 0us;
     step_ = none;
-    busy_share_ = 0;
+    busy_share_ = sending_share_ = mean_runs_ = 0;
+    was_sending_ = node_.busy_on_timers();
     was_busy_ = node_.busy();
     probe_.set(due_ = on ? node_.now() + kStep : kNever);
   }
@@ -63,7 +66,7 @@ class Pressure {
   // than a busy machine's scheduler adds.
   static constexpr Duration kStep = 25ms;
   static constexpr int kProbesRemembered = 8;
-  static constexpr int kBusyProbesRemembered = 60;
+  static constexpr int kBusyProbesRemembered = 20;
   static constexpr double kSegmentsRemembered = 512;
   // Well above what phones lose.
   static constexpr double kFullLossShare = 0.04;
@@ -82,10 +85,14 @@ class Pressure {
         std::clamp<int64_t>(lateness_ / kStep, catching_up ? refuse_new : none, refuse_resuming));
     if (step_ == refuse_resuming) behind_at_ = now;
 
-    const double remembered_s = to_seconds(kBusyProbesRemembered * kStep);
-    const Duration worked = node_.busy() - std::exchange(was_busy_, node_.busy());
-    busy_share_ *= std::exp(-to_seconds(now - due_ + kStep) / remembered_s);
-    busy_share_ += to_seconds(std::min(worked, most)) / remembered_s;
+    const Duration span = now - due_ + kStep;
+    const double weight = to_seconds(std::min(span, most)) / to_seconds(kBusyProbesRemembered * kStep);
+    const auto follow = [&](double& share, Duration& before, Duration total) {
+      share += weight * (to_seconds(total - std::exchange(before, total)) / to_seconds(span) - share);
+    };
+    follow(busy_share_, was_busy_, node_.busy());
+    follow(sending_share_, was_sending_, node_.busy_on_timers());
+    mean_runs_ += weight * (static_cast<double>(runs_) - mean_runs_);
     probe_.set(due_ = now + kStep);
   }
 
@@ -94,12 +101,16 @@ class Pressure {
   Duration last_late_{};
   Step step_ = none;
   double busy_share_ = 0;
+  double sending_share_ = 0;
+  int64_t runs_ = 0;
+  double mean_runs_ = 0;
   double loss_share_ = 0;
   Time behind_at_;
   Time full_at_;
   double hit_share_ = 0;
   Time jammed_at_;
   Duration was_busy_{};
+  Duration was_sending_{};
   Time due_ = kNever;
   Timer probe_;
 };

@@ -35,11 +35,12 @@ double MixQueue::slowdown() const {
 }
 
 void MixQueue::measure(Duration estimated, Duration taken) {
+  // A pause of the whole process says nothing about its speed, so one job moves the figure only so far.
+  const double most_s = 4 * slowdown() * to_seconds(estimated) + to_seconds(kBatchCost);
   const Duration since = node_.now() - std::exchange(measured_, node_.now());
   const double kept = std::exp(-to_seconds(since) / to_seconds(kMemory));
   estimated_s_ = estimated_s_ * kept + to_seconds(estimated);
-  // A pause of the whole process says nothing about its speed.
-  taken_s_ = taken_s_ * kept + to_seconds(std::min(taken, 4 * estimated + kBatchCost));
+  taken_s_ = taken_s_ * kept + std::min(to_seconds(taken), most_s);
 }
 
 std::vector<MixQueue::Job> MixQueue::take_batch() {
@@ -65,7 +66,7 @@ void MixQueue::dispatch() {
     std::vector<Job> jobs;
     std::vector<Bytes> frames;
   };
-  while (running_ < node_.settings().mixer_threads) {
+  while (running_ < threads()) {
     const auto batch = std::make_shared<Batch>(Batch{take_batch()});
     if (batch->jobs.empty()) return;
     ++running_;

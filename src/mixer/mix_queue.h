@@ -36,6 +36,8 @@ class MixQueue {
   explicit MixQueue(Node& node);
 
   void push(Urgency urgency, Job job);
+  // Threads beyond the cores would only make every job late.
+  size_t threads() const { return std::min<size_t>(node_.settings().mixer_threads, node_.world().cores()); }
   // How much longer recent jobs took than their estimates.
   double slowdown() const;
 

@@ -194,7 +194,7 @@ Mixer::Mixer(Node& node)
 }
 
 MixLimits Mixer::limits() const {
-  return {node_.settings().mixer_threads / queue_.slowdown(), node_.settings().mixer_mbit_per_s * 1e6};
+  return {static_cast<double>(queue_.threads()) / queue_.slowdown(), node_.settings().mixer_mbit_per_s * 1e6};
 }
 
 void Mixer::on_battle_moved(const BattleId& battle, Code code) {

@@ -50,9 +50,12 @@ void Watchers::recount(const BattleId& id, Subscribers& subscribers) {
   for (const uint32_t viewers : std::views::values(subscribers.watchers)) sum += viewers;
   const auto viewers = static_cast<uint32_t>(std::min<uint64_t>(sum, UINT32_MAX));
   const auto [less, more] = std::minmax(viewers, subscribers.told);
-  const Settings& settings = term_.node.settings();
-  if (more - less <= less / 16 || edges_for_audience(less, settings) == edges_for_audience(more, settings))
-    return;
+  const Staged* staged = term_.state.find(id);
+  const uint32_t bits = staged != nullptr ? staged->battle.spec.media.rung_bits_per_s.back() : 0;
+  const auto width = [&](uint32_t audience) {
+    return edges_for_audience(audience, bits, term_.node.settings());
+  };
+  if (more - less <= less / 16 || width(less) == width(more)) return;
   subscribers.told = viewers;
   for (const NodeId watcher : std::views::keys(subscribers.watchers))
     term_.services.clients.send(watcher, Counted{id, viewers});

@@ -185,7 +185,7 @@ TEST_F(ManyEdges, AnEdgeThatTakesNoClientsIsLeftOut) {
 TEST(OneMachine, ItsOtherEdgesAreTheFallbacks) {
   Edges edges(1);
   EXPECT_THAT(edges.ask(*edges.all[0]), testing::UnorderedElementsAreArray(edges.edges_on(0)));
-  EXPECT_EQ(edges.all[0]->away_from_here(edges.battle, 0).size(), 3);
+  EXPECT_EQ(edges.all[0]->away_from_here(edges.battle, {}).size(), 3);
 }
 
 // A finale lands on each edge in proportion to its part of that battle, whatever else it carries.

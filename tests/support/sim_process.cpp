@@ -96,7 +96,9 @@ Time SimProcess::settle() {
 
 void SimProcess::take_turn() {
   stir();
+  const Duration was_busy = node_.busy();
   node_.run_timers();
+  node_.add_busy(0us, node_.busy() - was_busy);
   const Time start = std::max(busy_until_, sim_.now());
   take_input(start + std::max(kInputTurn, start - sim_.now()));
 }

@@ -21,6 +21,7 @@ struct LoadOptions {
   double scale = 1;
   fs::path report;
   uint16_t segment_ms = Media().segment_ms;
+  bool picture_first = false;
 
   fs::path data;
 
@@ -108,6 +109,7 @@ fs::path empty_folder(const fs::path& path) {
 void run(const CLI::App& command, LoadOptions& options) {
   load::Scenario scenario = load::read_scenario(options.scenario, options.scale);
   scenario.media.segment_ms = options.segment_ms;
+  scenario.picture_first = options.picture_first;
   find_codec(scenario.media)->check_media(scenario.media);
   if (!options.local && options.run.machine.empty()) {
     throw Refusal(Code::malformed, "say where to run: --local or --machine");
@@ -157,6 +159,8 @@ void add_load(CLI::App& app) {
   command.add_option("scenario", options->scenario, "A scenario file")->required();
   command.add_option("--scale", options->scale, "The share of the file's load")->capture_default_str();
   command.add_option("--report", options->report, "Write the report here as JSON");
+  command.add_flag("--picture-first", options->picture_first,
+                   "Viewers who have never had a picture do not tap");
   command.add_option("--segment-ms", options->segment_ms, "Every battle's segment length")
       ->capture_default_str();
   command.add_option("--data", options->data, "Keep the logs, disks and records in this empty folder");

@@ -41,8 +41,10 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
       all_edges_(network.edges_of(fleet.edge_urls())),
       near_edges_(edges_near(share)),
       api_(network, near_edges_),
+      viewers_api_(network, near_edges_),
       ids_(ids),
       created_(plan.size()) {
+  viewers_api_.on_trouble = [this](const Error& error) { api_.on_trouble(error); };
   std::vector<client::EdgeNumber> own;
   for (const client::EdgeNumber edge : *near_edges_) {
     if (!far_edges[edge]) network.set_own(own.emplace_back(edge));
@@ -107,7 +109,7 @@ void Platform::find_edges(BattleNumber battle, const std::string& token,
                           std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first) {
   client::HttpRequest call = request("GET", battle, "/edges");
   call.bearer = token;
-  api_.call(
+  viewers_api_.call(
       std::move(call),
       [this, first, then = std::move(then)](auto answer) {
         const json::value found = parse_json(body_of(answer, "find an edge"));

@@ -64,6 +64,8 @@ class Platform {
   client::Edges own_edges_;
   bool stays_ = false;
   Api api_;
+  // A back end's calls do not queue behind those of phones.
+  Api viewers_api_;
   const BattleIds& ids_;
   Time zero_ = kNever;
   std::vector<bool> created_;

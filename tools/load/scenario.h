@@ -126,6 +126,8 @@ struct Scenario {
 
   // Tells the records of this file and scale from others.
   uint64_t hash = 0;
+  // No key of the file. A run that turns viewers away sets it, to time the taps of those who watch.
+  bool picture_first = false;
   uint64_t seed = 1;
   double scale = 1;
   Duration duration = 60s;

@@ -115,6 +115,8 @@ void ScriptedViewer::hold_packets(Time now, Time until) {
 
 void ScriptedViewer::tap(Time now, const Action& action) {
   const PlannedBattle& planned = context_.plan[battle_];
+  if (context_.scenario.picture_first && !had_picture_)
+    return context_.note("taps dropped before a first picture");
   if (dropped() || !viewer_.has_run() || state_ == State::moving) return hold(action, kHeldTaps);
   Layout wanted = viewer_.wanted_layout();
   wanted.size &= ~protocol::kAutoSize;
@@ -224,6 +226,7 @@ void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet) {
   if (outlet_) pool_.receptions_.end(*outlet_, at_us);
   if (outlet) pool_.receptions_.begin(*outlet, at_us);
   outlet_ = outlet;
+  had_picture_ |= outlet.has_value();
 }
 
 void ScriptedViewer::learn_of_close(Time now) {

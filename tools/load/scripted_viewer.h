@@ -81,6 +81,7 @@ class ScriptedViewer final : public client::ViewerListener,
   bool served_ = false;
   Index index_ = 0;
   std::optional<Outlet> outlet_;
+  bool had_picture_ = false;
   std::vector<Action> held_;
   // The edge in use at each recent tap, by the tap's scheduled time.
   std::vector<std::pair<Time, Outlet>> tapped_;

@@ -21,8 +21,8 @@ Site::Site(const Scenario& scenario, const RunOptions& options)
 }
 
 uint64_t Site::digest() const {
-  std::string agreed = wire::encode(scenario_.hash, scenario_.media.segment_ms, options_.running,
-                                    options_.roster, std::string_view(DUELCAST_VERSION));
+  std::string agreed = wire::encode(scenario_.hash, scenario_.media.segment_ms, scenario_.picture_first,
+                                    options_.running, options_.roster, std::string_view(DUELCAST_VERSION));
   for (const NodeEntry& node : options_.fleet.nodes) {
     agreed += wire::encode(node.member.name, node.member.cell, node.machine, node.address, node.link_port);
   }

@@ -15,7 +15,8 @@ Territory::Territory(const Scenario& scenario, const std::vector<PlannedBattle>&
   const Odds odds = Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew);
   for (BattleNumber battle = 0; battle < plan.size(); ++battle) {
     const Rank rank = plan[battle].rank;
-    const size_t width = edges_for_audience(odds.share(rank - 1) * scenario.viewers.count, fleet.settings);
+    const size_t width = edges_for_audience(odds.share(rank - 1) * scenario.viewers.count,
+                                            scenario.media.rung_bits_per_s.back(), fleet.settings);
     for (const NodeId edge : fleet_->homes().ranked(ids.of(battle), Role::edge, width)) {
       const uint16_t number = spreads_[battle].emplace_back(numbers_.at(edge));
       if (owners_.size() < rank) owners_.push_back(part_at(number, Random(rank).unit()));

@@ -11,6 +11,9 @@ namespace {
 
 // A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
 constexpr double kEdgeShare = 1.0 / 64;
+// Of an edge's bitrate, if all its viewers took the highest rung. Each further edge fetches the renditions
+// again.
+constexpr double kBitrateShare = 0.5;
 
 // The lowest wins.
 uint64_t score(uint64_t key, NodeId node) { return mix64(key, static_cast<uint32_t>(node)); }
@@ -36,8 +39,11 @@ size_t outwards(size_t next, size_t step, size_t size) {
 
 }  // namespace
 
-size_t edges_for_audience(double viewers, const Settings& settings) {
-  return 1 + static_cast<size_t>(viewers / (kEdgeShare * std::max(settings.edge_viewers, 1U)));
+size_t edges_for_audience(double viewers, uint32_t top_bits_per_s, const Settings& settings) {
+  const double by_number = viewers / (kEdgeShare * std::max(settings.edge_viewers, 1U));
+  const double by_bitrate =
+      viewers * top_bits_per_s / (kBitrateShare * std::max(settings.edge_mbit_per_s, 1U) * 1e6);
+  return 1 + static_cast<size_t>(std::max(by_number, by_bitrate));
 }
 
 Homes::Homes(const Fleet& fleet) {

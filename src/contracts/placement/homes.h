@@ -15,8 +15,8 @@ namespace duelcast {
 // A place on the circle. It lasts until the fleet changes.
 using MachineNumber = size_t;
 
-// Over how many edges an audience is spread. The fleet may have fewer.
-size_t edges_for_audience(double viewers, const Settings& settings);
+// Over how many edges an audience is spread, whose highest rung has that bitrate. The fleet may have fewer.
+size_t edges_for_audience(double viewers, uint32_t top_bits_per_s, const Settings& settings);
 
 class Homes {
  public:

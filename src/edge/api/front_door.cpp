@@ -11,10 +11,13 @@ constexpr size_t kRationsInSecond = 10;
 
 // No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
 // name in it for a page.
-HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time) {
+HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time, const Edge& edge) {
   options.metrics = &metrics;
-  // It fires behind every segment that is due, so handshakes get less of the loop as the viewers need more.
-  options.want_spare_time = [&spare_time] { spare_time.set_soon(); };
+  // It fires behind every segment that is due, so handshakes and requests get less of the loop as the viewers
+  // need more.
+  options.want_spare_time = [&spare_time, &edge] {
+    spare_time.set_in(getenv("NOREST") ? 0us : edge.door_rest());
+  };
   options.headers += "Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\n";
   return options;
 }
@@ -33,7 +36,7 @@ struct FrontDoor::Parts : Part {
                      server.shake_hands();
                      shaking += node.now() - start;
                    }),
-        server(io, for_clients(std::move(options.http), node.metrics(), spare_time),
+        server(io, for_clients(std::move(options.http), node.metrics(), spare_time, edge),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
                  front::dispatch({edge, node, keys, files, limits, playlists, request, respond});
                }),

@@ -66,14 +66,15 @@ HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOption
 }
 
 void HttpConnection::on_readable() {
-  if (!handshaking()) return read();
+  if (!open() || goes_first_) return read();
+  if (!handshaking() && try_turn()) return;
   pause_reading(true);
   wait_for_turn();
 }
 
 void HttpConnection::take_turn(bool late) {
   if (!open()) return;
-  if (late) {
+  if (late && handshaking()) {
     lobby_.count_refusal();
     return drop();
   }
@@ -179,7 +180,10 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
     const std::string target = escape_rest(message.target());
     const auto url = boost::urls::parse_origin_form(target);
     if (!url) throw Refusal(Code::malformed, "the address must be a path and a query, percent-encoded");
-    handler_({message, *url}, respond);
+    const HttpRequest request{message, *url};
+    goes_first_ = false;
+    handler_(request, respond);
+    goes_first_ = request.goes_first;
   } catch (const Refusal& refusal) {
     respond(HttpResponse::error(refusal.error()));
   }

@@ -55,6 +55,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   std::function<void(Poller&, Channel, std::string early)> upgrade_;
   bool used_ = false;
   bool handling_ = false;
+  bool goes_first_ = false;
 };
 
 }  // namespace duelcast::front

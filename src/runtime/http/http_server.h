@@ -32,6 +32,9 @@ struct HttpRequest {
 
   const Message& message;
   boost::urls::url_view url;
+  // The handler sets it for a caller whom it trusts. The connection's next request then waits behind no
+  // crowd.
+  mutable bool goes_first = false;
 };
 
 struct HttpResponse {
@@ -112,7 +115,8 @@ class HttpServer {
   void stop_listening();
   // Whether a request has begun whose response has not been written whole.
   bool owes_responses() const;
-  // Works on TLS handshakes for a moment, and closes the connections that have waited too long for one.
+  // Works for a moment on the handshakes and requests that wait, and closes connections that have waited too
+  // long for a handshake.
   void shake_hands();
 
  private:

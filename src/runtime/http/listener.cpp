@@ -66,7 +66,7 @@ Listener::Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io, tc
 }
 
 void Listener::on_ready(uint32_t /*events*/) {
-  if (!tls_) return accept();
+  if (!tls_ && try_turn()) return;
   poller_.watch(*this, socket_.get(), 0);
   wait_for_turn();
 }
@@ -97,7 +97,7 @@ void Listener::accept() {
     Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!client) return errno == EAGAIN || errno == ECONNABORTED ? void() : rest();
     if (gate_) gate_->count_accepted();
-    if (tls_ && is_stale(client)) {
+    if (is_stale(client)) {
       lobby_.count_refusal();
     } else {
       accepted_(std::move(client));

@@ -10,8 +10,8 @@
 
 namespace duelcast::front {
 
-// Accepts clients. With TLS it takes turns with the handshakes, so a rush waits in the kernel, where it costs
-// this process nothing.
+// Accepts clients. It takes turns with the handshakes and requests, so a rush waits in the kernel, where it
+// costs this process nothing.
 class Listener final : public Pollable, private Lobby::Guest {
  public:
   // The kernel drops a client that takes no bytes for this long.

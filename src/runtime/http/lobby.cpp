@@ -6,7 +6,16 @@
 
 namespace duelcast::front {
 
+bool Lobby::Guest::try_turn() {
+  if (!getenv("NOLOBBY") && (!lobby_.line_.empty() || lobby_.spent_ >= Poller::kTurn)) return false;
+  const auto start = std::chrono::steady_clock::now();
+  take_turn(false);
+  lobby_.spent_ += std::chrono::steady_clock::now() - start;
+  return true;
+}
+
 void Lobby::Guest::wait_for_turn() {
+  if (idle_) set_idle(false);
   if (waiting_.is_linked()) return;
   since_ = std::chrono::steady_clock::now();
   if (lobby_.line_.empty()) lobby_.want_turn_();
@@ -50,6 +59,7 @@ Lobby::Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_tur
 
 void Lobby::serve() {
   const auto start = std::chrono::steady_clock::now();
+  spent_ = {};
   while (!line_.empty()) {
     Guest& next = line_.front();
     next.waiting_.unlink();

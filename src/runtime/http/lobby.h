@@ -27,6 +27,8 @@ class Lobby {
     // Only for one that is idle or holds memory.
     virtual void turn_away() {}
 
+    // Calls `take_turn` at once, unless others wait or the lobby has had its share of this turn of the loop.
+    bool try_turn();
     // Has `take_turn` called later.
     void wait_for_turn();
     // It keeps this much for a handshake, a request or a response that is unfinished. Any guest may be turned
@@ -56,7 +58,7 @@ class Lobby {
   // `want_turn` asks for a call of `serve`.
   Lobby(Metrics& metrics, size_t most_bytes, std::function<void()> want_turn);
 
-  // Works on handshakes for a moment.
+  // Serves those who wait, for a moment.
   void serve();
   void count_refusal() { ++refused_handshakes_; }
   // Sends away the guest that has been idle longest, if there is one.
@@ -81,6 +83,8 @@ class Lobby {
   uint64_t& refused_handshakes_;
   uint64_t& displaced_;
   std::shared_ptr<bool> requests_ = std::make_shared<bool>();
+  // On guests who did not wait, since `serve`.
+  std::chrono::steady_clock::duration spent_{};
   size_t bytes_ = 0;
   size_t idle_count_ = 0;
   // Each has the longest there first.

@@ -95,7 +95,8 @@ void RealWorld::turn() {
     caught_up_ = io_.poll_one() == 0;
   } while (!caught_up_ && now() < limit);
   const Duration taken = in_timers + (now() - woken);
-  node_.add_busy(taken);
+  const auto [busy, on_timers] = core_use_.add_turn(woken, {taken, in_timers});
+  node_.add_busy(busy, on_timers);
   longest_turn_ = std::max(longest_turn_, taken);
 }
 

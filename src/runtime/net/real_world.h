@@ -2,6 +2,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include "runtime/net/core_use.h"
 #include "runtime/net/links.h"
 #include "runtime/net/naps.h"
 
@@ -28,6 +29,7 @@ class RealWorld : public World {
   void send(NodeId to, Bytes message) override { links_.send(to, std::move(message)); }
   size_t queued(NodeId to) override { return links_.queued(to); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
+  size_t cores() override { return core_use_.cores(); }
   void work(Workers workers, std::function<void()> job, std::function<void()> done) override;
   void mix_briefly(std::function<void()> job, std::function<void()> done) override;
 
@@ -51,6 +53,7 @@ class RealWorld : public World {
   std::string random_;
   Duration longest_turn_{};
   net::Naps naps_;
+  net::CoreUse core_use_;
   // The last turn ended for want of input.
   bool caught_up_ = false;
 };

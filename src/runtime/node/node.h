@@ -93,8 +93,11 @@ class Node {
   // Whether it suspects itself or the network. It should then move no work off a peer that is healthy.
   bool in_doubt() const { return hearing_.in_doubt(now()); }
   Hearing& hearing() { return hearing_; }
-  // How long the event loop has worked, or waited for a core in the middle of its work.
+  // How long the event loop has worked, or waited for a core.
   Duration busy() const { return busy_; }
+  // The part of that which went to timers. They send, so it follows the work that the node has taken on, and
+  // not what others ask of it.
+  Duration busy_on_timers() const { return busy_on_timers_; }
   Metrics& metrics() { return metrics_; }
 
   template <class Message>
@@ -118,7 +121,10 @@ class Node {
   // Fires the timers that are due, and returns next_timer().
   Time run_timers();
   Time next_timer();
-  void add_busy(Duration turn) { busy_ += turn; }
+  void add_busy(Duration turn, Duration on_timers = 0us) {
+    busy_ += turn;
+    busy_on_timers_ += on_timers;
+  }
   void peer_health_changed(NodeId peer);
   void peer_reset(NodeId peer);
   // The new fleet must still list this node.
@@ -138,6 +144,7 @@ class Node {
   Metrics metrics_;
   Hearing hearing_;
   Duration busy_{};
+  Duration busy_on_timers_{};
   std::vector<Part*> parts_;
   absl::flat_hash_map<uint16_t, std::function<void(NodeId, wire::Reader&)>> handlers_;
   // Viewers' timers share a few hundred times, so setting one touches little memory. A list that has become

@@ -38,6 +38,8 @@ class World {
   // False from a failed session or a silence until the peer is heard again. The world keeps probing it.
   virtual bool healthy(NodeId peer) = 0;
 
+  // That this process may run on.
+  virtual size_t cores() { return SIZE_MAX; }
   // Runs `job` on a worker thread, and then `done` on the node's thread. A job touches no node state.
   virtual void work(Workers workers, std::function<void()> job, std::function<void()> done) = 0;
   // For a mixing job that is not worth the trip to a worker. The node's own thread may run it, between

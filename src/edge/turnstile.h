@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/time.h"
+
+namespace duelcast {
+
+// Keeps the crowd that a full edge turns away from taking the time of those who watch. Each refusal costs a
+// connection, and with TLS a handshake. So the refused are given times to come back at, and until they all
+// have one, connections are let in only as fast as the loop has time for.
+class Turnstile {
+ public:
+  void note_refusal(Time now) { refused_at_ = now; }
+
+  // The wait of one more. Those who find the line full are scattered over its second half.
+  Duration join_line(Time now, uint64_t random) {
+    if (line_ends_ >= now + kLongestWait) return kLongestWait - Duration(random % (kLongestWait / 2).count());
+    line_ends_ = std::max(line_ends_, now) + kSpacing;
+    return std::min(line_ends_ - now, kLongestWait);
+  }
+
+  // Call it every few tens of milliseconds. An edge that takes everybody is never rationed, however busy.
+  void adjust(Time now, bool loop_is_full, double least_per_s) {
+    if (loop_is_full && now < refused_at_ + kRefusing) {
+      per_s_ = std::max(least_per_s, std::min(per_s_, kFirstPerS) * kFall);
+    } else {
+      per_s_ = std::min(per_s_ * kRise, kFreePerS);
+    }
+  }
+  std::optional<size_t> connections_per_s() const {
+    return per_s_ < kFreePerS ? std::optional(static_cast<size_t>(per_s_)) : std::nullopt;
+  }
+  // Between the turns of handshakes and requests, since those on open connections pass no door.
+  Duration rest() const { return per_s_ < kFirstPerS ? from_seconds(kConnectionsPerTurn / per_s_) : 0us; }
+  void open() { per_s_ = kFreePerS; }
+
+ private:
+  static constexpr Duration kSpacing = 5ms;
+  static constexpr Duration kLongestWait = 60s;
+  static constexpr Duration kRefusing = 1s;
+  static constexpr double kFirstPerS = 2000;
+  // More than a core can take.
+  static constexpr double kFreePerS = 8000;
+  static constexpr double kConnectionsPerTurn = 2;
+  static constexpr double kFall = 0.9;
+  static constexpr double kRise = 1.02;
+
+  Time refused_at_;
+  Time line_ends_;
+  double per_s_ = kFreePerS;
+};
+
+}  // namespace duelcast

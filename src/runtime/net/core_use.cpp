@@ -1,0 +1,50 @@
+#include "runtime/net/core_use.h"
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include <array>
+#include <cstdlib>
+#include <utility>
+
+namespace duelcast::net {
+namespace {
+
+constexpr Duration kLookEvery = 25ms;
+
+size_t usable_cores() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  return std::max(CPU_COUNT(&allowed), 1);
+}
+
+}  // namespace
+
+CoreUse::CoreUse()
+    : schedstat_(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
+      cores_(usable_cores()),
+      was_runnable_(runnable()) {}
+
+CoreUse::Busy CoreUse::add_turn(Time now, Busy turn) {
+  turns_.all += turn.all;
+  turns_.on_timers += turn.on_timers;
+  if (now < looked_at_ + kLookEvery) return turn;
+  looked_at_ = now;
+  cores_ = usable_cores();
+  const Duration total = runnable();
+  const Busy seen = std::exchange(turns_, {});
+  const Duration unseen = std::max(total - std::exchange(was_runnable_, total) - seen.all, 0us);
+  return {turn.all + unseen,
+          turn.on_timers + unseen * seen.on_timers.count() / std::max<int64_t>(seen.all.count(), 1)};
+}
+
+// The file begins with the nanoseconds on a core, and those spent waiting for one.
+Duration CoreUse::runnable() const {
+  std::array<char, 64> text{};
+  if (::pread(schedstat_.get(), text.data(), text.size() - 1, 0) < 0) return 0us;
+  char* rest = nullptr;
+  const int64_t ran = std::strtoll(text.data(), &rest, 10);
+  return Duration((ran + std::strtoll(rest, nullptr, 10)) / 1000);
+}
+
+}  // namespace duelcast::net

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/descriptor.h"
+#include "base/time.h"
+
+namespace duelcast::net {
+
+// How much of a core the calling thread needs, and how many cores its process may use.
+class CoreUse {
+ public:
+  CoreUse();
+
+  struct Busy {
+    Duration all{};
+    Duration on_timers{};
+  };
+
+  // Takes a turn of the loop, and gives the time that has newly turned out to be busy. A turn has the
+  // interrupts that fell into it, but only the kernel knows how long a woken loop waited for its core.
+  Busy add_turn(Time now, Busy turn);
+  size_t cores() const { return cores_; }
+
+ private:
+  Duration runnable() const;
+
+  front::Descriptor schedstat_;
+  size_t cores_;
+  Time looked_at_;
+  Duration was_runnable_;
+  // Since that look.
+  Busy turns_;
+};
+
+}  // namespace duelcast::net
