@@ -12,14 +12,12 @@ constexpr double kTakeoverSlack = 1.08;
 constexpr double kFullBusyShare = 0.8;
 // One that spends this much on sending takes no new ones. The rest is for its input, and for those who
 // resume.
-const double kFullSendingShare = getenv("FULL") ? atof(getenv("FULL")) : 0.65;
+constexpr double kFullSendingShare = 0.65;
 // Those who are turned away may keep it this busy, and so many of its audience get in each second regardless.
 constexpr double kMostBusyShare = 0.9;
 constexpr double kAdmittedWhenFull = 0.02;
 // A rush is slowed down from this share of that on.
 constexpr double kCarefulAbove = 0.5;
-// Where the neighbours are this full too, a refused viewer would only go round them.
-constexpr double kNoRoomAbove = 0.85;
 // An edge with fewer runs and connections is not late because of them.
 constexpr int64_t kFewRuns = 250;
 // An edge that is far fuller than the others sends a share of its viewers away at each probe.
@@ -128,7 +126,7 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
   if (runs > 0 && who != Newcomer::staying &&
       pressure_.step() >= (watching ? Pressure::refuse_resuming : Pressure::refuse_new))
     return false;
-  if (runs > 0 && !watching && !has_time_for(runs) && !getenv("NOPROJ")) return false;
+  if (runs > 0 && !watching && !has_time_for(runs)) return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&
@@ -147,22 +145,16 @@ bool Audience::has_time_for(size_t runs) const {
          sending_load() * static_cast<double>(runs_ + runs) < pressure_.mean_runs();
 }
 
-std::optional<Duration> Audience::turn_away(Newcomer who) {
-  turnstile_.note_refusal(node_.now());
-  if (getenv("NOLINE")) return std::nullopt;
-  if (who != Newcomer::fresh || fullness() < kNoRoomAbove || directions_.loads().least() < kNoRoomAbove)
-    return std::nullopt;
-  return turnstile_.join_line(node_.now(), node_.world().random());
-}
-
-double Audience::fullness() const {
-  return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
-                   static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
-                   sending_load()});
+bool Audience::admit(uint32_t bits_per_s, Newcomer who) {
+  const bool room = has_room(1, bits_per_s, who);
+  if (!room) turnstile_.note_refusal(node_.now());
+  return room;
 }
 
 double Audience::load() const {
-  return std::max({fullness(), connection_share_, pressure_.busy_share() / kFullBusyShare});
+  return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
+                   static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
+                   connection_share_, sending_load(), pressure_.busy_share() / kFullBusyShare});
 }
 
 void Audience::carry(int runs, int64_t bits_per_s) {
@@ -175,8 +167,7 @@ void Audience::carry(int runs, int64_t bits_per_s) {
 }
 
 void Audience::on_probe() {
-  const bool full =
-      !getenv("NOGATE") && (pressure_.busy_share() > kMostBusyShare || pressure_.step() != Pressure::none);
+  const bool full = pressure_.busy_share() > kMostBusyShare || pressure_.step() != Pressure::none;
   turnstile_.adjust(node_.now(), full,
                     std::max(kLeastAdmitted, kAdmittedWhenFull * static_cast<double>(runs_)));
   shed_if_behind();

@@ -59,9 +59,8 @@ class Audience : public Part {
   // go a little over the limits, which is the slack for taking over from a dead edge. An edge under pressure
   // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
-  // Notes a refusal for lack of room. Gives how long the viewer should stay away, if no edge nearby could
-  // take it either.
-  std::optional<Duration> turn_away(Newcomer who);
+  // The same for one Join. A refusal tells the door that a crowd may be outside.
+  bool admit(uint32_t bits_per_s, Newcomer who);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
   void carry(int runs, int64_t bits_per_s);
@@ -87,8 +86,6 @@ class Audience : public Part {
  private:
   void welcome_waiting();
   void send_away();
-  // The share in use of the nearest limit on runs: their number, their bitrate, or the time to send to them.
-  double fullness() const;
   double sending_load() const;
   bool has_time_for(size_t runs) const;
   void on_probe();

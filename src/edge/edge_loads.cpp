@@ -58,12 +58,6 @@ double EdgeLoads::mean() const {
   return sum / std::max(open, 1);
 }
 
-double EdgeLoads::least() const {
-  double least = kClosed;
-  for (const NodeId peer : peers_) least = std::min(least, of(peer));
-  return least;
-}
-
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   const double load = posts_[node_.id()] = own_();

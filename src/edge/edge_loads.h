@@ -17,8 +17,6 @@ class EdgeLoads : public Part {
   double of(NodeId edge) const;
   // Of those that take clients.
   double mean() const;
-  // Of the others, or kClosed.
-  double least() const;
 
   void on_peer_reset(NodeId peer) override { posts_.erase(peer); }
   void on_fleet_change() override;

@@ -70,7 +70,7 @@ Code Run::admit(Layout layout) const {
     return Code::ended;
   if (!offers(battle(), layout)) return Code::unknown_layout;
   if (audience_.draining()) return Code::draining;
-  return audience_.has_room(1, bits_per_s(layout), newcomer_) ? Code::ok : Code::overloaded;
+  return audience_.admit(bits_per_s(layout), newcomer_) ? Code::ok : Code::overloaded;
 }
 
 bool Run::can_shrink(Layout layout, bool automatic) const {
@@ -450,8 +450,6 @@ void Run::end(Code code, bool by_viewer) {
   answer_tap(started_ ? Code::ended : Code::not_watching);
   if (!started_) {
     audience_.counters.refused_joins += by_viewer ? 0 : 1;
-    if (const auto wait = code == Code::overloaded ? audience_.turn_away(newcomer_) : std::nullopt)
-      outlet_.queue(protocol::StayAway{static_cast<uint16_t>(*wait / 1ms)});
     outlet_.queue(protocol::JoinRefused{join_.request, code});
   } else if (!by_viewer) {
     audience_.counters.broken_runs += code == Code::ended || code == Code::taken_down ? 0 : 1;

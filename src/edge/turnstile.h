@@ -8,18 +8,11 @@
 namespace duelcast {
 
 // Keeps the crowd that a full edge turns away from taking the time of those who watch. Each refusal costs a
-// connection, and with TLS a handshake. So the refused are given times to come back at, and until they all
-// have one, connections are let in only as fast as the loop has time for.
+// connection, and with TLS a handshake, so they are let in only as fast as the loop has time for. See
+// journal/overload.md.
 class Turnstile {
  public:
   void note_refusal(Time now) { refused_at_ = now; }
-
-  // The wait of one more. Those who find the line full are scattered over its second half.
-  Duration join_line(Time now, uint64_t random) {
-    if (line_ends_ >= now + kLongestWait) return kLongestWait - Duration(random % (kLongestWait / 2).count());
-    line_ends_ = std::max(line_ends_, now) + kSpacing;
-    return std::min(line_ends_ - now, kLongestWait);
-  }
 
   // Call it every few tens of milliseconds. An edge that takes everybody is never rationed, however busy.
   void adjust(Time now, bool loop_is_full, double least_per_s) {
@@ -37,8 +30,6 @@ class Turnstile {
   void open() { per_s_ = kFreePerS; }
 
  private:
-  static constexpr Duration kSpacing = 5ms;
-  static constexpr Duration kLongestWait = 60s;
   static constexpr Duration kRefusing = 1s;
   static constexpr double kFirstPerS = 2000;
   // More than a core can take.
@@ -48,7 +39,6 @@ class Turnstile {
   static constexpr double kRise = 1.02;
 
   Time refused_at_;
-  Time line_ends_;
   double per_s_ = kFreePerS;
 };
 

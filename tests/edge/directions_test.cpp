@@ -194,6 +194,15 @@ TEST(HundredsOfEdges, ACrowdThatOutrunsTheLoadsLeavesNoEdgeWithMuchMoreThanItsPa
   EXPECT_LT(std::ranges::max(edges.place(137'500, 25s) | std::views::values), 1.5 * 137'500 / 128);
 }
 
+TEST(Directions, ABattleOfHighBitratesIsSpreadWider) {
+  const Settings settings;
+  EXPECT_EQ(edges_for_audience(200, 40'000, settings), 1);
+  for (const uint32_t bits_per_s : {2'500'000, 20'000'000}) {
+    const auto edges = static_cast<double>(edges_for_audience(10'000, bits_per_s, settings));
+    EXPECT_LE(10'000.0 * bits_per_s / edges, 0.5e6 * settings.edge_mbit_per_s);
+  }
+}
+
 TEST(Directions, AtMostOneFallbackIsInTheZoneOfTheFirstChoice) {
   Edges edges(in_zones({8, 8, 8}));
   const auto zone_of = [&](const std::string& url) { return edges.sim.fleet().find(node_id(url))->zone; };

@@ -245,7 +245,7 @@ TEST(Tls, HandshakesWaitForSpareTimeAndThoseThatWaitTooLongAreRefused) {
       loop.io, {.tls = certificate.files(), .metrics = &metrics, .want_spare_time = [&] { wanted = true; }},
       [](const HttpRequest&, const Respond& respond) { respond(HttpResponse::text("ok")); });
   const auto spare_time = [&] {
-    if (std::exchange(wanted, false)) server.shake_hands();
+    if (std::exchange(wanted, false)) server.serve_waiting();
   };
   loop.tick = spare_time;
   Peer running(loop, server.endpoint(), true);
@@ -262,6 +262,35 @@ TEST(Tls, HandshakesWaitForSpareTimeAndThoseThatWaitTooLongAreRefused) {
   EXPECT_EQ(Peer(loop, server.endpoint(), true).call(request_text("GET", "/")).body(), "ok");
 }
 
+TEST(Requests, WaitForSpareTimeOnceTheyHaveHadTheirShareUnlessTheirCallerIsTrusted) {
+  Loop loop;
+  bool wanted = false;
+  int handled = 0;
+  HttpServer server(loop.io, {.want_spare_time = [&] { wanted = true; }},
+                    [&](const HttpRequest& request, const Respond& respond) {
+                      ++handled;
+                      request.goes_first = request.path() == "/trusted";
+                      if (request.path() == "/slow") std::this_thread::sleep_for(5ms);
+                      respond(HttpResponse::text("ok"));
+                    });
+  loop.tick = [&] { server.serve_waiting(); };
+  Peer trusted(loop, server.endpoint(), false);
+  Peer crowd(loop, server.endpoint(), false);
+  trusted.call(request_text("GET", "/trusted"));
+  crowd.call(request_text("GET", "/"));
+
+  server.serve_waiting();
+  loop.tick = [] {};
+  wanted = false;
+  crowd.call(request_text("GET", "/slow"));
+  crowd.offer(request_text("GET", "/"));
+  loop.until([&] { return wanted; });
+  EXPECT_EQ(trusted.call(request_text("GET", "/trusted")).body(), "ok");
+  EXPECT_EQ(handled, 4);
+  server.serve_waiting();
+  EXPECT_EQ(handled, 5);
+}
+
 TEST(Tls, InARushClientsAreAskedForACheapKeyIfTheyKnowOne) {
   Loop loop;
   const TestCertificate certificate;
@@ -274,7 +303,7 @@ TEST(Tls, InARushClientsAreAskedForACheapKeyIfTheyKnowOne) {
       SSL_set1_groups_list(peer.session(), groups);
       peer.offer("G");
     }
-    loop.tick = [&] { server.shake_hands(); };
+    loop.tick = [&] { server.serve_waiting(); };
     std::vector<int> chosen;
     for (Peer& peer : peers) {
       EXPECT_EQ(peer.call(request_text("GET", "/")).body(), "ok");

@@ -60,6 +60,7 @@ TEST(Fuzz, NoAlteredTokenGrantsAnythingElse) {
   const std::string token = sign_token(keys.tokens[0], claims);
   claims.grant.expires = 2'000'000;
   claims.grant.token = check_token(keys, token, 0).grant.token;
+  claims.grant.key = check_token(keys, token, 0).grant.key;
   fuzz({token}, 10'000, [&](const std::string& input) {
     EXPECT_EQ(wire::encode(check_token(keys, input, 0)), wire::encode(claims));
   });

@@ -80,32 +80,15 @@ TEST_F(Delivery, InARushOfHandshakesAnEdgeFillsUpButLeavesItsViewersRoom) {
   EXPECT_TRUE(admits_with(0.3));
 }
 
-TEST_F(Delivery, ACrowdThatFindsEveryEdgeFullAsksSeldomAndGetsInOnceThereIsRoom) {
-  start({.edges = 2,
-         .relays = 1,
-         .mixers = 2,
-         .stage_cells = 1,
-         .tally_cells = 1,
-         .settings = {.edge_viewers = 100}});
-  const auto watching = crowd(200);
-  const double refusals = growth(Role::edge, R"(joins_total{outcome="refused"})", [&] {
-    crowd(4000);
-    cluster->run_for(8s);
-  });
-  EXPECT_LT(refusals, 2 * 4000);
-  for (SimViewer* viewer : watching) viewer->close();
-  cluster->run_for(2s);
-  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 200);
-}
-
 TEST_F(Delivery, ARushFillsSlowEdgesWithoutMakingAnybodyLate) {
   start({.edges = 2, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
-  // A loop then sends 2,000 segments a second, to 1,000 viewers.
+  // An edge's loop is then full with about 700 viewers.
   for (const NodeId edge : cluster->with_role(Role::edge)) cluster->sim().hardware(edge).slowness = 45;
   for (int second = 0; second < 25; ++second) crowd(160);
   EXPECT_GT(cluster->total(Role::edge, "viewers"), 1000);
-  EXPECT_LT(cluster->total(Role::edge, "viewers"), 1700);
+  EXPECT_LT(cluster->total(Role::edge, "viewers"), 1400);
   EXPECT_EQ(stalls(), 0);
+  EXPECT_TRUE(cluster->edge(node_id("edge0"))->edge.connections_per_s().has_value());
   for (const NodeId edge : cluster->with_role(Role::edge)) cluster->sim().hardware(edge).slowness = 0;
 }
 

@@ -138,8 +138,6 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     return type == protocol::Ready::kType && racing() ? change_over(now)
                                                       : second_received(now, type, message);
   }
-  if (type == protocol::StayAway::kType)
-    return rota_.stay_away(now + 1ms * reader.get<protocol::StayAway>().wait_ms);
   // An edge that cannot serve the picture still answers votes and taps.
   if (type != protocol::VoteAnswers::kType && type != protocol::Switched::kType) take_word(now, type, reader);
   if (type != protocol::Terms::kType) return received(now, type, message);

@@ -73,7 +73,6 @@ void Rota::lengthen_turns(bool it_opened) {
 void Rota::forget_failures() {
   rest_ = turn_ = {};
   attempts_ = 0;
-  away_until_ = {};
   if (round_.capacity() > 0) round_ = std::vector<EdgeNumber>();
 }
 

@@ -1,7 +1,6 @@
 // Which edge a client tries next, and when.
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -34,8 +33,7 @@ class Rota {
   std::optional<EdgeNumber> next(EdgeNumber last, std::optional<EdgeNumber> busy);
 
   // When the next attempt is due. A client with a deadline takes `steady` turns, and does not back off.
-  Time due(bool steady) const { return steady ? steady_due_ : std::max(due_, away_until_); }
-  void stay_away(Time until) { away_until_ = until; }
+  Time due(bool steady) const { return steady ? steady_due_ : due_; }
   void set_due(Time due) { steady_due_ = due_ = due; }
   // Each of these sets it.
   void dialled(Time now);
@@ -56,7 +54,6 @@ class Rota {
   uint64_t seed_;
   Time due_ = kNever;
   Time steady_due_ = kNever;
-  Time away_until_;
   // The longest wait after the last failure, or zero if an edge has served since.
   Duration rest_{};
   // The longest that the newest attempt has before it is replaced, or zero likewise.

@@ -266,7 +266,6 @@ export class Connection {
     if (message.type === "broken") return this.#lose(line, "unavailable");
     if (message.type === "goodbye") return this.#lose(line, message.code, message.edges);
     if (line === this.#first) {
-      if (message.type === "stayAway") return this.#dialer.stayAway(message.waitMs);
       if (message.type === "terms") this.terms = message;
       // An edge that cannot serve the picture still answers votes and taps.
       if (!["voteAnswers", "switched"].includes(message.type)) this.#takeWord(line, message);

@@ -62,7 +62,6 @@ export class Dialer {
   #tried = 0;
   #dueAt = 0;
   #steadyDueAt = 0;
-  #awayUntil = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #caller;
@@ -86,14 +85,9 @@ export class Dialer {
   /** Goes on trying edges, each when it is due. */
   resume() {
     clearTimeout(this.#timer);
-    const ms = (this.#caller.steady?.() ? this.#steadyDueAt : Math.max(this.#dueAt, this.#awayUntil)) - performance.now();
+    const ms = (this.#caller.steady?.() ? this.#steadyDueAt : this.#dueAt) - performance.now();
     if (ms > 0) this.#timer = setTimeout(() => this.#tryAnother(), ms);
     else this.#tryAnother();
-  }
-
-  /** @param {number} ms No attempt begins for so long, unless the caller has a deadline. */
-  stayAway(ms) {
-    this.#awayUntil = performance.now() + ms;
   }
 
   /** The next attempt is due at once, or after so long. */
@@ -108,7 +102,7 @@ export class Dialer {
 
   /** An edge has served a request, so earlier failures are forgotten. */
   succeed() {
-    this.#restMs = this.#turnMs = this.#tried = this.#awayUntil = 0;
+    this.#restMs = this.#turnMs = this.#tried = 0;
     this.#round = [];
     this.hurry();
   }

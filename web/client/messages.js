@@ -207,8 +207,6 @@ function read(reader) {
       return /** @type {const} */ ({ type: "ready" });
     case 6:
       return /** @type {const} */ ({ type: "receipt", read: reader.uint(2) });
-    case 7:
-      return /** @type {const} */ ({ type: "stayAway", waitMs: reader.uint(2) });
     case 20:
       return /** @type {const} */ ({
         type: "joined",

@@ -63,12 +63,6 @@ struct Receipt {
   // The messages that it has read on this connection. It wraps.
   uint16_t read = 0;
 };
-// It comes before a refusal, when the edges nearby are as full. No edge is to be tried for that long, unless
-// a vote is open.
-struct StayAway {
-  static constexpr uint8_t kType = 7;
-  uint16_t wait_ms = 0;
-};
 
 // From a viewer.
 

@@ -15,9 +15,7 @@ HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time
   options.metrics = &metrics;
   // It fires behind every segment that is due, so handshakes and requests get less of the loop as the viewers
   // need more.
-  options.want_spare_time = [&spare_time, &edge] {
-    spare_time.set_in(getenv("NOREST") ? 0us : edge.door_rest());
-  };
+  options.want_spare_time = [&spare_time, &edge] { spare_time.set_in(edge.door_rest()); };
   options.headers += "Access-Control-Allow-Origin: *\r\nX-Content-Type-Options: nosniff\r\n";
   return options;
 }
@@ -33,7 +31,7 @@ struct FrontDoor::Parts : Part {
         spare_time(node,
                    [this, &node] {
                      const Time start = node.now();
-                     server.shake_hands();
+                     server.serve_waiting();
                      shaking += node.now() - start;
                    }),
         server(io, for_clients(std::move(options.http), node.metrics(), spare_time, edge),

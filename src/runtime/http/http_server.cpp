@@ -142,7 +142,7 @@ void HttpServer::stop_listening() {
 
 bool HttpServer::owes_responses() const { return parts_->lobby->busy(); }
 
-void HttpServer::shake_hands() { parts_->lobby->serve(); }
+void HttpServer::serve_waiting() { parts_->lobby->serve(); }
 
 void HttpServer::set_tls(const Certificate& certificate) {
   parts_->tls = load_tls(certificate, *parts_->lobby);

@@ -88,7 +88,7 @@ struct HttpOptions {
   std::string headers;
   // Gets the client_* metrics, if set.
   Metrics* metrics = nullptr;
-  // Asks for a call of HttpServer::shake_hands, once more urgent work is done. Without it, the call is
+  // Asks for a call of HttpServer::serve_waiting, once more urgent work is done. Without it, the call is
   // posted.
   std::function<void()> want_spare_time;
 };
@@ -117,7 +117,7 @@ class HttpServer {
   bool owes_responses() const;
   // Works for a moment on the handshakes and requests that wait, and closes connections that have waited too
   // long for a handshake.
-  void shake_hands();
+  void serve_waiting();
 
  private:
   struct Parts;

@@ -7,7 +7,7 @@
 namespace duelcast::front {
 
 bool Lobby::Guest::try_turn() {
-  if (!getenv("NOLOBBY") && (!lobby_.line_.empty() || lobby_.spent_ >= Poller::kTurn)) return false;
+  if (lobby_.spent_ >= Poller::kTurn) return false;
   const auto start = std::chrono::steady_clock::now();
   take_turn(false);
   lobby_.spent_ += std::chrono::steady_clock::now() - start;

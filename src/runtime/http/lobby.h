@@ -27,7 +27,7 @@ class Lobby {
     // Only for one that is idle or holds memory.
     virtual void turn_away() {}
 
-    // Calls `take_turn` at once, unless others wait or the lobby has had its share of this turn of the loop.
+    // Calls `take_turn` at once, unless such calls have had their share of the loop since the last `serve`.
     bool try_turn();
     // Has `take_turn` called later.
     void wait_for_turn();
