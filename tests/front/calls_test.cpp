@@ -319,7 +319,7 @@ TEST_F(Door, ATokensVotesShareOneLimitOverHttpAndWebSockets) {
   EXPECT_EQ(ok("POST", votes, eager, vote_body(0, "bo")).at("verdict"), "counted");
   sim.run_for(1s);
   // The edge refuses a host that is no string by itself, so time can stand still.
-  loop.tick = [] {};
+  loop.tick = [this] { sim.run_for(0ms); };
   const uint64_t depth = VoteAllowance::kDepth / 1s * Settings().viewer_votes_per_s;
   for (uint64_t vote = 1; vote <= depth; ++vote) {
     const std::string nameless = fmt::format(R"({{"id": "{:032x}", "host": 7}})", vote);

@@ -195,7 +195,7 @@ TEST_F(Hls, FfmpegDecodesEveryFrameOfALiveBattleToItsEnd) {
   double sent = metrics.value("client_sent_bytes_total");
   int responses = 0;
   loop.tick = [&] {
-    if (metrics.value("segment_fetches") + metrics.value("edge_battle_waiters") > 0) sim.run_for(1ms);
+    sim.run_for(metrics.value("segment_fetches") + metrics.value("edge_battle_waiters") > 0 ? 1ms : 0ms);
     if (std::exchange(sent, metrics.value("client_sent_bytes_total")) == sent || ++responses > 8) return;
     sim.run_for(400ms);
   };
@@ -204,9 +204,7 @@ TEST_F(Hls, FfmpegDecodesEveryFrameOfALiveBattleToItsEnd) {
   ok("POST", battle + "/end");
   while (ok("GET", battle).at("phase") != "ended") sim.run_for(200ms);
   const int64_t segments = ok("GET", battle).at("newest_index").as_int64() + 1;
-  loop.tick = [&] {
-    if (metrics.value("segment_fetches") > 0) sim.run_for(1ms);
-  };
+  loop.tick = [&] { sim.run_for(metrics.value("segment_fetches") > 0 ? 1ms : 0ms); };
   loop.until([&] { return output.wait_for(0s) == std::future_status::ready; });
   EXPECT_THAT(output.get(), StartsWith(fmt::format("{}\n", segments * 15)));
 }

@@ -82,11 +82,11 @@ TEST_F(Delivery, InARushOfHandshakesAnEdgeFillsUpButLeavesItsViewersRoom) {
 
 TEST_F(Delivery, ARushFillsSlowEdgesWithoutMakingAnybodyLate) {
   start({.edges = 2, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
-  // An edge's loop is then full with about 700 viewers.
-  for (const NodeId edge : cluster->with_role(Role::edge)) cluster->sim().hardware(edge).slowness = 45;
-  for (int second = 0; second < 25; ++second) crowd(160);
-  EXPECT_GT(cluster->total(Role::edge, "viewers"), 1000);
-  EXPECT_LT(cluster->total(Role::edge, "viewers"), 1400);
+  // An edge's loop is then full with about 2,900 viewers.
+  for (const NodeId edge : cluster->with_role(Role::edge)) cluster->sim().hardware(edge).slowness = 12;
+  for (int step = 0; step < 14; ++step) crowd(600);
+  EXPECT_GT(cluster->total(Role::edge, "viewers"), 4000);
+  EXPECT_LT(cluster->total(Role::edge, "viewers"), 5200);
   EXPECT_EQ(stalls(), 0);
   EXPECT_TRUE(cluster->edge(node_id("edge0"))->edge.connections_per_s().has_value());
   for (const NodeId edge : cluster->with_role(Role::edge)) cluster->sim().hardware(edge).slowness = 0;

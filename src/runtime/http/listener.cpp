@@ -97,7 +97,7 @@ void Listener::accept() {
     Descriptor client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!client) return errno == EAGAIN || errno == ECONNABORTED ? void() : rest();
     if (gate_) gate_->count_accepted();
-    if (is_stale(client)) {
+    if (tls_ && is_stale(client)) {
       lobby_.count_refusal();
     } else {
       accepted_(std::move(client));
