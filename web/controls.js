@@ -116,7 +116,7 @@ function resultOf(show, { counts, lost, inexact }) {
   const top = Math.max(0, ...rivals.map((host) => counts[host]));
   const winners = rivals.filter((host) => counts[host] === top);
   const points = top.toLocaleString("en");
-  const result = winners.length === 1 ? `${show.nameOf(winners[0])} wins with ${points}` : `A tie at ${points}`;
+  const result = winners.length === 1 ? `${show.shortNameOf(winners[0])} wins with ${points}` : `A tie at ${points}`;
   return inexact ? `Not all votes counted. ${result}` : result;
 }
 

@@ -145,6 +145,12 @@ export class Show {
     return this.#battle?.hosts[number]?.name ?? `Host ${number + 1}`;
   }
 
+  /** @param {number} number For a line whose end must not be pushed out of sight. */
+  shortNameOf(number) {
+    const letters = [...this.nameOf(number)];
+    return letters.length > 16 ? `${letters.slice(0, 15).join("")}…` : letters.join("");
+  }
+
   /** @param {number} number A removed host cannot. */
   mayWin(number) {
     return !this.#battle?.hosts[number]?.removed;
@@ -202,7 +208,7 @@ export class Show {
     if (verdict === "counted" || verdict === "already_counted") {
       if (id !== this.#id) return;
       [this.#counted, this.#missed] = [this.#counted + 1, 0];
-      this.#answer = `Counted for ${this.nameOf(host)}.`;
+      this.#answer = `Counted for ${this.shortNameOf(host)}.`;
     } else if (verdict === "retry" || verdict === "expired") {
       this.#answer = "A vote may not have counted.";
     } else {

@@ -254,6 +254,8 @@ TEST(LiveSource, OverSrtOnlyTheKeyOpensAndTheNewestSenderWins) {
 TEST(LiveSource, ABacklogIsSkippedAndASilentSenderLocksNobodyOut) {
   const std::string url = "tcp://" + free_address<boost::asio::ip::tcp>();
   const Listener listener(url + "?listen=1", "");
+  test::shell("ffmpeg -nostdin -v fatal -re -f lavfi -i sine=d=0.3 -f mpegts " + url);
+  std::this_thread::sleep_for(200ms);
   const Sender first(url, "64x32");
   ASSERT_TRUE(test::eventually([&] { return listener.tenths > 0; }));
   const auto began = std::chrono::steady_clock::now() - listener.tenths.load() * 100ms;

@@ -79,7 +79,7 @@ test("taps on one spot count for one host, whatever the page says and whoever co
     assert.ok((await placeOf(5)).y >= 0);
     if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/six-${width}.png` });
     await finish(id);
-    await sees(`${SIX[2]} wins with 10`);
+    await sees("Alexandria Wolf… wins with 10");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
   }
 });

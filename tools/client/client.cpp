@@ -202,7 +202,11 @@ void Client::start_race(Time now) {
 // Event: a socket fails.
 
 void Client::on_closed(Time now, Slot slot, Code code) {
-  if (sockets_[slot].step != Step::free) lose(now, slot, {code, "the connection was closed"});
+  const char* cause = code == Code::unauthorized
+                          ? "the token is refused: it has expired, or its key is unknown"
+                      : code == Code::forbidden ? "the token does not allow this connection"
+                                                : "the connection was closed";
+  if (sockets_[slot].step != Step::free) lose(now, slot, {code, cause});
 }
 
 // A refusal of the second connection is no reason to leave a first that works.

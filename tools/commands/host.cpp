@@ -41,12 +41,16 @@ std::optional<BattleId> feed(tools::Gateway& gateway, const BattleId& battle, co
   std::fflush(stdout);
   gateway.run_until([&] { return feeder.end().has_value(); });
   if (feeder.end()->code != Code::ended) throw Refusal(feeder.end()->code, feeder.end()->message);
-  while (true) {
+  try {
     // An edge's copy may not have ended yet.
-    const Battle ended =
-        battle_from_json(gateway.call({.target = tools::battle_path(battle), .bearer = token}));
-    if (ended.phase == Phase::ended) return ended.next;
-    gateway.run_until([] { return false; }, kAskAgain / 10);
+    for (;; gateway.run_until([] { return false; }, kAskAgain / 10)) {
+      const Battle ended =
+          battle_from_json(gateway.call({.target = tools::battle_path(battle), .bearer = token}));
+      if (ended.phase == Phase::ended) return ended.next;
+    }
+  } catch (const Refusal& refusal) {
+    fmt::print("No next battle can be followed: {}\n", refusal.what());
+    return std::nullopt;
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <deque>
+#include <optional>
 
 #include "common/media/h264/ffmpeg.h"
 #include "common/media/sound/samples.h"

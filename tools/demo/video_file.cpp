@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kInHand = 100ms;
 // Longer than the pauses of a source that comes in bursts, such as HLS.
 constexpr Duration kLongestBurst = 12s;
+constexpr Duration kAtOnce = 100ms;
 constexpr size_t kSteadyTakes = 3;
 
 }  // namespace
@@ -18,9 +19,19 @@ constexpr size_t kSteadyTakes = 3;
 VideoFile::VideoFile(std::string path, std::string key) : path_(std::move(path)), key_(std::move(key)) {
   // swscale would warn about every frame of some formats.
   av_log_set_level(AV_LOG_ERROR);
-  current_ = open();
+  const bool listens = path_.find("://") != std::string::npos && path_.find("listen") != std::string::npos;
+  while (!current_) {
+    const auto began = std::chrono::steady_clock::now();
+    try {
+      current_ = open();
+    } catch (const Refusal& refusal) {
+      // An address that cannot be listened at fails at once. A later failure is a sender's.
+      if (!listens || std::chrono::steady_clock::now() - began < kAtOnce) throw;
+      spdlog::warn("waiting for the next sender: {}", refusal.what());
+    }
+  }
   live_ = current_->live();
-  if (live_) opener_ = std::jthread([this] { keep_opening(path_.find("listen") != std::string::npos); });
+  if (live_) opener_ = std::jthread([this, listens] { keep_opening(listens); });
 }
 
 std::shared_ptr<Opening> VideoFile::open() {

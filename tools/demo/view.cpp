@@ -22,7 +22,11 @@ std::string coloured(Seat seat, const std::string& text) {
 }
 
 std::string status_of(const View& view) {
-  return status_text(view.media, view.header, [&](HostNumber host) { return view.name_of(host); });
+  CutHeader header = view.header;
+  for (const HostNumber host : view.removed) {
+    if (host < header.counts.size()) header.counts[host] = 0;
+  }
+  return status_text(view.media, header, [&](HostNumber host) { return view.name_of(host); });
 }
 
 std::string points_of(const View& view, const synthetic::MixedTile& tile) {

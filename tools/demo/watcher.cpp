@@ -86,8 +86,11 @@ void Watcher::take_names(const boost::json::value& json) {
   const Battle battle = battle_from_json(json);
   names_version_ = battle.version;
   view_.names.clear();
-  for (const Host& host : battle.hosts)
+  view_.removed.clear();
+  for (const Host& host : battle.hosts) {
+    if (host.removed) view_.removed.push_back(view_.names.size());
     view_.names.push_back(host.spec.name.empty() ? host.spec.id : host.spec.name);
+  }
 }
 
 void Watcher::show() {

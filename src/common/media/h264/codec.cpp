@@ -3,6 +3,7 @@
 #include <mimalloc.h>
 
 #include "base/error.h"
+#include "base/wire.h"
 #include "common/media/h264/backdrop.h"
 #include "common/media/h264/bridge.h"
 #include "common/media/h264/chunk.h"

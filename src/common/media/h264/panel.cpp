@@ -115,7 +115,7 @@ PanelParts panel_parts(Size size, const Seating& seating) {
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (seating[seat] != kNoHost) rows = 1 + seat / 2;
   }
-  for (Seat seat = 0; seat < 2 * rows; ++seat) {
+  for (int seat = 0; seat < 2 * rows; ++seat) {
     const Rect row = row_of(cards, seat / 2, rows);
     parts.cards[seat] =
         inset(landscape ? column_of(row, seat % 2 * 2, 3) : column_of(row, seat % 2, 2), gap, 0);
