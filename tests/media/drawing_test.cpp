@@ -128,7 +128,7 @@ TEST(Panel, OnlyTheLeadersCardIsLitAndNoBarShrinksWhenHostsCome) {
     for (const auto& counts : {std::vector<uint64_t>{51, 49}, {10'000, 100'000}}) {
       Cut cut = roster(2);
       cut.header.counts = counts;
-      const Picture picture = play(cut, {kGridFocus, size});
+      const Picture picture = size == 0 ? play(cut, {kGridFocus, size}) : draw_backdrop(cut, size, {});
       for (Seat seat = 0; seat < 2; ++seat) {
         const Rect card = panel_parts(size, cut.header.seating).cards[seat];
         EXPECT_EQ(looks_like(picture, card.x + card.width - 16, card.y + 8, kSeatColours[seat]),

@@ -57,8 +57,10 @@ void stretch(const Picture& source, const Picture& target) {
 }
 
 void scale_to_fill(const Picture& source, const Picture& target) {
-  const int width = std::clamp(even(source.height() * target.width() / target.height()), 2, source.width());
-  const int height = std::clamp(even(source.width() * target.height() / target.width()), 2, source.height());
+  const int width =
+      std::clamp(even(source.height() * target.width() / target.height() + 1), 2, source.width());
+  const int height =
+      std::clamp(even(source.width() * target.height() / target.width() + 1), 2, source.height());
   stretch(
       source.part({even((source.width() - width) / 2), even((source.height() - height) / 4), width, height}),
       target);
