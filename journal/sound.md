@@ -34,7 +34,7 @@ Nobody has listened to it.
 
 ## Picture and sound together
 
-A flash with a beep was read from Chromium's decoded frames and samples. The sound came 7 to 32 ms after the picture from the hosts' page (two runs of five flashes), and 15 to 37 ms from an SRT sender (three runs).
+A flash with a beep was read from Chromium's decoded frames and samples. The sound came -4 to 32 ms after the picture from the hosts' page (three runs of five flashes), 14 to 52 ms from an SRT sender (four runs), and 23 to 48 ms over HLS (one run).
 That leaves out a real camera's and microphone's own delays.
 
 ## The price

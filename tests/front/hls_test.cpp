@@ -161,6 +161,23 @@ TEST_F(Hls, ThroughAStallThePlaylistKeepsChangingAndStaysLongEnough) {
   }
 }
 
+TEST_F(Hls, AnyCutWindowLeavesThreeSecondsAndNeverLowersTheSequence) {
+  sim.run_for(20s);
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  const auto listed_with = [&](Duration window) {
+    sim.change_fleet(make_fleet({.edges = 1,
+                                 .mixers = 2,
+                                 .stage_cells = 1,
+                                 .tally_cells = 1,
+                                 .cell_size = 1,
+                                 .settings = {.cut_window = window}}));
+    return addresses_in(call("GET", playlist, "").body());
+  };
+  const std::vector<std::string> narrow = listed_with(4s);
+  EXPECT_EQ(narrow.size(), 6);
+  EXPECT_GE(std::stoull(listed_with(60s).at(0)), std::stoull(narrow.at(0)));
+}
+
 TEST_F(Hls, SoundHasAPlaylistOfItsOwn) {
   sim.run_for(3s);
   const std::string folder = signed_folder(viewer);

@@ -1,6 +1,7 @@
 // Headless Chromium at a phone's size, and what a test can see of the player in it.
 import { execFileSync } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 export async function openPhone(...flags) {
@@ -61,6 +62,20 @@ export async function recordSound() {
     analyser.getFloatTimeDomainData(samples);
     window.heard.push({ at: performance.now(), level: Math.max(...samples) });
   }, 10);
+}
+
+/** Plays an address with hls.js, in the player's empty page, and records it. */
+export async function playHls(page, edge, address) {
+  await page.goto(`${edge}/player/`);
+  await page.addScriptTag({ path: fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")) });
+  await page.evaluate(recordFrames);
+  await page.evaluate(recordSound);
+  await page.evaluate((url) => {
+    const [hls, video] = [new window.Hls({ liveSyncDuration: 1 }), document.querySelector("video")];
+    hls.loadSource(url);
+    hls.attachMedia(video);
+    return video.play();
+  }, address);
 }
 
 /** Waits until the loudest of the last 2.2 s is above or below a whisper. */

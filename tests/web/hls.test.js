@@ -5,11 +5,10 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Cluster, until } from "../support/cluster.js";
 import { startNginx } from "../support/nginx.js";
-import { bigSeatIs, openPhone, recordFrames, recordSound, soundIs } from "./browser.js";
+import { bigSeatIs, openPhone, playHls, soundIs } from "./browser.js";
 
 const FPS = 10;
 const cluster = new Cluster();
@@ -93,19 +92,7 @@ test("hls.js plays from an edge and through the cache", async (t) => {
   const { browser, page } = await openPhone("--autoplay-policy=no-user-gesture-required");
   t.after(() => browser.close());
   for (const origin of [cluster.edges[0], cache]) {
-    await page.goto(`${cluster.edges[0]}/player/`);
-    await page.addScriptTag({ path: fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")) });
-    await page.evaluate(recordFrames);
-    await page.evaluate(recordSound);
-    await page.evaluate(
-      (url) => {
-        const [hls, video] = [new window.Hls({ liveSyncDuration: 1 }), document.querySelector("video")];
-        hls.loadSource(url);
-        hls.attachMedia(video);
-        return video.play();
-      },
-      playlist(origin, "browser"),
-    );
+    await playHls(page, cluster.edges[0], playlist(origin, "browser"));
     await page.waitForFunction((count) => window.frames_shown.length > count, 3 * FPS);
     await bigSeatIs(page, 1);
     await soundIs(page, true);

@@ -4,7 +4,7 @@ import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { Cluster, until } from "../support/cluster.js";
-import { bigSeatIs, newPage, openPhone, recordFrames, recordSound, soundIs } from "./browser.js";
+import { bigSeatIs, newPage, openPhone, playHls, recordFrames, recordSound, soundIs } from "./browser.js";
 
 // Light enough for two cores.
 const LIGHT = { media: { codec: "h264", fps: 20 }, sizes: ["portrait0"], result_s: 1 };
@@ -54,6 +54,13 @@ async function soundDelays(viewer) {
     .slice(0, 5)
     .map(nearest)
     .sort((a, b) => a - b);
+}
+
+async function isInStep(t, page, way = "in the player") {
+  await bigSeatIs(page, GREEN);
+  const delays = await soundDelays(page);
+  t.diagnostic(`sound after picture ${way}: ${delays} ms`);
+  assert.ok(Math.abs(delays[2]) <= 80, `${delays}`);
 }
 
 before(async () => {
@@ -119,10 +126,7 @@ test("a camera's sound is within 80 ms of its picture at the viewer", async (t) 
     };
   });
   const viewer = await watch(battle);
-  await bigSeatIs(viewer, GREEN);
-  const delays = await soundDelays(viewer);
-  t.diagnostic(`sound after picture: ${delays} ms`);
-  assert.ok(Math.abs(delays[2]) <= 80, `${delays}`);
+  await isInStep(t, viewer);
   await cluster.call("POST", `battles/${battle}/take-down`);
   await Promise.all([host.close(), viewer.close()]);
 });
@@ -140,10 +144,11 @@ test("an SRT sender with the key is seen and heard in step, and its address last
   cluster.spawn("ffmpeg", [...options.split(" "), "-f", "mpegts", `${address}?passphrase=a-stream-key`]);
   await feeds(battle);
   const viewer = await watch(battle);
-  await bigSeatIs(viewer, GREEN);
-  const delays = await soundDelays(viewer);
-  t.diagnostic(`sound after picture: ${delays} ms`);
-  assert.ok(Math.abs(delays[2]) <= 80, `${delays}`);
+  const puller = await newPage(browser);
+  const [edge, token] = [cluster.edges[0], cluster.token({ role: "viewer", battle })];
+  await playHls(puller, edge, `${edge}/v1/battles/${battle}/hls/seat0.portrait0.m3u8?token=${token}`);
+  await Promise.all([isInStep(t, viewer), isInStep(t, puller, "over HLS")]);
+  await puller.close();
 
   await cluster.call("POST", `battles/${battle}/end`, { next });
   await feeds(next);

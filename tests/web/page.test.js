@@ -25,6 +25,7 @@ const placeOf = (seat) =>
   );
 
 async function open(id, token) {
+  await page.goto("about:blank");
   await visit(id, token);
   await page.waitForSelector("#tiles button");
 }
