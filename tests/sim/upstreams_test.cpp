@@ -3,6 +3,7 @@
 
 #include "contracts/messages/delivery.h"
 #include "contracts/messages/stage.h"
+#include "contracts/placement/homes.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
