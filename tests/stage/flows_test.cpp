@@ -65,11 +65,14 @@ TEST_F(Flows, WhenAllMembersAreSlowExtraCopiesStayASmallShare) {
 
 TEST_F(Flows, AFrozenMemberDelaysNoChunkUntilItIsKnownToBeSilent) {
   start();
+  host->streaming = false;
+  sim.run_for(100ms);
   const Cell& cell = *sim.fleet().find_cell(kStageCell);
   sim.pause(raft::preference_for(cell, battle.shard.log)[1], true);
   const size_t chunks = host->sent.size();
-  wait_for([&] { return host->sent.size() > chunks; });
+  host->send_chunk();
   wait_for([&] { return host->answers.size() > chunks; }, 150ms);
+  EXPECT_EQ(extra_copies(), 1);
   EXPECT_EQ(host->answers.back().code, Code::ok);
 }
 
