@@ -86,7 +86,7 @@ void Run::follow(Layout layout, Need need) {
 
 Layout Run::choose(Occasion occasion, Layout asked) const {
   const size_t rung = current_.stream() != nullptr ? current_.layout().rung() : 0;
-  return size_.choose(audience_.node().now(), occasion, battle(), asked, rung, outlet_.transit());
+  return size_.choose(audience_.node().now(), occasion, battle(), asked, rung, outlet_.transit().pace());
 }
 
 void Run::tap(const protocol::Switch& request) {
@@ -114,16 +114,23 @@ bool Run::aim_at(Layout layout, Need need) {
   return true;
 }
 
-// What TCP's slow start adds to the way of the open tap's segment.
-Duration Run::first_flights() const {
-  if (started_) return 0us;
-  return outlet_.transit().slow_start(
-      media().segment_budget(is_auto(tap_->layout) ? 0 : tap_->layout.rung()));
+// The open tap's segment has to arrive in time too. It takes longer than the deadline allows for in TCP's
+// slow start, and on a path that has just been slow.
+Time Run::refuse_at() const {
+  const Transit& path = outlet_.transit();
+  if (!battle_ || current_.stream() == nullptr) return tap_->refuse_at;
+  if (!started_)
+    return tap_->refuse_at -
+           path.slow_start(media().segment_budget(is_auto(tap_->layout) ? 0 : tap_->layout.rung()));
+  const size_t rung =
+      std::min(current_.layout().rung(), (target_.stream() != nullptr ? target_ : current_).layout().rung());
+  const Duration way = path.pace().delay_of(media().segment_budget(rung)).value_or(0us);
+  return tap_->refuse_at - std::clamp(way - deadline::kTransit, 0us, deadline::kTransit);
 }
 
 // Opens the target of a new tap, and gives up a target that is refused or too late.
 void Run::settle_target(Time now) {
-  if (tap_ && now >= tap_->refuse_at - first_flights()) return answer_tap(Code::timeout);
+  if (tap_ && now >= refuse_at()) return answer_tap(Code::timeout);
   if (tap_ && tap_->vouched && target_.stream() == nullptr) {
     const Layout layout = choose(tap_->smallest ? Occasion::refusal : Occasion::tap, tap_->layout);
     if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
@@ -160,10 +167,10 @@ void Run::answer_tap(Code code) {
 bool Run::take(Time now, const protocol::Report& report) {
   const Transit& path = outlet_.transit();
   const bool waited = held_up_since_ != kNever && path.awaits_report();
-  const bool known = path.delay_of(0).has_value();
+  const bool known = path.pace().last_bytes() > 0;
   outlet_.take(now, report);
   if (!started_ || size_.automatic() == nullptr) return waited;
-  if (path.too_slow(media().segment_budget(current_.layout().rung()))) step_down(now);
+  if (path.pace().too_slow(media().segment_budget(current_.layout().rung()))) step_down(now);
   if (!known) resize();
   return waited || target_.stream() != nullptr;
 }
@@ -177,8 +184,9 @@ void Run::heed_path(Time now) {
 
 // It may go further down than an earlier step, once the late picture has shown the path's speed.
 void Run::step_down(Time now) {
-  if (tap_ || current_.layout().rung() == 0) return;
-  const Layout lower = choose(Occasion::strain, size_.asked(current_.layout().focus));
+  if (current_.layout().rung() == 0 || (tap_ && (!is_auto(tap_->layout) || target_.stream() == nullptr)))
+    return;
+  const Layout lower = choose(Occasion::strain, tap_ ? tap_->layout : size_.asked(current_.layout().focus));
   const size_t aim = (target_.stream() != nullptr ? target_ : current_).layout().rung();
   if (aim >= current_.layout().rung()) size_.automatic()->stepped_down(now);
   if (lower.rung() < aim && lower != current_.layout()) aim_at(lower, Need::switching);
@@ -258,7 +266,7 @@ Time Run::step(Time now) {
   if (over_) return kNever;
   wake = std::min(wake, give_up_at);
   if (tap_ && !battle_ && now >= tap_->refuse_at) answer_tap(Code::timeout);
-  return tap_ ? std::min(wake, tap_->refuse_at) : wake;
+  return tap_ ? std::min(wake, refuse_at()) : wake;
 }
 
 // Sends one segment and returns `now`, or returns when to try again. That is kNever to wait for news.
@@ -289,7 +297,7 @@ Time Run::wait_for_target(Index index, const delivery::Stored& old) const {
   // On a path that is too slow, the old one would arrive later still.
   if (!tap_ && held_up_since_ != kNever && target_.layout().rung() < current_.layout().rung())
     return too_old_at(index) - Beat::kMoment;
-  const bool last_chance = tap_ && old.arrived + media().segment() + deadline::kJitter > tap_->refuse_at;
+  const bool last_chance = tap_ && old.arrived + media().segment() + deadline::kJitter > refuse_at();
   const Time patience = std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
                                  old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
   return std::min(patience, too_old_at(index) - Beat::kMoment);

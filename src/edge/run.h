@@ -77,7 +77,7 @@ class Run {
   Time rests_until() const;
   Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
-  Duration first_flights() const;
+  Time refuse_at() const;
   void settle_target(Time now);
   void heed_path(Time now);
   void step_down(Time now);

@@ -4,7 +4,7 @@ namespace duelcast {
 namespace {
 
 // The highest rung whose segments the path would carry with time to spare. The lowest, until that is known.
-size_t rung_that_fits(const Media& media, const Transit& path) {
+size_t rung_that_fits(const Media& media, const PathPace& path) {
   size_t rung = kRungs - 1;
   while (rung > 0 &&
          path.delay_of(media.segment_budget(rung)).value_or(media.segment()) > media.segment() * 4 / 5)
@@ -21,7 +21,7 @@ void SizeChoice::ask(Layout asked) {
 }
 
 Layout SizeChoice::choose(Time now, Occasion occasion, const Battle& battle, Layout asked, size_t rung,
-                          const Transit& path) const {
+                          const PathPace& path) const {
   if (!is_auto(asked)) return asked;
   const size_t fits = rung_that_fits(battle.spec.media, path);
   switch (occasion) {

@@ -2,7 +2,7 @@
 
 #include "edge/auto_size.h"
 #include "edge/layout_choice.h"
-#include "edge/transit.h"
+#include "edge/path_pace.h"
 
 namespace duelcast {
 
@@ -35,7 +35,7 @@ class SizeChoice {
   }
   // `rung` is the one being sent.
   Layout choose(Time now, Occasion occasion, const Battle& battle, Layout asked, size_t rung,
-                const Transit& path) const;
+                const PathPace& path) const;
 
  private:
   std::unique_ptr<AutoSize> auto_size_;

@@ -17,7 +17,7 @@ namespace duelcast {
 inline protocol::Terms terms_for(Time now, const Transit& transit, const Steering& losses, Duration period,
                                  size_t bytes, bool late, bool pooled) {
   const Duration hold_after = period + deadline::kHoldAfter;
-  const std::optional<Duration> delay = transit.delay_of(bytes);
+  const std::optional<Duration> delay = transit.pace().delay_of(bytes);
   const Duration longest = deadline::kLongestSilence + transit.round_trip() + transit.slow_start(bytes);
   const bool calm =
       delay && !late && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;

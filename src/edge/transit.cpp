@@ -34,9 +34,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
     sent_.pop_back();
   }
   sent_.push_back(sent);
-  // A smaller size after a picture that was too slow is meant for that pace.
-  if (picture && reporting_ && last_own_ >= most_usual_ && bytes * 5 / 4 < last_bytes_)
-    us_per_byte_.fill(us_per_byte_.back());
+  if (picture && reporting_) pace_.expect(bytes);
   missing_ += bytes;
   looked_ = now;
 }
@@ -72,62 +70,65 @@ void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
   // long.
   const bool disturbed = lost || (small && losses.lost_at() > sent.at - kTroubleRemembered);
   // Late acknowledgements are in the usual delay too, and a small segment's may be nothing else.
-  const Duration allowed = small && lost ? 0us : usual(sent.bytes) - (disturbed ? kJitter / 3 : 0us);
+  const Duration allowed = small && lost ? 0us : pace_.usual(sent.bytes) - (disturbed ? kJitter / 3 : 0us);
   charge(sent, sent.hop_delay - allowed, pacer);
   // On a long path, acknowledgements tell less exactly whether the player stalled.
-  if (const Duration stall = sent.hop_delay - usual(sent.bytes); lost && stall > kPlayerBuffer + round_trip())
+  if (const Duration stall = sent.hop_delay - pace_.usual(sent.bytes);
+      lost && stall > kPlayerBuffer + round_trip())
     keep_back(sent, stall - kPlayerBuffer / 2 - round_trip() / 2, pacer);
-  if (sent.picture && !hidden()) learn_delay(sent, sent.hop_delay, disturbed, pacer);
+  if (sent.picture && !hidden()) learn(sent, sent.hop_delay, disturbed, pacer);
 }
 
 bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer) {
   if (sent_.empty() || !reporting_) return false;
   // The first report answers Joined, which went with the first segment.
-  if (!offset_ms_ && report.count == 0) answered_in(now - sent_.front().at);
-  const Time said = now - wait_on_way_up(now, report.at_ms + report.waited_ms);
-  const uint8_t behind = sent_.back().count - report.count;
-  const size_t next = std::ranges::count_if(sent_, [&](const Sent& sent) {
-    return static_cast<uint8_t>(sent_.back().count - sent.count) >= behind;
-  });
-
-  if (next > 0 && sent_[next - 1].count == report.count && !std::exchange(sent_[next - 1].reported, true)) {
-    const Sent& sent = sent_[next - 1];
-    answered_in(std::max<Duration>(now - report.waited_ms * 1ms - sent.at, 0us));
-    const Duration delay = said - report.waited_ms * 1ms - sent.at - round_trip_;
-    // The viewer's clock has stood still, as when a phone sleeps.
-    if (delay < -kSlack) *offset_ms_ += (now - said) / 1ms;
-    const bool unseen = sent.acknowledged && delay > std::max(sent.hop_delay, sent.paced) + kSlack;
-    found_hidden_ |= unseen;
-    if (next > open_ || unseen) take_arrival(now, sent, std::max(delay, 0us), pacer);
-  }
+  if (!measured_ && !clock_.known() && report.count == 0) answered_in(now - sent_.front().at);
+  const Duration waited = report.waited_ms * 1ms;
+  const Time said = clock_.place(now, report.at_ms + report.waited_ms);
+  const auto behind = [this](uint8_t count) { return static_cast<uint8_t>(sent_.back().count - count); };
+  const size_t next = std::ranges::count_if(
+      sent_, [&](const Sent& sent) { return behind(sent.count) >= behind(report.count); });
+  const Time slow_before = slow_at_;
+  if (next > 0 && sent_[next - 1].count == report.count)
+    take_arrival(sent_[next - 1], next > open_, said - waited, now - waited, pacer);
   open_ = std::max<uint8_t>(open_, next);
-  if (next == sent_.size() || (said <= overdue_at(sent_[next]) && slow_at_ != now)) return false;
-  found_hidden_ |= sent_[next].acknowledged && said > overdue_at(sent_[next]) + sent_[next].hop_delay;
-  if (!hidden()) return false;
-  // Whatever TCP says, the rest are still on their way.
-  const bool will_report = sent_.back().asked;
-  for (Sent& sent : std::span(sent_).subspan(open_ = next)) sent.asked = true;
-  return !will_report;
+  return next < sent_.size() && reopen(next, said, slow_at_ != slow_before);
 }
 
-// A report that was slow on its way up says nothing against the way down. The least leaks, as clocks drift.
-Duration Transit::wait_on_way_up(Time now, uint32_t clock_ms) {
-  const uint32_t offset_ms = now.time_since_epoch() / 1ms - clock_ms;
-  const int32_t wait_ms = std::max(static_cast<int32_t>(offset_ms - offset_ms_.value_or(offset_ms)) - 1, 0);
-  offset_ms_ = offset_ms - wait_ms;
-  return wait_ms * 1ms;
-}
+void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer) {
+  if (std::exchange(sent.reported, true)) return;
+  answered_in(std::max<Duration>(heard - sent.at, 0us));
+  if (arrived < sent.at + round_trip_ - kSlack) {
+    clock_.forget();
+    arrived = heard;
+  }
+  const Duration delay = std::max<Duration>(arrived - sent.at - round_trip_, 0us);
+  const bool unseen = sent.acknowledged && delay > std::max(sent.hop_delay, sent.paced) + kSlack;
+  found_hidden_ |= unseen;
+  // Its acknowledgement has told as much.
+  if (!open && !unseen) return;
 
-void Transit::take_arrival(Time now, const Sent& sent, Duration delay, Pacer& pacer) {
-  const Duration excess = delay - usual(sent.bytes);
+  const Duration excess = delay - pace_.usual(sent.bytes);
   // What delayed this one may be in the usual delay too.
   charge(sent, excess > kSlack ? std::min(delay, excess + kJitter / 3) : excess, pacer);
-  if (delay > pacer.period() / 4) slow_at_ = now;
+  if (delay > pacer.period() / 4) slow_at_ = heard;
   if (!sent.picture) return;
-  if (measured_ && excess > kSlack) late_at_ = now;
+  if (measured_ && excess > kSlack) late_at_ = heard;
   if (measured_ && sent.asked && excess > kPlayerBuffer) keep_back(sent, excess - kPlayerBuffer / 2, pacer);
-  learn_delay(sent, delay, false, pacer);
+  learn(sent, delay, false, pacer);
   measured_ = true;
+}
+
+// A viewer lacks the segments from `first` on. If they are overdue or follow a `slow` one, they are awaited
+// whatever TCP says. Returns as `take` does.
+bool Transit::reopen(size_t first, Time said, bool slow) {
+  const Sent& missing = sent_[first];
+  found_hidden_ |= missing.acknowledged && said > overdue_at(missing) + missing.hop_delay;
+  if (!hidden() || (said <= overdue_at(missing) && !slow)) return false;
+  const bool will_report = sent_.back().asked;
+  open_ = first;
+  for (Sent& sent : std::span(sent_).subspan(first)) sent.asked = true;
+  return !will_report;
 }
 
 // What follows a late segment piles up behind it. Beyond TCP's sight, more than a second's worth does so only
@@ -146,51 +147,18 @@ void Transit::keep_back(const Sent& sent, Duration stall, Pacer& pacer) const {
     pacer.space_from(sent.at + stall, static_cast<uint8_t>(sent_.back().count - sent.count));
 }
 
-// A link that is barely fast enough cannot make up for lost time. Pictures that tried would wait on the way,
-// where they delay a switch, and come all at once if the link widens.
-void Transit::learn_service(const Sent& sent, Duration delay, Pacer& pacer) {
-  const Time arrival = sent.at + delay;
-  const Duration own = std::clamp<Duration>(
-      arrival - std::max(sent.at, std::exchange(last_arrival_, arrival)), 0us, pacer.period());
-  const Duration before = std::exchange(last_own_, own);
-  // The one before may have been of a higher rung.
-  service_ = last_bytes_ > sent.bytes * 5 / 4 ? 0us : std::min(own, before);
-  too_slow_ = service_ > pacer.period() * 95 / 100;
-  if (too_slow_)
-    pacer.wait_until(arrival + Duration(service_) * (written_ - sent.end) / sent.bytes - kSlack / 2);
-}
-
-// A delay never becomes usual through losses. Half of the first is enough to begin with.
-void Transit::learn_delay(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer) {
+void Transit::learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer) {
   const Duration before = steady_way(sent.bytes);
-  learn_service(sent, delay, pacer);
-  // A picture that took about as long as the edge gave it shows no limit of the path's.
-  last_delay_ = std::min<Duration>(
-      delay < sent.paced * 5 / 4 ? std::max<Duration>(delay - sent.paced, 0us) : delay, Span::max());
-  const bool first = std::exchange(last_bytes_, sent.bytes) == 0;
-  if (disturbed && delay > usual(sent.bytes)) return;
-  const auto pace = [&](Duration span) {
-    return static_cast<float>(span.count()) / static_cast<float>(sent.bytes);
-  };
-  if (first) us_per_byte_.fill(pace(std::min(delay, kLongestSegment / 2) / 2));
-  std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), 1);
-  us_per_byte_.back() = pace(delay);
-  most_usual_ = std::max(pacer.period(), kLongestSegment / 2) - kSlack;
+  pace_.learn({sent.at, delay, sent.paced, sent.bytes, disturbed}, pacer.period());
+  // A link that barely fits cannot make up for lost time. Pictures that tried would wait on the way, where
+  // they delay a switch.
+  pacer.wait_until(pace_.free_at(written_ - sent.end) - kSlack / 2);
   // A link that widens brings pictures closer together, by more than the cap allows for jitter.
   if (before > kJitter) pacer.charge_time(before - std::clamp(steady_way(sent.bytes), kJitter, before));
 }
 
-// It is at most what a link that fits can add, or a link that is too slow would make its own queue usual.
-Duration Transit::usual(size_t bytes) const {
-  const auto us = static_cast<int64_t>(std::ranges::min(us_per_byte_) * static_cast<float>(bytes));
-  return std::min<Duration>(Duration(us), most_usual_);
-}
-
 // Where TCP has seen a loss, the short windows count packets. Those of a narrow link are far enough apart.
-Duration Transit::steady_way(size_t bytes) const {
-  if (lossy_ && !hidden()) return 0us;
-  return std::max<Duration>(usual(bytes), last_bytes_ < bytes * 5 / 4 ? service_ : Span());
-}
+Duration Transit::steady_way(size_t bytes) const { return lossy_ && !hidden() ? 0us : pace_.steady(bytes); }
 
 // If a narrow link widens, the next picture would come too soon after the last. On the narrow one, its end
 // waits longer than this anyway.
@@ -200,14 +168,9 @@ Duration Transit::least_way(size_t bytes) const {
 }
 
 Duration Transit::slow_start(size_t bytes) const {
-  return last_bytes_ > 0
+  return pace_.last_bytes() > 0
              ? 0us
              : round_trip() * static_cast<int>(std::bit_width(bytes / Steering::kFirstFlightBytes));
-}
-
-std::optional<Duration> Transit::delay_of(size_t bytes) const {
-  if (last_bytes_ == 0) return std::nullopt;
-  return (Duration(last_delay_) + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;
 }
 
 uint8_t Transit::report_every(Time now, Duration period, Time lost_at) const {
@@ -216,9 +179,8 @@ uint8_t Transit::report_every(Time now, Duration period, Time lost_at) const {
   const bool far = hidden() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
   // A large picture needs chasers, and so reports, for as long as the path may lose another packet.
   const bool rough =
-      last_bytes_ > Steering::kFirstFlightBytes && now < std::max(late_at_, lost_at) + kRoughFor;
-  const bool narrow =
-      std::max<Duration>(usual(), service_) > period / 4 || now < slow_at_ + kTroubleRemembered;
+      pace_.last_bytes() > Steering::kFirstFlightBytes && now < std::max(late_at_, lost_at) + kRoughFor;
+  const bool narrow = pace_.steady(pace_.last_bytes()) > period / 4 || now < slow_at_ + kTroubleRemembered;
   return !measured_ || far || rough || narrow ? 1 : kRarely;
 }
 
@@ -231,7 +193,7 @@ bool Transit::overlapping() const {
 }
 
 Time Transit::overdue_at(const Sent& sent) const {
-  return sent.at + (sent.asked ? round_trip_ : hop_round_trip_) + usual(sent.bytes) + kSlack;
+  return sent.at + (sent.asked ? round_trip_ : hop_round_trip_) + pace_.usual(sent.bytes) + kSlack;
 }
 
 Time Transit::report_due() const {

@@ -5,12 +5,13 @@
 
 #include "contracts/protocol/messages.h"
 #include "edge/pacer.h"
+#include "edge/path_pace.h"
 #include "edge/steering.h"
+#include "edge/viewer_clock.h"
 
 namespace duelcast {
 
-// Follows a viewer's segments until they have arrived. It charges late ones to the pacer, and learns what the
-// path carries.
+// Follows a viewer's segments until they have arrived. It charges late ones to the pacer.
 //
 // Only the viewer knows what it has got, as a proxy or a receive buffer acknowledges bytes long before. But a
 // report costs a third as much as a thin segment, so a fast path is asked for few. Between those, and for a
@@ -45,17 +46,13 @@ class Transit {
   // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
   bool has_room(size_t bytes, const Pacer& pacer) const;
 
-  // What a narrow link or a standing queue adds to the way of every picture like the last.
-  Duration usual() const { return usual(last_bytes_); }
+  const PathPace& pace() const { return pace_; }
+  // Of a picture like the last.
+  Duration usual() const { return pace_.usual(pace_.last_bytes()); }
   // For how long the end of a picture must be kept back.
   Duration least_way(size_t bytes) const;
   // The further round trips that TCP's slow start adds to so many bytes, until a picture has arrived.
   Duration slow_start(size_t bytes) const;
-  // How long so many bytes would take at the pace of the last picture, aside from the round trip and from
-  // what the edge itself held back. Empty before the first.
-  std::optional<Duration> delay_of(size_t bytes) const;
-  // The last two pictures each took nearly as long as they play, and had no more bytes than this.
-  bool too_slow(size_t bytes) const { return too_slow_ && last_bytes_ < bytes * 5 / 4; }
   Duration round_trip() const { return reporting_ ? round_trip_ : hop_round_trip_; }
   // When a report last told of a picture that was far later than usual.
   Time late_at() const { return late_at_; }
@@ -79,23 +76,19 @@ class Transit {
   };
 
   bool following() const { return open_ < sent_.size(); }
-  Duration usual(size_t bytes) const;
-  // The same, or more on a link that barely fits.
   Duration steady_way(size_t bytes) const;
   Time overdue_at(const Sent& sent) const;
-  // How long a report took on its way up, beyond the least.
-  Duration wait_on_way_up(Time now, uint32_t clock_ms);
-  void take_arrival(Time now, const Sent& sent, Duration delay, Pacer& pacer);
   void settle(const Sent& sent, const Steering& losses, Pacer& pacer);
+  // `arrived` is by the viewer's clock, and `heard` by the way that its report took.
+  void take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer);
+  bool reopen(size_t first, Time said, bool slow);
   void charge(const Sent& sent, Duration excess, Pacer& pacer) const;
   void keep_back(const Sent& sent, Duration stall, Pacer& pacer) const;
-  void learn_delay(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer);
-  void learn_service(const Sent& sent, Duration delay, Pacer& pacer);
+  void learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer);
 
   // The last few, of which those from `open_` on have not arrived.
   boost::container::static_vector<Sent, 6> sent_;
   uint8_t open_ = 0;
-  bool too_slow_ = false;
   bool reporting_ = false;
   bool measured_ = false;
   bool lossy_ = false;
@@ -105,18 +98,8 @@ class Transit {
   uint32_t written_ = 0;
   // Of those in flight, the bytes whose packets had not arrived at the last look.
   uint32_t missing_ = 0;
-  // The least that the edge's clock has been ahead of a report's.
-  std::optional<uint32_t> offset_ms_;
-  uint32_t last_bytes_ = 0;
-  // Of the last pictures. One hiccup after another must not pass for the path's pace.
-  std::array<float, 4> us_per_byte_{};
-  // Of the last picture, without what the edge itself held back.
-  Span last_delay_{};
-  Span most_usual_{};
-  // What the last picture took by itself, and not behind the one before, and the lesser of the last two.
-  Span last_own_{};
-  Span service_{};
-  Time last_arrival_;
+  PathPace pace_;
+  ViewerClock clock_;
   Time looked_;
   Duration waited_{};
   Duration hop_round_trip_{};

@@ -94,8 +94,8 @@ class Path : private Socket {
          acknowledgements_.pop_front())
       flight_.unsent -= acknowledgements_.front().second;
     for (; !down_.empty() && down_.front().arrives <= now_; down_.pop_front()) receive(down_.front());
-    if (const Time now = now_ + viewer_clock; reporter_.wait_due(heard_) <= now)
-      report(reporter_.on_wait(now, heard_));
+    if (const Time now = now_ + viewer_clock; reporter_.next_wake(heard_) <= now)
+      report(reporter_.on_wake(now, heard_));
     for (; !up_.empty() && up_.front().first <= now_; up_.pop_front()) outlet.take(now_, up_.front().second);
     outlet.flush(now_);
     outlet.follow_up(now_);
@@ -260,10 +260,10 @@ TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
   path.resends_of_each = 60;
   path.delay_of = [](size_t) { return 350ms; };
   path.play(10s);
-  EXPECT_LT(path.outlet.transit().delay_of(bytes), 50ms);
+  EXPECT_LT(path.outlet.transit().pace().delay_of(bytes), 50ms);
   path.delay_of = [](size_t) { return 450ms; };
   path.play(10s);
-  EXPECT_GT(path.outlet.transit().delay_of(bytes), 440ms);
+  EXPECT_GT(path.outlet.transit().pace().delay_of(bytes), 440ms);
 }
 
 TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
@@ -316,7 +316,7 @@ TEST(Reports, AFastPathThatStopsBehindAProxyIsSentNoMore) {
 TEST(Reports, NeitherASlowWayUpNorTheViewersClockPassesForASlowWayDown) {
   Path path(80ms);
   path.delay_of = [](size_t) { return 200ms; };
-  const auto delay_ms = [&] { return *path.outlet.transit().delay_of(path.bytes()) / 1ms; };
+  const auto delay_ms = [&] { return *path.outlet.transit().pace().delay_of(path.bytes()) / 1ms; };
   path.play(5s);
   path.way_up = 150ms;
   path.play(2s);

@@ -39,16 +39,24 @@ class Reporter {
     return terms.report_every == 1 && std::exchange(answers_hold_, false) ? report(now, terms) : Report();
   }
 
-  // When to call `on_wait`, while a run is served.
-  Time wait_due(const protocol::Terms& terms) const {
-    return terms.report_waits && !wait_told_ ? overdue_at() : kNever;
+  // On a troubled path, TCP resends a lost tap far sooner if another packet follows it. That waits for a
+  // burst of losses to end. An edge that pools votes is short of packets.
+  void on_tap(Time now, const protocol::Terms& terms) {
+    if (terms.report_every == 1 && terms.vote_gap_ms == 0) repeat_at_ = now + kAfterTap;
   }
-  Report on_wait(Time now, const protocol::Terms& terms) {
-    wait_told_ = true;
+
+  // When to call `on_wake`, while a run is served.
+  Time next_wake(const protocol::Terms& terms) const {
+    return std::min(repeat_at_, terms.report_waits && !wait_told_ ? overdue_at() : kNever);
+  }
+  Report on_wake(Time now, const protocol::Terms& terms) {
+    wait_told_ = now >= overdue_at();
     return report(now, terms);
   }
 
  private:
+  static constexpr Duration kAfterTap = 50ms;
+
   Time overdue_at() const { return due_ == kNever ? kNever : due_ + deadline::kReportAfter; }
 
   void expect_after(Time last) {
@@ -57,6 +65,7 @@ class Reporter {
   }
 
   Report report(Time now, const protocol::Terms& terms) {
+    repeat_at_ = kNever;
     if (terms.report_every == 0) return {};
     return protocol::Report{count_, static_cast<uint32_t>(arrived_.time_since_epoch() / 1ms),
                             static_cast<uint16_t>(std::min<int64_t>((now - arrived_) / 1ms, UINT16_MAX))};
@@ -65,6 +74,7 @@ class Reporter {
   Time arrived_;
   // Of the next segment.
   Time due_ = kNever;
+  Time repeat_at_ = kNever;
   Duration period_{};
   uint8_t count_ = 0;
   bool joined_ = false;

@@ -51,9 +51,7 @@ bool Viewer::switch_to(Time now, Layout layout, Intent intent) {
   const Tap tap{next_tap_++, layout, now, intent};
   taps_.push_back({tap, tap.number});
   send_tap(tap.number, layout, 0s);
-  // Such terms mean a lossy path, where TCP resends a lost tap far sooner if another packet follows it.
-  if (terms().silence_ms * 1ms > deadline::kLongestSilence && terms().vote_gap_ms == 0)
-    send(protocol::CastVotes{});
+  reporter_.on_tap(now, terms());
   tell(&ViewerListener::on_tap, now, tap);
   return true;
 }
@@ -320,7 +318,7 @@ void Viewer::report(const Reporter::Report& report) {
 }
 
 Time Viewer::report_due() const {
-  return connected() && run_ == RunState::served ? excused(reporter_.wait_due(terms())) : kNever;
+  return connected() && run_ == RunState::served ? excused(reporter_.next_wake(terms())) : kNever;
 }
 
 Time Viewer::next_deadline() const {
@@ -328,7 +326,7 @@ Time Viewer::next_deadline() const {
 }
 
 void Viewer::run_deadlines(Time now) {
-  if (report_due() <= now) report(reporter_.on_wait(now, terms()));
+  if (report_due() <= now) report(reporter_.on_wake(now, terms()));
   while (tap_due() <= now) give_up_tap(now);
   for (VoteWay* way : {&first_way_, &second_way_}) {
     if (unheard_at(*way) <= now) mark_failing(now, *way);

@@ -142,11 +142,6 @@ export class Connection {
     return this.#state === "racing" && this.#owner.owed();
   }
 
-  /** The terms are those of a path that loses packets, and not of an edge that is short of them. */
-  get lossy() {
-    return this.terms.silenceMs > FIRST_TERMS.silenceMs && this.terms.voteGapMs === 0;
-  }
-
   get #wantsSecond() {
     return this.#owner.wantsSecond?.() ?? false;
   }

@@ -90,8 +90,6 @@ export const encodeLeave = () => Uint8Array.of(19);
  */
 const voteFields = (tag, vote) => [...u16(tag), ...id(vote.battle), ...id(vote.id), vote.host];
 
-export const NO_VOTES = Uint8Array.of(25, 0);
-
 /**
  * As few messages as hold them, since each takes a packet.
  * @param {[number, {battle: string, id: string, host: number}][]} votes With their tags.

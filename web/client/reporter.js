@@ -3,6 +3,7 @@ import { encodeReport } from "./messages.js";
 
 // A live edge has sent a segment or a Hold before the segment is this late.
 const REPORT_AFTER_MS = 150;
+const AFTER_TAP_MS = 50;
 
 export class Reporter {
   #count = 0;
@@ -14,9 +15,11 @@ export class Reporter {
   #answersHold = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #wait;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #repeat;
   #connection;
 
-  /** @param {{terms: {silenceMs: number, reportEvery?: number, reportWaits?: boolean}, send: (message: Uint8Array<ArrayBuffer>) => void}} connection */
+  /** @param {{terms: {voteGapMs: number, reportEvery?: number, reportWaits?: boolean}, send: (message: Uint8Array<ArrayBuffer>) => void}} connection */
   constructor(connection) {
     this.#connection = connection;
   }
@@ -50,9 +53,21 @@ export class Reporter {
     }
   }
 
+  /**
+   * On a troubled path, TCP resends a lost tap far sooner if another packet follows it. That waits for a burst of
+   * losses to end. An edge that pools votes is short of packets.
+   */
+  tapped() {
+    const { reportEvery, voteGapMs } = this.#connection.terms;
+    if (reportEvery !== 1 || voteGapMs > 0 || this.#dueAt === Infinity) return;
+    clearTimeout(this.#repeat);
+    this.#repeat = setTimeout(() => this.#report(), AFTER_TAP_MS);
+  }
+
   /** No segment is expected for now. */
   rest() {
     this.#dueAt = Infinity;
+    clearTimeout(this.#repeat);
     clearTimeout(this.#wait);
   }
 
@@ -65,6 +80,7 @@ export class Reporter {
   }
 
   #report() {
+    clearTimeout(this.#repeat);
     if (!this.#connection.terms.reportEvery) return;
     this.#connection.send(encodeReport(this.#count, this.#arrivedAt, performance.now() - this.#arrivedAt));
   }

@@ -3,7 +3,7 @@ import { Connection } from "./connection.js";
 import { Countdown } from "./countdown.js";
 import { Edges } from "./edges.js";
 import { OWN_ROOM } from "./layouts.js";
-import { encodeJoin, encodeLeave, encodeSwitch, encodeToken, encodeVotes, isTransient, NO_VOTES } from "./messages.js";
+import { encodeJoin, encodeLeave, encodeSwitch, encodeToken, encodeVotes, isTransient } from "./messages.js";
 import { Reporter } from "./reporter.js";
 import { checkId, checkWhole, toHex } from "./wire.js";
 
@@ -179,8 +179,7 @@ export class Viewer {
       const tap = { number: 0, layout, at: performance.now(), resolve };
       this.#taps.push(tap);
       this.#sendTap(tap, 0);
-      // TCP resends a lost tap far sooner if another packet follows it.
-      if (this.#connection.lossy) this.#connection.send(NO_VOTES);
+      this.#reporter?.tapped();
       this.#runDeadlines();
     });
   }

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/time.h"
+
+namespace duelcast {
+
+// How fast a viewer's path carries pictures, as learnt from their delays. No delay includes the round trip.
+class PathPace {
+ public:
+  struct Arrival {
+    Time sent;
+    Duration delay{};
+    // The least time that the edge itself gave its sending.
+    Duration paced{};
+    uint32_t bytes = 0;
+    // It may have been delayed by a loss, or by a late acknowledgement.
+    bool disturbed = false;
+  };
+
+  void learn(const Arrival& picture, Duration period);
+  // Call it with each picture that is sent.
+  void expect(size_t bytes);
+
+  // Of the last picture, or 0.
+  size_t last_bytes() const { return last_bytes_; }
+  // What a narrow link or a standing queue adds to the way of every such picture.
+  Duration usual(size_t bytes) const;
+  // The same, or more on a link that barely fits.
+  Duration steady(size_t bytes) const;
+  // How long so many bytes would take at the pace of the last picture, aside from what the edge itself held
+  // back. Empty before the first.
+  std::optional<Duration> delay_of(size_t bytes) const;
+  // The last two pictures were no larger, and each took nearly as long as it plays.
+  bool too_slow(size_t bytes) const { return too_slow_ && !smaller(bytes, last_bytes_); }
+  // When a link that is too slow will have carried so many bytes beyond the last picture.
+  Time free_at(size_t bytes) const;
+
+ private:
+  using Span = std::chrono::duration<int32_t, std::micro>;
+
+  // By a rung or more.
+  static bool smaller(size_t bytes, size_t than) { return bytes * 5 / 4 < than; }
+  void learn_service(const Arrival& picture, Duration period);
+
+  // Of the last pictures. One hiccup after another must not pass for the path's pace.
+  std::array<float, 4> us_per_byte_{};
+  Time last_arrival_;
+  uint32_t last_bytes_ = 0;
+  Span last_delay_{};
+  Span most_usual_{};
+  // What the last picture took by itself, and not behind the one before, and the lesser of the last two.
+  Span last_own_{};
+  Span service_{};
+  bool too_slow_ = false;
+};
+
+}  // namespace duelcast
