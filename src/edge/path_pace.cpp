@@ -6,6 +6,11 @@
 #include "contracts/model/deadlines.h"
 
 namespace duelcast {
+namespace {
+
+Duration with_time_to_spare(Duration period) { return period * 4 / 5; }
+
+}  // namespace
 
 void PathPace::learn(const Arrival& picture, Duration period) {
   const auto& [sent, delay, paced, bytes, disturbed] = picture;
@@ -37,6 +42,15 @@ void PathPace::learn_service(const Arrival& picture, Duration period) {
 // A smaller size after a picture that was too slow is meant for that pace.
 void PathPace::expect(size_t bytes) {
   if (last_own_ >= most_usual_ && smaller(bytes, last_bytes_)) us_per_byte_.fill(us_per_byte_.back());
+}
+
+void PathPace::limit_window(std::optional<size_t> bytes, Duration round_trip, Duration period) {
+  const Duration trip = std::max<Duration>(round_trip, 1ms);
+  most_bytes_ = bytes ? std::min<uint64_t>((trip + with_time_to_spare(period)) * *bytes / trip, UINT32_MAX) : UINT32_MAX;
+}
+
+bool PathPace::fits(size_t bytes, Duration period) const {
+  return bytes <= most_bytes_ && delay_of(bytes).value_or(period) <= with_time_to_spare(period);
 }
 
 Duration PathPace::usual(size_t bytes) const {

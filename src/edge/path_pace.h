@@ -23,6 +23,8 @@ class PathPace {
   void learn(const Arrival& picture, Duration period);
   // Call it with each picture that is sent.
   void expect(size_t bytes);
+  // TCP may soon send no more than this in a round trip.
+  void limit_window(std::optional<size_t> bytes, Duration round_trip, Duration period);
 
   // Of the last picture, or 0.
   size_t last_bytes() const { return last_bytes_; }
@@ -33,8 +35,10 @@ class PathPace {
   // How long so many bytes would take at the pace of the last picture, aside from what the edge itself held
   // back. Empty before the first.
   std::optional<Duration> delay_of(size_t bytes) const;
-  // The last two pictures were no larger, and each took nearly as long as it plays.
-  bool too_slow(size_t bytes) const { return too_slow_ && !smaller(bytes, last_bytes_); }
+  // Whether such a picture would arrive with time to spare. None does until that is known.
+  bool fits(size_t bytes, Duration period) const;
+  // The last two pictures were no larger and each took nearly as long as it plays, or TCP's window is too small.
+  bool too_slow(size_t bytes) const { return (too_slow_ && !smaller(bytes, last_bytes_)) || smaller(most_bytes_, bytes); }
   // When a link that is too slow will have carried so many bytes beyond the last picture.
   Time free_at(size_t bytes) const;
 
@@ -49,6 +53,7 @@ class PathPace {
   std::array<float, 4> us_per_byte_{};
   Time last_arrival_;
   uint32_t last_bytes_ = 0;
+  uint32_t most_bytes_ = UINT32_MAX;
   Span last_delay_{};
   Span most_usual_{};
   // What the last picture took by itself, and not behind the one before, and the lesser of the last two.

@@ -6,9 +6,7 @@ namespace {
 // The highest rung whose segments the path would carry with time to spare. The lowest, until that is known.
 size_t rung_that_fits(const Media& media, const PathPace& path) {
   size_t rung = kRungs - 1;
-  while (rung > 0 &&
-         path.delay_of(media.segment_budget(rung)).value_or(media.segment()) > media.segment() * 4 / 5)
-    --rung;
+  while (rung > 0 && !path.fits(media.segment_budget(rung), media.segment())) --rung;
   return rung;
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kFewestHeavyLosses = 3;
 constexpr double kHeavyLossShare = 0.05;
 constexpr int kPicturesToWearOff = 100;
+constexpr uint32_t kWindowsRemembered = 4;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ void Steering::look(Time now, const Flight& flight) {
   if (flight.resends > now_.resends) lost_at_ = now;
   now_ = {flight.resends, flight.packets};
   recovering_ = flight.recovering;
+  window_ = flight.window;
 }
 
 void Steering::sent_segment(Time now) {
@@ -36,10 +38,17 @@ std::optional<double> Steering::fresh_loss_share() const {
 }
 
 Duration Steering::prepare(Socket& socket, const Picture& picture) {
-  const bool restart = needs_restart(picture);
+  const bool restart = mean_window_ == 0 && needs_restart(picture);
   limit_speed(socket, picture, restart);
-  if (restart) socket.probe_speed();
+  if (restart && !socket.probe_speed()) mean_window_ = window_;
+  if (mean_window_ > 0) mean_window_ += window_ / kWindowsRemembered - mean_window_ / kWindowsRemembered;
   return least_sending_;
+}
+
+// Any loss may halve the window.
+std::optional<size_t> Steering::safe_window(Time now) const {
+  const bool lossy = mean_window_ > 0 && lost_at_ != Time() && now < lost_at_ + 3 * kTroubleRemembered;
+  return lossy ? std::optional<size_t>(mean_window_ / 2) : std::nullopt;
 }
 
 // A BBR that has settled takes seconds to raise its speed. It can take one resent packet for the path's

@@ -31,6 +31,8 @@ class Steering {
 
   // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
   bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
+  // Without BBR, the bytes that a round trip can be trusted with on a path that loses packets, or else nothing.
+  std::optional<size_t> safe_window(Time now) const;
   // When a packet was last found lost.
   Time lost_at() const { return lost_at_; }
   // Of the packets since the last segment was sent. Empty if the path had lately lost others, as a bad link
@@ -54,6 +56,9 @@ class Steering {
   Duration spread_{};
   Duration least_sending_{};
   Time lost_at_;
+  uint32_t window_ = 0;
+  // Over the last few pictures, once TCP has proved to go by losses.
+  uint32_t mean_window_ = 0;
   bool recovering_ = false;
   bool was_clean_ = true;
 };

@@ -45,6 +45,7 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   looked_ = now;
   lossy_ = losses.lost_at() != Time();
   hop_round_trip_ = flight.least_round_trip;
+  pace_.limit_window(losses.safe_window(now), hop_round_trip_, pacer.period());
   for (Sent& sent : std::span(sent_).subspan(open_)) {
     if (sent.acknowledged) continue;
     sent.acknowledged = flight.unsent <= written_ - sent.end;

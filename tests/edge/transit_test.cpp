@@ -43,6 +43,8 @@ class Path : private Socket {
   Duration way_up{};
   Duration viewer_clock = 1000h;
   uint32_t resends_of_each = 0;
+  // Of a TCP that goes by losses.
+  std::optional<size_t> window;
   Outlet outlet{*this, Time(1h) - 1s, 30};
   uint64_t speed_limit = UINT64_MAX;
   size_t most_in_flight = 0;
@@ -82,10 +84,12 @@ class Path : private Socket {
   size_t unsent() override { return flight_.unsent; }
   Flight flight() override {
     Flight flight = flight_;
+    flight.window = window.value_or(0);
     if (unfinished_ && kind_ != Kind::behind_a_proxy) flight.unsent += bytes();
     return flight;
   }
   void limit_speed(uint64_t most) override { speed_limit = most; }
+  bool probe_speed() override { return !window; }
   void close() override {}
 
   void step() {
@@ -223,7 +227,7 @@ struct Told : Socket {
   void send(std::string_view /*frames*/, const SharedFrame* /*shared*/) override {}
   size_t unsent() override { return 0; }
   void limit_speed(uint64_t most) override { speed_limit = most; }
-  void probe_speed() override { ++restarts; }
+  bool probe_speed() override { return ++restarts > 0; }
   void close() override {}
 
   uint64_t speed_limit = UINT64_MAX;
@@ -264,6 +268,22 @@ TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
   path.delay_of = [](size_t) { return 450ms; };
   path.play(10s);
   EXPECT_GT(path.outlet.transit().pace().delay_of(bytes), 440ms);
+}
+
+TEST(Transit, WithoutBbrALossyPathTakesOnlyWhatHalfItsWindowCarries) {
+  Path path(80ms);
+  const PathPace& pace = path.outlet.transit().pace();
+  const Media media;
+  path.window = 12 * 1448;
+  path.play(5s);
+  EXPECT_TRUE(pace.fits(media.segment_budget(3), kPeriod));
+  path.resends_of_each = 1;
+  path.play(2s);
+  EXPECT_TRUE(pace.too_slow(media.segment_budget(2)));
+  EXPECT_TRUE(pace.fits(media.segment_budget(1), kPeriod));
+  path.resends_of_each = 0;
+  path.play(16s);
+  EXPECT_TRUE(pace.fits(media.segment_budget(3), kPeriod));
 }
 
 TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {

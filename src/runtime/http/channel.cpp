@@ -94,12 +94,14 @@ void Channel::limit_speed(uint64_t bytes_per_s) const {
 }
 
 // BBR starts afresh when it is chosen anew.
-void Channel::probe_speed() const {
+bool Channel::probe_speed() const {
   std::array<char, 16> name{};
   socklen_t size = name.size();
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (!std::string_view(name.data(), size).starts_with("bbr")) return false;
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), size);
+  return true;
 }
 
 uint8_t Channel::address_hash() const {
@@ -127,7 +129,7 @@ Flight Channel::flight() const {
           Duration(info.tcpi_min_rtt),
           unsent - std::min(unsent, missing),
           info.tcpi_data_segs_out,
-          info.tcpi_ca_state != TCP_CA_Open};
+          info.tcpi_ca_state != TCP_CA_Open, size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss};
 }
 
 ssize_t Channel::send(std::string_view bytes) const {

@@ -44,7 +44,7 @@ class Channel {
   size_t unacknowledged() const;
   Flight flight() const;
   void limit_speed(uint64_t bytes_per_s) const;
-  void probe_speed() const;
+  bool probe_speed() const;
   uint8_t address_hash() const;
 
  private:

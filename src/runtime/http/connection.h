@@ -54,7 +54,7 @@ class Connection : public Pollable {
   size_t unacknowledged() const { return (backlog_ ? backlog_->bytes : 0) + channel_.unacknowledged(); }
   Flight flight() const;
   void limit_speed(uint64_t most) const { channel_.limit_speed(most); }
-  void probe_speed() const { channel_.probe_speed(); }
+  bool probe_speed() const { return channel_.probe_speed(); }
   uint8_t address_hash() const { return channel_.address_hash(); }
 
   Poller& poller_;

@@ -31,6 +31,8 @@ struct Flight {
   uint32_t packets = 0;
   // TCP is in the middle of resending.
   bool recovering = false;
+  // The bytes that TCP sends in a round trip at most.
+  size_t window = 0;
 };
 
 // A client's WebSocket. No call below calls back into the session, or destroys it, before it returns.
@@ -46,8 +48,8 @@ class Socket {
   virtual Flight flight() { return {unsent()}; }
   // Has TCP send no faster than this.
   virtual void limit_speed(uint64_t /*bytes_per_s*/) {}
-  // Has TCP find the path's speed afresh.
-  virtual void probe_speed() {}
+  // Has BBR find the path's speed afresh. False if TCP goes by losses instead.
+  virtual bool probe_speed() { return true; }
   // Equal for clients behind one address.
   virtual uint8_t address_hash() const { return 0; }
   // Closes after what was sent. No more messages come, and the session is destroyed later.
