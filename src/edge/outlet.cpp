@@ -46,8 +46,11 @@ void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
 // Of a viewer's two connections, the one with the picture pays for both. The other merges its answers to a
 // backlog that is sent each second, so paying for every sending would hold this one's back for minutes.
 void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
-  if (pacer_.started() && pacer_.message_time(0) < now + kMostOwed)
-    pacer_.sent_message(now, kAnswersFrameBytes + votes * kAnswerBytes);
+  if (!pacer_.started()) return;
+  const size_t bytes = kAnswersFrameBytes + votes * kAnswerBytes;
+  // The other may answer nothing, so it must not keep this one from answering.
+  if (!answers_.empty()) return pacer_.sent_beside(now, bytes);
+  if (pacer_.message_time(0) < now + kMostOwed) pacer_.sent_message(now, bytes);
 }
 
 bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }

@@ -142,6 +142,15 @@ void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
   slowed_ = now < slowed_until_;
 }
 
+void Pacer::sent_beside(Time now, size_t bytes) {
+  const Time from = std::max(beside_paid_until_, now);
+  // The votes come again by then.
+  beside_paid_until_ =
+      std::min(from + cost(bytes, message_rate() * least_bits_per_s_), now + deadline::kVoteRetry);
+  paid_until_ = std::max(paid_until_, now) +
+                from_seconds(to_seconds(beside_paid_until_ - from) * message_rate() / rate());
+}
+
 void Pacer::postpone(Duration late) {
   for (Time* time : {&paid_until_, &messages_paid_until_, &last_picture_}) *time += late;
 }

@@ -52,6 +52,8 @@ class Pacer {
   size_t message_burst() const;
   void sent_segment(Time now, size_t bytes, bool picture);
   void sent_message(Time now, size_t bytes);
+  // Another connection may send these, at the rate of small messages. They delay only segments.
+  void sent_beside(Time now, size_t bytes);
   // What was sent last went this much later than was said.
   void postpone(Duration late);
 
@@ -88,6 +90,7 @@ class Pacer {
   Time slowed_until_;
   Time paid_until_;
   Time messages_paid_until_;
+  Time beside_paid_until_;
   Time last_picture_;
   Time opened_;
 };

@@ -46,7 +46,8 @@ void PathPace::expect(size_t bytes) {
 
 void PathPace::limit_window(std::optional<size_t> bytes, Duration round_trip, Duration period) {
   const Duration trip = std::max<Duration>(round_trip, 1ms);
-  most_bytes_ = bytes ? std::min<uint64_t>((trip + with_time_to_spare(period)) * *bytes / trip, UINT32_MAX) : UINT32_MAX;
+  most_bytes_ = bytes ? std::min<uint64_t>((trip + with_time_to_spare(period)) * *bytes / trip, UINT32_MAX)
+                      : UINT32_MAX;
 }
 
 bool PathPace::fits(size_t bytes, Duration period) const {

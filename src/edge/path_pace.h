@@ -37,8 +37,11 @@ class PathPace {
   std::optional<Duration> delay_of(size_t bytes) const;
   // Whether such a picture would arrive with time to spare. None does until that is known.
   bool fits(size_t bytes, Duration period) const;
-  // The last two pictures were no larger and each took nearly as long as it plays, or TCP's window is too small.
-  bool too_slow(size_t bytes) const { return (too_slow_ && !smaller(bytes, last_bytes_)) || smaller(most_bytes_, bytes); }
+  // The last two pictures were no larger and each took nearly as long as it plays, or TCP's window is too
+  // small.
+  bool too_slow(size_t bytes) const {
+    return (too_slow_ && !smaller(bytes, last_bytes_)) || smaller(most_bytes_, bytes);
+  }
   // When a link that is too slow will have carried so many bytes beyond the last picture.
   Time free_at(size_t bytes) const;
 

@@ -31,7 +31,8 @@ class Steering {
 
   // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
   bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
-  // Without BBR, the bytes that a round trip can be trusted with on a path that loses packets, or else nothing.
+  // Without BBR, the bytes that a round trip can be trusted with on a path that loses packets, or else
+  // nothing.
   std::optional<size_t> safe_window(Time now) const;
   // When a packet was last found lost.
   Time lost_at() const { return lost_at_; }

@@ -39,6 +39,8 @@ class Watcher : private Socket {
     for (; votes > 0; --votes) outlet_->queue_answer(next_tag_++, {verdict});
   }
 
+  void vote_elsewhere(size_t votes) { outlet_->expect_answers_elsewhere(now_, votes); }
+
   void run_for(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) step();
   }
@@ -49,6 +51,7 @@ class Watcher : private Socket {
     return await([this] { return outlet_->idle(); });
   }
 
+  bool answered() const { return outlet_->idle(); }
   bool flooded() const { return outlet_->flooded(); }
   // The first window over the cap. The path brings its start 190 ms late, and its end on time.
   std::optional<std::string> excess() const {
@@ -188,6 +191,19 @@ TEST_P(OutletAtDuration, AStopJustBeforeAWriteLeavesThePathAllItsJitter) {
     viewer.stop = stop;
   }
   viewer.run_for(12s);
+  EXPECT_EQ(viewer.excess(), std::nullopt);
+}
+
+TEST_P(OutletAtDuration, TheRoomForAnotherEdgesAnswersDoesNotStarveItsOwn) {
+  viewer.join();
+  viewer.await_segment();
+  // The viewer sends its open votes through both edges each second.
+  for (int second = 0; second < 15; ++second) {
+    viewer.vote_elsewhere(20);
+    if (second == 7) viewer.vote(8);
+    viewer.run_for(1s);
+  }
+  EXPECT_TRUE(viewer.answered());
   EXPECT_EQ(viewer.excess(), std::nullopt);
 }
 

@@ -129,7 +129,8 @@ Flight Channel::flight() const {
           Duration(info.tcpi_min_rtt),
           unsent - std::min(unsent, missing),
           info.tcpi_data_segs_out,
-          info.tcpi_ca_state != TCP_CA_Open, size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss};
+          info.tcpi_ca_state != TCP_CA_Open,
+          size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss};
 }
 
 ssize_t Channel::send(std::string_view bytes) const {

@@ -45,7 +45,7 @@ Time Node::next_timer() {
 // Each of the next three owners gets one step further, so none of these loads waits for another.
 void Node::prefetch_due(Time now) const {
   constexpr size_t kBeforeTimer = 48;
-  constexpr size_t kAfterTimer = 960;
+  constexpr size_t kAfterTimer = 1152;
   int place = 0;
   for (auto next = timers_.begin(); next != timers_.end() && next->first <= now; ++next) {
     for (const Timer& timer : *next->second) {
