@@ -92,7 +92,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   const Duration paced = picture ? steering_.prepare(socket_, {size, pacer_.period(), transit_.usual(),
                                                                pacer_.rising(), transit_.unacknowledged()})
                                  : 0us;
-  const Duration unfinished = picture ? transit_.least_way(size) : 0us;
+  const Duration unfinished = picture && terms_.report_every == 1 ? transit_.least_way(size) : 0us;
   const std::string trailer = steering_.needs_trailers(size) ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + size + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture);
@@ -132,7 +132,7 @@ void Outlet::look(Time now) {
 }
 
 void Outlet::take(Time now, const protocol::Report& report) {
-  if (transit_.unacknowledged() && !transit_.hidden()) look(now);
+  if (transit_.unacknowledged() && !transit_.proxied()) look(now);
   if (!transit_.take(now, report, pacer_)) return;
   // Under these terms, a viewer answers Hold with a report.
   terms_.report_every = 1;

@@ -23,9 +23,10 @@ inline protocol::Terms terms_for(Time now, const Transit& transit, const Steerin
       delay && !late && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;
   const Duration silence =
       calm ? std::min(longest, hold_after + std::max(deadline::kLeastSlack, 2 * *delay)) : longest;
-  const uint8_t every = transit.report_every(now, period, losses.lost_at());
+  const uint8_t every = transit.report_every(now, period, losses.lost_at(), pooled);
   return {static_cast<uint16_t>(std::min<int64_t>(silence / 1ms, UINT16_MAX)),
-          static_cast<uint16_t>(pooled ? hold_after / 1ms : 0), every, every > 1 && transit.hidden()};
+          static_cast<uint16_t>(pooled ? hold_after / 1ms : 0), every,
+          every > 1 && !pooled && transit.proxied()};
 }
 
 // Whether it is worth the bytes to replace the terms that a client has.

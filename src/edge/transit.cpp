@@ -17,7 +17,7 @@ constexpr Duration kRoughFor = 60s;
 // A segment that is so much later than usual holds the next one back.
 constexpr Duration kSlack = kJitter / 2;
 // Of the round trip, a client and a busy edge may take this much themselves.
-constexpr Duration kAtTheEnds = 10ms;
+constexpr Duration kAtTheEnds = 25ms;
 
 }  // namespace
 
@@ -105,14 +105,14 @@ void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pace
   }
   const Duration delay = std::max<Duration>(arrived - sent.at - round_trip_, 0us);
   const bool unseen = sent.acknowledged && delay > std::max(sent.hop_delay, sent.paced) + kSlack;
-  found_hidden_ |= unseen;
+  if (unseen) unseen_at_ = heard;
   // Its acknowledgement has told as much.
   if (!open && !unseen) return;
 
   const Duration excess = delay - pace_.usual(sent.bytes);
   // What delayed this one may be in the usual delay too.
   charge(sent, excess > kSlack ? std::min(delay, excess + kJitter / 3) : excess, pacer);
-  if (delay > pacer.period() / 4) slow_at_ = heard;
+  if (delay > pacer.period() * (sent.bytes > Steering::kFirstFlightBytes ? 1 : 4) / 4) slow_at_ = heard;
   if (!sent.picture) return;
   if (measured_ && excess > kSlack) late_at_ = heard;
   if (measured_ && sent.asked && excess > kPlayerBuffer) keep_back(sent, excess - kPlayerBuffer / 2, pacer);
@@ -124,7 +124,7 @@ void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pace
 // whatever TCP says. Returns as `take` does.
 bool Transit::reopen(size_t first, Time said, bool slow) {
   const Sent& missing = sent_[first];
-  found_hidden_ |= missing.acknowledged && said > overdue_at(missing) + missing.hop_delay;
+  if (missing.acknowledged && said > overdue_at(missing) + missing.hop_delay) unseen_at_ = said;
   if (!hidden() || (said <= overdue_at(missing) && !slow)) return false;
   const bool will_report = sent_.back().asked;
   open_ = first;
@@ -165,7 +165,7 @@ Duration Transit::steady_way(size_t bytes) const { return lossy_ && !hidden() ? 
 // waits longer than this anyway.
 Duration Transit::least_way(size_t bytes) const {
   const Duration way = steady_way(bytes);
-  return reporting_ && way > kJitter * 4 / 3 ? way - kJitter * 3 / 4 : 0us;
+  return way > kJitter * 4 / 3 ? way - kJitter * 3 / 4 : 0us;
 }
 
 Duration Transit::slow_start(size_t bytes) const {
@@ -174,20 +174,26 @@ Duration Transit::slow_start(size_t bytes) const {
              : round_trip() * static_cast<int>(std::bit_width(bytes / Steering::kFirstFlightBytes));
 }
 
-uint8_t Transit::report_every(Time now, Duration period, Time lost_at) const {
+// Many viewers are late at once if their edge or its network is short of something, and reports would add to
+// that. They add little to a large picture, but a small one needs them only on a link that barely fits.
+uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scarce) const {
   if (!reporting_) return 0;
+  if (!measured_) return 1;
+  const size_t bytes = pace_.last_bytes();
+  if (bytes <= Steering::kFirstFlightBytes)
+    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow(bytes)) ? 1
+                                                                                                 : kRarely;
   // The report of a wait has to come before the next segment goes.
-  const bool far = hidden() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
-  // A large picture needs chasers, and so reports, for as long as the path may lose another packet.
-  const bool rough =
-      pace_.last_bytes() > Steering::kFirstFlightBytes && now < std::max(late_at_, lost_at) + kRoughFor;
-  const bool narrow = pace_.steady(pace_.last_bytes()) > period / 4 || now < slow_at_ + kTroubleRemembered;
-  return !measured_ || far || rough || narrow ? 1 : kRarely;
+  const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
+  // Chasers need reports, for as long as the path may lose another packet.
+  const bool rough = now < std::max(late_at_, lost_at) + kRoughFor;
+  const bool narrow = pace_.steady(bytes) > period / 4 || now < slow_at_ + kTroubleRemembered;
+  return far || rough || narrow ? 1 : kRarely;
 }
 
-bool Transit::hidden() const {
-  return reporting_ && (found_hidden_ || round_trip_ > hop_round_trip_ * 5 / 4 + kAtTheEnds);
-}
+bool Transit::proxied() const { return reporting_ && round_trip_ > hop_round_trip_ * 5 / 4 + kAtTheEnds; }
+
+bool Transit::hidden() const { return proxied() || looked_ < unseen_at_ + 2 * kTroubleRemembered; }
 
 bool Transit::overlapping() const {
   return sent_.size() > open_ + 1U && !sent_.back().acknowledged && !sent_[open_].asked;

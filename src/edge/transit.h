@@ -31,10 +31,10 @@ class Transit {
   // True if segments are now awaited that the viewer would not report unless it is asked.
   bool take(Time now, const protocol::Report& report, Pacer& pacer);
 
-  // Of the terms for the next segment.
-  uint8_t report_every(Time now, Duration period, Time lost_at) const;
+  // Of the terms for the next segment. The edge may be short of packets or time, which are then `scarce`.
+  uint8_t report_every(Time now, Duration period, Time lost_at, bool scarce) const;
   // Whether the path goes on beyond what acknowledges TCP's packets.
-  bool hidden() const;
+  bool proxied() const;
 
   bool awaits_report() const { return following() && sent_[open_].asked; }
   bool unacknowledged() const { return following() && !sent_.back().acknowledged; }
@@ -53,7 +53,8 @@ class Transit {
   Duration least_way(size_t bytes) const;
   // The further round trips that TCP's slow start adds to so many bytes, until a picture has arrived.
   Duration slow_start(size_t bytes) const;
-  Duration round_trip() const { return reporting_ ? round_trip_ : hop_round_trip_; }
+  // Before the first picture has arrived, it may include a wait of the client's own.
+  Duration round_trip() const { return proxied() ? round_trip_ : hop_round_trip_; }
   // When a report last told of a picture that was far later than usual.
   Time late_at() const { return late_at_; }
 
@@ -76,6 +77,8 @@ class Transit {
   };
 
   bool following() const { return open_ < sent_.size(); }
+  // That, or TCP has lately missed a delay, as it does when a viewer reads slowly.
+  bool hidden() const;
   Duration steady_way(size_t bytes) const;
   Time overdue_at(const Sent& sent) const;
   void settle(const Sent& sent, const Steering& losses, Pacer& pacer);
@@ -92,7 +95,6 @@ class Transit {
   bool reporting_ = false;
   bool measured_ = false;
   bool lossy_ = false;
-  bool found_hidden_ = false;
   // The oldest in flight has many packets, and waits for a few that were lost.
   bool repairing_ = false;
   uint32_t written_ = 0;
@@ -106,6 +108,8 @@ class Transit {
   Duration round_trip_ = 1s;
   Time late_at_;
   Time slow_at_;
+  // When a report last told of a delay that TCP had not seen.
+  Time unseen_at_ = Time::min();
 };
 
 }  // namespace duelcast

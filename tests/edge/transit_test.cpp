@@ -21,7 +21,7 @@ class Path : private Socket {
  public:
   explicit Path(Duration round_trip, Kind kind = Kind::direct)
       : kind_(kind),
-        one_way_(std::max<Duration>(round_trip / 2, kind == Kind::behind_a_proxy ? 10ms : 0ms)),
+        one_way_(std::max<Duration>(round_trip / 2, kind == Kind::behind_a_proxy ? 15ms : 0ms)),
         flight_{.least_round_trip = kind == Kind::behind_a_proxy ? 0us : round_trip} {
     outlet.pacer().set_rendition(media_, 3);
     outlet.transit().answered_in(2 * one_way_);
@@ -382,7 +382,7 @@ std::pair<int, int> waits_of(const protocol::Terms& terms) { return {terms.silen
 
 TEST(Terms, ACleanPathBearsTheLeastSilenceOnceASegmentHasCrossedIt) {
   Path path(10ms);
-  EXPECT_EQ(waits_of(path.terms()), std::pair(1300 + 5 * 10, 0));
+  EXPECT_EQ(waits_of(path.terms()), std::pair(1300, 0));
   path.play(1s);
   EXPECT_EQ(waits_of(path.terms()), std::pair(800, 0));
   path.delay_of = [](size_t) { return 199ms; };

@@ -27,9 +27,13 @@ class Reporter {
     ++count_;
     arrived_ = now;
     answers_hold_ = true;
-    const bool wanted = now >= overdue_at() || (terms.report_every != 0 && count_ % terms.report_every == 0);
-    // Lateness adds up until it has been told.
-    expect_after(wanted ? now : std::min(now, due_));
+    const bool late = now >= overdue_at();
+    // A whole audience is late once after an outage, which its edge has seen for itself.
+    const bool tells = late && (behind_ || terms.report_waits);
+    const bool wanted = tells || (terms.report_every != 0 && count_ % terms.report_every == 0);
+    behind_ = late || (behind_ && now > due_);
+    // Lateness adds up.
+    expect_after(late || wanted ? now : std::min(now, due_));
     return wanted ? report(now, terms) : Report();
   }
 
@@ -81,6 +85,8 @@ class Reporter {
   // No Hold has been answered since the last segment.
   bool answers_hold_ = false;
   bool wait_told_ = false;
+  // A segment has been late, and none since has been on time.
+  bool behind_ = false;
 };
 
 }  // namespace duelcast::client

@@ -11,6 +11,8 @@ export class Reporter {
   /** Of the next segment. */
   #dueAt = Infinity;
   #periodMs = 0;
+  /** A segment has been late, and none since has been on time. */
+  #behind = false;
   /** No Hold has been answered since the last segment. */
   #answersHold = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -39,10 +41,13 @@ export class Reporter {
       this.#count = (this.#count + 1) % 256;
       this.#arrivedAt = now;
       this.#answersHold = true;
-      const wanted =
-        now >= this.#dueAt + REPORT_AFTER_MS || this.#count % (this.#connection.terms.reportEvery ?? 0) === 0;
-      // Lateness adds up until it has been told.
-      this.#expectAfter(wanted ? now : Math.min(now, this.#dueAt));
+      const { reportEvery = 0, reportWaits } = this.#connection.terms;
+      const late = now >= this.#dueAt + REPORT_AFTER_MS;
+      // A whole audience is late once after an outage, which its edge has seen for itself.
+      const wanted = (late && (this.#behind || reportWaits)) || this.#count % reportEvery === 0;
+      this.#behind = late || (this.#behind && now > this.#dueAt);
+      // Lateness adds up.
+      this.#expectAfter(late || wanted ? now : Math.min(now, this.#dueAt));
       if (wanted) this.#report();
     } else if (message.type === "hold") {
       if (this.#dueAt < Infinity) this.#expectAfter(now);
