@@ -270,8 +270,8 @@ what that alone does, on 300 seeds.
 | Packets, 10 s after the faults | 1.00 | 0.055 | 1.18 |
 | Packets, another faultless run | 1.00 | 0.056 | 1.26 |
 
-A fleet with no fault would thus fail now and then, and such a failure proves little by itself. The limit stays. A crowd that holds still would have less noise, but
-would also leave those seconds without taps and closes.
+A fleet with no fault would thus fail now and then, and such a failure proves little by itself. I gave both runs the same taps, votes and roster changes, which left both
+deviations at 0.052, so I dropped that. The rest probably comes from the short battles, whose times and homes the faults shift. The limit stays.
 
 ### Drills for zero and for members that return
 
