@@ -185,6 +185,15 @@ TEST_F(TimedClose, OnlyAScreenThatItsOwnLinkPutOverFourSecondsBehindExcusesAVote
   EXPECT_TRUE(witness_.standing(near).timely);
 }
 
+TEST_F(TimedClose, ARunsFirstSegmentCanBeThatFarBehindToo) {
+  const std::string segment = mix(cut(next_++));
+  witness_.set_stalled(now_, true);
+  witness_.set_stalled(now_ += 15s, false);
+  now_ += 10ms;
+  deliver(witness_, segment);
+  EXPECT_TRUE(witness_.standing(send_vote(0)).screen_behind);
+}
+
 TEST_F(TimedClose, AMoveExcusesAVoteOnlyIfItTakesOverThreeAndAHalfSeconds) {
   miss_after_losing(5, 101);
   EXPECT_EQ(violations(), 0);

@@ -197,7 +197,7 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
   countdown_ends_ = late && !held_up && blackout_backlog(now)
                         ? Time::min()
                         : countdown_end(index.header, shown, media_->segment());
-  screen_behind_ = shown - cut > kFurthestBehind && link_.troubled_since(on_time_at_);
+  screen_behind_ = shown - cut > kFurthestBehind && link_.troubled_since(std::min(on_time_at_, cut));
   if (now - recorder_.time(index.cut_by) <= deadline::kFreshBar) {
     check_way_back(now);
     last_live_ = now;
