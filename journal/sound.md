@@ -45,3 +45,6 @@ I guessed that the panel's finer quantiser was to blame. Taking it away gained 0
 ## No new codec version
 
 Pictures are made from chunks, which are only in memory, and nodes of 0.3.0 cannot link to these. So no picture is made by both releases, and the old panel's code could go. Bridges can be, and keep their bytes.
+
+`ffmpeg_cpu_ratio` was 3.05, 3.24 and 2.94, with 3.14 and 3.34 for 0.3.0 in between, on four cores of a half-busy machine. With the machine full and two runs side by side it was
+2.29, 2.49, 2.50, 2.58, 2.71 and 3.44, and 0.3.0 gave 2.66, 2.74 and 3.20 at another such time. The ffmpeg side mixes no sound.
