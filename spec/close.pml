@@ -9,8 +9,9 @@
  * before the close, and none that first reached the lane after the close is in the final. With ROLLBACK the lane
  * once loses its last ID, as when a majority of disks are old. That is found if the stage next hears fewer.
  *
- * With BLANK, blank votes are committed and reported too, and reports are lost only with their session. Asserted: once
- * the stage has a blank, it has counted every vote that the lane decided before it.
+ * With CALLS the close is timed. An edge reads votes, holds each until it has a lasting answer, and may hand it
+ * back or die, which is a loss. After a loss, senders get the time to send again. Asserted: the final has every vote
+ * that was read before the deadline's call.
  *
  * VOTES (2 or 3), ENTRIES (votes sent and lane leaders replaced) and QUEUE (messages under way) bound the search.
  *
@@ -23,7 +24,8 @@
  *   NO_SECOND_LOOK     held answers are not checked against a seal that came meanwhile
  *   NEW_LEADER_TRUSTS  a lane's new leader takes what it inherits as confirmed
  *   NO_FLOOR           the stage confirms a count below its own without telling the lane (with ROLLBACK)
- *   NO_WHOLE_REPORT    a new session or leader goes on with rounds of changes (with BLANK)
+ *   SENT_IS_SETTLED    an edge's mark passes a vote that has reached its lane (with CALLS)
+ *   LOSS_IS_FREE       a loss does not move the deadline (with CALLS)
  */
 
 #define NONE 255
@@ -35,22 +37,18 @@ byte index = 1, size, first[VOTES + 1];
 bool sealed, lost;
 /* The index and size of an earlier state, which a follower still has. */
 byte old_index = 1, old_size;
-/* The IDs that came before the last blank, now and in that earlier state. */
-byte blank, old_blank;
 
 /* The lane's leader. `held` is the index of the entry that decided a vote's waiting answer, or 0. */
 byte held[VOTES], reported = 1, accepted, confirmed;
 bool changed, deferred;
-/* The stage's session has begun with a whole report. */
-bool whole = true;
 byte seal_order = NONE, floor_order;
 
 /* The stage's committed state. `counted` is the set of votes that its count stands for. */
 byte position, counted;
 bool closed;
 
-/* after, index, size or NONE, the set that the size stands for, and the blank */
-chan reports = [QUEUE] of { byte, byte, byte, byte, byte };
+/* after, index, size or NONE, and the set that the size stands for */
+chan reports = [QUEUE] of { byte, byte, byte, byte };
 /* after, index, position to seal at or NONE, position that the lane must have */
 chan confirms = [QUEUE] of { byte, byte, byte, byte };
 
@@ -58,6 +56,11 @@ chan confirms = [QUEUE] of { byte, byte, byte, byte };
 byte sent, late, told_saved, told_closed;
 byte entries;
 bool rolled_back;
+
+/* The votes that the edge holds, those that must count, and those that it held when the deadline's call came. */
+byte at_edge, timely, called_for;
+/* The deadline's call has reached the edge, and there has been a loss since the deadline was set. */
+bool called, loss;
 
 #define KNOWN(vote) HAS(first[size], vote)
 
@@ -152,7 +155,7 @@ inline take_confirm() {
 }
 
 inline take_report() {
-  reports ? after, reach, count, ids, proved;
+  reports ? after, reach, count, ids;
   seal_at = NONE;
   if
 #ifdef COUNT_AFTER_CLOSE
@@ -162,7 +165,6 @@ inline take_report() {
 #endif
   :: else
   fi;
-  assert(closed || (proved & ~counted) == 0);
   if
   :: count != NONE && closed -> seal_at = position
 #ifndef NO_FLOOR
@@ -176,15 +178,7 @@ inline take_report() {
   fi
 }
 
-inline end_session() {
-#if defined(BLANK) && !defined(NO_WHOLE_REPORT)
-  whole = false;
-#endif
-  skip
-}
-
 inline new_lane_leader() {
-  end_session();
   for (i : 0 .. VOTES - 1) { held[i] = 0 };
   index++;
   entries++;
@@ -203,15 +197,29 @@ inline new_lane_leader() {
 
 inline done() {
   check();
-  i = 0; after = 0; reach = 0; count = 0; ids = 0; proved = 0; seal_at = 0; floor = 0
+  i = 0; after = 0; reach = 0; count = 0; ids = 0; seal_at = 0; floor = 0
 }
 
+#ifdef CALLS
+#define MAY_SEND(vote) HAS(at_edge, vote)
+#else
+#define MAY_SEND(vote) true
+#endif
+#ifdef SENT_IS_SETTLED
+#define SETTLED ((called_for & at_edge & ~sent) == 0)
+#else
+#define SETTLED ((called_for & at_edge & ~told_saved) == 0)
+#endif
+
+#define READER(vote) \
+  :: d_step { !HAS(at_edge, vote) -> at_edge = at_edge | BIT(vote); timely = timely | (called -> 0 : BIT(vote)) }
+
 #define VOTER(vote) \
-  :: d_step { entries < ENTRIES && !rolled_back -> decide(vote); done() } \
+  :: d_step { entries < ENTRIES && !rolled_back && MAY_SEND(vote) -> decide(vote); done() } \
   :: d_step { held[vote] != 0 -> release(vote); done() }
 
 active proctype world() {
-  byte i, after, reach, count, ids, proved, seal_at, floor;
+  byte i, after, reach, count, ids, seal_at, floor;
 end:
   do
   VOTER(0)
@@ -219,33 +227,40 @@ end:
 #if VOTES > 2
   VOTER(2)
 #endif
-#ifdef BLANK
-  :: d_step { entries < ENTRIES -> index++; entries++; blank = first[size] }
+#ifdef CALLS
+  READER(0)
+  READER(1)
+  :: d_step { !called -> called = true; called_for = at_edge }
+  :: d_step { at_edge != 0 && !closed -> at_edge = 0; loss = true }
+#ifndef LOSS_IS_FREE
+  /* The quiet time has passed, and a new deadline waits for its call. */
+  :: d_step { loss -> at_edge = at_edge | timely; loss = false; called = false; called_for = 0 }
+#else
+  :: d_step { loss -> loss = false }
 #endif
+  :: d_step { !closed && called && !loss && SETTLED -> closed = true; assert((timely & ~counted) == 0) }
+#else
   :: d_step { !closed -> closed = true }
+#endif
   /* The stage also sends the seal unasked. */
   :: d_step { closed && !sealed && !lost -> seal_order = position }
   :: d_step { deferred || seal_order != NONE -> obey(); done() }
   /* A round of changes, a whole report by the leader, and one by a follower. */
-  :: d_step { len(reports) < QUEUE && reported < index && whole ->
-       reports ! reported, index, (changed -> size : NONE), first[size], blank; reported = index; changed = false }
-  :: d_step { len(reports) < QUEUE -> reports ! 0, index, size, first[size], blank; whole = true }
+  :: d_step { len(reports) < QUEUE && reported < index ->
+       reports ! reported, index, (changed -> size : NONE), first[size]; reported = index; changed = false }
+  :: d_step { len(reports) < QUEUE -> reports ! 0, index, size, first[size] }
 #ifdef ROLLBACK
   /* The lost ID is gone for good, and the stage hears a whole report before any new vote. */
   :: d_step { !rolled_back && !sealed && size > 0 && len(reports) + len(confirms) == 0 ->
        rolled_back = true; size--; new_lane_leader(); done() }
   :: d_step { rolled_back && confirmed >= reported && !lost && !sealed -> assert(size >= position) }
 #else
-  :: d_step { !sealed -> old_index = index; old_size = size; old_blank = blank }
-  :: d_step { len(reports) < QUEUE -> reports ! 0, old_index, old_size, first[old_size], old_blank }
+  :: d_step { !sealed -> old_index = index; old_size = size }
+  :: d_step { len(reports) < QUEUE -> reports ! 0, old_index, old_size, first[old_size] }
 #endif
   :: d_step { len(reports) > 0 -> take_report(); done() }
   :: d_step { len(confirms) > 0 -> take_confirm(); done() }
-#ifdef BLANK
-  :: d_step { len(reports) > 0 -> do :: len(reports) > 0 -> reports ? _, _, _, _, _ :: else -> break od; end_session() }
-#else
-  :: d_step { len(reports) > 0 -> reports ? _, _, _, _, _ }
-#endif
+  :: d_step { len(reports) > 0 -> reports ? _, _, _, _ }
   :: d_step { len(confirms) > 0 -> confirms ? _, _, _, _ }
   :: d_step { entries < ENTRIES -> new_lane_leader(); done() }
   od

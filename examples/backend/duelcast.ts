@@ -13,7 +13,7 @@ export interface Host {
 export interface Battle {
   id: string;
   reference: string;
-  outcome: "pending" | "exact" | "capped" | "lost";
+  outcome: "pending" | "exact" | "capped" | "forced" | "lost";
   hosts: (Host & { points?: number; free_points?: number; gift_points?: number })[];
 }
 

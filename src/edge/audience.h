@@ -54,6 +54,8 @@ class Audience : public Part {
   uint32_t add(Viewer& viewer);
   void remove(uint32_t number);
   Viewer* find(uint32_t number) const;
+  // Up to so many of those that came last.
+  std::vector<std::pair<uint32_t, Viewer*>> newest(size_t count) const;
 
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
   // go a little over the limits, which is the slack for taking over from a dead edge. An edge under pressure

@@ -6,6 +6,7 @@
 #include "edge/feed_forwarder.h"
 #include "edge/fetches.h"
 #include "edge/late_gifts.h"
+#include "edge/marks.h"
 #include "edge/viewer.h"
 
 namespace duelcast {
@@ -53,6 +54,7 @@ struct Edge::Parts : Part {
   Fetches fetches{node, battles, subscriber.streams()};
   Directions directions{node, [this] { return load(); }};
   Audience audience{node, battles, voting, subscriber, directions};
+  Marks marks{audience};
   std::deque<std::pair<Time, BattleId>> askers;
   Timer forget_askers{node, [this] {
                         for (; !askers.empty() && askers.front().first <= node.now(); askers.pop_front())
@@ -83,6 +85,7 @@ std::unique_ptr<Session> Edge::open_bulk(Socket& socket) {
 std::optional<size_t> Edge::connections_per_s() const { return parts_->audience.connections_per_s(); }
 
 Duration Edge::door_rest() const { return parts_->audience.door_rest(); }
+void Edge::turned_away() { parts_->marks.turned_away(); }
 
 void Edge::count_connections(size_t in_use, size_t most, double handshake_share) {
   parts_->audience.count_connections(in_use, most, handshake_share);

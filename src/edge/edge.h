@@ -30,6 +30,8 @@ class Edge {
   std::optional<size_t> connections_per_s() const;
   // How long handshakes and requests should wait after each of their turns. It is 0 unless the edge is full.
   Duration door_rest() const;
+  // The door has just ignored or refused a client, who may have had votes.
+  void turned_away();
   // For its load: the connections that a new one could not displace, and how many there may be. Handshakes
   // and requests that waited have taken that share of the loop's time since the last call.
   void count_connections(size_t in_use, size_t most, double handshake_share);

@@ -50,11 +50,15 @@ HeldVotes::Ticket HeldVotes::open(std::span<const Stretch> stretches, std::span<
 
 HeldVotes::Key HeldVotes::key_of(Ticket ticket) const {
   const auto run = std::ranges::upper_bound(casts_[ticket.cast].runs, ticket.place, {}, &Run::end);
-  return {run->poll, vote(ticket).id.low, vote(ticket).id.high};
+  return key_of(ticket, run->poll);
+}
+
+HeldVotes::Key HeldVotes::key_of(Ticket ticket, const Poll& poll) const {
+  return {poll, vote(ticket).id.low, vote(ticket).id.high, vote(ticket).host};
 }
 
 bool HeldVotes::join_indexed(Ticket ticket, const Poll& poll) {
-  const auto found = index_.find(Key{poll, vote(ticket).id.low, vote(ticket).id.high});
+  const auto found = index_.find(key_of(ticket, poll));
   if (found == index_.end()) return false;
   auto& [first, joined] = found->second;
   Cast& cast = casts_[ticket.cast];
@@ -122,7 +126,7 @@ bool HeldVotes::hand_back(Ticket ticket) {
 }
 
 bool HeldVotes::keep_unasked(Ticket ticket, const Poll& poll) {
-  if (!index_.contains(Key{poll, vote(ticket).id.low, vote(ticket).id.high})) return hand_back(ticket);
+  if (!index_.contains(key_of(ticket, poll))) return hand_back(ticket);
   refuse(ticket);
   return false;
 }

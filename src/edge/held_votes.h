@@ -75,13 +75,15 @@ class HeldVotes {
     absl::InlinedVector<VoteAnswer, 1> answers;
     absl::InlinedVector<Run, 1> runs;
   };
-  using Key = std::tuple<Poll, uint64_t, uint64_t>;
+  // The host is part of it, since a vote may be refused for its host alone.
+  using Key = std::tuple<Poll, uint64_t, uint64_t, HostNumber>;
   struct Indexed {
     Ticket ticket;
     std::vector<Ticket> joined;
   };
 
   Key key_of(Ticket ticket) const;
+  Key key_of(Ticket ticket, const Poll& poll) const;
   bool join_indexed(Ticket ticket, const Poll& poll);
   // Null unless the index has this very vote.
   Indexed* find(Ticket ticket);

@@ -20,6 +20,7 @@ class Outlet {
   Transit& transit() { return transit_; }
   Receipts& receipts() { return receipts_; }
   const Steering& steering() const { return steering_; }
+  size_t unsent() { return socket_.unsent(); }
   Beat beat() const { return beat_; }
   // A connection keeps its descriptor just before its Socket.
   void prefetch_socket() const { prefetch_around(&socket_, 112, 16); }

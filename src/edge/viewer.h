@@ -19,6 +19,8 @@ class Viewer : public Session, private Prefetching {
   void send_away(Time when, Code why);
   bool leaving() const { return leave_at_ != kNever; }
   void close(Code code, const std::string& message);
+  // See Socket::unsent.
+  size_t unsent() { return outlet_.unsent(); }
 
  private:
   void ask_stage(Layout layout, auto then);

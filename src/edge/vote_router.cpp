@@ -31,10 +31,6 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
           [](const tally::Pair& /*pair*/, VoteLine* line) { line->flush(); }),
       shed_(node.metrics().counter("edge_votes_shed_total", "Votes told to retry by a full queue.")) {
   node.metrics().gauge("edge_waiting_votes", "Votes that wait for a lane.", [this] { return held_.votes(); });
-  node.on<tally::CastBlanks>([this](NodeId /*from*/, const tally::CastBlanks& call) {
-    for (const LogId& lane : call.lanes)
-      cast(Ballot{{call.shard, kBlankSerial}, {lane}}, std::array{Vote{call.id}}, [](auto) {});
-  });
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered, Asker asker) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contracts/model/deadlines.h"
 #include "edge/late_gifts.h"
 
 namespace duelcast {
@@ -91,6 +92,21 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
          [gathering, place](std::span<const VoteAnswer> answers) { gathering->put(place, answers); });
     place += group.votes;
   }
+}
+
+VoteRouter::Progress Voting::progress(const BattleId& id) {
+  const Battle* battle = battles_.find(id);
+  return battle != nullptr ? router_.progress(battle->ballot) : VoteRouter::Progress();
+}
+
+// A battle with a backlog here stays watched, so that its close waits for this edge.
+void Voting::forget_routes() {
+  const Time old = node_.now() - deadline::kVoteRetry;
+  boost::unordered::erase_if(routes_, [&](const auto& route) {
+    return router_.progress(route.second.ballot).oldest > old || battles_.find(route.first) == nullptr;
+  });
+  if (routes_.empty()) return void(routes_ = {});
+  forget_routes_.set_in(Battles::kKeep / 4);
 }
 
 // A cell that the fleet file lacks may also be new, so the battle must be too old to have its IDs.

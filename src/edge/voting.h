@@ -24,6 +24,8 @@ class Voting {
             VoteRouter::Answered answered, VoteRouter::Asker asker = VoteRouter::Asker::other);
   // The platform's votes for many battles. `answered` may be called before this returns.
   void cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered);
+  // It also keeps the battle watched.
+  VoteRouter::Progress progress(const BattleId& id);
 
  private:
   // All that votes need of a battle. A ballot never changes, and a roster only grows.
@@ -35,6 +37,7 @@ class Voting {
     size_t operator()(const BattleId& id) const { return mix64(std::bit_cast<uint64_t>(id.shard), id.nonce); }
   };
 
+  void forget_routes();
   bool outlived_its_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
   void cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
@@ -46,7 +49,7 @@ class Voting {
   // Going through `battles_` for each of thousands of battles would miss the cache several times a vote.
   // Emptied every few seconds, so that Battles sees which ones are in use.
   boost::unordered_flat_map<BattleId, Route, BattleHash> routes_;
-  Timer forget_routes_{node_, [this] { routes_ = {}; }};
+  Timer forget_routes_{node_, [this] { forget_routes(); }};
 };
 
 }  // namespace duelcast

@@ -1,5 +1,7 @@
 #include "relay/news_relay.h"
 
+#include <ranges>
+
 namespace duelcast {
 
 NewsRelay::NewsRelay(Node& node, Leaders& leaders) : Part(node), battles_(node, leaders, this) {
@@ -40,6 +42,13 @@ void NewsRelay::take(NodeId from, const news::Confirm& confirm) {
                                           : stage::Answer{confirm.request, copy.error()};
         outbox_.send(from, news::Confirmed{confirm.battle, answer});
       });
+}
+
+std::vector<NodeId> NewsRelay::below(const BattleId& id) const {
+  const auto found = watchers_.find(id);
+  if (found == watchers_.end()) return {};
+  const auto nodes = std::views::keys(found->second.below);
+  return {nodes.begin(), nodes.end()};
 }
 
 void NewsRelay::greet(NodeId to, const BattleId& id, const Result<Battles::Held>& copy) {
@@ -83,7 +92,10 @@ void NewsRelay::on_peer_reset(NodeId peer) {
   for (const auto& [id, watchers] : watchers_) {
     if (watchers.below.contains(peer)) watched.push_back(id);
   }
-  for (const BattleId& id : watched) take(peer, stage::Unwatch{id});
+  for (const BattleId& id : watched) {
+    calls_.lose_watcher(id);
+    take(peer, stage::Unwatch{id});
+  }
 }
 
 }  // namespace duelcast

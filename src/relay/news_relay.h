@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/battles/battles.h"
+#include "relay/call_relay.h"
 
 namespace duelcast {
 
@@ -24,6 +25,7 @@ class NewsRelay : public Part, private Battles::Listener {
   void take(NodeId from, const stage::Count& count);
   void take(NodeId from, const stage::Unwatch& unwatch);
   void take(NodeId from, const news::Confirm& confirm);
+  std::vector<NodeId> below(const BattleId& id) const;
   void greet(NodeId to, const BattleId& id, const Result<Battles::Held>& copy);
   void tell(const BattleId& id, const news::Replies::Item& item);
 
@@ -34,6 +36,7 @@ class NewsRelay : public Part, private Battles::Listener {
   Battles battles_;
   stage::Outbox<news::Replies> outbox_{node_};
   std::map<BattleId, Watchers> watchers_;
+  CallRelay calls_{node_, [this](const BattleId& id) { return below(id); }};
 };
 
 }  // namespace duelcast

@@ -27,8 +27,7 @@ uint64_t BattleState::voting_cuts() const {
 
 Duration BattleState::voting_left() const {
   const Duration run = period() * static_cast<int64_t>(*battle.newest - stopped_cuts);
-  return voting_time() - run + (battle.newest == 0 ? 0s : head_start()) + deadline::kGrace +
-         1ms * static_cast<int64_t>(waited_ms);
+  return voting_time() - run + (battle.newest == 0 ? 0s : head_start()) + deadline::kGrace;
 }
 
 bool BattleState::may_stop() const {
@@ -41,6 +40,7 @@ void BattleState::cut(WallMs now, const step::MakeCut& step) {
   CutHeader header = begin_cut(now);
   if (battle.phase == Phase::voting) {
     age_ms = step.age_ms;
+    if (step.roll) roll = step.roll;
     const int64_t too_late = (age() - deadline::kLongestStop) / period();
     const int64_t run = std::max(static_cast<int64_t>(header.index - stopped_cuts), too_late);
     header.countdown = voting_cuts() - std::min<uint64_t>(voting_cuts(), run);
@@ -48,18 +48,15 @@ void BattleState::cut(WallMs now, const step::MakeCut& step) {
       header.flags |= CutHeader::kClockStopped;
       ++stopped_cuts;
     }
-    if (step.wait_ms > 0)
-      waited_ms += std::max<int64_t>(0, static_cast<int64_t>(step.wait_ms) - voting_left() / 1ms);
   }
   finish_cut(std::move(header), step.stale);
 }
 
-// It kept no age, charged only stopped cuts, and began the grace again after each.
+// It kept no age, and charged only stopped cuts.
 step::MakeCut BattleState::as_in_format2(step::MakeCut step) const {
   step.stopped = step.stopped && (stopped_cuts + 1) * period() <= deadline::kLongestStop;
   step.age_ms =
       battle.newest ? (period() * static_cast<int64_t>(*battle.newest + 1) - head_start()) / 1ms : 0;
-  step.wait_ms = step.stopped ? (period() + deadline::kGrace) / 1ms : 0;
   return step;
 }
 
@@ -89,6 +86,8 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
   }
   if (stale && battle.outcome == Outcome::pending) header.flags |= CutHeader::kStale;
   if (battle.outcome == Outcome::lost) header.flags |= CutHeader::kLost;
+  if (battle.outcome == Outcome::capped) header.flags |= CutHeader::kCapped;
+  if (battle.outcome == Outcome::forced) header.flags |= CutHeader::kForced;
   header.version = battle.version;
   if (battle.outcome == Outcome::pending) battle.points = sum();
   for (const Points& points : sum()) header.counts.push_back(points.total());
@@ -114,8 +113,10 @@ void BattleState::prefetch_maxima() const {
 
 void BattleState::finalize() {
   unheard.clear();
+  roll.reset();
   battle.points = sum();
   battle.outcome = capped ? Outcome::capped : Outcome::exact;
+  if (forced) battle.outcome = Outcome::forced;
   if (lost) battle.outcome = Outcome::lost;
   if (lost) battle.points.clear();
   if (battle.phase == Phase::counting) battle.phase = Phase::result;

@@ -19,15 +19,18 @@ struct BattleState {
   bool ending = false;
   // Its place among the shard's results, once it is settled.
   uint64_t sequence = 0;
-  // How many cuts have stopped the clock, and what waits after breaks have added to the grace.
+  // How many cuts have stopped the clock.
   uint32_t stopped_cuts = 0;
-  uint64_t waited_ms = 0;
   // At its newest cut while it was voting. Unlike the index, it also counts time without a leader.
   uint64_t age_ms = 0;
+  // Empty before the first cut that gives it.
+  std::optional<Roll> roll;
   // A lane has lost votes.
   bool lost = false;
   // A lane has refused votes for lack of room.
   bool capped = false;
+  // See step::CloseVoting.
+  bool forced = false;
   // The lanes that have not reported since the battle ran in format 1. The final waits for them, since one
   // that format 1 has sealed counts whole.
   std::vector<LogId> unheard;
@@ -42,7 +45,7 @@ struct BattleState {
   // Rounded up to whole periods.
   Duration voting_time() const { return period() * static_cast<int64_t>(voting_cuts()); }
   Duration age() const { return 1ms * static_cast<int64_t>(age_ms); }
-  // Stops, waits and missed cuts have not yet used up the time by which the close may be late.
+  // Stops and missed cuts have not yet used up the time by which the close may be late.
   bool may_stop() const;
 
   void cut(WallMs now, const step::MakeCut& step);

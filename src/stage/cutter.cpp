@@ -16,18 +16,25 @@ Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
     : slot(staged.cut_at + staged.period() - (staged.battle.newest == 0 ? staged.head_start() : 0s)),
       cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }) {
   cut.set(Term::tick_from(slot));
-  if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, slot);
+  if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, cutter.watchers_, slot);
 }
 
-Cutter::Cutter(Term& term, Scorer& scorer)
+Cutter::Cutter(Term& term, Scorer& scorer, const Watchers& watchers)
     : term_(term),
       scorer_(scorer),
+      watchers_(watchers),
       cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
       missed_(
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
       held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")),
       stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")),
       stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")) {}
+
+void Cutter::take(const CallPost::Address& from, const calls::Mark& mark) {
+  const Staged* staged = term_.state.find(mark.battle);
+  const auto clock = staged != nullptr ? clocks_.find(staged->serial()) : clocks_.end();
+  if (clock != clocks_.end() && clock->second.voting) clock->second.voting->take(from, mark);
+}
 
 void Cutter::on_change(const Staged& staged) {
   if (staged.battle.phase == Phase::ended) return void(clocks_.erase(staged.serial()));
@@ -58,7 +65,6 @@ void Cutter::propose_cut(const Staged& staged, Clock& clock) {
   if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
   step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
   if (clock.voting) clock.voting->stamp(cut);
-  if (clock.voting && clock.voting->flowing()) cut.stale = false;
   term_.propose(cut);
 }
 

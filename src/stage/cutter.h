@@ -13,7 +13,9 @@ namespace duelcast::stage {
 // A cut names only chunks that the leader holds. A new leader first looks for those that it lacks.
 class Cutter : public Observer {
  public:
-  Cutter(Term& term, Scorer& scorer);
+  Cutter(Term& term, Scorer& scorer, const Watchers& watchers);
+
+  void take(const CallPost::Address& from, const calls::Mark& mark);
 
   void on_change(const Staged& staged) override;
   void on_cut(const Staged& staged) override;
@@ -39,6 +41,7 @@ class Cutter : public Observer {
 
   Term& term_;
   Scorer& scorer_;
+  const Watchers& watchers_;
   // The battles that have not ended, by serial.
   std::map<uint64_t, Clock> clocks_;
   uint64_t& cuts_;

@@ -6,6 +6,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kFreshFor = 5 * tally::Counts::kHeartbeat / 2;
+constexpr Duration kRemembered = 5s;
 constexpr Duration kWatchTick = 100ms;
 
 }  // namespace
@@ -67,9 +68,13 @@ void LaneWatcher::announce(const Dealings& dealings) {
   for (const NodeId member : dealings.told) node_.send(member, dealings.watch());
 }
 
-bool LaneWatcher::fresh(const Ballot& ballot) const {
+bool LaneWatcher::fresh(const Ballot& ballot) const { return current_within(ballot, kFreshFor); }
+
+bool LaneWatcher::current_within(const Ballot& ballot, Duration span) const {
   return std::ranges::all_of(ballot.lanes, [&](const LogId& lane) {
-    return heard_within({ballot.poll.shard, lane}, kFreshFor);
+    if (heard_within({ballot.poll.shard, lane}, span)) return true;
+    const auto vouched = vouched_.find(lane);
+    return vouched != vouched_.end() && vouched->second > node_.now() - span;
   });
 }
 
@@ -101,9 +106,8 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
       confirm_timer_.set_soon();
     });
   }
-  for (const auto& [pair, id] : counts.blanks) {
-    if (const auto shard = shards_.find(pair.shard); shard != shards_.end())
-      shard->second->on_blank(pair.lane, id);
+  for (const auto& [lane, leader] : counts.following) {
+    if (!node_.healthy(leader)) vouched_[lane] = node_.now();
   }
   for (const LogId& lane : counts.lost) {
     for (const auto& [shard, listener] : shards_) listener->on_lost(lane);
@@ -157,7 +161,9 @@ void LaneWatcher::recount_silent_lanes() {
 void LaneWatcher::tick() {
   flush();
   recount_silent_lanes();
-  absl::erase_if(heard_, [this](const auto& entry) { return node_.now() - entry.second >= kFreshFor; });
+  const auto old = [this](const auto& entry) { return node_.now() - entry.second >= kRemembered; };
+  absl::erase_if(heard_, old);
+  absl::erase_if(vouched_, old);
   tick_timer_.set_in(kWatchTick);
 }
 

@@ -19,8 +19,6 @@ class LaneWatcher : public Part {
    public:
     virtual ~Listener() = default;
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
-    // It comes after the reports of all votes that reached the lane before it.
-    virtual void on_blank(const LogId& /*lane*/, const VoteId& /*id*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
     virtual void on_barred(const LogId& /*lane*/, const Bar& /*bar*/) {}
@@ -38,7 +36,10 @@ class LaneWatcher : public Part {
   void add(const Ballot& ballot, bool just_created);
   void remove(const Ballot& ballot);
   // Whether each lane of an added battle has a leader that was heard lately, so that its reports are current.
+  // A leader that this node cannot reach is heard through its followers.
   bool fresh(const Ballot& ballot) const;
+  // The same for any span up to a few seconds.
+  bool current_within(const Ballot& ballot, Duration span) const;
 
   // Best effort: a lane that misses it is told when it next reports the battle.
   void seal(const LogId& lane, const Standing& standing);
@@ -77,6 +78,8 @@ class LaneWatcher : public Part {
   absl::btree_map<CellNumber, Dealings> cells_;
   // When each lane's leader was last heard.
   absl::btree_map<LogId, Time> heard_;
+  // The same through a follower.
+  absl::btree_map<LogId, Time> vouched_;
   // Emptied at the end of each turn of the loop.
   absl::btree_map<LogId, LaneOrders> orders_;
   absl::btree_map<NodeId, tally::Confirm> confirms_;

@@ -45,6 +45,7 @@ class Leader {
     }
   }
 
+  void take(const CallPost::Address& from, const calls::Mark& mark) { cutter_.take(from, mark); }
   void inquire(const BattleId& id) { watchers_.inquire(id); }
   void forget(NodeId peer) {
     watchers_.forget(peer);
@@ -59,12 +60,12 @@ class Leader {
   Term term_;
   CutServer& cuts_;
   Scorer scorer_{term_};
-  Cutter cutter_{term_, scorer_};
   Janitor janitor_{term_};
   Announcer announcer_{term_};
   FeedAnnouncer feed_announcer_{term_};
   Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
+  Cutter cutter_{term_, scorer_, watchers_};
   std::array<Observer*, 7> observers_{&scorer_,         &cutter_, &janitor_, &announcer_,
                                       &feed_announcer_, &desk_,   &watchers_};
   // By node and kind of client, until its session ends.

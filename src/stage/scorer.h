@@ -22,7 +22,6 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   Bars& bars() { return bars_; }
 
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
-  void on_blank(const LogId& lane, const VoteId& id) override { term_.proof.take(lane, id); }
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;

@@ -110,7 +110,10 @@ class ShardState::Applier {
   }
 
   void operator()(const step::CloseVoting& step) {
-    if (Staged* staged = find(step.serial)) run(*staged, command::Close{});
+    Staged* staged = find(step.serial);
+    if (staged == nullptr) return;
+    staged->forced |= step.forced && staged->battle.phase == Phase::voting;
+    run(*staged, command::Close{});
   }
 
   void operator()(const step::Finalize& step) {

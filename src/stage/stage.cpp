@@ -97,7 +97,8 @@ class Stage::Parts : public Part {
         replica_(node, disk, of_each_shard<Machine*>([](Shard& shard) { return &shard; })),
         archive_(node, results, replica_, leaders_, settings_,
                  of_each_shard<const ShardState*>([](Shard& shard) { return &shard.state(); })),
-        services_{node, replica_, leaders_, settings_, lanes_, archive_, chunks_, std::move(notifier)} {
+        services_{node,  replica_, leaders_, settings_, lanes_, archive_, chunks_, std::move(notifier),
+                  calls_} {
     serve<ClientRequests>(services_.clients);
     serve<CutRequests>(services_.mixers);
     serve<FeedRequests>(services_.feeds);
@@ -208,6 +209,9 @@ class Stage::Parts : public Part {
   VoteMerger votes_{node_, leaders_};
   Replica replica_;
   Archive archive_;
+  CallPost calls_{node_, {}, [this](const CallPost::Address& from, const calls::Mark& mark) {
+                    if (Leader* leader = leader_of(mark.battle.shard)) leader->take(from, mark);
+                  }};
   Services services_;
 };
 

@@ -12,6 +12,15 @@ inline constexpr uint8_t kFormat = 4;
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;
 
+// What a battle's next leader needs to go on with its close.
+struct Roll {
+  std::vector<NodeId> watchers;
+  // The battle's age at its last loss, or 0.
+  uint64_t lost_ms = 0;
+
+  bool operator==(const Roll&) const = default;
+};
+
 namespace step {
 
 struct RunCommand {
@@ -45,9 +54,10 @@ struct MakeCut {
   uint8_t skips = 0;
   // The battle cannot take votes, so its countdown stands still.
   bool stopped = false;
-  // While it is voting: the time since its creation, and the least that must still pass before its close.
+  // While it is voting: the time since its creation.
   uint64_t age_ms = 0;
-  uint64_t wait_ms = 0;
+  // Only if it has changed.
+  std::optional<Roll> roll{};
 };
 // Raises one lane's maxima, in the battles that have not closed.
 struct Count {
@@ -57,6 +67,8 @@ struct Count {
 };
 struct CloseVoting {
   uint64_t serial = 0;
+  // Time ran out while timely votes could still be on their way.
+  bool forced = false;
 };
 // Publishes the counts that the close has frozen.
 struct Finalize {

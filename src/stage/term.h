@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/battles/outbox.h"
+#include "common/votes/call_post.h"
 #include "contracts/model/deadlines.h"
 #include "runtime/node/cell_settings.h"
 #include "stage/archive.h"
@@ -8,7 +9,6 @@
 #include "stage/cut_outbox.h"
 #include "stage/lane_choice.h"
 #include "stage/lane_watcher.h"
-#include "stage/proof.h"
 #include "stage/stage.h"
 
 namespace duelcast::stage {
@@ -23,12 +23,15 @@ struct Services {
   Archive& archive;
   ChunkStore& chunks;
   Notifier notifier;
+  CallPost& calls;
   bool announces_feeds = false;
   ChunkCopier copier{node, replica, chunks};
   LaneChoice choice{node, leaders};
   Outbox<ClientReplies> clients{node};
   CutOutbox mixers{node};
   Outbox<FeedReplies> feeds{node};
+  // When each was last asked for a sign of life.
+  absl::flat_hash_map<NodeId, Time> edges_asked{};
 };
 
 // One spell of leading a shard: what all the leader's duties read, and their way into the log.
@@ -64,7 +67,8 @@ class Term {
   Node& node;
   const LogId shard;
   const ShardState& state;
-  Proof proof{node, shard};
+  // Names this term in its calls.
+  const uint64_t caller = node.world().random();
 
  private:
   void flush();

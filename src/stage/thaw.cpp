@@ -65,8 +65,7 @@ struct Thaw : ModelThaw<Thaw> {
             .stale = old.stale,
             .skips = old.skips,
             .stopped = old.stopped,
-            .age_ms = old.age_ms,
-            .wait_ms = old.wait_ms};
+            .age_ms = old.age_ms};
   }
   static LaneReport of(const format1::LaneReport& old) {
     return {.serial = old.serial, .state = LaneReport::State{old.state}, .points = of(old.points)};
@@ -166,9 +165,6 @@ stage::BattleState thaw(const format2::BattleState& old) {
                                                        .stopped_cuts = old.stopped_cuts,
                                                        .lost = old.lost,
                                                        .unheard = old.unheard});
-  // The grace began again at `resumed`.
-  const Duration restarted = state.period() * (static_cast<int64_t>(old.resumed) - old.stopped_cuts);
-  state.waited_ms = std::max<int64_t>(0, (restarted - state.voting_time()) / 1ms);
   state.age_ms = state.battle.newest.value_or(0) * (state.period() / 1ms);
   return state;
 }
@@ -181,7 +177,6 @@ stage::BattleState thaw(const format3::BattleState& old) {
           .ending = old.ending,
           .sequence = old.sequence,
           .stopped_cuts = old.stopped_cuts,
-          .waited_ms = old.waited_ms,
           .age_ms = old.age_ms,
           .lost = old.lost,
           .capped = old.capped,

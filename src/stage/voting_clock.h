@@ -1,44 +1,38 @@
 #pragma once
 
-#include "stage/term.h"
+#include "stage/close.h"
 
 namespace duelcast::stage {
 
-// A leader's clock for one battle's voting. It stops the countdown, and proposes the close.
+// A leader's clock for one battle's voting. It stops the countdown, and starts the close at zero.
 //
-// A *break* begins when the battle's blank votes have not come for a second, or the shard has made no cut for
-// that long, and lasts until they come again. It stops the clock. The close needs the grace to have run, time
-// for the clients to come back from the last break, and a blank from the end of both. BattleState bounds how
-// late all that can make it.
+// A *break* is a time of over a second in which one of the battle's lanes is silent, no edge is heard, or the
+// shard makes no cut. It stops the clock, and counts as a loss for the close. BattleState bounds how late
+// stops can make that.
 class VotingClock {
  public:
   // `slot` is when the next cut is due.
-  VotingClock(Term& term, const Staged& staged, Time slot);
+  VotingClock(Term& term, const Staged& staged, const Watchers& watchers, Time slot);
 
   // Fills in what the next cut says of the clock.
   void stamp(step::MakeCut& cut);
   void on_cut(Time next_slot);
-  // Every lane has lately brought a blank, so the bar is current even if the shard cannot hear their
-  // leaders.
-  bool flowing() const;
+  void take(const CallPost::Address& from, const calls::Mark& mark);
 
  private:
-  void look();
-  void note_missed_cuts();
-  void try_close();
+  // Says whether a break is on.
+  bool look();
+  bool no_edge_works();
+  void step();
 
   Term& term_;
   const Staged& staged_;
   Time slot_;
-  // When the next cut would have been due under the leader that made the last.
-  Time cut_due_;
   Time created_;
-  Time proved_ = kLongAgo;
-  // When the break began, or kNever. Only a blank from `proof_from_` on can end it.
-  Time broken_ = kNever;
-  Time proof_from_ = kLongAgo;
-  Time not_before_ = kLongAgo;
-  Timer close_;
+  // A leader that takes over a running clock gets a second from then to hear the lanes and the edges.
+  Time listens_from_ = kLongAgo;
+  Close close_;
+  Timer step_;
 };
 
 }  // namespace duelcast::stage

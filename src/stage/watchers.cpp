@@ -68,12 +68,28 @@ void Watchers::inquire(const BattleId& id) {
 }
 
 void Watchers::forget(NodeId peer) {
-  for (auto& [id, subscribers] : subscribers_) subscribers.watchers.erase(peer);
+  for (auto& [id, subscribers] : subscribers_) {
+    const Staged* staged = subscribers.watchers.erase(peer) > 0 ? term_.state.find(id) : nullptr;
+    if (staged != nullptr && staged->battle.phase == Phase::voting) lost_[id] = term_.node.now();
+  }
   std::erase_if(subscribers_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+std::vector<NodeId> Watchers::of(const BattleId& id) const {
+  const auto found = subscribers_.find(id);
+  if (found == subscribers_.end()) return {};
+  const auto nodes = std::views::keys(found->second.watchers);
+  return {nodes.begin(), nodes.end()};
+}
+
+Time Watchers::lost(const BattleId& id) const {
+  const auto found = lost_.find(id);
+  return found == lost_.end() ? kLongAgo : found->second;
 }
 
 void Watchers::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
+  if (battle.phase != Phase::voting) lost_.erase(battle.id);
   if (staged.sequence != 0) return dismiss(battle.id, &battle);
   update(battle.id, [&](Subscribers& subscribers) {
     const ClientReplies::Item news = Watched{battle.id, battle};

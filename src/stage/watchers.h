@@ -20,6 +20,10 @@ class Watchers : public Observer {
   void inquire(const BattleId& id);
   void forget(NodeId peer);
 
+  std::vector<NodeId> of(const BattleId& id) const;
+  // When the session of one of the battle's watchers last ended.
+  Time lost(const BattleId& id) const;
+
   void on_change(const Staged& staged) override;
   // Tells the host how large a picture the mixers use.
   void on_chunk(const Staged& staged, Seat seat) override;
@@ -49,6 +53,8 @@ class Watchers : public Observer {
   Desk& desk_;
   CutServer& cuts_;
   std::map<BattleId, Subscribers> subscribers_;
+  // Only of battles that are voting.
+  std::map<BattleId, Time> lost_;
   std::set<BattleId> unresolved_;
   uint64_t last_read_ = 0;
   Timer retry_;

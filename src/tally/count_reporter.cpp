@@ -26,8 +26,6 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
     lane.state().report_shard(
         pair.shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
     counts.groups.push_back({{pair, 0, lane.applied()}, Bytes(std::move(reports))});
-    const auto blank = lane.state().blanks().find(pair.shard);
-    if (blank != lane.state().blanks().end()) counts.blanks.emplace_back(pair, blank->second.id);
   }
 }
 
@@ -98,11 +96,13 @@ void CountReporter::recount(NodeId from, const tally::Recount& recount) {
     const Lane* lane = find(id);
     if (lane == nullptr) {
       counts.lost.push_back(id);
-    } else if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied()) {
-      add_all(counts, *lane, watcher.pairs);
+      continue;
     }
+    if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied())
+      add_all(counts, *lane, watcher.pairs);
+    if (lane->follows()) counts.following.emplace_back(id, lane->leader());
   }
-  if (!counts.groups.empty() || !counts.lost.empty()) node_.send(from, counts);
+  if (!counts.groups.empty() || !counts.lost.empty() || !counts.following.empty()) node_.send(from, counts);
 }
 
 // A follower passes a stage's word on, since the stage may have no link to the leader.
@@ -133,11 +133,6 @@ size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>
     const tally::Counts::Group group{reach, Bytes(std::move(reports))};
     for (const NodeId node : watchers_of(reach.pair)) messages[node].groups.push_back(group);
   }
-  for (auto& [shard, blank] : lane.state().blanks()) {
-    if (!std::exchange(blank.unreported, false)) continue;
-    const tally::Pair pair{shard, lane.id()};
-    for (const NodeId node : watchers_of(pair)) messages[node].blanks.emplace_back(pair, blank.id);
-  }
   lane.held().reported(lane.applied());
   return count;
 }
@@ -153,7 +148,7 @@ void CountReporter::send_round() {
   const std::vector<LogId> led = leading();
   for (auto& [to, counts] : messages) {
     watchers_[to].last_sent = now;
-    node_.send(to, tally::Counts{urgent, led, std::move(counts.groups), {}, std::move(counts.blanks)});
+    node_.send(to, tally::Counts{urgent, led, std::move(counts.groups)});
   }
   reports_ += reports;
   next_round_ =

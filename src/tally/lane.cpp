@@ -38,6 +38,10 @@ LogIndex Lane::applied() const { return tally_.replica().applied(number_); }
 
 bool Lane::caught_up() const { return leads_ || tally_.replica().caught_up(number_); }
 
+bool Lane::follows() const {
+  return !leads_ && tally_.replica().current(number_) && leader() != NodeId::none;
+}
+
 bool Lane::committing() const {
   return leads_ && (proposals_.empty() || node_.now() - proposals_.front().made < kStuckAfter);
 }

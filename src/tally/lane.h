@@ -31,6 +31,8 @@ class Lane : public Machine {
   bool leads() const { return leads_; }
   NodeId leader() const;
   bool caught_up() const;
+  // It is current, under another member.
+  bool follows() const;
   LogIndex applied() const;
   // It leads, and no proposal is stuck.
   bool committing() const;

@@ -42,7 +42,6 @@ struct LaneState::Step {
   constexpr size_t kAhead = 16;
   std::array<Step, 192> room;
   Box* box = nullptr;
-  Blank* blank = nullptr;
   for (BatchReader reader(batch); !reader.done();) {
     size_t count = 0;
     for (; count < room.size() && !reader.done(); ++count) {
@@ -52,15 +51,11 @@ struct LaneState::Step {
     }
     const std::span steps(room.data(), count);
     for (Step& step : steps) {
-      if (step.new_poll) {
-        blank = step.poll.serial == kBlankSerial ? &blanks_[step.poll.shard] : nullptr;
-        box = blank == nullptr ? box_for(step.poll) : nullptr;
-      }
+      if (step.new_poll) box = box_for(step.poll);
       if (step.new_poll && box != nullptr) {
         __builtin_prefetch(box, 1);
         __builtin_prefetch(&box->ids, 1);
       }
-      if (blank != nullptr) *blank = {step.vote.id, true};
       step.box = box;
     }
     for (size_t i = 0; i < count + kAhead; ++i) {

@@ -46,14 +46,6 @@ class LaneState {
   void report_shard(const LogId& shard, const Visit& visit) const;
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
 
-  // By shard, the last one. They are not in snapshots.
-  struct Blank {
-    VoteId id;
-    bool unreported = false;
-  };
-  std::map<LogId, Blank>& blanks() { return blanks_; }
-  const std::map<LogId, Blank>& blanks() const { return blanks_; }
-
   // Whether the battle takes or has taken votes, and is not sealed yet.
   bool open(const Poll& poll) const { return status_of(poll) == Status::open; }
   // The ID records in a battle's final, which never change. Empty unless it is sealed.
@@ -124,7 +116,6 @@ class LaneState {
   absl::btree_map<LogId, uint64_t> marks_;
   std::deque<Unrestored> unrestored_;
   size_t ids_ = 0;
-  std::map<LogId, Blank> blanks_;
   bool tracking_ = false;
   std::vector<Box*> changed_;
 };

@@ -50,9 +50,11 @@ Bytes thaw_votes(std::string_view old) {
     if ((tag & Tag::kShard) != 0) reader.get(poll.shard);
     if ((tag & Tag::kSerial) != 0) reader.get(poll.serial);
     const auto id = reader.get<format1::VoteId>();
-    batch.add(Thaw::of(poll), {.id = {.low = id.low, .high = id.high},
-                               .host = static_cast<HostNumber>(tag & Tag::kHost),
-                               .gift = (tag & Tag::kGift) != 0 ? reader.get<uint32_t>() : 0});
+    const Vote vote{.id = {.low = id.low, .high = id.high},
+                    .host = static_cast<HostNumber>(tag & Tag::kHost),
+                    .gift = (tag & Tag::kGift) != 0 ? reader.get<uint32_t>() : 0};
+    // Format 3 probed its lanes with votes for serial 0, which no battle has.
+    if (poll.serial != 0) batch.add(Thaw::of(poll), vote);
   }
   return batch.take();
 }

@@ -67,7 +67,12 @@ class ClosePaths : public testing::TestWithParam<uint64_t> {
           contest.cluster.sim().after(kOutage, std::bind_front(part, false));
         }
         contest.cluster.run_for(kOutage);
-        const Duration spell = second < kFirstVitalLink ? 0s : allowed_for(vital_links_stop ? kOutage : 2s);
+        // A relay that neither its edges nor the stage can reach has failed.
+        const bool relays_fail = shape.machines > 0 && kLinks[first] == Link(Role::edge, Role::relay) &&
+                                 kLinks[second] == Link(Role::relay, Role::stage);
+        const Duration spell = second >= kFirstVitalLink ? allowed_for(vital_links_stop ? kOutage : 2s)
+                               : relays_fail             ? allowed_for(0s)
+                                                         : 0s;
         EXPECT_LE(contest.judge(), kClose + 1s + spell);
       }
     }
@@ -224,7 +229,7 @@ TEST_P(ClosePaths, AllButOneEdgeFallSilent) {
   }
 }
 
-// Votes are counted all along, though their answers take over a second.
+// Votes are counted all along, though their answers take over a second, and the close waits for those.
 TEST_P(ClosePaths, ALagStopsNoClock) {
   for (const Shape& shape : {kCellsOfFive, with_homes(16)}) {
     for (const Duration when : {Duration(1s), kClose - 3s, kClose - 1s}) {
@@ -233,7 +238,7 @@ TEST_P(ClosePaths, ALagStopsNoClock) {
       contest.cluster.lag(150ms);
       contest.cluster.run_for(3s);
       contest.cluster.lag(0s);
-      EXPECT_LE(contest.judge(), kClose + 1s) << shape.edges << " edges, " << when / 1ms;
+      EXPECT_LE(contest.judge(), kClose + 2500ms) << shape.edges << " edges, " << when / 1ms;
       EXPECT_EQ(contest.stopped_cuts(), 0) << shape.edges << " edges, " << when / 1ms;
     }
   }

@@ -4,11 +4,12 @@
 
 namespace duelcast::test {
 
-Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration voting)
+Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration voting,
+                 std::optional<size_t> audience)
     : cluster((spdlog::set_level(spdlog::level::critical), shape), seed), lag_(lag) {
   battle = cluster.create(thin_battle(2, voting, 600s));
   created = cluster.now();
-  const size_t count = std::min<size_t>(shape.edges, 4);
+  const size_t count = audience.value_or(std::min<size_t>(shape.edges, 4));
   for (size_t viewer = 0; viewer < count; ++viewer)
     viewers.push_back(&cluster.join(battle, {}, viewer * shape.edges / count));
   for (SimViewer* viewer : viewers) keep_tapping(*viewer);
@@ -58,7 +59,11 @@ Duration Contest::judge() {
   EXPECT_GT(late, 0);
   EXPECT_EQ(late_saved, 0) << cluster.story();
   EXPECT_EQ(final->points.at(0).total(), saved) << cluster.story();
-  return 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
+  const Duration closed = 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
+  if (closed < 1ms * final->spec.voting_ms + deadline::kGrace + deadline::kLongestStop) {
+    EXPECT_EQ(final->outcome, Outcome::exact);
+  }
+  return closed;
 }
 
 void Contest::keep_tapping(SimViewer& viewer) {

@@ -9,14 +9,15 @@ namespace duelcast::test {
 inline constexpr Duration kVoting = 4s;
 inline constexpr Duration kClose = kVoting + deadline::kGrace;
 
-// What one spell without voting may add to the second by which any close may be late.
-constexpr Duration allowed_for(Duration spell) { return spell + (spell > 2s ? 5s : 2s); }
+// What a spell that is long, or that ends after zero, may add to the second by which any close may be late.
+constexpr Duration allowed_for(Duration spell) { return spell + 5s; }
 
-// A viewer on each of up to four edges taps all along, also after its countdown has run out. Its screen is
-// `lag` behind what it has received.
+// Viewers who are spread over the edges tap all along, also after their countdown has run out. Their screens
+// are `lag` behind what they have received.
 class Contest {
  public:
-  Contest(uint64_t seed, Duration lag, const Shape& shape = kSmallCluster, Duration voting = kVoting);
+  Contest(uint64_t seed, Duration lag, const Shape& shape = kSmallCluster, Duration voting = kVoting,
+          std::optional<size_t> audience = {});
 
   void run_to(Duration age) { cluster.run_for(created + age - cluster.now()); }
   const CutHeader& on_screen() const { return viewers[0]->segments.back().header; }

@@ -93,7 +93,9 @@ TEST_P(FairClose, ThroughTheLossOfAViewersEdgeWhichStopsNoClock) {
     Contest contest(GetParam(), lag);
     contest.run_to(kVoting + lag - contest.cluster.sim().between(100ms, 600ms));
     contest.cluster.crash(node_id("edge0"), Crash::power);
-    EXPECT_LE(contest.judge(), kClose + 150ms);
+    const Duration lost = contest.cluster.now() - contest.created + 1500ms;
+    EXPECT_LE(contest.judge(), std::max(kClose + 150ms, lost + deadline::kQuietAfterLoss));
+    EXPECT_EQ(contest.stopped_cuts(), 0);
   }
 }
 
@@ -151,10 +153,11 @@ TEST_P(FairClose, ThroughARestartOfTheWholeCluster) {
 TEST_P(FairClose, TheClockStandsStillForAMinuteInAllAndThenRunsOut) {
   Contest contest(GetParam(), 0s);
   contest.run_to(1s);
+  const Duration left = kVoting - (contest.cluster.now() - contest.created);
   const auto end = without_all(Role::tally)(contest);
   contest.run_to(25s);
   EXPECT_TRUE(contest.viewers[0]->client().clock_stopped());
-  EXPECT_GE(contest.viewers[0]->client().countdown(contest.cluster.now()), 1500ms);
+  EXPECT_GE(contest.viewers[0]->client().countdown(contest.cluster.now()), left - 1500ms);
   contest.run_to(kClose + deadline::kLongestStop + 1s);
   EXPECT_NE(contest.on_screen().phase, Phase::voting);
   EXPECT_EQ(contest.stopped_cuts(), 120);

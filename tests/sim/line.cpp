@@ -34,7 +34,10 @@ Pipe::Pipe(Line& line, client::Slot slot, client::EdgeNumber edge)
     EdgeProcess* process = machines_.edge(edge_);
     const auto per_s = process != nullptr ? process->edge.connections_per_s() : std::nullopt;
     const bool admitted = !per_s || process->door.take(machines_.sim().now(), *per_s, 100ms);
-    if (!admitted) machines_.on_turned_away();
+    if (!admitted) {
+      process->edge.turned_away();
+      machines_.on_turned_away();
+    }
     return admitted;
   };
 }

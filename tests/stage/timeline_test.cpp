@@ -198,12 +198,14 @@ TEST_F(Timeline, AClockThatMissedItsCutsRunsOnlyOnceVotesCanBeTaken) {
   }
   sim.run_for(3s);
   const size_t before = cuts(id).size();
+  const WallMs healed = sim.wall_ms();
   for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.isolate(member, false);
   sim.run_for(5s);
   ASSERT_GT(cuts(id).size(), before + 4);
-  // The first may have been proposed before the outage was noticed.
-  for (const auto& [when, cut, cut_at] : std::span(cuts(id)).subspan(before + 1))
-    EXPECT_TRUE(cut->header.has(CutHeader::kClockStopped)) << cut->header.index;
+  for (const auto& [when, cut, cut_at] : std::span(cuts(id)).subspan(before)) {
+    const bool from_first_second = cut->header.cut_ms < healed - 2000;
+    EXPECT_TRUE(from_first_second || cut->header.has(CutHeader::kClockStopped)) << cut->header.index;
+  }
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Votes that wait at their edge.
+#include "tally/lane.h"
 #include "vote_rig.h"
 
 namespace duelcast::test {
@@ -49,7 +50,7 @@ TEST_F(Backlog, AResendJoinsItsVoteAndIsToldWhatThatCounted) {
   freeze_stage();
   const auto first = rig.cast(std::array{Vote{{1, 0}, 0, 500}, Vote{{2, 0}, 1}});
   rig.sim.run_for(1s);
-  const auto again = rig.cast(std::array{Vote{{2, 0}, 0}, Vote{{3, 0}, 1}, Vote{{1, 0}, 1, 7}});
+  const auto again = rig.cast(std::array{Vote{{2, 0}, 1}, Vote{{3, 0}, 1}, Vote{{1, 0}, 0, 7}});
   const auto alone = rig.cast(std::array{Vote{{1, 0}, 0, 500}});
   rig.sim.run_for(1s);
   freeze_stage(false);
@@ -59,6 +60,20 @@ TEST_F(Backlog, AResendJoinsItsVoteAndIsToldWhatThatCounted) {
                                   VoteAnswer{Verdict::already_counted, 0, true, 500}));
   EXPECT_THAT(*alone, ElementsAre(VoteAnswer{Verdict::already_counted, 0}));
   EXPECT_EQ(sent, 3);
+}
+
+TEST_F(Backlog, AnIdThatIsRefusedForARemovedHostStillCountsForAnother) {
+  rig.watcher->bar(rig.ballot.lanes[0], {rig.ballot.poll, 1U << 1U});
+  rig.sim.run_for(200ms);
+  freeze_stage();
+  rig.cast(many_votes(10, 2));
+  const auto refused = rig.cast(std::array{Vote{{1, 0}, 1}});
+  rig.sim.run_for(700ms);
+  const auto gift = rig.cast(std::array{Vote{{1, 0}, 0, 1000}});
+  ASSERT_TRUE(refused->empty());
+  freeze_stage(false);
+  EXPECT_EQ(rig.await(gift).verdict, Verdict::counted);
+  EXPECT_THAT(*refused, ElementsAre(VoteAnswer{Verdict::unknown_host}));
 }
 
 TEST_F(Backlog, AViewersResendsTakeNoRoomAndShareOneAnswer) {
@@ -112,6 +127,23 @@ TEST_F(Backlog, AFullEdgeSaysRetryAtOnceToTheBattleThatFilledItAndServesTheOther
   const auto filler = rig.cast(many_votes(0, VoteRouter::kMostBulkBytes / 4 / 128));
   ++rig.ballot.poll.serial;
   EXPECT_EQ(rig.await(rig.cast(many_votes(0, 2)), 1ms).verdict, Verdict::retry);
+}
+
+// No edge's window lets so much pass, so the batch is sent by hand.
+TEST_F(Backlog, AFullLaneRefusesNewBatchesAndFinishesTheOld) {
+  rig.sim.work_time = [](NodeId, Workers) { return 100ms; };
+  BatchWriter batch;
+  for (const Vote& vote : many_votes(1, Lane::kMaxBacklogBytes / sizeof(VoteId)))
+    batch.add(rig.ballot.poll, vote);
+  const size_t votes = Lane::kMaxBacklogBytes / sizeof(VoteId);
+  rig.sim.node(nth(Role::edge, 1))
+      .send(rig.lane_leader(), tally::Votes{1, rig.ballot.lanes[0], batch.take()});
+  ASSERT_TRUE(rig.sim.run_until([&] { return rig.metric(rig.lane_leader(), "tally_backlog_bytes") > 0; }));
+  EXPECT_EQ(rig.vote(0, 0).verdict, Verdict::retry);
+  EXPECT_EQ(rig.metric(rig.lane_leader(), "tally_votes_shed_total"), 1);
+  EXPECT_GT(rig.router().progress(rig.ballot).returned, kLongAgo);
+  ASSERT_TRUE(rig.sim.run_until([&] { return rig.bar() == votes; }));
+  EXPECT_EQ(rig.vote(0, 0).verdict, Verdict::counted);
 }
 
 TEST_F(Backlog, AnEdgeWithNoWayHandsVotesBackAndStillDeliversAViewers) {

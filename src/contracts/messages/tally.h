@@ -4,6 +4,7 @@
 #include "contracts/messages/basics.h"
 #include "contracts/messages/lane_report.h"
 #include "contracts/model/answer_list.h"
+#include "contracts/placement/fleet.h"
 
 namespace duelcast::tally {
 
@@ -42,13 +43,6 @@ struct Pair {
 
   auto operator<=>(const Pair&) const = default;
 };
-// From a shard's leader to an edge, which casts a blank vote in each lane. See stage/proof.h.
-struct CastBlanks {
-  static constexpr uint16_t kType = 320 | kNotice;
-  LogId shard;
-  std::vector<LogId> lanes;
-  VoteId id;
-};
 
 // From a stage node to the members of a tally cell. It replaces the sender's last, and brings all counts of
 // the pairs that are new in it.
@@ -84,8 +78,8 @@ struct Counts {
   std::vector<Group> groups;
   // Lanes of a Recount whose cell has been founded anew.
   std::vector<LogId> lost;
-  // The last blank vote that the counts so far reach to.
-  std::vector<std::pair<Pair, VoteId>> blanks;
+  // Lanes of a Recount in which the sender is current, with their leaders.
+  std::vector<std::pair<LogId, NodeId>> following;
 };
 // The shards have committed these counts, except as the orders say.
 struct Confirm {

@@ -12,10 +12,6 @@
 
 namespace duelcast {
 
-// No battle has this serial. A vote for it is a *blank*: it is committed like any other and counts for
-// nobody. Its ID is reported to its shard, and is not stored.
-inline constexpr uint64_t kBlankSerial = 0;
-
 struct VoteTag {
   static constexpr uint8_t kHost = 0x1f;
   static constexpr uint8_t kGift = 0x20;

@@ -103,8 +103,9 @@ struct Ballot {
 };
 
 // A final is `lost` when a lane's disks lost counted votes. No number is published then. One that is
-// `capped` has every acknowledged vote, but others were answered Verdict::full.
-enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2, capped = 3 };
+// `capped` has every acknowledged vote, but others were answered Verdict::full. One that is `forced` has
+// them too, but its close ran out of time, and timely votes may be missing.
+enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2, capped = 3, forced = 4 };
 
 // The list of the gifts in a final. It is `missing` if the tally lost them before the stage had stored them.
 enum class Ledger : uint8_t { pending = 0, stored = 1, missing = 2 };
@@ -126,7 +127,7 @@ struct Battle {
   // The index of the newest cut, if there is one. It is the last once the battle has ended.
   std::optional<Index> newest;
   Outcome outcome = Outcome::pending;
-  // By host number: the final tally if the outcome is exact or capped, and the bar until then.
+  // By host number: the final tally once there is an outcome, and the bar until then.
   std::vector<Points> points;
   WallMs created_ms = 0;
   // When voting closed, or 0.

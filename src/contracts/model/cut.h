@@ -28,8 +28,11 @@ struct CutHeader {
   static constexpr uint8_t kLost = 4;
   // The battle cannot take votes, so its countdown stands still.
   static constexpr uint8_t kClockStopped = 8;
+  // The final has that Outcome.
+  static constexpr uint8_t kCapped = 16;
+  static constexpr uint8_t kForced = 32;
   // Either says that the final may lack valid votes.
-  static constexpr uint8_t kInexact = 16 | 32;
+  static constexpr uint8_t kInexact = kCapped | kForced;
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
   bool operator==(const CutHeader&) const = default;
 };

@@ -119,10 +119,16 @@ inline constexpr Duration kVoteRetry = 1s;
 static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
 // The clock of a battle that cannot take votes stops for at most this long in all.
 inline constexpr Duration kLongestStop = 60s;
-// After a break in voting the close waits for up to one retry, or after a long one for most of a grace.
-inline constexpr Duration kWaitAfterBreak = 1500ms;
-inline constexpr Duration kWaitAfterLongBreak = 4500ms;
-static_assert(kWaitAfterBreak >= kVoteRetry + kTransit);
+// From zero on a stage calls a battle's watchers this often, and one that answers none for the second span is
+// lost.
+inline constexpr Duration kCallEvery = 250ms;
+inline constexpr Duration kWatcherLost = 800ms;
+static_assert(kCallEvery + kWatcherLost < kLongestSilence);
+// After a loss a close waits for this much quiet, in which a viewer notices a silence and tries five edges.
+// Doors and witnesses matter for the second span.
+inline constexpr Duration kQuietAfterLoss = 4500ms;
+inline constexpr Duration kLossRemembered = 60s;
+static_assert(kQuietAfterLoss >= kLongestSilence + 5 * 600ms && kQuietAfterLoss + kCallEvery < kGrace);
 // Nothing makes a close later than this, if the battle has a stage by then.
 inline constexpr Duration kLatestClose = 64s;
 

@@ -14,7 +14,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr auto kPhases = std::to_array<std::string_view>({"voting", "counting", "result", "ended"});
-constexpr auto kOutcomes = std::to_array<std::string_view>({"pending", "exact", "lost", "capped"});
+constexpr auto kOutcomes = std::to_array<std::string_view>({"pending", "exact", "lost", "capped", "forced"});
 constexpr auto kCodecs = std::to_array<std::string_view>({"synthetic", "h264"});
 constexpr auto kVerdicts =
     std::to_array<std::string_view>({"counted", "already_counted", "closed", "expired", "retry",

@@ -48,6 +48,8 @@ struct FrontDoor::Parts : Part {
                [this, &edge] {
                  const std::optional<size_t> per_s = edge.connections_per_s();
                  server.ration(per_s ? std::optional(*per_s / kRationsInSecond) : std::nullopt);
+                 if (const uint64_t count = server.turned_away(); count != std::exchange(turned_away, count))
+                   edge.turned_away();
                  ration.set_in(Duration(1s) / kRationsInSecond);
                }),
         press(node, [this, &node] {
@@ -70,6 +72,7 @@ struct FrontDoor::Parts : Part {
   front::Playlists playlists;
   // Since the last count.
   Duration shaking{};
+  uint64_t turned_away = 0;
   Timer spare_time;
   HttpServer server;
   Timer count;

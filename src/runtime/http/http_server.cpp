@@ -124,6 +124,10 @@ size_t HttpServer::max_connections() const { return parts_->options.max_connecti
 
 void HttpServer::ration(std::optional<size_t> clients) { parts_->listener->ration(clients); }
 
+uint64_t HttpServer::turned_away() const {
+  return parts_->listener->ignored() + parts_->lobby->refusals() + parts_->refused;
+}
+
 void HttpServer::press_resends(std::optional<Duration> outage) {
   if (parts_->listener->resends_often() || (!std::exchange(parts_->pressing, outage.has_value()) && !outage))
     return;

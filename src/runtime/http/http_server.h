@@ -109,6 +109,8 @@ class HttpServer {
   // Takes about so many clients until the next call. Further ones get no answer. Without a number, it takes
   // all again.
   void ration(std::optional<size_t> clients);
+  // Rises when clients are ignored or refused for lack of room.
+  uint64_t turned_away() const;
   // For how long the network has been out, if it is. See net::press_resends.
   void press_resends(std::optional<Duration> outage);
   // Takes no further connection, and ends each HTTP one after its next response.

@@ -83,7 +83,7 @@ void Listener::take_turn(bool /*late*/) {
 void Listener::ration(std::optional<size_t> clients) {
   if (!clients) return gate_.reset();
   if (!gate_) gate_.emplace(socket_.get(), endpoint_);
-  gate_->ration(*clients);
+  ignored_ += gate_->ration(*clients);
 }
 
 // Each later accept fails, which rests the listener.

@@ -23,6 +23,8 @@ class Listener final : public Pollable, private Lobby::Guest {
 
   // See HttpServer::ration.
   void ration(std::optional<size_t> clients);
+  // SYNs, as of the last ration.
+  uint64_t ignored() const { return ignored_; }
   // Whether the kernel bounds the back-off of its clients' sockets by itself.
   bool resends_often() const { return resends_often_; }
   // Takes those who wait. The kernel refuses later ones, who then try another edge at once.
@@ -41,6 +43,7 @@ class Listener final : public Pollable, private Lobby::Guest {
   boost::asio::ip::tcp::endpoint endpoint_;
   Descriptor socket_;
   std::optional<SynGate> gate_;
+  uint64_t ignored_ = 0;
   std::function<void(Descriptor)> accepted_;
 };
 

@@ -61,6 +61,7 @@ class Lobby {
   // Serves those who wait, for a moment.
   void serve();
   void count_refusal() { ++refused_handshakes_; }
+  uint64_t refusals() const { return refused_handshakes_; }
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
   // Somebody waits for a turn.

@@ -25,11 +25,13 @@ SynGate::SynGate(int listener, const boost::asio::ip::tcp::endpoint& endpoint)
   std::ignore = ::connect(plug_.get(), endpoint.data(), endpoint.size());
 }
 
-void SynGate::ration(size_t clients) {
+size_t SynGate::ration(size_t clients) {
   const uint32_t so_far = ignored();
-  const size_t came = so_far - std::exchange(ignored_before_, so_far) + std::exchange(accepted_, 0);
+  const size_t missed = so_far - std::exchange(ignored_before_, so_far);
+  const size_t came = missed + std::exchange(accepted_, 0);
   ration_ = clients;
   let_in(came > clients ? static_cast<double>(clients) / static_cast<double>(came) : 1);
+  return missed;
 }
 
 // A rush has begun since the share was set.

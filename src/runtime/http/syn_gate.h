@@ -18,7 +18,8 @@ class SynGate {
   SynGate(int listener, const boost::asio::ip::tcp::endpoint& endpoint);
 
   // Call it at even times. About so many clients get in until the next call, if they come as since the last.
-  void ration(size_t clients);
+  // Gives the number of SYNs that it has ignored since then.
+  size_t ration(size_t clients);
   void count_accepted();
 
  private:

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/votes/call_post.h"
+
+namespace duelcast {
+
+// The marks of the nodes that watch one battle at a stage or a relay.
+//
+// A watcher with a stake is *lost* when it leaves calls unanswered or has restarted. One that moves to
+// another parent is called a while longer, and one whose link is silent is called through other nodes. So
+// neither a move nor a broken link loses anything.
+class RollCall {
+ public:
+  RollCall(Node& node, CallPost& post) : node_(node), post_(post) {}
+
+  // Passes a call on. `lost` is when a watcher's session last ended, which counts until its marks say more.
+  void call(const calls::Call& call, std::span<const NodeId> watchers, Time lost);
+  void take(const CallPost::Address& from, const calls::Mark& mark);
+
+  const calls::Call& last_call() const { return call_; }
+  Time called() const { return called_; }
+  bool calls(NodeId node) const;
+  // Adds the nodes whose marks show a stake, and sorts them all.
+  void add_stakes(std::vector<NodeId>& nodes) const;
+  // Every watcher that is not lost has answered the last call.
+  bool complete() const;
+  calls::Mark sum() const;
+
+ private:
+  struct Watcher {
+    // Until its first mark, it has a stake if it watched before the calls began. One that comes later has
+    // moved, and is still called by its last parent, or has got viewers after a loss.
+    calls::Mark mark;
+    // When it was last among the watchers.
+    Time listed{};
+    // Of the first call since it was last heard.
+    Time asked = kNever;
+    // Its last mark first came through this node, if any.
+    NodeId via = NodeId::none;
+    bool called = true;
+    bool silent = false;
+
+    bool counts() const { return called && !silent; }
+  };
+
+  void lose(NodeId watcher, Time when);
+  void send(NodeId to, const Watcher& watcher);
+  std::vector<NodeId> detours_to(NodeId watcher) const;
+
+  Node& node_;
+  CallPost& post_;
+  calls::Call call_;
+  Time called_ = kLongAgo;
+  absl::btree_map<NodeId, Watcher> watchers_;
+  // As this node and as those below it have found.
+  Time lost_ = kLongAgo;
+  calls::Stamp lost_below_ = 0;
+  calls::Stamp full_ = 0;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,59 @@
+// How a stage learns that a battle may close. From zero on it *calls* the battle's watchers, relays pass each
+// call down, and edges answer with a *mark*. See stage/close.h.
+#pragma once
+
+#include "contracts/messages/stage.h"
+
+namespace duelcast::calls {
+
+// A time on the clock of the leader that calls. Others go by the call's stamp and their own clock's pace.
+// 0 is long ago.
+using Stamp = uint64_t;
+
+struct Call {
+  BattleId battle;
+  // Tells this leader's stamps from another's.
+  uint64_t leader = 0;
+  Stamp stamp = 0;
+  // Of this leader's first call.
+  Stamp first = 0;
+  // The scheduled close has passed, so no screen shows time any more.
+  bool overdue = false;
+
+  // Of a moment on this node's clock, if the call came at `now`.
+  Stamp stamp_of(Time moment, Time now) const {
+    return std::max<int64_t>(0, static_cast<int64_t>(stamp) + (moment - now).count());
+  }
+};
+
+// An edge's answer, or a relay's sum of those below it.
+struct Mark {
+  BattleId battle;
+  uint64_t leader = 0;
+  Stamp echo = 0;
+  // Every vote that came before this has a lasting answer, or has gone back to its sender.
+  Stamp settled = 0;
+  // When votes last went back to their senders, or were lost with a node.
+  Stamp lost = 0;
+  // When a door last turned a client away.
+  Stamp full = 0;
+  // Drawn when the sender's process starts.
+  uint64_t life = 0;
+  // A timely vote could be lost with the sender now.
+  bool stake = false;
+  // Only from an edge: a viewer who came now could vote here.
+  bool well = false;
+};
+
+// A node that gets one for another passes it on, once.
+template <class Body>
+struct Letter {
+  NodeId from = NodeId::none;
+  NodeId to = NodeId::none;
+  Body body;
+};
+
+using Calls = stage::Batch<240 | kNotice, Letter<Call>>;
+using Marks = stage::Batch<241 | kReply, Letter<Mark>>;
+
+}  // namespace duelcast::calls

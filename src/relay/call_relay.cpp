@@ -1,0 +1,52 @@
+#include "relay/call_relay.h"
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+
+CallRelay::CallRelay(Node& node, WatchersOf watchers_of)
+    : node_(node),
+      watchers_of_(std::move(watchers_of)),
+      post_(
+          node, [this](const auto& from, const calls::Call& call) { take(from, call); },
+          [this](const auto& from, const calls::Mark& mark) { take(from, mark); }) {}
+
+CallRelay::Entry& CallRelay::entry_for(const BattleId& id) {
+  if (!sweep_.pending()) sweep_.set_in(deadline::kGrace);
+  return entries_.try_emplace(id, Entry{RollCall(node_, post_)}).first->second;
+}
+
+// A silent watcher delays an answer only until the next call, so this relay never seems silent itself.
+void CallRelay::take(const CallPost::Address& from, const calls::Call& call) {
+  Entry& entry = entry_for(call.battle);
+  const calls::Call& last = entry.roll.last_call();
+  if (call.leader != last.leader || call.stamp > last.stamp) {
+    answer(entry);
+    entry.roll.call(call, watchers_of_(call.battle), entry.lost);
+  }
+  if (std::ranges::count(entry.callers, from) == 0) entry.callers.push_back(from);
+  if (entry.roll.complete()) answer(entry);
+}
+
+void CallRelay::take(const CallPost::Address& from, const calls::Mark& mark) {
+  const auto found = entries_.find(mark.battle);
+  if (found == entries_.end()) return;
+  found->second.roll.take(from, mark);
+  if (found->second.roll.complete()) answer(found->second);
+}
+
+void CallRelay::answer(Entry& entry) {
+  if (entry.callers.empty()) return;
+  const calls::Mark sum = entry.roll.sum();
+  for (const CallPost::Address& caller : std::exchange(entry.callers, {})) post_.send(caller, sum);
+}
+
+void CallRelay::sweep() {
+  const Time old = node_.now() - deadline::kLossRemembered;
+  std::erase_if(entries_, [&](const auto& entry) {
+    return std::max(entry.second.lost, entry.second.roll.called()) < old;
+  });
+  if (!entries_.empty()) sweep_.set_in(deadline::kGrace);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,130 @@
+#include "stage/close.h"
+
+#include <ranges>
+
+#include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
+
+namespace duelcast::stage {
+namespace {
+
+// Just after the deadline, the last votes under way are worth a closer look.
+constexpr Duration kEagerCallEvery = 50ms;
+constexpr Duration kEagerFor = 1s;
+constexpr Duration kWatchersReturn = 3s;
+
+calls::Stamp stamp_of(Time time) { return (time - kLongAgo).count(); }
+Time time_of(calls::Stamp stamp) { return kLongAgo + Duration(std::min<uint64_t>(stamp, INT64_MAX / 2)); }
+
+}  // namespace
+
+Close::Close(Term& term, const Staged& staged, const Watchers& watchers)
+    : term_(term), staged_(staged), watchers_(watchers) {}
+
+const std::vector<NodeId>& Close::fallbacks() {
+  if (fallbacks_.empty()) {
+    const Homes& homes = term_.node.fleet().homes();
+    const uint64_t nonce = staged_.battle.id.nonce;
+    fallbacks_ = homes.apart(homes.home_of(nonce), Role::edge, nonce, 1 + Homes::kNeighbours);
+  }
+  return fallbacks_;
+}
+
+// Once calls have begun, they find out what has become of a watcher.
+std::vector<NodeId> Close::watchers() {
+  std::vector<NodeId> all = watchers_.of(staged_.battle.id);
+  std::erase_if(inherited_, [&](NodeId id) { return std::ranges::count(all, id) > 0 || roll_.calls(id); });
+  if (!inherited_.empty() && term_.node.now() > began_ + kWatchersReturn) {
+    inherited_.clear();
+    lose(term_.node.now());
+  }
+  all.insert(all.end(), inherited_.begin(), inherited_.end());
+  return all;
+}
+
+std::vector<NodeId> Close::staked() {
+  std::vector<NodeId> nodes = watchers();
+  roll_.add_stakes(nodes);
+  return nodes;
+}
+
+Time Close::lost() {
+  if (roll_.called() == kLongAgo) lose(watchers_.lost(staged_.battle.id));
+  return lost_;
+}
+
+void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
+  if (mark.leader != term_.caller) return;
+  roll_.take(from, mark);
+  if (std::ranges::count(fallbacks(), from.node) == 0) return;
+  if (!mark.well) return void(streaks_.erase(from.node));
+  const Time echo = time_of(mark.echo);
+  const Time now = term_.node.now();
+  Streak& streak = streaks_.try_emplace(from.node, Streak{now, echo, now}).first->second;
+  streak = {now > streak.heard + deadline::kWatcherLost ? now : streak.from, echo, now};
+}
+
+Time Close::step(const Schedule& schedule) {
+  if (proposed_) return kNever;
+  const Time now = term_.node.now();
+  if (now >= next_call()) call(schedule);
+  const bool witnessed = move_deadline(schedule.due);
+  const bool ripe = schedule.fixed && witnessed && time_of(roll_.sum().settled) >= deadline_;
+  // It waits beyond the longest stop only for a deadline that can still be met.
+  const Time latest = schedule.on_time + deadline::kLatestClose;
+  const Time forced = deadline_ > latest ? schedule.on_time + deadline::kLongestStop : latest;
+  if (!ripe && now < forced) return std::min(next_call(), forced);
+  proposed_ = true;
+  term_.propose(step::CloseVoting{.serial = staged_.serial(), .forced = !ripe});
+  return kNever;
+}
+
+// A node's battles call together, so that they share messages.
+Time Close::next_call() const {
+  const Time last = roll_.called();
+  const bool eager = last >= deadline_ && last < deadline_ + kEagerFor;
+  const Time next = Term::tick_from(last + 1us, eager ? kEagerCallEvery : deadline::kCallEvery);
+  return last < deadline_ ? std::min(next, deadline_) : next;
+}
+
+void Close::call(const Schedule& schedule) {
+  const Time now = term_.node.now();
+  const BattleId& id = staged_.battle.id;
+  const calls::Stamp first = roll_.called() == kLongAgo ? stamp_of(now) : roll_.last_call().first;
+  const calls::Call call{.battle = id,
+                         .leader = term_.caller,
+                         .stamp = stamp_of(now),
+                         .first = first,
+                         .overdue = now >= schedule.due};
+  roll_.call(call, watchers(), lost());
+  move_deadline(schedule.due);
+  if (!troubled_) return;
+  for (const NodeId edge : fallbacks()) {
+    if (!roll_.calls(edge) && term_.node.healthy(edge)) term_.services.calls.send({edge}, call);
+  }
+}
+
+bool Close::move_deadline(Time due) {
+  const Time now = term_.node.now();
+  const calls::Mark sum = roll_.sum();
+  lose(time_of(sum.lost));
+  troubled_ |= lost_ > now - deadline::kLossRemembered;
+  deadline_ = std::max({deadline_, due, lost_ + deadline::kQuietAfterLoss});
+  if (!troubled_) return true;
+  if (const Time full = time_of(sum.full); full <= deadline_)
+    deadline_ = std::max(deadline_, full + deadline::kQuietAfterLoss);
+  if (witnessed_ >= deadline_) return true;
+
+  absl::erase_if(streaks_,
+                 [&](const auto& entry) { return now > entry.second.heard + deadline::kWatcherLost; });
+  Time from = now;
+  for (const Streak& streak : std::views::values(streaks_)) from = std::min(from, streak.from);
+  deadline_ = std::max(deadline_, from + deadline::kQuietAfterLoss);
+  for (const Streak& streak : std::views::values(streaks_)) {
+    if (streak.from + deadline::kQuietAfterLoss <= deadline_ && streak.to >= deadline_)
+      witnessed_ = deadline_;
+  }
+  return witnessed_ >= deadline_;
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "common/votes/roll_call.h"
+#include "stage/watchers.h"
+
+namespace duelcast::stage {
+
+// Proposes one battle's timed close, once no timely vote can still be on its way.
+//
+// From zero on it calls the battle's watchers, and waits until their marks have reached the *deadline*. That
+// is the scheduled close, unless there was a *loss*: votes went back to their senders, a watcher with a stake
+// was lost, the battle could take no votes, or a change of leader hid such things. Senders then need time to
+// find a way. So the deadline ends a quiet time with no loss and no full door, in which a *witness* was well
+// throughout. Any of the edges that the home's viewers fall back on will do. See journal/calls.md.
+class Close {
+ public:
+  struct Schedule {
+    // By the cuts so far. It is `fixed` once the last cut before it is committed.
+    Time due;
+    bool fixed = false;
+    // If the clock had never stopped.
+    Time on_time;
+  };
+
+  Close(Term& term, const Staged& staged, const Watchers& watchers);
+
+  void lose(Time when) { lost_ = std::max(lost_, when); }
+  // The last leader had these watchers. Each that does not come back to this one is lost.
+  void inherit(std::vector<NodeId> watchers) { inherited_ = std::move(watchers); }
+  // For the next leader: the nodes that may have a stake, and the last loss.
+  std::vector<NodeId> staked();
+  Time lost();
+  void take(const CallPost::Address& from, const calls::Mark& mark);
+  // Calls or closes, as is due. Gives the time of the next step.
+  Time step(const Schedule& schedule);
+  const std::vector<NodeId>& fallbacks();
+
+ private:
+  // Of marks that said `well`.
+  struct Streak {
+    Time from;
+    Time to;
+    Time heard;
+  };
+
+  std::vector<NodeId> watchers();
+  void call(const Schedule& schedule);
+  Time next_call() const;
+  // Says whether no witness is needed for it, or one has been found.
+  bool move_deadline(Time due);
+
+  Term& term_;
+  const Staged& staged_;
+  const Watchers& watchers_;
+  RollCall roll_{term_.node, term_.services.calls};
+  Time began_ = term_.node.now();
+  std::vector<NodeId> inherited_;
+  Time lost_ = kLongAgo;
+  // There has been a loss that still matters.
+  bool troubled_ = false;
+  Time deadline_ = kLongAgo;
+  Time witnessed_ = kLongAgo;
+  std::vector<NodeId> fallbacks_;
+  absl::btree_map<NodeId, Streak> streaks_;
+  bool proposed_ = false;
+};
+
+}  // namespace duelcast::stage

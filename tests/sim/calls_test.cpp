@@ -1,0 +1,182 @@
+// No timely vote is lost when edges fail round zero, also in a backlog and under a deep tree.
+#include <fmt/format.h>
+
+#include "contracts/placement/homes.h"
+#include "sim/contest.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Shape kSixEdges{.edges = 6, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1};
+constexpr Shape kDeepTree{
+    .edges = 56, .relays = 56, .mixers = 56, .stage_cells = 2, .tally_cells = 2, .machines = 56};
+
+enum class Fault : uint8_t { freezes, flaps, dies, loses_power, is_cut_off };
+constexpr std::array<std::string_view, 5> kFaultNames{"Freezes", "Flaps", "Dies", "LosesPower", "IsCutOff"};
+
+void flap(Cluster& cluster, NodeId id, Time until) {
+  if (cluster.now() >= until) return;
+  cluster.sim().pause(id, true);
+  cluster.sim().after(1300ms, [&cluster, id] { cluster.sim().pause(id, false); });
+  cluster.sim().after(1400ms, [&cluster, id, until] { flap(cluster, id, until); });
+}
+
+NodeId edge_of(const SimViewer& viewer) { return node_id(fmt::format("edge{}", viewer.client().edge())); }
+
+// The tally's disks then need `length` for the gifts that one viewer's edge holds. Its viewers' votes wait
+// behind them.
+void start_backlog(Contest& contest, const SimViewer& viewer, Duration length) {
+  constexpr uint64_t kGiftsPerSecond = 1000;
+  Cluster& cluster = contest.cluster;
+  for (const NodeId id : cluster.with_role(Role::tally))
+    cluster.sim().hardware(id).disk_bytes_per_s = 21 * kGiftsPerSecond;
+  cluster.sim().after(0s, edge_of(viewer), [&contest, edge = edge_of(viewer), length] {
+    for (uint64_t id = 0; id < length / 1s * kGiftsPerSecond; ++id)
+      contest.cluster.edge(edge)->edge.vote(contest.battle, {{id, 7}, 1, 2}, [](VoteAnswer /*answer*/) {});
+  });
+}
+
+class Calls : public testing::TestWithParam<Fault> {
+ protected:
+  static void strike(Cluster& cluster, NodeId id) {
+    switch (GetParam()) {
+      case Fault::freezes:
+        return cluster.pause(id);
+      case Fault::flaps:
+        return flap(cluster, id, cluster.now() + 7s);
+      case Fault::dies:
+        return cluster.crash(id, Crash::kill);
+      case Fault::loses_power:
+        return cluster.crash(id, Crash::power);
+      case Fault::is_cut_off:
+        return cluster.cut(id);
+    }
+  }
+
+  // One that flaps is back, and so is its stake, until the flapping ends.
+  static Duration allowed() { return 1s + allowed_for(GetParam() == Fault::flaps ? 7s : 1500ms); }
+};
+
+TEST_P(Calls, HalfOfTheEdgesUnderScreensThatAreFarBehind) {
+  uint64_t seed = 0;
+  for (const Duration when : {kVoting - 1500ms, kVoting + 1s, kVoting + 3500ms, kClose - 200ms}) {
+    SCOPED_TRACE(when / 1ms);
+    Contest contest(++seed, 4s, kSixEdges);
+    contest.run_to(when);
+    for (const char* edge : {"edge0", "edge1", "edge2"}) strike(contest.cluster, node_id(edge));
+    EXPECT_LE(contest.judge(), kClose + allowed());
+  }
+}
+
+TEST_P(Calls, TheEdgeThatHoldsABacklog) {
+  uint64_t seed = 0;
+  for (const Duration when : {kVoting - 500ms, kClose - 500ms, kClose + 4s}) {
+    SCOPED_TRACE(when / 1ms);
+    Contest contest(++seed, 0s, kSixEdges);
+    contest.run_to(1s);
+    const NodeId edge = edge_of(*contest.viewers[1]);
+    start_backlog(contest, *contest.viewers[1], 15s);
+    contest.run_to(when);
+    strike(contest.cluster, edge);
+    EXPECT_GT(contest.judge(), when + deadline::kQuietAfterLoss);
+  }
+}
+
+TEST_P(Calls, AFarEdgeWithABacklogOrTheRelaysAboveIt) {
+  for (const Role role : {Role::edge, Role::relay}) {
+    Contest contest(1, 0s, kDeepTree);
+    Cluster& cluster = contest.cluster;
+    const Homes& homes = cluster.sim().fleet().homes();
+    const SimViewer& far = **std::ranges::max_element(contest.viewers, {}, [&](const SimViewer* viewer) {
+      const size_t apart =
+          (homes.machine_of(edge_of(*viewer)) + 56 - homes.home_of(contest.battle.nonce)) % 56;
+      return std::min(apart, 56 - apart);
+    });
+    contest.run_to(1s);
+    start_backlog(contest, far, 10s);
+    contest.run_to(kClose + 1s);
+    std::vector<NodeId> struck{edge_of(far)};
+    if (role == Role::relay) {
+      struck = cluster.with_role(Role::relay);
+      std::erase_if(struck, [&](NodeId id) {
+        return std::ranges::none_of(cluster.sim().node(id).parts(),
+                                    [&](const Part* part) { return part->load_of(contest.battle) > 0; });
+      });
+      EXPECT_GT(struck.size(), contest.viewers.size());
+    }
+    for (const NodeId id : struck) strike(cluster, id);
+    EXPECT_GT(contest.judge(), kClose + 5s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ANode, Calls,
+                         testing::Values(Fault::freezes, Fault::flaps, Fault::dies, Fault::loses_power,
+                                         Fault::is_cut_off),
+                         [](const auto& test) {
+                           return std::string(kFaultNames[static_cast<size_t>(test.param)]);
+                         });
+
+TEST(Close, WaitsForABacklogAndNoLonger) {
+  Contest contest(1, 0s, kSixEdges);
+  contest.run_to(1s);
+  start_backlog(contest, *contest.viewers[1], 20s);
+  const Duration closed = contest.judge();
+  EXPECT_GT(closed, 20s);
+  EXPECT_LT(closed, 32s);
+  EXPECT_EQ(contest.stopped_cuts(), 0);
+}
+
+TEST(Close, WaitsForAnEdgeThatDiedWithTheStagesLeader) {
+  for (const Duration when : {kVoting + 2s, kVoting + 3900ms}) {
+    Contest contest(1, 4s, kSixEdges);
+    Cluster& cluster = contest.cluster;
+    contest.run_to(when);
+    for (const NodeId id : {cluster.stage_leader(contest.battle), node_id("edge0")})
+      cluster.crash(id, Crash::power);
+    EXPECT_GT(contest.judge(), when + deadline::kQuietAfterLoss);
+  }
+}
+
+TEST(Close, IsNotHeldUpByIdleEdgesThatFlap) {
+  Contest contest(1, 0s, kSixEdges);
+  for (const char* edge : {"edge2", "edge5"}) flap(contest.cluster, node_id(edge), kNever);
+  EXPECT_LE(contest.judge(), kClose + 1s);
+}
+
+TEST(Close, WaitsWhileADoorIsFullButOnlyAfterALoss) {
+  for (const bool loss : {false, true}) {
+    Contest contest(1, 0s, kSixEdges);
+    contest.run_to(kVoting - 2s);
+    if (loss) contest.cluster.crash(node_id("edge0"));
+    for (int tick = 0; tick < 100; ++tick) {
+      contest.cluster.sim().after(tick * 100ms, node_id("edge1"),
+                                  [&] { contest.cluster.edge(node_id("edge1"))->edge.turned_away(); });
+    }
+    const Duration due = loss ? kVoting + 8s + deadline::kQuietAfterLoss : kClose;
+    EXPECT_NEAR(contest.judge() / 1ms, due / 1ms, 300);
+  }
+}
+
+TEST(Close, WaitsWhileNoClientReachesAnyEdge) {
+  Contest contest(1, 0s, kSmallCluster, kVoting, 18);
+  contest.run_to(kVoting - 1s);
+  for (SimViewer* viewer : contest.viewers) viewer->line().offline = true;
+  contest.cluster.run_for(7s);
+  for (SimViewer* viewer : contest.viewers) viewer->go_offline(false);
+  EXPECT_LE(contest.judge(), kClose + 1s + allowed_for(7s));
+}
+
+TEST(Close, ThatRunsOutOfTimeSaysSoInTheResultAndThePicture) {
+  Contest contest(1, 0s, kSixEdges);
+  Cluster& cluster = contest.cluster;
+  contest.run_to(1s);
+  start_backlog(contest, *contest.viewers[1], 80s);
+  contest.run_to(kClose + deadline::kLatestClose + 1s);
+  const BattlePtr result = *cluster.command(contest.battle, command::Read{});
+  EXPECT_EQ(result->outcome, Outcome::forced);
+  EXPECT_GT(result->points.at(1).gift, 0);
+  EXPECT_TRUE(contest.on_screen().has(CutHeader::kForced));
+}
+
+}  // namespace
+}  // namespace duelcast::test
