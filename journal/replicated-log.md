@@ -7,6 +7,8 @@ empty without its node knowing. Plain Raft trusts its disk. The one embeddable R
 unmaintained, and in the measurements made before this project it lost 100 of 200 acknowledged entries in that case.
 So the log is written here, with the restart rules that `docs/storage.md` states.
 
+[roll.md](roll.md), [log-flow.md](log-flow.md) and [log-damage.md](log-damage.md) have the later changes. The model named below is now `spec/roll.pml`.
+
 ## Two holes that checking found
 
 **The starting design's election by all members was unsafe.** It let any candidate win with the votes of all members.
