@@ -47,7 +47,7 @@ class Holders {
   struct Machine {
     std::string address;
     SimProcess* process = nullptr;
-    typename std::map<NodeId, Storage>::node_type storage;
+    std::map<NodeId, Storage>::node_type storage;
   };
   struct Seat {
     std::deque<Machine> machines = std::deque<Machine>(1);

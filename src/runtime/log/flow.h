@@ -22,7 +22,7 @@ class Flow {
 
   void received(Time now, Serial serial, size_t bytes);
   // The sender's window may be about to shut, so the receipt must not wait for the next pulse.
-  bool receipt_due() const { return unconfirmed_bytes_ >= kLeastBytes / 2; }
+  bool receipt_due() const { return 2 * unconfirmed_bytes_ >= std::max(kLeastBytes, peers_window_); }
   Receipt take_receipt(Time now);
 
   // The session has ended, and with it all that was on its way.
@@ -44,6 +44,7 @@ class Flow {
   Serial newest_ = 0;
   Time newest_came_;
   size_t unconfirmed_bytes_ = 0;
+  size_t peers_window_ = 0;
 };
 
 }  // namespace duelcast::raft
