@@ -3,7 +3,7 @@
 ## The problem
 
 Up to 0.3.0 a member's vote and copies counted on its own word. Only the link's check of addresses kept a replaced machine out, and that reads the fleet file.
-With a stale file, a clone, or two replaced machines that met, one seat counted twice. On real processes 30 gifts were acknowledged and the final was `exact` with 20, in eight different ways.
+With a stale file, a clone, or two replaced machines that met, one seat counted twice. On real processes 30 gifts were acknowledged and the final was `exact` with 20. Eight different sequences lost gifts.
 
 ## What was built
 
@@ -43,14 +43,16 @@ was 54 messages behind: about 2 s. I first suspected a leader that waits for all
 Eight weakenings fail. One of the old model's no longer does at 0, 3, 3, 2: counting a vote under any nonce. A member that has moved on now refuses the opening, which all must save.
 The rule stays in the code, as it costs nothing. Five seats, snapshots and liveness are not modelled.
 
+Random faults pass on 12,000 runs of the log, 4,500 of them with successors, clones and stale files. In 17 of an earlier 2,100 of those, the cell ended waiting for a member that was kept out, with no disk to spare.
+
 I planted nine bugs in the code, one at a time, and the scripted tests caught all. Of the three in the roll, 120 random runs caught two, and missed the forgiving offer.
 
 ## Members that restart every 0.15 s
 
-The report was 27 s without a picture, with three of five stage members healthy. With the same two members restarting, I could not reproduce it, not in 0.3.0 either: 20 runs on real processes, with
+The report was 27 s without a picture, with three of five stage members healthy. With the same two members restarting, I could not reproduce it, not in 0.3.0 either: 19 runs of it on real processes, with
 kills, drains, wiped disks and whole machines, lost no segment, and one with 60 battles had no stall. A simulated test now covers that, and passed 200 seeds.
 
-The generator's `restart` of a `minority` every 0.15 s does give 16 to 27 s, in both releases. It picks the busiest running members each time, so it goes round all five.
+The generator's `restart` of a `minority` every 0.15 s does give 15 to 27 s, in both releases. It picks the busiest running members each time, so it goes round all five.
 The three that run have then mostly just restarted, and may be on old disks, so the cell must wait for all five. To go on, a restarted member needs proof from outside its disk that the disk is current. That is not built.
 
 ## The tally's growth
