@@ -57,7 +57,7 @@ A short listen queue ignored SYNs only on loopback. At 80 ms the handshakes that
 How many to admit took three tries.
 
 - With 50 a second, a back end's retries used up the doors of edges with fifteen viewers, two of whom came back 0.6 s late.
-- A burst of 50 (`ff4e33e`) did not cure that, and a crowd opened 4,900 to 6,200 connections in place of 3,600. A larger ration for an edge with under 300 viewers did cure it.
+- A burst of 50 (`ff4e33e`) did not cure that, and a crowd opened 4,900 to 6,200 connections in place of 3,600. A larger ration for an edge with few viewers did cure it. At first that reached to 300 viewers, and edges of 200 on tight links then took 5.25 s in place of 3.5 to 4.0 s.
 - Nearly all who dial in the first second are about to hear from their own connections, so the door then admits only ten. Of 17,600 viewers, 4,300 and 5,100 opened a connection,
   against 6,100, 6,200 and 7,200. They were live after 3.75 and 4.25 s, against 3.75, 4.25 and 5.25 s.
 

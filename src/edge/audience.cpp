@@ -33,7 +33,7 @@ constexpr double kAdmittedInDoubt = 0.08;
 constexpr double kLeastAdmitted = 50;
 constexpr double kAdmittedInOutage = 10;
 // An edge has the packets for a further one for each viewer that it has fewer than this.
-constexpr double kSmallAudience = 300;
+constexpr double kSmallAudience = 200;
 constexpr Duration kWelcomeEvery = 50ms;
 
 }  // namespace
