@@ -59,9 +59,10 @@ far commoner. A count of hops cannot tell a ring from a return to a deeper paren
 - That windows would be enough. A link that is nearly full spends its spare share on cuts that arrive too late, unless the newest goes first.
 - That a window follows a flow's rate. It doubles with bursts, and grew to a whole second of cuts, all stale after an outage. That of cuts is capped at 2 MB.
 - That a member with a full window is slower than the rest. When the sender's own link is the bottleneck, an unused member always looks quick.
-- That half of the first round trip is a fair guess at a peer's clock. A dial is all on one side, and a mixer keeps a cut's age for good, so a bridge left 947 ms after its cut. Only subscribers guess now.
+- That half of the first round trip is a fair guess at a peer's clock. A dial is all on one side, and a mixer keeps a cut's age for good. That is the likely cause of one bridge that came 947 ms after its cut. Only subscribers guess now.
 
 ## What is left
 
 - With mixers' event loops 85% used, a viewer who needs bridges costs about four messages for each segment in place of one. That is the likely reason why some strikes do not heal there, with races or without.
+- On real processes with the stage's links 85 to 90% used, the picture returns after a lag, but 4 s too late, and about a tenth of the chunks are refused. Mixers' links at 85% settle in 4 s.
 - A mixer cannot see how long the first cut of a session waited on its way.

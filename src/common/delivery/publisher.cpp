@@ -59,7 +59,10 @@ class Publisher::Subscription : public Reader, public Due {
       publisher_.subscriptions_.erase(Key{peer_, rendition});
       return;
     }
-    if (!confirmed_ && !source.current()) return;
+    // Whoever needs bridges is behind already, and would lose most of a period in waiting for a younger head.
+    const bool any_head =
+        rendition.layout.is_bridge() && !interest().standby && publisher_.node_.self().role == Role::relay;
+    if (!confirmed_ && !source.current() && !any_head) return;
     if (!source.head()) return;
     const Index newest = source.head()->newest;
     if (heads_only_ || interest().mixes_nothing()) {
