@@ -296,3 +296,23 @@ in the auditor, and TCP does not feel it. A clone runs at another address under 
 | A healed link has 210 ms, not 200 | Accepted. It tests the simulator, which now runs the real handshake |
 | A flip in a log's last mark need not be reported | Accepted. That case must keep every entry |
 | The tally's overload tests became backlog tests, and `retry` may take 5 s | Accepted, as the design gives a slow vote no `retry` |
+| Tests of sound, of the new layout for two hosts, of live sources and of the result before a next battle | Accepted. Each follows a deliberate change, and no bound is wider |
+| The hosts' stories became traces for both clients. The transit tests run on every kind of path | Accepted. The other traces were judged only by their author's reasons |
+| The growth test's far machine is never the battle's leader | Accepted. By chance it was at one size and not at the other, and the leader has a case of its own |
+| The auditor plays no client of an older release | Accepted, but a loss. Run once with the web client of 0.3.0, it passed without faults. With minority faults, 2 of 883 returns were late |
+| A close under a lag may be 2.5 s late, not 1 s | Accepted only together with the judge's bound by spells, which the test now has too |
+| The other stories of the close allow 5 s after a short spell, and a lost relay or edge is one | Accepted, as the promise now says so |
+
+Two of the auditor's checks were eased, and their author is this reviewer. An edge's failure counts for as long as the connection has brought nothing since, as in the C++ checks. And once the
+vote IDs are dropped, a gift may be `closed` if its ID had counted as a free vote.
+
+### What the fault tests found in the new code
+
+| Fault | Found by |
+|---|---|
+| A removal was confirmed before the lanes knew of it, so later gifts counted for a host who could not win | The auditor, across a tally outage |
+| A gift joined a vote of the same ID for a removed host, and was given that vote's `unknown_host` | The auditor's racing duplicates, in one run of seven |
+| No election finished under a lag | A wild seed, once it had no blanket outage |
+| In a long tally outage, a viewer that had fallen behind stayed 1.5 s behind, and was bridged | 2 seeds of 10,000 |
+
+A close that a minority's fault rightly delays still counts against `final_p99_s` from its schedule, as only an outage moves that. With calls, `peak-faults.toml` therefore had 4.03 s against 3 s.

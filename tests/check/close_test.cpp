@@ -55,9 +55,6 @@ class TimedClose : public Show {
 
   Duration excess() { return findings().close_delay.excess; }
 
-  // Any outcome that is neither exact, lost nor capped.
-  static constexpr auto kOutOfTime = static_cast<Outcome>(4);
-
   Time zero_ = now_ + 2s;
   Time close_ = now_ + 7s;
 };
@@ -209,14 +206,14 @@ TEST_F(TimedClose, AViewerWhoseEdgeWorksHasNoMoveToPlead) {
 
 TEST_F(TimedClose, SpellsThatMadeTheCloseAMinuteLateExcuseAVoteWhileAFaultIsOn) {
   run_out_of_time(63s);
-  read_outcome(kOutOfTime);
+  read_outcome(Outcome::forced);
   EXPECT_EQ(broken(), "");
   EXPECT_EQ(excused(check::Promise::votes, check::Excuse::late_close), 1);
 }
 
 TEST_F(TimedClose, TheyExcuseNoneOnceTheFaultHasBeenOverForFiveSeconds) {
   run_out_of_time(61s);
-  read_outcome(kOutOfTime);
+  read_outcome(Outcome::forced);
   EXPECT_EQ(broken(), "votes");
 }
 
@@ -228,7 +225,7 @@ TEST_F(TimedClose, AResultThatRanOutOfTimeAndLacksAVoteIsNeverExact) {
 
 TEST_F(TimedClose, AResultThatDidNotRunOutOfTimeIsExact) {
   close_late_by(0s);
-  read_outcome(kOutOfTime);
+  read_outcome(Outcome::forced);
   EXPECT_EQ(broken(), "votes");
 }
 

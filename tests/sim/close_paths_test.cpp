@@ -239,6 +239,8 @@ TEST_P(ClosePaths, ALagStopsNoClock) {
       contest.cluster.run_for(3s);
       contest.cluster.lag(0s);
       EXPECT_LE(contest.judge(), kClose + 2500ms) << shape.edges << " edges, " << when / 1ms;
+      // A lag earns no time, unless a vote waited for over a second.
+      EXPECT_EQ(check::judge(contest.cluster.recorder().record()).close_delay.example, "");
       EXPECT_EQ(contest.stopped_cuts(), 0) << shape.edges << " edges, " << when / 1ms;
     }
   }

@@ -177,7 +177,7 @@ void Closing::judge_votes(Scores& scores) const {
 
 void Closing::judge_outcome(Scores& scores) const {
   for (const Outcome outcome : close_.outcomes) {
-    const bool right = outcome == Outcome::exact || (outcome != Outcome::capped && out_of_time());
+    const bool right = outcome == Outcome::exact || (outcome == Outcome::forced && out_of_time());
     scores.expect(Promise::votes, right && outcome == close_.outcomes.front(), [&] {
       return fmt::format(
           "{} has outcome {}, where it is `exact` unless spells made the close 60 s late, and never changes",

@@ -45,7 +45,7 @@ class Recorder {
   // The earliest of several counts.
   void schedule_close(const BattleId& battle, Time when, Close by = Close::call);
   // A battle read with a final: its points by host number, and its `closed_ms`. Read it more than once to
-  // check that it never changes. Any outcome but `exact` needs spells that made the close 60 s late.
+  // check that it never changes. It is `exact`, or `forced` if spells made the close 60 s late.
   void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms,
                   Outcome outcome = Outcome::exact);
   // A battle whose result was `lost`, or never came.

@@ -228,8 +228,7 @@ const cellsUnseen: Drill = async (scene) => {
 
 export const DRILLS: Record<string, Drill> = {
   "close-calm": timedClose(LAGS_MS),
-  // No grace of 5 s covers a lag of 4 s and a silent edge together.
-  "close-one-edge": timedClose([0, 2000], async (scene, contest) => ({
+  "close-one-edge": timedClose(LAGS_MS, async (scene, contest) => ({
     victims: [await scene.busiestOf("edge", contest)],
     action: scene.random.pick(KEEPS_DISK),
   })),
@@ -241,7 +240,7 @@ export const DRILLS: Record<string, Drill> = {
   "fair-all-edges": closeApart(Infinity, Infinity),
   "fair-one-edge": closeApart(1, Infinity),
   "fair-last-relay": closeApart(Infinity, ALL_BUT_ONE),
-  "fair-isolated": timedClose([0, 2000], async (scene, contest) => ({
+  "fair-isolated": timedClose(LAGS_MS, async (scene, contest) => ({
     victims: [await scene.busiestOf("edge", contest)],
     action: "isolate",
   })),
