@@ -8,18 +8,10 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { binary, Cluster, until } from "../support/cluster.js";
-import { startNginx } from "../support/nginx.js";
+import { oneNameRecipe, startNginx } from "../support/nginx.js";
 
 const cluster = new Cluster();
 after(() => cluster.stop());
-
-function recipe() {
-  const manual = readFileSync(new URL("../../docs/operations.md", import.meta.url), "utf8");
-  const [, lines] = manual.match(/## Edges behind one name.*?```nginx\n(.*?)```/s);
-  return lines
-    .replace(/10\.0\.0\.(\d):7000/g, (_, number) => new URL(cluster.edges[number - 1]).host)
-    .replaceAll("/var/log/nginx", cluster.folder);
-}
 
 /** An address whose kernel ignores a SYN, as its listener never accepts and its queue is full. */
 async function silentPort(t) {
@@ -39,7 +31,7 @@ async function silentPort(t) {
 let url;
 before(async () => {
   await cluster.start("--edges", "2", "--cell-size", "1");
-  url = await startNginx(cluster, { http: recipe() });
+  url = await startNginx(cluster, { http: oneNameRecipe(cluster) });
 });
 
 test("a viewer is sent to its battle's home, and leaves it when it falls silent", async () => {
@@ -88,7 +80,9 @@ test("gifts go round a frozen edge and then a silent one within the grace, and n
   t.after(() => process.kill(pid, "SIGCONT"));
   await sendGifts(5000);
 
-  url = await startNginx(cluster, { http: recipe().replaceAll(new URL(cluster.edges[0]).host, await silentPort(t)) });
+  url = await startNginx(cluster, {
+    http: oneNameRecipe(cluster).replaceAll(new URL(cluster.edges[0]).host, await silentPort(t)),
+  });
   await sendGifts(5000);
   await fetch(`${url}/edge0/v1/watch?token=${key}`);
   const logs = ["duelcast.log", "duelcast-error.log"].map((name) => readFileSync(join(cluster.folder, name), "utf8"));

@@ -1,5 +1,5 @@
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { until } from "./cluster.js";
@@ -22,11 +22,20 @@ export async function startNginx(cluster, { http = "access_log off;", server }) 
   const blocks = server === undefined ? http : `${http} server { ${server} }`;
   writeFileSync(
     join(cluster.folder, "nginx.conf"),
-    `daemon off; master_process off; pid nginx.pid; events {}
+    `daemon off; master_process off; ${process.getuid() === 0 ? "user root;" : ""} pid nginx.pid; events {}
     http { ${temporary.join(" ")} ${blocks.replace("server {", `server { listen 127.0.0.1:${port};`)} }`,
   );
   cluster.spawn("/usr/sbin/nginx", ["-p", cluster.folder, "-c", "nginx.conf", "-e", "stderr"]);
   const url = `http://127.0.0.1:${port}`;
   await until("nginx", () => fetch(url).catch(() => {}));
   return url;
+}
+
+/** The recipe for one name as the manual prints it, for the first two edges. */
+export function oneNameRecipe(cluster) {
+  const manual = readFileSync(new URL("../../docs/operations.md", import.meta.url), "utf8");
+  const [, lines] = manual.match(/## Edges behind one name.*?```nginx\n(.*?)```/s);
+  return lines
+    .replace(/10\.0\.0\.(\d):7000/g, (_, number) => new URL(cluster.edges[number - 1]).host)
+    .replaceAll("/var/log/nginx", cluster.folder);
 }

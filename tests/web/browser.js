@@ -30,8 +30,8 @@ export function recordFrames() {
   const canvas = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
   // Brightness varies over a test picture, so only the differences between the channels count.
   const tint = ([red, green, blue]) => [red - green, blue - green];
-  const seatAt = (x, y) => {
-    canvas.drawImage(video, x * video.videoWidth, y * video.videoHeight, 8, 8, 0, 0, 1, 1);
+  const seatAt = (frame, x, y) => {
+    canvas.drawImage(frame, x * frame.displayWidth, y * frame.displayHeight, 8, 8, 0, 0, 1, 1);
     const [u, v] = tint(canvas.getImageData(0, 0, 1, 1).data);
     return colours.map(tint).findIndex(([seatU, seatV]) => Math.hypot(u - seatU, v - seatV) < 45);
   };
@@ -40,11 +40,15 @@ export function recordFrames() {
   window.stalls = 0;
   addEventListener("click", () => window.taps.push(performance.now()), true);
   video.addEventListener("waiting", () => window.stalls++);
-  const onFrame = (_, { expectedDisplayTime, mediaTime }) => {
+  const onFrame = (_, { expectedDisplayTime, mediaTime: told }) => {
+    // The video may have gone on since this call was due, so the time and the pixels come from one frame.
+    const frame = new VideoFrame(video);
+    const mediaTime = frame.timestamp / 1e6;
     // The moving square can cover one of the four corners.
-    const corners = [seatAt(0.05, 0.2), seatAt(0.9, 0.2), seatAt(0.05, 0.7), seatAt(0.9, 0.7)];
+    const corners = [0.05, 0.9].flatMap((x) => [0.2, 0.7].map((y) => seatAt(frame, x, y)));
+    frame.close();
     const big = corners.find((seat) => seat >= 0 && corners.filter((other) => other === seat).length >= 3);
-    window.frames_shown.push({ at: expectedDisplayTime, mediaTime, big, ranges: video.buffered.length });
+    window.frames_shown.push({ at: expectedDisplayTime, mediaTime, told, big, ranges: video.buffered.length });
     video.requestVideoFrameCallback(onFrame);
   };
   video.requestVideoFrameCallback(onFrame);

@@ -11,23 +11,33 @@ export class Link {
     await run("tc", "qdisc add dev lo root handle 1: htb".split(" "));
     await run("tc", "class add dev lo parent 1: classid 1:1 htb rate 450kbit".split(" "));
     await run("tc", "qdisc add dev lo parent 1:1 pfifo limit 20".split(" "));
+    await run("tc", "class add dev lo parent 1: classid 1:2 htb rate 900kbit".split(" "));
+    await run("tc", "qdisc add dev lo parent 1:2 pfifo limit 100".split(" "));
     await run("nft", [
-      `table ip phone { set dark { type ipv4_addr; }; set slow { type ipv4_addr; };
+      `table ip phone { set dark { type ipv4_addr; }; set slow { type ipv4_addr; }; set lossy { type ipv4_addr; };
+      set narrow { type inet_service; };
       chain input { type filter hook input priority 0;
-        ip saddr 127.0.0.1 ip daddr @dark drop; ip daddr 127.0.0.1 ip saddr @dark drop; };
-      chain output { type filter hook output priority 0; ip daddr 127.0.0.1 ip saddr @slow meta priority set "1:1"; }; }`,
+        ip saddr 127.0.0.1 ip daddr @dark drop; ip daddr 127.0.0.1 ip saddr @dark drop;
+        ip daddr 127.0.0.1 ip saddr @lossy numgen random mod 100 < 2 drop; };
+      chain output { type filter hook output priority 0; ip daddr 127.0.0.1 ip saddr @slow meta priority set "1:1";
+        tcp sport @narrow meta priority set "1:2"; }; }`,
     ]);
     return new Link();
   }
 
-  /** `how` is "dark", or "slow" for 450 kbit/s. */
+  /** `how` is "dark", "slow" for 450 kbit/s, or "lossy" for 2% of the packets to the browser. */
   impair(how, edges) {
     return run("nft", [`add element ip phone ${how} { ${hosts(edges)} }`]);
+  }
+
+  /** Holds what a proxy sends to 900 kbit/s, behind a queue of over a second. */
+  narrow(proxy) {
+    return run("nft", [`add element ip phone narrow { ${new URL(proxy).port} }`]);
   }
 
   /** All of them, unless some dark ones are named. */
   heal(edges) {
     if (edges) return run("nft", [`delete element ip phone dark { ${hosts(edges)} }`]);
-    return run("nft", ["flush set ip phone dark; flush set ip phone slow"]);
+    return run("nft", [["dark", "slow", "lossy", "narrow"].map((set) => `flush set ip phone ${set}`).join("; ")]);
   }
 }

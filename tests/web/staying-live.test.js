@@ -11,6 +11,7 @@ import { BRIDGE } from "../../web/client/layouts.js";
 import { decode } from "../../web/client/messages.js";
 import { isPrivate, rerunInPrivate } from "../auditor/cluster/network.ts";
 import { Cluster, until } from "../support/cluster.js";
+import { oneNameRecipe, startNginx } from "../support/nginx.js";
 import { bigSeatIs, makeBig, newPage, openPhone, recordFrames, suspend } from "./browser.js";
 import { Link } from "./link.js";
 
@@ -133,6 +134,43 @@ test("on a link of 450 kbit/s it plays the lowest rung, on one connection", asyn
   assert.deepEqual([sockets.length, bridges()], [1, 0]);
 });
 
+test("behind nginx on a link of 900 kbit/s it keeps to the rungs that fit, and its taps are served", async (t) => {
+  const noisy = await cluster.create(NAMES, { ...LIGHT, sizes: ["portrait0", "portrait1", "portrait2"] });
+  const video = noise();
+  for (const number of NAMES.keys()) cluster.feed(noisy, number, "--video", video);
+  const proxy = await startNginx(cluster, { http: oneNameRecipe(cluster) });
+  await page.route("**/edges?*", (route) => route.fulfill({ json: { edges: [`${proxy}/edge0`] } }));
+  await open(noisy, tokenFor(), `${proxy}/edge0`);
+  await until("the top rung", () => segments.at(-1).size === 2);
+  await link.narrow(proxy);
+  await until("a lower rung", () => segments.at(-1).size < 2);
+  await sleep(2000);
+  const [from, stalls] = [segments.length, await page.evaluate(() => window.stalls)];
+  for (const seat of [0, 1, 0, 1]) {
+    await page.tap(`#tiles button[data-seat="${seat}"][aria-label^="Make"]`);
+    await page.waitForSelector(`#tiles button[data-seat="${seat}"][aria-label="Show everyone"]`);
+    await sleep(1000);
+  }
+  const later = segments.slice(from);
+  t.diagnostic(`sizes ${later.map(({ size }) => size)}, ${(await page.evaluate(() => window.stalls)) - stalls} stalls`);
+  await backToLive(noisy);
+  await cluster.call("POST", `battles/${noisy}/take-down`);
+  assert.ok(later.filter(({ size }) => size < 2).length > later.length * 0.8);
+  assert.deepEqual([sockets.length, later.filter(({ focus }) => focus === BRIDGE).length], [1, 0]);
+});
+
+test("on a link that loses packets, each frame has the big tile that its segment names", async () => {
+  await link.impair("lossy", cluster.edges);
+  await open();
+  for (let tap = 0; tap < 6; tap++) await makeBig(page, tap % 2);
+  const frames = await page.evaluate(() => window.frames_shown);
+  const named = ({ mediaTime }) => segments.find(({ index }) => index === Math.floor(mediaTime * 2 + 1e-3)).focus - 1;
+  assert.deepEqual(
+    frames.filter((frame) => frame.big !== named(frame)),
+    [],
+  );
+});
+
 test("a dark link is named, votes wait, the countdown runs on, and it returns to live with its view", async (t) => {
   await open();
   const [earlier] = await points(battle);
@@ -183,28 +221,30 @@ test("after a suspension of 10 s it returns to live with its view and its votes"
   await sees("Your votes: 2");
 });
 
-test("the player of 0.1.0 plays and votes through an interruption with bridges", async () => {
-  const archive = fileURLToPath(new URL("../fixtures/web-0.1.0.tar.gz", import.meta.url));
-  // A page that no server sent counts as a public one.
-  await page.context().grantPermissions(["local-network-access"]);
-  await page.route("**/player/**", async (route) => {
-    const name = new URL(route.request().url()).pathname.slice("/player/".length) || "index.html";
-    const contentType = { html: "text/html", css: "text/css", js: "text/javascript" }[name.split(".")[1]];
-    await route.fulfill({ contentType, body: execFileSync("tar", ["-xzOf", archive, `web/${name}`]) });
+for (const version of ["0.1.0", "0.3.0"]) {
+  test(`the player of ${version} plays and votes through an interruption with bridges`, async () => {
+    const archive = fileURLToPath(new URL(`../fixtures/web-${version}.tar.gz`, import.meta.url));
+    // A page that no server sent counts as a public one.
+    await page.context().grantPermissions(["local-network-access"]);
+    await page.route("**/player/**", async (route) => {
+      const name = new URL(route.request().url()).pathname.slice("/player/".length) || "index.html";
+      const contentType = { html: "text/html", css: "text/css", js: "text/javascript" }[name.split(".")[1]];
+      await route.fulfill({ contentType, body: execFileSync("tar", ["-xzOf", archive, `web/${name}`]) });
+    });
+    await open();
+    await makeBig(page, 0);
+    await link.impair("dark", cluster.edges);
+    await vote(0);
+    await sleep(5000);
+    await link.heal();
+    await backToLive();
+    assert.ok(bridges() > 0);
+    await bigSeatIs(page, 0);
+    await makeBig(page, 1);
+    await vote(1);
+    await sees("Your votes: 2");
   });
-  await open();
-  await makeBig(page, 0);
-  await link.impair("dark", cluster.edges);
-  await vote(0);
-  await sleep(5000);
-  await link.heal();
-  await backToLive();
-  assert.ok(bridges() > 0);
-  await bigSeatIs(page, 0);
-  await makeBig(page, 1);
-  await vote(1);
-  await sees("Your votes: 2");
-});
+}
 
 test("it plays though each file and request fails once, also on the way to the next battle", async () => {
   const [first, next] = [await startBattle(), await startBattle()];
