@@ -34,6 +34,8 @@ constexpr double kLeastAdmitted = 50;
 constexpr double kAdmittedInOutage = 10;
 // An edge has the packets for a further one for each viewer that it has fewer than this.
 constexpr double kSmallAudience = 200;
+constexpr int64_t kLeastProbesPerS = 5;
+constexpr int64_t kRunsForProbePerS = 100;
 constexpr Duration kWelcomeEvery = 50ms;
 
 }  // namespace
@@ -165,6 +167,8 @@ double Audience::load() const {
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
                    connection_share_, sending_load(), pressure_.busy_share() / kFullBusyShare});
 }
+
+bool Audience::may_probe() { return probes_.take(node_.now(), kLeastProbesPerS + runs_ / kRunsForProbePerS); }
 
 void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/delivery/subscriber.h"
+#include "edge/allowance.h"
 #include "edge/directions.h"
 #include "edge/pressure.h"
 #include "edge/turnstile.h"
@@ -65,6 +66,8 @@ class Audience : public Part {
   bool admit(uint32_t bits_per_s, Newcomer who);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
+  // Whether one more late viewer may be asked for a report of each segment.
+  bool may_probe();
   void carry(int runs, int64_t bits_per_s);
   // See Edge::count_connections.
   void count_connections(size_t in_use, size_t most, double handshake_share);
@@ -95,6 +98,7 @@ class Audience : public Part {
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
   absl::flat_hash_map<uint32_t, Viewer*> viewers_;
+  Allowance probes_;
   uint32_t next_number_ = 0;
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;

@@ -131,9 +131,9 @@ void Outlet::look(Time now) {
   transit_.look(now, flight, steering_, pacer_);
 }
 
-void Outlet::take(Time now, const protocol::Report& report) {
-  if (transit_.unacknowledged() && !transit_.proxied()) look(now);
-  if (!transit_.take(now, report, pacer_)) return;
+void Outlet::take(Time now, const protocol::Report& report, absl::FunctionRef<bool()> may_probe) {
+  if (transit_.unacknowledged()) look(now);
+  if (!transit_.take(now, report, pacer_, may_probe)) return;
   // Under these terms, a viewer answers Hold with a report.
   terms_.report_every = 1;
   terms_.report_waits = false;

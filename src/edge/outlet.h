@@ -51,7 +51,7 @@ class Outlet {
 
   // Asks the socket how the segments in flight have fared.
   void look(Time now);
-  void take(Time now, const protocol::Report& report);
+  void take(Time now, const protocol::Report& report, absl::FunctionRef<bool()> may_probe);
   // The frame that states these terms, or none if the client's are as good. `stated` follows once it is sent.
   std::string restate(const protocol::Terms& terms) const;
   void stated(const protocol::Terms& terms) { terms_ = terms; }

@@ -34,14 +34,15 @@ void PathPace::learn(const Arrival& picture, Duration period) {
 void PathPace::learn_service(const Arrival& picture, Duration period) {
   const Time arrival = picture.sent + picture.delay;
   const Time began = std::max(picture.sent, std::exchange(last_arrival_, arrival));
-  const Span before = std::exchange(last_own_, std::clamp<Duration>(arrival - began, 0us, period));
-  service_ = smaller(picture.bytes, last_bytes_) ? Span() : std::min(last_own_, before);
+  std::shift_right(own_.begin(), own_.end(), 1);
+  own_[0] = std::clamp<Duration>(arrival - began, 0us, Span::max());
+  service_ = smaller(picture.bytes, last_bytes_) ? 0us : std::min<Duration>({own_[0], own_[1], period});
   too_slow_ = service_ > period * 95 / 100;
 }
 
 // A smaller size after a picture that was too slow is meant for that pace.
 void PathPace::expect(size_t bytes) {
-  if (last_own_ >= most_usual_ && smaller(bytes, last_bytes_)) us_per_byte_.fill(us_per_byte_.back());
+  if (own_[0] >= most_usual_ && smaller(bytes, last_bytes_)) us_per_byte_.fill(us_per_byte_.back());
 }
 
 void PathPace::limit_window(std::optional<size_t> bytes, Duration round_trip, Duration period) {
@@ -66,6 +67,11 @@ Duration PathPace::steady(size_t bytes) const {
 std::optional<Duration> PathPace::delay_of(size_t bytes) const {
   if (last_bytes_ == 0) return std::nullopt;
   return (Duration(last_delay_) + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;
+}
+
+bool PathPace::even() const {
+  const auto [least, most] = std::ranges::minmax(own_);
+  return most - least <= least / 8 + 20ms;
 }
 
 Time PathPace::free_at(size_t bytes) const {

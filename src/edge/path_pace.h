@@ -42,6 +42,8 @@ class PathPace {
   bool too_slow(size_t bytes) const {
     return (too_slow_ && !smaller(bytes, last_bytes_)) || smaller(most_bytes_, bytes);
   }
+  // The last three pictures took about equally long, as on a narrow link and not at a busy client.
+  bool even() const;
   // When a link that is too slow will have carried so many bytes beyond the last picture.
   Time free_at(size_t bytes) const;
 
@@ -59,8 +61,9 @@ class PathPace {
   uint32_t most_bytes_ = UINT32_MAX;
   Span last_delay_{};
   Span most_usual_{};
-  // What the last picture took by itself, and not behind the one before, and the lesser of the last two.
-  Span last_own_{};
+  // What the last pictures took by themselves, and not behind the one before. The newest is first.
+  std::array<Span, 3> own_{};
+  // The lesser of two, and at most a period.
   Span service_{};
   bool too_slow_ = false;
 };

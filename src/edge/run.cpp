@@ -168,7 +168,7 @@ bool Run::take(Time now, const protocol::Report& report) {
   const Transit& path = outlet_.transit();
   const bool waited = held_up_since_ != kNever && path.awaits_report();
   const bool known = path.pace().last_bytes() > 0;
-  outlet_.take(now, report);
+  outlet_.take(now, report, [this] { return audience_.may_probe(); });
   if (!started_ || size_.automatic() == nullptr) return waited;
   if (path.pace().too_slow(media().segment_budget(current_.layout().rung()))) step_down(now);
   if (!known) resize();

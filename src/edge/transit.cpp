@@ -35,6 +35,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
   }
   sent_.push_back(sent);
   if (picture && reporting_) pace_.expect(bytes);
+  age_ = std::min<uint8_t>(age_ + 1, kRarely);
   missing_ += bytes;
   looked_ = now;
 }
@@ -80,7 +81,8 @@ void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
   if (sent.picture && !hidden()) learn(sent, sent.hop_delay, disturbed, pacer);
 }
 
-bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer) {
+bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer,
+                   absl::FunctionRef<bool()> may_probe) {
   if (sent_.empty() || !reporting_) return false;
   // The first report answers Joined, which went with the first segment.
   if (!measured_ && !clock_.known() && report.count == 0) answered_in(now - sent_.front().at);
@@ -90,10 +92,24 @@ bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer) {
   const size_t next = std::ranges::count_if(
       sent_, [&](const Sent& sent) { return behind(sent.count) >= behind(report.count); });
   const Time slow_before = slow_at_;
-  if (next > 0 && sent_[next - 1].count == report.count)
+  const bool heeded = heeds(now, next, said - waited, pacer.period(), may_probe);
+  if (heeded && next > 0 && sent_[next - 1].count == report.count)
     take_arrival(sent_[next - 1], next > open_, said - waited, now - waited, pacer);
   open_ = std::max<uint8_t>(open_, next);
-  return next < sent_.size() && reopen(next, said, slow_at_ != slow_before);
+  return heeded && next < sent_.size() && reopen(next, said, slow_at_ != slow_before);
+}
+
+// A busy machine makes all its viewers late, and would stay busy if each then reported every small segment.
+// So an edge probes only some of those that turn late at a time, and goes on with those whose link proves
+// narrow.
+bool Transit::heeds(Time now, size_t next, Time arrived, Duration period,
+                    absl::FunctionRef<bool()> may_probe) {
+  const Sent& sent = sent_[std::max<size_t>(next, 1) - 1];
+  if (pace_.last_bytes() > Steering::kFirstFlightBytes || now < slow_at_ + kTroubleRemembered) return true;
+  if (!sent.acknowledged || arrived - sent.at - round_trip_ <= sent.hop_delay + period / 4) return true;
+  if (age_ == kRarely && !may_probe()) return false;
+  slow_at_ = now;
+  return true;
 }
 
 void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer) {
@@ -112,12 +128,13 @@ void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pace
   const Duration excess = delay - pace_.usual(sent.bytes);
   // What delayed this one may be in the usual delay too.
   charge(sent, excess > kSlack ? std::min(delay, excess + kJitter / 3) : excess, pacer);
-  if (delay > pacer.period() * (sent.bytes > Steering::kFirstFlightBytes ? 1 : 4) / 4) slow_at_ = heard;
   if (!sent.picture) return;
   if (measured_ && excess > kSlack) late_at_ = heard;
   if (measured_ && sent.asked && excess > kPlayerBuffer) keep_back(sent, excess - kPlayerBuffer / 2, pacer);
   learn(sent, delay, false, pacer);
   measured_ = true;
+  if (delay > pacer.period() / 4 && (sent.bytes > Steering::kFirstFlightBytes || pace_.even()))
+    slow_at_ = heard;
 }
 
 // A viewer lacks the segments from `first` on. If they are overdue or follow a `slow` one, they are awaited
@@ -165,7 +182,7 @@ Duration Transit::steady_way(size_t bytes) const { return lossy_ && !hidden() ? 
 // waits longer than this anyway.
 Duration Transit::least_way(size_t bytes) const {
   const Duration way = steady_way(bytes);
-  return way > kJitter * 4 / 3 ? way - kJitter * 3 / 4 : 0us;
+  return way > kJitter * 9 / 8 ? way - kJitter * 3 / 4 : 0us;
 }
 
 Duration Transit::slow_start(size_t bytes) const {
@@ -175,7 +192,7 @@ Duration Transit::slow_start(size_t bytes) const {
 }
 
 // Many viewers are late at once if their edge or its network is short of something, and reports would add to
-// that. They add little to a large picture, but a small one needs them only on a link that barely fits.
+// that. They add little to a large picture, but a small one needs them only on a narrow link.
 uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scarce) const {
   if (!reporting_) return 0;
   if (!measured_) return 1;

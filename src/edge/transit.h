@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
@@ -29,7 +31,8 @@ class Transit {
   void sent_messages(size_t bytes) { written_ += bytes; }
   void look(Time now, const Flight& flight, const Steering& losses, Pacer& pacer);
   // True if segments are now awaited that the viewer would not report unless it is asked.
-  bool take(Time now, const protocol::Report& report, Pacer& pacer);
+  // `may_probe` says whether the edge can afford a closer look at one more viewer.
+  bool take(Time now, const protocol::Report& report, Pacer& pacer, absl::FunctionRef<bool()> may_probe);
 
   // Of the terms for the next segment. The edge may be short of packets or time, which are then `scarce`.
   uint8_t report_every(Time now, Duration period, Time lost_at, bool scarce) const;
@@ -84,6 +87,7 @@ class Transit {
   void settle(const Sent& sent, const Steering& losses, Pacer& pacer);
   // `arrived` is by the viewer's clock, and `heard` by the way that its report took.
   void take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer);
+  bool heeds(Time now, size_t next, Time arrived, Duration period, absl::FunctionRef<bool()> may_probe);
   bool reopen(size_t first, Time said, bool slow);
   void charge(const Sent& sent, Duration excess, Pacer& pacer) const;
   void keep_back(const Sent& sent, Duration stall, Pacer& pacer) const;
@@ -92,6 +96,8 @@ class Transit {
   // The last few, of which those from `open_` on have not arrived.
   boost::container::static_vector<Sent, 6> sent_;
   uint8_t open_ = 0;
+  // Of segments, until the connection is no longer new.
+  uint8_t age_ = 0;
   bool reporting_ = false;
   bool measured_ = false;
   bool lossy_ = false;

@@ -92,7 +92,7 @@ void Viewer::join(const protocol::Join& request) {
 }
 
 void Viewer::take(const protocol::Report& report) {
-  if (!run_) return outlet_.take(last_heard_, report);
+  if (!run_) return outlet_.take(last_heard_, report, [] { return false; });
   if (run_->take(last_heard_, report) || outlet_.has_messages()) step();
 }
 

@@ -19,9 +19,10 @@ enum class Kind : uint8_t { direct, without_reports, behind_a_proxy };
 // A sender with every segment in hand at its slot, a path that delays each as `delay_of` says, and a viewer.
 class Path : private Socket {
  public:
-  explicit Path(Duration round_trip, Kind kind = Kind::direct)
+  explicit Path(Duration round_trip, Kind kind = Kind::direct, Media media = {})
       : kind_(kind),
         one_way_(std::max<Duration>(round_trip / 2, kind == Kind::behind_a_proxy ? 15ms : 0ms)),
+        media_(media),
         flight_{.least_round_trip = kind == Kind::behind_a_proxy ? 0us : round_trip} {
     outlet.pacer().set_rendition(media_, 3);
     outlet.transit().answered_in(2 * one_way_);
@@ -42,6 +43,7 @@ class Path : private Socket {
   std::function<Duration(size_t)> delay_of = [](size_t) { return 0ms; };
   Duration way_up{};
   Duration viewer_clock = 1000h;
+  bool may_probe = true;
   uint32_t resends_of_each = 0;
   // Of a TCP that goes by losses.
   std::optional<size_t> window;
@@ -100,7 +102,8 @@ class Path : private Socket {
     for (; !down_.empty() && down_.front().arrives <= now_; down_.pop_front()) receive(down_.front());
     if (const Time now = now_ + viewer_clock; reporter_.next_wake(heard_) <= now)
       report(reporter_.on_wake(now, heard_));
-    for (; !up_.empty() && up_.front().first <= now_; up_.pop_front()) outlet.take(now_, up_.front().second);
+    for (; !up_.empty() && up_.front().first <= now_; up_.pop_front())
+      outlet.take(now_, up_.front().second, [this] { return may_probe; });
     outlet.flush(now_);
     outlet.follow_up(now_);
     if (now_ >= next_look_) try_send();
@@ -323,6 +326,21 @@ TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
   path.delay_of = [](size_t) { return 0ms; };
   path.play(61s);
   EXPECT_EQ(reports_in(32s), 4);
+}
+
+TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {
+  for (const bool narrow : {true, false}) {
+    std::mt19937 random(1);
+    Path path(0ms, Kind::behind_a_proxy, {.rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}});
+    path.play(10s);
+    path.delay_of = [&](size_t) { return narrow ? 400ms : static_cast<int>(random() % 5) * 60ms + 130ms; };
+    path.play(2s);
+    path.may_probe = false;
+    path.play(20s);
+    path.reports = 0;
+    path.play(20s);
+    EXPECT_EQ(path.reports >= 40, narrow) << path.reports;
+  }
 }
 
 TEST(Reports, AFastPathThatStopsBehindAProxyIsSentNoMore) {
