@@ -80,6 +80,10 @@ Time Outlet::take(Time now, std::string& out) {
     if (count < answers_.size())
       std::ranges::stable_partition(answers_, is_lasting, &protocol::VoteAnswers::Item::answer);
     const auto end = answers_.begin() + count;
+    // Answers that settle nothing go on for as long as an outage, and must not keep the viewer behind.
+    if (pacer_.started() &&
+        std::ranges::none_of(answers_.begin(), end, is_lasting, &protocol::VoteAnswers::Item::answer))
+      pacer_.forgo_messages(now, size);
     protocol::append_frame(out, protocol::encode(protocol::VoteAnswers{{answers_.begin(), end}}));
     answers_.erase(answers_.begin(), end);
   }
@@ -166,10 +170,11 @@ void Outlet::hold(Time now) {
 Time Outlet::flush(Time now) {
   if (now < finish_at_) return finish_at_;
   finish_segment();
+  // What has been held up must be charged before more is let go.
+  if (transit_.unacknowledged()) look(now);
   std::string frames;
   const Time more = take(now, frames);
   if (!frames.empty()) {
-    if (transit_.unacknowledged()) look(now);
     socket_.send(frames);
     transit_.sent_messages(frames.size());
   }

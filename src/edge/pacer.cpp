@@ -155,10 +155,14 @@ void Pacer::postpone(Duration late) {
   for (Time* time : {&paid_until_, &messages_paid_until_, &last_picture_}) *time += late;
 }
 
-void Pacer::sent_message(Time now, size_t bytes) {
-  paid_until_ = std::max(paid_until_, now) + cost(bytes, rate() * least_bits_per_s_);
+void Pacer::forgo_messages(Time now, size_t bytes) {
   messages_paid_until_ =
       std::max(messages_paid_until_, now) + cost(bytes, message_rate() * least_bits_per_s_);
+}
+
+void Pacer::sent_message(Time now, size_t bytes) {
+  paid_until_ = std::max(paid_until_, now) + cost(bytes, rate() * least_bits_per_s_);
+  forgo_messages(now, bytes);
   if (!started_) opening_bytes_ += bytes;
 }
 

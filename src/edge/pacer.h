@@ -52,6 +52,8 @@ class Pacer {
   size_t message_burst() const;
   void sent_segment(Time now, size_t bytes, bool picture);
   void sent_message(Time now, size_t bytes);
+  // Takes so many bytes from the small messages' share, which leaves them to a viewer who is behind.
+  void forgo_messages(Time now, size_t bytes);
   // Another connection may send these, at the rate of small messages. They delay only segments.
   void sent_beside(Time now, size_t bytes);
   // What was sent last went this much later than was said.

@@ -207,6 +207,17 @@ TEST_P(OutletAtDuration, TheRoomForAnotherEdgesAnswersDoesNotStarveItsOwn) {
   EXPECT_EQ(viewer.excess(), std::nullopt);
 }
 
+TEST_P(OutletAtDuration, AViewerThatIsToldToRetryForLongStillCatchesUp) {
+  viewer.join();
+  Duration taken{};
+  for (int segment = 0; segment < 100; ++segment) {
+    viewer.vote(30, Verdict::retry);
+    taken += viewer.await_segment();
+  }
+  EXPECT_LT(taken, period * 98);
+  EXPECT_EQ(viewer.excess(), std::nullopt);
+}
+
 TEST_P(OutletAtDuration, AFreshJoinWaitsOnlyForTheBytesOfItsAnswer) {
   viewer.join();
   EXPECT_LT(viewer.await_segment(), 30ms);
