@@ -58,10 +58,11 @@ picture had been due before the tap. The viewer had stepped up from pictures of 
 Two sockets on loopback showed the same: the picture after a step up took 0.34 s, and under 0.01 s with a restart. So a step up under a limit now restarts BBR at any size.
 Side by side, the auditor's `live-lossy` drill failed 3 of 9 runs before, and none of 9 afterwards. It passed 16 more.
 
-## What remains
+## What remained
 
-- `rough-phones.toml` fails, with refused taps and a way back to live that is 13 to 15 s late. Without its proxy no promise broke, but taps were still just over their limit of 1.38 s.
-  The edge cannot see a path behind a proxy. Reports from the viewer are not built, so the two designs have not been compared.
+[Reports from the viewer](viewer-reports.md) have since taken up these points.
+
+- `rough-phones.toml` failed, since the edge could not see a path behind a proxy.
 - Stock BBR was best behind the policer, and reports may let the restarts go. Run, outlet, pacer and transit still have about 1,180 lines.
 - A dip behind a short queue stalls, and one behind a deep queue breaks `bitrate`. The short queue by itself is over the stall limit of a path without loss.
 - The generator's proxy has not been compared with nginx. Chromium on these paths, cubic and a round trip of 600 ms have not been measured.

@@ -120,8 +120,8 @@ Time Run::refuse_at() const {
   const Transit& path = outlet_.transit();
   if (!battle_ || current_.stream() == nullptr) return tap_->refuse_at;
   if (!started_)
-    return tap_->refuse_at -
-           path.slow_start(media().segment_budget(is_auto(tap_->layout) ? 0 : tap_->layout.rung()));
+    return tap_->refuse_at - path.round_trip() * path.slow_start(media().segment_budget(
+                                                     is_auto(tap_->layout) ? 0 : tap_->layout.rung()));
   const size_t rung =
       std::min(current_.layout().rung(), (target_.stream() != nullptr ? target_ : current_).layout().rung());
   const Duration way = path.pace().delay_of(media().segment_budget(rung)).value_or(0us);
@@ -341,7 +341,8 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   // The answers of the run before must go first.
   if (!started_ && outlet_.has_messages()) return now + Beat::kTick;
   // On a long path, so must the refusal of a tap that has followed the Join.
-  if (!started_ && outlet_.transit().slow_start(segment.frame.bytes.size()) > deadline::kJitter)
+  if (!started_ && outlet_.transit().round_trip() * outlet_.transit().slow_start(segment.frame.bytes.size()) >
+                       deadline::kJitter)
     due = std::max(due, joined_at_ + Beat::kMoment);
   if (due > now) return next_send_ = due;
   const Bytes& frame = segment.frame.bytes;

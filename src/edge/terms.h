@@ -18,7 +18,8 @@ inline protocol::Terms terms_for(Time now, const Transit& transit, const Steerin
                                  size_t bytes, bool late, bool pooled) {
   const Duration hold_after = period + deadline::kHoldAfter;
   const std::optional<Duration> delay = transit.pace().delay_of(bytes);
-  const Duration longest = deadline::kLongestSilence + transit.round_trip() + transit.slow_start(bytes);
+  const Duration longest =
+      deadline::kLongestSilence + transit.sure_round_trip() * (1 + transit.slow_start(bytes));
   const bool calm =
       delay && !late && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;
   const Duration silence =

@@ -185,27 +185,28 @@ Duration Transit::least_way(size_t bytes) const {
   return way > kJitter * 9 / 8 ? way - kJitter * 3 / 4 : 0us;
 }
 
-Duration Transit::slow_start(size_t bytes) const {
-  return pace_.last_bytes() > 0
-             ? 0us
-             : round_trip() * static_cast<int>(std::bit_width(bytes / Steering::kFirstFlightBytes));
+int Transit::slow_start(size_t bytes) const {
+  return pace_.last_bytes() > 0 ? 0 : static_cast<int>(std::bit_width(bytes / Steering::kFirstFlightBytes));
 }
+
+Duration Transit::sure_round_trip() const { return age_ == kRarely ? round_trip() : hop_round_trip_; }
 
 // Many viewers are late at once if their edge or its network is short of something, and reports would add to
 // that. They add little to a large picture, but a small one needs them only on a narrow link.
 uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scarce) const {
   if (!reporting_) return 0;
   if (!measured_) return 1;
+  // A few more tell a proxy from a client that was busy as it joined.
+  const uint8_t seldom = proxied() && age_ < kRarely ? kRarely / 4 : kRarely;
   const size_t bytes = pace_.last_bytes();
   if (bytes <= Steering::kFirstFlightBytes)
-    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow(bytes)) ? 1
-                                                                                                 : kRarely;
+    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow(bytes)) ? 1 : seldom;
   // The report of a wait has to come before the next segment goes.
   const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
   // Chasers need reports, for as long as the path may lose another packet.
   const bool rough = now < std::max(late_at_, lost_at) + kRoughFor;
   const bool narrow = pace_.steady(bytes) > period / 4 || now < slow_at_ + kTroubleRemembered;
-  return far || rough || narrow ? 1 : kRarely;
+  return far || rough || narrow ? 1 : seldom;
 }
 
 bool Transit::proxied() const { return reporting_ && round_trip_ > hop_round_trip_ * 5 / 4 + kAtTheEnds; }

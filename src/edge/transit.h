@@ -55,8 +55,9 @@ class Transit {
   // For how long the end of a picture must be kept back.
   Duration least_way(size_t bytes) const;
   // The further round trips that TCP's slow start adds to so many bytes, until a picture has arrived.
-  Duration slow_start(size_t bytes) const;
-  // Before the first picture has arrived, it may include a wait of the client's own.
+  int slow_start(size_t bytes) const;
+  // On a new connection it may include a wait of the client's own, which the sure one does not.
+  Duration sure_round_trip() const;
   Duration round_trip() const { return proxied() ? round_trip_ : hop_round_trip_; }
   // When a report last told of a picture that was far later than usual.
   Time late_at() const { return late_at_; }

@@ -318,7 +318,7 @@ TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
     path.play(span);
     return path.reports;
   };
-  EXPECT_EQ(reports_in(1s), 2);
+  EXPECT_EQ(reports_in(9s), 2 + 4);
   EXPECT_EQ(reports_in(32s), 4);
   path.delay_of = [](size_t) { return 300ms; };
   path.play(2s);
