@@ -84,6 +84,19 @@ When an edge with 6,000 TLS viewers was killed, all were live within the limit, 
 
 A copy of the web client without the table's optional rows went through three of the auditor's drills. It kept every promise. Three of 54 returns to live came 4 to 5 s late, behind Joins in back-off.
 
+## Where it stands
+
+| Blackout, 12,800 viewers | 99% live | 97% of the hosts | The same with 0.3.0 |
+|---|---|---|---|
+| 1 s, at `29b5379` | 2.25, 2.0, 2.0 s | 1.25, 1.5, 2.25 s | 2.0 s, and 1.25 s |
+| 3 s, at `29b5379` | 2.75, 3.0, 3.25 s | 2.5, 2.5, 2.75 s | 2.75 s twice, and 2.25 s |
+| 3 s, at `46434db` | 3.25, 2.5, 2.5 s | 2.75, 2.5, 2.5 s | |
+| 7 s, at `29b5379` | 4.75, 4.25, 4.25 s | 4.25, 3.5, 3.5 s | 3.0 s, and 6.75 s |
+
+Hosts gained, and pictures did not. After 7 s they are slower: they took 3.5 s before viewers sent reports, which put a quarter of the uplinks into back-off. Nearly every viewer also gets an overdue picture
+from its edge's kernel, joins again, and is sent its bridges twice. That is the next thing to remove. With 24,000 viewers the eight cores are too full to compare: after 3 s, 0.3.0 took 4.0 and 8.75 s,
+and this took 6.75 s once and was not back in 10 s once.
+
 ## Wrong guesses
 
 - That a Receipt shows a working uplink. One can lie in the edge's backlog from before the outage, so after a long silence only a count beyond the race's start does.
