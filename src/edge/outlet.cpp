@@ -137,12 +137,7 @@ void Outlet::look(Time now) {
 
 void Outlet::take(Time now, const protocol::Report& report, absl::FunctionRef<bool()> may_probe) {
   if (transit_.unacknowledged()) look(now);
-  if (!transit_.take(now, report, pacer_, may_probe)) return;
-  // Under these terms, a viewer answers Hold with a report.
-  terms_.report_every = 1;
-  terms_.report_waits = false;
-  queue(terms_);
-  hold(now);
+  if (transit_.take(now, report, pacer_, may_probe)) hold(now);
 }
 
 Time Outlet::follow_up(Time now) {
@@ -162,6 +157,12 @@ Time Outlet::follow_up(Time now) {
 }
 
 void Outlet::hold(Time now) {
+  // Under these terms a viewer answers Hold with a report, so neither end can wait for the other.
+  if (transit_.awaits_report() && terms_.report_every != 1) {
+    terms_.report_every = 1;
+    terms_.report_waits = false;
+    queue(terms_);
+  }
   queue_receipt();
   queue(protocol::Hold{});
   last_beat_ = now;

@@ -51,6 +51,9 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
     if (sent.acknowledged) continue;
     sent.acknowledged = flight.unsent <= written_ - sent.end;
     sent.hop_delay = std::clamp<Duration>(acknowledged - sent.at - hop_round_trip_, 0us, Span::max());
+    // Its report may be read against a round trip that a busy client has lengthened.
+    if (sent.acknowledged && sent.asked && sent.bytes <= Steering::kFirstFlightBytes)
+      charge(sent, sent.hop_delay - pace_.usual(sent.bytes), pacer);
   }
   for (; following() && sent_[open_].acknowledged && !sent_[open_].asked; ++open_)
     settle(sent_[open_], losses, pacer);
@@ -218,11 +221,13 @@ bool Transit::overlapping() const {
 }
 
 Time Transit::overdue_at(const Sent& sent) const {
-  return sent.at + (sent.asked ? round_trip_ : hop_round_trip_) + pace_.usual(sent.bytes) + kSlack;
+  return sent.at + (sent.asked && sent.acknowledged ? round_trip_ : hop_round_trip_) +
+         pace_.usual(sent.bytes) + kSlack;
 }
 
 Time Transit::report_due() const {
-  return following() && sent_.back().asked ? overdue_at(sent_.back()) - kSlack : kNever;
+  return following() && sent_.back().asked ? sent_.back().at + round_trip_ + pace_.usual(sent_.back().bytes)
+                                           : kNever;
 }
 
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <span>
 
 #include "contracts/protocol/messages.h"
 #include "edge/pacer.h"
@@ -39,7 +40,7 @@ class Transit {
   // Whether the path goes on beyond what acknowledges TCP's packets.
   bool proxied() const;
 
-  bool awaits_report() const { return following() && sent_[open_].asked; }
+  bool awaits_report() const { return std::ranges::any_of(std::span(sent_).subspan(open_), &Sent::asked); }
   bool unacknowledged() const { return following() && !sent_.back().acknowledged; }
   bool overlapping() const;
   // When the oldest segment that has not arrived was sent, or kNever.

@@ -44,6 +44,7 @@ class Path : private Socket {
   Duration way_up{};
   Duration viewer_clock = 1000h;
   bool may_probe = true;
+  bool omits_rare_reports = false;
   uint32_t resends_of_each = 0;
   // Of a TCP that goes by losses.
   std::optional<size_t> window;
@@ -104,6 +105,7 @@ class Path : private Socket {
       report(reporter_.on_wake(now, heard_));
     for (; !up_.empty() && up_.front().first <= now_; up_.pop_front())
       outlet.take(now_, up_.front().second, [this] { return may_probe; });
+    if (sent_ > 0 && now_ >= outlet.last_beat() + kPeriod + deadline::kHoldAfter) outlet.hold(now_);
     outlet.flush(now_);
     outlet.follow_up(now_);
     if (now_ >= next_look_) try_send();
@@ -135,7 +137,7 @@ class Path : private Socket {
     received_ += write.segment ? 1 : 0;
   }
   void report(const client::Reporter::Report& report) {
-    if (!report) return;
+    if (!report || (omits_rare_reports && heard_.report_every > 1)) return;
     up_.emplace_back(now_ + one_way_ + way_up, *report);
     ++reports;
   }
@@ -341,6 +343,13 @@ TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {
     path.play(20s);
     EXPECT_EQ(path.reports >= 40, narrow) << path.reports;
   }
+}
+
+TEST(Reports, OneThatNeverComesIsAskedForAgain) {
+  Path path(80ms, Kind::behind_a_proxy);
+  path.omits_rare_reports = true;
+  path.play(60s);
+  EXPECT_LT(path.behind(), 1s);
 }
 
 TEST(Reports, AFastPathThatStopsBehindAProxyIsSentNoMore) {
