@@ -37,6 +37,9 @@ A narrow link's delays are even, and a busy client's are not. So late viewers ar
 A report of a wait goes into a path that may be dead, and leaves the viewer's uplink in TCP's back-off. It is therefore asked for only behind a proxy, which shows as a round trip 25 ms beyond TCP's.
 A nearer proxy is found only by its first late segments.
 
+Without reports, fixed sizes gave 1.26 s and 0.59% at 80 ms, where 0.3.0 gave 1.34 s and 0.65%. At 200 ms they gave 1.56 s and 1.10%, against 1.94 s and 1.33%. Each is one run.
+On a clean thin path, edge and generator together took 1.07, 1.02 and 1.05 times the CPU of 0.3.0, with all of this release's other changes.
+
 ## Rejected
 
 | Option | Why |
