@@ -302,6 +302,7 @@ in the auditor, and TCP does not feel it. A clone runs at another address under 
 | The auditor plays no client of an older release | Accepted, but a loss. Run once with the web client of 0.3.0, it passed without faults. With minority faults, 2 of 883 returns were late |
 | A close under a lag may be 2.5 s late, not 1 s | Accepted only together with the judge's bound by spells, which the test now has too |
 | The overload benchmark's viewers tap only once they have had a picture | Accepted for that benchmark, whose target is running viewers. Nothing there judges a refused joiner's tap |
+| The tests of a cell's room follow the new shares, with ranges for exact counts. A stopped clock spares the cuts of an outage's first second, not only one | Accepted. Both follow the design |
 | The other stories of the close allow 5 s after a short spell, and a lost relay or edge is one | Accepted, as the promise now says so |
 
 Two of the auditor's checks were eased, and their author is this reviewer. An edge's failure counts for as long as the connection has brought nothing since, as in the C++ checks. And once the
