@@ -20,7 +20,7 @@ void Reel::add(const Battle& battle, const KeptCut& kept) {
   newest = kept.header.index;
   over = kept.header.has(CutHeader::kLast);
   std::string& page = pages[newest - newest % kPageCuts];
-  wire::Writer(page).put(BareCut{kept.header, kept.states});
+  wire::Writer(page).put(BareCut{kept.header, kept.states, kept.removed});
   if ((newest + 1) % kPageCuts == 0) page.shrink_to_fit();
   const Index cuts = deadline::kCutsKept / media.segment();
   while (pages.begin()->first + kPageCuts + cuts <= newest) pages.erase(pages.begin());
@@ -32,7 +32,7 @@ std::optional<Cut> Reel::find(Index index) const {
   for (wire::Reader reader(page->second); !reader.rest().empty();) {
     const auto bare = reader.get<BareCut>();
     if (bare.header.index != index) continue;
-    Cut cut{.media = media, .header = bare.header, .chunks = Chunks::gone};
+    Cut cut{.media = media, .header = bare.header, .chunks = Chunks::gone, .removed = bare.removed};
     for (Seat seat = 0; seat < kSeats; ++seat) {
       const HostNumber host = bare.header.seating[seat];
       if (host != kNoHost)

@@ -9,6 +9,8 @@ namespace duelcast::stage {
 struct BareCut {
   CutHeader header;
   std::array<TileState, kSeats> states{};
+  // A bridge names the winner, so it needs Cut::removed.
+  uint64_t removed = 0;
 };
 
 // One battle's cuts of the last `deadline::kCutsKept`, without their chunks. They are kept encoded, in 28 to

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "common/media/h264/backdrop.h"
+#include "common/media/h264/bridge.h"
 #include "common/media/h264/font.h"
 #include "common/media/h264/panel.h"
 #include "common/media/h264/scaler.h"
@@ -158,6 +159,17 @@ TEST(Scoreboard, TheMarginIsInWordsAndARemovedHostCannotWin) {
   EXPECT_EQ(clock_text(cut.media, cut.header), "Votes missing");
 }
 
+TEST(Scoreboard, ABridgeNamesTheWinnerThatThePanelCrowns) {
+  Cut cut = roster(2);
+  cut.header.phase = Phase::result;
+  cut.header.counts = {7, 9};
+  const std::string without_her = pixels_of(draw_bridge(cut, 1, {}));
+  cut.header.counts.push_back(90);
+  EXPECT_TRUE(pixels_of(draw_bridge(cut, 1, {})) != without_her);
+  cut.removed = 0b100;
+  EXPECT_TRUE(pixels_of(draw_bridge(cut, 1, {})) == without_her);
+}
+
 TEST(Backdrop, LongNamesAndHugeCountsFitEverySize) {
   Cut cut = roster(6);
   for (Tile& tile : cut.tiles) tile.name = std::string(5000, 'W');
@@ -196,7 +208,8 @@ TEST(Scoreboard, ABarOnlyGrowsAndStaysInItsBox) {
 
 TEST(Scoreboard, TheStatusFollowsTheBattle) {
   const auto status = [](const CutHeader& header) {
-    return status_text({}, header, [](HostNumber host) { return "host " + std::to_string(host); });
+    return status_text({}, header, lead_in(header, 0),
+                       [](HostNumber host) { return "host " + std::to_string(host); });
   };
   EXPECT_EQ(status({.countdown = 121}), "1:01");
   EXPECT_EQ(status({.flags = CutHeader::kStale}), "0:00 (votes delayed)");

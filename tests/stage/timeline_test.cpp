@@ -133,6 +133,20 @@ TEST_F(Timeline, ANewNameOrAMuteActsFromTheNextCutAndChangesNoEarlierOne) {
   EXPECT_EQ(wire::encode(*mixers[0]->fetched[1]), wire::encode(*cuts(id)[35].cut));
 }
 
+TEST_F(Timeline, ACutKnowsWhoWasRemovedAlsoWhenOnlyItsReelIsLeft) {
+  const BattleId id = create();
+  sim.run_for(2s);
+  const Index before = *must(id, command::Read{}).newest;
+  const Index after = *must(id, command::UnseatHost{small_spec().hosts[1].id, true}).newest + 1;
+  sim.run_for(30s);
+  for (const Index index : {before, after}) mixers[0]->source.fetch(id, index);
+  sim.run_for(100ms);
+  ASSERT_EQ(mixers[0]->fetched.size(), 2U);
+  EXPECT_EQ(mixers[0]->fetched[1]->chunks, Chunks::gone);
+  EXPECT_EQ(mixers[0]->fetched[0]->removed, 0U);
+  EXPECT_EQ(mixers[0]->fetched[1]->removed, 0b10U);
+}
+
 TEST_F(Timeline, TheBattleSaysWhoIsFeedingAndWhatTheCountdownShows) {
   const BattleId id = create();
   TestHost& host = connect(id, "host1");

@@ -22,11 +22,8 @@ std::string coloured(Seat seat, const std::string& text) {
 }
 
 std::string status_of(const View& view) {
-  CutHeader header = view.header;
-  for (const HostNumber host : view.removed) {
-    if (host < header.counts.size()) header.counts[host] = 0;
-  }
-  return status_text(view.media, header, [&](HostNumber host) { return view.name_of(host); });
+  return status_text(view.media, view.header, lead_in(view.header, view.removed),
+                     [&](HostNumber host) { return view.name_of(host); });
 }
 
 std::string points_of(const View& view, const synthetic::MixedTile& tile) {

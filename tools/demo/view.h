@@ -13,8 +13,8 @@ struct View {
   CutHeader header;
   // By host number, as far as they are known.
   std::vector<std::string> names;
-  // Those who were removed, and so cannot win.
-  std::vector<HostNumber> removed;
+  // See Cut::removed.
+  uint64_t removed = 0;
   // Of the last frame. Only synthetic frames say what state their tiles are in.
   std::vector<synthetic::MixedTile> tiles;
 

@@ -86,9 +86,9 @@ void Watcher::take_names(const boost::json::value& json) {
   const Battle battle = battle_from_json(json);
   names_version_ = battle.version;
   view_.names.clear();
-  view_.removed.clear();
+  view_.removed = 0;
   for (const Host& host : battle.hosts) {
-    if (host.removed) view_.removed.push_back(view_.names.size());
+    if (host.removed) view_.removed |= uint64_t{1} << view_.names.size();
     view_.names.push_back(host.spec.name.empty() ? host.spec.id : host.spec.name);
   }
 }

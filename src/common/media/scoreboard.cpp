@@ -10,13 +10,11 @@ namespace {
 
 constexpr uint64_t kDoublings = 30;
 
-std::string result_text(const CutHeader& header, const std::function<std::string(HostNumber)>& name_of_host) {
+std::string result_text(const CutHeader& header, const Lead& lead,
+                        const std::function<std::string(HostNumber)>& name_of_host) {
   if (header.has(CutHeader::kLost)) return "No result: votes were lost";
-  const auto best = std::ranges::max_element(header.counts);
   const std::string doubt = header.has(CutHeader::kInexact) ? "Votes missing. " : "";
-  if (best == header.counts.end() || std::ranges::count(header.counts, *best) > 1)
-    return doubt + "Result: a tie";
-  return doubt + "Winner: " + name_of_host(best - header.counts.begin());
+  return doubt + (lead.leader ? "Winner: " + name_of_host(*lead.leader) : "Result: a tie");
 }
 
 }  // namespace
@@ -45,12 +43,12 @@ std::string name_of(const Cut& cut, HostNumber host) {
                                           : cut.tiles[seat - cut.header.seating.begin()].name;
 }
 
-Lead lead_in(const Cut& cut) {
+Lead lead_in(const CutHeader& header, uint64_t removed) {
   Lead lead;
-  if (cut.header.has(CutHeader::kLost)) return lead;
-  for (size_t host = 0; host < std::min(cut.header.counts.size(), kMaxHosts); ++host) {
-    if ((cut.removed >> host & 1U) != 0) continue;
-    const uint64_t points = cut.header.counts[host];
+  if (header.has(CutHeader::kLost)) return lead;
+  for (size_t host = 0; host < std::min(header.counts.size(), kMaxHosts); ++host) {
+    if ((removed >> host & 1U) != 0) continue;
+    const uint64_t points = header.counts[host];
     lead.second = std::max(lead.second, std::min(lead.first, points));
     if (points > lead.first) lead = {host, points, lead.second};
   }
@@ -83,9 +81,9 @@ std::string clock_text(const Media& media, const CutHeader& header) {
   return header.has(CutHeader::kStale) ? status + " (votes delayed)" : status;
 }
 
-std::string status_text(const Media& media, const CutHeader& header,
+std::string status_text(const Media& media, const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host) {
-  return header.phase >= Phase::result ? result_text(header, name_of_host) : clock_text(media, header);
+  return header.phase >= Phase::result ? result_text(header, lead, name_of_host) : clock_text(media, header);
 }
 
 }  // namespace duelcast

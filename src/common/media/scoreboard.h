@@ -24,7 +24,9 @@ struct Lead {
   uint64_t first = 0;
   uint64_t second = 0;
 };
-Lead lead_in(const Cut& cut);
+// See Cut::removed.
+Lead lead_in(const CutHeader& header, uint64_t removed);
+inline Lead lead_in(const Cut& cut) { return lead_in(cut.header, cut.removed); }
 // There is a leader, and no doubt about the result.
 bool crowned(const CutHeader& header, const Lead& lead);
 
@@ -34,7 +36,7 @@ std::string clock_text(const Media& media, const CutHeader& header);
 std::string margin_text(const CutHeader& header, const Lead& lead);
 
 // The countdown, the counting notice or the result, with the stale mark.
-std::string status_text(const Media& media, const CutHeader& header,
+std::string status_text(const Media& media, const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host);
 
 }  // namespace duelcast
