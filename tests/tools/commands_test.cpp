@@ -125,6 +125,7 @@ TEST_F(Commands, MistakesAreNamed) {
       {"vote " + id + " nobody", "host"},
       {"host " + id, "--as"},
       {"host " + id + " --as nobody", "host"},
+      {"host " + id + " --as ana --listen srt://127.0.0.1:9000 --key base64+has+plus", "letters, digits"},
       {"host " + id + " --as ana --video none.mp4", "cannot open none.mp4"},
       {"host " + id + " --as ana --video clip.mkv", "codec is h264"}};
   for (const auto& [arguments, cause] : mistakes) {

@@ -4,6 +4,7 @@
 #include "commands/access.h"
 #include "contracts/protocol/battle_json.h"
 #include "demo/feeder.h"
+#include "fleet/fleet_file.h"
 
 namespace duelcast {
 namespace {
@@ -24,8 +25,10 @@ std::shared_ptr<tools::VideoFile> open_video(const HostOptions& options) {
   // FFmpeg's RTMP listener takes any stream key.
   if (!options.listen.starts_with("srt://") || options.listen.find('?') != std::string::npos)
     throw Refusal(Code::malformed, "--listen takes srt://ADDRESS:PORT, since only SRT checks its key");
-  if (options.key.size() < 10 || options.key.size() > 79)
-    throw Refusal(Code::malformed, "--listen needs a --key of 10 to 79 characters");
+  // A sender gives it in an address, where FFmpeg reads + as a space, ends at & and decodes no escapes.
+  if (options.key.size() < 10 || !is_plain_name(options.key))
+    throw Refusal(Code::malformed,
+                  "--listen needs a --key of 10 to 64 letters, digits, hyphens or underscores");
   fmt::print("Waiting for a sender at {}?passphrase=KEY\n", options.listen);
   std::fflush(stdout);
   return std::make_shared<tools::VideoFile>(options.listen + "?mode=listener", options.key);
