@@ -35,6 +35,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_EQ(ok("POST", guest + "/mute").at_pointer("/hosts/2/muted"), true);
   EXPECT_EQ(ok("POST", guest + "/unmute").at_pointer("/hosts/2/muted"), false);
   EXPECT_EQ(ok("PUT", guest, kKey, R"({"name": "Cy"})").at_pointer("/hosts/2/name"), "Cy");
+  EXPECT_EQ(refusal("PUT", guest), "409 conflict: host 'c/é' has a name here: send it again, or a new one");
   EXPECT_EQ(ok("GET", battle, token({.room = "guests"})).at("phase"), "voting");
   EXPECT_NEAR(ok("GET", battle).at("time_left_s").to_number<double>(), 298, 2);
   EXPECT_EQ(ok("DELETE", guest).at_pointer("/hosts/2/seat"), nullptr);

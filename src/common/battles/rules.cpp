@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kMaxIdBytes = 128;
 constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kMaxReferenceBytes = 256;
-constexpr size_t kMaxRooms = 256;
 constexpr size_t kMaxFormerNames = 64;
 // Longer than any cut is kept.
 constexpr Duration kFormerNamesKept = 900s;
@@ -52,7 +51,8 @@ void check_spec(const BattleSpec& spec) {
       check_rooms_differ(earlier, host, Code::malformed);
     }
   }
-  require(spec.rooms.size() <= kMaxRooms, Code::malformed, "rooms may name ", kMaxRooms, " at most");
+  require(spec.rooms.size() <= BattleSpec::kMaxRooms, Code::malformed, "rooms may name ",
+          BattleSpec::kMaxRooms, " at most");
   for (const std::string& room : spec.rooms) {
     require(!room.empty(), Code::malformed, "one of the rooms is empty");
     check_length("a room", room, kMaxIdBytes);
@@ -96,8 +96,9 @@ struct Amendment {
     const Host* known = find_host(battle, spec.id);
     if (known != nullptr) {
       require(!known->removed, Code::forbidden, "host '", spec.id, "' was removed from this battle");
-      require(known->spec.room == spec.room && (command.renames || known->spec == spec), Code::conflict,
-              "host '", spec.id, "' has another room here");
+      require(known->spec.room == spec.room, Code::conflict, "host '", spec.id, "' has another room here");
+      require(command.renames || known->spec.name == spec.name, Code::conflict, "host '", spec.id,
+              "' has a name here: send it again, or a new one");
       if (known->seat) return rename(spec);
     }
     require_running();

@@ -16,7 +16,7 @@ struct Read {};
 // Seats a new or returning host in the lowest free seat, and gives a known one this name.
 struct SeatHost {
   HostSpec host;
-  // Before 0.4.0, another name was a conflict.
+  // Not if the name is only the default, and never before 0.4.0. Another name is then a conflict.
   bool renames = true;
 };
 struct UnseatHost {

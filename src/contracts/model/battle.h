@@ -20,6 +20,8 @@ struct HostSpec {
 };
 
 struct BattleSpec {
+  static constexpr size_t kMaxRooms = 256;
+
   std::vector<HostSpec> hosts;
   Media media;
   // Voting closes after this much of the timeline, or earlier on command.

@@ -113,7 +113,8 @@ BattleSpec read_settings(const JsonReader& reader) {
   if (const auto focuses = reader.find("focuses")) spec.focuses = read_bits(*focuses, kFocuses, parse_focus);
   if (const auto sizes = reader.find("sizes")) spec.sizes = read_bits(*sizes, kSizes, parse_size);
   if (const auto rooms = reader.find("rooms")) {
-    for (const JsonReader& room : rooms->items(0, SIZE_MAX)) spec.rooms.emplace_back(room.text());
+    for (const JsonReader& room : rooms->items(0, BattleSpec::kMaxRooms))
+      spec.rooms.emplace_back(room.text());
   }
   return spec;
 }

@@ -77,7 +77,12 @@ void list(const Call& call) {
                          then<StageClient::Page>(call.respond, answer));
 }
 
-void seat(const Call& call) { run(call, command::SeatHost{host_from_json(host_id(call), call.body())}); }
+void seat(const Call& call) {
+  const json::value body = call.body();
+  run(call,
+      command::SeatHost{host_from_json(host_id(call), body), JsonReader(body).find("name").has_value()});
+}
+
 void unseat(const Call& call) { run_plain(call, command::UnseatHost{host_id(call), false}); }
 void remove(const Call& call) { run_plain(call, command::UnseatHost{host_id(call), true}); }
 void blank(const Call& call) { run_plain(call, command::BlankHost{host_id(call), true}); }
