@@ -29,7 +29,10 @@ void VoteLine::enqueue(uint64_t serial, Ticket ticket, bool alone) {
 }
 
 void VoteLine::flush() {
-  if (!open_.tickets.empty()) send(std::exchange(open_, {}));
+  if (const size_t votes = open_.tickets.size(); votes > 0) {
+    send(std::exchange(open_, {}));
+    if (votes > kVotesInTurn) open_.tickets.reserve(votes + votes / 4);
+  }
   send_queued();
 }
 
@@ -51,6 +54,7 @@ void VoteLine::send_queued() {
     }
     send(std::move(batch));
   }
+  room_ = window_.room();
 }
 
 void VoteLine::send(Batch batch) {

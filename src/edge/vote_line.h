@@ -32,7 +32,7 @@ class VoteLine {
 
   // Votes that were cast `alone` have a turn of their own, so the platform's do not hold up viewers.
   void add(uint64_t serial, Ticket ticket, const Vote& vote, bool alone, Time now) {
-    if (!queues_.empty() || open_.writer.size() >= window_.room()) return enqueue(serial, ticket, alone);
+    if (!queues_.empty() || open_.writer.size() >= room_) return enqueue(serial, ticket, alone);
     open_.add({pair_.shard, serial}, ticket, vote, now);
   }
   // Sends what was added and fits the window.
@@ -84,6 +84,8 @@ class VoteLine {
   Context& context_;
   tally::Pair pair_;
   Window window_;
+  // The window's, which each vote would otherwise work out.
+  size_t room_ = window_.room();
   Batch open_;
   // None is empty.
   absl::btree_map<Turn, std::deque<Ticket>> queues_;

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/hash.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast {
@@ -13,12 +12,6 @@ constexpr Duration kCheckEvery = 100ms;
 constexpr Duration kKeepLine = 10s;
 // Beyond this many votes in one line, a battle has a backlog.
 constexpr size_t kBacklogVotes = 1000;
-
-// Every release must pick the same lane, or a retry could count twice.
-size_t lane_of(const Ballot& ballot, const VoteId& id) {
-  const uint64_t hash = hash64({reinterpret_cast<const char*>(&id), sizeof id}, ballot.key);
-  return (hash >> 32U) * ballot.lanes.size() >> 32U;
-}
 
 }  // namespace
 
@@ -42,7 +35,7 @@ void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> 
   const bool room = has_room(stretches, votes.size());
   Ticket next = held_.open(stretches, votes, asker, std::move(answered));
   for (const auto& [ballot, count] : stretches) {
-    if (room && !ballot->lanes.empty()) {
+    if (room && !ballot->first_lanes().empty()) {
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
     } else if (asker == Asker::other || !held_.join(next, ballot->poll)) {
       shed(ballot->poll, count, next);
@@ -59,7 +52,7 @@ bool VoteRouter::has_room(std::span<const Stretch> stretches, size_t votes) cons
   if (used < most / 4 * 3) return true;
   return used < most && std::ranges::none_of(stretches, [this](const Stretch& stretch) {
            const Poll& poll = stretch.ballot->poll;
-           return std::ranges::any_of(stretch.ballot->lanes, [&](const LogId& lane) {
+           return std::ranges::any_of(stretch.ballot->first_lanes(), [&](const LogId& lane) {
              const auto line = lines_.find({poll.shard, lane});
              return line != lines_.end() && line->second.queued(poll.serial) > kBacklogVotes;
            });
@@ -78,10 +71,10 @@ bool VoteRouter::reserve(size_t votes) {
 
 // Looks each lane's line up only once.
 void VoteRouter::add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone) {
-  absl::InlinedVector<VoteLine*, 8> lines(ballot.lanes.size());
+  absl::InlinedVector<VoteLine*, 8> lines(ballot.first_lanes().size());
   const Time now = held_.arrived(ticket);
   for (const Vote& vote : votes) {
-    const size_t lane = lane_of(ballot, vote.id);
+    const size_t lane = lane_of(vote.id, ballot.key, lines.size());
     VoteLine*& line = lines[lane];
     if (line == nullptr) line = &line_for({ballot.poll.shard, ballot.lanes[lane]});
     if (line->stalled() ? held_.keep_unasked(ticket, ballot.poll) : !held_.join(ticket, ballot.poll))
@@ -106,7 +99,7 @@ VoteRouter::Progress VoteRouter::progress(const Ballot& ballot) const {
   Progress progress;
   if (const auto found = returned_.find(ballot.poll); found != returned_.end())
     progress.returned = found->second;
-  for (const LogId& lane : ballot.lanes) {
+  for (const LogId& lane : ballot.first_lanes()) {
     const auto found = lines_.find({ballot.poll.shard, lane});
     if (found == lines_.end()) continue;
     const VoteLine& line = found->second;

@@ -28,6 +28,7 @@ inline constexpr std::array kSettingKeys = {
     setting_key<&Settings::mixer_mbit_per_s>("mixer_mbit_per_s", 1, 1'000'000),
     setting_key<&Settings::lanes_per_battle>("lanes_per_battle", 1, 64),
     setting_key<&Settings::tally_vote_ids>("tally_vote_ids", 1, UINT32_MAX),
+    setting_key<&Settings::tally_votes_per_s>("tally_votes_per_s", 1, UINT32_MAX),
     setting_key<&Settings::cut_window, std::chrono::seconds>("cut_window_s", 3, 600),
     setting_key<&Settings::keep_vote_ids, std::chrono::seconds>("keep_vote_ids_s", 1, 86'400),
     setting_key<&Settings::keep_results, std::chrono::days>("keep_results_days", 1, 36'500),

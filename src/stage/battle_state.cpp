@@ -111,6 +111,28 @@ void BattleState::prefetch_maxima() const {
   for (size_t lane = 0; lane < maxima.size(); lane += 2) __builtin_prefetch(&maxima[lane]);
 }
 
+bool BattleState::spill(const std::vector<Outlet>& more) {
+  const auto shut = [this](const LogId& lane) {
+    return std::ranges::count(outlets, lane, &Outlet::from) > 0;
+  };
+  const auto too_late = [&](const Outlet& outlet) {
+    return shut(outlet.from) || std::ranges::any_of(outlet.to, shut);
+  };
+  if (battle.phase != Phase::voting || std::ranges::any_of(more, too_late)) return false;
+  Ballot& ballot = battle.ballot;
+  for (const Outlet& outlet : more) {
+    outlets.push_back(outlet);
+    for (const LogId& lane : outlet.to) {
+      if (std::ranges::count(ballot.lanes, lane) > 0) continue;
+      ballot.lanes.push_back(lane);
+      ++ballot.added;
+    }
+  }
+  maxima.resize(ballot.lanes.size());
+  ++battle.version;
+  return true;
+}
+
 void BattleState::finalize() {
   unheard.clear();
   roll.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "contracts/messages/lane_report.h"
 #include "stage/steps.h"
 
 namespace duelcast::stage {
@@ -25,6 +26,7 @@ struct BattleState {
   uint64_t age_ms = 0;
   // Empty before the first cut that gives it.
   std::optional<Roll> roll;
+  std::vector<Outlet> outlets;
   // A lane has lost votes.
   bool lost = false;
   // A lane has refused votes for lack of room.
@@ -55,6 +57,10 @@ struct BattleState {
   // Null if it is not one of the battle's lanes, or its count is frozen.
   std::vector<Points>* open_maxima(const LogId& lane);
   void prefetch_maxima() const;
+  // Says whether it has taken them. It takes none that could send a vote round in a circle.
+  bool spill(const std::vector<Outlet>& more);
+  // How a lane is sealed, by its place in the ballot.
+  Standing standing(size_t lane) const { return {battle.ballot.poll, position_of(maxima[lane]), capped}; }
   void finalize();
 
  private:

@@ -54,7 +54,9 @@ void Cutter::on_cut(const Staged& staged) {
   missed_ += missed;
   clock.slot += (missed + 1) * staged.period();
   clock.cut.set(Term::tick_from(clock.slot));
-  if (clock.voting) clock.voting->on_cut(clock.slot);
+  if (!clock.voting) return;
+  clock.voting->on_cut(clock.slot);
+  scorer_.spills().on_audience(staged, watchers_.viewers(staged.battle.id));
 }
 
 void Cutter::on_chunk(const Staged& staged, Seat seat) {

@@ -15,8 +15,11 @@ std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
       return leaders_.epoch(cell->number) != 0 && !leaders_.doubts_epoch(cell->number);
     });
   if (found == cells.end()) return {};
-  const Cell& cell = **found;
-  std::vector<LogId> lanes(std::clamp<size_t>(node_.settings().lanes_per_battle, 1, cell.logs));
+  return lanes_in(**found, node_.settings().lanes_per_battle);
+}
+
+std::vector<LogId> LaneChoice::lanes_in(const Cell& cell, size_t count) {
+  std::vector<LogId> lanes(std::clamp<size_t>(count, 1, cell.logs));
   uint64_t log = node_.world().random() % cell.logs;
   for (LogId& lane : lanes)
     lane = {leaders_.epoch(cell.number), cell.number, static_cast<LogNumber>(log++ % cell.logs)};

@@ -19,13 +19,16 @@ class LaneChoice : public Part {
   // doubt.
   std::vector<LogId> pick(LogNumber shard, uint64_t turn);
 
+  // So many of its lanes, or all.
+  std::vector<LogId> lanes_in(const Cell& cell, size_t count);
+  // Whether some lane has a leader. One election does not make a cell sick.
+  bool works(const Cell& cell);
+
   void on_fleet_change() override { watch_.set_soon(); }
 
  private:
   // All tally cells, in the order of preference for that battle.
   std::vector<const Cell*> cells_for(LogNumber shard, uint64_t turn) const;
-  // Whether some lane has a leader. One election does not make a cell sick.
-  bool works(const Cell& cell);
   // Has Leaders watch the cells that come first, before a battle needs them.
   void watch();
 

@@ -36,8 +36,8 @@ void LaneWatcher::unwatch(const LogId& shard) {
   }
 }
 
-void LaneWatcher::add(const Ballot& ballot, bool just_created) {
-  for (const LogId& lane : ballot.lanes) {
+void LaneWatcher::add(const Ballot& ballot, bool just_created, size_t first_lane) {
+  for (const LogId& lane : std::span(ballot.lanes).subspan(first_lane)) {
     Dealings& dealings = cells_[lane.cell];
     Dealings::Use& use = dealings.pairs[{ballot.poll.shard, lane}];
     if (use.battles++ > 0) continue;
@@ -105,6 +105,10 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
       confirms_[from].items.push_back({reach, std::move(orders)});
       confirm_timer_.set_soon();
     });
+  }
+  for (const tally::Outgrown& outgrown : counts.outgrown) {
+    if (const auto shard = shards_.find(outgrown.pair.shard); shard != shards_.end())
+      shard->second->on_outgrown(outgrown);
   }
   for (const auto& [lane, leader] : counts.following) {
     if (!node_.healthy(leader)) vouched_[lane] = node_.now();

@@ -19,6 +19,7 @@ class LaneWatcher : public Part {
    public:
     virtual ~Listener() = default;
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
+    virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
     virtual void on_barred(const LogId& /*lane*/, const Bar& /*bar*/) {}
@@ -33,7 +34,8 @@ class LaneWatcher : public Part {
   // While a battle is added, its lanes give all their counts of its shard, and then each change. The lanes of
   // one that is `just_created`, if its shard used none of them, are fresh for that shard until they can
   // answer.
-  void add(const Ballot& ballot, bool just_created);
+  // Those before `first_lane` have been added already.
+  void add(const Ballot& ballot, bool just_created, size_t first_lane = 0);
   void remove(const Ballot& ballot);
   // Whether each lane of an added battle has a leader that was heard lately, so that its reports are current.
   // A leader that this node cannot reach is heard through its followers.

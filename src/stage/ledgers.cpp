@@ -135,10 +135,9 @@ std::vector<Ledgers::Source> Ledgers::lanes_of(const BattleState& state) {
   for (size_t lane = 0; lane < state.maxima.size(); ++lane) {
     const std::vector<Points>& points = state.maxima[lane];
     if (std::ranges::all_of(points, [](const Points& host) { return host.gift == 0; })) continue;
-    sources.push_back({leaders_.leader(ballot.lanes[lane]),
-                       {.battle = state.battle.id,
-                        .lane = ballot.lanes[lane],
-                        .seal = {ballot.poll, position_of(points)}}});
+    sources.push_back(
+        {leaders_.leader(ballot.lanes[lane]),
+         {.battle = state.battle.id, .lane = ballot.lanes[lane], .seal = state.standing(lane)}});
   }
   return sources;
 }

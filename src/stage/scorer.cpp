@@ -54,9 +54,11 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     const auto unheard = [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; };
     reports = Bytes(std::string(reports.view()) + blank_reports(lane, LaneReport::State::open, unheard));
   }
-  if (std::vector<Bar> bars = bars_.due_in(lane); !bars.empty()) {
-    committed = [committed = std::move(committed), bars = std::move(bars)](LaneOrders orders) {
-      orders.bar = bars;
+  LaneOrders due{.bar = bars_.due_in(lane), .spill = spills_.due_in(lane)};
+  if (!due.empty()) {
+    committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
+      orders.bar = due.bar;
+      orders.spill = due.spill;
       committed(std::move(orders));
     };
   }
@@ -110,9 +112,11 @@ LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
 void Scorer::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   const auto [found, added] = battles_.try_emplace(staged.serial());
-  bool& finalizing = found->second;
-  if (added) term_.services.lanes.add(battle.ballot, battle.newest == 0);
+  auto& [lanes, finalizing] = found->second;
+  term_.services.lanes.add(battle.ballot, !added || battle.newest == 0,
+                           std::exchange(lanes, battle.ballot.lanes.size()));
   bars_.on_change(battle);
+  spills_.on_change(staged);
   inherited_ |= !staged.unheard.empty();
 
   if (battle.outcome == Outcome::pending) {
@@ -120,8 +124,7 @@ void Scorer::on_change(const Staged& staged) {
     term_.propose(step::Finalize{staged.serial(), static_cast<bool>(term_.services.notifier)});
   } else if (std::exchange(finalizing, false)) {
     for (size_t lane = 0; lane < staged.maxima.size(); ++lane) {
-      term_.services.lanes.seal(battle.ballot.lanes[lane],
-                                {battle.ballot.poll, position_of(staged.maxima[lane])});
+      term_.services.lanes.seal(battle.ballot.lanes[lane], staged.standing(lane));
     }
     if (battle.outcome != Outcome::lost) return;
     ++lost_;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "stage/bars.h"
+#include "stage/spills.h"
 
 namespace duelcast::stage {
 
@@ -20,9 +20,11 @@ class Scorer : public Observer, public LaneWatcher::Listener {
 
   bool stale(const Battle& battle) const;
   Bars& bars() { return bars_; }
+  Spills& spills() { return spills_; }
 
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
+  void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 
@@ -39,8 +41,15 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   Term& term_;
   Time began_ = term_.node.now();
   Bars bars_{term_};
-  // For each battle in memory, by serial: whether its final is proposed and not yet applied.
-  absl::flat_hash_map<uint64_t, bool> battles_;
+  Spills spills_{term_, bars_};
+  struct Scored {
+    // So many of its lanes are watched.
+    size_t lanes = 0;
+    // Its final is proposed and not yet applied.
+    bool finalizing = false;
+  };
+  // Each battle in memory, by serial.
+  absl::flat_hash_map<uint64_t, Scored> battles_;
   // Some battle had unheard lanes when this term began.
   bool inherited_ = false;
   // One for each Count step that is not applied yet.

@@ -109,6 +109,11 @@ class ShardState::Applier {
     tell(&Observer::on_counted, orders);
   }
 
+  void operator()(const step::SpillLanes& step) {
+    Staged* staged = find(step.serial);
+    if (staged != nullptr && staged->spill(step.outlets)) changed(*staged);
+  }
+
   void operator()(const step::CloseVoting& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr) return;
@@ -211,7 +216,7 @@ class ShardState::Applier {
   static void decline(const Staged* staged, const LogId& id, uint64_t serial, LaneOrders& orders) {
     const size_t lane = staged != nullptr ? staged->battle.ballot.position_of(id) : 0;
     if (staged != nullptr && lane < staged->maxima.size()) {
-      orders.seal.push_back({staged->battle.ballot.poll, position_of(staged->maxima[lane])});
+      orders.seal.push_back(staged->standing(lane));
     } else {
       orders.expire.push_back({{}, serial});
     }

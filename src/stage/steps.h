@@ -21,6 +21,12 @@ struct Roll {
   bool operator==(const Roll&) const = default;
 };
 
+// Where a lane that takes no new ID of a battle forwards them. See Spill.
+struct Outlet {
+  LogId from;
+  std::vector<LogId> to;
+};
+
 namespace step {
 
 struct RunCommand {
@@ -65,6 +71,11 @@ struct Count {
   // See for_each_report.
   Bytes reports;
 };
+// Adds the lanes that the battle lacks.
+struct SpillLanes {
+  uint64_t serial = 0;
+  std::vector<Outlet> outlets;
+};
 struct CloseVoting {
   uint64_t serial = 0;
   // Time ran out while timely votes could still be on their way.
@@ -107,6 +118,6 @@ struct Retire {
 
 using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
                           step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk, step::DecideLedger, step::DropResults>;
+                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes>;
 
 }  // namespace duelcast::stage

@@ -75,6 +75,11 @@ void Watchers::forget(NodeId peer) {
   std::erase_if(subscribers_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+uint32_t Watchers::viewers(const BattleId& id) const {
+  const auto found = subscribers_.find(id);
+  return found == subscribers_.end() ? 0 : found->second.told;
+}
+
 std::vector<NodeId> Watchers::of(const BattleId& id) const {
   const auto found = subscribers_.find(id);
   if (found == subscribers_.end()) return {};

@@ -20,6 +20,8 @@ class Watchers : public Observer {
   void inquire(const BattleId& id);
   void forget(NodeId peer);
 
+  // It may stay 0 while one edge is enough for them.
+  uint32_t viewers(const BattleId& id) const;
   std::vector<NodeId> of(const BattleId& id) const;
   // When the session of one of the battle's watchers last ended.
   Time lost(const BattleId& id) const;

@@ -5,6 +5,7 @@
 #include "contracts/model/deadlines.h"
 #include "runtime/node/complaints.h"
 #include "tally/lane.h"
+#include "tally/tally.h"
 
 namespace duelcast {
 namespace {
@@ -31,8 +32,9 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
 
 }  // namespace
 
-CountReporter::CountReporter(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes)
+CountReporter::CountReporter(Node& node, const Tally& tally, const std::vector<std::unique_ptr<Lane>>& lanes)
     : Part(node),
+      tally_(tally),
       lanes_(lanes),
       round_timer_(node, [this] { send_round(); }),
       heartbeat_timer_(node, [this] { send_heartbeats(); }),
@@ -124,9 +126,14 @@ void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
 size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages) {
   size_t count = 0;
   std::map<LogId, std::string> changes;
+  const Headroom::Limits limits = tally_.limits();
   lane.state().take_changes([&](const LogId& shard, const LaneReport& report) {
     wire::Writer(changes[shard]).put(report);
     ++count;
+    const auto cause = lane.outgrown({shard, report.serial}, limits);
+    if (!cause) return;
+    const tally::Outgrown outgrown{{shard, lane.id()}, report.serial, *cause};
+    for (const NodeId node : watchers_of(outgrown.pair)) messages[node].outgrown.push_back(outgrown);
   });
   for (auto& [shard, reports] : changes) {
     const tally::Reach reach{{shard, lane.id()}, lane.held().await(shard, lane.applied()), lane.applied()};
@@ -148,7 +155,9 @@ void CountReporter::send_round() {
   const std::vector<LogId> led = leading();
   for (auto& [to, counts] : messages) {
     watchers_[to].last_sent = now;
-    node_.send(to, tally::Counts{urgent, led, std::move(counts.groups)});
+    counts.urgent = urgent;
+    counts.leading = led;
+    node_.send(to, counts);
   }
   reports_ += reports;
   next_round_ =

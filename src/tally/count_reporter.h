@@ -10,12 +10,13 @@
 namespace duelcast {
 
 class Lane;
+class Tally;
 
 class CountReporter : public Part {
  public:
   static constexpr Duration kShowHoldings = 2s;
 
-  CountReporter(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes);
+  CountReporter(Node& node, const Tally& tally, const std::vector<std::unique_ptr<Lane>>& lanes);
 
   // A lane has changes to report, after deciding so many votes.
   void wake(size_t votes);
@@ -45,6 +46,7 @@ class CountReporter : public Part {
   void show_holdings();
   std::vector<LogId> leading() const;
 
+  const Tally& tally_;
   const std::vector<std::unique_ptr<Lane>>& lanes_;
   std::map<NodeId, Watcher> watchers_;
   size_t votes_in_round_ = 0;

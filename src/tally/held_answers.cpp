@@ -14,7 +14,7 @@ void HeldAnswers::lead(LogIndex index) { inherited_ = reported_ = index; }
 
 void HeldAnswers::give_up() {
   for (const auto& [shard, account] : std::exchange(accounts_, {})) {
-    for (const Held& held : account.held) node_.send(held.to, tally::Answers{held.answers.request});
+    for (const Held& held : account.held) held.reply({});
   }
 }
 
@@ -69,6 +69,7 @@ void HeldAnswers::obeyed(uint64_t proposal, LogIndex index, const LaneOrders& or
   std::ranges::for_each(orders.forget_below, note);
   std::ranges::for_each(orders.bar, note, &Bar::poll);
   std::ranges::for_each(orders.abandon, note);
+  std::ranges::for_each(orders.spill, note, &Spill::poll);
 }
 
 void HeldAnswers::settle(Account& account, LogIndex index) {
@@ -91,9 +92,9 @@ Time HeldAnswers::release(Account& account) {
     const Time deadline = account.since + kLongestHold;
     if (!confirmed && deadline > node_.now() && !state_.all_closed(held.batch.view())) return deadline;
     if (!confirmed || held.looked_up || account.ordered >= held.index) {
-      withheld_ += state_.revise(held.batch.view(), confirmed, held.answers.answers);
+      withheld_ += state_.revise(held.batch.view(), confirmed, held.answers);
     }
-    node_.send(held.to, held.answers);
+    held.reply(std::move(held.answers));
   }
   return kNever;
 }

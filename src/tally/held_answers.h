@@ -17,14 +17,16 @@ class HeldAnswers {
   // A vote whose shard is silent for longer is answered `retry`, at once from then on.
   static constexpr Duration kLongestHold = deadline::kLatestHandBack;
 
+  // Without answers, the batch goes back to its sender.
+  using Reply = std::function<void(std::vector<VoteAnswer>)>;
   // The answers to a batch that the entry at `index` has decided.
   struct Held {
     LogIndex index = 0;
     // Some of them come from before that entry.
     bool looked_up = false;
-    NodeId to = NodeId::none;
     Bytes batch;
-    tally::Answers answers;
+    std::vector<VoteAnswer> answers;
+    Reply reply;
   };
 
   HeldAnswers(Node& node, const LaneState& state);

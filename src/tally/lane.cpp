@@ -9,6 +9,8 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kStuckAfter = 500ms;
+// The log never splits an entry, and its pulses would wait behind a larger one.
+constexpr size_t kLargeEntryBytes = 64 << 10;
 
 tally::EntryHead read_head(uint8_t format, wire::Reader& reader) {
   if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
@@ -49,25 +51,61 @@ bool Lane::committing() const {
 size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_) + batch_bytes_ : 0; }
 
 void Lane::take(NodeId from, const tally::Votes& votes) {
-  const BatchSummary summary = summarize(votes.batch.view());
-  const size_t count = summary.votes;
-  const auto answer_all = [&](Verdict verdict) {
-    node_.send(from, tally::Answers{votes.request, std::vector(count, VoteAnswer{verdict})});
+  const auto [shard, count] = summarize(votes.batch.view());
+  const auto reply = [this, from, request = votes.request](std::vector<VoteAnswer> answers) {
+    node_.send(from, tally::Answers{request, std::move(answers)});
   };
-  if (!leads_) return node_.send(from, tally::Answers{votes.request});
-  if (votes.lane != id()) return answer_all(Verdict::expired);
+  if (!leads_) return reply({});
+  if (votes.lane != id()) return reply(std::vector(count, VoteAnswer{Verdict::expired}));
   if (backlog() >= kMaxBacklogBytes) {
     shed_ += count;
-    return answer_all(Verdict::retry);
+    return reply(std::vector(count, VoteAnswer{Verdict::retry}));
   }
-  Sender sender{from, votes.request, summary.shard, votes.batch, votes.batch, count};
-  if (votes.slow) {
-    sender.logged = state_.look_up(votes.batch.view(), sender.known);
+  auto parts = state_.split(votes.batch.view(), id());
+  parts.empty() ? gather(shard, votes.batch, count, votes.slow, reply)
+                : forward(shard, std::move(parts), count, votes.slow, reply);
+}
+
+void Lane::gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, HeldAnswers::Reply reply) {
+  Sender sender{std::move(reply), shard, batch, batch, votes};
+  if (look_up) {
+    sender.logged = state_.look_up(batch.view(), sender.known);
     sender.logged_votes = std::ranges::count(sender.known, Verdict::retry, &VoteAnswer::verdict);
   }
   batch_bytes_ += sender.logged.size();
   senders_.push_back(std::move(sender));
-  tally_.gathered(count);
+  tally_.gathered(votes);
+}
+
+// What a spilled battle holds here never grows, so its other votes need no entry.
+void Lane::forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes, bool slow,
+                   HeldAnswers::Reply reply) {
+  struct Whole {
+    std::vector<VoteAnswer> answers;
+    size_t parts;
+    HeldAnswers::Reply reply;
+  };
+  const auto whole =
+      std::make_shared<Whole>(Whole{std::vector<VoteAnswer>(votes), parts.size(), std::move(reply)});
+  for (auto& [lane, part] : parts) {
+    const size_t count = part.places.size();
+    const auto put = [whole, places = std::move(part.places)](std::span<const VoteAnswer> answers) {
+      if (answers.empty()) whole->answers.clear();
+      for (size_t i = 0; i < answers.size() && !whole->answers.empty(); ++i)
+        whole->answers[places[i]] = answers[i];
+      if (--whole->parts == 0) whole->reply(std::move(whole->answers));
+    };
+    if (lane == id()) {
+      gather(shard, part.batch.take(), count, true, put);
+    } else {
+      tally_.forwarder().add({shard, lane}, part.batch.take().view(), count, tally::Start::direct, slow, put);
+    }
+  }
+}
+
+std::optional<tally::Outgrown::Cause> Lane::outgrown(const Poll& poll, const Headroom::Limits& limits) {
+  const std::optional<size_t> ids = state_.open_ids(poll);
+  return ids ? headroom_.judge(node_.now(), limits, poll, *ids) : std::nullopt;
 }
 
 // Orders get room that votes cannot use up.
@@ -86,14 +124,22 @@ void Lane::take(const tally::Confirm::Item& item) {
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
 }
 
+// The orders go in the first entry.
 void Lane::propose() {
-  if (senders_.empty() && orders_.empty()) return;
-  std::string entry =
-      wire::encode(tally::kFormat, tally::EntryHead{tally_.share(), std::exchange(orders_, {})});
-  entry.reserve(entry.size() + std::exchange(batch_bytes_, 0));
-  for (const Sender& sender : senders_) entry.append(sender.logged.view());
-  const LogIndex index = tally_.replica().propose(number_, Bytes(std::move(entry)));
-  proposals_.push_back({index, node_.now(), std::exchange(senders_, {}), next_proposal_++});
+  std::vector<Sender> senders = std::exchange(senders_, {});
+  for (auto next = senders.begin(); next != senders.end() || !orders_.empty();) {
+    std::string entry =
+        wire::encode(tally::kFormat, tally::EntryHead{tally_.share(), std::exchange(orders_, {})});
+    entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
+    Proposal proposal{.made = node_.now(), .number = next_proposal_++};
+    for (; next != senders.end() && entry.size() < kLargeEntryBytes; ++next) {
+      entry.append(next->logged.view());
+      batch_bytes_ -= next->logged.size();
+      proposal.senders.push_back(std::move(*next));
+    }
+    proposal.index = tally_.replica().propose(number_, Bytes(std::move(entry)));
+    proposals_.push_back(std::move(proposal));
+  }
 }
 
 void Lane::apply(LogIndex index, const Bytes& entry) {
@@ -125,11 +171,15 @@ void Lane::answer(Proposal& proposal) {
       sender.known.assign(next, next + static_cast<ptrdiff_t>(sender.logged_votes));
       next += static_cast<ptrdiff_t>(sender.logged_votes);
     }
+    if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) {
+      sender.reply({});
+      continue;
+    }
     held_.hold(sender.shard, {.index = proposal.index,
                               .looked_up = looked_up,
-                              .to = sender.node,
                               .batch = std::move(sender.batch),
-                              .answers = {sender.request, std::move(sender.known)}});
+                              .answers = std::move(sender.known),
+                              .reply = std::move(sender.reply)});
   }
 }
 
@@ -147,7 +197,7 @@ void Lane::on_follow() {
   held_.give_up();
   proposals_.push_back({.senders = std::exchange(senders_, {})});
   for (const Proposal& proposal : std::exchange(proposals_, {})) {
-    for (const Sender& sender : proposal.senders) node_.send(sender.node, tally::Answers{sender.request});
+    for (const Sender& sender : proposal.senders) sender.reply({});
   }
   batch_bytes_ = 0;
   orders_ = {};

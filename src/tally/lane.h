@@ -6,6 +6,7 @@
 
 #include "contracts/messages/tally.h"
 #include "runtime/log/replica.h"
+#include "tally/headroom.h"
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
 
@@ -41,6 +42,8 @@ class Lane : public Machine {
   const LaneState& state() const { return state_; }
   HeldAnswers& held() { return held_; }
   const HeldAnswers& held() const { return held_; }
+  // For a battle whose count has changed.
+  std::optional<tally::Outgrown::Cause> outgrown(const Poll& poll, const Headroom::Limits& limits);
 
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
@@ -52,8 +55,7 @@ class Lane : public Machine {
 
  private:
   struct Sender {
-    NodeId node;
-    uint64_t request;
+    HeldAnswers::Reply reply;
     LogId shard;
     Bytes batch;
     // Those of its votes that go into the entry.
@@ -69,6 +71,9 @@ class Lane : public Machine {
     uint64_t number = 0;
   };
 
+  void gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, HeldAnswers::Reply reply);
+  void forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes, bool slow,
+               HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
 
   Node& node_;
@@ -77,6 +82,7 @@ class Lane : public Machine {
   LogNumber number_;
   LaneState state_;
   HeldAnswers held_;
+  Headroom headroom_;
   bool leads_ = false;
 
   // The next entry.

@@ -12,12 +12,13 @@ inline constexpr uint8_t kFormat = 4;
 // The position of a seal in format 1, where the stage took whatever the lane then had.
 inline constexpr uint64_t kWhereItStands = UINT64_MAX;
 
-// The share in formats 1 and 2 when the leader had no room: new IDs were told to retry, and capped no battle.
+// The share when the leader has no room at all: new IDs are told to retry, and cap no battle.
 inline constexpr uint32_t kNoShare = 0;
 
 // An entry is the format, this head, and then one vote batch to its end. The votes are applied first.
 struct EntryHead {
-  // How many IDs one battle may hold in this lane. It is in the entry so that all replicas decide alike.
+  // How many IDs one battle may hold in this lane. It is in the entry so that all replicas decide alike. Only
+  // format 3 capped battles by it: now their stages do.
   uint32_t share = UINT32_MAX;
   LaneOrders orders;
 };
@@ -32,6 +33,7 @@ struct SavedLane {
     uint64_t pieces = 0;
     bool full = false;
     uint32_t barred = 0;
+    std::optional<Spill> spill{};
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "contracts/messages/vote_batch.h"
 #include "tally/thaw.h"
 
 namespace duelcast {
@@ -70,10 +69,12 @@ struct LaneState::Step {
 inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share) {
   if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
   const bool barred = (box->barred >> vote.host & 1U) != 0;
-  const bool taking = box->status == Status::open && !barred && !box->full && box->ids.size() < share;
+  const bool taking =
+      box->status == Status::open && !barred && !box->shut && !box->full && box->ids.size() < share;
   const IdSet::Counted first =
       taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
   if (first.host != kNoHost) return repeated(first, vote);
+  if (box->shut && !spills_.at(box->poll).to.empty()) return kSpilled;
   if (barred && box->status == Status::open) return {Verdict::unknown_host};
   if (!taking) return {refuse(*box, share)};
 
@@ -87,8 +88,12 @@ inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, u
 
 // Becoming full is a change like a count, so no voter is told until the stage has committed it.
 Verdict LaneState::refuse(Box& box, uint32_t share) {
-  if (box.status != Status::open) return Verdict::closed;
-  if (share == tally::kNoShare) return Verdict::retry;
+  if (box.status != Status::open) return box.full ? Verdict::full : Verdict::closed;
+  if (share == tally::kNoShare && !box.shut && !box.full) {
+    // So that its stage hears of the lack of room.
+    note_change(box);
+    return Verdict::retry;
+  }
   if (!std::exchange(box.full, true)) note_change(box);
   return Verdict::full;
 }
@@ -106,6 +111,42 @@ Bytes LaneState::look_up(std::string_view batch, std::vector<VoteAnswer>& answer
     if (first.host == kNoHost) others.add(poll, vote);
   }
   return others.take();
+}
+
+std::map<LogId, LaneState::Part> LaneState::split(std::string_view batch, const LogId& own) {
+  Poll poll;
+  Vote vote;
+  const auto spill_of = [this](const Poll& named) {
+    const auto found = spills_.find(named);
+    return found != spills_.end() && !found->second.to.empty() ? &found->second : nullptr;
+  };
+  bool any = false;
+  for (BatchReader reader(batch); !spills_.empty() && !any && !reader.done();)
+    any = reader.read(poll, vote) && spill_of(poll) != nullptr;
+  if (!any) return {};
+
+  finish_restoring();
+  std::map<LogId, Part> parts;
+  const Spill* spill = nullptr;
+  const IdSet* ids = nullptr;
+  uint32_t place = 0;
+  for (BatchReader reader(batch); !reader.done(); ++place) {
+    if (reader.read(poll, vote)) {
+      spill = spill_of(poll);
+      ids = spill != nullptr ? &find(poll)->ids : nullptr;
+    }
+    const bool stays = spill == nullptr || ids->find(vote.id, ids->prepare(vote.id)).host != kNoHost;
+    Part& part = parts[stays ? own : spill->to[lane_of(vote.id, spill->key, spill->to.size())]];
+    part.batch.add(poll, vote);
+    part.places.push_back(place);
+  }
+  return parts;
+}
+
+std::optional<size_t> LaneState::open_ids(const Poll& poll) const {
+  const Box* box = find(poll);
+  if (box == nullptr || box->status != Status::open || box->shut || box->full) return std::nullopt;
+  return box->ids.size();
 }
 
 bool LaneState::all_closed(std::string_view batch) const {
@@ -129,7 +170,8 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
     if (box == nullptr || box->status >= Status::expired) {
       answer = {Verdict::expired};
     } else if (box->status == Status::sealed) {
-      if (box->ids.find(vote.id, box->ids.prepare(vote.id)).host == kNoHost) answer = {Verdict::closed};
+      if (box->ids.find(vote.id, box->ids.prepare(vote.id)).host == kNoHost)
+        answer = {box->full ? Verdict::full : Verdict::closed};
     } else if (!confirmed) {
       answer = {Verdict::retry};
       ++withheld;
@@ -172,6 +214,10 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
        [this](const Poll& mark) { return mark.serial > forgotten_below(mark.shard); });
   keep(orders.bar, open.bar, [this](const Bar& order) { return !obeys(order); });
   keep(orders.abandon, open.abandon, [this](const Poll& poll) { return status_of(poll) < Status::expired; });
+  keep(orders.spill, open.spill, [this](const Spill& order) {
+    return this->open(order.poll) && !spills_.contains(order.poll) &&
+           !(find(order.poll) != nullptr && find(order.poll)->full);
+  });
   return any;
 }
 
@@ -189,13 +235,19 @@ void LaneState::bar(std::span<const Bar> bars) {
 // The stage hears only of committed votes, so an order's entry comes after all those that it speaks of.
 void LaneState::obey(const LaneOrders& orders) {
   finish_restoring();
-  for (const auto& [poll, position] : orders.audit) {
-    Box* box = box_for(poll);
-    if (box != nullptr && box->status == Status::open && box->position() < position) lose(*box);
+  for (const Spill& order : orders.spill) {
+    Box* box = box_for(order.poll);
+    if (box == nullptr || box->status != Status::open || box->full) continue;
+    box->shut = true;
+    spills_.try_emplace(order.poll, order);
   }
-  for (const auto& [poll, position] : orders.seal) {
-    Box* box = box_for(poll);
-    if (box != nullptr && box->status == Status::open) seal(*box, position);
+  for (const Standing& order : orders.audit) {
+    Box* box = box_for(order.poll);
+    if (box != nullptr && box->status == Status::open && box->position() < order.position) lose(*box);
+  }
+  for (const Standing& order : orders.seal) {
+    Box* box = box_for(order.poll);
+    if (box != nullptr && box->status == Status::open) seal(*box, order);
   }
   for (const Poll& poll : orders.expire) {
     if (Box* box = box_for(poll)) drop_ids(*box);
@@ -208,8 +260,10 @@ void LaneState::obey(const LaneOrders& orders) {
   }
 }
 
-void LaneState::seal(Box& box, uint64_t position) {
+void LaneState::seal(Box& box, const Standing& order) {
+  const uint64_t position = order.position;
   box.status = Status::sealed;
+  box.full &= order.capped;
   if (position == tally::kWhereItStands) return;
   uint64_t own = box.position();
   box.ids.drop_newest([&](const IdSet::Counted& newest) {
@@ -233,6 +287,7 @@ void LaneState::drop_ids(Box& box) {
   ids_ -= box.ids.size();
   box.ids = IdSet(key_);
   box.status = Status::expired;
+  spills_.erase(box.poll);
 }
 
 void LaneState::forget_below(const Poll& mark) {
@@ -316,6 +371,8 @@ std::vector<Bytes> LaneState::snapshot() {
                              pieces.size() - before,
                              box.full,
                              box.barred});
+    if (const auto spill = spills_.find(poll); spill != spills_.end())
+      saved.battles.back().spill = spill->second;
   }
   pieces[0] = Bytes(wire::encode(tally::kFormat, saved));
   return pieces;
@@ -325,6 +382,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   boxes_.clear();
   index_.clear();
   marks_.clear();
+  spills_.clear();
   changed_.clear();
   unrestored_.clear();
   ids_ = 0;
@@ -340,6 +398,8 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     box.status = Status{battle.status};
     box.full = battle.full;
     box.barred = battle.barred;
+    box.shut = battle.spill.has_value();
+    if (battle.spill) spills_.emplace(battle.poll, *battle.spill);
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

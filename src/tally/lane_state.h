@@ -10,7 +10,7 @@
 #include <map>
 
 #include "contracts/messages/tally.h"
-#include "contracts/model/vote.h"
+#include "contracts/messages/vote_batch.h"
 #include "tally/id_set.h"
 
 namespace duelcast {
@@ -18,6 +18,14 @@ namespace duelcast {
 class LaneState {
  public:
   using Visit = std::function<void(const LogId& shard, const LaneReport& report)>;
+  // Some votes of a batch, with their places in it.
+  struct Part {
+    BatchWriter batch;
+    std::vector<uint32_t> places;
+  };
+
+  // Stands for the answer to a vote that was logged before its battle spilled. It must be forwarded.
+  static constexpr VoteAnswer kSpilled{Verdict::retry, 0};
 
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
@@ -28,6 +36,9 @@ class LaneState {
   // Changes nothing. Appends `already_counted` for each vote that the lane has and `retry` for the others,
   // and gives a batch of those.
   Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
+  // The batch by the lanes that must decide its votes, of which `own` is this one. Empty if it decides them
+  // all.
+  std::map<LogId, Part> split(std::string_view batch, const LogId& own);
   // Whether every battle of the batch has closed, so that its answers need no stage.
   bool all_closed(std::string_view batch) const;
   // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,
@@ -53,6 +64,8 @@ class LaneState {
 
   bool holds(const LogId& shard) const;
   size_t ids() const { return ids_; }
+  // Empty unless the battle still takes new IDs here.
+  std::optional<size_t> open_ids(const Poll& poll) const;
   size_t polls() const { return boxes_.size(); }
 
   std::vector<Bytes> snapshot();
@@ -75,6 +88,8 @@ class LaneState {
 
     Status status = Status::open;
     bool changed = false;
+    // It has a Spill, and has answered `full`.
+    bool shut = false;
     bool full = false;
     // See Bar.
     uint32_t barred = 0;
@@ -104,7 +119,7 @@ class LaneState {
   Verdict refuse(Box& box, uint32_t share);
   void finish_restoring();
   void note_change(Box& box);
-  void seal(Box& box, uint64_t position);
+  void seal(Box& box, const Standing& order);
   void lose(Box& box);
   void drop_ids(Box& box);
   void forget_below(const Poll& mark);
@@ -116,6 +131,7 @@ class LaneState {
   absl::btree_map<LogId, uint64_t> marks_;
   std::deque<Unrestored> unrestored_;
   size_t ids_ = 0;
+  std::map<Poll, Spill> spills_;
   bool tracking_ = false;
   std::vector<Box*> changed_;
 };

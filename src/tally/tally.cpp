@@ -20,7 +20,8 @@ size_t ids_in(const Lane& lane) { return lane.state().ids(); }
 
 }  // namespace
 
-Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<CountReporter>(node, lanes_)) {
+Tally::Tally(Node& node, Disk& disk)
+    : Part(node), reporter_(std::make_unique<CountReporter>(node, *this, lanes_)) {
   std::vector<Machine*> machines;
   const LogNumber logs = node.fleet().find_cell(node.self().cell)->logs;
   machines.reserve(logs);
@@ -33,7 +34,8 @@ Tally::Tally(Node& node, Disk& disk) : Part(node), reporter_(std::make_unique<Co
 
   Metrics& metrics = node.metrics();
   metrics.gauge("tally_vote_ids", "Vote IDs held in memory.", [this] { return sum(ids_in); });
-  metrics.gauge("tally_battle_room", "Vote IDs that one battle may now hold. Beyond that it is capped.",
+  metrics.gauge("tally_battle_room",
+                "Vote IDs that one battle may now hold. Beyond that it spills or is capped.",
                 [this] { return battle_room(); });
   metrics.gauge("tally_polls", "Battles held, once for each lane, expired ones included.",
                 [this] { return sum([](const Lane& lane) { return lane.state().polls(); }); });
@@ -75,7 +77,7 @@ void Tally::applied(size_t votes) {
   node_.world().work(Workers::mixing, touch_blocks_ahead, [this] { touching_ = false; });
 }
 
-bool Tally::drained() const { return sum(held_in) == 0; }
+bool Tally::drained() const { return sum(held_in) + forwarder_.waiting() == 0; }
 
 size_t Tally::sum(size_t (*measure)(const Lane&)) const {
   size_t total = 0;
@@ -83,17 +85,22 @@ size_t Tally::sum(size_t (*measure)(const Lane&)) const {
   return total;
 }
 
-// A battle leaves half of the room to the others, and stops at twice what is still free. So the largest are
-// capped first, those that grow together get equal shares, and some room is always left for smaller ones.
-size_t Tally::battle_room() const {
+size_t Tally::room() const {
   const auto limits = settings_.agreed();
-  const size_t room = limits ? limits->tally_vote_ids : UINT32_MAX;
-  return std::min(room / 2, 2 * (room - std::min(room, sum(ids_in))));
+  return limits ? limits->tally_vote_ids : UINT32_MAX;
 }
 
-uint32_t Tally::share() const {
+// A battle leaves three tenths of the room to the others, and stops at eight times what is still free. So the
+// largest go first, those that grow together get equal shares, and some room is always left for smaller ones.
+size_t Tally::battle_room() const {
+  return std::min(room() / 10 * 7, 8 * (room() - std::min(room(), sum(ids_in))));
+}
+
+uint32_t Tally::share() const { return sum(ids_in) < room() ? UINT32_MAX : tally::kNoShare; }
+
+Headroom::Limits Tally::limits() const {
   const size_t lanes = std::clamp<size_t>(node_.settings().lanes_per_battle, 1, lanes_.size());
-  return std::max<size_t>(battle_room() / lanes, tally::kNoShare + 1);
+  return {.ids = battle_room() / lanes, .votes_per_s = node_.settings().tally_votes_per_s / lanes};
 }
 
 uint64_t Tally::load_of(const BattleId& battle) const {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "common/votes/batch_merger.h"
 #include "runtime/log/replica.h"
 #include "runtime/node/cell_settings.h"
 #include "tally/gift_server.h"
+#include "tally/headroom.h"
 
 namespace duelcast {
 
@@ -15,8 +17,10 @@ class Tally : public Part {
   ~Tally() override;
 
   Replica& replica() { return *replica_; }
-  // How many IDs one battle may now hold in each of its lanes.
+  BatchMerger& forwarder() { return forwarder_; }
+  // See EntryHead.
   uint32_t share() const;
+  Headroom::Limits limits() const;
   // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
   void gathered(size_t votes);
   void committed(Duration after) { commit_time_ = after; }
@@ -31,10 +35,13 @@ class Tally : public Part {
   template <class Message>
   void route_to_lanes();
   void propose();
+  size_t room() const;
   size_t battle_room() const;
   size_t sum(size_t (*measure)(const Lane&)) const;
 
   CellSettings settings_{node_};
+  Leaders leaders_{node_};
+  BatchMerger forwarder_{node_, leaders_};
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::unique_ptr<CountReporter> reporter_;
   GiftServer gifts_{node_, lanes_};

@@ -79,6 +79,11 @@ Shape shape_of(uint64_t seed) {
     shape.edges = 4;
     shape.relays = shape.mixers = 3;
   }
+  // Every battle with a few votes then spills.
+  if (seed % 11 == 3 && shape.machines == 0) {
+    shape.tally_cells = 3;
+    shape.settings.tally_votes_per_s = 10;
+  }
   shape.logs = 1 + seed / 8 % 2;
   // So small that snapshots are made, sent and restored all the time.
   if (seed % 3 != 0) shape.settings.log_snapshot_bytes = seed % 3 == 1 ? 2000 : 40'000;

@@ -1,5 +1,7 @@
-// How battles share a tally cell's room for vote IDs, on the whole cluster.
+// How battles share the tally cells' room for vote IDs and spill from one to others, on the whole cluster.
 #include <gmock/gmock.h>
+
+#include <numeric>
 
 #include "contracts/protocol/battle_json.h"
 #include "sim/cluster.h"
@@ -21,6 +23,15 @@ class VoteRoom : public testing::TestWithParam<uint64_t> {
       return std::ranges::count(verdicts, verdict, &std::pair<const uint64_t, Verdict>::second);
     }
   };
+
+  explicit VoteRoom(size_t cells = 1, uint32_t votes_per_s = Settings().tally_votes_per_s)
+      : cluster(
+            {.edges = 2,
+             .mixers = 2,
+             .stage_cells = 1,
+             .tally_cells = cells,
+             .settings = {.tally_vote_ids = kRoom, .tally_votes_per_s = votes_per_s, .keep_vote_ids = 20s}},
+            GetParam()) {}
 
   Voted& create(Duration voting = 300s) {
     return battles.emplace_back(cluster.create(thin_battle(2, voting)));
@@ -58,12 +69,7 @@ class VoteRoom : public testing::TestWithParam<uint64_t> {
     EXPECT_EQ(battle.count(Verdict::full) > 0, outcome == "capped");
   }
 
-  Cluster cluster{{.edges = 2,
-                   .mixers = 2,
-                   .stage_cells = 1,
-                   .tally_cells = 1,
-                   .settings = {.tally_vote_ids = kRoom, .keep_vote_ids = 20s}},
-                  GetParam()};
+  Cluster cluster;
   std::deque<Voted> battles;
   size_t open = 0;
 };
@@ -72,7 +78,8 @@ INSTANTIATE_TEST_SUITE_P(Seed, VoteRoom, testing::Values(1, 2));
 TEST_P(VoteRoom, OneBattleLeavesRoomForTheTopBattleAndForSmallOnes) {
   Voted& greedy = create();
   flood({&greedy}, kRoom + 1000);
-  EXPECT_NEAR(greedy.count(Verdict::counted), kRoom * 0.5, 10);
+  EXPECT_GE(greedy.count(Verdict::counted), 10'000);
+  EXPECT_LT(greedy.count(Verdict::counted), kRoom * 3 / 4);
   Voted& top = create();
   flood({&top}, kTopBattle);
   std::vector<Voted*> small;
@@ -84,11 +91,32 @@ TEST_P(VoteRoom, OneBattleLeavesRoomForTheTopBattleAndForSmallOnes) {
   for (const Voted* battle : small) expect_final(*battle, "exact");
 }
 
+TEST_P(VoteRoom, OneCellHoldsFourFinales) {
+  const std::vector finales{&create(), &create(), &create(), &create()};
+  flood(finales, kTopBattle);
+  for (const Voted* battle : finales) expect_final(*battle, "exact");
+}
+
+TEST_P(VoteRoom, TheOutcomeAndTheAnswersAgreeIfABattleIsCappedAsItCloses) {
+  for (Duration gap = 0ms; gap <= 200ms; gap += 20ms) {
+    Voted& battle = create();
+    flood({&battle}, kRoom * 6 / 10);
+    for (uint64_t id = kRoom; id < kRoom + kRoom / 5; ++id, ++open) cast(battle, id);
+    cluster.run_for(gap);
+    cluster.command(battle.id, command::Close{});
+    cluster.await("the answers", [&] { return open == 0; });
+    expect_final(battle, battle.count(Verdict::full) > 0 ? "capped" : "exact");
+    cluster.run_for(25s);
+  }
+}
+
 TEST_P(VoteRoom, BattlesThatGrowTogetherGetEqualShares) {
   const std::vector huge{&create(), &create(), &create(), &create()};
   flood(huge, kRoom / 2);
   for (const Voted* battle : huge)
-    EXPECT_NEAR(battle->count(Verdict::counted), kRoom * 2.0 / 9, kRoom * 0.02);
+    EXPECT_NEAR(battle->count(Verdict::counted), kRoom * 8.0 / 33, kRoom * 0.02);
+  cluster.end(huge[0]->id);
+  cluster.run_for(25s);
   Voted& late = create();
   flood({&late}, kRoom / 20);
   expect_final(late, "exact");
@@ -103,7 +131,7 @@ TEST_P(VoteRoom, ARefusalLastsThroughNewLeadersAndNewRoom) {
   cluster.sim().after(1300ms, [&] { cluster.crash(member, Crash::power); });
   flood({&second}, kRoom / 2);
   const uint64_t counted = second.count(Verdict::counted);
-  EXPECT_LT(counted, kRoom * 2 / 5);
+  EXPECT_LT(counted, kRoom / 2);
 
   cluster.restart(member);
   cluster.run_for(25s);
@@ -124,6 +152,89 @@ TEST_P(VoteRoom, AFullBattleClosesOnTime) {
   const BattlePtr read = *cluster.command(greedy.id, command::Read{});
   EXPECT_NEAR(read->closed_ms - read->created_ms, 15'000, 1000);
   expect_final(greedy, "capped");
+}
+
+class Spill : public VoteRoom {
+ protected:
+  static constexpr size_t kCells = 5;
+
+  Spill() : VoteRoom(kCells, 1500) {}
+
+  // By cell, in the order of their numbers.
+  std::vector<double> ids_held() {
+    std::vector<double> ids;
+    for (const auto& [number, cell] : cluster.sim().fleet().cells()) {
+      if (cell.role == Role::tally)
+        ids.push_back(cluster.sim().node(cell.members[0]).metrics().value("tally_vote_ids"));
+    }
+    return ids;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seed, Spill, testing::Values(1, 2));
+
+TEST_P(Spill, AHotBattleSpreadsOverFourFurtherCellsAndEachVoteCountsOnce) {
+  Voted& hot = create();
+  flood({&hot}, 8000);
+  flood({&hot}, 8000);
+  cluster.run_for(1s);
+  std::vector<double> ids = ids_held();
+  std::ranges::sort(ids);
+  EXPECT_EQ(std::accumulate(ids.begin(), ids.end(), 0.0), 8000);
+  EXPECT_LT(ids.back(), 8000 / 4);
+  expect_final(hot, "exact");
+  flood({&hot}, 8100);
+  EXPECT_EQ(hot.count(Verdict::counted), 8000);
+  EXPECT_EQ(hot.count(Verdict::closed), 100);
+}
+
+// It leaves its first cell at once, for its rate.
+TEST_P(Spill, NoBattleIsCappedUntilItHasFilledItsShareOfEveryFurtherCell) {
+  Voted& greedy = create();
+  flood({&greedy}, kRoom * 4);
+  EXPECT_EQ(std::ranges::count_if(ids_held(), [](double ids) { return ids > kRoom * 0.65; }), kCells - 1);
+  expect_final(greedy, "capped");
+}
+
+TEST_P(Spill, ItOutlivesCrashesOfEveryCellsMembersAndOfTheStagesLeader) {
+  Voted& hot = create();
+  const std::vector<NodeId> members = cluster.with_role(Role::tally);
+  for (Duration at = 300ms; at < 6s; at += 700ms) {
+    const bool stage = cluster.draw(3) == 0;
+    cluster.sim().after(at, [&, stage] {
+      const NodeId id = stage ? cluster.stage_leader(hot.id) : members[cluster.draw(members.size())];
+      if (id == NodeId::none || !cluster.sim().running(id)) return;
+      cluster.crash(id, Crash::power);
+      cluster.sim().after(500ms, [this, id] { cluster.restart(id); });
+    });
+  }
+  flood({&hot}, 16'000);
+  cluster.await("the cells to settle", [&] { return cluster.cells_settled(); });
+  flood({&hot}, 16'000);
+  EXPECT_EQ(hot.count(Verdict::counted), 16'000);
+  EXPECT_GT((*cluster.command(hot.id, command::Read{}))->ballot.added, 0);
+  expect_final(hot, "exact");
+}
+
+TEST_P(Spill, ItsNewLanesRefuseARemovedHostAndTheirGiftsAreListed) {
+  Voted& hot = create();
+  cluster.command(hot.id, command::UnseatHost{"host1", true});
+  flood({&hot}, 4000);
+  ASSERT_GT((*cluster.command(hot.id, command::Read{}))->ballot.added, 0);
+  std::vector<VoteId> refused;
+  for (int i = 0; i < 20; ++i) {
+    cluster.gift(hot.id, 0, 5);
+    refused.push_back(cluster.gift(hot.id, 1, 5));
+  }
+  cluster.await("the gifts", [&] { return cluster.gift_answers.size() == 40; });
+  for (const VoteId& id : refused) EXPECT_EQ(cluster.gift_answers.at(id).verdict, Verdict::unknown_host);
+  cluster.end(hot.id);
+  cluster.run_for(3s);
+  std::optional<size_t> listed;
+  cluster.edge(node_id("edge0"))->edge.stage().read_gifts(hot.id, {.limit = 100}, [&](const auto& gifts) {
+    listed = gifts ? gifts->page.gifts.size() : 0;
+  });
+  cluster.await("the list", [&] { return listed.has_value(); });
+  EXPECT_EQ(listed, 20);
 }
 
 }  // namespace

@@ -183,6 +183,7 @@ void BatchSender::take(NodeId from, const tally::Answers& answers) {
   learn(flight, from);
   const Done done = std::exchange(flight.done, nullptr);
   flight.message = {};
+  flight.started = node_.now();
   if (!flight.copied || flight.holders.empty()) flights_.erase(found);
   if (done) done(answers.request, answers.answers);
 }
@@ -199,7 +200,13 @@ void BatchSender::learn(const Flight& flight, NodeId from) {
   const bool won = flight.done && flight.copied && from != flight.to && way < route.ways.size();
   if (!won || way <= route.best) {
     if (won) route.won = node_.now();
-    route.best = std::min(route.best, way);
+    if (way >= route.best) return;
+    // The lanes that have just followed it away come back with it.
+    const size_t left = std::exchange(route.best, way);
+    for (auto& [key, other] : routes_) {
+      if (other.beside(route) && other.best == left && node_.now() < other.won + kLookBackEvery)
+        other.best = way;
+    }
     return;
   }
   // What has failed one lane has mostly failed the others.
@@ -221,12 +228,12 @@ void BatchSender::tick() {
     if (node_.now() >= route.copied + kRaceEvery && late(flight)) copy(flight, route.ways.size());
   }
   std::vector<std::pair<uint64_t, Done>> given_up;
-  for (auto at = flights_.begin();
-       at != flights_.end() && node_.now() >= at->second.started + kLookBackEvery;) {
+  for (auto at = flights_.begin(); at != flights_.end();) {
     Flight& flight = at->second;
     const bool lost = flight.to == NodeId::none && node_.now() >= flight.started + kPatience;
     if (lost && flight.done) given_up.emplace_back(at->first, std::move(flight.done));
-    at = lost || !flight.done ? flights_.erase(at) : std::next(at);
+    const bool forgotten = !flight.done && node_.now() >= flight.started + kLookBackEvery;
+    at = lost || forgotten ? flights_.erase(at) : std::next(at);
   }
   for (const auto& [request, done] : given_up) done(request, {});
   if (!flights_.empty()) tick_timer_.set_in(kTick);

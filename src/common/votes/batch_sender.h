@@ -59,6 +59,7 @@ class BatchSender : public Part {
     size_t votes = 0;
     // Empty once it is answered. It is then kept only to hear whether a better way answers too.
     Done done;
+    // Once it is answered, when that was.
     Time started;
     // Who has it now, if anyone, and since when.
     NodeId to = NodeId::none;

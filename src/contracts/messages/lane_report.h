@@ -44,6 +44,16 @@ inline uint64_t position_of(std::span<const Points> points) {
 struct Standing {
   Poll poll;
   uint64_t position = 0;
+  // Of a seal: the final is capped. A lane that has answered `full` then goes on doing so.
+  bool capped = false;
+};
+
+// The lane takes no new ID of the battle any more. It forwards each to one of these lanes, by its hash under
+// `key`. If there are none, the battle is capped there.
+struct Spill {
+  Poll poll;
+  std::vector<LogId> to;
+  uint64_t key = 0;
 };
 
 // Hosts who take no new votes, one bit each.
@@ -64,10 +74,11 @@ struct LaneOrders {
   std::vector<Bar> bar;
   // The shard has another epoch now. A battle that is still open loses its votes, and any other expires.
   std::vector<Poll> abandon;
+  std::vector<Spill> spill;
 
   bool empty() const {
     return seal.empty() && audit.empty() && expire.empty() && forget_below.empty() && bar.empty() &&
-           abandon.empty();
+           abandon.empty() && spill.empty();
   }
 };
 

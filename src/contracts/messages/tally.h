@@ -62,6 +62,13 @@ struct Reach {
   uint64_t after = 0;
   uint64_t index = 0;
 };
+// A battle holds or gets more votes than a cell should take from one.
+struct Outgrown {
+  enum class Cause : uint8_t { room, rate };
+  Pair pair;
+  uint64_t serial = 0;
+  Cause cause = Cause::room;
+};
 struct Counts {
   static constexpr uint16_t kType = 312;
   // A watcher hears from a tally node at least this often.
@@ -80,6 +87,7 @@ struct Counts {
   std::vector<LogId> lost;
   // Lanes of a Recount in which the sender is current, with their leaders.
   std::vector<std::pair<LogId, NodeId>> following;
+  std::vector<Outgrown> outgrown;
 };
 // The shards have committed these counts, except as the orders say.
 struct Confirm {

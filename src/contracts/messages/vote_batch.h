@@ -6,11 +6,17 @@
 // bit for each optional field. A shard or serial holds until the next, so most votes take 17 bytes.
 #pragma once
 
+#include "base/hash.h"
 #include "base/wire.h"
 #include "contracts/model/battle.h"
 #include "contracts/model/vote.h"
 
 namespace duelcast {
+
+// Picks one of so many lanes. Every release must pick the same, or a retry could count twice.
+inline size_t lane_of(const VoteId& id, uint64_t key, size_t lanes) {
+  return (hash64({reinterpret_cast<const char*>(&id), sizeof id}, key) >> 32U) * lanes >> 32U;
+}
 
 struct VoteTag {
   static constexpr uint8_t kHost = 0x1f;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 
 #include "contracts/model/media.h"
 
@@ -94,12 +95,18 @@ struct Poll {
   }
 };
 
-// Where a battle's votes go. A hash of the vote ID under `key` picks the lane.
+// Where a battle's votes go. A hash of the vote ID under `key` picks the first lane, among those that the
+// battle was created with. Those may forward it to the ones that have been added since.
 struct Ballot {
   Poll poll;
   std::vector<LogId> lanes;
   uint64_t key = 0;
+  // So many of `lanes`, at the end.
+  uint32_t added = 0;
 
+  std::span<const LogId> first_lanes() const {
+    return std::span(lanes).first(lanes.size() - std::min<size_t>(added, lanes.size()));
+  }
   // The number of lanes, if it is not one of them.
   size_t position_of(const LogId& lane) const { return std::ranges::find(lanes, lane) - lanes.begin(); }
 };

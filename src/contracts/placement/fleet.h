@@ -62,7 +62,8 @@ struct Settings {
   uint32_t mixer_threads = 1;
   uint32_t mixer_mbit_per_s = 2000;
   uint32_t lanes_per_battle = 6;
-  uint32_t tally_vote_ids = 120'000'000;
+  uint32_t tally_vote_ids = 150'000'000;
+  uint32_t tally_votes_per_s = 1'000'000;
   Duration cut_window = 15s;
   Duration keep_vote_ids = 120s;
   Duration keep_results = std::chrono::days(30);

@@ -63,6 +63,11 @@ std::vector<NodeId> ways_of_edge(const Fleet& fleet, NodeId edge, CellNumber cel
 std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, Start start) {
   const Role role = fleet.find(from)->role;
   if (role == Role::edge) return ways_of_edge(fleet, from, cell, start);
+  if (role == Role::tally) {
+    std::vector<NodeId> ways = stage_members_for(fleet, from, cell);
+    ways.insert(ways.begin(), kLeader);
+    return ways;
+  }
   if (role != Role::relay || start == Start::direct || is_near(fleet, from, cell)) return {kLeader};
   std::vector<NodeId> hubs = hubs_of(fleet, from, cell);
   std::ranges::replace(hubs, from, kLeader);

@@ -16,7 +16,8 @@ enum class Start : uint8_t { direct, merged };
 //
 // An edge has the leader, the relays of its own and the nearest machines, and last its own stage cell. So
 // votes have a way wherever the stage could hear that they have none. A relay reaches a far cell through a
-// *hub*, which takes its stretch's votes for that cell. A hub and a stage member have only the leader.
+// *hub*, which takes its stretch's votes for that cell. A hub and a stage member have only the leader. A lane
+// that has spilled has the leader, and then a stage cell too.
 std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, Start start);
 
 }  // namespace duelcast::tally

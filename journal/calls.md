@@ -1,0 +1,34 @@
+# The close calls the edges
+
+Blank votes proved that one edge's way worked, and timely votes were lost at the others: about 450 of 700 when idle edges flapped and a serving one froze. In a model of 2,000 random histories,
+blanks lost votes in 416, a watermark with a fixed deadline in 141, and calls with a deadline that moves in none. We built calls, and this page has what the real system added to the model.
+
+## Marks
+
+An edge answers a call with the call's stamp less the age of its oldest open vote. So it keeps nothing for a battle, compares no clocks, and a new leader's stamps cannot be taken for the last one's.
+
+## What counts as a loss
+
+The model's rules were safe but late. The simulator found each of these:
+
+| First rule | What it cost | Now |
+|---|---|---|
+| A new leader is a loss | An orderly handover made a close 3.5 s late. With a leader that paused every 4 s, it was forced after 60 s, where 0.3.0 was nearly on time | Cuts carry the watchers and the last loss when those change. The next leader calls the same nodes, and only a missing one is a loss |
+| A silent watcher is a loss | One broken link made a close 1.5 s late, though votes went round it. 2 of 600 seeds failed | A silent watcher with a stake is called through two relays, two edges and two stage members before it is given up |
+| Detours wait for the link to be unhealthy | A relay that hears no other machine blames no link, so it took none | They start after 350 ms without a mark |
+| A watcher that has not answered yet has a stake | An edge that only fetched one segment, and then froze, cost 2.5 s in 1 seed of 4,000 | Only if it watched before the calls began |
+| A witness counts from the call that it answers | A thawed edge answered old calls, and its 4.5 s began before it woke | From when its mark is heard |
+
+We also thought of letting a watcher that has moved cancel its loss. It may take 3 s to notice that its parent is gone, and the close would wait meanwhile, so we did not build it.
+
+## The countdown
+
+It stops when a lane has been silent for a second. Followers vouch for a leader that the stage cannot reach, which blanks used to cover. A silent tally alone would not stop it while all edges are down,
+which the contest rules promise. So a stage that hears no edge asks the home's edges for a sign of life.
+
+## Left out, and the price
+
+Votes that come after the deadline are not held back, so they count until the close, as before. An edge sees that its viewers cannot reach it only from their TCP acknowledgements, which a proxy hides.
+
+The loss of an edge or a relay in the grace makes a close up to 5.3 s late. A screen may be 4 s behind, so a watcher's stake could end only in the last second of the grace, which would gain little.
+A load run counts that delay against the time to the final on screen.

@@ -1,0 +1,27 @@
+# A hot battle spills
+
+One cell took a whole finale, at 790 Mbit/s on each member for 3 million votes a second, and capped a battle at 60 million votes while other cells stood empty.
+
+| Way | Against it (reasoned, or from an earlier model) |
+|---|---|
+| Four cells for every battle | An outage touches four times the battles |
+| Hash over more lanes | Edges with old copies count a vote twice |
+| An epoch in the vote ID | A random ID can name a future epoch |
+| Move IDs to new lanes | It needs a transfer between cells |
+| Old lanes forward the IDs that they lack | One more hop, and the first cell stays needed. Chosen |
+
+`spec/spill.pml` holds in 3,054 states, and fails for each of four planted bugs. One of them is the mistake that the code invites: a sealed lane must go on forwarding, since the next lane may have the ID.
+
+## Choices
+
+- Each old lane gets one lane in each new cell. With all of them as targets, a batch would split 24 ways in place of 4.
+- A vote that was logged just before the order cannot be decided there. Its batch goes back to the sender, once for each spill, which is simpler than forwarding from the log.
+- New lanes join the ballot, behind the first ones. So seals, counts, gift lists and removed hosts needed no new code.
+- The stage does not know which cells have room. It picks the next, and that one asks again if it is full too.
+- Only the stage caps a battle. A lane that capped by itself would race the spill. So a lane overshoots its share by what the edges' windows let pass, and says `retry` only when its cell has no room at all.
+- A capped final's seal says so, and a lane that has answered `full` goes on doing so. It used to turn those answers into `closed`, so a battle could be `capped` with no vote refused.
+
+## What is left
+
+A battle never returns to a cell that it has left, since a lane that reopens counts votes twice. One that has spilled for its rate can therefore be capped while its first cell has room.
+A finale of bulk votes, with no audience to announce it, loads its first cell fully for the 100 ms in which its rate is measured, and for two commits more.

@@ -1,0 +1,51 @@
+#include "common/votes/batch_merger.h"
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+
+BatchMerger::BatchMerger(Node& node, Leaders& leaders)
+    : node_(node),
+      sender_(node, leaders),
+      window_(
+          node, [] { return deadline::kMergeBatch; },
+          [this](const tally::Pair& pair, Batch& batch) { send(pair, batch); }) {
+  node.metrics().gauge(std::string(name_of(node.self().role)) + "_waiting_votes",
+                       "Votes that wait for a lane.", [this] { return waiting_; });
+}
+
+void BatchMerger::add(const tally::Pair& pair, std::string_view batch, size_t votes, tally::Start start,
+                      bool slow, Done done) {
+  if (waiting_ >= kMaxWaitingVotes) return done(std::vector<VoteAnswer>(votes));
+  Batch& merged = window_.batch_for(pair);
+  merged.bytes.append(batch);
+  merged.votes += votes;
+  merged.shares.push_back({votes, std::move(done)});
+  if (start == tally::Start::direct) merged.start = start;
+  merged.slow |= slow;
+  waiting_ += votes;
+  window_.added(votes);
+}
+
+bool BatchMerger::is_slow(const tally::Pair& pair) const {
+  const auto oldest = under_way_.lower_bound({pair, Time::min()});
+  return oldest != under_way_.end() && oldest->first == pair &&
+         node_.now() >= oldest->second + World::kLinkSilence;
+}
+
+void BatchMerger::send(const tally::Pair& pair, Batch& batch) {
+  const auto place = under_way_.emplace(pair, node_.now());
+  sender_.send({.lane = pair.lane, .batch = Bytes(std::move(batch.bytes)), .slow = batch.slow}, batch.votes,
+               batch.start,
+               [this, place, shares = std::move(batch.shares)](uint64_t /*request*/, auto answers) {
+                 under_way_.erase(place);
+                 for (const Share& share : shares) {
+                   const auto own = answers.first(std::min(share.votes, answers.size()));
+                   answers = answers.subspan(own.size());
+                   waiting_ -= share.votes;
+                   share.done(own);
+                 }
+               });
+}
+
+}  // namespace duelcast

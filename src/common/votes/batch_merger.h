@@ -1,0 +1,51 @@
+#pragma once
+
+#include <set>
+
+#include "common/votes/batch_sender.h"
+#include "common/votes/batch_window.h"
+
+namespace duelcast {
+
+// Passes other nodes' batches on, merged by lane and shard.
+class BatchMerger {
+ public:
+  // Gets the answers to one batch, or none if it has been given up.
+  using Done = std::function<void(std::span<const VoteAnswer>)>;
+
+  // The edges' windows keep it far lower.
+  static constexpr size_t kMaxWaitingVotes = 1'000'000;
+
+  BatchMerger(Node& node, Leaders& leaders);
+
+  // `slow` is as in Votes. If the merger is full, `done` gets Verdict::retry at once.
+  void add(const tally::Pair& pair, std::string_view batch, size_t votes, tally::Start start, bool slow,
+           Done done);
+  // Whether a batch of that pair has long been unanswered.
+  bool is_slow(const tally::Pair& pair) const;
+  size_t waiting() const { return waiting_; }
+
+ private:
+  struct Share {
+    size_t votes;
+    Done done;
+  };
+  struct Batch {
+    std::string bytes;
+    size_t votes = 0;
+    std::vector<Share> shares;
+    tally::Start start = tally::Start::merged;
+    bool slow = false;
+  };
+
+  void send(const tally::Pair& pair, Batch& batch);
+
+  Node& node_;
+  size_t waiting_ = 0;
+  // When each unanswered batch was sent.
+  std::multiset<std::pair<tally::Pair, Time>> under_way_;
+  BatchSender sender_;
+  BatchWindow<Batch> window_;
+};
+
+}  // namespace duelcast
