@@ -98,3 +98,16 @@ A slow viewer's buffer is either too small for its link's speed or hides its bac
 
 Release 0.2.0 passed `peak.toml` on 8, 32 and 62 machines with tap to display of 0.80 to 0.81 s, `peak-machines.toml` on 10 and 34, `top-battle-machines.toml` on 60, and `peak-steady.toml` on 32, where a
 machine's packets climbed from 22,700 to 39,600 a second in six minutes. A stage node had 57, 203 and 356 links on 8, 32 and 62 machines.
+
+## With the window and calls
+
+`top-battle-machines.toml`, unscaled on 62 machines at `db4342e`, with a lag of 1 s added to its finale, counted all 30.3 million votes, and none that was timely missed the close. It was run once, and failed on time:
+
+| What | Measured | Cause |
+|---|---|---|
+| A vote's answer, p99 | 24 s, and the close 30 s late | After the faults one tally member led every lane, and took about a million votes a second. Its peers were catching up by snapshot, so it could hand nothing over |
+| That member's link | 1,652 Mbit/s | The same, before [spill](spill.md) |
+| `bitrate`, `switch`, `gapless`, `bar_fresh` | 10,071, 7,558, 380 and 18 breaks | The generator fell behind. One way to the first was a busy client's round trip |
+| One viewer without a picture | 112 s | Probably an edge that waited for a report which it had not asked for |
+
+Rehearsals at 0.13 on 8 machines told little, since they filled the machines: 0.3.0 lost 40,820 timely votes there, and the window without calls 78,467 and 10,171.

@@ -34,6 +34,11 @@ The line saved 6% of the edges' CPU and a third of the clients'. But running vie
 - That a plain connection whose client has closed is stale, as one that awaits a handshake is. A client may close its half and still read.
 - That only the edge delayed the platform's close. The generator also queued it behind the viewers' questions.
 
+## Three runs of each part
+
+Fourteen of 15 kept the bar on an otherwise idle machine of 8 cores. One run of `cpu` missed with a vote's answer of 1.0 s, where the others had 0.21 s. We guessed that the ration falls too slowly once the loop is late.
+A faster fall gave 0.22 to 0.25 s in three runs, but one of them never showed a final, so it was not kept.
+
 ## Mixers, and a battle's width
 
 A mixer of 8 threads on one core capped each job's measured slowdown at 4, so it took on twice what it could make. It now runs no more threads than it has cores, and the cap follows the measure. With two H.264 battles and 30 viewers,
