@@ -65,23 +65,32 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   repairing_ = !oldest.acknowledged && oldest.bytes > Steering::kFirstFlightBytes &&
                (flight.reordered > 0 || losses.lost_at() > oldest.at);
   if (!oldest.acknowledged || hidden()) charge(oldest, now - overdue_at(oldest) + kSlack, pacer);
+  // Its report may be lost, and come only after the next segment has gone.
+  if (oldest.acknowledged) charge_hop(oldest, losses, pacer);
 }
 
 // By its acknowledgement, which may itself have been late or lost.
-void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
-  const bool small = sent.bytes <= Steering::kFirstFlightBytes;
-  const bool lost = losses.lost_at() > sent.at;
-  // TCP holds packets back for a while after a loss. Large segments may never be free of losses for that
-  // long.
-  const bool disturbed = lost || (small && losses.lost_at() > sent.at - kTroubleRemembered);
+void Transit::charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer) const {
   // Late acknowledgements are in the usual delay too, and a small segment's may be nothing else.
-  const Duration allowed = small && lost ? 0us : pace_.usual(sent.bytes) - (disturbed ? kJitter / 3 : 0us);
+  const bool resent = sent.bytes <= Steering::kFirstFlightBytes && losses.lost_at() > sent.at;
+  const Duration allowed =
+      resent ? 0us : pace_.usual(sent.bytes) - (disturbed(sent, losses) ? kJitter / 3 : 0us);
   charge(sent, sent.hop_delay - allowed, pacer);
+}
+
+// TCP holds packets back for a while after a loss. Large segments may never be free of losses for that long.
+bool Transit::disturbed(const Sent& sent, const Steering& losses) {
+  return losses.lost_at() > sent.at - (sent.bytes <= Steering::kFirstFlightBytes ? kTroubleRemembered : 0us);
+}
+
+void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
+  charge_hop(sent, losses, pacer);
+  const bool lost = losses.lost_at() > sent.at;
   // On a long path, acknowledgements tell less exactly whether the player stalled.
   if (const Duration stall = sent.hop_delay - pace_.usual(sent.bytes);
       lost && stall > kPlayerBuffer + round_trip())
     keep_back(sent, stall - kPlayerBuffer / 2 - round_trip() / 2, pacer);
-  if (sent.picture && !hidden()) learn(sent, sent.hop_delay, disturbed, pacer);
+  if (sent.picture && !hidden()) learn(sent, sent.hop_delay, disturbed(sent, losses), pacer);
 }
 
 bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer,

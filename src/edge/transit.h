@@ -86,6 +86,8 @@ class Transit {
   bool hidden() const;
   Duration steady_way(size_t bytes) const;
   Time overdue_at(const Sent& sent) const;
+  static bool disturbed(const Sent& sent, const Steering& losses);
+  void charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer) const;
   void settle(const Sent& sent, const Steering& losses, Pacer& pacer);
   // `arrived` is by the viewer's clock, and `heard` by the way that its report took.
   void take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer);

@@ -376,6 +376,14 @@ TEST(Reports, NeitherASlowWayUpNorTheViewersClockPassesForASlowWayDown) {
   }
 }
 
+TEST(Reports, ALatePictureWhoseReportIsHeldUpHoldsTheNextBack) {
+  Path path(2ms);
+  path.play(3s);
+  path.delay_of = [&](size_t index) { return path.way_up = index % 5 == 0 ? 420ms : 0ms; };
+  path.play(90s);
+  EXPECT_EQ(path.excess, std::nullopt);
+}
+
 TEST(Reports, SmallPacketsFollowAPictureUntilItsReportHasCome) {
   Path path(80ms, Kind::behind_a_proxy);
   path.delay_of = [](size_t index) { return index == 20 ? 450ms : 200ms; };
