@@ -36,9 +36,8 @@ class Outlet {
   void hold(Time now);
   // How long what is queued may wait for the next segment, which saves a system call and a packet. Answers
   // wait as long as votes do.
-  Duration ride_along() const {
-    return has_messages() || backed_up() ? Beat::kMoment
-                                         : std::max<Duration>(Beat::kMoment, terms_.vote_gap_ms * 1ms);
+  Duration ride_along(Duration vote_gap) const {
+    return has_messages() || backed_up() ? Beat::kMoment : std::max(Beat::kMoment, vote_gap);
   }
   bool has_messages() const { return !messages_.empty(); }
   bool idle() const { return messages_.empty() && answers_.empty(); }

@@ -1,12 +1,12 @@
 #pragma once
 
+#include "edge/jams.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
 
 // Whether an edge has more work than it can do. It measures how busy its loop is, and how late its timers
-// have fired. A network that is full leaves those on time, and shows as packets lost on all its connections
-// at once.
+// have fired. It also looks for jams of its network.
 class Pressure {
  public:
   // What the edge does about it. At the last step it also sends viewers away, if other edges have room.
@@ -31,25 +31,10 @@ class Pressure {
   Duration own_delay() const {
     return std::max(last_late_, node_.now() - std::min(node_.now(), due_)) + 2 * lateness_;
   }
-  // Takes the share of a connection's packets that were lost, with each segment.
-  void note_loss(Time now, std::optional<double> share) {
-    if (share) loss_share_ += (*share - loss_share_) / kSegmentsRemembered;
-    if (share) hit_share_ += ((*share > kFullLossShare ? 1 : 0) - hit_share_) / kSegmentsRemembered;
-    if (hit_share_ > kJamShare) {
-      hit_share_ = 0;
-      jammed_at_ = now;
-    }
-    if (loss_share_ <= kFullLossShare) return;
-    loss_share_ = 0;
-    full_at_ = now;
-  }
-  // When it last needed fewer packets from a viewer whose own last loss was then. Others' losses count
-  // against a viewer only in a jam.
-  Time overloaded_at(Time lost_at) const {
-    return std::max({behind_at_, jammed_at_, std::min(full_at_, lost_at)});
-  }
-  // Its own network drops packets, so further connections would only add to that.
-  bool jammed() const { return node_.now() < jammed_at_ + World::kLinkReset; }
+  Jams& jams() { return jams_; }
+  // When it last needed fewer packets from a viewer whose own last loss was then.
+  Time overloaded_at(Time lost_at) const { return std::max(behind_at_, jams_.short_of_packets_at(lost_at)); }
+  bool jammed() const { return jams_.jammed(); }
   // It reads 0 while it is off.
   void set_on(bool on) {
     if (on == probe_.pending()) return;
@@ -58,6 +43,7 @@ class Pressure {
     busy_share_ = sending_share_ = mean_runs_ = 0;
     was_sending_ = node_.busy_on_timers();
     was_busy_ = node_.busy();
+    if (on) jams_.skip_links();
     probe_.set(due_ = on ? node_.now() + kStep : kNever);
   }
 
@@ -67,11 +53,6 @@ class Pressure {
   static constexpr Duration kStep = 25ms;
   static constexpr int kProbesRemembered = 8;
   static constexpr int kBusyProbesRemembered = 20;
-  static constexpr double kSegmentsRemembered = 512;
-  // Well above what phones lose.
-  static constexpr double kFullLossShare = 0.04;
-  // So many clean paths do not begin to lose packets at once for causes of their own.
-  static constexpr double kJamShare = 0.3;
 
   void measure() {
     const Time now = node_.now();
@@ -84,6 +65,7 @@ class Pressure {
     step_ = static_cast<Step>(
         std::clamp<int64_t>(lateness_ / kStep, catching_up ? refuse_new : none, refuse_resuming));
     if (step_ == refuse_resuming) behind_at_ = now;
+    jams_.look_at_links(now);
 
     const Duration span = now - due_ + kStep;
     const double weight = to_seconds(std::min(span, most)) / to_seconds(kBusyProbesRemembered * kStep);
@@ -104,11 +86,8 @@ class Pressure {
   double sending_share_ = 0;
   int64_t runs_ = 0;
   double mean_runs_ = 0;
-  double loss_share_ = 0;
   Time behind_at_;
-  Time full_at_;
-  double hit_share_ = 0;
-  Time jammed_at_;
+  Jams jams_{node_};
   Duration was_busy_{};
   Duration was_sending_{};
   Time due_ = kNever;

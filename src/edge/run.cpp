@@ -380,15 +380,24 @@ Time Run::allowed_at(const Feed& from, size_t bytes) const {
   return &from != &bridge_ ? pacer.picture_time(bytes) : pacer.bridge_time();
 }
 
+// Viewers pool their votes for a while, and then stop one after another, lest the overload return.
+bool Run::pooled(Time now) const {
+  return now - audience_.pressure().overloaded_at(outlet_.steering().lost_at()) <
+         kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX;
+}
+
+// Pooled answers wait at once, while the viewer learns of the terms only with its next segment.
+bool Run::sends_soon(Time now) const {
+  return next_send_ <= now + outlet_.ride_along(started_ && pooled(now) ? hold_after() : 0us);
+}
+
 protocol::Terms Run::terms_at(Time now, size_t rung) const {
   const Pressure& pressure = audience_.pressure();
-  // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
   const Duration since = now - pressure.overloaded_at(outlet_.steering().lost_at());
-  const bool pooled = since < kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX;
   const bool may_be_late =
       rung > current_.layout().rung() || pressure.step() != Pressure::none || since < 2 * kTroubleRemembered;
   return terms_for(now, outlet_.transit(), outlet_.steering(), media().segment(),
-                   media().segment_budget(rung), may_be_late, pooled);
+                   media().segment_budget(rung), may_be_late, pooled(now));
 }
 
 // The path has no room for the next segment. Returns when to look again.
@@ -402,7 +411,8 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   const bool picture = &from != &bridge_;
   const bool switching = &from == &target_;
   const bool last = segment.last;
-  audience_.pressure().note_loss(now, outlet_.steering().fresh_loss_share());
+  if (const auto lost = outlet_.steering().fresh_loss_share())
+    audience_.pressure().jams().note_loss(now, *lost);
   next_ = index + 1;
   // Following afresh also makes a joining viewer a running one.
   if (switching || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);

@@ -41,8 +41,8 @@ class Run {
   bool displaced() const { return displaced_; }
   bool started() const { return started_; }
   Time joined_at() const { return joined_at_; }
-  // When the next segment is to go, or kNever if it is overdue.
-  Time next_send() const { return next_send_; }
+  // Whether what is queued can wait for the next segment.
+  bool sends_soon(Time now) const;
   // The longest silence that the viewer expects.
   Duration hold_after() const;
 
@@ -90,6 +90,7 @@ class Run {
   Time try_bridge(Time now, Index index);
   Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);
   std::string answers_before(const Feed& from) const;
+  bool pooled(Time now) const;
   protocol::Terms terms_at(Time now, size_t rung) const;
   Time allowed_at(const Feed& from, size_t bytes) const;
   Time hold_up(Time now);
@@ -112,6 +113,7 @@ class Run {
   // These three are together, as each new segment has them read for all its viewers.
   Feed current_{*this};
   std::optional<Index> next_;
+  // When the next segment is to go, or kNever if it is overdue.
   Time next_send_ = kNever;
   Time slot_;
   // When a player with the usual buffer runs out, if the next segment has not come.

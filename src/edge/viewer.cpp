@@ -195,8 +195,7 @@ void Viewer::step() {
   if (now >= receipt_at_ && !run_) outlet_.queue_receipt();
   if (now >= receipt_at_) receipt_at_ = kNever;
   wake = std::min(wake, receipt_at_);
-  if (!outlet_.idle() && (!run_ || run_->next_send() > now + outlet_.ride_along()))
-    wake = std::min(wake, outlet_.flush(now));
+  if (!outlet_.idle() && (!run_ || !run_->sends_soon(now))) wake = std::min(wake, outlet_.flush(now));
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
   // Just after a segment or a Hold, the viewer has the most time to resume.

@@ -87,6 +87,25 @@ TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
   }
 }
 
+TEST_F(UnderPressure, OneMomentOfLossOnItsOwnLinkPoolsTheVotesButNoneOnAPeersDoes) {
+  // The votes of other battles keep links to several machines in use.
+  std::vector<SimViewer*> others;
+  for (int i = 0; i < 12; ++i) others.push_back(&cluster.join(cluster.create(thin_battle(2))));
+  const auto lose_packets_at = [&](NodeId node) {
+    for (const bool dark : {true, false}) {
+      cluster.sim().network().machine_of(node)->dark = dark;
+      for (SimViewer* viewer : others) viewer->vote(0);
+      finale(dark ? 40ms : 300ms);
+    }
+  };
+  finale(6s);
+  for (int turn = 0; turn < 3; ++turn) lose_packets_at(node_id("tally0"));
+  EXPECT_GT(writes_while_late_by(0ms), 6);
+  finale(5s);
+  lose_packets_at(edge);
+  EXPECT_LT(writes_while_late_by(0ms), 2.7);
+}
+
 TEST(AStoppedEdge, RefusesATapThatLayUnreadBeforeItsClientGivesUp) {
   Cluster cluster{{.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
   const BattleId battle = cluster.create();

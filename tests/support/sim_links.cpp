@@ -31,6 +31,7 @@ class SimLinks::Connection : public LinkEnd {
   }
   void flush() override { greet(); }
   size_t queued() const override { return wire_->queued(end_); }
+  bool take_loss() override { return wire_->take_loss(end_); }
   bool has_input() const override { return wire_->has_input(end_); }
 
  private:

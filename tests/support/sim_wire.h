@@ -44,6 +44,9 @@ class SimWire : public std::enable_shared_from_this<SimWire> {
   NodeId node_at(End end) const { return ends_[end].node; }
   // What that end has written and the network has not taken from it.
   size_t queued(End end) const;
+  bool take_loss(End end) {
+    return !tcp_.stuck(end) && std::exchange(ends_[end].resends, tcp_.resends(end)) < tcp_.resends(end);
+  }
   bool has_input(End end) const { return ends_[end].unread > 0; }
 
  private:
@@ -66,6 +69,7 @@ class SimWire : public std::enable_shared_from_this<SimWire> {
     // It has closed, and some of what it wrote before is lost.
     bool broken = false;
     size_t unread = 0;
+    uint32_t resends = 0;
   };
 
   static End other(End end) { return end == SimTcp::dialler ? SimTcp::listener : SimTcp::dialler; }

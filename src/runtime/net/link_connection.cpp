@@ -36,6 +36,14 @@ void LinkConnection::start() {
   read();
 }
 
+bool LinkConnection::take_loss() {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(stream_->socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const bool answered = info.tcpi_unacked == 0 || info.tcpi_last_ack_recv < info.tcpi_last_data_sent;
+  return answered && std::exchange(resends_, info.tcpi_total_retrans) < info.tcpi_total_retrans;
+}
+
 void LinkConnection::press_resends(std::optional<Duration> outage) {
   if (resends_often_ || (!std::exchange(pressing_, outage.has_value()) && !outage)) return;
   const int socket = stream_->socket.native_handle();

@@ -21,6 +21,7 @@ class LinkConnection : public LinkEnd, public std::enable_shared_from_this<LinkC
   void flush() override;
   size_t queued() const override { return queued_; }
   bool has_input() const override;
+  bool take_loss() override;
   void press_resends(std::optional<Duration> outage) override;
 
  private:
@@ -45,6 +46,7 @@ class LinkConnection : public LinkEnd, public std::enable_shared_from_this<LinkC
   bool writing_ = false;
   bool resends_often_ = false;
   bool pressing_ = false;
+  uint32_t resends_ = 0;
 
   // Each message gets a buffer of its own size, so keeping one pins no other.
   std::unique_ptr<char[]> input_;

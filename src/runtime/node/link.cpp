@@ -23,6 +23,12 @@ Link::~Link() {
 
 bool Link::listed() const { return links_.listed(peer_); }
 
+// Resends during a silence tell nothing new.
+bool Link::take_loss() {
+  return connection_ && connection_->take_loss() && healthy_ &&
+         node_.now() > recovered_at_ + World::kLinkReset;
+}
+
 void Link::wake(Time now) {
   if (use_.in_use(now)) return;
   if (healthy_) last_heard_ = now;
@@ -224,6 +230,7 @@ void Link::set_healthy(bool healthy) {
   if (healthy) {
     spdlog::info("the link to {} is up", name_in(node_.fleet(), peer_));
     trouble_.clear();
+    recovered_at_ = node_.now();
   } else {
     failed_at_ = node_.now();
   }

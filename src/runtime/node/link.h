@@ -29,6 +29,7 @@ class Link : public LinkEnd::Listener {
   // `sessions()` as of its hello.
   bool admit(LinkEndPtr connection, uint64_t sessions_at_hello);
   void end_session(const std::string& cause);
+  bool take_loss();
 
   // The steps of a dial. Its answer brings no connection if the peer's own dial has won.
   void on_dial_connected(Dial& dial);
@@ -78,6 +79,7 @@ class Link : public LinkEnd::Listener {
   Time last_sent_;
   Time last_dial_;
   Time failed_at_;
+  Time recovered_at_;
   // The last cause logged, so that a peer which stays down fills no log.
   std::string trouble_;
 };

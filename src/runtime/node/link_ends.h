@@ -40,6 +40,8 @@ class LinkEnd {
   virtual size_t queued() const = 0;
   // Whether bytes have arrived that this process has not got round to.
   virtual bool has_input() const = 0;
+  // Whether a resent packet has got through since the last call.
+  virtual bool take_loss() = 0;
   // For how long the network has been out, if it is. TCP must not back off meanwhile.
   virtual void press_resends(std::optional<Duration> /*outage*/) {}
 };

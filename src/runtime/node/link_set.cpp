@@ -26,6 +26,14 @@ size_t LinkSet::sum(size_t (*of)(const Link&)) const {
   return total;
 }
 
+std::vector<NodeId> LinkSet::take_lossy_peers() {
+  std::vector<NodeId> peers;
+  for (Link& link : links_) {
+    if (link.take_loss()) peers.push_back(link.peer());
+  }
+  return peers;
+}
+
 size_t LinkSet::open_links() const {
   return sum([](const Link& link) -> size_t { return link.connected() ? 1 : 0; });
 }

@@ -17,6 +17,7 @@ class LinkSet {
   void send(NodeId to, Bytes message);
   size_t queued(NodeId to) const;
   bool healthy(NodeId peer) const;
+  std::vector<NodeId> take_lossy_peers();
   // Writes what was sent since the last call.
   void flush();
 

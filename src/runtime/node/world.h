@@ -37,6 +37,8 @@ class World {
   virtual size_t queued(NodeId to) = 0;
   // False from a failed session or a silence until the peer is heard again. The world keeps probing it.
   virtual bool healthy(NodeId peer) = 0;
+  // Those whose links have lost a packet since the last call, and stayed healthy.
+  virtual std::vector<NodeId> take_lossy_peers() = 0;
 
   // That this process may run on.
   virtual size_t cores() { return SIZE_MAX; }

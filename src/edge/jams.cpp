@@ -1,0 +1,42 @@
+#include "edge/jams.h"
+
+#include <algorithm>
+
+#include "edge/steering.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kTogether = 500ms;
+constexpr double kSegmentsRemembered = 512;
+// Well above what phones lose.
+constexpr double kFullLossShare = 0.04;
+// So many clean paths do not begin to lose packets at once for causes of their own.
+constexpr double kJamShare = 0.3;
+
+}  // namespace
+
+void Jams::look_at_links(Time now) {
+  for (const NodeId peer : node_.world().take_lossy_peers()) {
+    if (!node_.fleet().members().contains(peer)) continue;
+    const MachineNumber machine = node_.fleet().homes().machine_of(peer);
+    if (now < std::exchange(last_loss_[machine], now) + kTroubleRemembered) continue;
+    std::shift_left(onsets_.begin(), onsets_.end(), 1);
+    onsets_.back() = now;
+    if (now < onsets_.front() + kTogether) jammed_at_ = now;
+  }
+}
+
+void Jams::note_loss(Time now, double share) {
+  loss_share_ += (share - loss_share_) / kSegmentsRemembered;
+  hit_share_ += ((share > kFullLossShare ? 1 : 0) - hit_share_) / kSegmentsRemembered;
+  if (hit_share_ > kJamShare) {
+    hit_share_ = 0;
+    jammed_at_ = now;
+  }
+  if (loss_share_ <= kFullLossShare) return;
+  loss_share_ = 0;
+  full_at_ = now;
+}
+
+}  // namespace duelcast

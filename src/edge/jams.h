@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+// Whether an edge's own network is full. That leaves its timers on time, and shows as lost packets. A jam
+// feeds itself within a second, so it has to be seen at once. But neither viewers' bad links nor a few sick
+// machines may pass for one. journal/jams.md has the figures.
+class Jams {
+ public:
+  explicit Jams(Node& node) : node_(node) {}
+
+  // The first sign, and one that no viewer can give: links to several machines begin to lose packets
+  // together. Call it every few tens of milliseconds.
+  void look_at_links(Time now);
+  // Call it after a break in those looks.
+  void skip_links() { node_.world().take_lossy_peers(); }
+  // Takes the share of a clean connection's packets that were lost, with each segment. Viewers may have a
+  // network of their own.
+  void note_loss(Time now, double share);
+
+  // When it last needed fewer packets from a viewer whose own last loss was then.
+  Time short_of_packets_at(Time lost_at) const { return std::max(jammed_at_, std::min(full_at_, lost_at)); }
+  // Further connections would only add to it.
+  bool jammed() const { return node_.now() < jammed_at_ + World::kLinkReset; }
+
+ private:
+  Node& node_;
+  double loss_share_ = 0;
+  // Of the clean connections, those that lost more than a phone does.
+  double hit_share_ = 0;
+  absl::flat_hash_map<MachineNumber, Time> last_loss_;
+  // Of the last machines whose links lost a packet after a clean while.
+  std::array<Time, 3> onsets_{};
+  Time full_at_;
+  Time jammed_at_;
+};
+
+}  // namespace duelcast
