@@ -58,6 +58,12 @@ double EdgeLoads::mean() const {
   return sum / std::max(open, 1);
 }
 
+bool EdgeLoads::others_closed() const {
+  const auto heard = [this](NodeId peer) { return node_.healthy(peer); };
+  return std::ranges::any_of(peers_, heard) &&
+         std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) == kClosed; });
+}
+
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   const double load = posts_[node_.id()] = own_();

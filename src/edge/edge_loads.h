@@ -17,6 +17,8 @@ class EdgeLoads : public Part {
   double of(NodeId edge) const;
   // Of those that take clients.
   double mean() const;
+  // Other edges are heard, and each says that it takes no clients.
+  bool others_closed() const;
 
   void on_peer_reset(NodeId peer) override { posts_.erase(peer); }
   void on_fleet_change() override;

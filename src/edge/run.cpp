@@ -200,7 +200,7 @@ void Run::resize() {
   if (best != layout) aim_at(best, best.size > layout.size ? Need::enlarging : Need::running);
 }
 
-// Why the run cannot go on at this index, or Code::ok. A begun or resumed run waits out transient trouble.
+// Why the run cannot go on at this index, or Code::ok.
 Code Run::obstacle(Index index) const {
   if (battle().taken_down) return Code::taken_down;
   const delivery::Stream& pictures = *current_.stream();
@@ -215,7 +215,7 @@ Code Run::obstacle(Index index) const {
   if (stream.head() && stream.head()->newest > index && stream.head()->newest - index > kept)
     return Code::out_of_window;
   const Code code = stream.find(index) != nullptr && next_ ? Code::ok : stream.refusal(index);
-  return next_ && is_transient(code) ? Code::ok : code;
+  return waits_out_trouble() && is_transient(code) ? Code::ok : code;
 }
 
 // From when an index goes as a bridge. A run that has begun to bridge goes on for as long as it may.
@@ -247,6 +247,7 @@ Time Run::step(Time now) {
   next_send_ = kNever;
   Time wake = kNever;
   if (battle_ && !over_) {
+    if (!waits_out_trouble()) in_outage_ = audience_.starved_like_the_others();
     if (started_ && held_up_since_ != kNever && size_.automatic() != nullptr) heed_path(now);
     settle_target(now);
     if (outlet_.transit().overlapping()) outlet_.look(now);
@@ -257,7 +258,7 @@ Time Run::step(Time now) {
     if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
-  const Time give_up_at = battle_ && next_ ? kNever : joined_at_ + deadline::kTapAtEdge;
+  const Time give_up_at = battle_ && waits_out_trouble() ? kNever : joined_at_ + deadline::kTapAtEdge;
   if (now >= give_up_at) {
     // The viewer now rests, and might reach no other edge in time for its tap.
     answer_tap(Code::timeout);

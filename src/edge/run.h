@@ -74,6 +74,7 @@ class Run {
   void follow(Layout layout, delivery::Need need);
   delivery::Need need_to_go_on() const { return next_ ? delivery::Need::running : delivery::Need::joining; }
   bool can_shrink(Layout layout, bool automatic) const;
+  bool waits_out_trouble() const { return next_ || in_outage_; }
   Time rests_until() const;
   Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
@@ -127,6 +128,8 @@ class Run {
   bool started_ = false;
   bool over_ = false;
   bool displaced_ = false;
+  // It was asked for while no edge nearby had pictures. Refused, it would only go from door to door.
+  bool in_outage_ = false;
 };
 
 }  // namespace duelcast

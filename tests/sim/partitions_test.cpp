@@ -166,6 +166,23 @@ TEST_P(Partitions, AnEdgeThatOnlyItsClientsReachSendsThemElsewhereAndServesAgain
   expect_exact_final();
 }
 
+TEST_P(Partitions, AViewerWhoJoinsWhileAllMixersAreGoneKeepsItsConnection) {
+  start();
+  for (const NodeId mixer : cluster->with_role(Role::mixer)) cluster->cut(mixer);
+  cluster->set_outage(check::Fault::Kind::role, true);
+  for (size_t edge = 0; edge < cluster->with_role(Role::edge).size(); ++edge)
+    cluster->add_viewer(edge).join(battle, {});
+  cluster->run_for(5s);
+  SimViewer& viewer = cluster->add_viewer();
+  viewer.join(battle, {});
+  cluster->run_for(5s);
+  EXPECT_EQ(viewer.lost_connections, 0);
+  for (const NodeId mixer : cluster->with_role(Role::mixer)) cluster->cut(mixer, false);
+  cluster->set_outage(check::Fault::Kind::role, false);
+  cluster->run_for(2s);
+  EXPECT_FALSE(viewer.segments.empty());
+}
+
 TEST_P(Partitions, StaleLeadersAndAFrozenMixerWakeUp) {
   start();
   const std::array sleepers = {leader_of(Role::stage), lane_leader(), cluster->busiest(Role::mixer, battle)};
