@@ -32,6 +32,8 @@ constexpr Duration kLeavingSpread = 2s;
 constexpr double kAdmittedInDoubt = 0.08;
 constexpr double kLeastAdmitted = 50;
 constexpr double kAdmittedInOutage = 10;
+// When all edges starve, all viewers dial. These take about the packets that the pictures did.
+constexpr double kAdmittedWhenStarved = 0.5;
 // An edge has the packets for a further one for each viewer that it has fewer than this.
 constexpr double kSmallAudience = 200;
 constexpr int64_t kLeastProbesPerS = 5;
@@ -79,6 +81,7 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
 }
 
 uint32_t Audience::add(Viewer& viewer) {
+  pressure_.jams().count_connection();
   while (!viewers_.emplace(++next_number_, &viewer).second) {
   }
   return next_number_;
@@ -95,8 +98,12 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 }
 
 std::optional<size_t> Audience::connections_per_s() const {
-  if (!node_.in_doubt() && !pressure_.jammed()) return turnstile_.connections_per_s();
   const auto runs = static_cast<double>(runs_ + lent_places);
+  if (!node_.in_doubt() && !pressure_.jammed()) {
+    const std::optional<size_t> room = turnstile_.connections_per_s();
+    const auto starved = static_cast<size_t>(std::max(kSmallAudience, kAdmittedWhenStarved * runs));
+    return supplied() ? room : std::min(room.value_or(starved), starved);
+  }
   // Until TCP has resent, nearly all who dial are about to hear from their own connections.
   const double ration = node_.hearing().heard_again(node_.now())
                             ? std::max(kLeastAdmitted, kAdmittedInDoubt * runs)
@@ -180,6 +187,7 @@ void Audience::carry(int runs, int64_t bits_per_s) {
 }
 
 void Audience::on_probe() {
+  if (pressure_.take_rush()) directions_.loads().knock();
   const bool full = pressure_.busy_share() > kMostBusyShare || pressure_.step() != Pressure::none;
   turnstile_.adjust(node_.now(), full,
                     std::max(kLeastAdmitted, kAdmittedWhenFull * static_cast<double>(runs_)));

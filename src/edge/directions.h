@@ -23,7 +23,7 @@ class Directions {
 
   Directions(Node& node, std::function<double()> own_load);
 
-  const EdgeLoads& loads() const { return loads_; }
+  EdgeLoads& loads() { return loads_; }
   // One edge to use, and then edges on other machines for when that fails.
   std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
   std::vector<std::string> for_host(const BattleId& battle) const;

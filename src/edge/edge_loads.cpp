@@ -17,6 +17,10 @@ struct PostLoad {
   std::optional<uint16_t> permille;
 };
 
+struct Knock {
+  static constexpr uint16_t kType = 501;
+};
+
 }  // namespace
 
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
@@ -25,6 +29,7 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     if (std::ranges::count(peers_, from) > 0)
       posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
   });
+  node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
   post_.set_in(Duration(node.world().random() % kPostEvery.count()));
 }
@@ -62,6 +67,12 @@ bool EdgeLoads::others_closed() const {
   const auto heard = [this](NodeId peer) { return node_.healthy(peer); };
   return std::ranges::any_of(peers_, heard) &&
          std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) == kClosed; });
+}
+
+void EdgeLoads::knock() {
+  for (const NodeId peer : peers_) {
+    if (node_.healthy(peer)) node_.send(peer, Knock{});
+  }
 }
 
 void EdgeLoads::post() {

@@ -19,6 +19,8 @@ class EdgeLoads : public Part {
   double mean() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
+  // Sends each of the others a packet.
+  void knock();
 
   void on_peer_reset(NodeId peer) override { posts_.erase(peer); }
   void on_fleet_change() override;

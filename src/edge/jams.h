@@ -16,6 +16,14 @@ class Jams {
   // The first sign, and one that no viewer can give: links to several machines begin to lose packets
   // together. Call it every few tens of milliseconds.
   void look_at_links(Time now);
+  // Links that send nothing lose nothing, and an edge may need no other machine than its relay's. So it
+  // should send its neighbours a packet whenever this finds a rush in the last `span`.
+  bool take_rush(int64_t runs, Duration span) {
+    return static_cast<double>(std::exchange(packets_, 0)) >
+           kSegmentPacketsPerS * static_cast<double>(runs) * to_seconds(span);
+  }
+  void count_vote() { packets_ += 4; }
+  void count_connection() { packets_ += 12; }
   // Call it after a break in those looks.
   void skip_links() { node_.world().take_lossy_peers(); }
   // Takes the share of a clean connection's packets that were lost, with each segment. Viewers may have a
@@ -28,7 +36,11 @@ class Jams {
   bool jammed() const { return node_.now() < jammed_at_ + World::kLinkReset; }
 
  private:
+  static constexpr double kSegmentPacketsPerS = 4;
+
   Node& node_;
+  // What votes and new connections take, if nothing is pooled.
+  uint32_t packets_ = 0;
   double loss_share_ = 0;
   // Of the clean connections, those that lost more than a phone does.
   double hit_share_ = 0;

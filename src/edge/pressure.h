@@ -34,6 +34,7 @@ class Pressure {
   Jams& jams() { return jams_; }
   // When it last needed fewer packets from a viewer whose own last loss was then.
   Time overloaded_at(Time lost_at) const { return std::max(behind_at_, jams_.short_of_packets_at(lost_at)); }
+  bool take_rush() { return jams_.take_rush(runs_, kStep); }
   bool jammed() const { return jams_.jammed(); }
   // It reads 0 while it is off.
   void set_on(bool on) {

@@ -108,6 +108,7 @@ void Viewer::tap(const protocol::Switch& request) {
 }
 
 void Viewer::vote(const protocol::CastVote& request) {
+  audience_.pressure().jams().count_vote();
   if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
   if (grant_.only_watches) return answer_vote(request.tag, {Verdict::forbidden});
   if (token_lapsed()) {

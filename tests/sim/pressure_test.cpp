@@ -10,6 +10,9 @@ class UnderPressure : public testing::Test {
  protected:
   static constexpr size_t kViewers = 300;
 
+  explicit UnderPressure(size_t edges = 1)
+      : cluster({.edges = edges, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}) {}
+
   void SetUp() override {
     for (size_t i = 0; i < kViewers; ++i, cluster.run_for(Duration(500ms) / kViewers)) {
       people.push_back(&cluster.add_viewer());
@@ -50,7 +53,7 @@ class UnderPressure : public testing::Test {
     return writes / 1.5 / kViewers;
   }
 
-  Cluster cluster{{.edges = 1, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
+  Cluster cluster;
   NodeId edge = node_id("edge0");
   BattleId battle = cluster.create(thin_battle(2));
   std::vector<SimViewer*> people;
@@ -87,14 +90,15 @@ TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
   }
 }
 
-TEST_F(UnderPressure, OneMomentOfLossOnItsOwnLinkPoolsTheVotesButNoneOnAPeersDoes) {
-  // The votes of other battles keep links to several machines in use.
-  std::vector<SimViewer*> others;
-  for (int i = 0; i < 12; ++i) others.push_back(&cluster.join(cluster.create(thin_battle(2))));
+class AmongNeighbours : public UnderPressure {
+ protected:
+  AmongNeighbours() : UnderPressure(7) {}
+};
+
+TEST_F(AmongNeighbours, OneMomentOfLossOnItsOwnLinkPoolsTheVotesButNoneOnAPeersDoes) {
   const auto lose_packets_at = [&](NodeId node) {
     for (const bool dark : {true, false}) {
       cluster.sim().network().machine_of(node)->dark = dark;
-      for (SimViewer* viewer : others) viewer->vote(0);
       finale(dark ? 40ms : 300ms);
     }
   };
