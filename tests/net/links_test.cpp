@@ -175,6 +175,15 @@ TEST(Links, ANoticeIsFollowedByPingsOnlyUntilThePeerIsHeard) {
   EXPECT_TRUE(pair.ana->finds_peer(false));
 }
 
+TEST(Links, APeerThatAnswersNoneOfAStreamOfNoticesStaysHealthy) {
+  Pair pair;
+  for (int i = 0; i < 40; ++i) {
+    pair.ana->call([&] { pair.ana->world.node().send(kBo, Notice{}); });
+    std::this_thread::sleep_for(25ms);
+  }
+  EXPECT_EQ(pair.ana->health_changes(), 0);
+}
+
 TEST(Links, AnIdleLinkClosesAndStaysHealthy) {
   Pair pair;
   pair.ana->say("hello");

@@ -92,7 +92,7 @@ Time Link::check(Time now, Duration stalled) {
 }
 
 void Link::signal(LinkEnd::Signal signal, Time now) {
-  if (connection_->queued() > 0) return;
+  if (connection_->queued() > 0 && !needs_flush_) return;
   last_sent_ = now;
   ++links_.pings_;
   links_.sent_bytes_ += sizeof signal;

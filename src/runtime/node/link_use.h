@@ -19,7 +19,8 @@ class LinkUse {
   // or a full link would stay full. A notice needs one answer, and TCP resends what a silent peer has missed.
   bool ping_due(Time now, Duration quiet, Duration silence, bool in_doubt) const {
     if (silence >= Hearing::kSilence || (pinged_ && now - last_busy_ >= kInUse)) return quiet >= 990ms;
-    return quiet >= (in_doubt ? 190ms : 90ms);
+    // A peer that is slow to answer a stream of notices says nothing unless it is asked.
+    return quiet >= (in_doubt ? 190ms : 90ms) || (!pinged_ && silence >= 190ms);
   }
   static Duration dial_after(Duration down, bool in_doubt) {
     return std::clamp<Duration>(down / 10, in_doubt ? 990ms : 190ms, 2s);
