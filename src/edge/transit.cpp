@@ -65,8 +65,8 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   repairing_ = !oldest.acknowledged && oldest.bytes > Steering::kFirstFlightBytes &&
                (flight.reordered > 0 || losses.lost_at() > oldest.at);
   if (!oldest.acknowledged || hidden()) charge(oldest, now - overdue_at(oldest) + kSlack, pacer);
-  // Its report may be lost, and come only after the next segment has gone.
-  if (oldest.acknowledged) charge_hop(oldest, losses, pacer);
+  // Its report may be lost too, and come only after the next segment has gone.
+  if (oldest.acknowledged && losses.lost_at() > oldest.at) charge_hop(oldest, losses, pacer);
 }
 
 // By its acknowledgement, which may itself have been late or lost.

@@ -379,7 +379,10 @@ TEST(Reports, NeitherASlowWayUpNorTheViewersClockPassesForASlowWayDown) {
 TEST(Reports, ALatePictureWhoseReportIsHeldUpHoldsTheNextBack) {
   Path path(2ms);
   path.play(3s);
-  path.delay_of = [&](size_t index) { return path.way_up = index % 5 == 0 ? 420ms : 0ms; };
+  path.delay_of = [&](size_t index) {
+    path.resends_of_each = index % 5 == 0 ? 2 : 0;
+    return path.way_up = 210ms * path.resends_of_each;
+  };
   path.play(90s);
   EXPECT_EQ(path.excess, std::nullopt);
 }
