@@ -104,3 +104,36 @@ of those, where the ring gave sixteen. A wide battle's viewers now fall back on 
 
 Before that we spent six runs on a wrong rig. Without `--across`, the dead edge's viewers were played on its own machine, and all their handshakes went through its one
 limited link. Hundreds of taps were refused whatever we changed. Four attempts 0.4 s apart date from those runs, and stayed.
+
+## Seeing a jam in time
+
+With reports and receipts, 27,000 packets broke `gapless` 442 times and `bitrate` 91 times on four edges. We counted one machine's packets by kind, twice a second. These runs had 8 cores, so 4 or 8 edges of 2,200 viewers.
+
+The finale offers 33,000 packets, and pooled it takes 17,000 to 22,000. But the edge waited for 30% of its clean connections to lose a packet, which came 1.3 s after the first drop. By then resends, reports, Holds and dials had
+raised the offer to 42,000, and drops lasted 3 s. A segment that is lost three times running becomes a bridge, so drops have to end within about 0.5 s. A lower threshold would let viewers' bad links pool the votes of good ones.
+
+| Sign of a jam | Edges | Drops last | Broken |
+|---|---|---|---|
+| 30% of the clean viewers | 4, and 8 with a late generator | 3 s | 533 and 674 |
+| 1% of them, and resends on the links to other nodes. Answers wait at once, before the terms reach the viewer | 4, and 8 | 0.7 to 1 s | None, and 4 |
+| Resends on the links alone | 8 | 0.4 s | None |
+| Links to three machines that had been clean for 5 s, so that a sick peer is no sign | 8 | Not counted | None in three runs |
+| The same | 16 of 1,100 viewers, 14,000 packets | 2 s | None, with a late generator and a storm's p99 of 0.97 s |
+| That, and a packet to each neighbour every 25 ms while votes or dials outweigh the segments (chosen) | The same | Under 0.5 s | None, and 0.80 s |
+
+From 16 edges on, votes go through a relay, so too few links had packets to lose. The knocks cost about 2% of the budget. The viewers' sign stays for edges that reach them by another network.
+
+Two more faults showed on the way. A late segment whose report was lost too was never charged, which broke `bitrate`. And a link pinged only when it had itself been quiet, so a lane that was slow to answer a stream of batches passed for silent.
+
+### When both mixers are gone
+
+`top-battle-edges.toml` on five backs cuts off both mixers for 8 s. Its refused taps come from that outage and not from the finale: with no limit on packets, `switch` still broke 25 times.
+
+| What made more work | Change |
+|---|---|
+| A starved edge refused each Join of the next battle, so its viewer dialled another edge, and found the doors rationed when the mixers were back | The Join waits if the neighbours are starved too |
+| All viewers race at once: 3,700 dials a second at each edge, and 35,000 packets | A starved edge admits one for every two viewers each second |
+| Each viewer's 16 bridges took a packet each: 55,000 a second | Bridges share packets: 39,000 |
+
+Together they took the breaks of `switch` from 32 to 82 down to 9 to 18, and those of `bitrate` from up to 28 down to 1 to 3, in three runs. A later run, with calls, had 77 and 14, and a viewer that was live 3.9 s too late. The rest come mostly in the second after the mixers return, when every viewer catches up, reports and joins at once,
+and both the budget and the generator's cores are full. That is still open. Holds from edges whose neighbours are starved too would end the race, but would keep viewers from a far edge that has pictures. We did not try it.
