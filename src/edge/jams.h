@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "contracts/placement/homes.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
