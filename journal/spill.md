@@ -20,6 +20,8 @@ One cell took a whole finale, at 790 Mbit/s on each member for 3 million votes a
 - The stage does not know which cells have room. It picks the next, and that one asks again if it is full too.
 - Only the stage caps a battle. A lane that capped by itself would race the spill. So a lane overshoots its share by what the edges' windows let pass, and says `retry` only when its cell has no room at all.
 - A capped final's seal says so, and a lane that has answered `full` goes on doing so. It used to turn those answers into `closed`, so a battle could be `capped` with no vote refused.
+- A batch is answered whole, and we first let a spilled battle share batches with the others of its shard. A model-made review paused a further cell, and a calm battle with no lane there lost
+  three quarters of its votes. A spilled battle now has its own batches and windows, from the moment that an edge hears of the spill.
 
 ## What is left
 

@@ -21,8 +21,8 @@ constexpr size_t kRelayBelowVotes = 200;
 
 }  // namespace
 
-VoteLine::VoteLine(Context& context, const tally::Pair& pair)
-    : context_(context), pair_(pair), window_(kWindow) {}
+VoteLine::VoteLine(Context& context, const tally::Line& line)
+    : context_(context), line_(line), window_(kWindow) {}
 
 void VoteLine::enqueue(uint64_t serial, Ticket ticket, bool alone) {
   queues_[{serial, alone}].push_back(ticket);
@@ -47,7 +47,7 @@ void VoteLine::send_queued() {
       std::deque<Ticket>& queue = turn->second;
       for (size_t left = std::min(kVotesInTurn, queue.size()); left > 0; --left, queue.pop_front()) {
         const Ticket ticket = queue.front();
-        batch.add({pair_.shard, last_turn_.first}, ticket, context_.held.vote(ticket),
+        batch.add({line_.pair.shard, last_turn_.first}, ticket, context_.held.vote(ticket),
                   context_.held.arrived(ticket));
       }
       if (queue.empty()) queues_.erase(turn);
@@ -64,9 +64,12 @@ void VoteLine::send(Batch batch) {
       votes < kRelayBelowVotes && context_.node.fleet().with_role(Role::edge).size() >= kRelayFromEdges;
   const Time oldest = std::ranges::min(batch.runs, {}, &Batch::Run::arrived).arrived;
   const Window::Ticket sent = window_.send(now, batch.writer.size());
-  const uint64_t request = context_.sender.send(
-      {.lane = pair_.lane, .batch = batch.writer.take(), .slow = now - oldest > deadline::kVoteAnswer}, votes,
-      merged ? tally::Start::merged : tally::Start::direct, std::bind_front(&VoteLine::land, this));
+  const uint64_t request = context_.sender.send({.lane = line_.pair.lane,
+                                                 .batch = batch.writer.take(),
+                                                 .slow = now - oldest > deadline::kVoteAnswer,
+                                                 .spilled = line_.spilled},
+                                                votes, merged ? tally::Start::merged : tally::Start::direct,
+                                                std::bind_front(&VoteLine::land, this));
   flights_.emplace(request, Flight{std::move(batch), sent});
 }
 
@@ -77,7 +80,7 @@ void VoteLine::land(uint64_t request, std::span<const VoteAnswer> answers) {
   const Time now = context_.node.now();
   if (answers.empty() || std::ranges::count(answers, Verdict::retry, &VoteAnswer::verdict) > 0) {
     window_.failed(now, flight.sent);
-    for (const Batch::Run& run : flight.batch.runs) context_.returned({pair_.shard, run.serial});
+    for (const Batch::Run& run : flight.batch.runs) context_.returned({line_.pair.shard, run.serial});
   } else {
     window_.answered(now, flight.sent);
   }
@@ -123,11 +126,11 @@ void VoteLine::stall() {
     flight.dropped.resize(tickets.size());
     for (size_t place = 0; place < tickets.size(); ++place)
       flight.dropped[place] = flight.dropped[place] || !context_.held.hand_back(tickets[place]);
-    for (const Batch::Run& run : flight.batch.runs) context_.returned({pair_.shard, run.serial});
+    for (const Batch::Run& run : flight.batch.runs) context_.returned({line_.pair.shard, run.serial});
   }
   for (auto& [turn, queue] : queues_) {
     std::erase_if(queue, [this](Ticket ticket) { return !context_.held.hand_back(ticket); });
-    context_.returned({pair_.shard, turn.first});
+    context_.returned({line_.pair.shard, turn.first});
   }
   absl::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
 }

@@ -1,4 +1,4 @@
-// An edge's votes for one lane and shard. A window bounds those under way. The rest wait here, and their
+// An edge's votes for one line to a lane. A window bounds those under way. The rest wait here, and their
 // battles take turns.
 //
 // A line that gets no answer for some seconds has *stalled*, and hands its votes back. Its batches stay under
@@ -28,12 +28,12 @@ class VoteLine {
     Returned returned;
   };
 
-  VoteLine(Context& context, const tally::Pair& pair);
+  VoteLine(Context& context, const tally::Line& line);
 
   // Votes that were cast `alone` have a turn of their own, so the platform's do not hold up viewers.
   void add(uint64_t serial, Ticket ticket, const Vote& vote, bool alone, Time now) {
     if (!queues_.empty() || open_.writer.size() >= room_) return enqueue(serial, ticket, alone);
-    open_.add({pair_.shard, serial}, ticket, vote, now);
+    open_.add({line_.pair.shard, serial}, ticket, vote, now);
   }
   // Sends what was added and fits the window.
   void flush();
@@ -82,7 +82,7 @@ class VoteLine {
   void stall();
 
   Context& context_;
-  tally::Pair pair_;
+  tally::Line line_;
   Window window_;
   // The window's, which each vote would otherwise work out.
   size_t room_ = window_.room();

@@ -13,6 +13,10 @@ constexpr Duration kKeepLine = 10s;
 // Beyond this many votes in one line, a battle has a backlog.
 constexpr size_t kBacklogVotes = 1000;
 
+tally::Line line_of(const Ballot& ballot, const LogId& lane) {
+  return {{ballot.poll.shard, lane}, ballot.added > 0 ? ballot.poll.serial : 0};
+}
+
 }  // namespace
 
 VoteRouter::VoteRouter(Node& node, Leaders& leaders)
@@ -21,7 +25,7 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
       context_{node, held_, sender_, [this](const Poll& poll) { returned_[poll] = node_.now(); }},
       window_(
           node, [this] { return longest_window(); },
-          [](const tally::Pair& /*pair*/, VoteLine* line) { line->flush(); }),
+          [](const tally::Line& /*key*/, VoteLine* line) { line->flush(); }),
       shed_(node.metrics().counter("edge_votes_shed_total", "Votes told to retry by a full queue.")) {
   node.metrics().gauge("edge_waiting_votes", "Votes that wait for a lane.", [this] { return held_.votes(); });
 }
@@ -53,7 +57,7 @@ bool VoteRouter::has_room(std::span<const Stretch> stretches, size_t votes) cons
   return used < most && std::ranges::none_of(stretches, [this](const Stretch& stretch) {
            const Poll& poll = stretch.ballot->poll;
            return std::ranges::any_of(stretch.ballot->first_lanes(), [&](const LogId& lane) {
-             const auto line = lines_.find({poll.shard, lane});
+             const auto line = lines_.find(line_of(*stretch.ballot, lane));
              return line != lines_.end() && line->second.queued(poll.serial) > kBacklogVotes;
            });
          });
@@ -76,7 +80,7 @@ void VoteRouter::add(const Ballot& ballot, std::span<const Vote> votes, Ticket t
   for (const Vote& vote : votes) {
     const size_t lane = lane_of(vote.id, ballot.key, lines.size());
     VoteLine*& line = lines[lane];
-    if (line == nullptr) line = &line_for({ballot.poll.shard, ballot.lanes[lane]});
+    if (line == nullptr) line = &line_for(line_of(ballot, ballot.lanes[lane]));
     if (line->stalled() ? held_.keep_unasked(ticket, ballot.poll) : !held_.join(ticket, ballot.poll))
       line->add(ballot.poll.serial, ticket, vote, alone, now);
     ++ticket.place;
@@ -89,9 +93,9 @@ void VoteRouter::shed(const Poll& poll, size_t votes, Ticket ticket) {
   for (; votes > 0; --votes, ++ticket.place) held_.refuse(ticket);
 }
 
-VoteLine& VoteRouter::line_for(const tally::Pair& pair) {
-  VoteLine*& line = window_.batch_for(pair);
-  if (line == nullptr) line = &lines_.try_emplace(pair, context_, pair).first->second;
+VoteLine& VoteRouter::line_for(const tally::Line& key) {
+  VoteLine*& line = window_.batch_for(key);
+  if (line == nullptr) line = &lines_.try_emplace(key, context_, key).first->second;
   return *line;
 }
 
@@ -100,11 +104,14 @@ VoteRouter::Progress VoteRouter::progress(const Ballot& ballot) const {
   if (const auto found = returned_.find(ballot.poll); found != returned_.end())
     progress.returned = found->second;
   for (const LogId& lane : ballot.first_lanes()) {
-    const auto found = lines_.find({ballot.poll.shard, lane});
-    if (found == lines_.end()) continue;
-    const VoteLine& line = found->second;
-    progress.stalled |= line.stalled();
-    if (!line.stalled()) progress.oldest = std::min(progress.oldest, line.oldest(ballot.poll.serial));
+    // Votes from before a spill are still in the shared line.
+    for (const uint64_t spilled : {uint64_t{0}, ballot.poll.serial}) {
+      const auto found = lines_.find({{ballot.poll.shard, lane}, spilled});
+      if (found == lines_.end()) continue;
+      const VoteLine& line = found->second;
+      progress.stalled |= line.stalled();
+      if (!line.stalled()) progress.oldest = std::min(progress.oldest, line.oldest(ballot.poll.serial));
+    }
   }
   return progress;
 }

@@ -21,7 +21,8 @@ class VoteRouter : public Part {
   struct Progress {
     // When the oldest arrived that has been neither decided nor handed back, or kNever.
     Time oldest = kNever;
-    // When some last went back to their senders, within the last minute or so.
+    // When some last went back to their senders, within the last minute or so. Those that a stalled line
+    // refuses at once have lost no time, and do not count.
     Time returned = kLongAgo;
     // New ones would be handed back at once.
     bool stalled = false;
@@ -51,14 +52,14 @@ class VoteRouter : public Part {
   bool has_room(std::span<const Stretch> stretches, size_t votes) const;
   void add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone);
   void shed(const Poll& poll, size_t votes, Ticket ticket);
-  VoteLine& line_for(const tally::Pair& pair);
+  VoteLine& line_for(const tally::Line& key);
   Duration longest_window() const;
   void check_lines();
 
   HeldVotes held_{node_};
   BatchSender sender_;
   VoteLine::Context context_;
-  std::map<tally::Pair, VoteLine> lines_;
+  std::map<tally::Line, VoteLine> lines_;
   BatchWindow<VoteLine*> window_;
   absl::flat_hash_map<Poll, Time> returned_;
   size_t reserved_ = 0;

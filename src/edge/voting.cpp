@@ -102,9 +102,12 @@ VoteRouter::Progress Voting::progress(const BattleId& id) {
 // A battle with a backlog here stays watched, so that its close waits for this edge.
 void Voting::forget_routes() {
   const Time old = node_.now() - deadline::kVoteRetry;
-  boost::unordered::erase_if(routes_, [&](const auto& route) {
-    return router_.progress(route.second.ballot).oldest > old || battles_.find(route.first) == nullptr;
-  });
+  for (auto route = routes_.begin(); route != routes_.end();) {
+    const bool backlog = router_.progress(route->second.ballot).oldest <= old;
+    const Battle* battle = backlog ? battles_.find(route->first) : nullptr;
+    if (battle != nullptr) route->second.ballot = battle->ballot;
+    battle != nullptr ? void(++route) : void(routes_.erase(route++));
+  }
   if (routes_.empty()) return void(routes_ = {});
   forget_routes_.set_in(Battles::kKeep / 4);
 }

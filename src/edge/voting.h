@@ -28,7 +28,7 @@ class Voting {
   VoteRouter::Progress progress(const BattleId& id);
 
  private:
-  // All that votes need of a battle. A ballot never changes, and a roster only grows.
+  // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
   struct Route {
     Ballot ballot;
     size_t hosts = 0;

@@ -63,7 +63,7 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
   }
   auto parts = state_.split(votes.batch.view(), id());
   parts.empty() ? gather(shard, votes.batch, count, votes.slow, reply)
-                : forward(shard, std::move(parts), count, votes.slow, reply);
+                : forward(shard, std::move(parts), count, votes, reply);
 }
 
 void Lane::gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, HeldAnswers::Reply reply) {
@@ -78,8 +78,8 @@ void Lane::gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, H
 }
 
 // What a spilled battle holds here never grows, so its other votes need no entry.
-void Lane::forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes, bool slow,
-                   HeldAnswers::Reply reply) {
+void Lane::forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes,
+                   const tally::Votes& message, HeldAnswers::Reply reply) {
   struct Whole {
     std::vector<VoteAnswer> answers;
     size_t parts;
@@ -98,7 +98,8 @@ void Lane::forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, s
     if (lane == id()) {
       gather(shard, part.batch.take(), count, true, put);
     } else {
-      tally_.forwarder().add({shard, lane}, part.batch.take().view(), count, tally::Start::direct, slow, put);
+      tally_.forwarder().add({{shard, lane}, message.spilled}, part.batch.take().view(), count,
+                             tally::Start::direct, message.slow, put);
     }
   }
 }

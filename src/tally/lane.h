@@ -72,8 +72,8 @@ class Lane : public Machine {
   };
 
   void gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, HeldAnswers::Reply reply);
-  void forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes, bool slow,
-               HeldAnswers::Reply reply);
+  void forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes,
+               const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
 
   Node& node_;

@@ -215,6 +215,27 @@ TEST_P(Spill, ItOutlivesCrashesOfEveryCellsMembersAndOfTheStagesLeader) {
   expect_final(hot, "exact");
 }
 
+TEST_P(Spill, TheLossOfAFurtherCellHoldsUpNoOtherBattleOfItsShardAndFirstCell) {
+  Voted& hot = create();
+  const auto ballot_of = [&](const Voted& battle) {
+    return (*cluster.command(battle.id, command::Read{}))->ballot;
+  };
+  Voted* calm = &create();
+  while (calm->id.shard != hot.id.shard || ballot_of(*calm).lanes[0].cell != ballot_of(hot).lanes[0].cell)
+    calm = &create();
+  flood({&hot}, 4000);
+  for (const NodeId id : cluster.sim().fleet().find_cell(ballot_of(hot).lanes.back().cell)->members)
+    cluster.pause(id);
+  for (uint64_t id = 0; id < 400; ++id, cluster.run_for(20ms)) {
+    open += 2;
+    cast(hot, kRoom + id);
+    cast(*calm, id);
+  }
+  cluster.run_for(200ms);
+  EXPECT_EQ(calm->count(Verdict::counted), 400);
+  EXPECT_GT(open, 0);
+}
+
 TEST_P(Spill, ItsNewLanesRefuseARemovedHostAndTheirGiftsAreListed) {
   Voted& hot = create();
   cluster.command(hot.id, command::UnseatHost{"host1", true});

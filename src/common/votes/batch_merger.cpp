@@ -9,15 +9,15 @@ BatchMerger::BatchMerger(Node& node, Leaders& leaders)
       sender_(node, leaders),
       window_(
           node, [] { return deadline::kMergeBatch; },
-          [this](const tally::Pair& pair, Batch& batch) { send(pair, batch); }) {
+          [this](const tally::Line& line, Batch& batch) { send(line, batch); }) {
   node.metrics().gauge(std::string(name_of(node.self().role)) + "_waiting_votes",
                        "Votes that wait for a lane.", [this] { return waiting_; });
 }
 
-void BatchMerger::add(const tally::Pair& pair, std::string_view batch, size_t votes, tally::Start start,
+void BatchMerger::add(const tally::Line& line, std::string_view batch, size_t votes, tally::Start start,
                       bool slow, Done done) {
   if (waiting_ >= kMaxWaitingVotes) return done(std::vector<VoteAnswer>(votes));
-  Batch& merged = window_.batch_for(pair);
+  Batch& merged = window_.batch_for(line);
   merged.bytes.append(batch);
   merged.votes += votes;
   merged.shares.push_back({votes, std::move(done)});
@@ -27,16 +27,19 @@ void BatchMerger::add(const tally::Pair& pair, std::string_view batch, size_t vo
   window_.added(votes);
 }
 
-bool BatchMerger::is_slow(const tally::Pair& pair) const {
-  const auto oldest = under_way_.lower_bound({pair, Time::min()});
-  return oldest != under_way_.end() && oldest->first == pair &&
+bool BatchMerger::is_slow(const tally::Line& line) const {
+  const auto oldest = under_way_.lower_bound({line, Time::min()});
+  return oldest != under_way_.end() && oldest->first == line &&
          node_.now() >= oldest->second + World::kLinkSilence;
 }
 
-void BatchMerger::send(const tally::Pair& pair, Batch& batch) {
-  const auto place = under_way_.emplace(pair, node_.now());
-  sender_.send({.lane = pair.lane, .batch = Bytes(std::move(batch.bytes)), .slow = batch.slow}, batch.votes,
-               batch.start,
+void BatchMerger::send(const tally::Line& line, Batch& batch) {
+  const auto place = under_way_.emplace(line, node_.now());
+  sender_.send({.lane = line.pair.lane,
+                .batch = Bytes(std::move(batch.bytes)),
+                .slow = batch.slow,
+                .spilled = line.spilled},
+               batch.votes, batch.start,
                [this, place, shares = std::move(batch.shares)](uint64_t /*request*/, auto answers) {
                  under_way_.erase(place);
                  for (const Share& share : shares) {

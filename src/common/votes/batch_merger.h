@@ -19,10 +19,10 @@ class BatchMerger {
   BatchMerger(Node& node, Leaders& leaders);
 
   // `slow` is as in Votes. If the merger is full, `done` gets Verdict::retry at once.
-  void add(const tally::Pair& pair, std::string_view batch, size_t votes, tally::Start start, bool slow,
+  void add(const tally::Line& line, std::string_view batch, size_t votes, tally::Start start, bool slow,
            Done done);
-  // Whether a batch of that pair has long been unanswered.
-  bool is_slow(const tally::Pair& pair) const;
+  // Whether a batch of that line has long been unanswered.
+  bool is_slow(const tally::Line& line) const;
   size_t waiting() const { return waiting_; }
 
  private:
@@ -38,12 +38,12 @@ class BatchMerger {
     bool slow = false;
   };
 
-  void send(const tally::Pair& pair, Batch& batch);
+  void send(const tally::Line& line, Batch& batch);
 
   Node& node_;
   size_t waiting_ = 0;
   // When each unanswered batch was sent.
-  std::multiset<std::pair<tally::Pair, Time>> under_way_;
+  std::multiset<std::pair<tally::Line, Time>> under_way_;
   BatchSender sender_;
   BatchWindow<Batch> window_;
 };

@@ -1,4 +1,4 @@
-// Gathers a batch for each lane and shard, and decides when they leave. A vote that finds the node idle
+// Gathers a batch for each line, and decides when they leave. A vote that finds the node idle
 // leaves in the same turn of the loop. The wait until the next flush grows with the votes in the last one, so
 // from a dozen votes in the longest wait on, it stays at its longest and the batches grow instead.
 #pragma once
@@ -15,7 +15,7 @@ namespace duelcast {
 template <class Batch>
 class BatchWindow {
  public:
-  using Send = std::function<void(const tally::Pair& pair, Batch& batch)>;
+  using Send = std::function<void(const tally::Line& line, Batch& batch)>;
 
   // `longest` is asked at each flush.
   BatchWindow(Node& node, std::function<Duration()> longest, Send send)
@@ -25,13 +25,13 @@ class BatchWindow {
         timer_(node, [this] { flush(); }) {}
 
   // The reference lasts until the next flush.
-  Batch& batch_for(const tally::Pair& pair) {
-    Batch*& batch = places_[pair];
-    if (batch == nullptr) batch = &batches_.emplace_back(pair, Batch()).second;
+  Batch& batch_for(const tally::Line& line) {
+    Batch*& batch = places_[line];
+    if (batch == nullptr) batch = &batches_.emplace_back(line, Batch()).second;
     return *batch;
   }
 
-  bool has(const tally::Pair& pair) const { return places_.contains(pair); }
+  bool has(const tally::Line& line) const { return places_.contains(line); }
 
   // Call it after adding to the batches.
   void added(size_t votes) {
@@ -49,9 +49,10 @@ class BatchWindow {
   // Waiting for more than this saves nothing.
   static constexpr size_t kFullBatchVotes = 2000;
 
-  struct PairHash {
-    size_t operator()(const tally::Pair& pair) const {
-      return mix64(std::bit_cast<uint64_t>(pair.shard), std::bit_cast<uint64_t>(pair.lane));
+  struct LineHash {
+    size_t operator()(const tally::Line& line) const {
+      return mix64(std::bit_cast<uint64_t>(line.pair.shard),
+                   std::bit_cast<uint64_t>(line.pair.lane) + line.spilled);
     }
   };
 
@@ -60,14 +61,14 @@ class BatchWindow {
                                     int64_t{kVotesForLongest};
     votes_ = 0;
     places_.clear();
-    for (auto& [pair, batch] : std::exchange(batches_, {})) send_(pair, batch);
+    for (auto& [line, batch] : std::exchange(batches_, {})) send_(line, batch);
   }
 
   Node& node_;
   std::function<Duration()> longest_;
   Send send_;
-  std::deque<std::pair<tally::Pair, Batch>> batches_;
-  boost::unordered_flat_map<tally::Pair, Batch*, PairHash> places_;
+  std::deque<std::pair<tally::Line, Batch>> batches_;
+  boost::unordered_flat_map<tally::Line, Batch*, LineHash> places_;
   size_t votes_ = 0;
   // Zero once the batches are full.
   Time next_flush_{};

@@ -13,12 +13,13 @@ void VoteMerger::take(NodeId from, const tally::Votes& votes) {
   const auto reply = [this, from, request = votes.request](std::span<const VoteAnswer> answers) {
     node_.send(from, tally::Answers{request, {answers.begin(), answers.end()}});
   };
+  const tally::Line line{{shard, votes.lane}, votes.spilled};
   // A copy looks for a better way. If the leader's own link is full, each would only fill it further.
-  if (votes.copy && merger_.is_slow({shard, votes.lane})) return reply({});
+  if (votes.copy && merger_.is_slow(line)) return reply({});
   const Member* sender = node_.fleet().find(from);
   const bool from_edge = sender != nullptr && sender->role == Role::edge;
-  merger_.add({shard, votes.lane}, votes.batch.view(), count,
-              from_edge ? tally::Start::merged : tally::Start::direct, votes.slow, reply);
+  merger_.add(line, votes.batch.view(), count, from_edge ? tally::Start::merged : tally::Start::direct,
+              votes.slow, reply);
 }
 
 }  // namespace duelcast

@@ -19,6 +19,8 @@ struct Votes {
   bool slow = false;
   // The sender has also given it to another node.
   bool copy = false;
+  // See Line.
+  uint64_t spilled = 0;
 };
 struct Answers {
   static constexpr uint16_t kType = 301 | kReply;
@@ -42,6 +44,16 @@ struct Pair {
   LogId lane;
 
   auto operator<=>(const Pair&) const = default;
+};
+
+// The votes that share batches, and so wait for each other. A battle that has spilled has lines of its own,
+// since it also needs other cells.
+struct Line {
+  Pair pair;
+  // That battle's serial, or 0.
+  uint64_t spilled = 0;
+
+  auto operator<=>(const Line&) const = default;
 };
 
 // From a stage node to the members of a tally cell. It replaces the sender's last, and brings all counts of
