@@ -132,8 +132,8 @@ Two more faults showed on the way. A late segment whose report was lost too was 
 | What made more work | Change |
 |---|---|
 | A starved edge refused each Join of the next battle, so its viewer dialled another edge, and found the doors rationed when the mixers were back | The Join waits if the neighbours are starved too |
-| All viewers race at once: 3,700 dials a second at each edge, and 35,000 packets | A starved edge admits one for every two viewers each second |
+| All viewers race at once: 3,700 dials a second at each edge, and 35,000 packets | None but the jam's own ration. A ration for every starved edge lost: `switch` broke 17 and 18 times against 9, and a full door delays the close |
 | Each viewer's 16 bridges took a packet each: 55,000 a second | Bridges share packets: 39,000 |
 
-Together they took the breaks of `switch` from 32 to 82 down to 9 to 18, and those of `bitrate` from up to 28 down to 1 to 3, in three runs. A later run, with calls, had 77 and 14, and a viewer that was live 3.9 s too late. The rest come mostly in the second after the mixers return, when every viewer catches up, reports and joins at once,
+Together they took the breaks of `switch` from 32 to 82 down to 9 to 18, and those of `bitrate` from up to 28 down to 1 to 3, in three runs. A later run, with calls and that ration, had 77 and 14, and a viewer that was live 3.9 s too late. The rest come mostly in the second after the mixers return, when every viewer catches up, reports and joins at once,
 and both the budget and the generator's cores are full. That is still open. Holds from edges whose neighbours are starved too would end the race, but would keep viewers from a far edge that has pictures. We did not try it.

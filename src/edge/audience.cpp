@@ -32,8 +32,6 @@ constexpr Duration kLeavingSpread = 2s;
 constexpr double kAdmittedInDoubt = 0.08;
 constexpr double kLeastAdmitted = 50;
 constexpr double kAdmittedInOutage = 10;
-// When all edges starve, all viewers dial. These take about the packets that the pictures did.
-constexpr double kAdmittedWhenStarved = 0.5;
 // An edge has the packets for a further one for each viewer that it has fewer than this.
 constexpr double kSmallAudience = 200;
 constexpr int64_t kLeastProbesPerS = 5;
@@ -98,12 +96,8 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 }
 
 std::optional<size_t> Audience::connections_per_s() const {
+  if (!node_.in_doubt() && !pressure_.jammed()) return turnstile_.connections_per_s();
   const auto runs = static_cast<double>(runs_ + lent_places);
-  if (!node_.in_doubt() && !pressure_.jammed()) {
-    const std::optional<size_t> room = turnstile_.connections_per_s();
-    const auto starved = static_cast<size_t>(std::max(kSmallAudience, kAdmittedWhenStarved * runs));
-    return supplied() ? room : std::min(room.value_or(starved), starved);
-  }
   // Until TCP has resent, nearly all who dial are about to hear from their own connections.
   const double ration = node_.hearing().heard_again(node_.now())
                             ? std::max(kLeastAdmitted, kAdmittedInDoubt * runs)
