@@ -11,6 +11,8 @@ target_compile_definitions(test_support PUBLIC
   DUELCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" DUELCAST_BINARY="${PROJECT_BINARY_DIR}/duelcast")
 
 set(seeds_test Seeds.KeepEveryPromiseAndRecover)
+set(long_tests Seeds.ReplayExactly Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet)
+list(JOIN long_tests : long_filter)
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp)
 list(TRANSFORM test_files REPLACE "/.*" "")
 list(REMOVE_DUPLICATES test_files)
@@ -24,12 +26,16 @@ foreach(folder ${test_files})
   if(folder STREQUAL sim)
     set(cores 1)
   endif()
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST TEST_FILTER -${seeds_test}
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST TEST_FILTER -${seeds_test}:${long_filter}
     PROPERTIES LABELS ${folder} PROCESSORS ${cores})
 endforeach()
 
-# With sanitizers the seeds take ten minutes, so they start first, in parts.
-foreach(seeds 1-40 41-80 81-120)
+# With sanitizers these take minutes each, so they start first, and the seeds in parts.
+foreach(test ${long_tests})
+  add_test(NAME ${test} COMMAND sim_test --gtest_filter=${test})
+  set_tests_properties(${test} PROPERTIES LABELS sim COST 1000)
+endforeach()
+foreach(seeds 1-31 32-62 63-93 94-124)
   add_test(NAME ${seeds_test}/${seeds} COMMAND sim_test --gtest_filter=${seeds_test})
   set_tests_properties(${seeds_test}/${seeds} PROPERTIES LABELS sim ENVIRONMENT DUELCAST_SEEDS=${seeds} COST 1000)
 endforeach()

@@ -73,7 +73,7 @@ void pay_for_sync(int file) {
   static std::map<ino_t, off_t> synced;
   struct stat status {};
   fstat(file, &status);
-  const std::lock_guard lock(disk);
+  const std::scoped_lock lock(disk);
   const int64_t bytes =
       std::max<int64_t>(status.st_size - std::exchange(synced[status.st_ino], status.st_size), 0);
   while (read_limits().stalled) std::this_thread::sleep_for(5ms);

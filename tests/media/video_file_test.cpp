@@ -142,9 +142,9 @@ TEST_F(VideoFileTest, AFileThatChangesItsShapeIsNotSqueezed) {
   made("wide.ts", "-f lavfi -i testsrc=d=1:s=128x64 -c:v libx264");
   made("tall.ts", "-f lavfi -i testsrc=d=1:s=64x128 -c:v libx264");
   tools::VideoFile file(made("both.ts", "-i 'concat:wide.ts|tall.ts' -c copy"));
-  std::vector<int> widths;
-  for (Index index = 0; index < 7; ++index)
-    widths.push_back(file.take(kSlowVideo, index).pictures[0].width());
+  std::array<int, 7> widths{};
+  for (Index index = 0; index < widths.size(); ++index)
+    widths[index] = file.take(kSlowVideo, index).pictures[0].width();
   EXPECT_EQ(widths.front(), 128);
   EXPECT_EQ(widths.back(), 64);
 }
