@@ -46,6 +46,8 @@ class Viewer : public Session, private Prefetching {
   bool spoken_ = false;
   bool watched_ = false;
   bool closed_ = false;
+  // One that joins without reports may not know TokenAnswer either, and would resend its vote for ever.
+  bool renews_by_reconnecting_ = false;
   Code leave_for_ = Code::draining;
   Timer wake_;
   Outlet outlet_;

@@ -18,10 +18,11 @@ class OpenSockets : public Door {
     send(peer, protocol::NewToken{token});
     return next<protocol::TokenAnswer>(peer).code;
   }
-  Peer watch(const std::string& token) {
+  Peer watch(const std::string& token, bool shows_token = true) {
     Peer peer = open_socket("/v1/watch", token);
     send(peer, protocol::Join{1, id});
     next<Segment>(peer);
+    if (shows_token) show(peer, token);
     return peer;
   }
   std::span<Part* const> parts() { return sim.node(node_id("edge0")).parts(); }
@@ -51,6 +52,15 @@ TEST_F(OpenSockets, AfterItsTokenExpiresAViewerWatchesOnAndItsVotesWaitForANewOn
   EXPECT_EQ(vote(viewer, 2), Verdict::retry);
   EXPECT_EQ(show(viewer, token({id})), Code::ok);
   EXPECT_EQ(vote(viewer, 2), Verdict::counted);
+}
+
+TEST_F(OpenSockets, AViewerThatMayNotKnowNewTokenIsMadeToReconnectForANewToken) {
+  const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 4);
+  Peer viewer = watch(sign_token(kTokenKey, {.grant = {id}, .expires_s = expires_s}), false);
+  sim.run_for(4s);
+  send(viewer, protocol::CastVote{1, id, {1, 1}, 1});
+  EXPECT_EQ(next<protocol::Goodbye>(viewer).code, Code::timeout);
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/points"), 0);
 }
 
 TEST_F(OpenSockets, ASocketHasTheRightsOfItsNewestToken) {
