@@ -133,7 +133,8 @@ Two more faults showed on the way. A late segment whose report was lost too was 
 |---|---|
 | A starved edge refused each Join of the next battle, so its viewer dialled another edge, and found the doors rationed when the mixers were back | The Join waits if the neighbours are starved too |
 | All viewers race at once: 3,700 dials a second at each edge, and 35,000 packets | None but the jam's own ration. A ration for every starved edge lost: `switch` broke 17 and 18 times against 9, and a full door delays the close |
-| Each viewer's 16 bridges took a packet each: 55,000 a second | Bridges share packets: 39,000 |
+| Each viewer's 16 bridges took a packet each: 55,000 a second | None. Bridges in shared packets (`cc2cd05`) took 39,000 and saved no tap. They also made the catching up after a simulated blackout steeper, with 4,233 drops against 2,769 |
 
-Together they took the breaks of `switch` from 32 to 82 down to 9 to 18, and those of `bitrate` from up to 28 down to 1 to 3, in three runs. A later run, with calls and that ration, had 77 and 14, and a viewer that was live 3.9 s too late. The rest come mostly in the second after the mixers return, when every viewer catches up, reports and joins at once,
+The waiting Join took the breaks of `switch` from 32 to 82 down to 9, in one run. Calls then kept the viewers in the old battle, as its close came 17 s late: `switch` broke 87 and 91 times
+without these changes and 70 to 101 with them, and in all runs but the one without a limit a viewer was live 2.6 to 4.4 s too late. The breaks come mostly in the second after the mixers return, when every viewer catches up, reports and joins at once,
 and both the budget and the generator's cores are full. That is still open. Holds from edges whose neighbours are starved too would end the race, but would keep viewers from a far edge that has pictures. We did not try it.

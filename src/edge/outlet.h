@@ -58,11 +58,6 @@ class Outlet {
   // write, as the process may have been stopped since `now`.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
                     absl::FunctionRef<Time()> clock);
-  // While it is on, segments share their packets.
-  void gather(bool on) {
-    if (std::exchange(gathering_, on) != on) socket_.gather(on);
-  }
-  bool gathering() const { return gathering_; }
   // Sends the last byte of a picture, and small packets until its report has come. Returns when to go on.
   Time follow_up(Time now);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
@@ -91,7 +86,6 @@ class Outlet {
   Time finish_at_;
   uint8_t chasers_ = 0;
   bool trailed_ = false;
-  bool gathering_ = false;
 };
 
 }  // namespace duelcast

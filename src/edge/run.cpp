@@ -253,7 +253,6 @@ Time Run::step(Time now) {
     if (outlet_.transit().overlapping()) outlet_.look(now);
     do wake = advance(now);
     while (wake == now && !over_);
-    outlet_.gather(false);
     const Time rest = rests_until();
     current_.set_interest({1, !can_shrink(current_.layout(), size_.automatic() != nullptr), now < rest});
     if (now < rest) wake = std::min(wake, rest);
@@ -376,12 +375,10 @@ std::string Run::answers_before(const Feed& from) const {
   return frames;
 }
 
-// Bridges go in batches, or a crowd that catches up would take many times the packets of its pictures.
 Time Run::allowed_at(const Feed& from, size_t bytes) const {
   Pacer pacer = outlet_.pacer();
   pacer.set_rendition(media(), from.layout().rung());
-  return &from != &bridge_ ? pacer.picture_time(bytes)
-                           : pacer.bridge_time() - (outlet_.gathering() ? pacer.period() / 2 : 0us);
+  return &from != &bridge_ ? pacer.picture_time(bytes) : pacer.bridge_time();
 }
 
 // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
@@ -421,7 +418,6 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   // Following afresh also makes a joining viewer a running one.
   if (switching || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
   outlet_.receipts().sent();
-  outlet_.gather(!picture);
   outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
   move_slot(now, index, picture);

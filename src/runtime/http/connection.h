@@ -53,7 +53,6 @@ class Connection : public Pollable {
   size_t queued() const { return backlog_ ? backlog_->bytes + channel_.held() : 0; }
   size_t unacknowledged() const { return (backlog_ ? backlog_->bytes : 0) + channel_.unacknowledged(); }
   Flight flight() const;
-  void gather(bool on) const { channel_.gather(on); }
   void limit_speed(uint64_t most) const { channel_.limit_speed(most); }
   bool probe_speed() const { return channel_.probe_speed(); }
   uint8_t address_hash() const { return channel_.address_hash(); }

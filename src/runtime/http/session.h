@@ -46,8 +46,6 @@ class Socket {
   // Bytes that the client's machine has not acknowledged.
   virtual size_t unsent() = 0;
   virtual Flight flight() { return {unsent()}; }
-  // While it is on, what is sent waits to fill a packet.
-  virtual void gather(bool /*on*/) {}
   // Has TCP send no faster than this.
   virtual void limit_speed(uint64_t /*bytes_per_s*/) {}
   // Has BBR find the path's speed afresh. False if TCP goes by losses instead.

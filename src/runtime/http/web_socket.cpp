@@ -67,7 +67,6 @@ class WebSocket : public Connection, public Socket {
 
   size_t unsent() override { return unacknowledged(); }
   Flight flight() override { return Connection::flight(); }
-  void gather(bool on) override { Connection::gather(on); }
   void limit_speed(uint64_t most) override { Connection::limit_speed(most); }
   bool probe_speed() override { return Connection::probe_speed(); }
   uint8_t address_hash() const override { return Connection::address_hash(); }
