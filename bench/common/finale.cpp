@@ -68,9 +68,9 @@ class BulkLine : OwnSocket, client::Client, public Line {
 
 }  // namespace
 
-Finale::Finale(const BurstPlan& plan, size_t tally_cells)
+Finale::Finale(const BurstPlan& plan, size_t tally_cells, size_t cell_size)
     : plan_(plan),
-      cluster_({.edges = 4, .relays = 1, .mixers = 1, .tally_cells = tally_cells},
+      cluster_({.edges = 4, .relays = 1, .mixers = 1, .tally_cells = tally_cells, .cell_size = cell_size},
                // An overload of one battle can outgrow its default share.
                {.tally_vote_ids = std::max<uint32_t>(Settings().tally_vote_ids, 3 * plan.votes)}),
       battles_(cluster_.create_battles(plan.battles, kTwoHosts)) {}

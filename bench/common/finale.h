@@ -12,9 +12,8 @@ inline constexpr auto kTwoHosts =
 
 class Finale {
  public:
-  // Starts four edges, a relay, a mixer and one stage cell and the tally cells, of three each, and creates
-  // the battles.
-  explicit Finale(const BurstPlan& plan, size_t tally_cells = 1);
+  // Starts four edges, a relay, a mixer and one stage cell and the tally cells, and creates the battles.
+  explicit Finale(const BurstPlan& plan, size_t tally_cells = 1, size_t cell_size = 3);
 
   Cluster& cluster() { return cluster_; }
   const std::vector<BattleId>& battles() const { return battles_; }

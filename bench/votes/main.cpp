@@ -1,5 +1,7 @@
-// usage: votes_bench [throughput] [redis] [latency] [leader-kill] [leader-freeze] [four-cells]
+// usage: votes_bench [throughput] [redis] [latency] [leader-kill] [leader-freeze] [four-cells] [spill]
 #include <fmt/format.h>
+
+#include <regex>
 
 #include "common/finale.h"
 #include "contracts/protocol/battle_json.h"
@@ -23,6 +25,37 @@ void measure_among_cells(Report& report) {
   const BurstResult flat_out = Finale(kFlatOut, 4).run();
   report["four_cells_votes_per_s"] = flat_out.votes / flat_out.seconds;
   report["four_cells_ack_p99_s"] = Finale(kPeak, 4).run().acks.quantile(0.99);
+}
+
+// By name: the bytes that each tally node has sent and received.
+std::map<std::string, double> tally_link_bytes(Finale& finale) {
+  static const std::regex counter(R"(\nduelcast_link_(?:sent|received)_bytes_total\S* (\S+))");
+  std::map<std::string, double> bytes;
+  for (const NodeEntry& node : finale.cluster().file().nodes) {
+    if (node.member.role != Role::tally) continue;
+    const std::string text = finale.cluster().nodes().admin_get(node.member.name, "/metrics");
+    for (std::sregex_iterator at(text.begin(), text.end(), counter), end; at != end; ++at)
+      bytes[node.member.name] += std::stod((*at)[1]);
+  }
+  return bytes;
+}
+
+// The busiest member of five cells of five, in the finale's first second and in the next eight.
+void measure_spill(Report& report) {
+  Finale finale(kPeak, 5, 5);
+  const auto busiest_mbit_per_s = [&](Duration span) {
+    const Time began = client::steady_now();
+    const auto before = tally_link_bytes(finale);
+    std::this_thread::sleep_until(began + span);
+    double most = 0;
+    for (const auto& [name, bytes] : tally_link_bytes(finale)) most = std::max(most, bytes - before.at(name));
+    return std::round(most * 8e-6 / to_seconds(span));
+  };
+  const BurstResult result = finale.run([&] {
+    report["spill_first_mbit_per_s"] = busiest_mbit_per_s(1s);
+    report["spill_mbit_per_s"] = busiest_mbit_per_s(8s);
+  });
+  report["spill_ack_p99_s"] = result.acks.quantile(0.99);
 }
 
 void measure_redis(Report& report) {
@@ -77,6 +110,7 @@ int main(int argc, char** argv) {
       {"redis", measure_redis},
       {"latency", measure_latency},
       {"four-cells", measure_among_cells},
+      {"spill", measure_spill},
       {"leader-kill", [](Report& report) { measure_leader_loss(report, "leader_kill_ack_p99_s", false); }},
       {"leader-freeze",
        [](Report& report) { measure_leader_loss(report, "leader_freeze_ack_p99_s", true); }}};

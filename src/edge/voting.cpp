@@ -105,8 +105,11 @@ void Voting::forget_routes() {
   for (auto route = routes_.begin(); route != routes_.end();) {
     const bool backlog = router_.progress(route->second.ballot).oldest <= old;
     const Battle* battle = backlog ? battles_.find(route->first) : nullptr;
-    if (battle != nullptr) route->second.ballot = battle->ballot;
-    battle != nullptr ? void(++route) : void(routes_.erase(route++));
+    if (battle == nullptr) {
+      routes_.erase(route++);
+    } else {
+      (route++)->second.ballot = battle->ballot;
+    }
   }
   if (routes_.empty()) return void(routes_ = {});
   forget_routes_.set_in(Battles::kKeep / 4);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "contracts/placement/ways.h"
+
 namespace duelcast {
 
 LaneChoice::LaneChoice(Node& node, Leaders& leaders) : Part(node), leaders_(leaders) { watch_.set_soon(); }
@@ -15,14 +17,17 @@ std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
       return leaders_.epoch(cell->number) != 0 && !leaders_.doubts_epoch(cell->number);
     });
   if (found == cells.end()) return {};
-  return lanes_in(**found, node_.settings().lanes_per_battle);
+  return lanes_in(**found, tally::lanes_of_battle(**found, node_.settings()));
 }
 
 std::vector<LogId> LaneChoice::lanes_in(const Cell& cell, size_t count) {
-  std::vector<LogId> lanes(std::clamp<size_t>(count, 1, cell.logs));
-  uint64_t log = node_.world().random() % cell.logs;
+  // The members take turns to lead a cell's logs, so any beyond a whole round would burden one twice.
+  const size_t size = cell.members.size();
+  const size_t logs = cell.logs > size ? cell.logs - cell.logs % size : cell.logs;
+  std::vector<LogId> lanes(std::clamp<size_t>(count, 1, logs));
+  uint64_t log = node_.world().random() % logs;
   for (LogId& lane : lanes)
-    lane = {leaders_.epoch(cell.number), cell.number, static_cast<LogNumber>(log++ % cell.logs)};
+    lane = {leaders_.epoch(cell.number), cell.number, static_cast<LogNumber>(log++ % logs)};
   return lanes;
 }
 

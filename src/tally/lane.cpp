@@ -129,8 +129,8 @@ void Lane::take(const tally::Confirm::Item& item) {
 void Lane::propose() {
   std::vector<Sender> senders = std::exchange(senders_, {});
   for (auto next = senders.begin(); next != senders.end() || !orders_.empty();) {
-    std::string entry =
-        wire::encode(tally::kFormat, tally::EntryHead{tally_.share(), std::exchange(orders_, {})});
+    std::string entry = wire::encode(tally::kFormat, tally::EntryHead{.orders = std::exchange(orders_, {}),
+                                                                      .pause = tally_.pause_for(*this)});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && entry.size() < kLargeEntryBytes; ++next) {
@@ -149,7 +149,8 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
   state_.bar(head.orders.bar);
-  state_.count(format <= 3 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_);
+  state_.count(format <= 3 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_,
+               head.pause);
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;

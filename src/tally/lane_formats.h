@@ -12,15 +12,22 @@ inline constexpr uint8_t kFormat = 4;
 // The position of a seal in format 1, where the stage took whatever the lane then had.
 inline constexpr uint64_t kWhereItStands = UINT64_MAX;
 
-// The share when the leader has no room at all: new IDs are told to retry, and cap no battle.
+// The share in formats 1 and 2 when the leader had no room: new IDs were told to retry, and capped no battle.
 inline constexpr uint32_t kNoShare = 0;
+
+// New IDs are told to retry once their battle, or the whole lane, has so many. The battle's stage then spills
+// or caps it.
+struct Pause {
+  uint32_t battle = UINT32_MAX;
+  uint32_t lane = UINT32_MAX;
+};
 
 // An entry is the format, this head, and then one vote batch to its end. The votes are applied first.
 struct EntryHead {
-  // How many IDs one battle may hold in this lane. It is in the entry so that all replicas decide alike. Only
-  // format 3 capped battles by it: now their stages do.
+  // Only before format 4: a battle that wanted more IDs in this lane was capped. Now its stage decides that.
   uint32_t share = UINT32_MAX;
   LaneOrders orders;
+  Pause pause{};
 };
 
 // A snapshot's first piece is the format and this. The others are the ID records of these battles, in order.

@@ -36,7 +36,7 @@ struct LaneState::Step {
 // stretch of votes starts the loads of the next pass, and the last one loads the buckets of later votes while
 // it decides earlier ones. Unless flattened, g++ 12 drops Abseil's prefetch.
 [[gnu::flatten]] void LaneState::count(std::string_view batch, uint32_t share,
-                                       std::vector<VoteAnswer>& answers) {
+                                       std::vector<VoteAnswer>& answers, tally::Pause pause) {
   finish_restoring();
   constexpr size_t kAhead = 16;
   std::array<Step, 192> room;
@@ -61,16 +61,17 @@ struct LaneState::Step {
       if (i < count && steps[i].box != nullptr) steps[i].hash = steps[i].box->ids.prepare(steps[i].vote.id);
       if (i < kAhead) continue;
       const Step& step = steps[i - kAhead];
-      answers.push_back(decide(step.box, step.vote, step.hash, share));
+      answers.push_back(decide(step.box, step.vote, step.hash, share, pause));
     }
   }
 }
 
-inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share) {
+inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share,
+                                    tally::Pause pause) {
   if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
   const bool barred = (box->barred >> vote.host & 1U) != 0;
-  const bool taking =
-      box->status == Status::open && !barred && !box->shut && !box->full && box->ids.size() < share;
+  const bool taking = box->status == Status::open && !barred && !box->shut && !box->full &&
+                      box->ids.size() < std::min(share, pause.battle) && ids_ < pause.lane;
   const IdSet::Counted first =
       taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
   if (first.host != kNoHost) return repeated(first, vote);
@@ -89,7 +90,7 @@ inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, u
 // Becoming full is a change like a count, so no voter is told until the stage has committed it.
 Verdict LaneState::refuse(Box& box, uint32_t share) {
   if (box.status != Status::open) return box.full ? Verdict::full : Verdict::closed;
-  if (share == tally::kNoShare && !box.shut && !box.full) {
+  if ((share == tally::kNoShare || box.ids.size() < share) && !box.shut && !box.full) {
     // So that its stage hears of the lack of room.
     note_change(box);
     return Verdict::retry;

@@ -12,6 +12,7 @@
 #include "contracts/messages/tally.h"
 #include "contracts/messages/vote_batch.h"
 #include "tally/id_set.h"
+#include "tally/lane_formats.h"
 
 namespace duelcast {
 
@@ -32,7 +33,8 @@ class LaneState {
 
   // Appends one answer for each vote of the batch. A battle that wants over `share` IDs is full for good, so
   // that no copy of a refused vote can count once there is room again.
-  void count(std::string_view batch, uint32_t share, std::vector<VoteAnswer>& answers);
+  void count(std::string_view batch, uint32_t share, std::vector<VoteAnswer>& answers,
+             tally::Pause pause = {});
   // Changes nothing. Appends `already_counted` for each vote that the lane has and `retry` for the others,
   // and gives a batch of those.
   Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
@@ -115,7 +117,7 @@ class LaneState {
   const Box* find(const Poll& poll) const;
   uint64_t forgotten_below(const LogId& shard) const;
   Status status_of(const Poll& poll) const;
-  VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share);
+  VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share, tally::Pause pause);
   Verdict refuse(Box& box, uint32_t share);
   void finish_restoring();
   void note_change(Box& box);

@@ -96,10 +96,16 @@ size_t Tally::battle_room() const {
   return std::min(room() / 10 * 7, 8 * (room() - std::min(room(), sum(ids_in))));
 }
 
-uint32_t Tally::share() const { return sum(ids_in) < room() ? UINT32_MAX : tally::kNoShare; }
+// A battle gets a margin while its stage decides, and no burst takes over half of what is free.
+tally::Pause Tally::pause_for(const Lane& lane) const {
+  const size_t free = room() - std::min(room(), sum(ids_in));
+  const auto narrow = [](size_t ids) { return static_cast<uint32_t>(std::min<size_t>(ids, UINT32_MAX)); };
+  return {.battle = narrow(limits().ids * 9 / 8),
+          .lane = narrow(ids_in(lane) + free / 2 / lanes_.size() + 1)};
+}
 
 Headroom::Limits Tally::limits() const {
-  const size_t lanes = std::clamp<size_t>(node_.settings().lanes_per_battle, 1, lanes_.size());
+  const size_t lanes = tally::lanes_of_battle(*node_.fleet().find_cell(node_.self().cell), node_.settings());
   return {.ids = battle_room() / lanes, .votes_per_s = node_.settings().tally_votes_per_s / lanes};
 }
 

@@ -5,6 +5,7 @@
 #include "runtime/node/cell_settings.h"
 #include "tally/gift_server.h"
 #include "tally/headroom.h"
+#include "tally/lane_formats.h"
 
 namespace duelcast {
 
@@ -18,8 +19,7 @@ class Tally : public Part {
 
   Replica& replica() { return *replica_; }
   BatchMerger& forwarder() { return forwarder_; }
-  // See EntryHead.
-  uint32_t share() const;
+  tally::Pause pause_for(const Lane& lane) const;
   Headroom::Limits limits() const;
   // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
   void gathered(size_t votes);

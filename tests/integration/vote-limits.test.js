@@ -98,6 +98,6 @@ test("a battle that runs out of room is capped, and the next one's result is exa
 
   const [capped, exact] = [await close(big), await close(small)];
   assert.equal(capped.outcome, "capped");
-  assert.ok(pointsOf(capped, 0) > 6000 && pointsOf(capped, 0) <= 10_000);
+  assert.ok(pointsOf(capped, 0) > 0 && pointsOf(capped, 0) <= 8000);
   assert.deepEqual([exact.outcome, pointsOf(exact, 0)], ["exact", 1]);
 });

@@ -60,6 +60,11 @@ std::vector<NodeId> ways_of_edge(const Fleet& fleet, NodeId edge, CellNumber cel
 
 }  // namespace
 
+size_t lanes_of_battle(const Cell& cell, const Settings& settings) {
+  const size_t lanes = std::clamp<size_t>(settings.lanes_per_battle, 1, cell.logs);
+  return lanes > cell.members.size() ? lanes - lanes % cell.members.size() : lanes;
+}
+
 std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, Start start) {
   const Role role = fleet.find(from)->role;
   if (role == Role::edge) return ways_of_edge(fleet, from, cell, start);

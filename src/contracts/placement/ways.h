@@ -12,6 +12,10 @@ inline constexpr NodeId kLeader = NodeId::none;
 // Whether a batch goes straight to the lane's leader, or first to a node that merges it with others.
 enum class Start : uint8_t { direct, merged };
 
+// How many of a cell's lanes a new battle gets. A multiple of its size gives each member an equal share to
+// lead.
+size_t lanes_of_battle(const Cell& cell, const Settings& settings);
+
 // The best first.
 //
 // An edge has the leader, the relays of its own and the nearest machines, and last its own stage cell. So
