@@ -23,12 +23,13 @@ void PathPace::learn(const Arrival& picture, Duration period) {
   const auto pace = [&](Duration span) {
     return static_cast<float>(span.count()) / static_cast<float>(picture.bytes);
   };
+  const Duration fitting = std::max(period, deadline::kLongestSegment / 2);
   // Half of the first is enough to begin with.
-  if (first) us_per_byte_.fill(pace(std::min(delay, deadline::kLongestSegment / 2) / 2));
+  if (first) us_per_byte_.fill(pace(std::min(delay, fitting) / 2));
   std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), 1);
   us_per_byte_.back() = pace(delay);
   // No link that fits adds more, and one that is too slow would make its own queue usual.
-  most_usual_ = std::max(period, deadline::kLongestSegment / 2) - deadline::kJitter / 2;
+  most_usual_ = fitting - deadline::kJitter / 2;
 }
 
 void PathPace::learn_service(const Arrival& picture, Duration period) {
