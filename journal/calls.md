@@ -21,6 +21,8 @@ The model's rules were safe but late. The simulator found each of these:
 
 We also thought of letting a watcher that has moved cancel its loss. It may take 3 s to notice that its parent is gone, and the close would wait meanwhile, so we did not build it.
 
+An edge's mark first passed over every vote that it had handed back. A model-made review pointed out that a line may stall on a full link, where no other edge does better. Such a line now holds the close.
+
 ## The countdown
 
 It stops when a lane has been silent for a second. Followers vouch for a leader that the stage cannot reach, which blanks used to cover. A silent tally alone would not stop it while all edges are down,

@@ -107,12 +107,14 @@ void VoteLine::land(uint64_t request, std::span<const VoteAnswer> answers) {
 // Another edge can do no better if the votes have reached their cell, or if the whole network may be slow.
 void VoteLine::check_for_stall() {
   using enum BatchSender::Reached;
-  if (stalled_ || flights_.empty()) return;
+  if (flights_.empty()) return;
   const Duration silence = context_.node.now() - std::max(heard_, flights_.begin()->second.sent.sent);
   if (silence < deadline::kHandBackUnsent) return;
   BatchSender::Reached reached = context_.node.in_doubt() ? cell : nobody;
   for (const uint64_t request : std::views::keys(flights_))
     reached = std::max(reached, context_.sender.reached(request));
+  at_cell_ = reached == cell;
+  if (stalled_) return;
   if (reached == nobody ||
       silence >= (reached == relay ? deadline::kHandBackRelayed : deadline::kLatestHandBack))
     stall();

@@ -41,6 +41,8 @@ class VoteLine {
   void check_for_stall();
 
   bool stalled() const { return stalled_; }
+  // It has stalled short of its cell, so its senders will do better at another edge.
+  bool cut_off() const { return stalled_ && !at_cell_; }
   size_t queued(uint64_t serial) const;
   // When the battle's oldest vote here arrived, or kNever.
   Time oldest(uint64_t serial) const;
@@ -94,6 +96,7 @@ class VoteLine {
   absl::btree_map<uint64_t, Flight> flights_;
   Time heard_ = context_.node.now();
   bool stalled_ = false;
+  bool at_cell_ = false;
 };
 
 }  // namespace duelcast

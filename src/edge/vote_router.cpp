@@ -110,7 +110,7 @@ VoteRouter::Progress VoteRouter::progress(const Ballot& ballot) const {
       if (found == lines_.end()) continue;
       const VoteLine& line = found->second;
       progress.stalled |= line.stalled();
-      if (!line.stalled()) progress.oldest = std::min(progress.oldest, line.oldest(ballot.poll.serial));
+      if (!line.cut_off()) progress.oldest = std::min(progress.oldest, line.oldest(ballot.poll.serial));
     }
   }
   return progress;

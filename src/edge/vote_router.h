@@ -19,7 +19,7 @@ class VoteRouter : public Part {
 
   // How a battle's votes fare at this edge.
   struct Progress {
-    // When the oldest arrived that has been neither decided nor handed back, or kNever.
+    // When the oldest arrived that is not decided, or kNever. A line that is cut off does not count.
     Time oldest = kNever;
     // When some last went back to their senders, within the last minute or so. Those that a stalled line
     // refuses at once have lost no time, and do not count.

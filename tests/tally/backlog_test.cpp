@@ -165,6 +165,14 @@ TEST_F(Backlog, AnEdgeWithNoWayHandsVotesBackAndStillDeliversAViewers) {
     EXPECT_EQ(rig.await(rig.cast(many_votes(id, 1), 1)).verdict, Verdict::already_counted);
 }
 
+TEST_F(Backlog, VotesThatTheirCellHasStillHoldTheCloseOnceTheyAreHandedBack) {
+  for (const NodeId member : rig.members()) rig.sim.hardware(member).disk_free_at = rig.sim.now() + 20s;
+  const Time cast = rig.sim.now();
+  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 0, kViewer), 6s).verdict, Verdict::retry);
+  rig.sim.run_for(5s);
+  EXPECT_EQ(rig.router().progress(rig.ballot).oldest, cast);
+}
+
 TEST_F(Backlog, AnEdgeThatNeverFindsAWayLetsGoOfItsVotes) {
   cut_off_edge();
   for (uint64_t id = 0; id < 1000; ++id, rig.sim.run_for(10ms))
