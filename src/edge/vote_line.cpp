@@ -13,6 +13,8 @@ constexpr Window::Limits kWindow{.least_bytes = 512,
                                  .most_bytes = 1 << 20,
                                  .most_messages = 32,
                                  .queue = deadline::kVoteQueue};
+// A batch may be with nobody for this long while a leader changes.
+constexpr Duration kBetweenWays = 500ms;
 constexpr size_t kVotesInTurn = 16;
 constexpr size_t kLargestQueuedBatchBytes = 64 << 10;
 // A relay is worth its hop only for a small batch, and only where it has many edges to merge.
@@ -108,17 +110,21 @@ void VoteLine::land(uint64_t request, std::span<const VoteAnswer> answers) {
 void VoteLine::check_for_stall() {
   using enum BatchSender::Reached;
   if (flights_.empty()) return;
-  const Duration silence = context_.node.now() - std::max(heard_, flights_.begin()->second.sent.sent);
-  if (silence < deadline::kHandBackUnsent) return;
+  const Time now = context_.node.now();
+  const Duration silence = now - std::max(heard_, flights_.begin()->second.sent.sent);
+  if (silence < deadline::kHandBackUnsent - kBetweenWays) return;
   BatchSender::Reached reached = context_.node.in_doubt() ? cell : nobody;
   for (const uint64_t request : std::views::keys(flights_))
     reached = std::max(reached, context_.sender.reached(request));
-  at_cell_ = reached == cell;
-  if (stalled_) return;
-  if (reached == nobody ||
-      silence >= (reached == relay ? deadline::kHandBackRelayed : deadline::kLatestHandBack))
-    stall();
+  if (reached >= relay) taken_ = now;
+  if (reached == cell) at_cell_ = now;
+  const Duration patience = now < at_cell_ + kBetweenWays ? deadline::kLatestHandBack
+                            : now < taken_ + kBetweenWays ? deadline::kHandBackRelayed
+                                                          : deadline::kHandBackUnsent;
+  if (!stalled_ && silence >= patience) stall();
 }
+
+bool VoteLine::cut_off() const { return stalled_ && context_.node.now() >= at_cell_ + kBetweenWays; }
 
 void VoteLine::stall() {
   stalled_ = true;

@@ -42,7 +42,7 @@ class VoteLine {
 
   bool stalled() const { return stalled_; }
   // It has stalled short of its cell, so its senders will do better at another edge.
-  bool cut_off() const { return stalled_ && !at_cell_; }
+  bool cut_off() const;
   size_t queued(uint64_t serial) const;
   // When the battle's oldest vote here arrived, or kNever.
   Time oldest(uint64_t serial) const;
@@ -96,7 +96,9 @@ class VoteLine {
   absl::btree_map<uint64_t, Flight> flights_;
   Time heard_ = context_.node.now();
   bool stalled_ = false;
-  bool at_cell_ = false;
+  // When an overdue batch was last seen with any node, and with its cell.
+  Time taken_ = kLongAgo;
+  Time at_cell_ = kLongAgo;
 };
 
 }  // namespace duelcast

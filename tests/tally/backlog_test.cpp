@@ -166,7 +166,7 @@ TEST_F(Backlog, AnEdgeWithNoWayHandsVotesBackAndStillDeliversAViewers) {
 }
 
 TEST_F(Backlog, VotesThatTheirCellHasStillHoldTheCloseOnceTheyAreHandedBack) {
-  for (const NodeId member : rig.members()) rig.sim.hardware(member).disk_free_at = rig.sim.now() + 20s;
+  rig.sim.work_time = [](NodeId, Workers) { return 20s; };
   const Time cast = rig.sim.now();
   EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 0, kViewer), 6s).verdict, Verdict::retry);
   rig.sim.run_for(5s);
