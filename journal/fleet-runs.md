@@ -101,7 +101,7 @@ machine's packets climbed from 22,700 to 39,600 a second in six minutes. A stage
 
 ## With the window and calls
 
-`top-battle-machines.toml`, unscaled on 62 machines at `db4342e`, with a lag of 1 s added to its finale, counted all 30.3 million votes, and none that was timely missed the close. It was run once, and failed on time:
+`top-battle-machines.toml`, unscaled on 62 machines at `db4342e`, with a lag of 1 s added to its finale, counted all 30.3 million votes, and none that was timely missed the close. It failed on time:
 
 | What | Measured | Cause |
 |---|---|---|
@@ -109,5 +109,19 @@ machine's packets climbed from 22,700 to 39,600 a second in six minutes. A stage
 | That member's link | 1,652 Mbit/s | The same, before [spill](spill.md) |
 | `bitrate`, `switch`, `gapless`, `bar_fresh` | 10,071, 7,558, 380 and 18 breaks | The generator fell behind. One way to the first was a busy client's round trip |
 | One viewer without a picture | 112 s | Probably an edge that waited for a report which it had not asked for |
+
+Three more runs had [spill](spill.md), which held each member of the further cells to about 260 Mbit/s before the faults in the one where we looked. All three lost timely votes:
+
+| Commit | Timely votes lost | A vote's answer, p99 | The close |
+|---|---|---|---|
+| `e8710ee` | 13,711 | 22 s | 14.6 s late |
+| `8f18294`, with logs of every old batch | 78 | 3.7 s | About 7 s late |
+| `800b41f`, with another machine thinned out | 2,663, and 194,452 votes were never answered | 1.3 s | 20.9 s late |
+
+We first blamed spill, since the first lost votes were tapped just as it began. Next we blamed [stalled lines](calls.md), which did hide their votes from the close and no longer do. But in the second run no line stalled near the lost votes.
+
+Each time, the examples in the report were on the one machine whose four edges had their viewers across the network. Its link resent some 10,000 to 30,000 packets a second from the burst on. The generator
+plays from afar any machine that it expects a fault to take, and our script had cut the wrong one down to one edge. Cutting down the right one for the third run only moved that choice to another.
+So probably no edge ever read those votes, but we did not show it, and no run had every link free. In the third run that machine was still resending 9,000 packets a second over a minute later, which is a jam that outlasts its cause.
 
 Rehearsals at 0.13 on 8 machines told little, since they filled the machines: 0.3.0 lost 40,820 timely votes there, and the window without calls 78,467 and 10,171.
