@@ -47,6 +47,8 @@ class Outlet {
   bool flooded() const;
   // Of the last segment or Hold.
   Time last_beat() const { return last_beat_; }
+  // When the silence that the client was asked to bear runs out.
+  Time doubted_at() const { return last_beat_ + terms_.silence_ms * 1ms; }
 
   // Asks the socket how the segments in flight have fared.
   void look(Time now);

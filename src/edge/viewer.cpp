@@ -214,10 +214,11 @@ void Viewer::step() {
 // Says Hold when a run has been silent for too long. Returns when to look again.
 Time Viewer::keep_alive(Time now) {
   if (!run_) return std::max(last_heard_, outlet_.last_beat()) + kIdleLimit;
+  Time due = std::max(outlet_.last_beat(), run_->joined_at()) + run_->hold_after();
   // A Join that follows a run gives the client no new patience.
-  const bool afresh = !run_->started() && run_->joined_at() > outlet_.last_beat() + deadline::kLongestSilence;
-  const Time silent_since = afresh ? run_->joined_at() : outlet_.last_beat();
-  if (now < silent_since + run_->hold_after()) return silent_since + run_->hold_after();
+  if (outlet_.last_beat() < run_->joined_at() && run_->joined_at() < outlet_.doubted_at())
+    due = std::min(due, outlet_.doubted_at() - deadline::kLeastSlack);
+  if (now < due) return due;
   if (!audience_.supplied()) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);
