@@ -318,3 +318,28 @@ vote IDs are dropped, a gift may be `closed` if its ID had counted as a free vot
 | In a long tally outage, a viewer that had fallen behind stayed 1.5 s behind, and was bridged | 2 seeds of 10,000 |
 
 A close that a minority's fault rightly delays still counts against `final_p99_s` from its schedule, as only an outage moves that. With calls, `peak-faults.toml` therefore had 4.03 s against 3 s.
+
+## The closing check at `dc251d0`
+
+This check is model-made, by a model that wrote none of the code. Cells show runs passed, on fresh seeds.
+
+| Runs | `dd053f6` | `4e38bf6` | `d3cbae7` | `dc251d0` |
+|---|---|---|---|---|
+| All drills | 8/9 | | 7/9 | 7/9 |
+| Random faults, 100 s | 5/12 | | 9/12 | 4/12 |
+| Fleet changes | 1/1 | | 1/1 | 1/1 |
+| Spill under faults | 2/5 | 8/8 | 8/8 | 8/8 |
+| Spill, then power loss | | 2/2 | | 2/2 |
+
+No vote was lost or doubled. The spill runs compared 3 million recorded votes with the finals and gift lists at `dc251d0`. At `dd053f6`, calm battles went unanswered while their clocks ran, which `fe59971` cured.
+
+These failures at `dc251d0` are open:
+
+| Check | Seeds |
+|---|---|
+| `hold` | Blackout drills 811157264, 157201144; random 743233831, 669027920, 296551762, 910436910 |
+| `switch` | 419448274, 52818691, 909560130, 715139496 |
+| `join` | 909560130 |
+| `bitrate`, probably the auditor's mistake | 419448274 |
+
+Of the changed checks, `unknown_host` after a removal and an edge's lasting failure are justified. A late gift's `closed` contradicts "not in the final" where its ID counted as a free vote. The growth test's mean of three seeds is weaker, and passes a failing seed.
