@@ -90,7 +90,15 @@ A platform that sends every battle's calls and gifts to any edge makes every edg
 - That warning only a shard's callers of its crowding would do. Behind a load balancer, the edge that mints is not the one that creates.
 - That a node's nearest witnesses are the best. With homes they were on its own machine, which it still reaches when that machine is cut off.
 
-## One seed was not enough
+## Two figures that grew
 
-With calls and spill the growth test failed on its one seed, for a tally node's pings (121 and 193) and a mixer's links (15 and 24), and passed on seeds 2, 3 and 4. Both figures jump with who happens to lead what,
-and 32 machines reach 177 pings in other states. The test now holds the mean of seeds 1 to 3 to the same limit. The highest ratio is then 1.35, for a relay's links. We did not find out which links that mixer had.
+With calls and spill the growth test failed for a tally node's pings (121 and 193) and a mixer's links (15 and 24), and passed on seeds 2, 3 and 4. We took that for noise, and held the mean of three seeds to the limit (`7bdd410`).
+A model-made review found that less strict, so the test is as it was, and the system changed. Each row adds to the one before, on the test's one seed:
+
+| Change | Tally pings, home stalled | Mixer links, network stalled |
+|---|---|---|
+| A ping never follows a message early. Two had fitted between reports that are 200 ms apart | 95 and 100 | 16 and 25 |
+| A node in doubt gives its upstream a look to answer before it pings the next choice | The same | 16 and 25, with a third of the pings to upstreams |
+| Beside a living upstream, the choices are pinged one after another | Passes | 15 and 19, though those pings are back at their first number |
+
+The last figure also depends on who happens to stand by for what, so part of that gain may be chance.

@@ -28,8 +28,8 @@ and the leader logs only the IDs that it lacks. We built this with the window, a
 ## When to give up
 
 An edge that never gives up holds its voters when only its own way is broken. One that gives up on slowness starts the dials that fed the jam. So it goes by how far its batches have come:
-1 s if no node has them, 2 s if a relay has, and 5 s if their cell has or the edge is in doubt. A first version waited 2 s in the first case too, and a starved edge's votes took 2.16 s against a promise of 2.
-A viewer's vote is kept after `retry`, because its link may fail before it can send it again.
+1 s if no node has them, 3 s if a relay has, and 5 s if their cell has or the edge is in doubt. A first version waited 2 s in the first case too, and a starved edge's votes took 2.16 s against a promise of 2.
+With 2 s for a relay, a lag of 150 ms could stall a line and put a close off by 4.5 s. A viewer's vote is kept after `retry`, because its link may fail before it can send it again.
 
 A relay first returned a batch after 2 s. The edges sent it again, which made 1,079 batches in an outage against 1,000 without. Relays now keep it as long as edges do.
 

@@ -2,9 +2,6 @@
 // DUELCAST_MACHINES=250 sets the larger fleet, and takes a few minutes.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
-#include <sys/wait.h>
-
-#include <nlohmann/json.hpp>
 
 #include "contracts/placement/homes.h"
 #include "runtime/node/link_use.h"
@@ -24,11 +21,10 @@ constexpr Duration kLookPeriod = 100ms;
 // By name, such as "stage links". Each is of the worst node or machine, unless it is a mean. Pings and
 // packets are a second's, and packets are those between machines.
 using Figures = std::map<std::string, double>;
-using ByState = std::map<std::string, Figures>;
 
 class PlannedFleet : public Cluster {
  public:
-  PlannedFleet(size_t machines, uint64_t seed)
+  explicit PlannedFleet(size_t machines)
       : Cluster({.edges = kEdgesOfMachine * machines,
                  .relays = machines,
                  .mixers = 2 * machines,
@@ -36,8 +32,7 @@ class PlannedFleet : public Cluster {
                  .tally_cells = (machines + 15) / 16,
                  .cell_size = 5,
                  .logs = 5,
-                 .machines = machines},
-                seed),
+                 .machines = machines}),
         machines_(machines) {}
   // The edges' connections refer to the hosts.
   ~PlannedFleet() {
@@ -156,9 +151,9 @@ class PlannedFleet : public Cluster {
   std::vector<Duration> waits_;
 };
 
-ByState figures_of(size_t machines, uint64_t seed) {
-  PlannedFleet fleet(machines, seed);
-  ByState all;
+std::map<std::string, Figures> figures_of(size_t machines) {
+  PlannedFleet fleet(machines);
+  std::map<std::string, Figures> all;
   const auto measure = [&](const std::string& state, Duration span = kSpan) {
     all[state] = fleet.measure(state, span);
   };
@@ -206,51 +201,11 @@ ByState figures_of(size_t machines, uint64_t seed) {
   return all;
 }
 
-// What the worst node needs after a disturbance depends on who happens to lead what. So a size is played with
-// several seeds, each in a process of its own.
-class Plays {
- public:
-  explicit Plays(size_t machines) {
-    for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-      std::FILE* file = std::tmpfile();
-      std::fflush(nullptr);
-      const pid_t child = fork();
-      if (child == 0) {
-        fmt::print(file, "{}", nlohmann::json(figures_of(machines, seed)).dump());
-        std::fflush(nullptr);
-        _exit(testing::Test::HasFailure() ? 1 : 0);
-      }
-      files_[child] = file;
-    }
-  }
-
-  ByState mean() {
-    ByState means;
-    for (const auto& [child, file] : std::exchange(files_, {})) {
-      int status = -1;
-      waitpid(child, &status, 0);
-      EXPECT_EQ(status, 0);
-      std::fseek(file, 0, SEEK_SET);
-      for (const auto& [state, figures] : nlohmann::json::parse(file).get<ByState>()) {
-        for (const auto& [name, value] : figures) means[state][name] += value / kSeeds;
-      }
-      std::fclose(file);
-    }
-    return means;
-  }
-
- private:
-  static constexpr int kSeeds = 3;
-
-  std::map<pid_t, std::FILE*> files_;
-};
-
 TEST(Growth, LinksPingsAndPacketsDoNotGrowWithTheFleet) {
   const char* wanted = std::getenv("DUELCAST_MACHINES");
   const size_t machines = wanted != nullptr ? std::stoul(wanted) : 64;
-  Plays small_plays(32);
-  const ByState large = Plays(machines).mean();
-  const ByState small = small_plays.mean();
+  const auto small = figures_of(32);
+  const auto large = figures_of(machines);
   std::vector<std::string> grown;
   fmt::print("{:50} {:>8} {:>8} {:>6}\n", "machines", 32, machines, "ratio");
   for (const auto& [state, figures] : small) {

@@ -30,7 +30,8 @@ NodeId Race::look(Index awaited, NodeId second, const std::vector<NodeId>& candi
   const Time now = node_.now();
   if (node_.healthy(upstream_) && node_.in_doubt()) {
     // Should the next choice have failed too, that is then known as soon.
-    if (!upstreams_.answers(upstream_) && !node_.hearing().deaf() && !candidates.empty())
+    if (!upstreams_.answers(upstream_) && upstreams_.owes_pong(upstream_) && !node_.hearing().deaf() &&
+        !candidates.empty())
       upstreams_.answers(candidates.front());
     return second;
   }
@@ -86,6 +87,9 @@ NodeId Race::first_that_answers(const std::vector<NodeId>& candidates) {
   for (const NodeId id : candidates | std::views::take(widely ? candidates.size() : kReach)) {
     if (only_prompt && upstreams_.slow(id)) continue;
     if (upstreams_.answers(id) && !first) return id;
+    // Beside an upstream that lives, each choice gets a look to answer before a link to the next is opened.
+    if (node_.healthy(upstream_) && node_.healthy(id) && !upstreams_.slow(id) && !upstreams_.owes_pong(id))
+      break;
   }
   return NodeId::none;
 }

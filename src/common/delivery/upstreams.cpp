@@ -40,6 +40,11 @@ bool Upstreams::slow(NodeId peer) const {
   return contact != contacts_.end() && node_.now() < contact->second.slow_until;
 }
 
+bool Upstreams::owes_pong(NodeId peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact != contacts_.end() && contact->second.pinged <= node_.now() - kLook;
+}
+
 void Upstreams::ask_after(NodeId peer, const Rendition& rendition, Index index) {
   Contact& contact = contacts_[peer];
   contact.questions[rendition.battle.shard] = {rendition, index};

@@ -35,6 +35,8 @@ class Upstreams : public Part {
   bool answered(NodeId peer) const;
   // Whether it has of late answered a ping, but not promptly.
   bool slow(NodeId peer) const;
+  // It has had a whole look to answer the last ping.
+  bool owes_pong(NodeId peer) const;
   Time last_ping(NodeId peer) { return contacts_[peer].last_ping; }
   // The next ping asks whether that segment is being made.
   void ask_after(NodeId peer, const Rendition& rendition, Index index);

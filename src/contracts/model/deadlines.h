@@ -109,7 +109,7 @@ inline constexpr Duration kVoteQueue = 2 * (kVoteAnswer - 50ms);
 // An edge hands votes back when their lane has answered none for this long: if no node has taken them, if a
 // relay has, and at the latest. A lane whose stage is silent holds its answers for the last span too.
 inline constexpr Duration kHandBackUnsent = 1s;
-inline constexpr Duration kHandBackRelayed = 2s;
+inline constexpr Duration kHandBackRelayed = 3s;
 inline constexpr Duration kLatestHandBack = 5s;
 
 // Voting closes this long after the countdown shows zero: a viewer's lag and buffer, a silent edge and a

@@ -36,7 +36,8 @@ void Link::wake(Time now) {
 }
 
 bool Link::send(Bytes message) {
-  const Time now = last_sent_ = node_.now();
+  const Time now = node_.now();
+  last_sent_ = now + LinkUse::kEarly;
   wake(now);
   use_.sent(message, now, connected());
   overflowed_ = overflowed_ || queued() + message.size() > kMaxQueued;

@@ -15,8 +15,13 @@ class LinkUse {
   // Whoever relies on a session that may be quiet sends a notice this often.
   static constexpr Duration kRenew = 3s;
 
-  // These are a little under a multiple of the links' check period. Neither rate rises with the path's delay,
-  // or a full link would stay full. A notice needs one answer, and TCP resends what a silent peer has missed.
+  // A ping may follow the last one this much early, since checks are not exact. It never follows a message
+  // early, or two could fit between messages that are two pings apart.
+  static constexpr Duration kEarly = 10ms;
+
+  // These are that much under a multiple of the links' check period. Neither rate rises with the path's
+  // delay, or a full link would stay full. A notice needs one answer, and TCP resends what a silent peer has
+  // missed.
   bool ping_due(Time now, Duration quiet, Duration silence, bool in_doubt) const {
     if (silence >= Hearing::kSilence || (pinged_ && now - last_busy_ >= kInUse)) return quiet >= 990ms;
     // A peer that is slow to answer a stream of notices says nothing unless it is asked.
