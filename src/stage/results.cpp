@@ -16,7 +16,7 @@ using sqlite::Query;
 constexpr uint8_t kStoreFormat = 4;
 // A row of format 1 begins with its battle's epoch, which is never 0.
 using RowHead = std::pair<Epoch, uint8_t>;
-constexpr RowHead kRowHead{0, kStoreFormat};
+constexpr RowHead kRowHead{0, 5};
 
 constexpr const char* kResultTables = R"(
   CREATE TABLE results (
@@ -41,6 +41,7 @@ Battle read_battle(std::string_view row) {
   wire::Reader reader(row);
   const auto head = reader.get<RowHead>();
   if (head == kRowHead) return reader.get<Battle>();
+  if (head == frozen::format4::kRowHead) return frozen::thaw(reader.get<frozen::format4::Battle>());
   if (head == frozen::format3::kRowHead) return frozen::thaw(reader.get<frozen::format1::Battle>());
   return frozen::thaw(wire::decode<frozen::format1::Battle>(row));
 }

@@ -304,8 +304,10 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
       std::visit(applier, frozen::thaw(reader.get<frozen::format1::Step>()));
     } else if (format == 2) {
       applier(frozen::thaw(reader.get<frozen::format2::Step>()));
+    } else if (format == 3) {
+      applier(frozen::thaw(reader.get<frozen::format3::Step>()));
     } else {
-      applier(format == 3 ? frozen::thaw(reader.get<frozen::format3::Step>()) : reader.get<Step>());
+      applier(format == 4 ? frozen::thaw(reader.get<frozen::format4::Step>()) : reader.get<Step>());
     }
   }
 }
@@ -347,7 +349,9 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   *this = ShardState(found_);
   wire::Reader reader(pieces.at(0).view());
   const uint8_t format = read_format(reader);
-  books_ = format <= 3 ? frozen::thaw(reader.get<frozen::format1::ShardBooks>()) : reader.get<ShardBooks>();
+  books_ = format <= 3   ? frozen::thaw(reader.get<frozen::format1::ShardBooks>())
+           : format == 4 ? frozen::thaw(reader.get<frozen::format4::ShardBooks>())
+                         : reader.get<ShardBooks>();
   size_t next = 1;
   const auto next_chunk = [&] {
     invariant(next < pieces.size(), "a snapshot of format 1 has a piece for each chunk");
@@ -358,8 +362,10 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
       add(frozen::thaw(reader.get<frozen::format1::BattleState>(), next_chunk), now);
     } else if (format == 2) {
       add(frozen::thaw(reader.get<frozen::format2::BattleState>()), now);
+    } else if (format == 3) {
+      add(frozen::thaw(reader.get<frozen::format3::BattleState>()), now);
     } else {
-      add(format == 3 ? frozen::thaw(reader.get<frozen::format3::BattleState>()) : reader.get<BattleState>(),
+      add(format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
     }
   }

@@ -7,7 +7,7 @@
 namespace duelcast::stage {
 
 // Of entries and snapshots. Earlier formats are in src/contracts/frozen, and are still read.
-inline constexpr uint8_t kFormat = 4;
+inline constexpr uint8_t kFormat = 5;
 
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;

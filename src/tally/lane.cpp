@@ -16,6 +16,7 @@ tally::EntryHead read_head(uint8_t format, wire::Reader& reader) {
   if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
   if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
   if (format == 3) return frozen::thaw(reader.get<frozen::format3::LaneHead>());
+  if (format == 4) return frozen::thaw(reader.get<frozen::format4::LaneHead>());
   invariant(format == tally::kFormat, "this release can read the lane's log");
   return reader.get<tally::EntryHead>();
 }
@@ -149,7 +150,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
   state_.bar(head.orders.bar);
-  state_.count(format <= 3 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_,
+  state_.count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_,
                head.pause);
   state_.obey(head.orders);
   tally_.applied(answers_.size());

@@ -7,7 +7,7 @@
 
 namespace duelcast::tally {
 
-inline constexpr uint8_t kFormat = 4;
+inline constexpr uint8_t kFormat = 5;
 
 // The position of a seal in format 1, where the stage took whatever the lane then had.
 inline constexpr uint64_t kWhereItStands = UINT64_MAX;

@@ -392,6 +392,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   invariant(version >= 1 && version <= tally::kFormat, "this release can read the lane's snapshot");
   auto saved = version <= 2   ? frozen::thaw(reader.get<frozen::format1::SavedLane>())
                : version == 3 ? frozen::thaw(reader.get<frozen::format3::SavedLane>())
+               : version == 4 ? frozen::thaw(reader.get<frozen::format4::SavedLane>())
                               : reader.get<tally::SavedLane>();
   size_t next = 1;
   for (const tally::SavedLane::Box& battle : saved.battles) {

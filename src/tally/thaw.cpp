@@ -18,6 +18,22 @@ struct Thaw : ModelThaw<Thaw> {
             .pieces = old.pieces,
             .full = old.full};
   }
+
+  static Standing of(const format4::Standing& old) {
+    Standing standing = of(old.base);
+    standing.capped = old.capped;
+    return standing;
+  }
+  static Bar of(const format4::Bar& old) { return {.poll = of(old.poll), .hosts = old.hosts}; }
+  static Spill of(const format4::Spill& old) {
+    return {.poll = of(old.poll), .to = of(old.to), .key = old.key};
+  }
+  static tally::SavedLane::Box of(const format4::SavedBox& old) {
+    tally::SavedLane::Box box = of(old.base);
+    box.barred = old.barred;
+    box.spill = of(old.spill);
+    return box;
+  }
 };
 
 }  // namespace
@@ -39,6 +55,18 @@ tally::EntryHead thaw(const format3::LaneHead& old) {
                      .audit = Thaw::of(old.audit),
                      .expire = Thaw::of(old.expire),
                      .forget_below = Thaw::of(old.forget_below)}};
+}
+
+tally::EntryHead thaw(const format4::LaneHead& old) {
+  return {.share = old.share,
+          .orders = {.seal = Thaw::of(old.seal),
+                     .audit = Thaw::of(old.audit),
+                     .expire = Thaw::of(old.expire),
+                     .forget_below = Thaw::of(old.forget_below),
+                     .bar = Thaw::of(old.bar),
+                     .abandon = Thaw::of(old.abandon),
+                     .spill = Thaw::of(old.spill)},
+          .pause = {.battle = old.pause_battle, .lane = old.pause_lane}};
 }
 
 Bytes thaw_votes(std::string_view old) {
@@ -67,6 +95,10 @@ tally::SavedLane thaw(const format1::SavedLane& old) {
 }
 
 tally::SavedLane thaw(const format3::SavedLane& old) {
+  return {.marks = Thaw::of(old.marks), .battles = Thaw::of(old.battles)};
+}
+
+tally::SavedLane thaw(const format4::SavedLane& old) {
   return {.marks = Thaw::of(old.marks), .battles = Thaw::of(old.battles)};
 }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
-#include "contracts/frozen/format3.h"
+#include "contracts/frozen/format4.h"
 #include "contracts/model/battle.h"
 
 namespace duelcast::frozen {
@@ -36,6 +36,10 @@ struct ModelThaw {
   static Each<Old> of(const Old& old) {
     return {old};
   }
+  template <class Old>
+  static auto of(const std::optional<Old>& old) {
+    return old ? std::optional(All::of(*old)) : std::nullopt;
+  }
   static uint64_t of(uint64_t number) { return number; }
 
   // Items that lie encoded one after another.
@@ -51,9 +55,6 @@ struct ModelThaw {
     return {.epoch = old.epoch, .cell = old.cell, .log = old.log};
   }
   static BattleId of(const format1::BattleId& old) { return {.shard = of(old.shard), .nonce = old.nonce}; }
-  static std::optional<BattleId> of(const std::optional<format1::BattleId>& old) {
-    return old ? std::optional(of(*old)) : std::nullopt;
-  }
   static Poll of(const format1::Poll& old) { return {.shard = of(old.shard), .serial = old.serial}; }
   static Points of(const format1::Points& old) { return {.free = old.free, .gift = old.gift}; }
   static Media of(const format1::Media& old) {
@@ -97,6 +98,48 @@ struct ModelThaw {
             .created_ms = old.created_ms,
             .closed_ms = old.closed_ms,
             .next = of(old.next)};
+  }
+
+  static BattleSpec of(const format4::BattleSpec& old) {
+    BattleSpec spec = of(old.base);
+    spec.rooms = old.rooms;
+    return spec;
+  }
+  static Host of(const format4::Host& old) {
+    Host host = of(old.base);
+    host.muted = old.muted;
+    return host;
+  }
+  static Ballot of(const format4::Ballot& old) {
+    Ballot ballot = of(old.base);
+    ballot.added = old.added;
+    return ballot;
+  }
+  static FormerName of(const format4::FormerName& old) {
+    return {.host = old.host, .until = old.until, .name = old.name};
+  }
+  static Battle of(const format4::Battle& old) {
+    return {.id = of(old.id),
+            .version = old.version,
+            .spec = of(old.spec),
+            .ballot = of(old.ballot),
+            .hosts = of(old.hosts),
+            .seats_used = old.seats_used,
+            .phase = Phase{old.phase},
+            .taken_down = old.taken_down,
+            .newest = old.newest,
+            .outcome = Outcome{old.outcome},
+            .points = of(old.points),
+            .created_ms = old.created_ms,
+            .closed_ms = old.closed_ms,
+            .next = of(old.next),
+            .request_hash = old.request_hash,
+            .keep_ids_ms = old.keep_ids_ms,
+            .ledger = Ledger{old.ledger},
+            .former_names = of(old.former_names),
+            .on_air = {.feeding = old.on_air.feeding,
+                       .countdown = old.on_air.countdown,
+                       .clock_stopped = old.on_air.clock_stopped}};
   }
 
  private:
