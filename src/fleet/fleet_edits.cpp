@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <boost/url/parse.hpp>
+#include "base/http_url.h"
 
 namespace duelcast {
 namespace {
@@ -48,9 +48,7 @@ void set_draining(FleetFile& file, const std::string& name, bool draining) {
 }
 
 void put_behind_proxy(FleetFile& file, std::string url) {
-  const auto parts = boost::urls::parse_absolute_uri(url);
-  if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") || parts->encoded_host().empty() ||
-      parts->has_query())
+  if (const auto parts = parse_http_url(url); !parts || parts->has_query())
     throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like https://live.example", url));
   if (!url.ends_with('/')) url += '/';
   for (NodeEntry& node : file.nodes) {

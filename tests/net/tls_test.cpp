@@ -74,6 +74,18 @@ TEST_F(TlsSessions, WhatCameBeforeADamagedRecordStillArrives) {
   EXPECT_TRUE(server.error());
 }
 
+TEST_F(TlsSessions, ANameMayEndInADot) {
+  for (const std::string name : {"edge.", "other."}) {
+    TlsSession answering(serving->native_handle(), TlsSession::Side::server);
+    TlsSession calling(asking->native_handle(), TlsSession::Side::client);
+    expect_host(calling.handle(), name);
+    calling.open({});
+    answering.open(calling.seal({}).wire);
+    calling.open(answering.seal({}).wire);
+    EXPECT_EQ(calling.established(), name == "edge.");
+  }
+}
+
 // Their certificates have different authorities, so a link with TLS would fail.
 TEST(OneMachine, ItsNodesSkipTlsButStillProveTheSecret) {
   const TempFolder folder;

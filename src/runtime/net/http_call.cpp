@@ -5,9 +5,9 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <boost/url/url.hpp>
 #include <map>
 
+#include "base/http_url.h"
 #include "runtime/net/http_connection.h"
 
 namespace duelcast {
@@ -52,7 +52,11 @@ class LookUps : public asio::execution_context::service {
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(asio::io_context& io, HttpCall call, Reply<HttpAnswer> reply)
-      : call_(std::move(call)), url_(call_.url), reply_(std::move(reply)), connection_(io), deadline_(io) {
+      : call_(std::move(call)),
+        url_(parse_http_url(call_.url).value()),
+        reply_(std::move(reply)),
+        connection_(io),
+        deadline_(io) {
     invariant(call_.tls || !secure(), "an https call has a TLS context");
   }
 

@@ -92,7 +92,9 @@ TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::
   return context;
 }
 
-void expect_host(SSL* session, const std::string& host) {
+void expect_host(SSL* session, const std::string& name) {
+  // A full name may end in a dot, which certificates leave out.
+  const std::string host = name.substr(0, name.find_last_not_of('.') + 1);
   SSL_set1_host(session, host.c_str());
   boost::system::error_code is_a_name;
   boost::asio::ip::make_address(host, is_a_name);

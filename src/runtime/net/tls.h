@@ -18,6 +18,6 @@ TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::
                       const std::filesystem::path& ca);
 
 // Makes a client's session accept only a certificate for this name or address.
-void expect_host(SSL* session, const std::string& host);
+void expect_host(SSL* session, const std::string& name);
 
 }  // namespace duelcast

@@ -4,15 +4,16 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/json/parse.hpp>
-#include <boost/url/parse.hpp>
+
+#include "base/http_url.h"
 
 namespace duelcast::client {
 
 namespace asio = boost::asio;
 
 Address Address::resolve(const std::string& url) {
-  const auto parts = boost::urls::parse_uri(url);
-  if (!parts || (parts->scheme() != "http" && parts->scheme() != "https") || parts->host().empty()) {
+  const auto parts = parse_http_url(url);
+  if (!parts) {
     throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like http://HOST:PORT", url));
   }
   const std::string path(parts->encoded_path());
