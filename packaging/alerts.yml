@@ -28,6 +28,10 @@ groups:
       - alert: FleetFileRefused
         expr: duelcast_fleet_file_refused == 1
         for: 1m
+      - alert: FleetFilesDiffer
+        expr: count(count_values("digest", duelcast_fleet_file_digest)) > 1
+        for: 15m
+        annotations: {summary: "A machine has missed an edit or an upgrade. `duelcast status` names its nodes."}
       - alert: CertificateExpiring
         expr: duelcast_certificate_expiring == 1
         annotations: {summary: "Renew it. `duelcast status` names the file and the time."}

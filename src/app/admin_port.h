@@ -15,6 +15,7 @@ class AdminPort : public Part {
   void set_secret(std::string secret) { secret_ = std::move(secret); }
   // Why the fleet file on disk is not the one in force, or empty.
   void set_fleet_trouble(std::string trouble) { fleet_trouble_ = std::move(trouble); }
+  void set_fleet_digest(std::string digest) { fleet_digest_ = std::move(digest); }
   // Of the certificates in force.
   void set_expiry(std::optional<Expiry> expiry);
   // What a node that runs cannot do, or empty.
@@ -35,6 +36,7 @@ class AdminPort : public Part {
   // New in each run, and a disk can be emptied only between two. So a replayed proof founds nothing.
   std::string challenge_;
   std::string fleet_trouble_;
+  std::string fleet_digest_ = "0";
   std::string fault_;
   std::optional<Expiry> expiry_;
   std::string expiry_notice_;

@@ -20,7 +20,9 @@ int64_t seconds_of(const ASN1_TIME* time) {
 std::vector<Expiry> expiries_in(const std::filesystem::path& path) {
   std::vector<Expiry> all;
   const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
-  while (X509* certificate = file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, nullptr) : nullptr) {
+  std::string no_prompt;
+  while (X509* certificate =
+             file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, no_prompt.data()) : nullptr) {
     all.push_back(
         {path, seconds_of(X509_get0_notBefore(certificate)), seconds_of(X509_get0_notAfter(certificate))});
     X509_free(certificate);

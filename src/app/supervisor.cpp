@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "app/file_watch.h"
 #include "app/node_process.h"
 #include "fleet/children.h"
 #include "fleet/fleet_file.h"
@@ -18,7 +19,7 @@ class Supervisor {
   Supervisor(const std::filesystem::path& fleet, std::string machine, const std::filesystem::path& data)
       : path_(fleet),
         machine_(std::move(machine)),
-        version_(version_of_files({path_})),
+        watch_(path_),
         file_(FleetFile::load(path_)),
         children_({"/proc/self/exe", fleet, data}) {
     if (std::ranges::count(file_.nodes, machine_, &NodeEntry::machine) == 0) {
@@ -29,11 +30,11 @@ class Supervisor {
 
   void run() {
     const StopSignals stop([this] {
-      version_.clear();
+      watch_.force();
       for (const std::string& name : children_.wanted()) children_.signal(name, SIGHUP);
     });
     do {
-      reload_if_edited();
+      watch_.poll([this] { reload(); });
       see_off_leavers();
       start_newcomers();
       children_.restart_dead();
@@ -43,21 +44,14 @@ class Supervisor {
   }
 
  private:
-  void reload_if_edited() {
-    const std::string version = version_of_files({path_});
-    if (std::exchange(version_, version) == version) return;
-    try {
-      FleetFile next = FleetFile::load(path_);
-      file_.check_change(next);
-      for (const std::string& name : children_.wanted()) {
-        const NodeEntry* node = next.find(name);
-        if (node == nullptr || node->machine != machine_ || !node->same_process(file_.node(name)))
-          drain(name);
-      }
-      file_ = std::move(next);
-    } catch (const Refusal& refusal) {
-      spdlog::error("keeps its fleet as it was: {}", refusal.what());
+  void reload() {
+    FleetFile next = FleetFile::load(path_);
+    file_.check_change(next);
+    for (const std::string& name : children_.wanted()) {
+      const NodeEntry* node = next.find(name);
+      if (node == nullptr || node->machine != machine_ || !node->same_process(file_.node(name))) drain(name);
     }
+    file_ = std::move(next);
   }
 
   void start_newcomers() {
@@ -65,7 +59,7 @@ class Supervisor {
     for (const NodeEntry& node : file_.nodes) {
       const std::string& name = node.member.name;
       if (node.machine == machine_ && !leaving_.contains(name) && std::ranges::count(running, name) == 0) {
-        children_.start(name);
+        children_.try_to_start(name);
       }
     }
   }
@@ -84,7 +78,7 @@ class Supervisor {
 
   std::filesystem::path path_;
   std::string machine_;
-  std::string version_;
+  FileWatch watch_;
   FleetFile file_;
   Children children_;
   // Draining nodes, and when each is killed.

@@ -35,12 +35,16 @@ std::string read_whole_file(const std::filesystem::path& path) {
     const int cause = file ? EISDIR : errno;
     throw Refusal(Code::malformed, fmt::format("cannot read {}: {}", path.string(), std::strerror(cause)));
   }
-  return {std::istreambuf_iterator<char>(file), {}};
+  try {
+    return {std::istreambuf_iterator<char>(file), {}};
+  } catch (const std::ios_base::failure& error) {
+    throw Refusal(Code::malformed, fmt::format("cannot read {}: {}", path.string(), error.code().message()));
+  }
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view text) {
   const std::filesystem::path target = weakly_canonical(absolute(path));
-  const std::filesystem::path draft = target.string() + ".new";
+  const std::filesystem::path draft = target.string() + ".duelcast-draft";
   const OpenFile file(draft, O_WRONLY | O_CREAT | O_TRUNC);
   if (struct stat old{}; stat(target.c_str(), &old) == 0) {
     check(

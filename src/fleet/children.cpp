@@ -32,6 +32,8 @@ std::filesystem::path created(const std::filesystem::path& folder) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
+  // No library may wait for the terminal.
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
   if (getppid() == parent) execv(arguments[0], const_cast<char* const*>(arguments));
   _exit(kCannotRun);
@@ -80,6 +82,14 @@ void Children::start(const std::string& name) {
   child.pid = spawn(name);
 }
 
+void Children::try_to_start(const std::string& name) {
+  try {
+    start(name);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
 pid_t Children::pid(const std::string& name) {
   Child& child = children_[name];
   reap(child, WNOHANG);
@@ -106,7 +116,7 @@ void Children::restart_dead() {
   for (const auto& [name, child] : children_) {
     if (!child.wanted || pid(name) != 0 || std::chrono::steady_clock::now() - child.started < 1s) continue;
     spdlog::warn("{} ended with status {}, and starts again", name, child.status);
-    start(name);
+    try_to_start(name);
   }
 }
 

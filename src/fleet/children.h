@@ -28,8 +28,10 @@ class Children {
   explicit Children(Options options);
   ~Children();
 
-  // Does nothing if the node runs.
+  // Does nothing if the node runs. Throws if the system cannot start a process.
   void start(const std::string& name);
+  // The same, but a failure is logged and left to `restart_dead`.
+  void try_to_start(const std::string& name);
   // 0 if the node is down.
   pid_t pid(const std::string& name);
   void signal(const std::string& name, int number);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/http_url.h"
 
 namespace duelcast {
@@ -96,6 +98,20 @@ void replace_machine(FleetFile& file, const std::string& old, const FleetMachine
     node.member.draining = false;
     if (default_url) node.member.url = node.default_client_url(tls);
   }
+}
+
+std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after) {
+  std::map<CellNumber, int> moved_less_kept;
+  for (const NodeEntry& old : before.nodes) {
+    const NodeEntry* now = after.find(old.member.name);
+    if (old.member.cell == 0 || now == nullptr) continue;
+    moved_less_kept[old.member.cell] += now->machine != old.machine || now->address != old.address ? 1 : -1;
+  }
+  std::vector<CellNumber> cells;
+  for (const auto& [cell, balance] : moved_less_kept) {
+    if (balance >= 0) cells.push_back(cell);
+  }
+  return cells;
 }
 
 }  // namespace duelcast

@@ -13,5 +13,7 @@ void put_behind_proxy(FleetFile& file, std::string url);
 void remove_drained(FleetFile& file, const std::string& name);
 // The nodes keep their names and ports, which is how an empty node takes a dead member's place. None drains.
 void replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
+// Cells of which most members are elsewhere in `after`. Empty newcomers would have no majority to copy from.
+std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after);
 
 }  // namespace duelcast

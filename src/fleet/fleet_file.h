@@ -83,6 +83,10 @@ struct FleetFile {
   // Replaces the file atomically and durably. A new file is readable by its owner only.
   void save(const std::filesystem::path& path) const;
 
+  // Equal for files that say the same, within one release. It leaves out paths, which depend on where a copy
+  // lies, and gives no secret away.
+  std::string digest() const;
+
   // Throws Refusal as Fleet's constructor does.
   FleetPtr fleet() const;
   // Throws Refusal for an unknown name.

@@ -180,6 +180,27 @@ TEST_F(FleetCommand, ADeadMachinesNodesMoveUnderTheirOwnNames) {
             std::ranges::count(before.nodes, "m1", &NodeEntry::machine));
 }
 
+TEST_F(FleetCommand, MostMembersOfACellMoveOnlyWithTheirFolders) {
+  const std::string only = write(machines(1, 3) + "--cell-size 1").node("stage0").machine;
+  const std::string move = "--replace " + only + " spare=127.9.9.9";
+  expect_refusal(move, "whose data would be LOST");
+  EXPECT_THAT(run(move + " --carry-folders").output, HasSubstr("carry their folders"));
+  EXPECT_EQ(write("").node("stage0").machine, "spare");
+
+  remove(folder / "fleet.toml");
+  write(machines(1, 3) + "--cell-size 3");
+  expect_refusal("--replace m1 m8=127.9.9.8 --replace m2 m9=127.9.9.9",
+                 "most members of cell 1 and of cell 2");
+  write("--replace m1 m8=127.9.9.8");
+}
+
+TEST_F(FleetCommand, ItSaysWhatARemovedCellTakesWithItAndSparesTheOperatorsDraft) {
+  replace_file(folder / "fleet.toml.new", "mine");
+  write(machines(1, 5) + "--stage-cells 2");
+  EXPECT_THAT(run("--drain 1 --remove 1").output, HasSubstr("cell 1 is gone, with its battles, results"));
+  EXPECT_EQ(read_whole_file(folder / "fleet.toml.new"), "mine");
+}
+
 TEST_F(FleetCommand, EachEdgeBehindAProxyHasAPathOfItsOwn) {
   expect_refusal(machines(1, 5) + "--proxy live.example", "is not an address like");
   write(machines(1, 5) + "--edges 1 --proxy https://live.example/");

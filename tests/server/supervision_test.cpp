@@ -112,6 +112,52 @@ TEST_F(Supervision, MachineRunsItsOwnNodesAndFollowsEdits) {
   EXPECT_TRUE(says("[relay0] [info] drained"));
 }
 
+TEST_F(Supervision, AFailedForkCostsNoOtherNodeAndIsTriedAgain) {
+  replace_file(folder / "fork.cpp", R"(#include <dlfcn.h>
+    #include <errno.h>
+    extern "C" int access(const char*, int);
+    extern "C" int fork() {
+      if (access("short", 0) != 0) return ((int (*)())dlsym(RTLD_NEXT, __func__))();
+      errno = EAGAIN;
+      return -1;
+    })");
+  ASSERT_EQ(
+      shell(fmt::format("cd '{}' && c++ -shared -fPIC fork.cpp -o fork.so", folder.path().string())).status,
+      0);
+  write_fleet({.edges = 0, .relays = 1, .mixers = 1, .stage_cells = 0, .tally_cells = 0});
+  setenv("LD_PRELOAD", (folder / "fork.so").c_str(), 1);
+  setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 1);
+  start("machine here --fleet fleet.toml");
+  unsetenv("LD_PRELOAD");
+  unsetenv("ASAN_OPTIONS");
+  pid_t relay = 0;
+  pid_t mixer = 0;
+  ASSERT_TRUE(eventually([&] { return (relay = pid_of("relay0")) != 0 && (mixer = pid_of("mixer0")) != 0; }));
+
+  replace_file(folder / "short", "");
+  kill(relay, SIGKILL);
+  write_fleet({.edges = 0, .relays = 1, .mixers = 2, .stage_cells = 0, .tally_cells = 0});
+  ASSERT_TRUE(says("cannot start relay0") && says("cannot start mixer1"));
+  remove(folder / "short");
+  EXPECT_TRUE(eventually([&] { return pid_of("relay0") != 0 && pid_of("mixer1") != 0; }));
+  EXPECT_EQ(pid_of("mixer0"), mixer);
+  EXPECT_EQ(end(SIGTERM), 0);
+}
+
+TEST_F(Supervision, AReadErrorOnTheFleetFileEndsNothing) {
+  write_fleet({.edges = 0, .relays = 1, .mixers = 0, .stage_cells = 0, .tally_cells = 0});
+  start("machine here --fleet fleet.toml");
+  pid_t relay = 0;
+  ASSERT_TRUE(eventually([&] { return (relay = pid_of("relay0")) != 0; }));
+  // It opens, and a read at its start gives EIO.
+  create_symlink("/proc/self/mem", folder / "bad");
+  rename(folder / "bad", folder / "fleet.toml");
+  EXPECT_TRUE(
+      says("[duelcast] [error] keeps its fleet as it was: cannot read fleet.toml: Input/output error"));
+  EXPECT_EQ(pid_of("relay0"), relay);
+  EXPECT_EQ(end(SIGTERM), 0);
+}
+
 TEST_F(Supervision, FieldCaseAStalledReaderOfStandardErrorStopsNoNode) {
   write_fleet({.edges = 0, .relays = 1, .mixers = 0, .stage_cells = 0, .tally_cells = 0});
   // The system's journal is a socket.

@@ -30,6 +30,7 @@ struct FleetOptions {
   std::vector<std::string> undrain;
   std::vector<std::string> remove;
   std::vector<std::pair<std::string, std::string>> replace;
+  bool carry_folders = false;
 };
 
 // "NAME=ADDRESS", or a name or address to look up. "ZONE/" may come first. "@CORES" may follow, and gives 0
@@ -143,10 +144,46 @@ void print_zones(const Fleet& fleet, const WantedLoad& load) {
              room < load.viewers ? "Warning: that is too few. After" : "After", room, load.viewer_kbit);
 }
 
+// Gives what the operator must know before the file is copied.
+std::string replace_machines(FleetFile& file, const FleetOptions& options) {
+  const FleetFile before = file;
+  for (const auto& [old, fresh] : options.replace) replace_machine(file, old, parse_machine(fresh));
+  const std::vector<CellNumber> cells = cells_moved_away(before, file);
+  if (cells.empty()) {
+    return options.replace.empty() ? ""
+                                   : "Keep the old folders, and move no other member of those cells, until "
+                                     "`duelcast status` exits 0.\n";
+  }
+  if (!options.carry_folders) {
+    throw Refusal(
+        Code::malformed,
+        fmt::format(
+            "that moves most members of cell {}, whose data would be LOST, as too few stay to copy it "
+            "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
+            fmt::join(cells, " and of cell ")));
+  }
+  return fmt::format(
+      "Before you copy the file, stop the members that move, and carry their folders to the new machines. "
+      "Otherwise the data of cell {} is LOST.\n",
+      fmt::join(cells, " and of cell "));
+}
+
+std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {
+  std::string notes;
+  for (const Cell& cell : before.cells) {
+    if (std::ranges::count(after.cells, cell.number, &Cell::number) > 0) continue;
+    notes += fmt::format("Once the file is in force, cell {} is gone, with {}.\n", cell.number,
+                         cell.role == Role::stage ? "its battles, results, gift lists and unposted webhooks"
+                                                  : "the votes of any battle that still uses it");
+  }
+  return notes;
+}
+
 void write_fleet(const CLI::App& command, const FleetOptions& options) {
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
-  for (const auto& [old, fresh] : options.replace) replace_machine(file, old, parse_machine(fresh));
+  const FleetFile before = file;
+  const std::string notes = replace_machines(file, options);
   for (const std::string& name : options.drain) set_draining(file, name, true);
   for (const std::string& name : options.undrain) set_draining(file, name, false);
   const size_t edges_before = file.edge_urls().size();
@@ -180,7 +217,7 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
   }
-  fmt::print("Copy it to every machine{}.\n",
+  fmt::print("{}{}Copy it to every machine{}.\n", notes, notes_on_removals(before, file),
              new_cells.empty() ? "" : ", start the nodes, then run `duelcast found" + new_cells + "`");
 }
 
@@ -224,6 +261,10 @@ void add_fleet(CLI::App& app) {
   add_edit("--undrain", options->undrain, "The same, taking work again")->delimiter(',');
   add_edit("--remove", options->remove, "The same, once drained and idle")->delimiter(',');
   add_edit("--replace", options->replace, "OLD NEW: moves a dead machine's nodes to a new one");
+  command
+      .add_flag("--carry-folders", options->carry_folders,
+                "Lets --replace move most members of a cell, whose data you then move yourself")
+      ->group("Changes");
   command.callback([&command, options] {
     if (options->codec.empty() ? command.count("--mix-cpu-ms") > 0 : options->codec == "synthetic")
       options->load.codec = CodecKind::synthetic;

@@ -5,6 +5,7 @@
 #include "base/json_text.h"
 #include "commands/options.h"
 #include "fleet/admin_client.h"
+#include "fleet/cell_view.h"
 
 namespace duelcast {
 namespace {
@@ -38,7 +39,13 @@ bool faulty(const json::value& report) {
   return faults != nullptr && !faults->as_array().empty();
 }
 
-std::string notes_on(const json::object& report) {
+// A release that knows other settings has another digest of the same file.
+bool has_another_file(const json::value& report, const std::string& digest) {
+  const json::value* theirs = report.as_object().if_contains("fleet_file_digest");
+  return theirs != nullptr && report.at("version") == DUELCAST_VERSION && theirs->as_string() != digest;
+}
+
+std::string notes_on(const json::object& report, const std::string& digest) {
   std::vector<std::string> notes;
   const auto add = [&](std::string_view lead, const std::string& text) {
     if (!text.empty()) notes.push_back(fmt::format("{}{}", lead, text));
@@ -51,6 +58,7 @@ std::string notes_on(const json::object& report) {
   }
   add("cannot reach ", joined(report.at("unreachable")));
   add("refused the fleet file: ", json::value_to<std::string>(report.at("fleet_file_error")));
+  if (has_another_file(report, digest)) notes.emplace_back("runs on ANOTHER fleet file than this one");
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
@@ -69,6 +77,7 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
         fmt::format("{:<12} {:<{}}  {:<15} {:<8} {:<8} {:>5} {:>7} {:>6}  {}", name, place, width, cells...);
     fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
   };
+  const std::string digest = file.digest();
   row("NODE", places, "ADDRESS", "VERSION", "STATE", "CPU", "MEMORY", with_battle ? "BATTLE" : "", "");
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = file.nodes[i];
@@ -84,79 +93,19 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
         report.at("draining").as_bool() ? "draining" : state,
         fmt::format("{:.0f}%", 100 * report.at("cores").to_number<double>()),
         fmt::format("{} MB", report.at("resident_bytes").to_number<uint64_t>() / 1'000'000),
-        with_battle ? json_text(report.at("load")) : "", notes_on(report));
+        with_battle ? json_text(report.at("load")) : "", notes_on(report, digest));
   }
 }
 
-// What the members of one cell say together.
-struct CellView {
-  std::map<std::string, size_t> leaders;
-  std::set<size_t> led;
-  std::set<std::string> missing;
-  // Those that answer, and for each log those that count towards its majority.
-  std::set<std::string> running;
-  std::map<size_t, std::set<std::string>> voters;
-  uint64_t lag = 0;
-  uint64_t epoch = 0;
-
-  void add(const std::string& name, const json::object& report) {
-    if (!report.contains("logs")) {
-      missing.insert(name);
-      return;
-    }
-    running.insert(name);
-    epoch = std::max(epoch, report.at("epoch").to_number<uint64_t>());
-    const json::array& logs = report.at("logs").as_array();
-    for (size_t log = 0; log < logs.size(); ++log) {
-      if (logs[log].at("leader") == json::value(name) && led.insert(log).second) ++leaders[name];
-      if (logs[log].at("voter").as_bool() && report.at("ready").as_bool()) voters[log].insert(name);
-      lag = std::max(lag, logs[log].at("lag").to_number<uint64_t>());
-      missing.merge(json::value_to<std::set<std::string>>(logs[log].at("waits_for")));
-    }
-  }
-
-  // A member that restarts has no vote until a majority of voters readmits it, or all members are present.
-  std::set<std::string> unsafe_to_stop(const Cell& cell) {
-    const size_t majority = cell.members.size() / 2 + 1;
-    std::set<std::string> needed;
-    for (size_t log = 0; log < cell.logs; ++log) {
-      if (voters[log].size() < majority) return running;
-      if (voters[log].size() == majority) needed.insert(voters[log].begin(), voters[log].end());
-    }
-    return needed;
-  }
-
-  std::string verdict(const Cell& cell) const {
-    const std::string whom = missing.empty() ? "" : fmt::format(" for {}", fmt::join(missing, ", "));
-    if (epoch == 0 && missing.empty()) return "is not founded: run `duelcast found`";
-    if (led.size() < cell.logs) {
-      return fmt::format("WAITS{}: {} of {} logs have no leader", whom, cell.logs - led.size(), cell.logs);
-    }
-    std::vector<std::string> counts;
-    counts.reserve(leaders.size());
-    for (const auto& [name, count] : leaders) counts.push_back(fmt::format("{} x{}", name, count));
-    return fmt::format("is led by {}; lag {}{}", fmt::join(counts, ", "), lag,
-                       missing.empty() ? "" : fmt::format("; without {}", fmt::join(missing, ", ")));
-  }
-};
-
 void print_cells(const FleetFile& file, const json::array& reports) {
-  std::map<CellNumber, CellView> views;
+  std::map<CellNumber, CellView::Reports> members;
   for (size_t i = 0; i < reports.size(); ++i) {
     const Member& member = file.nodes[i].member;
-    if (member.cell != 0) views[member.cell].add(member.name, reports[i].as_object());
+    if (member.cell != 0) members[member.cell][member.name] = reports[i].as_object();
   }
   fmt::print("\n");
   const FleetPtr fleet = file.fleet();
-  for (const auto& [number, cell] : fleet->cells()) {
-    CellView& view = views[number];
-    fmt::print("{}{} cell {} {}\n", cell.draining ? "draining " : "", name_of(cell.role), cell.number,
-               view.verdict(cell));
-    const std::set<std::string> needed = view.unsafe_to_stop(cell);
-    if (needed.empty() || view.epoch == 0) continue;
-    fmt::print("  UNSAFE to stop or restart {}: the cell would wait until all its members run\n",
-               fmt::join(needed, ", "));
-  }
+  for (const auto& [number, cell] : fleet->cells()) fmt::print("{}", CellView(cell, members[number]).text());
 }
 
 void status(const StatusOptions& options) {
@@ -176,7 +125,10 @@ void status(const StatusOptions& options) {
     print_nodes(file, reports, !query.empty());
     print_cells(file, reports);
   }
+  const std::string digest = file.digest();
   for (size_t i = 0; i < names.size(); ++i) {
+    // Even a node that drains honours the keys of its file.
+    if (has_another_file(reports[i], digest)) throw CLI::RuntimeError(1);
     // A node that has refused its files would not start again.
     const bool well =
         reports[i].at("ready").as_bool() && !faulty(reports[i]) && reports[i].at("fleet_file_error") == "";

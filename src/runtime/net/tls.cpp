@@ -12,8 +12,13 @@ namespace {
 
 namespace ssl = boost::asio::ssl;
 
-TlsContext make_context() {
+TlsContext make_context(const std::shared_ptr<bool>& wants_passphrase = std::make_shared<bool>()) {
   auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  // OpenSSL's own prompt would wait for a terminal, on the event loop.
+  context->set_password_callback([wants_passphrase](size_t, ssl::context::password_purpose) {
+    *wants_passphrase = true;
+    return std::string();
+  });
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   // A client offers a key for the first, and P-384 costs both ends ten times as much. An OpenSSL that lacks
   // one of these keeps its own list.
@@ -59,10 +64,17 @@ void check_own_certificate(SSL_CTX* context, const std::filesystem::path& cert,
 }  // namespace
 
 TlsContext server_tls(const std::filesystem::path& cert, const std::filesystem::path& key) {
-  TlsContext context = make_context();
+  const auto wants_passphrase = std::make_shared<bool>();
+  TlsContext context = make_context(wants_passphrase);
   boost::system::error_code error;
   check(context->use_certificate_chain_file(cert, error), "certificate", cert);
-  check(context->use_private_key_file(key, ssl::context::pem, error), "key", key);
+  if (context->use_private_key_file(key, ssl::context::pem, error) && *wants_passphrase) {
+    ERR_clear_error();
+    throw Refusal(Code::malformed,
+                  fmt::format("cannot use the TLS key {}: it has a passphrase, which `openssl pkey` removes",
+                              key.string()));
+  }
+  check(error, "key", key);
   // OpenSSL compares a key only with a certificate of its own type.
   if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
     ERR_clear_error();

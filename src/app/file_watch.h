@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace duelcast {
+
+// Has the fleet file taken up after each edit. Make it before the file is first read.
+class FileWatch {
+ public:
+  explicit FileWatch(std::filesystem::path fleet);
+
+  // An edit of these counts too. Call it before they are read.
+  void include(std::vector<std::filesystem::path> others);
+  // The next poll takes the files up, changed or not.
+  void force() { version_.clear(); }
+  // Calls `take_up` after an edit, and gives whether it did. One that throws is called again after growing
+  // pauses, since the cause may pass with no further edit.
+  bool poll(const std::function<void()>& take_up);
+  // Why the last attempt failed, or empty.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  std::filesystem::path fleet_;
+  std::string version_;
+  std::vector<std::filesystem::path> others_;
+  std::string others_version_;
+  std::string trouble_;
+  Duration pause_{};
+  std::chrono::steady_clock::time_point retry_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,108 @@
+#include "fleet/cell_view.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+namespace duelcast {
+
+namespace json = boost::json;
+
+CellView::CellView(Cell cell, const Reports& reports) : cell_(std::move(cell)), voters_(cell_.logs) {
+  for (const auto& [name, report] : reports) {
+    if (!report.contains("logs")) {
+      missing_.insert(name);
+      continue;
+    }
+    running_.insert(name);
+    if (const auto epoch = report.at("epoch").to_number<uint64_t>(); epoch != 0) epochs_[epoch].insert(name);
+  }
+  for (size_t number = 0; number < cell_.logs; ++number) read_log(number, reports);
+}
+
+void CellView::read_log(size_t number, const Reports& reports) {
+  std::string leader;
+  uint64_t term = 0;
+  std::map<std::string, const json::value*> views;
+  for (const std::string& name : running_) {
+    const json::object& report = reports.at(name);
+    const json::value* log = report.at("logs").as_array().if_contains(number);
+    if (log == nullptr) continue;
+    if (log->at("leader") == json::value(name) && log->at("term").to_number<uint64_t>() >= term) {
+      leader = name;
+      term = log->at("term").to_number<uint64_t>();
+    }
+    if (log->at("voter").as_bool() && report.at("ready").as_bool()) voters_[number].insert(name);
+    lag_ = std::max(lag_, log->at("lag").to_number<uint64_t>());
+    views[name] = log;
+  }
+  ++(leader.empty() ? leaderless_ : leaders_[leader]);
+  for (const auto& [name, view] : views) {
+    if (leader.empty()) {
+      missing_.merge(json::value_to<Names>(view->at("waits_for")));
+    } else if (view->at("leader") != json::value(leader)) {
+      missing_.insert(name);
+    }
+  }
+}
+
+std::string CellView::verdict() const {
+  if (epochs_.empty() && missing_.empty()) {
+    return fmt::format(
+        "is not founded. If it has ever run, bring back its folders: `duelcast found {}` is for a new cell, "
+        "and starts it with NO DATA",
+        cell_.number);
+  }
+  if (leaderless_ > 0) {
+    const std::string whom = missing_.empty() ? "" : fmt::format(" for {}", fmt::join(missing_, ", "));
+    return fmt::format("WAITS{}: {} of {} logs have no leader", whom, leaderless_, cell_.logs);
+  }
+  std::vector<std::string> counts;
+  counts.reserve(leaders_.size());
+  for (const auto& [name, count] : leaders_) counts.push_back(fmt::format("{} x{}", name, count));
+  return fmt::format("is led by {}; lag {}{}", fmt::join(counts, ", "), lag_,
+                     missing_.empty() ? "" : fmt::format("; without {}", fmt::join(missing_, ", ")));
+}
+
+// Epochs have no order, and most members may be on old folders. So only a leader shows which is the cell's.
+std::string CellView::on_epochs() const {
+  if (epochs_.size() < 2) return "";
+  const auto leads = [this](const auto& epoch) {
+    return std::ranges::any_of(epoch.second, [this](const auto& name) { return leaders_.contains(name); });
+  };
+  std::string text;
+  if (std::ranges::count_if(epochs_, leads) != 1) {
+    for (const auto& [epoch, names] : epochs_)
+      text += fmt::format("; {} on epoch {}", fmt::join(names, ", "), epoch);
+    return fmt::format("  its members' folders are from different foundings{}\n", text);
+  }
+  for (const auto& epoch : epochs_) {
+    if (leads(epoch)) continue;
+    for (const std::string& name : epoch.second)
+      text += fmt::format("  {} has the data of another epoch than the cell's leaders\n", name);
+  }
+  return text;
+}
+
+// A member that restarts has no vote until a majority of voters readmits it, or all members are present.
+CellView::Names CellView::unsafe_to_stop() const {
+  const size_t majority = cell_.members.size() / 2 + 1;
+  Names needed;
+  for (const Names& voters : voters_) {
+    if (voters.size() < majority) return running_;
+    if (voters.size() == majority) needed.insert(voters.begin(), voters.end());
+  }
+  return needed;
+}
+
+std::string CellView::text() const {
+  std::string text = fmt::format("{}{} cell {} {}\n{}", cell_.draining ? "draining " : "",
+                                 name_of(cell_.role), cell_.number, verdict(), on_epochs());
+  if (const Names needed = unsafe_to_stop(); !needed.empty() && !epochs_.empty()) {
+    text += fmt::format("  UNSAFE to stop or restart {}: the cell would wait until all its members run\n",
+                        fmt::join(needed, ", "));
+  }
+  return text;
+}
+
+}  // namespace duelcast

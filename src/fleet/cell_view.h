@@ -1,0 +1,44 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <map>
+#include <set>
+
+#include "contracts/placement/fleet.h"
+
+namespace duelcast {
+
+// What the members of one cell say together. A member with no leader cannot tell whether it or its peers are
+// out of step, so the leaders' word counts where there are any.
+class CellView {
+ public:
+  // Each member's /status, by name. That of a member which gave none has no "logs".
+  using Reports = std::map<std::string, boost::json::object>;
+
+  CellView(Cell cell, const Reports& reports);
+
+  // The cell's lines in `duelcast status`.
+  std::string text() const;
+
+ private:
+  using Names = std::set<std::string>;
+
+  void read_log(size_t number, const Reports& reports);
+  std::string verdict() const;
+  std::string on_epochs() const;
+  Names unsafe_to_stop() const;
+
+  Cell cell_;
+  // Those that answer, and those among them that have data, by its epoch.
+  Names running_;
+  std::map<uint64_t, Names> epochs_;
+  Names missing_;
+  // How many logs each leads.
+  std::map<std::string, size_t> leaders_;
+  size_t leaderless_ = 0;
+  // For each log, those that count towards its majority.
+  std::vector<Names> voters_;
+  uint64_t lag_ = 0;
+};
+
+}  // namespace duelcast

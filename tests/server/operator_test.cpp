@@ -1,0 +1,110 @@
+// What `duelcast status` tells an operator whose machines differ.
+#include <sys/resource.h>
+
+#include "base/files.h"
+#include "server/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::AllOf;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+class Operator : public ClusterTest {
+ protected:
+  void expect_status(const std::string& arguments, int exit_status, const auto& matcher) {
+    Ran ran;
+    EXPECT_TRUE(eventually(
+        [&] {
+          ran = command("status " + arguments);
+          return ran.status == exit_status && testing::Value(ran.output, matcher);
+        },
+        20s))
+        << ran.output;
+  }
+
+  // Each member's folder from before is kept as NAME.old.
+  void found_the_stage_anew() {
+    const std::array<std::string, 3> members = {"stage0", "stage1", "stage2"};
+    for (const std::string& name : members) {
+      cluster->kill(name);
+      rename(cluster->data_folder(name), cluster->data_folder(name + ".old"));
+    }
+    for (const std::string& name : members) cluster->start(name);
+    expect_status("", 1, ContainsRegex("cell 1 is not founded.*bring back its folders.*NO DATA"));
+    ASSERT_EQ(command("found 1").status, 0);
+    cluster->wait_until_ready();
+  }
+
+  void start_on_its_old_folder(const std::string& name) {
+    cluster->kill(name);
+    remove_all(cluster->data_folder(name));
+    rename(cluster->data_folder(name + ".old"), cluster->data_folder(name));
+    cluster->start(name);
+  }
+};
+
+TEST_F(Operator, StatusNamesOnlyTheMemberWhoseEpochIsNotTheLeaders) {
+  start();
+  found_the_stage_anew();
+  start_on_its_old_folder("stage2");
+  expect_status("", 1,
+                AllOf(HasSubstr("stage2 has the data of another epoch"), HasSubstr("; without stage2\n"),
+                      HasSubstr("stage0 is in another epoch than this member"),
+                      Not(ContainsRegex("stage[01] has the data"))));
+
+  // Now the only good folder is outnumbered.
+  start_on_its_old_folder("stage1");
+  expect_status("", 1,
+                AllOf(HasSubstr("from different foundings"), HasSubstr("; stage1, stage2 on epoch"),
+                      Not(HasSubstr("has the data"))));
+}
+
+TEST_F(Operator, StatusFailsWhileANodeRunsOnAnotherFleetFile) {
+  start();
+  create_directory(folder / "desk");
+  replace_file(folder / "desk/fleet.toml", "# A copy.\n" + read_whole_file(cluster->fleet_path()));
+  expect_status("--fleet desk/fleet.toml", 0, Not(HasSubstr("ANOTHER")));
+
+  FleetFile rotated = cluster->file();
+  rotated.secrets.keys.platform = Secrets::generate().keys.platform;
+  rotated.save(folder / "desk/fleet.toml");
+  expect_status("--fleet desk/fleet.toml", 1, ContainsRegex("edge0 [^\n]* ANOTHER fleet file"));
+  rotated.save(cluster->fleet_path());
+  expect_status("--fleet desk/fleet.toml", 0, Not(HasSubstr("ANOTHER")));
+}
+
+TEST_F(Operator, AnEditThatFindsNoFreeDescriptorIsTakenUpLater) {
+  start();
+  const pid_t edge = cluster->pid("edge0");
+  rlimit usual{};
+  ASSERT_EQ(prlimit(edge, RLIMIT_NOFILE, nullptr, &usual), 0);
+  const rlimit none = {3, usual.rlim_max};
+  ASSERT_EQ(prlimit(edge, RLIMIT_NOFILE, &none, nullptr), 0);
+  FleetFile rotated = cluster->file();
+  rotated.secrets.keys = Secrets::generate().keys;
+  rotated.save(cluster->fleet_path());
+  ASSERT_TRUE(eventually([&] {
+    return testing::Value(read_whole_file(cluster->log_path("edge0")), HasSubstr("keeps its fleet"));
+  }));
+  ASSERT_EQ(prlimit(edge, RLIMIT_NOFILE, &usual, nullptr), 0);
+  EXPECT_TRUE(eventually([&] { return call("POST", "/v1/battle-ids")["status"] == 401; }, 30s));
+}
+
+TEST_F(Operator, AKeyWithAPassphraseIsRefusedWithoutAPrompt) {
+  const SelfSigned files = make_self_signed(folder, "node");
+  options.link_tls = {files.cert, files.key, files.cert};
+  start();
+  const std::string plain = read_whole_file(files.key);
+  replace_file(files.key,
+               shell("openssl pkey -aes128 -passout pass:secret -in " + files.key.string()).output);
+  expect_status("", 1, HasSubstr("it has a passphrase"));
+  EXPECT_THAT(read_whole_file(cluster->log_path("edge0")), Not(HasSubstr("Enter PEM")));
+  replace_file(files.key, plain);
+  expect_status("", 0, HasSubstr("ready"));
+}
+
+}  // namespace
+}  // namespace duelcast::test
