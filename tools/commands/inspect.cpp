@@ -73,7 +73,8 @@ void print_segment(const Bytes& bytes, bool all) {
 
 void inspect(const InspectOptions& options) {
   if (is_directory(options.path)) {
-    FolderDisk disk(options.path, options.accept_loss ? FolderDisk::Access::own : FolderDisk::Access::look);
+    FolderDisk disk(options.path,
+                    options.accept_loss ? FolderDisk::Access::repair : FolderDisk::Access::look);
     if (options.accept_loss) fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
     fmt::print("{}", describe_logs(disk, options.all));
     return;

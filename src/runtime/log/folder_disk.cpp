@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -37,6 +38,12 @@ class FolderDisk::OpenFile {
     checked(::flock(descriptor_, LOCK_EX | LOCK_NB), "share with another running node the folder", path_);
   }
   void sync() const { checked(::fsync(descriptor_), "sync", path_); }
+  void give_to_owner_of(const OpenFile& folder) const {
+    struct stat state {};
+    checked(::fstat(folder.descriptor_, &state), "inspect", folder.path_);
+    if (::geteuid() != state.st_uid)
+      checked(::fchown(descriptor_, state.st_uid, state.st_gid), "give away", path_);
+  }
   // FUSE and network file systems may report a failure only at the close.
   void sync_and_close() {
     checked(::fdatasync(descriptor_), "sync", path_);
@@ -77,10 +84,11 @@ class FolderDisk::OpenFile {
   int descriptor_;
 };
 
-FolderDisk::FolderDisk(fs::path path, Access access) : path_(std::move(path)) {
+FolderDisk::FolderDisk(fs::path path, Access access)
+    : path_(std::move(path)), repairs_(access == Access::repair) {
   if (access == Access::own && fs::create_directories(path_)) OpenFile(path_ / "..", O_DIRECTORY).sync();
   folder_ = std::make_unique<OpenFile>(path_, O_DIRECTORY);
-  if (access == Access::own) folder_->lock();
+  if (access != Access::look) folder_->lock();
 }
 
 FolderDisk::~FolderDisk() = default;
@@ -136,8 +144,10 @@ std::unique_ptr<FolderDisk::OpenFile> FolderDisk::take_writer(const std::string&
   std::unique_lock lock(mutex_);
   auto kept = writers_.extract(name);
   lock.unlock();
-  return kept ? std::move(kept.mapped())
-              : std::make_unique<OpenFile>(path_ / name, O_WRONLY | O_APPEND | flags);
+  if (kept) return std::move(kept.mapped());
+  auto file = std::make_unique<OpenFile>(path_ / name, O_WRONLY | O_APPEND | flags);
+  if (repairs_) file->give_to_owner_of(*folder_);
+  return file;
 }
 
 bool FolderDisk::is_durable(const std::string& name) {

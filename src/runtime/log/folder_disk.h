@@ -12,10 +12,10 @@ namespace duelcast {
 // The regular files of a real folder.
 class FolderDisk : public Disk {
  public:
-  enum class Access : uint8_t { own, look };
+  enum class Access : uint8_t { own, repair, look };
 
-  // `own` creates the folder and locks it against a second process. `look` does neither, and is for reading.
-  // Throws std::system_error.
+  // `own` creates the folder and locks it against a second process. `repair` only locks it, and gives new
+  // files to the folder's owner. `look` is for reading. Throws std::system_error.
   explicit FolderDisk(std::filesystem::path path, Access access = Access::own);
   FolderDisk(const FolderDisk&) = delete;
   FolderDisk& operator=(const FolderDisk&) = delete;
@@ -38,6 +38,7 @@ class FolderDisk : public Disk {
   void forget(const std::string& name);
 
   std::filesystem::path path_;
+  bool repairs_;
   std::unique_ptr<OpenFile> folder_;
   // Syncing these files again needs no sync of the folder.
   std::set<std::string> durable_names_;
