@@ -86,6 +86,9 @@ class Replica : public Part {
   size_t backlog(LogNumber log) const;
   // Tells the cell's watchers that the log wants no new work: see Leaders::has_room.
   void set_crowded(LogNumber log, bool crowded);
+  // Says why this member should not lead, or with an empty text that it may again. It then hands its logs to
+  // members that are fit, if there are any, and is not ready.
+  void set_unfit(std::string why);
 
   // Founds the cell if every member answers that its disk is empty. Replies with the epoch once the cell is
   // founded, now or earlier, and otherwise with Code::unavailable and the reason, within about a second. It

@@ -6,7 +6,7 @@
 
 namespace duelcast::raft {
 
-// Whether another member flaps: it has come back twice within a minute, and not yet stayed for one.
+// Whether a member flaps: it has come back twice within a minute, and not yet stayed for one.
 class Steadiness {
  public:
   explicit Steadiness(unsigned max_silent_ticks) : max_silent_ticks_(max_silent_ticks) {}
@@ -16,7 +16,9 @@ class Steadiness {
   // Call it for each sign that the member works.
   void heard(Time now, bool restarted) {
     const bool away = std::exchange(silent_ticks_, 0) > max_silent_ticks_ || restarted;
-    if (!std::exchange(known_, true) || !away) return;
+    if (std::exchange(known_, true) && away) stumble(now);
+  }
+  void stumble(Time now) {
     if (now < std::exchange(came_back_, now) + kMemory) flaps_until_ = now + kMemory;
   }
   bool flaps(Time now) const { return now < flaps_until_; }

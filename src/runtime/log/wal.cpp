@@ -59,8 +59,8 @@ Wal::Wal(Node& node, Disk& disk, const Stored& stored, std::function<void()> cha
   node.metrics().gauge("log_disk_bytes", "Size of the write-ahead files.", [this] { return bytes(); });
   node.metrics().gauge("log_unwritten_bytes", "Entries that wait for the next group commit.",
                        [this] { return waiting_bytes_; });
-  node.metrics().gauge("log_disk_failing", "1 while the disk fails or is too far behind.",
-                       [this] { return !works(); });
+  node.metrics().gauge("log_disk_failing", "1 while the disk fails or is slow.",
+                       [this] { return !works() || slow(); });
 }
 
 Ticket Wal::write(LogNumber log, Ballot ballot) {
@@ -76,9 +76,10 @@ Ticket Wal::write(LogNumber log, Position previous, const Entry& entry) {
   return next_ticket_;
 }
 
+// An idle disk that was slow gets empty batches, until one shows that it has recovered.
 void Wal::flush() {
   const bool first = next_ticket_ == kFirstTicket;
-  if (batch_ || head_.epoch == 0 || (waiting_.empty() && !first)) return;
+  if (batch_ || head_.epoch == 0 || (waiting_.empty() && !first && quick())) return;
   batch_ = std::make_shared<Batch>();
   if (!inherited_.empty()) {
     batch_->inherited_file = wal_name(files_.back().number);
@@ -120,6 +121,7 @@ void Wal::finish_batch(const std::string& error) {
   if (error != error_)
     spdlog::warn("{}: the disk {}", node_.self().name, error.empty() ? "works again" : "fails: " + error);
   error_ = error;
+  last_batch_age_ = std::exchange(batch_age_, 0s);
   if (error.empty()) {
     ++saved_;
     ++syncs_;

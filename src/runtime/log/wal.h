@@ -22,6 +22,12 @@ class Wal {
   bool saved(Ticket ticket) const { return ticket <= saved_; }
   // False while the disk fails or is too far behind. The logs then take no more entries.
   bool works() const { return error_.empty() && waiting_bytes_ < kMaxWaitingBytes; }
+  // The batch under way or the last one has taken seconds. Others had better lead, but it goes on.
+  bool slow() const { return std::max(batch_age_, last_batch_age_) >= kSlowBatch; }
+  // Far enough from slow to take over from a member that is. Disks that slow down together then move nothing.
+  bool quick() const { return std::max(batch_age_, last_batch_age_) < kSlowBatch / 2; }
+  // Ages are counted in ticks, so that a process that was paused does not blame its disk.
+  void tick(Duration period) { batch_age_ += batch_ ? period : 0s; }
   std::string trouble() const { return error_.empty() ? "it is too slow" : error_; }
 
   // Where the log ends, or ended before the disk lost entries of it. Each sync leaves a mark that says so.
@@ -37,6 +43,7 @@ class Wal {
 
  private:
   static constexpr size_t kMaxWaitingBytes = 256U << 20U;
+  static constexpr Duration kSlowBatch = 2s;
   struct Batch;
 
   void start_file(Batch& batch);
@@ -64,6 +71,8 @@ class Wal {
   std::vector<Record> waiting_;
   size_t waiting_bytes_ = 0;
   std::shared_ptr<Batch> batch_;
+  Duration batch_age_{};
+  Duration last_batch_age_{};
   Ticket next_ticket_ = kFirstTicket;
   Ticket saved_ = 0;
   std::string error_;
