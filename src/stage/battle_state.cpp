@@ -17,8 +17,8 @@ bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
 }
 
 Duration BattleState::head_start() const {
-  // Steps of the golden ratio spread any run of serials evenly.
-  return period() * static_cast<int64_t>((serial() - 1) * 618 % 1000) / 1000;
+  // Steps of the golden ratio spread any run of battles evenly.
+  return period() * static_cast<int64_t>(rank * 618 % 1000) / 1000;
 }
 
 uint64_t BattleState::voting_cuts() const {

@@ -36,6 +36,8 @@ struct BattleState {
   // The lanes that have not reported since the battle ran in format 1. The final waits for them, since one
   // that format 1 has sealed counts whole.
   std::vector<LogId> unheard;
+  // How many battles its shard had created before it.
+  uint64_t rank = 0;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }

@@ -44,7 +44,7 @@ class ShardState::Applier {
     } catch (const Refusal& refusal) {
       result = refusal.error();
     }
-    tell(&Observer::on_answer, step.request, result, ++books_.last_ticket);
+    tell(&Observer::on_answer, step.request, result, next_number(books_.last_ticket));
   }
 
   void operator()(const step::OpenFeed& step) {
@@ -149,7 +149,10 @@ class ShardState::Applier {
 
   void operator()(const step::DecideLedger& step) {
     Staged* staged = find(step.serial);
-    if (staged == nullptr || !awaits_ledger(staged->battle)) return;
+    if (staged == nullptr) return;
+    const bool gone =
+        format_ >= 5 && staged->battle.ledger == Ledger::stored && step.ledger == Ledger::missing;
+    if (!gone && !awaits_ledger(staged->battle)) return;
     staged->battle.ledger = step.ledger;
     changed(*staged);
   }
@@ -159,9 +162,11 @@ class ShardState::Applier {
   void operator()(const step::Settle& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->sequence != 0) return;
-    // Only in an entry from before format 4.
-    if (awaits_ledger(staged->battle)) staged->battle.ledger = Ledger::missing;
     staged->timeline = {};
+    if (awaits_ledger(staged->battle)) {
+      if (format_ >= 5) return changed(*staged);
+      staged->battle.ledger = Ledger::missing;
+    }
     staged->sequence = ++books_.settled;
     shard_.by_sequence_.emplace(staged->sequence, staged);
     changed(*staged);
@@ -183,6 +188,12 @@ class ShardState::Applier {
   }
 
   Staged* find(uint64_t serial) { return look_up(shard_.by_serial_, serial); }
+
+  // Lanes and feeds remember serials and tickets. They follow the clock, so that a log which has gone back,
+  // by a restore or an accepted loss, gives none out twice.
+  uint64_t next_number(uint64_t& last) const {
+    return last = std::max(last + 1, format_ >= 5 ? wall_ms_ : 0);
+  }
 
   void cut(BattleState& state, const step::MakeCut& step) const {
     if (format_ == 1) return state.cut_in_format1(wall_ms_, step.stale);
@@ -229,7 +240,8 @@ class ShardState::Applier {
     const auto* command = std::get_if<command::Create>(&step.command);
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
-    state.battle.ballot = {{step.battle.shard, ++books_.last_serial}, step.lanes, step.key};
+    state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
+    state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.maxima.resize(step.lanes.size());

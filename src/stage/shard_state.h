@@ -52,6 +52,7 @@ struct ShardBooks {
   absl::btree_map<uint64_t, BattleId> unnotified;
   // See step::DropResults.
   WallMs dropped_before = 0;
+  uint64_t created = 0;
 };
 
 // The state that one shard's log drives.

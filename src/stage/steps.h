@@ -105,7 +105,8 @@ struct DecideLedger {
 struct DropResults {
   WallMs before = 0;
 };
-// Drops an ended battle's cuts. It never changes again, so every replica stores it.
+// Drops an ended battle's cuts. Unless it awaits its ledger it never changes again, so every replica stores
+// it.
 struct Settle {
   uint64_t serial = 0;
 };

@@ -196,7 +196,8 @@ stage::ShardBooks thaw(const format1::ShardBooks& old) {
           .last_ticket = old.last_ticket,
           .retired = old.retired,
           .settled = old.settled,
-          .unnotified = Thaw::of(old.unnotified)};
+          .unnotified = Thaw::of(old.unnotified),
+          .created = old.last_serial};
 }
 
 stage::ShardBooks thaw(const format4::ShardBooks& old) {
@@ -244,7 +245,8 @@ stage::BattleState thaw(const format3::BattleState& old) {
           .age_ms = old.age_ms,
           .lost = old.lost,
           .capped = old.capped,
-          .unheard = Thaw::of(old.unheard)};
+          .unheard = Thaw::of(old.unheard),
+          .rank = old.battle.ballot.poll.serial - 1};
 }
 
 stage::BattleState thaw(const format4::BattleState& old) {
@@ -261,7 +263,8 @@ stage::BattleState thaw(const format4::BattleState& old) {
           .lost = old.lost,
           .capped = old.capped,
           .forced = old.forced,
-          .unheard = Thaw::of(old.unheard)};
+          .unheard = Thaw::of(old.unheard),
+          .rank = old.battle.ballot.base.poll.serial - 1};
 }
 
 stage::Reel thaw(const format2::Reel& old) { return Thaw::reel_of<format2::BareCut>(old); }

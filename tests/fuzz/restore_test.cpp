@@ -72,7 +72,7 @@ TEST(Fuzz, ShardSnapshots) {
   for (const Step& step :
        {Step{step::RunCommand{.battle = id, .command = command::Create{spec}, .window = 4}},
         Step{step::TakeChunk{{id, 0, {.ticket = 1}}, 1, {1, 2}}}, Step{step::MakeCut{1}}}) {
-    shard.apply(Bytes(wire::encode(kFormat, WallMs{9}, step)), {}, {});
+    shard.apply(Bytes(wire::encode(kFormat, WallMs{1}, step)), {}, {});
   }
   fuzz_snapshots(shard.snapshot(), [](const std::vector<Bytes>& pieces) {
     ShardState restored;

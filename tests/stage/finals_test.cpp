@@ -62,7 +62,8 @@ TEST_P(LeaderDies, DuringARetriedCreateAndOneBattleStarts) {
   const Battle first = must(id, command::Create{spec});
   sim.run_for(20ms);
   const Battle again = *run(id, command::Create{spec}, 1).value();
-  EXPECT_EQ(again.ballot.poll.serial, 1U);
+  EXPECT_EQ(again.ballot.poll, first.ballot.poll);
+  EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_battles"), 1);
   EXPECT_EQ(again.ballot.key, first.ballot.key);
   sim.run_for(10s);
   EXPECT_GE(must(id, command::Read{}).closed_ms, asked + 8000);

@@ -150,7 +150,7 @@ TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
   Observer* const observer = &given_up;
   ShardState state;
   for (uint64_t serial = 1; serial <= ShardState::kMaxUnnotified + 2; ++serial) {
-    const std::string entry = wire::encode(kFormat, WallMs{9},
+    const std::string entry = wire::encode(kFormat, WallMs{1},
                                            Step(step::RunCommand{.battle = {{1, 1, 0}, serial},
                                                                  .command = command::Create{small_spec()},
                                                                  .searched = serial,
@@ -180,7 +180,7 @@ TEST(Snapshot, HoldsOnlyTheDigestsOfTheWindow) {
   using namespace stage;
   const BattleId id{{1, 1, 0}, 1};
   const auto apply = [](ShardState& state, const Step& step) {
-    state.apply(Bytes(wire::encode(kFormat, WallMs{9}, step)), {}, {});
+    state.apply(Bytes(wire::encode(kFormat, WallMs{1}, step)), {}, {});
   };
   const auto advance = [&](ShardState& state, uint64_t sequence) {
     apply(state, step::TakeChunk{{id, 0, {.ticket = 1}}, sequence, {0, sequence}});

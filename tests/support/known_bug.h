@@ -19,7 +19,8 @@ inline void expect_known_bug(const std::function<void()>& check, std::string_vie
   for (int i = 0; i < results.size(); ++i) {
     if (results.GetTestPartResult(i).failed()) failures += results.GetTestPartResult(i).message();
   }
-  if (failures.empty()) GTEST_SKIP() << "KNOWN BUG DID NOT SHOW (if it is fixed, remove its mark): " << reason;
+  if (failures.empty())
+    GTEST_SKIP() << "KNOWN BUG DID NOT SHOW (if it is fixed, remove its mark): " << reason;
   ASSERT_NE(failures.find(reason), std::string::npos) << "It failed for another reason:\n" << failures;
   std::cout << "known bug: " << reason << '\n';
 }
