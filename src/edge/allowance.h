@@ -16,6 +16,7 @@ class Allowance {
     paid_until_ = after;
     return true;
   }
+  Time paid_until() const { return paid_until_; }
   bool unused(Time now) const { return paid_until_ <= now; }
 
  private:

@@ -33,6 +33,8 @@ class Fetches::Request : public delivery::Reader {
   std::optional<Index> index;
   // It takes the newest segment that can be had.
   bool any_index = false;
+  // Only a source can tell of an ended battle's take-down, so the cache waits for one.
+  bool battle_ended = false;
 
  private:
   Index oldest_wanted() const override { return index.value_or(delivery::kNoIndex); }
@@ -40,8 +42,12 @@ class Fetches::Request : public delivery::Reader {
   void look() {
     if (delivery::Stream* source = stream()) {
       if (!index && source->current()) index = source->head()->newest;
-      if (any_index && index && *index < source->window_from()) index.reset();
-      if (const delivery::Stored* segment = index ? source->get(*index) : nullptr) {
+      const auto& head = source->head();
+      if (any_index && index && *index < source->window_from() &&
+          !(head && head->last && *index == head->newest))
+        index.reset();
+      if (const delivery::Stored* segment =
+              index && (head || !battle_ended) ? source->get(*index) : nullptr) {
         return owner_.finish(number_, Edge::Fetched{protocol::frame_payload(segment->frame.bytes),
                                                     segment->mixer, source->window_from()});
       }
@@ -128,8 +134,10 @@ void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
                    return finish(
                        number, Error{Code::unknown_layout, "the battle does not offer " + to_string(layout)});
                  }
-                 if (const auto found = requests_.find(number); found != requests_.end())
-                   go(number, *found->second);
+                 const auto found = requests_.find(number);
+                 if (found == requests_.end()) return;
+                 found->second->battle_ended = battle.phase == Phase::ended;
+                 go(number, *found->second);
                });
 }
 

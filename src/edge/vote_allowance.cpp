@@ -16,7 +16,7 @@ VoteAllowance::VoteAllowance(Node& node) : node_(node), key_(node.world().random
 }
 
 bool VoteAllowance::admit(uint64_t token, const BattleId& battle, const VoteId& id) {
-  if (tokens_.size() >= kMostEntries && !tokens_.contains(token)) return false;
+  if (tokens_.size() >= kMostEntries && !tokens_.contains(token)) forget_lightest();
   if (!sweep_.pending()) sweep_.set_in(kPeriod);
   uint64_t vote = key_;
   for (const uint64_t part : {token, std::bit_cast<uint64_t>(battle.shard), battle.nonce, id.low, id.high})
@@ -34,6 +34,20 @@ bool VoteAllowance::admit(uint64_t token, const BattleId& battle, const VoteId& 
 }
 
 void VoteAllowance::age_ids() { paid_before_ = std::exchange(paid_, {}); }
+
+void VoteAllowance::forget_lightest() {
+  const auto rank = [](const auto& entry) {
+    return std::pair(std::max(entry.second.new_ids.paid_until(), entry.second.resends.paid_until()),
+                     entry.first);
+  };
+  std::vector<std::pair<Time, uint64_t>> ranks;
+  ranks.reserve(tokens_.size());
+  std::ranges::transform(tokens_, std::back_inserter(ranks), rank);
+  const auto middle = ranks.begin() + std::ssize(ranks) / 2;
+  std::ranges::nth_element(ranks, middle);
+  absl::erase_if(tokens_, [&](const auto& entry) { return rank(entry) < *middle; });
+  tokens_.rehash(0);
+}
 
 void VoteAllowance::sweep() {
   age_ids();

@@ -32,6 +32,8 @@ class VoteAllowance {
   };
 
   void age_ids();
+  // The half of the tokens that owe least.
+  void forget_lightest();
   void sweep();
 
   Node& node_;

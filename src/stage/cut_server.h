@@ -14,6 +14,7 @@ class CutServer : public Observer {
  public:
   CutServer(Services& services, Node& node, LogNumber log, const ShardState& state);
 
+  void on_take_down(const BattleId& id) override;
   // When the entry that is applied next was proposed.
   void set_time(Time proposed) { proposed_ = proposed; }
   void on_change(const Staged& staged) override;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "stage/bars.h"
+#include "stage/fences.h"
 
 namespace duelcast::stage {
 
@@ -16,6 +17,8 @@ class Desk : public Observer {
   // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
   static bool full(const ShardState& state);
 
+  // A command that changes a battle must have passed them just now.
+  Fences& fences() { return fences_; }
   void run(const BattleId& id, command::Command command, Answered answered);
   void list(NodeId from, const List& list);
   void read_gifts(NodeId from, ReadGifts request);
@@ -34,6 +37,7 @@ class Desk : public Observer {
 
   Term& term_;
   Bars& bars_;
+  Fences fences_{term_.caller};
   absl::flat_hash_map<uint64_t, Answered> waiting_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.

@@ -5,47 +5,60 @@ namespace {
 
 // It counts posts in place of bytes.
 constexpr Window::Limits kFeedWindow{.least_bytes = 1, .most_bytes = 8, .most_messages = 8, .queue = 1s};
-constexpr Duration kRestAfterFailure = 2s;
+constexpr Duration kFirstRest = 2s;
+constexpr Duration kLongestRest = 16s;
+
+uint64_t feeding_hosts(const Battle& battle) {
+  uint64_t hosts = 0;
+  for (size_t number = 0; number < battle.hosts.size(); ++number) {
+    const std::optional<Seat> seat = battle.hosts[number].seat;
+    if (seat && (battle.on_air.feeding >> *seat & 1U) != 0) hosts |= uint64_t{1} << number;
+  }
+  return hosts;
+}
 
 }  // namespace
 
 FeedAnnouncer::FeedAnnouncer(Term& term)
-    : term_(term), window_(kFeedWindow), timer_(term.node, [this] { send_due(); }) {}
+    : term_(term), news_{Window(kFeedWindow)}, repeats_{Window(kFeedWindow)}, timer_(term.node, [this] {
+        send_due(news_);
+        send_due(repeats_);
+      }) {}
 
 void FeedAnnouncer::on_cut(const Staged& staged) {
   if (!term_.services.announces_feeds || staged.battle.phase != Phase::voting) return;
   Known& known = known_[staged.serial()];
   if (staged.battle.newest == 0) known.told = 0;
-  if (known.told == staged.battle.on_air.feeding || std::exchange(known.in_hand, true)) return;
-  due_.push_back(staged.serial());
+  if (known.told == feeding_hosts(staged.battle) || term_.node.now() < known.resting_until) return;
+  if (std::exchange(known.in_hand, true)) return;
+  (known.rest == 0s ? news_ : repeats_).due.push_back(staged.serial());
   timer_.set_soon();
 }
 
-void FeedAnnouncer::send_due() {
-  if (term_.node.now() < resting_until_) return timer_.set(resting_until_);
-  for (; !due_.empty() && window_.open(); due_.pop_front()) {
-    const uint64_t serial = due_.front();
+void FeedAnnouncer::send_due(Line& line) {
+  for (; !line.due.empty() && line.window.open(); line.due.pop_front()) {
+    const uint64_t serial = line.due.front();
     const Staged* staged = term_.state.find(serial);
     if (staged == nullptr || staged->battle.phase != Phase::voting) continue;
-    known_[serial].told = staged->battle.on_air.feeding;
-    const Window::Ticket ticket = window_.send(term_.node.now(), 1);
-    term_.services.notifier(staged->battle, term_.guard([this, serial, ticket](bool delivered) {
-      finish(serial, ticket, delivered);
+    known_[serial].told = feeding_hosts(staged->battle);
+    const Window::Ticket ticket = line.window.send(term_.node.now(), 1);
+    term_.services.notifier(staged->battle, term_.guard([this, &line, serial, ticket](bool delivered) {
+      const Time now = term_.node.now();
+      delivered ? line.window.answered(now, ticket) : line.window.failed(now, ticket);
+      finish(serial, delivered);
     }));
   }
 }
 
 // The battle's next cut finds what is still untold.
-void FeedAnnouncer::finish(uint64_t serial, const Window::Ticket& ticket, bool delivered) {
-  if (const auto found = known_.find(serial); found != known_.end())
-    found->second = {.told = delivered ? found->second.told : std::nullopt};
-  if (delivered) {
-    window_.answered(term_.node.now(), ticket);
-  } else {
-    window_.failed(term_.node.now(), ticket);
-    resting_until_ = term_.node.now() + kRestAfterFailure;
-  }
+void FeedAnnouncer::finish(uint64_t serial, bool delivered) {
   timer_.set_soon();
+  const auto found = known_.find(serial);
+  if (found == known_.end()) return;
+  Known& known = found->second;
+  const Duration rest = std::clamp(2 * known.rest, kFirstRest, kLongestRest);
+  known =
+      delivered ? Known{.told = known.told} : Known{.rest = rest, .resting_until = term_.node.now() + rest};
 }
 
 }  // namespace duelcast::stage

@@ -18,19 +18,27 @@ class FeedAnnouncer : public Observer {
 
  private:
   struct Known {
-    std::optional<uint8_t> told;
+    // One bit for each host number.
+    std::optional<uint64_t> told;
     // It waits or is on its way.
     bool in_hand = false;
+    // Since its last failure, if no post has been taken since.
+    Duration rest{};
+    Time resting_until;
+  };
+  struct Line {
+    Window window;
+    std::deque<uint64_t> due;
   };
 
-  void send_due();
-  void finish(uint64_t serial, const Window::Ticket& ticket, bool delivered);
+  void send_due(Line& line);
+  void finish(uint64_t serial, bool delivered);
 
   Term& term_;
   absl::flat_hash_map<uint64_t, Known> known_;
-  std::deque<uint64_t> due_;
-  Window window_;
-  Time resting_until_;
+  // Apart, so that the battles whose posts fail hold up no others.
+  Line news_;
+  Line repeats_;
   Timer timer_;
 };
 

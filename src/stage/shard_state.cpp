@@ -44,6 +44,7 @@ class ShardState::Applier {
     } catch (const Refusal& refusal) {
       result = refusal.error();
     }
+    if (std::holds_alternative<command::TakeDown>(step.command)) tell(&Observer::on_take_down, step.battle);
     tell(&Observer::on_answer, step.request, result, next_number(books_.last_ticket));
   }
 
@@ -285,8 +286,8 @@ class ShardState::Applier {
     const std::vector<Host>& hosts = staged->battle.hosts;
     if (step.host >= hosts.size() || !hosts[step.host].seat) return end_feed(step.feed, Code::forbidden);
     SeatQueue& queue = staged->timeline.seats[*hosts[step.host].seat];
-    if (step.feed.ticket < queue.feed.ticket) return end_feed(step.feed, Code::displaced);
-    if (step.feed.ticket > queue.feed.ticket) {
+    if (step.feed.rank() < queue.feed.rank()) return end_feed(step.feed, Code::displaced);
+    if (step.feed.rank() > queue.feed.rank()) {
       end_feed(std::exchange(queue.feed, step.feed), Code::displaced);
       queue.sequence = 0;
     }

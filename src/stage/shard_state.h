@@ -29,6 +29,8 @@ class Observer {
   }
   // A battle is new, settled, has heard its last lane, has its ledger decided, or has a new version.
   virtual void on_change(const Staged& /*staged*/) {}
+  // Also for a battle that is settled or retired, and so cannot record it.
+  virtual void on_take_down(const BattleId& /*id*/) {}
   virtual void on_retire(const Staged& /*staged*/) {}
   // After each Count step: what its lane must do before it answers the votes that it reported. Those to
   // expire lack their shard, which the state does not know.

@@ -75,11 +75,12 @@ TEST_F(VoteAllowances, ATokenIsForgottenOnceItsBucketIsFull) {
   EXPECT_EQ(tokens(), 0);
 }
 
-TEST_F(VoteAllowances, AFullTableHoldsBackNewTokensForAMomentAndForgetsNoDebt) {
+TEST_F(VoteAllowances, AFullTableTakesNewTokensAndKeepsTheLargestDebts) {
   ASSERT_EQ(send(0, 0, kDepth), kDepth);
   uint64_t admitted = 1;
   for (uint64_t token = 1; token < VoteAllowance::kMostEntries + 10; ++token) admitted += send(token, 0, 1);
-  EXPECT_EQ(admitted, VoteAllowance::kMostEntries);
+  EXPECT_EQ(admitted, VoteAllowance::kMostEntries + 10);
+  EXPECT_LE(tokens(), VoteAllowance::kMostEntries);
   EXPECT_EQ(send(0, 0, 2 * kDepth), kDepth);
   sim.run_for(6s);
   EXPECT_EQ(send(UINT64_MAX, 0, 1), 1);

@@ -56,5 +56,11 @@ TEST(RepeatedCreate, IsKnownByItsWordsWhenADefaultHasChanged) {
   }
 }
 
+TEST_F(Door, AnEmptyListPassesForABodyWithNoKeys) {
+  const std::string battle = create();
+  EXPECT_EQ(client->call(request_text("POST", battle + "/close", kKey, "[]")).result_int(), 200);
+  EXPECT_EQ(client->call(request_text("POST", battle + "/close", kKey, "[1]")).result_int(), 400);
+}
+
 }  // namespace
 }  // namespace duelcast::test

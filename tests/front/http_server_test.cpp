@@ -371,5 +371,34 @@ TEST_P(Http, ABodyInAnUnknownCodingIsRefusedAndNeverReadAsARequest) {
   EXPECT_TRUE(waiting.empty());
 }
 
+TEST_P(Http, WhatTheStandardAllowsIsTakenAndResponsesHaveADate) {
+  start();
+  Peer peer = connect();
+  const Response response = peer.call(request_text("GET", "HTTP://[::1]:7000/a?q=b"));
+  EXPECT_EQ(response.body(), "/ab");
+  EXPECT_THAT(std::string(response["Date"]),
+              testing::MatchesRegex("[A-Z].., [0-9]{2} [A-Z].. [0-9]{4} [0-9:]{8} GMT"));
+  EXPECT_EQ(peer.call("\r\n" + request_text("GET", "/next")).body(), "/next");
+}
+
+TEST_P(Http, AReaderThatPausesPastEveryDeadlineGetsItsWholeResponse) {
+  start({.idle_time = 100ms});
+  Peer peer = connect();
+  peer.send(request_text("GET", "/big"));
+  loop.until([&] { return metrics.value("client_backlog_bytes") > 0; });
+  const auto end = std::chrono::steady_clock::now() + 1s;
+  loop.until([&] { return std::chrono::steady_clock::now() > end; });
+  EXPECT_EQ(peer.response().body().size(), big.size());
+  wait_for_connections(0);
+}
+
+TEST_P(Http, AConnectionThatTheServerEndsIsClosedInOrder) {
+  start({.idle_time = 100ms});
+  Peer peer = connect();
+  peer.call(request_text("GET", "/"));
+  EXPECT_EQ(peer.rest(), "");
+  EXPECT_TRUE(!GetParam() || (SSL_get_shutdown(peer.session()) & SSL_RECEIVED_SHUTDOWN) != 0);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -48,8 +48,9 @@ TEST_F(OpenSockets, AfterItsTokenExpiresAViewerWatchesOnAndItsVotesWaitForANewOn
 
   for (const std::string& bad : {brief, std::string(kKey), std::string(3000, 'x')})
     EXPECT_EQ(show(viewer, bad), Code::unauthorized);
-  EXPECT_EQ(show(viewer, token({id, "", "bo"})), Code::forbidden);
   EXPECT_EQ(vote(viewer, 2), Verdict::retry);
+  EXPECT_EQ(show(viewer, token({id, "", "bo"})), Code::ok);
+  EXPECT_EQ(vote(viewer, 2), Verdict::forbidden);
   EXPECT_EQ(show(viewer, token({id})), Code::ok);
   EXPECT_EQ(vote(viewer, 2), Verdict::counted);
 }
@@ -127,6 +128,22 @@ TEST_F(OpenSockets, AFurtherBatchDoesNotCutOffTheAnswersThatAStoppingEdgeOwes) {
   EXPECT_EQ(next<protocol::BulkAnswers>(bulk).answers.at(0).verdict, Verdict::retry);
   sim.pause(node_id("tally0"), false);
   EXPECT_TRUE(next<protocol::BulkAnswers>(bulk).answers.at(0).saved());
+}
+
+TEST_F(OpenSockets, AHostsSeventeenthSocketEndsItsOldest) {
+  const std::string own = token({id, "", "ana"});
+  std::deque<Peer> sockets;
+  while (sockets.size() < 17) sockets.push_back(open_socket("/v1/feed", own));
+  send(sockets[0], protocol::StartFeed{BattleId{}});
+  EXPECT_EQ(next<protocol::Goodbye>(sockets[0]).code, Code::superseded);
+}
+
+TEST_F(OpenSockets, PartOfAChunkEarnsAReceipt) {
+  Peer host = open_socket("/v1/feed", token({id, "", "ana"}));
+  send(host, protocol::StartFeed{id});
+  next<protocol::FeedStarted>(host);
+  host.send(client_frame(std::string(1000, 'x')).substr(0, 500));
+  EXPECT_EQ(host.message().payload.at(0), protocol::Receipt::kType);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "contracts/protocol/messages.h"
 #include "front/door.h"
 #include "tally/tally.h"
 
@@ -50,6 +51,38 @@ TEST_F(Door, ARemovedHostsTokensOpenNothingOfTheBattle) {
     }
   }
   ok("GET", battle, token({.room = "bo"}));
+}
+
+TEST_F(Door, ARemovalEndsTheHostsRunAndHlsAddresses) {
+  const std::string battle = create(R"("media": {"codec": "h264"})");
+  const auto playlist_for = [&](const std::string& bearer) {
+    const std::string entry = call("GET", battle + "/hls/grid.portrait0.m3u8", bearer).body();
+    const size_t line = entry.rfind('\n', entry.size() - 2) + 1;
+    return battle + "/hls/" + entry.substr(line, entry.size() - line - 1);
+  };
+  const std::string own = token({id_of(battle), "", "bo"});
+  const std::string hers = playlist_for(own);
+  EXPECT_EQ(call("GET", hers, "").result_int(), 200);
+  Peer watching = open_socket("/v1/watch", own);
+  watching.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+  next<protocol::Joined>(watching);
+
+  ok("POST", battle + "/hosts/bo/remove");
+  EXPECT_THAT(refusal("GET", hers, ""), testing::StartsWith("403"));
+  const std::string nameless = hers.substr(0, hers.rfind('-')) + "/grid.portrait0/live.m3u8";
+  EXPECT_THAT(refusal("GET", nameless, ""), testing::StartsWith("403"));
+  EXPECT_EQ(call("GET", playlist_for(token({id_of(battle), "", "ana"})), "").result_int(), 200);
+  ok("POST", battle + "/end");
+  EXPECT_EQ(next<protocol::RunEnded>(watching).code, Code::forbidden);
+}
+
+TEST_F(Door, AnEdgeThatCannotAskTheStageLetsNoHostIn) {
+  const std::string battle = create();
+  const std::string own = token({id_of(battle), "", "bo"});
+  ok("GET", battle, own);
+  sim.isolate(node_id("stage0"), true);
+  EXPECT_THAT(refusal("GET", battle, own), testing::StartsWith("503"));
+  ok("GET", battle, token({id_of(battle)}));
 }
 
 }  // namespace

@@ -145,5 +145,32 @@ TEST_F(Commands, AFullShardRefusesNewBattlesAndMintingAvoidsIt) {
                                   [](const Part* part) { return !part->fault().empty(); }));
 }
 
+TEST_F(Commands, APageOfLargeBattlesIsShortAndItsCursorLeadsToTheRest) {
+  BattleSpec spec = small_spec();
+  spec.rooms.assign(BattleSpec::kMaxRooms, std::string(128, 'r'));
+  std::set<BattleId> unlisted;
+  while (unlisted.size() < 80) unlisted.insert(must(mint(), command::Create{spec}).id);
+  std::optional<StageClient::Page> page = StageClient::Page{};
+  do {
+    edges[0]->client.list(std::exchange(page, {})->cursor, 1000,
+                          [&](const Result<StageClient::Page>& result) { page = result.value(); });
+    wait_for([&] { return page.has_value(); });
+    EXPECT_LE(page->battles.size(), 32);
+    for (const BattlePtr& battle : page->battles) EXPECT_EQ(unlisted.erase(battle->id), 1);
+  } while (!page->cursor.empty());
+  EXPECT_TRUE(unlisted.empty());
+}
+
+TEST_F(Commands, AnEdgeWhoseFileLacksAStageCellGivesNoList) {
+  const FleetPtr larger = make_fleet({.edges = 2, .mixers = 2, .stage_cells = 2, .tally_cells = 1});
+  create();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.node(member).change_fleet(larger);
+  std::optional<Result<StageClient::Page>> page;
+  edges[0]->client.list("", 10, [&](const Result<StageClient::Page>& result) { page = result; });
+  wait_for([&] { return page.has_value(); });
+  ASSERT_FALSE(*page);
+  EXPECT_EQ(page->error().code, Code::unavailable);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -223,5 +223,25 @@ TEST_F(Feeds, AChunkToSpareIsDroppedSoThatThePictureCatchesUp) {
   EXPECT_EQ(live_chunks(id, 0).back(), host.sent.back());
 }
 
+TEST_F(Feeds, ADeviceThatReconnectsDoesNotDisplaceOneThatWentLiveLater) {
+  const BattleId id = create();
+  const uint64_t since = connect(id, "host0").started.value().since;
+  EXPECT_EQ(connect(id, "host0", 1, {}, since).started.value().since, since);
+  const TestHost& second = connect(id, "host0");
+  kill_leader(id);
+  EXPECT_EQ(connect(id, "host0", 1, {}, since).goodbye.value().code, Code::displaced);
+  EXPECT_FALSE(second.closed);
+
+  // A number that no stage gave out keeps nobody away.
+  EXPECT_TRUE(connect(id, "host0", 0, {}, UINT64_MAX).started);
+  EXPECT_TRUE(connect(id, "host0").started);
+}
+
+TEST_F(Feeds, AHostThatIsSentAwayIsToldWhereToGo) {
+  const TestHost& host = connect(create(), "host0");
+  edges[0]->feeds.on_drain();
+  EXPECT_THAT(host.goodbye.value().edges, ElementsAre("elsewhere"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -15,7 +15,10 @@ Settings with_frequent_snapshots(Settings settings) {
 }  // namespace
 
 StageEdge::StageEdge(Node& node)
-    : leaders(node), client(node, leaders, *this), feeds(node, leaders), votes(node, leaders) {}
+    : leaders(node),
+      client(node, leaders, *this),
+      feeds(node, leaders, [](const BattleId& /*battle*/) { return std::vector<std::string>{"elsewhere"}; }),
+      votes(node, leaders) {}
 
 void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, bool is_live) {
   if (!is_live) return fetched.push_back(cut);
@@ -154,12 +157,12 @@ Battle StageTest::wait_for_final(const BattleId& id) {
 }
 
 TestHost& StageTest::connect(const BattleId& id, const std::string& host, size_t edge,
-                             std::optional<Grant> grant) {
+                             std::optional<Grant> grant, uint64_t since) {
   TestHost& made = hosts.emplace_back();
   made.sim = &sim;
   made.seed = hosts.size();
   made.session = edges[edge]->feeds.open(made, grant.value_or(Grant{id, "", host}));
-  made.session->on_message(protocol::encode(protocol::StartFeed{id}));
+  made.session->on_message(protocol::encode(protocol::StartFeed{id, since}));
   wait_for([&] { return made.started || made.goodbye; });
   return made;
 }

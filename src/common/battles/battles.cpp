@@ -21,7 +21,7 @@ constexpr int64_t kMostViewers = 1'000'000'000;
 Error not_opened() { return {Code::forbidden, "the token does not open this battle"}; }
 
 bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test) {
-  return (grant == nullptr || grant->opens(battle)) && (!test || test(battle));
+  return (grant == nullptr || (grant->host.empty() && grant->opens(battle))) && (!test || test(battle));
 }
 
 }  // namespace

@@ -8,7 +8,8 @@ namespace duelcast {
 // An edge's or a relay's copies of the battles in use there. Each is watched once, however many clients ask
 // for it.
 //
-// A copy may be old. A roster only grows, so an old copy can say yes, but only the stage can say no.
+// A copy may be old. A roster only grows, so an old copy can say yes, but only the stage can say no. A host
+// may have been removed since, so the stage judges each use of a host's grant.
 class Battles : private BattleSource::Listener {
  public:
   struct Copy {
@@ -35,9 +36,10 @@ class Battles : private BattleSource::Listener {
   StageClient& stage() { return source_.stage(); }
   // Null unless it is here already. Refuse nothing for what it lacks.
   const Battle* find(const BattleId& id);
-  // Replies at once if the copy here passes `test` and `grant` opens it. A copy that fails `test`, and the
-  // errors `forbidden` and `unknown_battle`, come only once the stage has confirmed them, after this call. If
-  // it is silent, the error is transient. `grant` is null for the platform, or if it has been checked.
+  // Replies at once if the copy here passes `test` and a viewer's `grant` opens it. A copy that fails `test`,
+  // and the errors `forbidden` and `unknown_battle`, come only once the stage has confirmed them, after this
+  // call. If it is silent, the error is transient. `grant` is null for the platform, or if it has been
+  // checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
 
   // Counts viewers who hold no copy here. They must be taken off again.

@@ -119,6 +119,7 @@ struct Amendment {
     Host& leaving = host(command.host);
     if (!leaving.seat && (leaving.removed || !command.remove)) return false;
     require_running();
+    if (leaving.seat) battle.on_air.feeding &= ~(1U << *leaving.seat);
     leaving.seat.reset();
     leaving.removed = command.remove;
     return true;
@@ -156,8 +157,7 @@ struct Amendment {
   }
 
   bool operator()(const command::End& end) const {
-    check_next(battle.id, end.next);
-    const bool names_next = battle.phase != Phase::ended && end.next && (*this)(command::NameNext{end.next});
+    const bool names_next = end.next && (*this)(command::NameNext{end.next});
     return (*this)(command::Close{}) || names_next;
   }
 

@@ -29,6 +29,8 @@ constexpr Window::Limits kWindow{.least_bytes = 32,
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
+// As the stage encodes battles. Their JSON has six times as many at most, well within a connection's backlog.
+constexpr size_t kMaxPageBytes = 1 << 20;
 
 }  // namespace
 
@@ -40,10 +42,11 @@ class StageClient::Calls {
                          [this] { return calls_.size(); });
   }
 
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
-    start(Ask{battle, 0, std::move(command)}, [reply = std::move(reply)](Result<Found> result) {
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Awaited awaited) {
+    const auto answer = [reply = std::move(reply)](Result<Found> result) {
       reply(result ? Result<BattlePtr>(result->battles.front()) : result.error());
-    });
+    };
+    start(Ask{battle, 0, std::move(command)}, answer, std::move(awaited));
   }
 
   void read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {
@@ -53,18 +56,18 @@ class StageClient::Calls {
     });
   }
 
-  // Goes from shard to shard. It asks for one battle more than the page takes, whose ID is the next cursor.
-  void list(BattleId from, size_t limit, Page page, Reply<Page> reply) {
-    const List request{from, 0, limit + 1 - page.battles.size()};
-    start(request, [=, this](const Result<Found>& result) mutable {
+  // Goes from shard to shard, until one has a battle for which the page has no room.
+  void list(BattleId from, size_t limit, size_t bytes, Page page, Reply<Page> reply) {
+    start(List{from, 0, limit - page.battles.size(), bytes}, [=, this](const Result<Found>& result) mutable {
       if (!result) return reply(result.error());
-      page.battles.insert(page.battles.end(), result->battles.begin(), result->battles.end());
-      const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1);
-      if (page.battles.size() > limit) {
-        page.cursor = to_string(page.battles.back()->id);
-        page.battles.pop_back();
-      } else if (next) {
-        return list({*next, 0}, limit, std::move(page), std::move(reply));
+      for (const BattlePtr& battle : result->battles) {
+        page.battles.push_back(battle);
+        bytes -= std::min(bytes, wire::encode(*battle).size());
+      }
+      if (result->next) {
+        page.cursor = to_string(*result->next);
+      } else if (const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1)) {
+        return list({*next, 0}, limit, bytes, std::move(page), std::move(reply));
       }
       reply(std::move(page));
     });
@@ -105,7 +108,7 @@ class StageClient::Calls {
 
   void resend(const LogId& shard) {
     for (const auto& [number, call] : calls_) {
-      if (call.route == shard && call.ticket) call.send();
+      if (call.route == shard && call.ticket && node_.now() < call.deadline) call.send(call.fence);
     }
     for_route(watches_, shard, [&](const BattleId& battle, const Watching& watching) {
       caller_.send(Watch{battle, watching.viewers});
@@ -123,8 +126,24 @@ class StageClient::Calls {
     found->second.timer.set_by(node_.now() + kRetry);
   }
 
+  void receive(const Fenced& fenced) {
+    const auto found = calls_.find(fenced.request);
+    if (found == calls_.end() || node_.now() >= found->second.deadline) return;
+    Call& call = found->second;
+    if (call.awaited && !call.awaited()) {
+      return finish(fenced.request, Error{Code::unavailable,
+                                          "keep the connection open both ways until the call is answered"});
+    }
+    call.send(call.fence = fenced.fence);
+  }
+
   void receive(Listed listed) {
-    Found found;
+    for (const CellNumber cell : listed.cells) {
+      if (node_.fleet().find_cell(cell) != nullptr) continue;
+      return finish(listed.request, Error{Code::unavailable,
+                                          fmt::format("this edge's fleet file lacks stage cell {}", cell)});
+    }
+    Found found{.next = listed.next};
     for (Battle& battle : listed.battles) found.battles.push_back(share(battle));
     finish(listed.request, std::move(found));
   }
@@ -149,6 +168,7 @@ class StageClient::Calls {
   struct Found {
     std::vector<BattlePtr> battles;
     GiftPage gifts;
+    std::optional<BattleId> next;
   };
   struct Watching {
     // The one that the watcher has.
@@ -159,7 +179,9 @@ class StageClient::Calls {
     Call(Calls& calls, uint64_t number) : timer(calls.node_, [&calls, number] { calls.retry(number); }) {}
 
     LogId route;
-    std::function<void()> send;
+    std::function<void(const Fence&)> send;
+    Fence fence;
+    Awaited awaited;
     Reply<Found> reply;
     Time deadline;
     // Empty until it is sent.
@@ -180,7 +202,8 @@ class StageClient::Calls {
     if (watches_.erase(battle) != 0) watcher_.on_watched(battle, why);
   }
 
-  void start(auto request, Reply<Found> reply) {
+  template <class Request>
+  void start(Request request, Reply<Found> reply, Awaited awaited = {}) {
     if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
@@ -189,7 +212,11 @@ class StageClient::Calls {
     request.request = ++last_call_;
     Call& call = calls_.try_emplace(last_call_, *this, last_call_).first->second;
     call.route = Routes::any_epoch(shard_of(request));
-    call.send = [this, request = std::move(request)] { caller_.send(request); };
+    call.send = [this, request = std::move(request)](const Fence& fence) mutable {
+      if constexpr (std::is_same_v<Request, Ask>) request.fence = fence;
+      caller_.send(request);
+    };
+    call.awaited = std::move(awaited);
     call.reply = std::move(reply);
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
@@ -204,7 +231,7 @@ class StageClient::Calls {
       Call& call = calls_.at(line.waiting.extract(line.waiting.begin()).value());
       if (node_.now() >= call.deadline - kRetry) continue;
       call.ticket = line.window.send(node_.now(), 1);
-      call.send();
+      call.send(call.fence);
     }
     if (line.window.messages() == 0) lines_.erase(route);
   }
@@ -215,7 +242,7 @@ class StageClient::Calls {
     if (now >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
     const bool paid = retries_.take(now, 1);
     call.timer.set(paid ? call.deadline : std::min(call.deadline, now + kRetry));
-    if (paid) call.send();
+    if (paid) call.send(call.fence);
   }
 
   void finish(uint64_t number, Result<Found> result) {
@@ -258,8 +285,9 @@ void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
   calls_->minter.mint(nonce, std::move(reply));
 }
 
-void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
-  calls_->run(battle, std::move(command), std::move(reply));
+void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
+                      Awaited awaited) {
+  calls_->run(battle, std::move(command), std::move(reply), std::move(awaited));
 }
 
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {
@@ -274,7 +302,7 @@ void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> repl
   const std::optional<LogId> shard = calls_->shard_from(from.shard.cell, from.shard.log);
   if (!shard) return calls_->later([reply] { reply(Page{}); });
   const uint64_t nonce = *shard == Routes::any_epoch(from.shard) ? from.nonce : 0;
-  calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), {}, std::move(reply));
+  calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), kMaxPageBytes, {}, std::move(reply));
 }
 
 void StageClient::read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {

@@ -9,6 +9,7 @@ namespace duelcast {
 // call that takes it has returned.
 class StageClient {
  public:
+  using Awaited = std::function<bool()>;
   struct Page {
     std::vector<BattlePtr> battles;
     // Empty on the last page.
@@ -33,8 +34,9 @@ class StageClient {
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
   void mint(uint64_t nonce, Reply<BattleId> reply);
   // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
-  // The battles that have not ended.
+  // One that could undo a later command runs only while `awaited` says that its caller has not given up.
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Awaited awaited = {});
+  // The battles that have not ended. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.
   void read_gifts(const BattleId& battle, stage::GiftQuery query, Reply<Gifts> reply);

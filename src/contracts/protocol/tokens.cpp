@@ -114,9 +114,11 @@ Claims read_claims(const JsonReader& reader, double now_s) {
   return claims;
 }
 
-std::string battle_signature(const TokenKey& key, const BattleId& battle) {
+std::string battle_signature(const TokenKey& key, const BattleId& battle, std::string_view host) {
+  const std::string whose = host.empty() ? "" : "-" + absl::WebSafeBase64Escape(std::string(host));
   // A JWT's signed part has no space, so neither signature can pass for the other.
-  return absl::BytesToHexString(hmac_sha256(key.secret, "hls 1 " + to_string(battle)).substr(0, 16));
+  return absl::BytesToHexString(hmac_sha256(key.secret, "hls 1 " + to_string(battle) + whose).substr(0, 16)) +
+         whose;
 }
 
 }  // namespace
@@ -164,15 +166,23 @@ uint64_t fingerprint(std::string_view platform_key) { return hash64(platform_key
 
 uint64_t fingerprint(const TokenKey& key) { return hash64(key.secret, hash64(key.id)); }
 
-std::string sign_battle(const Keys& keys, const BattleId& battle) {
+std::string sign_battle(const Keys& keys, const BattleId& battle, std::string_view host) {
   if (keys.tokens.empty()) throw Refusal(Code::unsupported, "this edge has no token key to sign with");
-  return battle_signature(keys.tokens.front(), battle);
+  return battle_signature(keys.tokens.front(), battle, host);
 }
 
 bool is_battle_signature(const Keys& keys, const BattleId& battle, std::string_view signature) {
   return std::ranges::any_of(keys.tokens, [&](const TokenKey& key) {
-    return same_secret(battle_signature(key, battle), signature);
+    return same_secret(battle_signature(key, battle, host_of_signature(signature)), signature);
   });
+}
+
+std::string host_of_signature(std::string_view signature) {
+  const size_t dash = signature.find('-');
+  std::string host;
+  const bool named = dash != std::string_view::npos &&
+                     absl::WebSafeBase64Unescape(std::string(signature.substr(dash + 1)), &host);
+  return named ? host : "";
 }
 
 }  // namespace duelcast

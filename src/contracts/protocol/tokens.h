@@ -25,6 +25,13 @@ struct Claims {
   Grant grant;
   // Seconds since 1970.
   int64_t expires_s = 0;
+
+  // A host watches as a spectator does.
+  Grant as_viewer() const {
+    Grant watching = grant;
+    watching.only_watches |= role == TokenRole::host;
+    return watching;
+  }
 };
 
 // A JWT, signed with HS256.
@@ -37,7 +44,10 @@ uint64_t fingerprint(std::string_view platform_key);
 uint64_t fingerprint(const TokenKey& key);
 
 // Opens one battle's HLS addresses. It is the same for all viewers and edges, so that caches can share them.
-std::string sign_battle(const Keys& keys, const BattleId& battle);
+// A host's names that host, so that it ends with a removal.
+std::string sign_battle(const Keys& keys, const BattleId& battle, std::string_view host = {});
 bool is_battle_signature(const Keys& keys, const BattleId& battle, std::string_view signature);
+// Empty for a viewer's.
+std::string host_of_signature(std::string_view signature);
 
 }  // namespace duelcast

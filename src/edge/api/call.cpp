@@ -100,6 +100,8 @@ boost::json::value Call::body() const {
   const std::string& text = request.message.body();
   if (text.empty()) return boost::json::object();
   boost::json::value body = parse_json(text);
+  // PHP writes no keys so.
+  if (body.is_array() && body.get_array().empty()) return boost::json::object();
   check_unambiguous(text, body);
   return body;
 }

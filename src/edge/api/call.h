@@ -16,7 +16,7 @@ namespace duelcast::front {
 // the rest.
 struct Call {
   BattleId battle_id() const { return parse_battle_id(arguments.at(0)); }
-  // An empty body reads as {}.
+  // An empty body, or [], reads as {}.
   boost::json::value body() const;
   bool from_platform() const { return !claims; }
   std::string credential() const;

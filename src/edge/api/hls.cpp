@@ -1,5 +1,5 @@
 // A viewer's token opens a short playlist. That points to addresses signed for the battle, which are the same
-// for every viewer and so can be cached.
+// for every viewer and so can be cached. A host gets addresses of its own.
 #include <fmt/format.h>
 
 #include "common/media/h264/geometry.h"
@@ -31,12 +31,22 @@ void require_playable(const Battle& battle, Layout layout) {
 template <class Next>
 void with_rendition(const Call& call, Next next) {
   const Rendition rendition = signed_rendition(call);
-  call.with_battle(
-      [rendition, next = std::move(next)](const BattlePtr& battle) {
+  const Grant grant{.battle = rendition.battle, .host = host_of_signature(call.arguments[1])};
+  call.edge.battle(
+      rendition.battle, &grant, Battles::offering(rendition.layout),
+      then<BattlePtr>(call.respond, [rendition, next = std::move(next)](const BattlePtr& battle) {
         require_playable(*battle, rendition.layout);
         next(battle, rendition);
-      },
-      Battles::offering(rendition.layout));
+      }));
+}
+
+// An ended battle's copy hears of no take-down. Its last bridge is kept for as long as anything of it is.
+void unless_withdrawn(Edge& edge, const Battle& battle, Layout layout, const Respond& respond,
+                      const std::function<void()>& next) {
+  if (battle.phase != Phase::ended) return next();
+  edge.fetch({battle.id, {kBridgeFocus, layout.size}}, battle.newest, [=](const Result<Edge::Fetched>& kept) {
+    kept || is_transient(kept.error().code) ? next() : respond(HttpResponse::error(kept.error()));
+  });
 }
 
 // A player's own cache would add a second to the age that a shared one has already given it.
@@ -48,9 +58,10 @@ HttpResponse media_playlist(const Battle& battle, const Playlist& playlist, Trac
 
 void entry(const Call& call) {
   const Layout layout = parse_layout(call.arguments[1]);
-  const std::string signature = sign_battle(call.keyring.keys(), call.battle_id());
+  const std::string signature =
+      sign_battle(call.keyring.keys(), call.battle_id(), call.claims ? call.claims->grant.host : "");
   call.with_battle(
-      [respond = call.respond, layout, signature](const BattlePtr& battle) {
+      [&edge = call.edge, respond = call.respond, layout, signature](const BattlePtr& battle) {
         require_playable(*battle, layout);
         // The address is relative, so that it holds behind a proxy that adds a prefix.
         const Media& media = battle->spec.media;
@@ -64,7 +75,9 @@ void entry(const Call& call) {
             "FRAME-RATE={3}.000,AUDIO=\"mix\"\n{4}/{5}/live.m3u8\n",
             media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
             to_string(layout));
-        respond({.content_type = kPlaylistType, .body = Bytes(std::move(text))});
+        unless_withdrawn(edge, *battle, layout, respond, [respond, body = Bytes(std::move(text))] {
+          respond({.content_type = kPlaylistType, .body = body});
+        });
       },
       Battles::offering(layout));
 }
@@ -77,7 +90,9 @@ void playlist(const Call& call) {
       respond(media_playlist(
           *battle, playlists.extend(rendition, battle->spec.media, newest, ended, kept_from), kKind));
     };
-    if (battle->phase == Phase::ended && battle->newest) return extend(*battle->newest, true, 0);
+    if (battle->phase == Phase::ended && battle->newest)
+      return unless_withdrawn(edge, *battle, rendition.layout, respond,
+                              [=] { extend(*battle->newest, true, 0); });
     const auto reply = then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
       const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
       extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);

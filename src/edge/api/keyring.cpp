@@ -1,19 +1,17 @@
 #include "edge/api/keyring.h"
 
 #include "contracts/protocol/frame.h"
+#include "edge/api/wrapped_session.h"
 
 namespace duelcast::front {
 
-class Keyring::Tied final : public Session {
+class Keyring::Tied final : public WrappedSession {
  public:
   Tied(Keyring& ring, uint64_t key, Socket& socket, std::unique_ptr<Session> session)
-      : ring_(ring), key_(key), socket_(socket), session_(std::move(session)) {
+      : WrappedSession(std::move(session)), ring_(ring), key_(key), socket_(socket) {
     ring_.tied_.insert(this);
   }
   ~Tied() override { ring_.tied_.erase(this); }
-
-  void on_message(std::string_view message) override { session_->on_message(message); }
-  size_t max_message_bytes() const override { return session_->max_message_bytes(); }
 
   void close_if_revoked() {
     if (ring_.holds(key_)) return;
@@ -26,7 +24,6 @@ class Keyring::Tied final : public Session {
   Keyring& ring_;
   uint64_t key_;
   Socket& socket_;
-  std::unique_ptr<Session> session_;
 };
 
 void Keyring::set(Keys keys) {
@@ -45,9 +42,7 @@ std::unique_ptr<Session> Keyring::tie(uint64_t key, Socket& socket, std::unique_
 }
 
 Grant Keyring::check_viewer(std::string_view token) const {
-  Claims claims = check_token(keys_, token, node_.world().wall_ms());
-  if (claims.role != TokenRole::viewer) throw Refusal(Code::forbidden, "this needs a viewer's token");
-  return std::move(claims.grant);
+  return check_token(keys_, token, node_.world().wall_ms()).as_viewer();
 }
 
 }  // namespace duelcast::front

@@ -10,8 +10,7 @@ void upgrade(const Call& call, Pings pings, OpenSession open_session) {
 }
 
 void watch(const Call& call) {
-  Grant grant = call.claims->grant;
-  grant.only_watches |= call.claims->role == TokenRole::host;
+  const Grant grant = call.claims->as_viewer();
   upgrade(call, Pings::no,
           [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant](Socket& socket) {
             return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant, &keys));
@@ -20,8 +19,10 @@ void watch(const Call& call) {
 
 void feed(const Call& call) {
   upgrade(call, Pings::yes,
-          [&edge = call.edge, &keys = call.keyring, grant = call.claims->grant](Socket& socket) {
-            return keys.tie(grant.key, socket, edge.open_host(socket, grant));
+          [&edge = call.edge, &limits = call.limits, &keys = call.keyring,
+           grant = call.claims->grant](Socket& socket) {
+            return limits.count_socket(grant.token, socket,
+                                       keys.tie(grant.key, socket, edge.open_host(socket, grant)));
           });
 }
 

@@ -1,13 +1,14 @@
 #include "edge/api/token_limits.h"
 
 #include "contracts/protocol/frame.h"
+#include "edge/api/wrapped_session.h"
 
 namespace duelcast::front {
 
-class TokenLimits::Counted final : public Session {
+class TokenLimits::Counted final : public WrappedSession {
  public:
   Counted(TokenLimits& limits, uint64_t key, Socket& socket, std::unique_ptr<Session> session)
-      : limits_(limits), key_(key), socket_(socket), session_(std::move(session)) {}
+      : WrappedSession(std::move(session)), limits_(limits), key_(key), socket_(socket) {}
   ~Counted() override {
     const auto entry = limits_.sockets_.find(key_);
     if (entry == limits_.sockets_.end()) return;
@@ -16,14 +17,10 @@ class TokenLimits::Counted final : public Session {
     if (sockets.empty()) limits_.sockets_.erase(entry);
   }
 
-  void on_message(std::string_view message) override { session_->on_message(message); }
-  size_t max_message_bytes() const override { return session_->max_message_bytes(); }
-
  private:
   TokenLimits& limits_;
   uint64_t key_;
   Socket& socket_;
-  std::unique_ptr<Session> session_;
 };
 
 TokenLimits::TokenLimits(Node& node)

@@ -7,7 +7,7 @@
 
 namespace duelcast::front {
 
-// Holds each viewer's token to a few WebSockets. Its votes are limited by the edge's VoteAllowance.
+// Holds each token to a few WebSockets. Its votes are limited by the edge's VoteAllowance.
 class TokenLimits {
  public:
   explicit TokenLimits(Node& node);

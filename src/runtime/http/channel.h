@@ -21,12 +21,15 @@ class Channel {
   // With a context, the first reads carry out the TLS handshake.
   Channel(Descriptor socket, SSL_CTX* tls);
   Channel(Channel&&) noexcept;
+  // Says close_notify on a sound TLS connection.
   ~Channel();
 
   int descriptor() const { return socket_.get(); }
   bool plain() const { return !tls_; }
 
   bool handshaking() const;
+  // Whether the client has ended its stream, even behind bytes that are still unread.
+  bool hung_up() const;
 
   // Gives what has arrived, in `buffer` or in one like it, or nothing once the stream has ended.
   std::optional<std::span<char>> read(std::span<char> buffer);

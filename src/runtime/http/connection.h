@@ -46,6 +46,7 @@ class Connection : public Pollable {
   Channel release();
 
   bool open() const { return state_ == State::open; }
+  bool client_stays() const { return open() && !channel_.hung_up(); }
   bool plain() const { return channel_.plain(); }
   bool handshaking() const { return open() && channel_.handshaking(); }
   bool blocked() const { return backlog_ != nullptr; }

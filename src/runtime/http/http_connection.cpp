@@ -1,7 +1,8 @@
 #include "runtime/http/http_connection.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/format.h>
+#include <absl/strings/match.h>
+#include <fmt/chrono.h>
 
 #include <boost/url/parse.hpp>
 
@@ -16,12 +17,14 @@ constexpr size_t kRequestsPerTurn = 16;
 // About what OpenSSL keeps during a handshake, and what Beast adds to each header.
 constexpr size_t kHandshakeBytes = 48 * 1024;
 constexpr size_t kFieldBytes = 96;
+constexpr Duration kLookAgain = 2s;
 
 std::string head_of(const HttpResponse& response, bool keep_alive, std::string_view shared_headers) {
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
   std::string head = fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, reason, response.headers);
   if (!response.upgrade) {
     const auto out = std::back_inserter(head);
+    fmt::format_to(out, "Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(std::time(nullptr)));
     if (response.status != 204) fmt::format_to(out, "Content-Length: {}\r\n", response.body.size());
     if (!response.content_type.empty()) fmt::format_to(out, "Content-Type: {}\r\n", response.content_type);
     fmt::format_to(out, "Cache-Control: {}\r\nConnection: {}\r\n{}", response.cache_control,
@@ -35,6 +38,16 @@ bool coding_is_known(const HttpRequest::Message& message) {
   const size_t codings = message.count(http::field::transfer_encoding);
   return codings == 0 || (codings == 1 && message.version() == 11 &&
                           boost::beast::iequals(message[http::field::transfer_encoding], "chunked"));
+}
+
+// Proxies may send the scheme and the host too.
+std::string_view without_origin(std::string_view target) {
+  for (const absl::string_view scheme : {"http://", "https://"}) {
+    if (!absl::StartsWithIgnoreCase({target.data(), target.size()}, scheme)) continue;
+    const size_t path = target.find_first_of("/?", scheme.size());
+    return path == std::string_view::npos || target[path] == '?' ? "/" : target.substr(path);
+  }
+  return target;
 }
 
 // Browsers leave some characters as they are which RFC 3986 wants escaped, and in a query a lone "%" too.
@@ -100,6 +113,8 @@ void HttpConnection::on_progress() {
   send_response();
   for (size_t served = 0; open() && !exchange_ && !blocked(); ++served) {
     if (upgrade_) return std::exchange(upgrade_, nullptr)(poller_, release(), std::move(input_));
+    // Some clients send an empty line after a body.
+    if (!parser_) input_.erase(0, input_.find_first_not_of("\r\n"));
     if (input_.empty() || !parse()) break;
     handle(std::exchange(parser_, nullptr)->get());
     if (served == kRequestsPerTurn) {
@@ -128,6 +143,9 @@ size_t HttpConnection::kept_bytes() const {
 }
 
 void HttpConnection::on_deadline() {
+  // The kernel soon gives up on a closed socket whose reader pauses. While it is open, the kernel ends it
+  // after Listener::kLongestStall without progress.
+  if (delivers_ && !parser_ && unacknowledged() > 0) return poller_.set_deadline(*this, kLookAgain);
   if (!open() || !parser_) return drop();
   refuse({Code::malformed,
           fmt::format("the request took over {:g} s to arrive", to_seconds(options_.request_time))});
@@ -177,10 +195,13 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
   };
   handling_ = true;
   try {
-    const std::string target = escape_rest(message.target());
+    const std::string target = escape_rest(without_origin(message.target()));
     const auto url = boost::urls::parse_origin_form(target);
     if (!url) throw Refusal(Code::malformed, "the address must be a path and a query, percent-encoded");
-    const HttpRequest request{message, *url};
+    const HttpRequest request{message, *url, [weak = std::weak_ptr(exchange_)] {
+                                const auto exchange = weak.lock();
+                                return exchange && exchange->connection.client_stays();
+                              }};
     goes_first_ = false;
     handler_(request, respond);
     goes_first_ = request.goes_first;
@@ -208,6 +229,7 @@ void HttpConnection::send_response() {
     upgrade_ = std::bind_front(std::move(response.upgrade), std::move(head));
     return;
   }
+  delivers_ |= response.status == 200;
   write(head, exchange->head_only ? Bytes() : response.body);
   if (!keep_alive) finish();
 }

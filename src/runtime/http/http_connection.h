@@ -54,6 +54,8 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   std::shared_ptr<Exchange> exchange_;
   std::function<void(Poller&, Channel, std::string early)> upgrade_;
   bool used_ = false;
+  // It has sent more than refusals, so it waits for a slow reader.
+  bool delivers_ = false;
   bool handling_ = false;
   bool goes_first_ = false;
 };

@@ -32,6 +32,9 @@ struct HttpRequest {
 
   const Message& message;
   boost::urls::url_view url;
+  // Asks the kernel whether the client still waits for the response: it has closed neither direction. A copy
+  // may be kept.
+  std::function<bool()> awaited;
   // The handler sets it for a caller whom it trusts. The connection's next request then waits behind no
   // crowd.
   mutable bool goes_first = false;

@@ -1,0 +1,22 @@
+# A call that was given up undid later ones
+
+**Found by** three model-made tests, of the API, of the clients and of a record of calls.
+
+**How it showed.** An edge was paused. `unblank` timed out there and was repeated elsewhere, `blank` was answered 200, and the edge woke and ran the first attempt. Behind nginx the platform saw only 200s.
+
+**Cause.** Commands were safe to repeat, but had no order. The kernel keeps a request for a paused process, and the edge's deadline began only when it read it.
+
+**Fix.** Fences (`stage/fences.h`, and "A command's way" in the architecture). They also cover a command that a link holds up after the edge has sent it, a resend to a new leader, and a create's `next`.
+
+**Test.** `Door.ACallWhoseCallerHasHungUpUndoesNothing` and `Fenced.*`.
+
+**Cost.** One more round trip between edge and leader for those commands, not measured, and 8 KB for each shard's leader. Links changed. A client that half-closes gets 503 for them, so `DoorFuzz.HttpRequests` now waits before it half-closes behind a `PUT`.
+
+Designs that were thought through and dropped:
+
+- A condition on `version`: `blank` on a blanked host does not raise it, and today's callers send none.
+- An age limit: nginx gives up after 2 s and the example after 1 s, and a frozen VM's clock stands still.
+- Refusing any fence from before the battle's last command: N callers at once would need N rounds. Comparing fences with each other lets them through in order.
+- Telling a half-close from a close by sending the response's first byte: a TCP proxy passes a close on as a half-close, and acknowledges that byte.
+
+The edge must learn of the close. A caller that leaves its connection open, or a network that delivers the request and withholds the close, defeats this.

@@ -1,0 +1,120 @@
+// Calls that come, or run, later than their caller meant.
+#include <fmt/format.h>
+
+#include "contracts/protocol/messages.h"
+#include "front/door.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::StartsWith;
+
+TEST_F(Door, ACallWhoseCallerHasHungUpUndoesNothing) {
+  const std::string battle = create();
+  const std::string other = fmt::format(R"("next": "{}")", to_string(id_of(create())));
+  ok("POST", battle + "/hosts/ana/blank");
+  ok("POST", battle + "/hosts/ana/mute");
+  const boost::json::value version = ok("GET", battle).at("version");
+  const std::vector<std::array<std::string, 3>> calls = {
+      {"POST", "/hosts/ana/unblank"},
+      {"POST", "/hosts/ana/unmute"},
+      {"DELETE", "/hosts/bo"},
+      {"PUT", "/hosts/ana", R"({"name": "Old", "room": "ana"})"},
+      {"PUT", "/next", "{" + other + "}"},
+      {"POST", "/end", "{" + other + "}"},
+      {"PUT", "", R"({"hosts": [{"id": "ana", "room": "ana"}, {"id": "bo", "room": "bo"}], )" + other + "}"}};
+  for (const auto& [method, path, body] : calls) {
+    Peer gone(loop, door->endpoint());
+    gone.send(request_text(method, battle + path, kKey, body));
+    gone.stop_sending();
+    EXPECT_EQ(gone.response().result_int(), 503) << path;
+  }
+  EXPECT_EQ(ok("GET", battle).at("version"), version);
+}
+
+TEST_F(Door, AnEndThatNamesTheNextBattleTooLateIsRefused) {
+  const std::string battle = create();
+  const std::string next = fmt::format(R"({{"next": "{}"}})", to_string(id_of(create())));
+  ok("POST", battle + "/end");
+  for (const Duration wait : {2s, 200s}) {
+    sim.run_for(wait);
+    EXPECT_THAT(refusal("POST", battle + "/end", kKey, next), StartsWith("410 ended"));
+    ok("POST", battle + "/end");
+  }
+}
+
+TEST_F(Door, ATakeDownThatCannotBeRecordedStillWithdrawsEverything) {
+  // The second battle's result leaves the stage's memory before its bridges go.
+  for (const std::string result_s : {"1", "110"}) {
+    const std::string battle = create(R"("media": {"codec": "h264"}, "result_s": )" + result_s);
+    const std::string entry = call("GET", battle + "/hls/grid.portrait0.m3u8").body();
+    const size_t line = entry.rfind('\n', entry.size() - 2) + 1;
+    const std::string playlist = battle + "/hls/" + entry.substr(line, entry.size() - line - 1);
+    ok("POST", battle + "/close");
+    sim.run_for(std::stoi(result_s) * 1s + 30s);
+    const std::string bridge =
+        battle + "/segments/bridge.portrait0/" + serialize(ok("GET", battle).at("newest_index"));
+    for (const std::string& target : {playlist, bridge}) EXPECT_EQ(call("GET", target).result_int(), 200);
+    sim.run_for(2s);
+
+    EXPECT_THAT(refusal("POST", battle + "/take-down"), StartsWith("410 ended"));
+    sim.run_for(100ms);
+    for (const std::string& target : {bridge, playlist, battle + "/hls/grid.portrait0.m3u8"})
+      EXPECT_THAT(refusal("GET", target), StartsWith("410"));
+  }
+}
+
+TEST_F(Door, AnEndedBattlesLastPictureExpiresThoughItIsAskedForAllTheTime) {
+  const std::string battle = create();
+  ok("POST", battle + "/end");
+  sim.run_for(2s);
+  const std::string folder = battle + "/segments/grid.portrait0/";
+  const std::string last = folder + serialize(ok("GET", battle).at("newest_index"));
+  for (const Time end = sim.now() + 16s; sim.now() < end; sim.run_for(200ms)) {
+    const unsigned status = call("GET", last).result_int();
+    ASSERT_TRUE(status == 200 || sim.now() > end - 4s);
+  }
+  for (const std::string& target : {last, folder + "newest"})
+    EXPECT_THAT(refusal("GET", target), StartsWith("410 out_of_window"));
+}
+
+TEST_F(Door, AViewerThatResumesBehindTheLastSegmentLearnsOfTheNextBattle) {
+  const std::string battle = create(R"("result_s": 0)");
+  const BattleId following = id_of(create());
+  ok("POST", battle + "/end", kKey, fmt::format(R"({{"next": "{}"}})", to_string(following)));
+  sim.run_for(2s);
+  protocol::Join join{1, id_of(battle)};
+  join.next_index = ok("GET", battle).at("newest_index").as_int64() + 1;
+  Peer viewer = open_socket("/v1/watch", token({id_of(battle)}));
+  viewer.send(client_frame(protocol::encode(join)));
+  EXPECT_EQ(next<protocol::Joined>(viewer).request, 1);
+  const auto ended = next<protocol::RunEnded>(viewer);
+  EXPECT_EQ(ended.code, Code::ended);
+  EXPECT_EQ(ended.next, following);
+
+  sim.run_for(125s);
+  join.next_index = 0;
+  Peer late = open_socket("/v1/watch", token({id_of(battle)}));
+  late.send(client_frame(protocol::encode(join)));
+  EXPECT_EQ(next<protocol::JoinRefused>(late).code, Code::out_of_window);
+}
+
+TEST_F(Door, ChecksOfSegmentsFarAheadLeaveNothingAtTheMixer) {
+  const std::string battle = create();
+  Peer viewer = open_socket("/v1/watch", token({id_of(battle)}));
+  viewer.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+  next<protocol::Joined>(viewer);
+  for (int round = 0; round < 3; ++round) {
+    std::deque<Peer> checkers;
+    while (checkers.size() < 100) {
+      checkers.emplace_back(loop, door->endpoint())
+          .send(request_text("GET", battle + "/segments/grid.portrait0/100000?mixer=0", kKey));
+    }
+    for (Peer& checker : checkers) EXPECT_EQ(checker.response().result_int(), 504);
+  }
+  const std::string newest = serialize(ok("GET", battle).at("newest_index"));
+  EXPECT_EQ(call("GET", battle + "/segments/grid.portrait0/" + newest + "?mixer=0").result_int(), 200);
+}
+
+}  // namespace
+}  // namespace duelcast::test
