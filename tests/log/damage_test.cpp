@@ -93,6 +93,28 @@ TEST_F(Damaged, ABadSectorAtTheEndIsNotTakenForATornWrite) {
   expect_wait();
 }
 
+TEST_F(Damaged, EndsThatAreCutOffZeroedOrGoneWithTheirMarksMakeItWait) {
+  fill();
+  const std::string name = raft::wal_name(1);
+  change(0, name, [](std::string& bytes) { bytes.resize(bytes.find(entry(28)) + entry(28).size()); });
+  change(1, name, [](std::string& bytes) { std::fill(bytes.begin() + bytes.size() / 2, bytes.end(), '\0'); });
+  disk(2).remove(name);
+  expect_wait();
+}
+
+TEST_F(Damaged, ANewestFileThatIsGoneIsALossThatTheOperatorCanAccept) {
+  fill({.members = 1});
+  expect_whole();
+  ASSERT_TRUE(rig_->commit("in the second file"));
+  rig_->sim.crash(rig_->members[0]);
+  disk(0).remove(raft::wal_name(2));
+  expect_wait();
+  rig_->sim.crash(rig_->members[0]);
+  EXPECT_EQ(raft::accept_loss(disk(0)), 1U);
+  rig_->histories[0] = {{rig_->histories[0].commands.begin(), rig_->histories[0].commands.end() - 1}};
+  expect_whole();
+}
+
 TEST_F(Damaged, TwoDamagedDisksAndAnEmptyOneMakeItWait) {
   fill();
   for (const size_t member : {0, 1}) spoil_entry(member, 12);

@@ -78,7 +78,7 @@ void Rig::start(NodeId id) {
     std::vector<Recorder*>& recorders = recorders_[{id, holders.present(id)}];
     recorders.clear();
     sim.hardware(id).disk_bytes = [this, id] { return disks[id].written; };
-    for (LogNumber log = 0; log < options.logs; ++log) {
+    for (LogNumber log = 0; log < node.fleet().find_cell(kCell)->logs; ++log) {
       recorders.push_back(&process->recorders.emplace_back(histories[log], [this, id, log] {
         const uint64_t term = replica(id).status()[log].term;
         EXPECT_TRUE(histories[log].leaders.emplace(term, id).second) << "two leaders in term " << term;

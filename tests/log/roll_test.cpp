@@ -1,5 +1,7 @@
 // Executions in which a seat has two holders, or the members disagree on who they are.
 #include "log/rig.h"
+#include "runtime/log/messages.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -175,6 +177,49 @@ TEST_F(Roll, ALeaderUnseatsAMemberThatForgetsWithoutARestart) {
   expect_recovery("second");
 }
 
+// A paused member is one whose VM will go back to that moment. What it says meanwhile is made from its last
+// pulse.
+class Reverted : public Roll {
+ protected:
+  void confirm_and_forget(bool heard_by_third) {
+    raft::Pulse pulse;
+    rig_.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
+      wire::Reader reader(message);
+      if (from != b_ || to != a_ || reader.get<uint16_t>() != raft::Pulse::kType) return;
+      if (auto sent = reader.get<raft::Pulse>(); !sent.acks.empty()) pulse = std::move(sent);
+    };
+    rig_.sim.run_for(200ms);
+    rig_.sim.tap = nullptr;
+    ASSERT_FALSE(pulse.acks.empty());
+    rig_.sim.pause(b_, true);
+    rig_.partition({{b_, c_}});
+    rig_.propose(a_, "second");
+    rig_.sim.run_for(20ms);
+    pulse.number += 1000;
+    pulse.acks[0].agreed = ++pulse.acks[0].synced;
+    rig_.sim.node(a_).receive(b_, pack(pulse));
+    pulse.acks.clear();
+    if (heard_by_third) rig_.sim.node(c_).receive(b_, pack(pulse));
+    rig_.sim.run_for(20ms);
+    ASSERT_TRUE(rig_.recorder(a_).has("second"));
+    rig_.sim.crash(a_);
+    rig_.sim.pause(b_, false);
+  }
+};
+
+TEST_F(Reverted, AMemberThatHasHeardItSinceTakesItsVoteAway) {
+  confirm_and_forget(true);
+  expect_no_commit();
+  rig_.start(a_);
+  expect_recovery("second");
+}
+
+TEST_F(Reverted, NobodyWhoHasHeardItSinceIsLeft) {
+  confirm_and_forget(false);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.stays_leaderless()) << "a leader lacks the entry",
+                   "a leader lacks the entry");
+}
+
 TEST(Seats, AFolderRefusesAFleetFileWithOtherMembers) {
   for (const size_t members : {1, 3}) {
     const Rig five({.members = 5});
@@ -183,6 +228,18 @@ TEST(Seats, AFolderRefusesAFleetFileWithOtherMembers) {
     EXPECT_THAT([&] { fewer.restart_with(id, five.disks.at(id)); },
                 ThrowsMessage<Refusal>(HasSubstr("cell 1 was founded with 5 members")));
   }
+}
+
+TEST(Seats, AnEmptyMemberWithOtherLogsInItsFileIsNotAdmitted) {
+  Rig rig({.logs = 2});
+  const NodeId odd = rig.members[1];
+  rig.sim.crash(odd);
+  rig.sim.change_fleet(make_fleet({.edges = 1, .stage_cells = 1, .cell_size = 3, .logs = 1}),
+                       {rig.members[0], rig.members[2], rig.edge});
+  rig.restart_with(odd, {});
+  rig.sim.run_for(3s);
+  EXPECT_EQ(rig.replica(odd).id(0).epoch, 0U);
+  EXPECT_THAT(rig.replica(odd).waiting_for(), HasSubstr("has a fleet file with other members or logs"));
 }
 
 TEST(Seats, AnEmptyMemberWithOtherMembersInItsFileIsNotAdmitted) {

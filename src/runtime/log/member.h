@@ -28,6 +28,8 @@ class CellMember {
   void route(Peer& from, Message message);
   template <class Message>
   void on_flow(NodeId from, Message message);
+  bool has_gone_back(Peer& peer, const Pulse& pulse);
+  void start_afresh(const Pulse& told);
   void on_pulse(NodeId from, const Pulse& pulse);
   void tick();
   void work();
@@ -47,6 +49,7 @@ class CellMember {
   std::deque<Log> logs_;
   bool started_ = false;
   bool pulse_due_ = false;
+  uint64_t last_pulse_ = 0;
   Time next_handover_;
   absl::btree_set<NodeId> watchers_;
   CellNews news_;

@@ -97,7 +97,7 @@ FileRecords parse(const std::string& name, const Bytes& file) {
       continue;
     }
     if (offset == 0) version = version_of(name, framed->head);
-    offset += framed->size();
+    parsed.end = offset += framed->size();
     parsed.records.push_back(
         version == kStorageVersion
             ? Record{wire::decode<decltype(Record::head)>(framed->head), std::move(framed->body)}

@@ -34,6 +34,12 @@ void Log::note_admission() {
   caught_up_ = caught_up_ && named;
 }
 
+void Log::give_up_seat() {
+  admission_ = {};
+  chosen_ = nullptr;
+  become_follower();
+}
+
 bool Log::kept_out(const Peer& peer) const {
   return entries_.roll().outlived(peer.machine, standings_[peer.number].tenure);
 }
@@ -100,10 +106,10 @@ void Log::offer_seat(const Peer& peer) {
     append_admissions(Kind::rejoin, {{peer.id, peer.nonce, peer.machine}});
 }
 
-// Its memory went back with its disk, as in a VM that was reverted, so its nonce no longer tells.
+// Its memory went back with its disk, as in a VM that was reverted, and its pulses did not show it.
 void Log::unseat(const Peer& peer) {
   append_admissions(Kind::rejoin, {{peer.id, peer.nonce, peer.machine}});
-  context_.count("log_unseated_total", "Members that had forgotten entries without a restart.");
+  context_.count_unseated();
 }
 
 bool Log::confirms(const Peer& peer) const {

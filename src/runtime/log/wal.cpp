@@ -8,6 +8,7 @@ namespace duelcast::raft {
 
 struct Wal::Batch {
   std::vector<Record> records;
+  uint64_t file_number = 0;
   std::string file;
   // The size of the file, and how much of that a sync has covered.
   size_t offset = 0;
@@ -19,6 +20,7 @@ struct Wal::Batch {
   std::string inherited_file;
   Bytes inherited;
   bool failed = false;
+  bool renews_ends = false;
 
   void write(Disk& disk) {
     if (!inherited.empty()) replace_file(disk, inherited_file, {inherited});
@@ -29,14 +31,16 @@ struct Wal::Batch {
       disk.truncate(file, synced);
       offset = synced;
     }
-    mark.offset = offset + append(disk, records);
+    mark.offset = offset + append(disk, file, records);
     disk.sync(file);
-    mark_bytes = append(disk, std::array{Record{mark}});
+    mark_bytes = append(disk, file, std::array{Record{mark}});
+    if (renews_ends || failed) disk.remove(kEndsName);
+    append(disk, kEndsName, std::array{Record{mark, Bytes(wire::encode(file_number))}});
   }
 
-  size_t append(Disk& disk, std::span<const Record> some) const {
+  static size_t append(Disk& disk, const std::string& name, std::span<const Record> some) {
     const std::vector<Bytes> pieces = frame(some);
-    disk.append(file, pieces);
+    disk.append(name, pieces);
     size_t bytes = 0;
     for (const Bytes& piece : pieces) bytes += piece.size();
     return bytes;
@@ -87,6 +91,8 @@ void Wal::flush() {
   }
   if (first || files_.back().bytes >= file_limit()) start_file(*batch_);
   WalFile& file = files_.back();
+  batch_->renews_ends = (next_ticket_ - kFirstTicket) % kMostEnds == 0;
+  batch_->file_number = file.number;
   batch_->file = wal_name(file.number);
   batch_->offset = file.bytes;
   batch_->synced = file.bytes - mark_bytes_;

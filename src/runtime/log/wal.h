@@ -44,6 +44,7 @@ class Wal {
  private:
   static constexpr size_t kMaxWaitingBytes = 256U << 20U;
   static constexpr Duration kSlowBatch = 2s;
+  static constexpr Ticket kMostEnds = 4096;
   struct Batch;
 
   void start_file(Batch& batch);
