@@ -112,11 +112,9 @@ void BattleState::prefetch_maxima() const {
 }
 
 bool BattleState::spill(const std::vector<Outlet>& more) {
-  const auto shut = [this](const LogId& lane) {
-    return std::ranges::count(outlets, lane, &Outlet::from) > 0;
-  };
-  const auto too_late = [&](const Outlet& outlet) {
-    return shut(outlet.from) || std::ranges::any_of(outlet.to, shut);
+  const auto too_late = [this](const Outlet& outlet) {
+    return round_of(outlet.from) != outlet.round ||
+           std::ranges::any_of(outlet.to, [&](const LogId& to) { return round_of(to) != outlet.to_round; });
   };
   if (battle.phase != Phase::voting || std::ranges::any_of(more, too_late)) return false;
   Ballot& ballot = battle.ballot;
@@ -131,6 +129,24 @@ bool BattleState::spill(const std::vector<Outlet>& more) {
   maxima.resize(ballot.lanes.size());
   ++battle.version;
   return true;
+}
+
+uint32_t BattleState::round_of(const LogId& lane) const {
+  return static_cast<uint32_t>(std::ranges::count(outlets, lane, &Outlet::from));
+}
+
+Standing BattleState::standing(size_t lane) const {
+  return {battle.ballot.poll, position_of(maxima[lane]), capped, lane < reigns.size() ? reigns[lane] : 0};
+}
+
+void BattleState::trace(const LogId& id, const LaneReport& report) {
+  const size_t lane = battle.ballot.position_of(id);
+  const Standing had = standing(lane);
+  const uint64_t position = position_of(report.points);
+  if (position < had.position) return;
+  lost |= had.contradicts(report.reigns);
+  if (reigns.size() <= lane) reigns.resize(lane + 1);
+  reigns[lane] = reign_at(report.reigns, position);
 }
 
 void BattleState::finalize() {

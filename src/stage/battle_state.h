@@ -38,6 +38,8 @@ struct BattleState {
   std::vector<LogId> unheard;
   // How many battles its shard had created before it.
   uint64_t rank = 0;
+  // By lane: the Reign that counted the last point of its maxima. It may be shorter than the ballot.
+  std::vector<uint32_t> reigns{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -61,8 +63,12 @@ struct BattleState {
   void prefetch_maxima() const;
   // Says whether it has taken them. It takes none that could send a vote round in a circle.
   bool spill(const std::vector<Outlet>& more);
+  // The first round of the lane that has no outlet.
+  uint32_t round_of(const LogId& lane) const;
   // How a lane is sealed, by its place in the ballot.
-  Standing standing(size_t lane) const { return {battle.ballot.poll, position_of(maxima[lane]), capped}; }
+  Standing standing(size_t lane) const;
+  // Before the report raises the lane's maxima. The battle is lost if other votes have taken their place.
+  void trace(const LogId& id, const LaneReport& report);
   void finalize();
 
  private:

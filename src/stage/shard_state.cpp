@@ -210,6 +210,7 @@ class ShardState::Applier {
       decline(&staged, lane, report.serial, orders);
       return hear(staged, lane);
     }
+    if (!report.reigns.empty()) staged.trace(lane, report);
     const bool rose = raise(maxima, report.points);
     if (format_ == 1) return;
     const uint64_t position = position_of(maxima);

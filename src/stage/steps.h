@@ -25,6 +25,9 @@ struct Roll {
 struct Outlet {
   LogId from;
   std::vector<LogId> to;
+  // How many outlets `from`, and each of `to`, had before this one.
+  uint32_t round = 0;
+  uint32_t to_round = 0;
 };
 
 namespace step {

@@ -7,6 +7,21 @@
 
 namespace duelcast {
 
+// The votes of a battle that one leader of a lane has counted in one spell. If a whole cell returns with old
+// disks, its next reign begins before the end of one that the stage has seen.
+struct Reign {
+  // Random, and never 0.
+  uint32_t id = 0;
+  // The battle's position in the lane at its start.
+  uint64_t from = 0;
+};
+
+// The one that counted the point at that position, or 0 if that is no longer known.
+inline uint32_t reign_at(std::span<const Reign> reigns, uint64_t position) {
+  const auto after = std::ranges::lower_bound(reigns, position, {}, &Reign::from);
+  return after == reigns.begin() ? 0 : std::prev(after)->id;
+}
+
 // One lane's committed points for one battle. Reports may repeat or come out of order.
 struct LaneReport {
   enum class State : uint8_t {
@@ -21,6 +36,8 @@ struct LaneReport {
   State state = State::open;
   // By host number. It may be shorter than the roster.
   std::vector<Points> points;
+  // The newest, in their order.
+  std::vector<Reign> reigns{};
 };
 
 // Reports travel, and lie in the stage's log, encoded one after another. Throws Refusal if they are
@@ -46,14 +63,29 @@ struct Standing {
   uint64_t position = 0;
   // Of a seal: the final is capped. A lane that has answered `full` then goes on doing so.
   bool capped = false;
+  // The Reign that counted its last point, or 0.
+  uint32_t reign = 0;
+
+  // Whether a lane that has come this far did so with other votes.
+  bool contradicts(std::span<const Reign> reigns) const {
+    const uint32_t other = reign_at(reigns, position);
+    return reign != 0 && other != 0 && other != reign;
+  }
 };
 
-// The lane takes no new ID of the battle any more. It forwards each to one of these lanes, by its hash under
-// `key`. If there are none, the battle is capped there.
+// The lane takes no new ID of the battle in this round any more. It forwards each to one of these lanes, by
+// its hash under `key`. If there are none, the battle is capped there.
+//
+// Edges send their votes in round 0. A lane gets those of a later round only from lanes that lack them and
+// take no new ID themselves, so it can take them although it has shut the rounds before.
 struct Spill {
   Poll poll;
   std::vector<LogId> to;
   uint64_t key = 0;
+  uint32_t round = 0;
+  uint32_t to_round = 0;
+  // The hosts whom the battle's lanes are all known to refuse. See Bar.
+  uint32_t barred = 0;
 };
 
 // Hosts who take no new votes, one bit each.

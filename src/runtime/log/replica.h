@@ -44,6 +44,8 @@ class Machine {
   virtual void on_lead() = 0;
   // It leads no more. Its open proposals may or may not commit.
   virtual void on_follow() = 0;
+  // Another member could do this log's work better. This one then hands it over, as if it were draining.
+  virtual bool outdone() const { return false; }
 };
 
 // One log as one member sees it.
