@@ -26,6 +26,10 @@ class Leaders : public Part {
   bool awaits_news(CellNumber cell);
   // 0 until a member has told.
   Epoch epoch(CellNumber cell);
+  // How many logs it has by its members' word, which a fleet file may contradict. 0 until a member has told.
+  LogNumber logs(CellNumber cell);
+  // The cell is listed, and the link to each member is healthy. No other node could then know more of it.
+  bool hears_whole(CellNumber cell) const;
   // Members are in reach, and none has that epoch: the cell may have been founded anew.
   bool doubts_epoch(CellNumber cell);
   // These cells are watched without questions, so that their first use finds them known. It replaces the
@@ -51,6 +55,7 @@ class Leaders : public Part {
   };
   struct Watch {
     Epoch epoch = 0;
+    LogNumber logs = 0;
     Time began;
     // Since the last renewal.
     bool asked = false;
