@@ -31,5 +31,5 @@ Answers took 0.4 to 9 s at p99 in all these runs, so the slowest of them carried
 
 ## What is left
 
-A battle never returns to a cell that it has left, since a lane that reopens counts votes twice. One that has spilled for its rate can therefore be capped while its first cell has room.
+At first a battle never returned to a cell that it had left. [It now does](bugs/capped-beside-room.md), in a further round.
 A finale of bulk votes, with no audience to announce it, loads its first cell fully for the 100 ms in which its rate is measured, and for two commits more.

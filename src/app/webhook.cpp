@@ -40,7 +40,8 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
                           : battle.outcome == Outcome::pending ? webhook_->feeds_url
                                                                : webhook_->url;
   if (url.empty()) {
-    boost::asio::post(io_, [done = std::move(done)] { done(true); });
+    boost::asio::post(io_,
+                      [this, done = std::move(done)] { done(note("the fleet file has no address for it")); });
     return;
   }
   const std::string body = json_text(battle_to_json(battle));
@@ -60,13 +61,15 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
             [this, tried = first_address_, done = std::move(done)](const Result<HttpAnswer>& answer) {
               --open_;
               if (!answer && tried == first_address_) ++first_address_;
-              const std::string trouble = trouble_with(answer);
-              ++(trouble.empty() ? delivered_ : failed_);
-              if (std::exchange(trouble_, trouble) != trouble && !trouble.empty()) {
-                spdlog::warn("the webhook failed, and will be tried again: {}", trouble);
-              }
-              done(trouble.empty());
+              done(note(trouble_with(answer)));
             });
+}
+
+bool WebhookSender::note(const std::string& trouble) {
+  ++(trouble.empty() ? delivered_ : failed_);
+  if (std::exchange(trouble_, trouble) != trouble && !trouble.empty())
+    spdlog::warn("the webhook failed, and will be tried again: {}", trouble);
+  return trouble.empty();
 }
 
 }  // namespace duelcast

@@ -13,12 +13,15 @@ class WebhookSender {
  public:
   WebhookSender(boost::asio::io_context& io, Node& node);
 
-  // Without a webhook, every post counts as delivered. `tls` is needed for an https address.
+  // Without a webhook, every post fails. `tls` is needed for an https address.
   void configure(std::optional<Webhook> webhook, TlsContext tls);
   // `done` is called later. The stage bounds the open posts.
   void post(const Battle& battle, std::function<void(bool delivered)> done);
 
  private:
+  // Counts and logs an attempt. It was delivered if there was no trouble.
+  bool note(const std::string& trouble);
+
   boost::asio::io_context& io_;
   Node& node_;
   std::optional<Webhook> webhook_;

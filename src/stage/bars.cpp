@@ -2,11 +2,16 @@
 
 namespace duelcast::stage {
 
-void Bars::on_change(const Battle& battle) {
+Bar bar_of(const Battle& battle) {
   Bar bar{battle.ballot.poll};
   for (size_t host = 0; host < battle.hosts.size(); ++host) {
     if (battle.hosts[host].removed) bar.hosts |= 1U << host;
   }
+  return bar;
+}
+
+void Bars::on_change(const Battle& battle) {
+  const Bar bar = bar_of(battle);
   if (bar.hosts == 0 || battle.phase != Phase::voting) {
     entries_.erase(bar.poll.serial);
     return;

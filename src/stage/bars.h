@@ -4,6 +4,8 @@
 
 namespace duelcast::stage {
 
+Bar bar_of(const Battle& battle);
+
 // Has the lanes of each voting battle refuse new votes for its removed hosts. Only a lane can tell those
 // from the repeats of votes that have counted.
 class Bars {

@@ -15,19 +15,20 @@ class LaneChoice : public Part {
  public:
   LaneChoice(Node& node, Leaders& leaders);
 
-  // For the shard's battle of that number. Empty if no tally cell is known to be founded, or its epoch is in
-  // doubt.
+  // For the shard's battle of that number. Empty if no tally cell that takes new work is known to be founded,
+  // or its epoch is in doubt.
   std::vector<LogId> pick(LogNumber shard, uint64_t turn);
 
-  // So many of its lanes, or all.
+  // So many of its lanes, or all. Its epoch must be known.
   std::vector<LogId> lanes_in(const Cell& cell, size_t count);
   // Whether some lane has a leader. One election does not make a cell sick.
   bool works(const Cell& cell);
+  const std::set<CellNumber>& own_cells() const { return own_; }
 
   void on_fleet_change() override { watch_.set_soon(); }
 
  private:
-  // All tally cells, in the order of preference for that battle.
+  // In the order of preference for that battle. Draining cells are left out, unless all are draining.
   std::vector<const Cell*> cells_for(LogNumber shard, uint64_t turn) const;
   // Has Leaders watch the cells that come first, before a battle needs them.
   void watch();

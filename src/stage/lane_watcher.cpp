@@ -20,8 +20,7 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
   node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
   node.on<tally::Holdings>([this](NodeId from, const tally::Holdings& holdings) { take(from, holdings); });
   node.on<tally::Barred>([this](NodeId /*from*/, const tally::Barred& barred) {
-    if (const auto shard = shards_.find(barred.bar.poll.shard); shard != shards_.end())
-      shard->second->on_barred(barred.lane, barred.bar);
+    if (Listener* shard = listener_of(barred.bar.poll.shard)) shard->on_barred(barred.lane, barred.bar);
   });
   tick_timer_.set_soon();
 }
@@ -78,6 +77,11 @@ bool LaneWatcher::current_within(const Ballot& ballot, Duration span) const {
   });
 }
 
+bool LaneWatcher::lacks_room(const Ballot& ballot, Duration span) const {
+  const auto found = refused_.find(ballot.poll);
+  return found != refused_.end() && found->second.second - found->second.first >= span;
+}
+
 bool LaneWatcher::heard_within(const tally::Pair& pair, Duration span) const {
   const Time since = node_.now() - span;
   const auto heard = heard_.find(pair.lane);
@@ -95,20 +99,42 @@ void LaneWatcher::bar(const LogId& lane, const Bar& bar) {
   flush_timer_.set_soon();
 }
 
+void LaneWatcher::spill(const LogId& lane, Spill spill) {
+  orders_[lane].spill.push_back(std::move(spill));
+  flush_timer_.set_soon();
+}
+
+LaneWatcher::Listener* LaneWatcher::listener_of(const LogId& shard) const {
+  const auto found = shards_.find(shard);
+  return found != shards_.end() ? found->second : nullptr;
+}
+
+void LaneWatcher::take_room(const tally::Counts& counts) {
+  for (const tally::Vacancy& vacancy : counts.vacancies) {
+    if (Listener* shard = listener_of(vacancy.pair.shard)) shard->on_vacancy(vacancy);
+  }
+  const Time now = node_.now();
+  for (const tally::Outgrown& outgrown : counts.outgrown) {
+    if (outgrown.cause == tally::Outgrown::Cause::refusing)
+      refused_.try_emplace({outgrown.pair.shard, outgrown.serial}, now, now).first->second.second = now;
+    if (Listener* shard = listener_of(outgrown.pair.shard)) shard->on_outgrown(outgrown);
+  }
+}
+
 void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
   for (const LogId& lane : counts.leading) heard_[lane] = node_.now();
   for (const tally::Counts::Group& group : counts.groups) {
-    const auto shard = shards_.find(group.reach.pair.shard);
-    if (shard == shards_.end()) continue;
+    Listener* shard = listener_of(group.reach.pair.shard);
+    if (shard == nullptr) continue;
     for_each_report(group.reports, [](const LaneReport& /*checked*/) {});
-    shard->second->on_reports(group, counts.urgent, [this, from, reach = group.reach](LaneOrders orders) {
+    shard->on_reports(group, counts.urgent, [this, from, reach = group.reach](LaneOrders orders) {
       confirms_[from].items.push_back({reach, std::move(orders)});
       confirm_timer_.set_soon();
     });
   }
-  for (const tally::Outgrown& outgrown : counts.outgrown) {
-    if (const auto shard = shards_.find(outgrown.pair.shard); shard != shards_.end())
-      shard->second->on_outgrown(outgrown);
+  take_room(counts);
+  for (const auto& [lane, poll] : counts.expired) {
+    if (Listener* shard = listener_of(poll.shard)) shard->on_expired(lane, poll.serial);
   }
   for (const auto& [lane, leader] : counts.following) {
     if (!node_.healthy(leader)) vouched_[lane] = node_.now();
@@ -143,8 +169,8 @@ void LaneWatcher::flush() {
     }
   }
   for (auto& [lane, orders] : std::exchange(orders_, {})) {
-    const NodeId leader = leaders_.leader(lane);
-    if (leader != NodeId::none) node_.send(leader, tally::Orders{lane, std::move(orders)});
+    const NodeId member = leaders_.reader(lane);
+    if (member != NodeId::none) node_.send(member, tally::Orders{lane, std::move(orders)});
   }
 }
 
@@ -168,6 +194,8 @@ void LaneWatcher::tick() {
   const auto old = [this](const auto& entry) { return node_.now() - entry.second >= kRemembered; };
   absl::erase_if(heard_, old);
   absl::erase_if(vouched_, old);
+  absl::erase_if(refused_,
+                 [this](const auto& entry) { return node_.now() - entry.second.second >= kFreshFor; });
   tick_timer_.set_in(kWatchTick);
 }
 

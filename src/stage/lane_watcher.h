@@ -20,6 +20,8 @@ class LaneWatcher : public Part {
     virtual ~Listener() = default;
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
     virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
+    virtual void on_vacancy(const tally::Vacancy& /*vacancy*/) {}
+    virtual void on_expired(const LogId& /*lane*/, uint64_t /*serial*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
     virtual void on_barred(const LogId& /*lane*/, const Bar& /*bar*/) {}
@@ -42,10 +44,13 @@ class LaneWatcher : public Part {
   bool fresh(const Ballot& ballot) const;
   // The same for any span up to a few seconds.
   bool current_within(const Ballot& ballot, Duration span) const;
+  // Whether its lanes tell new IDs to retry for lack of room, and have done so for that long.
+  bool lacks_room(const Ballot& ballot, Duration span) const;
 
   // Best effort: a lane that misses it is told when it next reports the battle.
   void seal(const LogId& lane, const Standing& standing);
   void bar(const LogId& lane, const Bar& bar);
+  void spill(const LogId& lane, Spill spill);
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
@@ -69,6 +74,8 @@ class LaneWatcher : public Part {
   bool heard_within(const tally::Pair& pair, Duration span) const;
   void take(NodeId from, const tally::Counts& counts);
   void take(NodeId from, const tally::Holdings& holdings);
+  Listener* listener_of(const LogId& shard) const;
+  void take_room(const tally::Counts& counts);
   void confirm();
   void announce(const Dealings& dealings);
   void flush();
@@ -82,6 +89,8 @@ class LaneWatcher : public Part {
   absl::btree_map<LogId, Time> heard_;
   // The same through a follower.
   absl::btree_map<LogId, Time> vouched_;
+  // When a battle was first and last said to be refused votes, without a gap.
+  absl::btree_map<Poll, std::pair<Time, Time>> refused_;
   // Emptied at the end of each turn of the loop.
   absl::btree_map<LogId, LaneOrders> orders_;
   absl::btree_map<NodeId, tally::Confirm> confirms_;

@@ -55,14 +55,37 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     reports = Bytes(std::string(reports.view()) + blank_reports(lane, LaneReport::State::open, unheard));
   }
   LaneOrders due{.bar = bars_.due_in(lane), .spill = spills_.due_in(lane)};
+  if (group.reach.after == 0) due.audit = doubts(lane, group.reports);
   if (!due.empty()) {
     committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
+      orders.audit.insert(orders.audit.end(), due.audit.begin(), due.audit.end());
       orders.bar = due.bar;
       orders.spill = due.spill;
       committed(std::move(orders));
     };
   }
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
+}
+
+// A lane leaves out a battle that has no votes there, but also one that has expired. That one is voting only
+// because the shard's log went back, and its counts may be old.
+std::vector<Standing> Scorer::doubts(const LogId& lane, const Bytes& reports) const {
+  absl::flat_hash_set<uint64_t> reported;
+  for_each_report(reports, [&](const LaneReport& report) { reported.insert(report.serial); });
+  std::vector<Standing> audits;
+  for (const auto& [serial, staged] : term_.state.battles()) {
+    if (serial > last_inherited_) break;
+    const Ballot& ballot = staged.battle.ballot;
+    if (staged.battle.phase == Phase::voting && !reported.contains(serial) &&
+        std::ranges::count(ballot.lanes, lane) > 0)
+      audits.push_back({ballot.poll});
+  }
+  return audits;
+}
+
+void Scorer::on_expired(const LogId& lane, uint64_t serial) {
+  count(lane, Bytes(wire::encode(LaneReport{serial, LaneReport::State::lost})), Term::kTick,
+        [](const LaneOrders& /*none*/) {});
 }
 
 void Scorer::on_lost(const LogId& lane) {
@@ -113,6 +136,8 @@ void Scorer::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   const auto [found, added] = battles_.try_emplace(staged.serial());
   auto& [lanes, finalizing] = found->second;
+  for (const LogId& lane : std::span(battle.ballot.lanes).subspan(lanes))
+    term_.services.means.want(term_.shard.log, lane.cell);
   term_.services.lanes.add(battle.ballot, !added || battle.newest == 0,
                            std::exchange(lanes, battle.ballot.lanes.size()));
   bars_.on_change(battle);
@@ -121,7 +146,8 @@ void Scorer::on_change(const Staged& staged) {
 
   if (battle.outcome == Outcome::pending) {
     if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;
-    term_.propose(step::Finalize{staged.serial(), static_cast<bool>(term_.services.notifier)});
+    term_.propose(
+        step::Finalize{staged.serial(), term_.services.notifier && term_.services.means.any_webhook()});
   } else if (std::exchange(finalizing, false)) {
     for (size_t lane = 0; lane < staged.maxima.size(); ++lane) {
       term_.services.lanes.seal(battle.ballot.lanes[lane], staged.standing(lane));

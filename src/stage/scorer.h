@@ -25,6 +25,8 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
+  void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
+  void on_expired(const LogId& lane, uint64_t serial) override;
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 
@@ -36,10 +38,13 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   // A report without points for each battle of the lane that is `chosen`.
   std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
   void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
+  std::vector<Standing> doubts(const LogId& lane, const Bytes& reports) const;
   LaneOrders abandon(const tally::Holdings& holdings) const;
 
   Term& term_;
   Time began_ = term_.node.now();
+  // Battles up to this one are from earlier terms.
+  uint64_t last_inherited_ = term_.state.books().last_serial;
   Bars bars_{term_};
   Spills spills_{term_, bars_};
   struct Scored {

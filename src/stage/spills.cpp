@@ -12,11 +12,6 @@ constexpr size_t kLeastCellsForRate = 2;
 constexpr size_t kCellsAsked = 2 * kCellsForRate;
 constexpr uint64_t kFinaleVotesPerViewerS = 4;
 
-bool has_spilled(const Staged& staged, CellNumber cell) {
-  return std::ranges::any_of(staged.outlets,
-                             [cell](const Outlet& outlet) { return outlet.from.cell == cell; });
-}
-
 std::vector<LogId> own_lanes(const Staged& staged, CellNumber cell) {
   std::vector<LogId> lanes = staged.battle.ballot.lanes;
   std::erase_if(lanes, [cell](const LogId& lane) { return lane.cell != cell; });
@@ -34,16 +29,29 @@ Spills::Spills(Term& term, Bars& bars)
 void Spills::on_change(const Staged& staged) {
   proposed_.erase(staged.serial());
   if (staged.battle.phase == Phase::voting && !staged.outlets.empty()) {
-    spilled_.insert(staged.serial());
+    spilled_.try_emplace(staged.serial());
   } else {
     spilled_.erase(staged.serial());
   }
 }
 
 void Spills::on_outgrown(const tally::Outgrown& outgrown) {
+  const LogId& lane = outgrown.pair.lane;
   const Staged* staged = term_.state.find(outgrown.serial);
-  if (staged != nullptr && std::ranges::count(staged->battle.ballot.lanes, outgrown.pair.lane) > 0)
-    spill(*staged, outgrown.pair.lane.cell, outgrown.cause);
+  if (staged == nullptr || staged->battle.phase != Phase::voting ||
+      std::ranges::count(staged->battle.ballot.lanes, lane) == 0)
+    return;
+  if (outgrown.round == staged->round_of(lane)) return spill(*staged, lane.cell, outgrown.cause);
+  // Orders also go with confirmations, but a lane that refuses votes may have nothing to confirm.
+  std::vector<Spill> orders;
+  if (outgrown.cause == tally::Outgrown::Cause::refusing) add_due(*staged, lane, orders);
+  for (Spill& order : orders) term_.services.lanes.spill(lane, std::move(order));
+}
+
+void Spills::on_vacancy(const tally::Vacancy& vacancy) {
+  const auto found = spilled_.find(vacancy.serial);
+  if (found != spilled_.end())
+    found->second[vacancy.pair.lane.cell] = {vacancy.round, vacancy.room, term_.node.now()};
 }
 
 void Spills::on_audience(const Staged& staged, uint32_t viewers) {
@@ -52,61 +60,105 @@ void Spills::on_audience(const Staged& staged, uint32_t viewers) {
     spill(staged, lanes.front().cell, tally::Outgrown::Cause::rate);
 }
 
-// A new lane must know of a host's removal before it is sent any vote.
 std::vector<Spill> Spills::due_in(const LogId& lane) {
   std::vector<Spill> orders;
-  for (const uint64_t serial : spilled_) {
-    const Staged& staged = *term_.state.find(serial);
-    const Ballot& ballot = staged.battle.ballot;
-    const auto outlet = std::ranges::find(staged.outlets, lane, &Outlet::from);
-    if (outlet != staged.outlets.end() && bars_.insist(staged.battle))
-      orders.push_back({.poll = ballot.poll, .to = outlet->to, .key = mix64(ballot.key, lane.cell)});
-  }
+  for (const auto& [serial, vacancies] : spilled_) add_due(*term_.state.find(serial), lane, orders);
   return orders;
+}
+
+// A new lane must know of a host's removal before it is sent any vote.
+void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders) {
+  if (staged.round_of(lane) == 0 || !bars_.insist(staged.battle)) return;
+  const Ballot& ballot = staged.battle.ballot;
+  for (const Outlet& outlet : staged.outlets) {
+    if (outlet.from != lane) continue;
+    orders.push_back({.poll = ballot.poll,
+                      .to = outlet.to,
+                      .key = mix64(ballot.key, lane.cell),
+                      .round = outlet.round,
+                      .to_round = outlet.to_round,
+                      .barred = bar_of(staged.battle).hosts});
+  }
 }
 
 // Only the first cell spills for its rate, so that a vote makes one further hop unless room runs out.
 void Spills::spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause cause) {
   const bool for_rate = cause == tally::Outgrown::Cause::rate;
-  if (staged.battle.phase != Phase::voting || has_spilled(staged, from) ||
-      (for_rate && !staged.outlets.empty()))
+  if (staged.battle.phase != Phase::voting || (for_rate && !staged.outlets.empty()) ||
+      offer_of(staged, from) != Offer::in_use)
     return;
   const auto proposed = proposed_.find(staged.serial());
   if (proposed != proposed_.end() && term_.node.now() < proposed->second + 1s) return;
+  Means& means = term_.services.means;
+  const auto serving = means.serving_cells();
+  if (!serving) return;
 
-  const std::vector<CellNumber> left = cells_left(staged, from);
+  const std::vector<CellNumber> left = cells_left(staged, from, *serving);
+  const auto asked = std::span(left).first(std::min(left.size(), kCellsAsked));
   std::vector<CellNumber> cells;
   bool awaits_news = false;
-  for (const CellNumber cell : std::span(left).first(std::min(left.size(), kCellsAsked))) {
+  for (const CellNumber number : asked) {
     if (cells.size() == (for_rate ? kCellsForRate : 1)) break;
-    if (term_.services.choice.works(*term_.node.fleet().find_cell(cell))) {
-      cells.push_back(cell);
+    const Cell* cell = term_.node.fleet().find_cell(number);
+    if (cell == nullptr || (for_rate && cell->draining) || offer_of(staged, number) == Offer::unknown)
+      continue;
+    if (term_.services.choice.works(*cell)) {
+      cells.push_back(number);
     } else {
-      awaits_news |= term_.services.leaders.awaits_news(cell);
+      awaits_news |= term_.services.leaders.awaits_news(number);
     }
   }
-  if (awaits_news || (for_rate ? cells.size() < kLeastCellsForRate : cells.empty() && !left.empty())) return;
+  if (awaits_news) return;
+  if (for_rate ? cells.size() < kLeastCellsForRate : cells.empty() && !left.empty()) {
+    for (const CellNumber cell : asked) means.want(term_.shard.log, cell);
+    return;
+  }
 
   step::SpillLanes step{staged.serial()};
-  for (const LogId& lane : own_lanes(staged, from)) step.outlets.push_back({lane});
+  for (const LogId& lane : own_lanes(staged, from))
+    step.outlets.push_back({.from = lane, .round = staged.round_of(lane)});
   for (const CellNumber cell : cells) {
     const std::vector<LogId> lanes = lanes_in(staged, cell, step.outlets.size());
-    for (size_t i = 0; i < step.outlets.size(); ++i) step.outlets[i].to.push_back(lanes[i % lanes.size()]);
+    for (size_t i = 0; i < step.outlets.size(); ++i) {
+      step.outlets[i].to.push_back(lanes[i % lanes.size()]);
+      step.outlets[i].to_round = staged.round_of(lanes.front());
+    }
   }
   spills_ += cells.empty() ? 0 : 1;
   proposed_[staged.serial()] = term_.node.now();
   term_.propose(step);
 }
 
-// In the order of their numbers from `from` on, and those that the battle does not use yet first.
-std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from) const {
-  std::vector<CellNumber> cells;
-  for (const auto& [number, cell] : term_.node.fleet().cells()) {
-    if (cell.role == Role::tally && !cell.draining && number != from && !has_spilled(staged, number))
-      cells.push_back(number);
+// A battle's lanes in one cell spill together, so they are all in the same round.
+Spills::Offer Spills::offer_of(const Staged& staged, CellNumber cell) const {
+  const std::vector<LogId> own = own_lanes(staged, cell);
+  if (own.empty()) return Offer::unused;
+  const uint32_t round = staged.round_of(own.front());
+  if (round == 0) return Offer::in_use;
+  Offer offer = Offer::unknown;
+  const auto& vacancies = spilled_.at(staged.serial());
+  if (const auto last = vacancies.find(cell);
+      last != vacancies.end() && last->second.round == round && last->second.heard > term_.node.now() - 1s)
+    offer = last->second.room ? Offer::vacant : Offer::none;
+  for (const Outlet& outlet : staged.outlets) {
+    if (outlet.from.cell == cell && outlet.to.empty()) return Offer::none;
+    if (outlet.to_round == round && std::ranges::count(outlet.to, cell, &LogId::cell) > 0)
+      return Offer::in_use;
   }
-  std::ranges::sort(cells, {}, [&](CellNumber cell) {
-    return std::tuple(!own_lanes(staged, cell).empty(), cell < from, cell);
+  return offer;
+}
+
+// By their offers, and then in the order of their numbers from `from` on. Those that only other members'
+// files have as serving come last.
+std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from,
+                                           const std::set<CellNumber>& serving) const {
+  std::vector<CellNumber> cells;
+  std::ranges::copy_if(serving, std::back_inserter(cells), [&](CellNumber cell) {
+    return cell != from && offer_of(staged, cell) != Offer::none;
+  });
+  std::ranges::sort(cells, {}, [&](CellNumber number) {
+    const Cell* cell = term_.node.fleet().find_cell(number);
+    return std::tuple(cell == nullptr || cell->draining, offer_of(staged, number), number < from, number);
   });
   return cells;
 }

@@ -4,31 +4,44 @@
 
 namespace duelcast::stage {
 
-// Gives a battle further lanes when it outgrows a tally cell, and caps it once no cell is left.
+// Gives a battle further lanes when it outgrows a tally cell, and caps it once no cell has room.
 //
 // The shard commits the new lanes first. Each old lane then logs one order, after which it takes no new ID of
-// the battle, and forwards those that it lacks. So no ID moves, every retry meets the same chain of lanes,
-// and edges need not know. See spec/spill.pml and journal/spill.md.
+// the battle in that round, and forwards those that it lacks. So no ID moves, every retry meets the same
+// chain of lanes, and edges need not know. The chain may come back to a cell, in its next round. See
+// spec/spill.pml and journal/spill.md.
 class Spills {
  public:
   Spills(Term& term, Bars& bars);
 
   void on_change(const Staged& staged);
   void on_outgrown(const tally::Outgrown& outgrown);
+  void on_vacancy(const tally::Vacancy& vacancy);
   // A finale comes at once, so a large audience spills its battle before that.
   void on_audience(const Staged& staged, uint32_t viewers);
   // The orders that the lane may still lack.
   std::vector<Spill> due_in(const LogId& lane);
 
  private:
+  // What a cell can do for a battle, in the order of preference.
+  enum class Offer : uint8_t { unused, in_use, vacant, unknown, none };
+  struct Vacancy {
+    uint32_t round = 0;
+    bool room = false;
+    Time heard;
+  };
+
+  void add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders);
   void spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause cause);
-  std::vector<CellNumber> cells_left(const Staged& staged, CellNumber from) const;
+  Offer offer_of(const Staged& staged, CellNumber cell) const;
+  std::vector<CellNumber> cells_left(const Staged& staged, CellNumber from,
+                                     const std::set<CellNumber>& serving) const;
   std::vector<LogId> lanes_in(const Staged& staged, CellNumber cell, size_t count);
 
   Term& term_;
   Bars& bars_;
-  // The battles that are voting and have spilled, by serial.
-  std::set<uint64_t> spilled_;
+  // The battles that are voting and have spilled, by serial, with the last word of each cell that they left.
+  std::map<uint64_t, std::map<CellNumber, Vacancy>> spilled_;
   // When each battle's last step was proposed.
   std::map<uint64_t, Time> proposed_;
   uint64_t& spills_;

@@ -17,8 +17,9 @@ class Stage {
   ~Stage();
 
   Replica& replica();
-  // Whether the notifier also gets battles that are still voting, when the hosts who are feeding change.
-  void announce_feeds(bool wanted);
+  // Whether the notifier has an address for finals, as is assumed at first, and one for battles that are
+  // still voting, which it gets when the hosts who are feeding change.
+  void announce(bool finals, bool feeds);
 
  private:
   class Parts;

@@ -4,8 +4,8 @@
 
 #include "contracts/model/deadlines.h"
 #include "runtime/node/complaints.h"
+#include "tally/headroom.h"
 #include "tally/lane.h"
-#include "tally/tally.h"
 
 namespace duelcast {
 namespace {
@@ -32,9 +32,9 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
 
 }  // namespace
 
-CountReporter::CountReporter(Node& node, const Tally& tally, const std::vector<std::unique_ptr<Lane>>& lanes)
+CountReporter::CountReporter(Node& node, Headroom& headroom, const std::vector<std::unique_ptr<Lane>>& lanes)
     : Part(node),
-      tally_(tally),
+      headroom_(headroom),
       lanes_(lanes),
       round_timer_(node, [this] { send_round(); }),
       heartbeat_timer_(node, [this] { send_heartbeats(); }),
@@ -44,6 +44,8 @@ CountReporter::CountReporter(Node& node, const Tally& tally, const std::vector<s
   node.on<tally::Recount>([this](NodeId from, const tally::Recount& message) { recount(from, message); });
   node.on<tally::Confirm>([this](NodeId from, const tally::Confirm& message) { confirm(from, message); });
   holdings_timer_.set_in(kShowHoldings);
+  node.metrics().gauge("tally_watching_stages", "Stage nodes that lead a shard with a battle in this cell.",
+                       [this] { return watchers_.size(); });
 }
 
 void CountReporter::wake(size_t votes) {
@@ -95,45 +97,55 @@ void CountReporter::recount(NodeId from, const tally::Recount& recount) {
   tally::Counts counts;
   for (const LogId& id : recount.lanes) {
     if (id.cell != node_.self().cell || id.log >= lanes_.size() || !lanes_[id.log]->caught_up()) continue;
-    const Lane* lane = find(id);
+    Lane* lane = find(id);
     if (lane == nullptr) {
       counts.lost.push_back(id);
       continue;
     }
     if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied())
       add_all(counts, *lane, watcher.pairs);
-    if (lane->follows()) counts.following.emplace_back(id, lane->leader());
+    if (!lane->follows()) continue;
+    counts.following.emplace_back(id, lane->leader());
+    add_room(counts, watcher, *lane);
   }
   if (!counts.groups.empty() || !counts.lost.empty() || !counts.following.empty()) node_.send(from, counts);
 }
 
-// A follower passes a stage's word on, since the stage may have no link to the leader.
 void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
-  const Member* sender = node_.fleet().find(from);
+  tally::Counts counts;
   for (const tally::Confirm::Item& item : confirm.items) {
     Lane* lane = find(item.reach.pair.lane);
     if (lane == nullptr) continue;
-    if (lane->leads()) {
-      lane->take(item);
-    } else if (sender != nullptr && sender->role == Role::stage) {
-      const NodeId leader = lane->leader();
-      if (leader != NodeId::none && leader != node_.id()) node_.send(leader, tally::Confirm{{item}});
+    for (const Standing& audit : item.orders.audit) {
+      if (lane->state().expired(audit.poll)) counts.expired.emplace_back(lane->id(), audit.poll);
     }
+    lane->leads() ? lane->take(item) : lane->pass_on(from, pack(tally::Confirm{{item}}));
   }
+  if (!counts.expired.empty()) node_.send(from, counts);
+}
+
+void CountReporter::add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const {
+  const auto watched = [&](const auto& news) { return std::ranges::binary_search(watcher.pairs, news.pair); };
+  std::ranges::copy_if(headroom_.refusals(lane), std::back_inserter(counts.outgrown), watched);
+  std::ranges::copy_if(headroom_.vacancies(lane), std::back_inserter(counts.vacancies), watched);
+}
+
+void CountReporter::send_current(NodeId to, const Watcher& watcher, tally::Counts counts) const {
+  for (const LogId& lane : counts.leading) add_room(counts, watcher, *lanes_[lane.log]);
+  node_.send(to, counts);
 }
 
 // Gives the number of reports.
 size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages) {
   size_t count = 0;
   std::map<LogId, std::string> changes;
-  const Headroom::Limits limits = tally_.limits();
+  const size_t share = headroom_.battle_room();
   lane.state().take_changes([&](const LogId& shard, const LaneReport& report) {
     wire::Writer(changes[shard]).put(report);
     ++count;
-    const auto cause = lane.outgrown({shard, report.serial}, limits);
-    if (!cause) return;
-    const tally::Outgrown outgrown{{shard, lane.id()}, report.serial, *cause};
-    for (const NodeId node : watchers_of(outgrown.pair)) messages[node].outgrown.push_back(outgrown);
+    const auto outgrown = headroom_.judge(lane, {shard, report.serial}, share);
+    if (!outgrown) return;
+    for (const NodeId node : watchers_of(outgrown->pair)) messages[node].outgrown.push_back(*outgrown);
   });
   for (auto& [shard, reports] : changes) {
     const tally::Reach reach{{shard, lane.id()}, lane.held().await(shard, lane.applied()), lane.applied()};
@@ -157,7 +169,7 @@ void CountReporter::send_round() {
     watchers_[to].last_sent = now;
     counts.urgent = urgent;
     counts.leading = led;
-    node_.send(to, counts);
+    send_current(to, watchers_[to], std::move(counts));
   }
   reports_ += reports;
   next_round_ =
@@ -168,7 +180,7 @@ void CountReporter::send_heartbeats() {
   const tally::Counts heartbeat{.leading = leading()};
   for (const auto& [to, watcher] : watchers_) {
     const bool idle = node_.now() - watcher.last_sent >= tally::Counts::kHeartbeat / 2;
-    if (idle && !heartbeat.leading.empty() && node_.healthy(to)) node_.send(to, heartbeat);
+    if (idle && !heartbeat.leading.empty() && node_.healthy(to)) send_current(to, watcher, heartbeat);
   }
   if (!watchers_.empty()) heartbeat_timer_.set_in(tally::Counts::kHeartbeat);
 }

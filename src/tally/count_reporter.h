@@ -10,13 +10,13 @@
 namespace duelcast {
 
 class Lane;
-class Tally;
+class Headroom;
 
 class CountReporter : public Part {
  public:
   static constexpr Duration kShowHoldings = 2s;
 
-  CountReporter(Node& node, const Tally& tally, const std::vector<std::unique_ptr<Lane>>& lanes);
+  CountReporter(Node& node, Headroom& headroom, const std::vector<std::unique_ptr<Lane>>& lanes);
 
   // A lane has changes to report, after deciding so many votes.
   void wake(size_t votes);
@@ -41,12 +41,14 @@ class CountReporter : public Part {
   void recount(NodeId from, const tally::Recount& recount);
   void confirm(NodeId from, const tally::Confirm& confirm);
   size_t report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages);
+  void add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const;
+  void send_current(NodeId to, const Watcher& watcher, tally::Counts counts) const;
   void send_round();
   void send_heartbeats();
   void show_holdings();
   std::vector<LogId> leading() const;
 
-  const Tally& tally_;
+  Headroom& headroom_;
   const std::vector<std::unique_ptr<Lane>>& lanes_;
   std::map<NodeId, Watcher> watchers_;
   size_t votes_in_round_ = 0;

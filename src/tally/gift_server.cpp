@@ -17,7 +17,7 @@ GiftServer::GiftServer(Node& node, const std::vector<std::unique_ptr<Lane>>& lan
 
 void GiftServer::take(NodeId from, const AskGifts& ask) {
   GiftsSent refusal{ask.request, ask.battle};
-  if (ask.lane.log >= lanes_.size() || !lanes_[ask.lane.log]->leads()) return node_.send(from, refusal);
+  if (ask.lane.log >= lanes_.size() || !lanes_[ask.lane.log]->caught_up()) return node_.send(from, refusal);
   Lane& lane = *lanes_[ask.lane.log];
   if (lane.id() == ask.lane && lane.state().open(ask.seal.poll)) {
     lane.take(from, tally::Orders{ask.lane, {.seal = {ask.seal}}});
@@ -26,7 +26,7 @@ void GiftServer::take(NodeId from, const AskGifts& ask) {
   const Key key{ask.lane, ask.seal.poll};
   if (!sorted_.contains(key)) {
     auto records = lane.id() == ask.lane ? lane.state().sealed_records(ask.seal.poll) : std::nullopt;
-    refusal.gone = true;
+    refusal.gone = lane.leads();
     if (!records) return node_.send(from, refusal);
     sort(key, std::move(*records));
   }

@@ -8,6 +8,7 @@ namespace duelcast {
 class Lane;
 
 // Gives a stage the gifts of a sealed battle, a page at a time. A worker picks and sorts them once.
+// They never change, so a follower serves them too.
 class GiftServer {
  public:
   GiftServer(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes);

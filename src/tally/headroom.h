@@ -3,36 +3,47 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "contracts/messages/tally.h"
+#include "runtime/node/cell_settings.h"
+#include "tally/lane_formats.h"
 
 namespace duelcast {
 
-// Finds the battles that outgrow a lane, so that their stages can spill them.
+class Lane;
+
+// Shares a cell's room for vote IDs among its battles, and finds those that outgrow it, so that their stages
+// can spill them. A battle is judged by what it holds in all the lanes, of which every member has a replica.
 class Headroom {
  public:
-  // For one battle in one lane.
-  struct Limits {
-    size_t ids = 0;
-    size_t votes_per_s = 0;
-  };
+  Headroom(Node& node, const std::vector<std::unique_ptr<Lane>>& lanes) : node_(node), lanes_(lanes) {}
 
-  // For a battle whose count has changed.
-  std::optional<tally::Outgrown::Cause> judge(Time now, const Limits& limits, const Poll& poll, size_t ids) {
-    if (ids >= limits.ids) return tally::Outgrown::Cause::room;
-    if (ids < limits.votes_per_s / (1s / kSpan)) return std::nullopt;
-    absl::erase_if(samples_, [&](const auto& entry) { return entry.second.first < now - 1s; });
-    auto& [then, had] = samples_.try_emplace(poll, now, ids).first->second;
-    if (now < then + kSpan) return std::nullopt;
-    const double per_s = static_cast<double>(ids - std::min(ids, std::exchange(had, ids))) /
-                         to_seconds(now - std::exchange(then, now));
-    if (per_s < static_cast<double>(limits.votes_per_s)) return std::nullopt;
-    return tally::Outgrown::Cause::rate;
-  }
+  // The IDs that one battle may now hold.
+  size_t battle_room() const;
+  tally::Pause pause_for(const Lane& lane);
+  // For a battle whose count has changed. `share` is battle_room().
+  std::optional<tally::Outgrown> judge(const Lane& lane, const Poll& poll, size_t share);
+  std::vector<tally::Outgrown> refusals(Lane& lane) const;
+  std::vector<tally::Vacancy> vacancies(const Lane& lane) const;
 
  private:
-  static constexpr Duration kSpan = 100ms;
+  // Of a battle that is open.
+  struct Size {
+    size_t ids = 0;
+    size_t lanes = 0;
+  };
 
+  size_t room() const;
+  size_t free() const;
+  Size size_of(const Poll& poll) const;
+  // Whether a lane's IDs have lately grown that fast.
+  bool grows(const Lane& lane, const Poll& poll, size_t ids, size_t votes_per_s);
+
+  Node& node_;
+  const std::vector<std::unique_ptr<Lane>>& lanes_;
+  CellSettings settings_{node_};
+  // The battles that hold over half of their share.
+  std::set<Poll> large_;
   // Only of large battles that take votes.
-  absl::flat_hash_map<Poll, std::pair<Time, size_t>> samples_;
+  absl::flat_hash_map<std::pair<LogNumber, Poll>, std::pair<Time, size_t>> samples_;
 };
 
 }  // namespace duelcast

@@ -62,13 +62,14 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
     shed_ += count;
     return reply(std::vector(count, VoteAnswer{Verdict::retry}));
   }
-  auto parts = state_.split(votes.batch.view(), id());
-  parts.empty() ? gather(shard, votes.batch, count, votes.slow, reply)
+  auto parts = state_.split(votes.batch.view(), {id(), votes.round});
+  parts.empty() ? gather(shard, votes.batch, count, votes.round, votes.slow, reply)
                 : forward(shard, std::move(parts), count, votes, reply);
 }
 
-void Lane::gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, HeldAnswers::Reply reply) {
-  Sender sender{std::move(reply), shard, batch, batch, votes};
+void Lane::gather(const LogId& shard, Bytes batch, size_t votes, uint32_t round, bool look_up,
+                  HeldAnswers::Reply reply) {
+  Sender sender{std::move(reply), shard, batch, batch, votes, round};
   if (look_up) {
     sender.logged = state_.look_up(batch.view(), sender.known);
     sender.logged_votes = std::ranges::count(sender.known, Verdict::retry, &VoteAnswer::verdict);
@@ -78,46 +79,44 @@ void Lane::gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, H
   tally_.gathered(votes);
 }
 
-// What a spilled battle holds here never grows, so its other votes need no entry.
-void Lane::forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes,
+// What a spilled battle holds in a shut round never grows, so its other votes need no entry.
+void Lane::forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                    const tally::Votes& message, HeldAnswers::Reply reply) {
-  struct Whole {
-    std::vector<VoteAnswer> answers;
-    size_t parts;
-    HeldAnswers::Reply reply;
-  };
-  const auto whole =
-      std::make_shared<Whole>(Whole{std::vector<VoteAnswer>(votes), parts.size(), std::move(reply)});
-  for (auto& [lane, part] : parts) {
+  const bool shared = message.spilled == 0;
+  const auto whole = std::make_shared<SplitBatch>(node_, votes, parts.size(), shared, std::move(reply));
+  for (auto& [place, part] : parts) {
+    const auto& [lane, round] = place;
     const size_t count = part.places.size();
-    const auto put = [whole, places = std::move(part.places)](std::span<const VoteAnswer> answers) {
-      if (answers.empty()) whole->answers.clear();
-      for (size_t i = 0; i < answers.size() && !whole->answers.empty(); ++i)
-        whole->answers[places[i]] = answers[i];
-      if (--whole->parts == 0) whole->reply(std::move(whole->answers));
-    };
-    if (lane == id()) {
-      gather(shard, part.batch.take(), count, true, put);
+    const bool own = lane == id();
+    const auto put = whole->await(std::move(part.places), own);
+    const tally::Line line{{shard, lane}, message.spilled, round};
+    if (own) {
+      gather(shard, part.batch.take(), count, round, true, put);
+    } else if (shared && tally_.forwarder().is_slow(line, SplitBatch::kPatience)) {
+      put(std::vector(count, VoteAnswer{Verdict::retry}));
     } else {
-      tally_.forwarder().add({{shard, lane}, message.spilled}, part.batch.take().view(), count,
-                             tally::Start::direct, message.slow, put);
+      tally_.forwarder().add(line, part.batch.take().view(), count, tally::Start::direct, message.slow, put);
     }
   }
 }
 
-std::optional<tally::Outgrown::Cause> Lane::outgrown(const Poll& poll, const Headroom::Limits& limits) {
-  const std::optional<size_t> ids = state_.open_ids(poll);
-  return ids ? headroom_.judge(node_.now(), limits, poll, *ids) : std::nullopt;
+// Orders get room that votes cannot use up. Any member knows a committed bar, but only a leader that another
+// epoch is over.
+void Lane::take(NodeId from, const tally::Orders& orders) {
+  const bool own = orders.lane == id();
+  for (const Bar& bar : orders.orders.bar) {
+    if (own ? state_.obeys(bar) : leads_) node_.send(from, tally::Barred{orders.lane, bar});
+  }
+  if (!own) return;
+  if (!leads_) return pass_on(from, pack(orders));
+  if (backlog() < 2 * kMaxBacklogBytes && state_.sift(orders.orders, orders_)) tally_.gathered(0);
 }
 
-// Orders get room that votes cannot use up.
-void Lane::take(NodeId from, const tally::Orders& orders) {
-  for (const Bar& bar : orders.orders.bar) {
-    if (leads_ && (orders.lane != id() || state_.obeys(bar)))
-      node_.send(from, tally::Barred{orders.lane, bar});
-  }
-  if (!leads_ || orders.lane != id() || backlog() >= 2 * kMaxBacklogBytes) return;
-  if (state_.sift(orders.orders, orders_)) tally_.gathered(0);
+void Lane::pass_on(NodeId from, const Bytes& message) {
+  const Member* sender = node_.fleet().find(from);
+  const NodeId to = leader();
+  if (sender != nullptr && sender->role == Role::stage && to != NodeId::none && to != node_.id())
+    node_.world().send(to, message);
 }
 
 void Lane::take(const tally::Confirm::Item& item) {
@@ -129,12 +128,18 @@ void Lane::take(const tally::Confirm::Item& item) {
 // The orders go in the first entry.
 void Lane::propose() {
   std::vector<Sender> senders = std::exchange(senders_, {});
+  if (!std::ranges::is_sorted(senders, {}, &Sender::round))
+    std::ranges::stable_sort(senders, {}, &Sender::round);
   for (auto next = senders.begin(); next != senders.end() || !orders_.empty();) {
-    std::string entry = wire::encode(tally::kFormat, tally::EntryHead{.orders = std::exchange(orders_, {}),
-                                                                      .pause = tally_.pause_for(*this)});
+    const uint32_t round = next != senders.end() ? next->round : 0;
+    std::string entry =
+        wire::encode(tally::kFormat, tally::EntryHead{.orders = std::exchange(orders_, {}),
+                                                      .pause = tally_.headroom().pause_for(*this),
+                                                      .round = round,
+                                                      .reign = reign_});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
-    for (; next != senders.end() && entry.size() < kLargeEntryBytes; ++next) {
+    for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {
       entry.append(next->logged.view());
       batch_bytes_ -= next->logged.size();
       proposal.senders.push_back(std::move(*next));
@@ -150,8 +155,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   const tally::EntryHead head = read_head(format, reader);
   answers_.clear();
   state_.bar(head.orders.bar);
-  state_.count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head.share, answers_,
-               head.pause);
+  state_.count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head, answers_);
   state_.obey(head.orders);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;
@@ -188,6 +192,7 @@ void Lane::answer(Proposal& proposal) {
 
 void Lane::on_lead() {
   leads_ = true;
+  reign_ = static_cast<uint32_t>(node_.world().random()) | 1U;
   state_.track_changes(true);
   // The last leader may have committed votes that it never reported.
   held_.lead(applied());

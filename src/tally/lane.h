@@ -6,9 +6,9 @@
 
 #include "contracts/messages/tally.h"
 #include "runtime/log/replica.h"
-#include "tally/headroom.h"
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
+#include "tally/split_batch.h"
 
 namespace duelcast {
 
@@ -25,6 +25,8 @@ class Lane : public Machine {
   void take(NodeId from, const tally::Votes& votes);
   void take(NodeId from, const tally::Orders& orders);
   void take(const tally::Confirm::Item& item);
+  // For a follower. A stage may have no link to the leader.
+  void pass_on(NodeId from, const Bytes& message);
   // Proposes what it has gathered, if anything.
   void propose();
 
@@ -42,8 +44,6 @@ class Lane : public Machine {
   const LaneState& state() const { return state_; }
   HeldAnswers& held() { return held_; }
   const HeldAnswers& held() const { return held_; }
-  // For a battle whose count has changed.
-  std::optional<tally::Outgrown::Cause> outgrown(const Poll& poll, const Headroom::Limits& limits);
 
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
@@ -61,6 +61,7 @@ class Lane : public Machine {
     // Those of its votes that go into the entry.
     Bytes logged;
     size_t logged_votes = 0;
+    uint32_t round = 0;
     // Empty, or one for each vote. Those that are logged have Verdict::retry.
     std::vector<VoteAnswer> known{};
   };
@@ -71,8 +72,9 @@ class Lane : public Machine {
     uint64_t number = 0;
   };
 
-  void gather(const LogId& shard, Bytes batch, size_t votes, bool look_up, HeldAnswers::Reply reply);
-  void forward(const LogId& shard, std::map<LogId, LaneState::Part> parts, size_t votes,
+  void gather(const LogId& shard, Bytes batch, size_t votes, uint32_t round, bool look_up,
+              HeldAnswers::Reply reply);
+  void forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
 
@@ -82,8 +84,8 @@ class Lane : public Machine {
   LogNumber number_;
   LaneState state_;
   HeldAnswers held_;
-  Headroom headroom_;
   bool leads_ = false;
+  uint32_t reign_ = 0;
 
   // The next entry.
   size_t batch_bytes_ = 0;

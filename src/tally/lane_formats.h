@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
+
 #include "contracts/messages/lane_report.h"
 
 namespace duelcast::tally {
@@ -20,14 +22,25 @@ inline constexpr uint32_t kNoShare = 0;
 struct Pause {
   uint32_t battle = UINT32_MAX;
   uint32_t lane = UINT32_MAX;
+  // In place of `battle`, for those that are near their share of the cell.
+  std::map<Poll, uint32_t> large{};
+
+  uint32_t of(const Poll& poll) const {
+    const auto found = large.find(poll);
+    return found != large.end() ? found->second : battle;
+  }
 };
 
 // An entry is the format, this head, and then one vote batch to its end. The votes are applied first.
 struct EntryHead {
   // Only before format 4: a battle that wanted more IDs in this lane was capped. Now its stage decides that.
   uint32_t share = UINT32_MAX;
-  LaneOrders orders;
+  LaneOrders orders{};
   Pause pause{};
+  // Of its votes. See Spill.
+  uint32_t round = 0;
+  // Of its leader, or 0 before format 5.
+  uint32_t reign = 0;
 };
 
 // A snapshot's first piece is the format and this. The others are the ID records of these battles, in order.
@@ -40,7 +53,9 @@ struct SavedLane {
     uint64_t pieces = 0;
     bool full = false;
     uint32_t barred = 0;
-    std::optional<Spill> spill{};
+    // By round.
+    std::vector<Spill> spills{};
+    std::vector<Reign> reigns{};
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

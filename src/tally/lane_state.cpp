@@ -7,6 +7,10 @@
 namespace duelcast {
 namespace {
 
+// Of each battle. Lost votes pass unnoticed only if so many leaders count votes before its stage hears of
+// any.
+constexpr size_t kReignsKept = 8;
+
 VoteAnswer repeated(const IdSet::Counted& first, const Vote& vote) {
   const bool other = first.points != vote.points();
   return {Verdict::already_counted, first.host, other, other ? first.points : 0};
@@ -20,6 +24,7 @@ const LaneReport& LaneState::Box::report(LaneReport& report) const {
   if (status == Status::open && full) report.state = LaneReport::State::full;
   if (status == Status::lost) report.state = LaneReport::State::lost;
   report.points.assign(points.begin(), points.end());
+  report.reigns = reigns;
   return report;
 }
 
@@ -30,17 +35,21 @@ struct LaneState::Step {
   bool new_poll = false;
   uint32_t hash = 0;
   Box* box = nullptr;
+  // The IDs that the battle may hold.
+  uint32_t most = 0;
 };
 
 // Among many battles, a vote misses the cache in the index, at its box and at its bucket. Each pass over a
 // stretch of votes starts the loads of the next pass, and the last one loads the buckets of later votes while
 // it decides earlier ones. Unless flattened, g++ 12 drops Abseil's prefetch.
-[[gnu::flatten]] void LaneState::count(std::string_view batch, uint32_t share,
-                                       std::vector<VoteAnswer>& answers, tally::Pause pause) {
+[[gnu::flatten]] void LaneState::count(std::string_view batch, const tally::EntryHead& head,
+                                       std::vector<VoteAnswer>& answers) {
   finish_restoring();
+  if (head.reign != reign_) begin_reign(head.reign);
   constexpr size_t kAhead = 16;
   std::array<Step, 192> room;
   Box* box = nullptr;
+  uint32_t most = 0;
   for (BatchReader reader(batch); !reader.done();) {
     size_t count = 0;
     for (; count < room.size() && !reader.done(); ++count) {
@@ -50,34 +59,50 @@ struct LaneState::Step {
     }
     const std::span steps(room.data(), count);
     for (Step& step : steps) {
-      if (step.new_poll) box = box_for(step.poll);
+      if (step.new_poll) {
+        box = box_for(step.poll);
+        most = std::min(head.share, head.pause.of(step.poll));
+      }
       if (step.new_poll && box != nullptr) {
         __builtin_prefetch(box, 1);
         __builtin_prefetch(&box->ids, 1);
       }
       step.box = box;
+      step.most = most;
     }
     for (size_t i = 0; i < count + kAhead; ++i) {
       if (i < count && steps[i].box != nullptr) steps[i].hash = steps[i].box->ids.prepare(steps[i].vote.id);
       if (i < kAhead) continue;
-      const Step& step = steps[i - kAhead];
-      answers.push_back(decide(step.box, step.vote, step.hash, share, pause));
+      answers.push_back(decide(steps[i - kAhead], head));
     }
   }
 }
 
-inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share,
-                                    tally::Pause pause) {
+void LaneState::begin_reign(uint32_t reign) {
+  reign_ = reign;
+  for (auto& [poll, box] : boxes_) {
+    std::vector<Reign>& reigns = box.reigns;
+    if (box.status != Status::open || (!reigns.empty() && reigns.back().id == reign)) continue;
+    if (!reigns.empty() && reigns.back().from == box.position()) reigns.pop_back();
+    if (reigns.size() == kReignsKept) reigns.erase(reigns.begin());
+    reigns.push_back({reign, box.position()});
+  }
+}
+
+inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& head) {
+  Box* const box = step.box;
+  const Vote& vote = step.vote;
   if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
   const bool barred = (box->barred >> vote.host & 1U) != 0;
-  const bool taking = box->status == Status::open && !barred && !box->shut && !box->full &&
-                      box->ids.size() < std::min(share, pause.battle) && ids_ < pause.lane;
+  const Spill* spill = box->shut ? spill_of(box->poll, head.round) : nullptr;
+  const bool taking = box->status == Status::open && !barred && spill == nullptr && !box->full &&
+                      box->ids.size() < step.most && ids_ < head.pause.lane;
   const IdSet::Counted first =
-      taking ? box->ids.insert(vote.id, hash, vote.host, vote.gift) : box->ids.find(vote.id, hash);
+      taking ? box->ids.insert(vote.id, step.hash, vote.host, vote.gift) : box->ids.find(vote.id, step.hash);
   if (first.host != kNoHost) return repeated(first, vote);
-  if (box->shut && !spills_.at(box->poll).to.empty()) return kSpilled;
+  if (spill != nullptr && !spill->to.empty()) return kSpilled;
   if (barred && box->status == Status::open) return {Verdict::unknown_host};
-  if (!taking) return {refuse(*box, share)};
+  if (!taking) return {refuse(*box, head.share, spill != nullptr)};
 
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
   Points& points = box->points[vote.host];
@@ -88,10 +113,11 @@ inline VoteAnswer LaneState::decide(Box* box, const Vote& vote, uint32_t hash, u
 }
 
 // Becoming full is a change like a count, so no voter is told until the stage has committed it.
-Verdict LaneState::refuse(Box& box, uint32_t share) {
+Verdict LaneState::refuse(Box& box, uint32_t share, bool capped) {
   if (box.status != Status::open) return box.full ? Verdict::full : Verdict::closed;
-  if ((share == tally::kNoShare || box.ids.size() < share) && !box.shut && !box.full) {
+  if ((share == tally::kNoShare || box.ids.size() < share) && !capped && !box.full) {
     // So that its stage hears of the lack of room.
+    refused_.insert(box.poll);
     note_change(box);
     return Verdict::retry;
   }
@@ -114,30 +140,32 @@ Bytes LaneState::look_up(std::string_view batch, std::vector<VoteAnswer>& answer
   return others.take();
 }
 
-std::map<LogId, LaneState::Part> LaneState::split(std::string_view batch, const LogId& own) {
+std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view batch, const Place& own) {
   Poll poll;
   Vote vote;
-  const auto spill_of = [this](const Poll& named) {
-    const auto found = spills_.find(named);
-    return found != spills_.end() && !found->second.to.empty() ? &found->second : nullptr;
+  const auto outlet_of = [&](const Poll& named) {
+    const Spill* spill = spill_of(named, own.second);
+    return spill != nullptr && !spill->to.empty() ? spill : nullptr;
   };
   bool any = false;
   for (BatchReader reader(batch); !spills_.empty() && !any && !reader.done();)
-    any = reader.read(poll, vote) && spill_of(poll) != nullptr;
+    any = reader.read(poll, vote) && outlet_of(poll) != nullptr;
   if (!any) return {};
 
   finish_restoring();
-  std::map<LogId, Part> parts;
+  std::map<Place, Part> parts;
   const Spill* spill = nullptr;
   const IdSet* ids = nullptr;
   uint32_t place = 0;
   for (BatchReader reader(batch); !reader.done(); ++place) {
     if (reader.read(poll, vote)) {
-      spill = spill_of(poll);
+      spill = outlet_of(poll);
       ids = spill != nullptr ? &find(poll)->ids : nullptr;
     }
     const bool stays = spill == nullptr || ids->find(vote.id, ids->prepare(vote.id)).host != kNoHost;
-    Part& part = parts[stays ? own : spill->to[lane_of(vote.id, spill->key, spill->to.size())]];
+    Part& part =
+        parts[stays ? own
+                    : Place(spill->to[lane_of(vote.id, spill->key, spill->to.size())], spill->to_round)];
     part.batch.add(poll, vote);
     part.places.push_back(place);
   }
@@ -146,8 +174,27 @@ std::map<LogId, LaneState::Part> LaneState::split(std::string_view batch, const 
 
 std::optional<size_t> LaneState::open_ids(const Poll& poll) const {
   const Box* box = find(poll);
-  if (box == nullptr || box->status != Status::open || box->shut || box->full) return std::nullopt;
+  if (box == nullptr || box->status != Status::open || box->full) return std::nullopt;
+  if (box->shut && spills_.at(poll).back().to.empty()) return std::nullopt;
   return box->ids.size();
+}
+
+uint32_t LaneState::round_of(const Poll& poll) const {
+  const auto found = spills_.find(poll);
+  return found != spills_.end() ? static_cast<uint32_t>(found->second.size()) : 0;
+}
+
+const Spill* LaneState::spill_of(const Poll& poll, uint32_t round) const {
+  const auto found = spills_.find(poll);
+  return found != spills_.end() && round < found->second.size() ? &found->second[round] : nullptr;
+}
+
+// An order from before a host's removal could send a vote that was refused here to a lane that still takes
+// it.
+bool LaneState::needs(const Spill& order) const {
+  const Box* box = find(order.poll);
+  return open(order.poll) && order.round == round_of(order.poll) &&
+         (box == nullptr || (!box->full && (box->barred & ~order.barred) == 0));
 }
 
 bool LaneState::all_closed(std::string_view batch) const {
@@ -184,7 +231,9 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
 LaneState::Box* LaneState::box_for(const Poll& poll) {
   if (const auto found = index_.find(poll); found != index_.end()) return found->second;
   if (poll.serial < forgotten_below(poll.shard)) return nullptr;
-  return index_[poll] = &boxes_.try_emplace(poll, poll, key_).first->second;
+  Box& box = boxes_.try_emplace(poll, poll, key_).first->second;
+  if (reign_ != 0) box.reigns = {{reign_, 0}};
+  return index_[poll] = &box;
 }
 
 const LaneState::Box* LaneState::find(const Poll& poll) const {
@@ -215,10 +264,7 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
        [this](const Poll& mark) { return mark.serial > forgotten_below(mark.shard); });
   keep(orders.bar, open.bar, [this](const Bar& order) { return !obeys(order); });
   keep(orders.abandon, open.abandon, [this](const Poll& poll) { return status_of(poll) < Status::expired; });
-  keep(orders.spill, open.spill, [this](const Spill& order) {
-    return this->open(order.poll) && !spills_.contains(order.poll) &&
-           !(find(order.poll) != nullptr && find(order.poll)->full);
-  });
+  keep(orders.spill, open.spill, [this](const Spill& order) { return needs(order); });
   return any;
 }
 
@@ -237,10 +283,10 @@ void LaneState::bar(std::span<const Bar> bars) {
 void LaneState::obey(const LaneOrders& orders) {
   finish_restoring();
   for (const Spill& order : orders.spill) {
-    Box* box = box_for(order.poll);
-    if (box == nullptr || box->status != Status::open || box->full) continue;
-    box->shut = true;
-    spills_.try_emplace(order.poll, order);
+    if (!needs(order)) continue;
+    box_for(order.poll)->shut = true;
+    spills_[order.poll].push_back(order);
+    refused_.erase(order.poll);
   }
   for (const Standing& order : orders.audit) {
     Box* box = box_for(order.poll);
@@ -275,7 +321,7 @@ void LaneState::seal(Box& box, const Standing& order) {
     --ids_;
     return true;
   });
-  if (own != position) lose(box);
+  if (own != position || order.contradicts(box.reigns)) lose(box);
 }
 
 void LaneState::lose(Box& box) {
@@ -288,7 +334,9 @@ void LaneState::drop_ids(Box& box) {
   ids_ -= box.ids.size();
   box.ids = IdSet(key_);
   box.status = Status::expired;
+  box.reigns = std::vector<Reign>();
   spills_.erase(box.poll);
+  refused_.erase(box.poll);
 }
 
 void LaneState::forget_below(const Poll& mark) {
@@ -373,7 +421,8 @@ std::vector<Bytes> LaneState::snapshot() {
                              box.full,
                              box.barred});
     if (const auto spill = spills_.find(poll); spill != spills_.end())
-      saved.battles.back().spill = spill->second;
+      saved.battles.back().spills = spill->second;
+    saved.battles.back().reigns = box.reigns;
   }
   pieces[0] = Bytes(wire::encode(tally::kFormat, saved));
   return pieces;
@@ -384,6 +433,8 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   index_.clear();
   marks_.clear();
   spills_.clear();
+  refused_.clear();
+  reign_ = 0;
   changed_.clear();
   unrestored_.clear();
   ids_ = 0;
@@ -400,8 +451,9 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     box.status = Status{battle.status};
     box.full = battle.full;
     box.barred = battle.barred;
-    box.shut = battle.spill.has_value();
-    if (battle.spill) spills_.emplace(battle.poll, *battle.spill);
+    box.shut = !battle.spills.empty();
+    if (box.shut) spills_.emplace(battle.poll, battle.spills);
+    box.reigns = battle.reigns;
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

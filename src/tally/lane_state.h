@@ -8,6 +8,7 @@
 #include <boost/container/small_vector.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "contracts/messages/tally.h"
 #include "contracts/messages/vote_batch.h"
@@ -19,6 +20,8 @@ namespace duelcast {
 class LaneState {
  public:
   using Visit = std::function<void(const LogId& shard, const LaneReport& report)>;
+  // A lane, and the round in which it gets a vote.
+  using Place = std::pair<LogId, uint32_t>;
   // Some votes of a batch, with their places in it.
   struct Part {
     BatchWriter batch;
@@ -31,16 +34,15 @@ class LaneState {
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
 
-  // Appends one answer for each vote of the batch. A battle that wants over `share` IDs is full for good, so
-  // that no copy of a refused vote can count once there is room again.
-  void count(std::string_view batch, uint32_t share, std::vector<VoteAnswer>& answers,
-             tally::Pause pause = {});
+  // Appends one answer for each vote of an entry's batch. A battle that wants over its `share` of IDs is full
+  // for good, so that no copy of a refused vote can count once there is room again.
+  void count(std::string_view batch, const tally::EntryHead& head, std::vector<VoteAnswer>& answers);
   // Changes nothing. Appends `already_counted` for each vote that the lane has and `retry` for the others,
   // and gives a batch of those.
   Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
   // The batch by the lanes that must decide its votes, of which `own` is this one. Empty if it decides them
   // all.
-  std::map<LogId, Part> split(std::string_view batch, const LogId& own);
+  std::map<Place, Part> split(std::string_view batch, const Place& own);
   // Whether every battle of the batch has closed, so that its answers need no stage.
   bool all_closed(std::string_view batch) const;
   // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,
@@ -61,13 +63,19 @@ class LaneState {
 
   // Whether the battle takes or has taken votes, and is not sealed yet.
   bool open(const Poll& poll) const { return status_of(poll) == Status::open; }
+  bool expired(const Poll& poll) const { return status_of(poll) == Status::expired; }
   // The ID records in a battle's final, which never change. Empty unless it is sealed.
   std::optional<std::vector<Bytes>> sealed_records(const Poll& poll);
 
   bool holds(const LogId& shard) const;
   size_t ids() const { return ids_; }
-  // Empty unless the battle still takes new IDs here.
+  // Empty unless the battle is open here, and not capped.
   std::optional<size_t> open_ids(const Poll& poll) const;
+  // The first that is not shut.
+  uint32_t round_of(const Poll& poll) const;
+  const std::map<Poll, std::vector<Spill>>& spills() const { return spills_; }
+  // The battles that this replica has seen told to retry for lack of room, and that have not spilled since.
+  std::set<Poll>& refused() { return refused_; }
   size_t polls() const { return boxes_.size(); }
 
   std::vector<Bytes> snapshot();
@@ -98,6 +106,7 @@ class LaneState {
     boost::container::small_vector<Points, 2> points;
     IdSet ids;
     Poll poll;
+    std::vector<Reign> reigns;
   };
   struct PollHash {
     size_t operator()(const Poll& poll) const {
@@ -117,8 +126,12 @@ class LaneState {
   const Box* find(const Poll& poll) const;
   uint64_t forgotten_below(const LogId& shard) const;
   Status status_of(const Poll& poll) const;
-  VoteAnswer decide(Box* box, const Vote& vote, uint32_t hash, uint32_t share, tally::Pause pause);
-  Verdict refuse(Box& box, uint32_t share);
+  // Null unless that round is shut.
+  const Spill* spill_of(const Poll& poll, uint32_t round) const;
+  bool needs(const Spill& order) const;
+  void begin_reign(uint32_t reign);
+  VoteAnswer decide(const Step& step, const tally::EntryHead& head);
+  Verdict refuse(Box& box, uint32_t share, bool capped);
   void finish_restoring();
   void note_change(Box& box);
   void seal(Box& box, const Standing& order);
@@ -133,7 +146,11 @@ class LaneState {
   absl::btree_map<LogId, uint64_t> marks_;
   std::deque<Unrestored> unrestored_;
   size_t ids_ = 0;
-  std::map<Poll, Spill> spills_;
+  // By round.
+  std::map<Poll, std::vector<Spill>> spills_;
+  std::set<Poll> refused_;
+  // Of the last entry.
+  uint32_t reign_ = 0;
   bool tracking_ = false;
   std::vector<Box*> changed_;
 };

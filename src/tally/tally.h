@@ -2,10 +2,8 @@
 
 #include "common/votes/batch_merger.h"
 #include "runtime/log/replica.h"
-#include "runtime/node/cell_settings.h"
 #include "tally/gift_server.h"
 #include "tally/headroom.h"
-#include "tally/lane_formats.h"
 
 namespace duelcast {
 
@@ -19,8 +17,7 @@ class Tally : public Part {
 
   Replica& replica() { return *replica_; }
   BatchMerger& forwarder() { return forwarder_; }
-  tally::Pause pause_for(const Lane& lane) const;
-  Headroom::Limits limits() const;
+  Headroom& headroom() { return headroom_; }
   // A lane has taken so many more votes, or orders. All lanes propose together, to share writes and messages.
   void gathered(size_t votes);
   void committed(Duration after) { commit_time_ = after; }
@@ -35,14 +32,12 @@ class Tally : public Part {
   template <class Message>
   void route_to_lanes();
   void propose();
-  size_t room() const;
-  size_t battle_room() const;
   size_t sum(size_t (*measure)(const Lane&)) const;
 
-  CellSettings settings_{node_};
   Leaders leaders_{node_};
   BatchMerger forwarder_{node_, leaders_};
   std::vector<std::unique_ptr<Lane>> lanes_;
+  Headroom headroom_{node_, lanes_};
   std::unique_ptr<CountReporter> reporter_;
   GiftServer gifts_{node_, lanes_};
   std::unique_ptr<Replica> replica_;

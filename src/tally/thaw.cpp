@@ -26,12 +26,12 @@ struct Thaw : ModelThaw<Thaw> {
   }
   static Bar of(const format4::Bar& old) { return {.poll = of(old.poll), .hosts = old.hosts}; }
   static Spill of(const format4::Spill& old) {
-    return {.poll = of(old.poll), .to = of(old.to), .key = old.key};
+    return {.poll = of(old.poll), .to = of(old.to), .key = old.key, .barred = UINT32_MAX};
   }
   static tally::SavedLane::Box of(const format4::SavedBox& old) {
     tally::SavedLane::Box box = of(old.base);
     box.barred = old.barred;
-    box.spill = of(old.spill);
+    if (old.spill) box.spills = {of(*old.spill)};
     return box;
   }
 };

@@ -55,7 +55,7 @@ TEST(Fuzz, LaneSnapshots) {
   for (uint32_t vote = 0; vote < 6; ++vote) batch.add({{1, 1, 0}, 2 + vote / 3}, {{vote, 1}, 1, vote % 2});
   LaneState lane(1);
   std::vector<VoteAnswer> answers;
-  lane.count(batch.take().view(), UINT32_MAX, answers);
+  lane.count(batch.take().view(), {}, answers);
   lane.obey({.seal = {{{{1, 1, 0}, 2}, 2}}, .forget_below = {{{1, 1, 0}, 1}}});
   fuzz_snapshots(lane.snapshot(), [](const std::vector<Bytes>& pieces) {
     LaneState restored(1);

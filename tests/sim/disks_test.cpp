@@ -239,9 +239,9 @@ TEST_P(Disks, ARetryExpiresOnceItsTallyCellIsRemovedButNotWhileAnEdgeHasYetToLea
     cluster->sim().node(edge).change_fleet(whole);
     return answer->verdict;
   };
-  EXPECT_EQ(retry_without_the_cell(), Verdict::retry);
+  EXPECT_TRUE(VoteAnswer{retry_without_the_cell()}.saved());
   expect_exact_final();
-  EXPECT_EQ(retry_without_the_cell(), Verdict::retry);
+  EXPECT_EQ(retry_without_the_cell(), Verdict::already_counted);
   cluster->run_for(10s);
   EXPECT_EQ(retry_without_the_cell(), Verdict::expired);
 }

@@ -11,7 +11,7 @@ class FeedPosts : public StageTest {
   FeedPosts() {
     for (const NodeId id : sim.fleet().with_role(Role::stage)) {
       sim.crash(id);
-      sim.start<Stage>(id, disks[id], stores[id], notifier).announce_feeds(true);
+      sim.start<Stage>(id, disks[id], stores[id], notifier).announce(true, true);
     }
     sim.run_for(3s);
   }

@@ -152,6 +152,8 @@ TEST_F(Feeds, ABlankedHostsChunksNeverAppear) {
   const BattleId id = create();
   stream(connect(id, "host1"));
   sim.run_for(2s);
+  // Just after a cut, so that exactly four fall between the two commands.
+  wait_for([&, seen = cuts(id).size()] { return cuts(id).size() > seen; });
   must(id, command::BlankHost{"host1"});
   sim.run_for(2s);
   EXPECT_TRUE(newest(id).tiles[1].chunk.empty());

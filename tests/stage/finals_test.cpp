@@ -7,6 +7,15 @@ namespace {
 using testing::ElementsAre;
 using Finals = StageTest;
 
+void part_stage_and_tally(Sim& sim, bool parted) {
+  for (const NodeId tally : sim.fleet().with_role(Role::tally)) {
+    for (const NodeId stage : sim.fleet().with_role(Role::stage)) {
+      sim.block(tally, stage, parted);
+      sim.block(stage, tally, parted);
+    }
+  }
+}
+
 // The parameter is the seed, and also how many milliseconds into the operation the leader dies.
 class LeaderDies : public StageTest, public testing::WithParamInterface<int> {
  protected:
@@ -133,6 +142,29 @@ TEST_F(Finals, ATallyCellWhoseDisksAreAllOldGivesNoNumberEvenIfLaterVotesMakeUpT
   EXPECT_EQ(wait_for_final(id).outcome, Outcome::lost);
 }
 
+TEST_F(Finals, ATallyCellWhoseDisksAreAllOldGivesNoNumberEvenIfVotesMakeUpEveryCountUnseen) {
+  const BattleId id = create();
+  vote(id, 0, 40);
+  const Ballot ballot = must(id, command::Read{}).ballot;
+  const auto members = sim.fleet().with_role(Role::tally);
+  SimDisks old = disks;
+  vote(id, 0, 40);
+  part_stage_and_tally(sim, true);
+  for (const NodeId member : members) {
+    sim.crash(member);
+    disks[member] = old[member];
+  }
+  for (const NodeId member : members) sim.start<Tally>(member, disks[member]);
+  for (uint64_t number = 0; number < 300; ++number) {
+    edges[0]->votes.cast(ballot, std::array{Vote{{number, 1}, 0}}, [](auto /*answers*/) {});
+    sim.run_for(10ms);
+  }
+  part_stage_and_tally(sim, false);
+  sim.run_for(4s);
+  must(id, command::Close{});
+  EXPECT_EQ(wait_for_final(id).outcome, Outcome::lost);
+}
+
 TEST_F(Finals, NeedNoTallyAndLeaveOutAVoteThatOnlyTheTallyHas) {
   const BattleId id = create();
   vote(id, 0, 40);
@@ -144,15 +176,7 @@ TEST_F(Finals, NeedNoTallyAndLeaveOutAVoteThatOnlyTheTallyHas) {
     wait_for([&] { return verdict.has_value(); });
     return *verdict;
   };
-  const auto part = [&](bool parted) {
-    for (const NodeId tally : sim.fleet().with_role(Role::tally)) {
-      for (const NodeId stage : sim.fleet().with_role(Role::stage)) {
-        sim.block(tally, stage, parted);
-        sim.block(stage, tally, parted);
-      }
-    }
-  };
-  part(true);
+  part_stage_and_tally(sim, true);
   EXPECT_EQ(cast(1), Verdict::retry);
   const Time closed = sim.now();
   must(id, command::Close{});
@@ -161,7 +185,7 @@ TEST_F(Finals, NeedNoTallyAndLeaveOutAVoteThatOnlyTheTallyHas) {
   EXPECT_EQ(cast(1), Verdict::retry);
   EXPECT_EQ(cast(2), Verdict::retry);
 
-  part(false);
+  part_stage_and_tally(sim, false);
   sim.run_for(3s);
   EXPECT_EQ(cast(1), Verdict::closed);
   EXPECT_EQ(cast(2), Verdict::closed);

@@ -1,5 +1,6 @@
 // A fleet file or a data folder from earlier decides nothing for good.
 #include "stage/rig.h"
+#include "support/fleet_draft.h"
 
 namespace duelcast::test {
 namespace {
@@ -61,6 +62,66 @@ TEST_F(OldFiles, AStageThatGetsItsMountsBackLateCountsNewBattlesAndCallsNoOldOne
     vote(id, 1, 7);
     EXPECT_THAT(final_of(id).points, ElementsAre(Points{}, Points{7, 0}));
   }
+}
+
+TEST_F(OldFiles, ABattleThatOldFoldersReopenAfterItsIdsHaveExpiredIsNotExact) {
+  for (const size_t before : {0, 30}) {
+    const BattleId id = create();
+    if (before > 0) vote(id, 0, before);
+    const SimDisks old = disks;
+    vote(id, 0, 50);
+    final_of(id);
+    mixers[0]->source.unfollow(id);
+    sim.run_for(30s);
+    restart_stage([&](NodeId member) {
+      disks[member] = old.at(member);
+      stores.erase(member);
+    });
+    wait_for([&] { return settled(sim, kStageCell); });
+    sim.run_for(1s);
+    EXPECT_EQ(final_of(id).outcome, Outcome::lost) << before;
+  }
+}
+
+TEST_F(OldFiles, ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt) {
+  const BattleId id = create();
+  const NodeId stale = leader(id);
+  sim.crash(stale);
+  const Notifier none = [](const Battle& /*battle*/, auto done) { done(false); };
+  sim.start<Stage>(stale, disks[stale], stores[stale], none).announce(false, false);
+  std::vector<Battle> posted;
+  webhook = [&](const Battle& battle, auto done) {
+    posted.push_back(battle);
+    done(true);
+  };
+  // So that it has nobody to hand the shard to.
+  const auto drain_others = [&](bool draining) {
+    sim.change_fleet(edited(sim.fleet(), [&](Draft& draft) {
+      for (Member& member : draft.members)
+        member.draining = draining && member.role == Role::stage && member.id() != stale;
+    }));
+  };
+  drain_others(true);
+  wait_for([&] { return leader(id) == stale; });
+  sim.run_for(5s);
+  final_of(id);
+  EXPECT_THAT(posted, testing::IsEmpty());
+  drain_others(false);
+  wait_for([&] { return !posted.empty(); });
+  sim.run_for(10s);
+  EXPECT_NE(leader(id), stale);
+}
+
+TEST_F(OldFiles, NoFinalWaitsIfNoMemberHasAWebhook) {
+  const Notifier none = [](const Battle& /*battle*/, auto done) { done(false); };
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.crash(member);
+    sim.start<Stage>(member, disks[member], stores[member], none).announce(false, false);
+  }
+  wait_for([&] { return settled(sim, kStageCell); });
+  const BattleId id = create();
+  final_of(id);
+  EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_webhooks_waiting"), 0);
 }
 
 TEST_F(OldFiles, VoteIdsAreKeptAsTheCellAgreedAtTheCreation) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "support/cells.h"
+#include "support/fleet_draft.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -48,6 +49,11 @@ struct ChoiceRig {
     return cells;
   }
 
+  void edit(const std::function<void(Cell&)>& change) {
+    sim.change_fleet(edited(sim.fleet(), [&](Draft& draft) { std::ranges::for_each(draft.cells, change); }));
+    sim.run_for(100ms);
+  }
+
   SimDisks disks;
   Sim sim;
   std::vector<Chooser*> choosers;
@@ -68,7 +74,7 @@ TEST(LaneChoice, CellsGetEqualSharesAndAStageCellKeepsToAFew) {
   }
 }
 
-TEST(LaneChoice, AvoidsSickCellsAndThenDrainingOnes) {
+TEST(LaneChoice, AvoidsSickCellsAndUsesADrainingOneOnlyIfAllAre) {
   ChoiceRig rig(1, 3);
   const auto take_majority = [&](CellNumber cell) {
     for (const size_t member : {0, 1}) rig.sim.crash(rig.sim.fleet().find_cell(cell)->members[member]);
@@ -77,15 +83,22 @@ TEST(LaneChoice, AvoidsSickCellsAndThenDrainingOnes) {
   take_majority(102);
   EXPECT_THAT(rig.cells_in_use(), ElementsAre(101, 103));
 
-  std::vector<Member> members;
-  std::vector<Cell> cells;
-  for (const auto& [id, member] : rig.sim.fleet().members()) members.push_back(member);
-  for (const auto& [number, cell] : rig.sim.fleet().cells())
-    cells.emplace_back(cell).draining = number == 101;
-  rig.sim.change_fleet(std::make_shared<Fleet>(members, cells));
+  rig.edit([](Cell& cell) { cell.draining = cell.number == 101; });
   EXPECT_THAT(rig.cells_in_use(), ElementsAre(103));
   take_majority(103);
+  EXPECT_THAT(rig.cells_in_use(), ElementsAre(102, 103));
+  rig.edit([](Cell& cell) { cell.draining = cell.role == Role::tally; });
   EXPECT_THAT(rig.cells_in_use(), ElementsAre(101));
+}
+
+TEST(LaneChoice, PicksOnlyLanesThatExistWhateverItsFileSays) {
+  ChoiceRig rig(1, 1);
+  rig.sim.node(node_id("stage0")).change_fleet(make_fleet({.stage_cells = 1, .tally_cells = 1, .logs = 6}));
+  for (uint64_t turn = 0; turn < 20; ++turn) {
+    EXPECT_THAT(
+        rig.choosers[0]->choice.pick(0, turn),
+        testing::AllOf(testing::SizeIs(3), testing::Each(testing::Field(&LogId::log, testing::Lt(3)))));
+  }
 }
 
 TEST(LaneChoice, UsesACellWithoutALeaderUnlessItMayHaveBeenFoundedAnew) {

@@ -19,7 +19,7 @@ VoteAnswer vote(LaneState& state, const Poll& poll, uint64_t id, HostNumber host
   BatchWriter writer;
   writer.add(poll, {{id, 0}, host, gift});
   std::vector<VoteAnswer> answers;
-  state.count(writer.take().view(), share, answers);
+  state.count(writer.take().view(), {.share = share}, answers);
   return answers.at(0);
 }
 
@@ -55,7 +55,7 @@ TEST(LaneState, JoinedBatchesKeepTheirBattlesApart) {
 
   LaneState state(1);
   std::vector<VoteAnswer> answers;
-  state.count(joined, UINT32_MAX, answers);
+  state.count(joined, {}, answers);
   const VoteAnswer counted{Verdict::counted, 31};
   EXPECT_THAT(answers, ElementsAre(counted, counted, counted, VoteAnswer{Verdict::already_counted, 31},
                                    VoteAnswer{Verdict::counted, 0}));
@@ -214,6 +214,57 @@ TEST(LaneState, NoVoterHearsOfAFullBattleBeforeItsStage) {
   EXPECT_EQ(revised(true), Verdict::full);
   state.obey({.seal = {{kPoll, 1}}});
   EXPECT_EQ(revised(true), Verdict::closed);
+}
+
+TEST(LaneState, TakesANewIdOnlyInARoundThatIsNotShut) {
+  const auto in_round = [](LaneState& state, uint32_t round, uint64_t id) {
+    BatchWriter writer;
+    writer.add(kPoll, {{id, 0}, 1});
+    std::vector<VoteAnswer> answers;
+    state.count(writer.take().view(), {.round = round}, answers);
+    return answers.at(0);
+  };
+  const Spill first{.poll = kPoll, .to = {{9, 102, 0}}};
+  const Spill second{.poll = kPoll, .to = {{9, 103, 0}}, .round = 1};
+  LaneState state(1);
+  state.obey({.spill = {second}});
+  EXPECT_EQ(in_round(state, 0, 1).verdict, Verdict::counted);
+  state.obey({.spill = {first, first}});
+  EXPECT_EQ(in_round(state, 0, 2), LaneState::kSpilled);
+  EXPECT_EQ(in_round(state, 1, 2).verdict, Verdict::counted);
+  state.obey({.spill = {first, second}});
+
+  LaneState copy(2);
+  copy.restore(state.snapshot());
+  for (const uint32_t round : {0, 1}) {
+    EXPECT_EQ(in_round(copy, round, 2).verdict, Verdict::already_counted);
+    EXPECT_EQ(in_round(copy, round, 3), LaneState::kSpilled);
+  }
+  EXPECT_EQ(in_round(copy, 2, 3).verdict, Verdict::counted);
+}
+
+TEST(LaneState, AVoteForARemovedHostIsNotForwardedByAnOrderFromBeforeTheRemoval) {
+  LaneState state(1);
+  state.bar(std::array{Bar{kPoll, 2}});
+  EXPECT_EQ(vote(state, kPoll, 1, 1).verdict, Verdict::unknown_host);
+  state.obey({.spill = {{.poll = kPoll, .to = {{9, 102, 0}}}}});
+  EXPECT_EQ(vote(state, kPoll, 1, 1).verdict, Verdict::unknown_host);
+  state.obey({.spill = {{.poll = kPoll, .to = {{9, 102, 0}}, .barred = 2}}});
+  EXPECT_EQ(vote(state, kPoll, 1, 1), LaneState::kSpilled);
+}
+
+TEST(LaneState, ASealThatOtherVotesHaveReachedLosesTheBattle) {
+  for (const uint32_t reign : {7, 8}) {
+    LaneState state(1);
+    std::vector<VoteAnswer> answers;
+    for (const uint32_t counting : {7, 8, 9}) {
+      BatchWriter writer;
+      writer.add(kPoll, {{counting, 0}, 0});
+      state.count(writer.take().view(), {.reign = counting}, answers);
+    }
+    state.obey({.seal = {{.poll = kPoll, .position = 2, .reign = reign}}});
+    EXPECT_EQ(reports(state).at(0).state, reign == 8 ? LaneReport::State::sealed : LaneReport::State::lost);
+  }
 }
 
 TEST(LaneState, OnlyALeaderTracksChanges) {

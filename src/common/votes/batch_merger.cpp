@@ -11,26 +11,32 @@ BatchMerger::BatchMerger(Node& node, Leaders& leaders)
           node, [] { return deadline::kMergeBatch; },
           [this](const tally::Line& line, Batch& batch) { send(line, batch); }) {
   node.metrics().gauge(std::string(name_of(node.self().role)) + "_waiting_votes",
-                       "Votes that wait for a lane.", [this] { return waiting_; });
+                       "Votes that wait for a lane.", [this] { return waiting(); });
 }
 
 void BatchMerger::add(const tally::Line& line, std::string_view batch, size_t votes, tally::Start start,
                       bool slow, Done done) {
-  if (waiting_ >= kMaxWaitingVotes) return done(std::vector<VoteAnswer>(votes));
+  size_t& waiting = waiting_[line.pair.lane.cell];
+  if (waiting >= kMaxWaitingVotes) return done(std::vector<VoteAnswer>(votes));
   Batch& merged = window_.batch_for(line);
   merged.bytes.append(batch);
   merged.votes += votes;
   merged.shares.push_back({votes, std::move(done)});
   if (start == tally::Start::direct) merged.start = start;
   merged.slow |= slow;
-  waiting_ += votes;
+  waiting += votes;
   window_.added(votes);
 }
 
-bool BatchMerger::is_slow(const tally::Line& line) const {
+size_t BatchMerger::waiting() const {
+  size_t votes = 0;
+  for (const auto& [cell, own] : waiting_) votes += own;
+  return votes;
+}
+
+bool BatchMerger::is_slow(const tally::Line& line, Duration span) const {
   const auto oldest = under_way_.lower_bound({line, Time::min()});
-  return oldest != under_way_.end() && oldest->first == line &&
-         node_.now() >= oldest->second + World::kLinkSilence;
+  return oldest != under_way_.end() && oldest->first == line && node_.now() >= oldest->second + span;
 }
 
 void BatchMerger::send(const tally::Line& line, Batch& batch) {
@@ -38,14 +44,16 @@ void BatchMerger::send(const tally::Line& line, Batch& batch) {
   sender_.send({.lane = line.pair.lane,
                 .batch = Bytes(std::move(batch.bytes)),
                 .slow = batch.slow,
-                .spilled = line.spilled},
+                .spilled = line.spilled,
+                .round = line.round},
                batch.votes, batch.start,
-               [this, place, shares = std::move(batch.shares)](uint64_t /*request*/, auto answers) {
+               [this, place, cell = line.pair.lane.cell, shares = std::move(batch.shares)](
+                   uint64_t /*request*/, auto answers) {
                  under_way_.erase(place);
                  for (const Share& share : shares) {
                    const auto own = answers.first(std::min(share.votes, answers.size()));
                    answers = answers.subspan(own.size());
-                   waiting_ -= share.votes;
+                   waiting_[cell] -= share.votes;
                    share.done(own);
                  }
                });

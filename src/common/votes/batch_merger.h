@@ -13,7 +13,8 @@ class BatchMerger {
   // Gets the answers to one batch, or none if it has been given up.
   using Done = std::function<void(std::span<const VoteAnswer>)>;
 
-  // The edges' windows keep it far lower.
+  // For each tally cell, so that one's outage refuses no votes for another. The edges' windows keep it far
+  // lower.
   static constexpr size_t kMaxWaitingVotes = 1'000'000;
 
   BatchMerger(Node& node, Leaders& leaders);
@@ -21,9 +22,9 @@ class BatchMerger {
   // `slow` is as in Votes. If the merger is full, `done` gets Verdict::retry at once.
   void add(const tally::Line& line, std::string_view batch, size_t votes, tally::Start start, bool slow,
            Done done);
-  // Whether a batch of that line has long been unanswered.
-  bool is_slow(const tally::Line& line) const;
-  size_t waiting() const { return waiting_; }
+  // Whether a batch of that line has been unanswered for so long.
+  bool is_slow(const tally::Line& line, Duration span = World::kLinkSilence) const;
+  size_t waiting() const;
 
  private:
   struct Share {
@@ -41,7 +42,7 @@ class BatchMerger {
   void send(const tally::Line& line, Batch& batch);
 
   Node& node_;
-  size_t waiting_ = 0;
+  absl::flat_hash_map<CellNumber, size_t> waiting_;
   // When each unanswered batch was sent.
   std::multiset<std::pair<tally::Line, Time>> under_way_;
   BatchSender sender_;

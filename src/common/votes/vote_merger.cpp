@@ -13,7 +13,7 @@ void VoteMerger::take(NodeId from, const tally::Votes& votes) {
   const auto reply = [this, from, request = votes.request](std::span<const VoteAnswer> answers) {
     node_.send(from, tally::Answers{request, {answers.begin(), answers.end()}});
   };
-  const tally::Line line{{shard, votes.lane}, votes.spilled};
+  const tally::Line line{{shard, votes.lane}, votes.spilled, votes.round};
   // A copy looks for a better way. If the leader's own link is full, each would only fill it further.
   if (votes.copy && merger_.is_slow(line)) return reply({});
   const Member* sender = node_.fleet().find(from);

@@ -21,6 +21,7 @@ struct Votes {
   bool copy = false;
   // See Line.
   uint64_t spilled = 0;
+  uint32_t round = 0;
 };
 struct Answers {
   static constexpr uint16_t kType = 301 | kReply;
@@ -52,6 +53,8 @@ struct Line {
   Pair pair;
   // That battle's serial, or 0.
   uint64_t spilled = 0;
+  // See Spill.
+  uint32_t round = 0;
 
   auto operator<=>(const Line&) const = default;
 };
@@ -76,10 +79,20 @@ struct Reach {
 };
 // A battle holds or gets more votes than a cell should take from one.
 struct Outgrown {
-  enum class Cause : uint8_t { room, rate };
+  // With `refusing`, it is so far beyond its room that new IDs are told to retry. That is said until it ends.
+  enum class Cause : uint8_t { room, rate, refusing };
   Pair pair;
   uint64_t serial = 0;
+  // The one in which the lane takes new IDs. See Spill.
+  uint32_t round = 0;
   Cause cause = Cause::room;
+};
+// Whether a cell from which a battle has spilled has room for it now.
+struct Vacancy {
+  Pair pair;
+  uint64_t serial = 0;
+  uint32_t round = 0;
+  bool room = false;
 };
 struct Counts {
   static constexpr uint16_t kType = 312;
@@ -100,6 +113,9 @@ struct Counts {
   // Lanes of a Recount in which the sender is current, with their leaders.
   std::vector<std::pair<LogId, NodeId>> following;
   std::vector<Outgrown> outgrown;
+  std::vector<Vacancy> vacancies;
+  // Battles of an audit that have expired in that lane.
+  std::vector<std::pair<LogId, Poll>> expired;
 };
 // The shards have committed these counts, except as the orders say.
 struct Confirm {
@@ -110,7 +126,7 @@ struct Confirm {
   };
   std::vector<Item> items;
 };
-// From a stage node to a lane's leader. It may be lost.
+// From a stage node to a lane's leader, or to a follower that passes it on. It may be lost.
 struct Orders {
   static constexpr uint16_t kType = 314;
   LogId lane;
@@ -121,6 +137,13 @@ struct Barred {
   static constexpr uint16_t kType = 332;
   LogId lane;
   Bar bar;
+};
+// Any member in which a lane works answers this.
+struct Probe {
+  static constexpr uint16_t kType = 316 | kNotice;
+};
+struct Working {
+  static constexpr uint16_t kType = 317 | kReply;
 };
 // Every few seconds from a lane's leader to each shard that it keeps anything of. Orders say what may go.
 struct Holdings {

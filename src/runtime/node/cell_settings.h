@@ -2,10 +2,7 @@
 // is the most generous in the files of the members that this one hears.
 #pragma once
 
-#include <map>
-#include <set>
-
-#include "runtime/node/node.h"
+#include "runtime/node/cell_board.h"
 
 namespace duelcast {
 
@@ -16,6 +13,8 @@ class CellSettings : public Part {
     uint32_t tally_vote_ids = 0;
     uint64_t keep_vote_ids_ms = 0;
     uint64_t keep_results_ms = 0;
+
+    bool operator==(const Limits&) const = default;
   };
 
   explicit CellSettings(Node& node);
@@ -23,19 +22,12 @@ class CellSettings : public Part {
   // Empty unless a majority of the members is heard.
   std::optional<Limits> agreed() const;
 
-  void on_peer_health(NodeId /*peer*/) override { tell_.set_soon(); }
-  void on_peer_reset(NodeId peer) override;
-  void on_fleet_change() override;
+  void on_fleet_change() override { board_.put_up(own()); }
 
  private:
   Limits own() const;
-  void tell();
-  const std::vector<NodeId>& members() const { return node_.fleet().find_cell(node_.self().cell)->members; }
 
-  // In the present sessions.
-  std::map<NodeId, Limits> heard_;
-  std::set<NodeId> told_;
-  Timer tell_{node_, [this] { tell(); }};
+  CellBoard<Limits> board_{node_};
 };
 
 }  // namespace duelcast

@@ -1,0 +1,17 @@
+# A leader whose fleet file had no webhook marked waiting finals as delivered
+
+**Found by** a model-made test of the operator's tools.
+
+**How it showed.** Five finals waited for a back end that answered 503. A member with a file from before the `[webhook]` led for 2 s. None was ever posted, and nothing was logged.
+
+**Cause.** Without an address a post counted as delivered. That was how a fleet without a webhook emptied the list, since every final was put on it.
+
+**Fix.** A post without an address fails. The members tell each other whether they have a webhook (`Means`), and a final is left off the list only if a majority is heard and none has one.
+A member that has led a shard for 2 s without the webhook that another has hands it over, keeps away from it, and is `faulty`. The 2 s keep a new file that reaches the machines one by one from moving every shard to the first.
+
+Handing over only while finals wait would have moved the shard at every final.
+
+**Tests.** `OldFiles.ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt` and `OldFiles.NoFinalWaitsIfNoMemberHasAWebhook`.
+
+**Cost.** A new message between stage members. Finals that wait when the webhook is taken out for good keep `WebhooksWaiting` firing until their results are dropped.
+If only one member's file has the webhook and that member is down, the finals of that time are not posted.
