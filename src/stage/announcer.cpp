@@ -57,13 +57,11 @@ void Announcer::send(uint64_t serial, const BattleId& id) {
   const auto done =
       term_.guard([this, serial, ticket](bool delivered) { finish(serial, ticket, delivered); });
   if (const Staged* staged = term_.state.find(serial)) return term_.services.notifier(staged->battle, done);
-  Archive& archive = term_.services.archive;
-  const bool complete = archive.stored(term_.shard) >= term_.state.books().retired;
-  archive.find(id, term_.guard([this, id, done, complete](const Result<BattlePtr>& found) {
+  term_.services.archive.find(id, term_.guard([this, id, done](const Result<BattlePtr>& found) {
     if (found && *found) return term_.services.notifier(**found, done);
-    // The result is no longer kept.
-    if (found && complete) on_given_up(id);
-    done(found && complete);
+    // Before format 5, a result could be dropped while it waited.
+    if (found) on_given_up(id);
+    done(found.has_value());
   }));
 }
 

@@ -11,25 +11,28 @@ constexpr Duration kTick = 500ms;
 constexpr size_t kPageResults = 2000;
 constexpr size_t kPageGifts = 40'000;
 constexpr Duration kPruneEvery = 5s;
-// Other jobs get their turn between two such steps.
-constexpr size_t kPruneRows = 2000;
 // 100 results a second, which is over ten times what a full cell adds.
 constexpr Duration kScrubEvery = 5s;
 constexpr size_t kScrubRows = 500;
+// Each ID can take a page of its own.
+constexpr size_t kFewIds = 16;
 
-Error store_busy() { return {Code::overloaded, "the stage's result store is busy"}; }
-Error store_unreadable() { return {Code::unavailable, "the stage cannot read its result store"}; }
+Error store_unreadable() { return {Code::unavailable, "the stage cannot read its result store just now"}; }
 
 }  // namespace
 
-Archive::Archive(Node& node, ResultStore& store, const Replica& replica, Leaders& leaders,
+Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& leaders,
                  const CellSettings& settings, std::vector<const ShardState*> shards)
     : Part(node),
       replica_(replica),
       settings_(settings),
       shards_(std::move(shards)),
       store_(node, store),
-      ledgers_(node, store_, replica, leaders, shards_),
+      ledgers_(node, store_, replica, leaders, shards_, [this] { return cell_clocks().back(); }),
+      searches_(node, store_,
+                [this](const LogId& shard) {
+                  return sound(node_.id()) ? std::optional(stored(shard)) : std::nullopt;
+                }),
       writing_(shards_.size()),
       ask_at_(shards_.size()),
       timer_(node, [this] { tick(); }) {
@@ -52,22 +55,31 @@ Archive::Archive(Node& node, ResultStore& store, const Replica& replica, Leaders
 
 uint64_t Archive::stored_by_majority(const LogId& shard) const {
   std::vector<uint64_t> marks;
-  for (const NodeId member : store_.members()) marks.push_back(mark_of(member, shard));
+  for (const NodeId member : store_.members()) marks.push_back(sound(member) ? mark_of(member, shard) : 0);
   std::ranges::sort(marks);
-  return marks[marks.size() / 2];
+  return marks[(marks.size() - 1) / 2];
+}
+
+uint64_t Archive::highest_known_mark(const LogId& shard) const {
+  uint64_t highest = 0;
+  for (const NodeId member : store_.members()) {
+    if (sound(member)) highest = std::max(highest, mark_of(member, shard));
+  }
+  return highest;
+}
+
+std::optional<uint64_t> Archive::highest_mark(const LogId& shard) const {
+  const size_t heard =
+      std::ranges::count_if(store_.members(), [this](NodeId member) { return sound(member); });
+  return heard > store_.members().size() / 2 ? std::optional(highest_known_mark(shard)) : std::nullopt;
 }
 
 bool Archive::complete(LogNumber log) const {
-  return state_ == State::open && stored(replica_.id(log)) >= shards_[log]->books().retired;
+  return sound(node_.id()) && stored(replica_.id(log)) >= shards_[log]->books().retired;
 }
 
 void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
-  if (store_.busy()) return reply(store_busy());
-  store_.run([id](ResultStore& store) { return store.find(id); },
-             [reply = std::move(reply)](std::optional<std::optional<StoredResult>> found) {
-               if (!found) return reply(store_unreadable());
-               reply(*found ? std::make_shared<const Battle>(std::move((*found)->battle)) : nullptr);
-             });
+  searches_.find(id, shards_.at(id.shard.log)->books().retired, std::move(reply));
 }
 
 void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply) {
@@ -77,24 +89,30 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
   const bool in_memory = shards_[battle.id.shard.log]->find(battle.id) != nullptr;
   if (awaits_ledger(battle) || (in_memory && !ledgers_.secure(battle)))
     return reply(Error{Code::unavailable, "the battle's gifts are still being stored"});
+  if (store_.hangs()) return reply(store_unreadable());
   if (store_.busy()) return reply(store_busy());
-  store_.run(
-      [id = battle.id, query = std::move(query)](ResultStore& store) {
-        if (query.ids.empty())
-          return store.list_gifts(id, query.from, std::min(query.limit, GiftQuery::kMost));
-        return GiftPage{.gifts = store.find_gifts(id, query.ids)};
-      },
-      [reply = std::move(reply)](std::optional<GiftPage> page) {
-        reply(page ? Result<GiftPage>(std::move(*page)) : store_unreadable());
-      });
+  const bool many = query.ids.size() > kFewIds;
+  auto read = [id = battle.id, in_memory,
+               query = std::move(query)](ResultStore& store) -> std::optional<GiftPage> {
+    // Another member may have given the result, and this one be half way through its ledger.
+    if (!in_memory && !store.find(id)) return std::nullopt;
+    if (query.ids.empty()) return store.list_gifts(id, query.from, std::min(query.limit, GiftQuery::kMost));
+    return GiftPage{.gifts = store.find_gifts(id, query.ids)};
+  };
+  auto done = [reply = std::move(reply)](std::optional<std::optional<GiftPage>> page) {
+    reply(page && *page ? Result<GiftPage>(std::move(**page)) : store_unreadable());
+  };
+  many ? store_.run_long(std::move(read), std::move(done)) : store_.run(std::move(read), std::move(done));
 }
 
 void Archive::catch_up(LogNumber log) {
   const ShardState& state = *shards_[log];
   const LogId shard = replica_.id(log);
   const uint64_t mark = stored(shard);
-  if (state_ != State::open || shard.epoch == 0 || writing_[log] || mark >= state.books().settled) return;
-  if (mark >= state.books().retired) {
+  if (state_ != State::open || shard.epoch == 0 || writing_[log]) return;
+  // A store is ahead of the leader only if the log has gone back.
+  if (mark >= state.books().settled && !replica_.leads(log)) return;
+  if (mark >= state.books().retired && mark < state.books().settled) {
     // One wrong clock must not drop a result early. So its age counts from the latest clock, and up to the
     // time that a majority has reached.
     const std::vector<WallMs> clocks = cell_clocks();
@@ -114,7 +132,7 @@ void Archive::catch_up(LogNumber log) {
 }
 
 std::optional<WallMs> Archive::due_to_drop() const {
-  const WallMs dropped = shards_[0]->books().dropped_before;
+  const WallMs dropped = dropped_before();
   const WallMs before = too_old_before();
   const auto due = [&](WallMs oldest) { return oldest >= dropped && oldest < before; };
   const bool any =
@@ -123,23 +141,37 @@ std::optional<WallMs> Archive::due_to_drop() const {
 }
 
 std::string Archive::waiting_for() const {
-  if (state_ != State::open || store_.damaged()) return "its result store: " + store_.trouble();
+  if (!sound(node_.id())) return "its result store: " + store_.trouble();
   for (size_t log = 0; log < shards_.size(); ++log) {
     if (!complete(log)) return "the stored results of shard " + std::to_string(log) + " from another member";
   }
-  return {};
+  return ledgers_.caught_up() ? "" : "the gifts of recent finals from another member";
 }
 
 void Archive::tick() {
   timer_.set_in(kTick);
   open();
-  for (const NodeId peer : store_.peers())
-    node_.send(peer,
-               StoredMarks{marks_[node_.id()],
-                           {node_.world().wall_ms(), oldest_, state_ == State::open && !store_.damaged()}});
+  const StoreNews news{node_.world().wall_ms(), oldest_, sound(node_.id()), ledgers_.has_all()};
+  for (const NodeId peer : store_.peers()) node_.send(peer, StoredMarks{marks_[node_.id()], news});
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
   prune();
   scrub();
+  filled_ = filled_ || (logs_caught_up() && waiting_for().empty());
+  replica_.set_unfit(unfitness());
+}
+
+// Only a leader reads the lanes' gifts and lists the stored ones.
+std::string Archive::unfitness() const {
+  if (store_.slow()) return "its result store's disk is slow or hangs";
+  if (!sound(node_.id()) || store_.writes_fail()) return "its result store: " + store_.trouble();
+  return filled_ ? "" : waiting_for();
+}
+
+bool Archive::logs_caught_up() const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    if (!replica_.caught_up(log)) return false;
+  }
+  return true;
 }
 
 // A damaged file stays in use until it can be replaced, since most of it may be sound.
@@ -147,6 +179,7 @@ void Archive::open() {
   const bool replace = store_.damaged() && peers_have_all();
   if (state_ == State::opening || (state_ == State::open && !replace)) return;
   state_ = State::opening;
+  filled_ = false;
   marks_.erase(node_.id());
   ledgers_.forget_all();
   store_.run(
@@ -163,11 +196,18 @@ void Archive::open() {
       });
 }
 
-// Those that are not retired are still in memory.
+bool Archive::sound(NodeId member) const {
+  if (member == node_.id()) return state_ == State::open && !store_.damaged();
+  const auto news = news_.find(member);
+  return news != news_.end() && news->second.sound;
+}
+
+// Results that are not retired are still in memory, but their ledgers are not.
 bool Archive::peers_have_all() const {
   for (size_t log = 0; log < shards_.size(); ++log) {
     const auto has_all = [&](const auto& peer) {
-      return peer.second.sound && mark_of(peer.first, replica_.id(log)) >= shards_[log]->books().retired;
+      return peer.second.sound && peer.second.has_ledgers &&
+             mark_of(peer.first, replica_.id(log)) >= shards_[log]->books().retired;
     };
     if (!replica_.caught_up(log) || std::ranges::none_of(news_, has_all)) return false;
   }
@@ -176,23 +216,39 @@ bool Archive::peers_have_all() const {
 
 // The files and clocks must still agree, or a decision by clocks that were all far ahead would last.
 void Archive::prune() {
-  const WallMs dropped = shards_[0]->books().dropped_before;
+  const WallMs dropped = dropped_before();
   if (state_ != State::open || prune_at_ == kNever || (node_.now() < prune_at_ && dropped == pruned_before_))
     return;
+  // Until then it does not know what to spare.
+  if (!logs_caught_up()) return;
   prune_at_ = kNever;
   pruned_before_ = dropped;
   const WallMs before = std::min(dropped, too_old_before());
+  const bool due = oldest_ < before;
   store_.run(
-      [before](ResultStore& store) {
-        store.prune(before, kPruneRows);
+      [before, due, rows = prune_rows_, spared = due ? battles_to_spare() : ResultStore::Serials(),
+       now = cell_clocks().back()](ResultStore& store) {
+        if (due) store.prune(before, rows, spared, now);
         return store.oldest();
       },
       [this, before](std::optional<WallMs> oldest) {
         oldest_ = oldest.value_or(oldest_);
         const bool more = oldest && oldest_ < before;
-        prune_at_ = node_.now() + (more ? 0s : kPruneEvery);
+        const bool smaller = !oldest && prune_rows_ > 1;
+        if (!more) prune_rows_ = smaller ? prune_rows_ / 2 : kPruneRows;
+        prune_at_ = node_.now() + (more || smaller ? 0s : kPruneEvery);
         if (more) prune();
       });
+}
+
+// Those in memory, and those that the platform has yet to take.
+ResultStore::Serials Archive::battles_to_spare() const {
+  ResultStore::Serials battles;
+  for (const ShardState* shard : shards_) {
+    for (const auto& [serial, id] : shard->books().unnotified) battles[id] = serial;
+    for (const auto& [serial, staged] : shard->battles()) battles[staged.battle.id] = serial;
+  }
+  return battles;
 }
 
 void Archive::scrub() {
@@ -210,26 +266,29 @@ void Archive::write(ResultPage page) {
   const LogNumber log = page.shard.log;
   if (state_ != State::open || log >= shards_.size() || writing_[log] || page.after != stored(page.shard))
     return;
-  for (const StoredResult& result : page.results) {
-    if (!result.gifts && !ledgers_.secure(result.battle))
+  for (StoredResult& result : page.results) {
+    if (result.gifts || ledgers_.secure(result.battle)) continue;
+    // The log decides that for a battle in memory.
+    if (ledgers_.denied(result.battle.id) && shards_[log]->find(result.battle.id) == nullptr) {
+      result.battle.ledger = Ledger::missing;
+    } else {
       page.mark = std::min(page.mark, result.sequence - 1);
+    }
   }
   if (page.mark <= page.after) return;
   std::erase_if(page.results, [&](const StoredResult& result) { return result.sequence > page.mark; });
   writing_[log] = true;
   const LogId shard = page.shard;
-  store_.run(
-      [page = std::move(page)](ResultStore& store) {
-        store.add(page.shard, page.results, page.mark);
-        return page.mark;
-      },
-      [this, shard](std::optional<uint64_t> mark) {
-        writing_[shard.log] = false;
-        if (!mark || state_ != State::open) return;
-        marks_[node_.id()][shard] = *mark;
-        ask_at_[shard.log] = {};
-        catch_up(shard.log);
-      });
+  const uint64_t mark = page.mark;
+  store_.write([page = std::move(page), dropped = dropped_before()](
+                   ResultStore& store) { store.add(page.shard, page.results, page.mark, dropped); },
+               [this, shard, mark](bool written) {
+                 writing_[shard.log] = false;
+                 if (!written || state_ != State::open) return;
+                 marks_[node_.id()][shard] = mark;
+                 ask_at_[shard.log] = {};
+                 catch_up(shard.log);
+               });
 }
 
 void Archive::send_page(NodeId to, const AskResults& ask) {

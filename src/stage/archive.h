@@ -2,7 +2,7 @@
 
 #include "runtime/node/cell_settings.h"
 #include "stage/ledgers.h"
-#include "stage/member_messages.h"
+#include "stage/searches.h"
 
 namespace duelcast::stage {
 
@@ -12,19 +12,23 @@ namespace duelcast::stage {
 class Archive : public Part {
  public:
   // `shards` is by log number.
-  Archive(Node& node, ResultStore& store, const Replica& replica, Leaders& leaders,
-          const CellSettings& settings, std::vector<const ShardState*> shards);
+  Archive(Node& node, ResultStore& store, Replica& replica, Leaders& leaders, const CellSettings& settings,
+          std::vector<const ShardState*> shards);
 
   // The sequence up to which this node, and a majority of the cell, have stored the shard's results.
   uint64_t stored(const LogId& shard) const { return mark_of(node_.id(), shard); }
   uint64_t stored_by_majority(const LogId& shard) const;
-  // Whether it can say that the shard has no result with some ID.
+  // The highest mark among the members in reach whose stores are sound.
+  uint64_t highest_known_mark(const LogId& shard) const;
+  // The same, but empty until those are a majority.
+  std::optional<uint64_t> highest_mark(const LogId& shard) const;
+  // Whether this member's store is sound, and has every result that the shard has retired.
   bool complete(LogNumber log) const;
-  // Gives null for a battle that is not stored.
+  // Gives null only if a majority of the cell proves that the shard has retired no such battle.
   void find(const BattleId& id, Reply<BattlePtr> reply);
   // For a battle that has a final.
   void read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply);
-  const Ledgers& ledgers() const { return ledgers_; }
+  Ledgers& ledgers() { return ledgers_; }
   // Stores what the shard has settled, unless that is under way.
   void catch_up(LogNumber log);
   // The time before which results are due to go, if some member has one that the first shard's log has not
@@ -35,10 +39,18 @@ class Archive : public Part {
   void on_peer_reset(NodeId peer) override { news_.erase(peer); }
 
  private:
+  // Other jobs get their turn between two such steps. One needs a few megabytes of free disk, so it is halved
+  // whenever it fails.
+  static constexpr size_t kPruneRows = 256;
+
   void tick();
   void open();
+  bool sound(NodeId member) const;
+  bool logs_caught_up() const;
   bool peers_have_all() const;
+  std::string unfitness() const;
   void prune();
+  ResultStore::Serials battles_to_spare() const;
   void scrub();
   void write(ResultPage page);
   void send_page(NodeId to, const AskResults& ask);
@@ -46,22 +58,27 @@ class Archive : public Part {
   std::vector<WallMs> cell_clocks() const;
   // By the files and clocks of the members in reach. 0 if they are too few.
   WallMs too_old_before() const;
+  WallMs dropped_before() const { return shards_[0]->books().dropped_before; }
   uint64_t mark_of(NodeId member, const LogId& shard) const;
 
-  const Replica& replica_;
+  Replica& replica_;
   const CellSettings& settings_;
   std::vector<const ShardState*> shards_;
   StoreWorker store_;
   Ledgers ledgers_;
+  Searches searches_;
   enum class State : uint8_t { closed, opening, open } state_ = State::closed;
   std::map<NodeId, std::map<LogId, uint64_t>> marks_;
   // As the other members last told them.
   std::map<NodeId, StoreNews> news_;
+  // It has been whole since it was opened. Being a moment behind later is no reason to hand over.
+  bool filled_ = false;
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;
   WallMs oldest_ = UINT64_MAX;
   WallMs pruned_before_ = 0;
+  size_t prune_rows_ = kPruneRows;
   Time prune_at_;
   Time scrub_at_;
   Timer timer_;

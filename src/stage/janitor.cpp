@@ -18,7 +18,9 @@ void Janitor::on_change(const Staged& staged) {
   if (staged.battle.outcome == Outcome::pending) return;
   if (awaits_ledger(staged.battle)) {
     awaiting_ledgers_.insert(staged.serial());
-    return;
+    term_.services.archive.ledgers().secure(staged.battle);
+    // Settling only drops its cuts meanwhile, which would hold up every snapshot.
+    if (staged.timeline.cuts.empty()) return;
   }
   if (staged.battle.phase == Phase::ended && staged.sequence == 0) {
     to_settle_.emplace(staged.cut_at + term_.node.settings().cut_window, staged.serial());
@@ -34,6 +36,10 @@ void Janitor::sweep() {
     const Staged* staged = term_.state.find(serial);
     return staged == nullptr || !awaits_ledger(staged->battle) || decide_ledger(*staged);
   });
+  for (const BattleId& id : term_.services.archive.ledgers().with_no_member(term_.shard)) {
+    const Staged* staged = term_.state.find(id);
+    if (staged != nullptr && staged->battle.ledger == Ledger::stored) decide_ledger(*staged);
+  }
   retire();
   drop_results();
 }
@@ -46,7 +52,7 @@ bool Janitor::decide_ledger(const Staged& staged) {
   const Time now = term_.node.now();
   const auto limits = settings.agreed();
   const bool stored = ledgers.with_majority(staged.battle.id);
-  const bool gone = ledgers.gone_from_lanes(staged.battle.id) && now >= ids_kept_until(staged, settings);
+  const bool gone = ledgers.lost(staged.battle.id) && now >= ids_kept_until(staged, settings);
   const bool too_old = limits && now >= staged.final_at + 1ms * static_cast<int64_t>(limits->keep_results_ms);
   if (!stored && !gone && !too_old) return false;
   if (!stored)

@@ -1,39 +1,39 @@
 #include "stage/ledgers.h"
 
-#include "stage/member_messages.h"
-
 namespace duelcast::stage {
 namespace {
 
 constexpr Duration kLedgerTick = 250ms;
 constexpr Duration kWantedFor = 10s;
-// Each has one stretch on its way from each source, which bounds the bytes on the links and in memory.
-constexpr size_t kMostCopies = 8;
-constexpr VoteId kLastId{UINT64_MAX, UINT64_MAX};
+// A copy has one stretch on its way from each source, which bounds the bytes on the links and in memory. Its
+// first is short, since most ledgers are.
+constexpr uint32_t kFirstStretch = 256;
+constexpr size_t kMostSmallCopies = 128;
+constexpr size_t kMostLargeCopies = 8;
+constexpr size_t kMostUnwrittenPages = 64;
+constexpr Duration kAskAnotherAfter = 1s;
+constexpr Duration kGiveUpAfter = 10s;
+
+// The order of the others stays.
+void put_first(std::vector<NodeId>& nodes, NodeId first) {
+  std::ranges::stable_partition(nodes, [first](NodeId node) { return node == first; });
+}
 
 }  // namespace
 
 Ledgers::Ledgers(Node& node, StoreWorker& store, const Replica& replica, Leaders& leaders,
-                 std::vector<const ShardState*> shards)
-    : Part(node), store_(store), replica_(replica), leaders_(leaders), shards_(std::move(shards)) {
+                 std::vector<const ShardState*> shards, std::function<WallMs()> clock)
+    : Part(node),
+      store_(store),
+      replica_(replica),
+      leaders_(leaders),
+      shards_(std::move(shards)),
+      clock_(std::move(clock)),
+      owed_(shards_.size()) {
   node.on<GiftsSent>([this](NodeId from, const GiftsSent& sent) { take(from, sent); });
-  node.on<AskGifts>([this](NodeId from, const AskGifts& ask) {
-    store_.run(
-        [ask](ResultStore& own) {
-          return own.page_at(ask.battle, kLastId)
-                     ? std::optional(own.list_gifts(ask.battle, ask.from, AskGifts::kMost))
-                     : std::nullopt;
-        },
-        [this, from, ask](const auto& page) {
-          node_.send(from, GiftsSent{ask.request, ask.battle, page.value_or(std::nullopt)});
-        });
-  });
-  node.on<LedgersHeld>([this](NodeId from, const LedgersHeld& held) {
-    for (const BattleId& id : held.battles) {
-      if (const auto found = entries_.find(id); found != entries_.end())
-        found->second.other_holders.insert(from);
-    }
-  });
+  node.on<AskGifts>([this](NodeId from, const AskGifts& ask) { serve(from, ask); });
+  node.on<LedgersHeld>([this](NodeId from, const LedgersHeld& held) { hear(from, held); });
+  store.on_damaged_row = [this](const StoredRow& row) { doubt(row); };
   node.metrics().gauge("stage_ledgers_wanted", "Battles whose gifts this member has yet to store", [this] {
     return std::ranges::count_if(entries_, [](const auto& entry) { return !entry.second.held; });
   });
@@ -45,88 +45,196 @@ bool Ledgers::secure(const Battle& battle) {
   const auto [found, added] = entries_.try_emplace(battle.id);
   found->second.wanted = node_.now();
   if (!added) return found->second.held;
+  found->second.serial = battle.ballot.poll.serial;
   found->second.points = battle.points;
   start_.set_soon();
   return false;
 }
 
-void Ledgers::forget_all() { entries_.clear(); }
+void Ledgers::forget_all() {
+  entries_.clear();
+  std::ranges::fill(owed_, std::nullopt);
+}
+
+bool Ledgers::caught_up() const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    if (owed_[log] ? !owed_[log]->empty() : !holds_stored(log)) return false;
+  }
+  return true;
+}
+
+bool Ledgers::has_all() const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    if (!replica_.current(log) || !holds_stored(log)) return false;
+  }
+  return true;
+}
 
 bool Ledgers::with_majority(const BattleId& id) const {
-  const auto found = entries_.find(id);
-  return found != entries_.end() && found->second.held &&
-         found->second.other_holders.size() >= store_.members().size() / 2;
+  return holds(id) && entries_.at(id).holders.size() >= store_.members().size() / 2;
 }
 
-bool Ledgers::gone_from_lanes(const BattleId& id) const {
+bool Ledgers::denied(const BattleId& id) const {
   const auto found = entries_.find(id);
-  return found != entries_.end() && found->second.gone && !found->second.held;
+  return found != entries_.end() && found->second.checked && !found->second.held &&
+         found->second.deniers.size() + 1 == store_.members().size();
 }
+
+std::vector<BattleId> Ledgers::with_no_member(const LogId& shard) const {
+  std::vector<BattleId> battles;
+  for (auto it = entries_.lower_bound({shard}); it != entries_.end() && it->first.shard == shard; ++it) {
+    if (denied(it->first)) battles.push_back(it->first);
+  }
+  return battles;
+}
+
+bool Ledgers::lost(const BattleId& id) const { return denied(id) && entries_.at(id).gone_from_lanes; }
 
 void Ledgers::tick() {
   tick_.set_in(kLedgerTick);
-  std::map<NodeId, LedgersHeld> news;
-  const std::vector<LogStatus> logs = replica_.status();
   for (size_t log = 0; log < shards_.size(); ++log) {
+    const bool survey = !owed_[log] && replica_.caught_up(log);
+    if (survey) owed_[log].emplace();
     for (const auto& [serial, staged] : shards_[log]->battles()) {
-      // The archive asks for those that are settled.
-      if (staged.sequence == 0 && secure(staged.battle) && awaits_ledger(staged.battle))
-        news[logs[log].leader].battles.push_back(staged.battle.id);
+      const Battle& battle = staged.battle;
+      const bool held = secure(battle);
+      if (held && awaits_ledger(battle)) untold_.battles.push_back(battle.id);
+      if (survey && battle.ledger == Ledger::stored) owed_[log]->push_back(battle.id);
     }
+    if (!owed_[log]) continue;
+    // The archive sees to those that are retired.
+    std::erase_if(*owed_[log], [this](const BattleId& id) {
+      return in_memory(id) == nullptr || secure(in_memory(id)->battle);
+    });
   }
-  for (const auto& [leader, held] : news) {
-    if (leader != NodeId::none && leader != node_.id()) node_.send(leader, held);
+  tell_held();
+  const Time now = node_.now();
+  std::erase_if(entries_, [now](const auto& entry) { return entry.second.wanted + kWantedFor < now; });
+  for (auto& [id, entry] : entries_) {
+    const auto fails = [&](Source& source) {
+      if (source.awaited.empty() || now < source.last_asked + kAskAnotherAfter) return false;
+      return !ask_next(source) || now >= source.first_asked + kGiveUpAfter;
+    };
+    if (entry.copy && std::ranges::any_of(entry.copy->sources, fails)) finish(id, entry, false);
   }
-  std::erase_if(entries_,
-                [this](const auto& entry) { return entry.second.wanted + kWantedFor < node_.now(); });
   start_copies();
 }
 
-// Those that have waited longest go first, so that ledgers which cannot be had hold up no others.
+void Ledgers::tell_held() {
+  if (untold_.battles.empty()) return;
+  for (const NodeId peer : store_.peers()) node_.send(peer, untold_);
+  untold_ = {};
+}
+
+void Ledgers::serve(NodeId to, const AskGifts& ask) {
+  const GiftsSent refusal{ask.request, ask.battle};
+  if (store_.busy()) return node_.send(to, refusal);
+  store_.run(
+      [ask, dropped = dropped_before()](ResultStore& own) {
+        if (!own.has_ledger(ask.battle, ask.seal.poll.serial, dropped))
+          return GiftsSent{ask.request, ask.battle, std::nullopt, true};
+        return GiftsSent{ask.request, ask.battle, own.list_gifts(ask.battle, ask.from, ask.limit)};
+      },
+      [this, to, refusal](const std::optional<GiftsSent>& sent) { node_.send(to, sent ? *sent : refusal); });
+}
+
+void Ledgers::hear(NodeId from, const LedgersHeld& held) {
+  for (const BattleId& id : held.battles) {
+    if (!pending(id)) continue;
+    secure(in_memory(id)->battle);
+    Entry& entry = entries_.at(id);
+    entry.deniers.erase(from);
+    if (entry.holders.insert(from).second) entry.try_from = std::min(entry.try_from, node_.now());
+  }
+  start_.set_soon();
+}
+
+// Until a majority has a ledger, there may be no member to mend it.
+void Ledgers::doubt(const StoredRow& row) {
+  if (row.gift && pending(row.battle) && holds(row.battle)) entries_.at(row.battle).held = false;
+}
+
+const Staged* Ledgers::in_memory(const BattleId& id) const { return shards_.at(id.shard.log)->find(id); }
+
+bool Ledgers::pending(const BattleId& id) const {
+  const Staged* staged = in_memory(id);
+  return staged != nullptr && awaits_ledger(staged->battle);
+}
+
+bool Ledgers::holds(const BattleId& id) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() && found->second.held;
+}
+
+bool Ledgers::holds_stored(size_t log) const {
+  return std::ranges::all_of(shards_[log]->battles(), [this](const auto& each) {
+    return each.second.battle.ledger != Ledger::stored || holds(each.second.battle.id);
+  });
+}
+
+size_t Ledgers::copies(bool large) const {
+  return std::ranges::count_if(
+      entries_, [large](const auto& entry) { return entry.second.copy && entry.second.large == large; });
+}
+
+// Fresh finals go before a new member's backlog. Then those that have waited longest go first, so that
+// ledgers which cannot be had hold up no others.
 void Ledgers::start_copies() {
-  size_t copies = 0;
-  std::vector<std::pair<Time, BattleId>> due;
+  std::vector<std::tuple<bool, Time, BattleId>> due;
   for (const auto& [id, entry] : entries_) {
-    if (entry.copy) ++copies;
-    if (!entry.copy && !entry.held && entry.try_from <= node_.now()) due.emplace_back(entry.try_from, id);
+    if (entry.copy || entry.held) continue;
+    if (entry.try_from > node_.now()) {
+      start_.set_by(entry.try_from);
+    } else {
+      due.emplace_back(!pending(id), entry.try_from, id);
+    }
   }
   std::ranges::sort(due);
-  for (auto next = due.begin(); next != due.end() && copies < kMostCopies; ++next) {
-    Entry& entry = entries_.at(next->second);
-    start(next->second, entry);
-    if (entry.copy) ++copies;
+  size_t small = copies(false);
+  size_t large = copies(true);
+  for (const auto& [old, since, id] : due) {
+    Entry& entry = entries_.at(id);
+    if (entry.large ? large >= kMostLargeCopies : small >= kMostSmallCopies) continue;
+    entry.checked ? start(id, entry) : check(id, entry);
+    if (entry.copy) ++(entry.large ? large : small);
   }
 }
 
+void Ledgers::check(const BattleId& id, Entry& entry) {
+  entry.copy = std::make_shared<Copy>(Copy{{}, {0, 0}});
+  store_.run([id, serial = entry.serial,
+              dropped = dropped_before()](ResultStore& own) { return own.has_ledger(id, serial, dropped); },
+             [this, id, copy = std::weak_ptr(entry.copy)](std::optional<bool> held) {
+               if (copy.expired()) return;
+               Entry& same = entries_.at(id);
+               same.checked = held.has_value();
+               same.tries += held ? 0 : 1;
+               finish(id, same, held.value_or(false));
+             });
+}
+
+// Only the leader reads the lanes, in turns with the other members, who may have it from an earlier leader.
 void Ledgers::start(const BattleId& id, Entry& entry) {
-  const Staged* staged = shards_.at(id.shard.log)->find(id);
-  const NodeId leader = replica_.status()[id.shard.log].leader;
-  const std::vector<NodeId> peers = store_.peers();
-  const bool pending = staged != nullptr && awaits_ledger(staged->battle);
-  // The first choice takes turns with each other member, which may have copied it from an earlier leader.
-  const size_t turn = entry.tries++;
-  const bool first_choice = turn % 2 == 0 || peers.empty();
-  const bool from_lanes = first_choice && pending && leader == node_.id();
+  const bool leads = replica_.leads(id.shard.log) && in_memory(id) != nullptr;
+  const bool unheld = pending(id) && entry.holders.empty();
+  if (unheld && !leads) return;
+  std::vector<NodeId> peers = store_.peers();
+  const bool first_choice = entry.tries++ % 2 == 0;
+  const bool from_lanes = leads && (first_choice == unheld || peers.empty());
   std::vector<Source> sources;
   if (from_lanes) {
-    sources = lanes_of(*staged);
-  } else if (!peers.empty()) {
-    const bool ask_leader =
-        (first_choice || pending) && turn % 4 != 3 && std::ranges::count(peers, leader) > 0;
-    sources.push_back({ask_leader ? leader : peers[turn / 4 % peers.size()], {.battle = id}});
+    sources = lanes_of(*in_memory(id));
+  } else {
+    put_first(peers, replica_.status()[id.shard.log].leader);
+    std::ranges::stable_partition(peers, [&](NodeId peer) { return entry.holders.contains(peer); });
+    sources.push_back({std::move(peers), {.battle = id, .seal = {{id.shard, entry.serial}}}});
   }
+  if (from_lanes) entry.gone_from_lanes = sources.empty();
+  if (sources.empty()) return finish(id, entry, false);
   const size_t runs = sources.size();
   entry.copy =
       std::make_shared<Copy>(Copy{std::move(sources), {runs, ResultStore::kGiftsInPage}, from_lanes});
-  // The last page is written last, and only if all add up.
-  work(
-      id, entry, [id](ResultStore& own) { return own.page_at(id, kLastId).has_value(); },
-      [this, id](Entry& same, bool held) {
-        const std::vector<Source>& chosen = same.copy->sources;
-        const bool reached = std::ranges::count(chosen, NodeId::none, &Source::node) == 0;
-        if (held || chosen.empty() || !reached) return finish(same, held);
-        go_on(id, same);
-      });
+  go_on(id, entry);
 }
 
 std::vector<Ledgers::Source> Ledgers::lanes_of(const BattleState& state) {
@@ -135,8 +243,11 @@ std::vector<Ledgers::Source> Ledgers::lanes_of(const BattleState& state) {
   for (size_t lane = 0; lane < state.maxima.size(); ++lane) {
     const std::vector<Points>& points = state.maxima[lane];
     if (std::ranges::all_of(points, [](const Points& host) { return host.gift == 0; })) continue;
+    const auto* cell = node_.fleet().find_cell(ballot.lanes[lane].cell);
+    std::vector<NodeId> members = cell != nullptr ? cell->members : std::vector<NodeId>();
+    put_first(members, leaders_.reader(ballot.lanes[lane]));
     sources.push_back(
-        {leaders_.leader(ballot.lanes[lane]),
+        {std::move(members),
          {.battle = state.battle.id, .lane = ballot.lanes[lane], .seal = state.standing(lane)}});
   }
   return sources;
@@ -144,69 +255,111 @@ std::vector<Ledgers::Source> Ledgers::lanes_of(const BattleState& state) {
 
 void Ledgers::go_on(const BattleId& id, Entry& entry) {
   Copy& copy = *entry.copy;
-  if (copy.writing) return;
+  if (copy.merged || copy.unwritten_pages >= kMostUnwrittenPages) return;
   std::vector<GiftPage> pages = copy.merger.take_pages();
   for (size_t run = 0; run < copy.sources.size(); ++run) {
     Source& source = copy.sources[run];
     const std::optional<VoteId> from = copy.merger.wanted(run);
-    if (!from || std::exchange(source.asked, true)) continue;
+    if (!from || source.tried > 0) continue;
     source.ask.request = ++last_request_;
     source.ask.from = *from;
-    node_.send(source.node, source.ask);
+    source.ask.limit = entry.large ? AskGifts::kMost : kFirstStretch;
+    source.first_asked = node_.now();
+    if (!ask_next(source)) return finish(id, entry, false);
   }
   if (pages.empty()) return;
-  const bool last = !pages.back().next;
-  if (last && !copy.merger.adds_up_to(entry.points)) {
-    // As for a battle whose gifts 0.1.0 counted without their points.
-    entry.gone |= copy.from_lanes;
-    return finish(entry, false);
+  // The last page is written last, and only if all add up.
+  copy.merged = !pages.back().next;
+  if (copy.merged && !copy.merger.adds_up_to(entry.points)) {
+    entry.gone_from_lanes |= copy.from_lanes;
+    return finish(id, entry, false);
   }
-  work(
-      id, entry,
-      [id, pages = std::move(pages), now = node_.world().wall_ms()](ResultStore& own) {
-        own.add_gifts(id, pages, now);
-        return true;
-      },
-      [this, id, last](Entry& same, bool written) {
-        written && !last ? go_on(id, same) : finish(same, written);
-      });
+  copy.unwritten_pages += pages.size();
+  unwritten_.emplace_back(entry.copy, LedgerPart{id, entry.serial, std::move(pages)});
+  write_.set_soon();
+}
+
+bool Ledgers::ask_next(Source& source) {
+  while (source.tried < source.nodes.size()) {
+    const NodeId next = source.nodes[source.tried++];
+    if (!node_.healthy(next)) continue;
+    source.awaited.insert(next);
+    source.last_asked = node_.now();
+    node_.send(next, source.ask);
+    break;
+  }
+  return !source.awaited.empty();
 }
 
 void Ledgers::take(NodeId from, const GiftsSent& sent) {
   const auto found = entries_.find(sent.battle);
   if (found == entries_.end() || !found->second.copy) return;
   Entry& entry = found->second;
-  std::vector<Source>& sources = entry.copy->sources;
-  const auto source = std::ranges::find_if(sources, [&](const Source& each) {
-    return each.asked && each.node == from && each.ask.request == sent.request;
+  Copy& copy = *entry.copy;
+  const auto source = std::ranges::find_if(copy.sources, [&](const Source& each) {
+    return each.ask.request == sent.request && each.awaited.contains(from);
   });
-  if (source == sources.end()) return;
-  if (entry.copy->from_lanes) entry.gone = sent.gone;
-  if (!sent.page) return finish(entry, false);
-  source->asked = false;
-  entry.copy->merger.add(source - sources.begin(), *sent.page);
+  if (source == copy.sources.end()) return;
+  source->awaited.erase(from);
+  if (copy.from_lanes) {
+    entry.gone_from_lanes = sent.gone;
+  } else if (sent.gone) {
+    entry.deniers.insert(from);
+    entry.holders.erase(from);
+  } else {
+    entry.deniers.erase(from);
+  }
+  if (!sent.page) {
+    if ((copy.from_lanes && sent.gone) || !ask_next(*source)) finish(sent.battle, entry, false);
+    return;
+  }
+  if (sent.page->next && !std::exchange(entry.large, true) && copies(true) > kMostLargeCopies) {
+    // It waits for a place, and then asks the same sources again.
+    --entry.tries;
+    return finish(sent.battle, entry, false);
+  }
+  put_first(source->nodes, from);
+  source->tried = 0;
+  source->awaited.clear();
+  copy.merger.add(source - copy.sources.begin(), *sent.page);
   go_on(sent.battle, entry);
 }
 
-void Ledgers::finish(Entry& entry, bool held) {
-  entry.copy.reset();
-  entry.held = held;
-  // Most failures are a member that asks a moment too early. Those that last cost a question every 4 s.
-  entry.try_from =
-      node_.now() + kLedgerTick * static_cast<int64_t>(std::min<size_t>(entry.tries / 4, 16)) + 1ms;
-  start_.set_soon();
+void Ledgers::write() {
+  if (writing_) return;
+  std::vector<LedgerPart> parts;
+  std::vector<std::tuple<BattleId, std::weak_ptr<Copy>, size_t>> owners;
+  for (auto& [copy, part] : std::exchange(unwritten_, {})) {
+    if (copy.expired()) continue;
+    owners.emplace_back(part.battle, copy, part.pages.size());
+    parts.push_back(std::move(part));
+  }
+  if (parts.empty()) return;
+  writing_ = true;
+  store_.write([parts = std::move(parts), now = clock_(),
+                dropped = dropped_before()](ResultStore& own) { own.add_gifts(parts, now, dropped); },
+               [this, owners = std::move(owners)](bool written) {
+                 writing_ = false;
+                 write_.set_soon();
+                 for (const auto& [id, copy, pages] : owners) {
+                   if (copy.expired()) continue;
+                   Entry& entry = entries_.at(id);
+                   entry.copy->unwritten_pages -= pages;
+                   const bool whole = entry.copy->merged && entry.copy->unwritten_pages == 0;
+                   written && !whole ? go_on(id, entry) : finish(id, entry, written);
+                 }
+               });
 }
 
-void Ledgers::work(const BattleId& id, Entry& entry, std::function<bool(ResultStore&)> job,
-                   std::function<void(Entry&, bool)> next) {
-  entry.copy->writing = true;
-  store_.run(std::move(job), [this, id, copy = std::weak_ptr(entry.copy),
-                              next = std::move(next)](std::optional<bool> result) {
-    if (copy.expired()) return;
-    Entry& same = entries_.at(id);
-    same.copy->writing = false;
-    result ? next(same, *result) : finish(same, false);
-  });
+void Ledgers::finish(const BattleId& id, Entry& entry, bool held) {
+  entry.copy.reset();
+  entry.held = held;
+  // Most failures are a question that came a moment too early. Those that last cost one every 4 s.
+  entry.try_from = node_.now() + 50ms * static_cast<int64_t>(std::min<size_t>(entry.tries, 80));
+  start_.set_soon();
+  if (!held || !pending(id)) return;
+  untold_.battles.push_back(id);
+  tell_.set_soon();
 }
 
 void Ledgers::on_peer_health(NodeId peer) {
@@ -215,8 +368,10 @@ void Ledgers::on_peer_health(NodeId peer) {
 
 void Ledgers::on_peer_reset(NodeId peer) {
   for (auto& [id, entry] : entries_) {
-    entry.other_holders.erase(peer);
-    if (entry.copy && std::ranges::count(entry.copy->sources, peer, &Source::node) > 0) finish(entry, false);
+    entry.holders.erase(peer);
+    entry.deniers.erase(peer);
+    const auto fails = [&](Source& source) { return source.awaited.erase(peer) > 0 && !ask_next(source); };
+    if (entry.copy && std::ranges::any_of(entry.copy->sources, fails)) finish(id, entry, false);
   }
 }
 

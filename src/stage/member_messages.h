@@ -13,6 +13,8 @@ struct StoreNews {
   WallMs oldest = 0;
   // The store is open, and not known to be damaged.
   bool sound = false;
+  // It has the ledger of every battle in memory that the log calls stored.
+  bool has_ledgers = false;
 };
 struct StoredMarks {
   static constexpr uint16_t kType = 230;
@@ -43,10 +45,22 @@ struct RowSent {
   std::optional<StoredResult> result;
   std::optional<GiftPage> gifts;
 };
-// To the leader of battles that await their ledgers.
+// The sender has these ledgers, which their battles still await.
 struct LedgersHeld {
   static constexpr uint16_t kType = 235;
   std::vector<BattleId> battles;
+};
+struct AskResult {
+  static constexpr uint16_t kType = 236;
+  uint64_t request = 0;
+  BattleId battle;
+};
+struct ResultSought {
+  static constexpr uint16_t kType = 237;
+  uint64_t request = 0;
+  std::optional<StoredResult> result;
+  // Without a result: the mark of the sender's store, unless that is damaged or could not be read.
+  std::optional<uint64_t> searched;
 };
 
 struct CopyChunk {

@@ -3,21 +3,27 @@
 #include <absl/strings/str_cat.h>
 
 #include <filesystem>
+#include <set>
 
 #include "base/hash.h"
+#include "stage/marks.h"
 #include "stage/thaw.h"
 
 namespace duelcast {
 namespace {
 
 using sqlite::Query;
+using stage::StoreMark;
 
 // Covers the tables and the encodings. Rows of format 1 stay as they are, so each later one says its own.
-constexpr uint8_t kStoreFormat = 4;
+constexpr uint8_t kStoreFormat = 5;
 // A row of format 1 begins with its battle's epoch, which is never 0.
 using RowHead = std::pair<Epoch, uint8_t>;
-constexpr RowHead kRowHead{0, 5};
+constexpr RowHead kRowHead{0, kStoreFormat};
 
+constexpr VoteId kLastId{UINT64_MAX, UINT64_MAX};
+
+// As in format 1. See add_floors.
 constexpr const char* kResultTables = R"(
   CREATE TABLE results (
     id BLOB PRIMARY KEY, shard BLOB, sequence INT, kept_from INT, battle BLOB, checksum INT);
@@ -25,7 +31,7 @@ constexpr const char* kResultTables = R"(
   CREATE INDEX results_by_age ON results (kept_from);
   CREATE TABLE marks (shard BLOB PRIMARY KEY, sequence INT);
 )";
-// Since format 4.
+// As in format 4.
 constexpr const char* kLedgerTables = R"(
   CREATE TABLE ledgers (battle BLOB PRIMARY KEY, kept_from INT);
   CREATE INDEX ledgers_by_age ON ledgers (kept_from);
@@ -37,6 +43,11 @@ uint64_t checksum_of_page(const BattleId& battle, std::string_view page) {
   return hash64(page, hash64(wire::encode(battle)));
 }
 
+// Before format 5 it covered only the battle.
+uint64_t checksum_of_result(std::string_view row, uint64_t sequence, WallMs kept_from) {
+  return row.starts_with(wire::encode(kRowHead)) ? hash64(row, mix64(sequence, kept_from)) : hash64(row);
+}
+
 Battle read_battle(std::string_view row) {
   wire::Reader reader(row);
   const auto head = reader.get<RowHead>();
@@ -46,6 +57,19 @@ Battle read_battle(std::string_view row) {
   return frozen::thaw(wire::decode<frozen::format1::Battle>(row));
 }
 
+// Goes by the tables, since the numbers of the format have no checksum.
+void bring_up_to_date(sqlite::Database& file) {
+  if (file.number("SELECT count(*) FROM pragma_table_info('marks') WHERE name = 'checksum'") > 0) return;
+  const bool empty = file.number("SELECT count(*) FROM sqlite_schema") == 0;
+  file.execute(empty ? absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; BEGIN;", kResultTables) : "BEGIN");
+  if (file.number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") == 0)
+    file.execute(kLedgerTables);
+  file.execute("ALTER TABLE ledgers ADD COLUMN serial INT");
+  stage::add_floors(file);
+  file.execute(absl::StrCat("PRAGMA user_version = ", kStoreFormat,
+                            "; PRAGMA application_id = ", kStoreFormat, "; COMMIT"));
+}
+
 }  // namespace
 
 sqlite::Database& ResultStore::database() const {
@@ -53,34 +77,26 @@ sqlite::Database& ResultStore::database() const {
   const std::filesystem::path folder = std::filesystem::path(path_).parent_path();
   if (!folder.empty()) create_directory(folder);
   auto opened = std::make_unique<sqlite::Database>(path_);
-  opened->execute("PRAGMA synchronous = FULL");
-  // IDs are random, so a catch-up touches their whole index again and again. Both are 32 MiB.
-  opened->execute("PRAGMA cache_size = -32768; PRAGMA wal_autocheckpoint = 8192");
+  // Earlier formats have a write-ahead log. Unless the lock is exclusive, SQLite maps that log's index into
+  // memory, where a full disk is a SIGBUS. The timeout is for an operator who reads the file meanwhile.
+  opened->execute("PRAGMA busy_timeout = 1000; PRAGMA locking_mode = EXCLUSIVE");
+  // IDs are random, so a catch-up touches their whole index again and again. The cache is 32 MiB.
+  opened->execute("PRAGMA synchronous = FULL; PRAGMA secure_delete = FAST; PRAGMA cache_size = -32768");
   // The format is written twice, so that a flipped bit does not pass for a later release.
   const uint64_t format = opened->number("PRAGMA user_version");
   if (format > kStoreFormat && format == opened->number("PRAGMA application_id")) {
     throw Refusal(Code::unsupported,
                   absl::StrCat(path_, " has format ", format, ", and this build reads ", kStoreFormat));
   }
-  if (opened->number("SELECT count(*) FROM sqlite_schema") == 0) {
-    opened->execute(absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL; BEGIN;",
-                                 kResultTables, "COMMIT"));
-  }
+  opened->execute("PRAGMA journal_mode = TRUNCATE; PRAGMA locking_mode = NORMAL");
+  bring_up_to_date(*opened);
   return *(database_ = std::move(opened));
 }
 
-bool ResultStore::has_ledgers() const {
-  return database().number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") > 0;
-}
-
-// An older file gets its new tables with the first change, so that reading it needs no room on the disk.
 void ResultStore::change(const std::function<void()>& statements) {
+  if (database().read_only()) database_.reset();
   database().execute("BEGIN");
   try {
-    if (!has_ledgers()) {
-      database().execute(absl::StrCat(kLedgerTables, "PRAGMA user_version = ", kStoreFormat,
-                                      "; PRAGMA application_id = ", kStoreFormat));
-    }
     statements();
     database().execute("COMMIT");
   } catch (const std::runtime_error&) {
@@ -97,37 +113,68 @@ ResultStore ResultStore::copy() const {
 
 std::map<LogId, uint64_t> ResultStore::marks() const {
   std::map<LogId, uint64_t> marks;
-  for (Query query(database(), "SELECT shard, sequence FROM marks"); query.step();) {
-    if (query.bytes(0).size() == sizeof(LogId)) marks[wire::decode<LogId>(query.bytes(0))] = query.number(1);
+  for (const auto& [shard, mark] : stage::read_marks(database())) {
+    stage::prove_result(database(), shard, mark, mark.sequence);
+    marks[shard] = mark.sequence;
   }
   return marks;
 }
 
-void ResultStore::add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark) {
+void ResultStore::add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
+                      WallMs dropped_before) {
   change([&] {
-    Query insert(database(), "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)");
-    Query keep_ledger(database(), "REPLACE INTO ledgers VALUES (?, ?)");
-    for (const auto& [sequence, battle, kept_from, gifts] : results) {
-      const auto row = std::tie(kRowHead, battle);
-      insert.run_with(battle.id, shard, sequence, kept_from, row, hash64(wire::encode(row)));
-      if (battle.ledger == Ledger::stored) keep_ledger.run_with(battle.id, kept_from);
-      if (gifts) insert_gifts(battle.id, {&*gifts, 1});
+    StoreMark own = stage::read_marks(database())[shard];
+    std::set<uint64_t> added;
+    for (const StoredResult& result : results) {
+      if (const auto earlier = other_with_id(result)) {
+        if (earlier->kept_from >= dropped_before) continue;
+        own.floor = std::max(own.floor, earlier->sequence);
+      }
+      drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, dropped_before);
+      insert(result);
+      added.insert(result.sequence);
     }
-    Query(database(),
-          "INSERT INTO marks VALUES (?1, ?2) ON CONFLICT (shard) DO UPDATE SET sequence = max(sequence, ?2)",
-          shard, mark)
-        .step();
+    uint64_t gap = mark;
+    while (added.contains(gap)) --gap;
+    if (gap > own.sequence) own.floor = gap;
+    own.sequence = std::max(own.sequence, mark);
+    stage::write_mark(database(), shard, own);
   });
 }
 
+void ResultStore::insert(const StoredResult& result) {
+  const auto& [sequence, battle, kept_from, gifts] = result;
+  const auto row = std::tie(kRowHead, battle);
+  Query(database(), "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", battle.id, battle.id.shard, sequence,
+        kept_from, row, checksum_of_result(wire::encode(row), sequence, kept_from))
+      .step();
+  if (battle.ledger != Ledger::stored) return;
+  Query(database(), "REPLACE INTO ledgers VALUES (?, ?, ?)", battle.id, kept_from, battle.ballot.poll.serial)
+      .step();
+  if (gifts) insert_gifts(battle.id, {&*gifts, 1});
+}
+
+// A damaged row is there to be replaced.
+std::optional<StoredResult> ResultStore::other_with_id(const StoredResult& result) const {
+  try {
+    std::optional<StoredResult> found = find(result.battle.id);
+    return found && found->sequence != result.sequence ? found : std::nullopt;
+  } catch (const DamagedRow&) {
+    return std::nullopt;
+  }
+}
+
+BattleId ResultStore::key_of(std::string_view column) const {
+  if (column.size() != sizeof(BattleId)) throw database().damage("a key is not whole");
+  return wire::decode<BattleId>(column);
+}
+
 StoredResult ResultStore::checked_result(Query& row) const {
-  if (row.bytes(0).size() != sizeof(BattleId))
-    throw sqlite::DamagedFile(path_ + " is damaged: a key is not whole");
-  const auto id = wire::decode<BattleId>(row.bytes(0));
-  if (hash64(row.bytes(1)) == row.number(2)) {
+  const BattleId id = key_of(row.bytes(0));
+  if (checksum_of_result(row.bytes(1), row.number(3), row.number(4)) == row.number(2)) {
     StoredResult result{row.number(3), read_battle(row.bytes(1)), row.number(4)};
     if (result.battle.id == id) return result;
-    throw sqlite::DamagedFile(path_ + " is damaged: a result is under another's key");
+    throw database().damage("a result is under another's key");
   }
   throw DamagedRow(absl::StrCat("the result of ", to_string(id), " in ", path_, " is damaged"), {id});
 }
@@ -138,39 +185,78 @@ std::optional<StoredResult> ResultStore::find(const BattleId& id) const {
   return checked_result(query);
 }
 
+void ResultStore::prove(const LogId& shard, uint64_t sequence) const {
+  stage::prove_result(database(), shard, stage::read_marks(database())[shard], sequence);
+}
+
 std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, size_t limit,
                                             size_t most_gifts) const {
+  const StoreMark mark = stage::read_marks(database())[shard];
   Query query(database(),
               "SELECT id, battle, checksum, sequence, kept_from FROM results "
-              "WHERE shard = ? AND sequence > ? ORDER BY sequence LIMIT ?",
-              shard, after, limit);
+              "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence",
+              shard, after, mark.sequence);
   std::vector<StoredResult> results;
-  for (size_t gifts = 0; gifts < most_gifts && query.step();) {
+  uint64_t next = std::max(after, mark.floor) + 1;
+  for (size_t gifts = 0; gifts < most_gifts && results.size() < limit;) {
+    if (!query.step()) {
+      if (next <= mark.sequence) throw database().damage("it lacks a result");
+      break;
+    }
     StoredResult& result = results.emplace_back(checked_result(query));
+    if (result.battle.id.shard != shard || (result.sequence > mark.floor && result.sequence != next++))
+      throw database().damage("it lacks a result");
     if (result.battle.ledger != Ledger::stored) continue;
-    GiftPage first = whole_page_at(result.battle.id, {});
-    if (!first.next) gifts += result.gifts.emplace(std::move(first)).gifts.size();
+    std::optional<GiftPage> first = page_at(result.battle.id, {});
+    if (first && !first->next) gifts += result.gifts.emplace(std::move(*first)).gifts.size();
   }
   return results;
 }
 
-void ResultStore::add_gifts(const BattleId& battle, std::span<const GiftPage> pages, WallMs kept_from) {
+void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before) {
   change([&] {
-    Query(database(), "INSERT OR IGNORE INTO ledgers VALUES (?, ?)", battle, kept_from).step();
-    insert_gifts(battle, pages);
+    Query keep_ledger(database(), "INSERT OR IGNORE INTO ledgers VALUES (?, ?, ?)");
+    for (const auto& [battle, serial, pages] : parts) {
+      drop_earlier_ledger(battle, serial, dropped_before);
+      keep_ledger.run_with(battle, kept_from, serial);
+      insert_gifts(battle, pages);
+    }
   });
 }
 
+void ResultStore::mend_gifts(const BattleId& battle, const GiftPage& page) {
+  change([&] {
+    if (Query(database(), "SELECT 1 FROM ledgers WHERE battle = ?", battle).step())
+      insert_gifts(battle, {&page, 1});
+  });
+}
+
+// The last page is written last.
+bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const {
+  return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before);
+}
+
+bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const {
+  return Query(database(), "SELECT 1 FROM ledgers WHERE battle = ? AND serial != ? AND kept_from < ?", battle,
+               serial, dropped_before)
+      .step();
+}
+
+void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) {
+  if (!has_earlier_ledger(battle, serial, dropped_before)) return;
+  Query(database(), "DELETE FROM gifts WHERE battle = ?", battle).step();
+  Query(database(), "DELETE FROM ledgers WHERE battle = ?", battle).step();
+}
+
 void ResultStore::insert_gifts(const BattleId& battle, std::span<const GiftPage> pages) {
-  Query insert(database(), "REPLACE INTO gifts VALUES (?, ?, ?, ?)");
+  Query query(database(), "REPLACE INTO gifts VALUES (?, ?, ?, ?)");
   for (const GiftPage& page : pages) {
     const auto row = std::tie(kStoreFormat, page);
-    insert.run_with(battle, page.from, row, checksum_of_page(battle, wire::encode(row)));
+    query.run_with(battle, page.from, row, checksum_of_page(battle, wire::encode(row)));
   }
 }
 
 std::optional<GiftPage> ResultStore::page_at(const BattleId& battle, const VoteId& id) const {
-  if (!has_ledgers()) return std::nullopt;
   Query query(database(),
               "SELECT page, checksum FROM gifts WHERE battle = ? AND first <= ? ORDER BY first DESC LIMIT 1",
               battle, id);
@@ -206,27 +292,74 @@ std::vector<Gift> ResultStore::find_gifts(const BattleId& battle, std::vector<Vo
   return found;
 }
 
-// A ledger goes after its result, so no result that can be read lacks one.
-void ResultStore::prune(WallMs before, size_t limit) {
+void ResultStore::prune(WallMs before, size_t limit, const Serials& spared, WallMs now) {
   if (oldest() >= before) return;
+  now = std::max(now, before);
   change([&] {
-    Query(database(),
-          "DELETE FROM results WHERE rowid IN (SELECT rowid FROM results WHERE kept_from < ? LIMIT ?)",
-          before, limit)
-        .step();
-    Query(database(),
-          "DELETE FROM gifts WHERE rowid IN (SELECT gifts.rowid FROM ledgers CROSS JOIN gifts USING (battle) "
-          "WHERE kept_from < ? AND battle NOT IN (SELECT id FROM results) ORDER BY kept_from LIMIT ?)",
-          before, limit - database().number("SELECT changes()"))
-        .step();
-    Query(database(),
-          "DELETE FROM ledgers WHERE rowid IN (SELECT rowid FROM ledgers WHERE kept_from < ? "
-          "ORDER BY kept_from LIMIT ?) AND NOT EXISTS (SELECT 1 FROM gifts WHERE battle = ledgers.battle)",
-          before, limit)
-        .step();
+    prune_ledgers(before, limit - prune_results(before, limit, spared, now), spared, now);
     database().execute("PRAGMA incremental_vacuum");
   });
   if (oldest() >= before) give_space_back();
+}
+
+// Gives how many were due. The index has no checksum, so each row must agree with it.
+size_t ResultStore::prune_results(WallMs before, size_t limit, const Serials& spared, WallMs now) {
+  std::vector<std::tuple<uint64_t, BattleId, uint64_t>> due;
+  for (Query row(database(),
+                 "SELECT rowid, id, sequence, "
+                 "(SELECT kept_from FROM results AS own WHERE own.rowid = results.rowid) "
+                 "FROM results WHERE kept_from < ? ORDER BY kept_from LIMIT ?",
+                 before, limit);
+       row.step();) {
+    if (row.number(3) >= before) throw database().damage("a result differs from its index");
+    due.emplace_back(row.number(0), key_of(row.bytes(1)), row.number(2));
+  }
+  std::map<LogId, StoreMark> marks = stage::read_marks(database());
+  Query drop(database(), "DELETE FROM results WHERE rowid = ?");
+  for (const auto& [row, id, sequence] : due) {
+    std::optional<StoredResult> result = spared.contains(id) ? find(id) : std::nullopt;
+    if (result && result->battle.ballot.poll.serial == spared.at(id)) {
+      result->kept_from = now;
+      insert(*result);
+    } else {
+      drop.run_with(row);
+      StoreMark& mark = marks[id.shard];
+      mark.floor = std::clamp(sequence, mark.floor, mark.sequence);
+    }
+  }
+  for (const auto& [shard, mark] : marks) stage::write_mark(database(), shard, mark);
+  return due.size();
+}
+
+// A ledger goes after its result, so no result that can be read lacks one. Its last page goes first, so what
+// is left does not pass for whole.
+void ResultStore::prune_ledgers(WallMs before, size_t limit, const Serials& spared, WallMs now) {
+  std::vector<std::pair<BattleId, bool>> due;
+  for (Query row(database(),
+                 "SELECT battle, battle IN (SELECT id FROM results) FROM ledgers "
+                 "WHERE kept_from < ? ORDER BY kept_from LIMIT ?",
+                 before, limit);
+       row.step();) {
+    due.emplace_back(key_of(row.bytes(0)), row.number(1) != 0);
+  }
+  for (const auto& [id, has_result] : due) {
+    if (has_result || (spared.contains(id) && !has_earlier_ledger(id, spared.at(id), before))) {
+      Query(database(),
+            "UPDATE ledgers SET kept_from = coalesce((SELECT kept_from FROM results WHERE id = ?1), ?2) "
+            "WHERE battle = ?1",
+            id, now)
+          .step();
+      continue;
+    }
+    Query(database(),
+          "DELETE FROM gifts WHERE rowid IN (SELECT rowid FROM gifts WHERE battle = ? ORDER BY first DESC "
+          "LIMIT ?)",
+          id, limit)
+        .step();
+    limit -= database().number("SELECT changes()");
+    if (limit == 0) return;
+    Query(database(), "DELETE FROM ledgers WHERE battle = ?", id).step();
+  }
 }
 
 // A file from before format 4 can shrink only by being written anew, which is worth it once half is free.
@@ -234,7 +367,6 @@ void ResultStore::give_space_back() {
   sqlite::Database& file = database();
   if (file.number("PRAGMA freelist_count") > file.number("PRAGMA page_count") / 2)
     file.execute("PRAGMA auto_vacuum = INCREMENTAL; VACUUM");
-  file.execute("PRAGMA wal_checkpoint(TRUNCATE)");
 }
 
 WallMs ResultStore::oldest() const {
@@ -243,12 +375,14 @@ WallMs ResultStore::oldest() const {
     if (Query query(database(), sql); query.step()) oldest = std::min(oldest, query.number(0));
   };
   look("SELECT kept_from FROM results ORDER BY kept_from LIMIT 1");
-  if (has_ledgers()) look("SELECT kept_from FROM ledgers ORDER BY kept_from LIMIT 1");
+  look("SELECT kept_from FROM ledgers ORDER BY kept_from LIMIT 1");
   return oldest;
 }
 
-// An index has no checksums, and a result that it has lost would pass for a battle that never was.
+// An index has no checksums. Each row vouches for the one before it, and the mark for the last.
 void ResultStore::scrub(size_t limit) {
+  std::map<LogId, StoreMark> marks = stage::read_marks(database());
+  for (const auto& [shard, mark] : marks) stage::prove_result(database(), shard, mark, mark.sequence);
   Query rows(database(),
              "SELECT id, battle, checksum, sequence, kept_from, rowid, "
              "rowid = (SELECT rowid FROM results AS keyed WHERE keyed.id = results.id) "
@@ -257,8 +391,11 @@ void ResultStore::scrub(size_t limit) {
   size_t count = 0;
   for (; rows.step(); ++count) {
     scrubbed_row_ = rows.number(5);
-    if (rows.number(6) == 0) throw sqlite::DamagedFile(path_ + " is damaged: its index lacks a result");
-    checked_result(rows);
+    if (rows.number(6) == 0) throw database().damage("its index lacks a result");
+    const StoredResult result = checked_result(rows);
+    const LogId& shard = result.battle.id.shard;
+    stage::prove_result(database(), shard, marks[shard], result.sequence - 1);
+    if (result.battle.ledger == Ledger::stored) whole_page_at(result.battle.id, {});
   }
   if (count < limit) scrubbed_row_ = 0;
 }
@@ -266,7 +403,7 @@ void ResultStore::scrub(size_t limit) {
 void ResultStore::set_aside() {
   database_.reset();
   // The file itself goes last. SQLite would play its log into a new one.
-  for (const char* suffix : {"-shm", "-wal", ""}) {
+  for (const char* suffix : {"-journal", "-shm", "-wal", ""}) {
     if (std::filesystem::exists(path_ + suffix))
       std::filesystem::rename(path_ + suffix, path_ + ".damaged" + suffix);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -26,6 +28,13 @@ struct StoredRow {
   std::optional<VoteId> gift;
 };
 
+// The next pages of a ledger.
+struct LedgerPart {
+  BattleId battle;
+  uint64_t serial = 0;
+  std::vector<GiftPage> pages;
+};
+
 // Its checksum is wrong, or a ledger lacks the page. The rest of the store is of use.
 struct DamagedRow : std::runtime_error {
   DamagedRow(const std::string& message, StoredRow row) : std::runtime_error(message), row(row) {}
@@ -42,6 +51,8 @@ class ResultStore {
   // All pages of a ledger but the last have so many, so they are the same on every member.
   static constexpr size_t kGiftsInPage = 512;
 
+  using Serials = absl::flat_hash_map<BattleId, uint64_t>;
+
   // The first call that can opens the file, and creates it and its folder if need be. The default keeps
   // everything in memory.
   explicit ResultStore(std::string path = ":memory:") : path_(std::move(path)) {}
@@ -51,15 +62,23 @@ class ResultStore {
   // For each shard, the sequence up to which this store has every result that is still kept. Throws Refusal
   // for the file of a later release.
   std::map<LogId, uint64_t> marks() const;
-  // Adds the results and raises the shard's mark to at least that, in one durable step.
-  void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark);
+  // Adds the results and raises the shard's mark to at least that, in one durable step. A result takes the
+  // place of an earlier battle's with its ID only if that is kept from before `dropped_before`.
+  void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
+           WallMs dropped_before = 0);
   std::optional<StoredResult> find(const BattleId& id) const;
-  // It stops early once the results have `most_gifts` with them.
+  // Throws if the shard's mark covers that result, and the store cannot find it.
+  void prove(const LogId& shard, uint64_t sequence) const;
+  // It leaves out no result that is still kept. It stops early once the results have `most_gifts` with them.
   std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit,
                                  size_t most_gifts = SIZE_MAX) const;
 
-  // The ledger is kept from that time, until its result brings its own.
-  void add_gifts(const BattleId& battle, std::span<const GiftPage> pages, WallMs kept_from);
+  // The ledgers are kept from that time, until their results bring their own. One with another serial that is
+  // kept from before `dropped_before` belongs to an earlier battle with that ID.
+  void add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before);
+  // Puts another member's copy in the place of a damaged page.
+  void mend_gifts(const BattleId& battle, const GiftPage& page);
+  bool has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const;
   // The stored page that covers the ID.
   std::optional<GiftPage> page_at(const BattleId& battle, const VoteId& id) const;
   // These need a whole ledger.
@@ -67,19 +86,27 @@ class ResultStore {
   std::vector<Gift> find_gifts(const BattleId& battle, std::vector<VoteId> ids) const;
 
   // Drops up to `limit` results or pages that are kept from before that time, and gives their space back.
-  void prune(WallMs before, size_t limit);
+  // What belongs to a battle in `spared` is kept from `now` instead.
+  void prune(WallMs before, size_t limit, const Serials& spared = {}, WallMs now = 0);
   // When the oldest result or ledger is kept from, or UINT64_MAX.
   WallMs oldest() const;
-  // Checks the next so many results, and that each is found by its ID. After the last it starts again.
+  // Checks the next so many results, and that none is missing or lost to an index. After the last it
+  // starts again.
   void scrub(size_t limit);
   // Renames the file, so that the next call starts an empty one.
   void set_aside();
 
  private:
   sqlite::Database& database() const;
-  bool has_ledgers() const;
   void change(const std::function<void()>& statements);
+  std::optional<StoredResult> other_with_id(const StoredResult& result) const;
+  bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const;
+  void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before);
+  void insert(const StoredResult& result);
+  size_t prune_results(WallMs before, size_t limit, const Serials& spared, WallMs now);
+  void prune_ledgers(WallMs before, size_t limit, const Serials& spared, WallMs now);
   void insert_gifts(const BattleId& battle, std::span<const GiftPage> pages);
+  BattleId key_of(std::string_view column) const;
   StoredResult checked_result(sqlite::Query& row) const;
   GiftPage whole_page_at(const BattleId& battle, const VoteId& id) const;
   void give_space_back();

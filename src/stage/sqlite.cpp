@@ -10,7 +10,7 @@ namespace {
 bool is_damage(int status) {
   const int kind = status % 256;
   return kind == SQLITE_CORRUPT || kind == SQLITE_NOTADB || status == SQLITE_ERROR ||
-         status == SQLITE_READONLY || status == SQLITE_IOERR_READ || status == SQLITE_IOERR_CORRUPTFS;
+         status == SQLITE_IOERR_READ || status == SQLITE_IOERR_CORRUPTFS;
 }
 
 }  // namespace
@@ -21,6 +21,7 @@ Database::Database(std::string path) : path_(std::move(path)), handle_(nullptr, 
   handle_.reset(handle);
   check(status);
   sqlite3_extended_result_codes(handle, 1);
+  read_only_ = sqlite3_db_readonly(handle, "main") == 1;
 }
 
 void Database::execute(const std::string& sql) {
@@ -40,10 +41,15 @@ void Database::copy_to(Database& target) {
   target.check(sqlite3_backup_finish(backup));
 }
 
+DamagedFile Database::damage(std::string_view cause) const {
+  return DamagedFile{absl::StrCat(path_, " is damaged: ", std::string(cause))};
+}
+
 void Database::check(int status) const {
   if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return;
   const char* cause = sqlite3_errmsg(handle_.get());
-  if (is_damage(status)) throw DamagedFile(absl::StrCat(path_, " is damaged: ", cause));
+  // A flipped bit in the header can forbid writing too.
+  if (is_damage(status) || (status == SQLITE_READONLY && !read_only_)) throw damage(cause);
   throw std::runtime_error(absl::StrCat(path_, " cannot be used, as on a full or failing disk: ", cause));
 }
 

@@ -26,6 +26,9 @@ class Database {
   // Drops the open transaction, if a failure has left one.
   void roll_back();
   void copy_to(Database& target);
+  // The file could not be opened for writing, which this connection will never try again.
+  bool read_only() const { return read_only_; }
+  DamagedFile damage(std::string_view cause) const;
 
  private:
   friend class Query;
@@ -33,6 +36,7 @@ class Database {
 
   std::string path_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
+  bool read_only_ = false;
 };
 
 // One statement. Numbers are bound as numbers, and everything else in the wire encoding.

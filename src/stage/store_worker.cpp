@@ -9,6 +9,10 @@ namespace {
 
 // However many readers meet the damage.
 constexpr Duration kMendEvery = 50ms;
+constexpr Duration kWatchEvery = 500ms;
+constexpr Duration kSlowFor = 10s;
+// An edge waits 3 s for an answer.
+constexpr Duration kLongJobWaits = 2s;
 
 RowSent read_row(const ResultStore& store, const StoredRow& row) {
   if (row.gift) return {row.battle, std::nullopt, store.page_at(row.battle, *row.gift)};
@@ -26,7 +30,8 @@ StoreWorker::StoreWorker(Node& node, ResultStore& store)
     : Part(node),
       store_(store),
       failures_(node.metrics().counter("stage_store_failures_total", "Failed calls to the result store")) {
-  node.metrics().gauge("stage_store_jobs", "Calls that wait for the result store", [this] { return jobs_; });
+  node.metrics().gauge("stage_store_jobs", "Calls that wait for the result store",
+                       [this] { return jobs_ + long_jobs_.size(); });
   node.on<AskRow>([this](NodeId from, const AskRow& ask) {
     if (busy()) return;
     run([ask](ResultStore& own) { return read_row(own, ask.row); },
@@ -35,14 +40,16 @@ StoreWorker::StoreWorker(Node& node, ResultStore& store)
         });
   });
   node.on<RowSent>([this](NodeId /*from*/, RowSent sent) {
+    if (busy()) return;
     run(
-        [sent = std::move(sent), now = node_.world().wall_ms()](ResultStore& own) {
+        [sent = std::move(sent)](ResultStore& own) {
           if (sent.result) own.add(sent.battle.shard, {&*sent.result, 1}, 0);
-          if (sent.gifts) own.add_gifts(sent.battle, {&*sent.gifts, 1}, now);
+          if (sent.gifts) own.mend_gifts(sent.battle, *sent.gifts);
           return true;
         },
         [](std::optional<bool> /*mended*/) {});
   });
+  watch();
 }
 
 std::vector<NodeId> StoreWorker::peers() const {
@@ -51,18 +58,55 @@ std::vector<NodeId> StoreWorker::peers() const {
   return peers;
 }
 
-void StoreWorker::start(std::function<void()> job, std::function<void()> done) {
+void StoreWorker::write(std::function<void(ResultStore&)> job, std::function<void(bool)> done) {
+  run(
+      [job = std::move(job)](ResultStore& store) {
+        job(store);
+        return true;
+      },
+      [this, done = std::move(done), began = node_.now()](std::optional<bool> written) {
+        if (node_.now() < began + kWatchEvery) slow_until_ = {};
+        writes_fail_ = !written;
+        done(written.has_value());
+      });
+}
+
+void StoreWorker::watch() {
+  watch_.set_in(kWatchEvery);
+  if (jobs_ > 0 && !hangs()) ++stuck_ticks_;
+  if (hangs()) slow_until_ = node_.now() + kSlowFor;
+}
+
+void StoreWorker::start_long() {
+  while (!long_job_runs_ && !long_jobs_.empty()) {
+    auto [since, task] = std::move(long_jobs_.front());
+    long_jobs_.pop_front();
+    if (node_.now() > since + kLongJobWaits) {
+      task.done();
+      continue;
+    }
+    long_job_runs_ = true;
+    start({std::move(task.job), [this, done = std::move(task.done)] {
+             long_job_runs_ = false;
+             done();
+             start_long();
+           }});
+  }
+}
+
+void StoreWorker::start(Task task) {
   ++jobs_;
   auto failure = std::make_shared<std::exception_ptr>();
-  const auto guarded = [job = std::move(job), failure] {
+  const auto guarded = [job = std::move(task.job), failure] {
     try {
       job();
     } catch (const std::runtime_error&) {
       *failure = std::current_exception();
     }
   };
-  node_.world().work(Workers::bulk, guarded, [this, done = std::move(done), failure] {
+  node_.world().work(Workers::bulk, guarded, [this, done = std::move(task.done), failure] {
     --jobs_;
+    stuck_ticks_ = 0;
     if (*failure) note(*failure);
     done();
   });
@@ -76,7 +120,9 @@ void StoreWorker::note(const std::exception_ptr& failure) {
     if (trouble_ != error.what()) spdlog::error("{}", trouble_ = error.what());
     damaged_ |= dynamic_cast<const sqlite::DamagedFile*>(&error) != nullptr;
     const auto* damage = dynamic_cast<const DamagedRow*>(&error);
-    if (damage == nullptr || node_.now() < mend_at_) return;
+    if (damage == nullptr) return;
+    on_damaged_row(damage->row);
+    if (node_.now() < mend_at_) return;
     mend_at_ = node_.now() + kMendEvery;
     for (const NodeId peer : peers()) node_.send(peer, AskRow{damage->row});
   }

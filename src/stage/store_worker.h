@@ -1,9 +1,13 @@
 #pragma once
 
+#include <deque>
+
 #include "runtime/node/node.h"
 #include "stage/results.h"
 
 namespace duelcast::stage {
+
+inline Error store_busy() { return {Code::overloaded, "the stage's result store is busy"}; }
 
 // Runs calls to a node's result store on the bulk thread, in order. It has the other members mend each row
 // that proves damaged.
@@ -14,13 +18,26 @@ class StoreWorker : public Part {
   // `done` gets what `job` gave for the store, or nothing if it failed.
   template <class Job, class Done>
   void run(Job job, Done done) {
-    auto value = std::make_shared<std::optional<std::invoke_result_t<Job&, ResultStore&>>>();
-    start([&store = store_, job = std::move(job), value]() mutable { value->emplace(job(store)); },
-          [value, done = std::move(done)] { done(std::move(*value)); });
+    start(bind(std::move(job), std::move(done)));
   }
+  // For a long read. These take turns with the other jobs, and fail unread once their callers must be gone.
+  template <class Job, class Done>
+  void run_long(Job job, Done done) {
+    long_jobs_.emplace_back(node_.now(), bind(std::move(job), std::move(done)));
+    start_long();
+  }
+  // For a change that is tried until it succeeds. `done` learns whether it has.
+  void write(std::function<void(ResultStore&)> job, std::function<void(bool)> done);
   // Readers are refused meanwhile.
-  bool busy() const { return jobs_ >= kMaxJobs; }
+  bool busy() const { return jobs_ + long_jobs_.size() >= kMaxJobs || hangs(); }
+  // No job has ended for 2 s.
+  bool hangs() const { return stuck_ticks_ > kHangsAfterTicks; }
+  // It has hung lately, and no change has been quick since.
+  bool slow() const { return node_.now() < slow_until_; }
+  bool writes_fail() const { return writes_fail_; }
 
+  // Hears of each row that proves damaged.
+  std::function<void(const StoredRow&)> on_damaged_row;
   // What the last failure said.
   const std::string& trouble() const { return trouble_; }
   // A call has found the whole file damaged.
@@ -35,11 +52,34 @@ class StoreWorker : public Part {
  private:
   static constexpr size_t kMaxJobs = 4096;
 
-  void start(std::function<void()> job, std::function<void()> done);
+  static constexpr int kHangsAfterTicks = 4;
+
+  struct Task {
+    std::function<void()> job;
+    std::function<void()> done;
+  };
+
+  template <class Job, class Done>
+  Task bind(Job job, Done done) {
+    auto value = std::make_shared<std::optional<std::invoke_result_t<Job&, ResultStore&>>>();
+    return {[&store = store_, job = std::move(job), value]() mutable { value->emplace(job(store)); },
+            [value, done = std::move(done)] { done(std::move(*value)); }};
+  }
+  void start(Task task);
+  void start_long();
+  void watch();
   void note(const std::exception_ptr& failure);
 
   ResultStore& store_;
   size_t jobs_ = 0;
+  // With the times at which they came.
+  std::deque<std::pair<Time, Task>> long_jobs_;
+  bool long_job_runs_ = false;
+  // It counts ticks, since a pause of the whole process is no fault of the disk.
+  int stuck_ticks_ = 0;
+  Timer watch_{node_, [this] { watch(); }};
+  Time slow_until_;
+  bool writes_fail_ = false;
   std::string trouble_;
   bool damaged_ = false;
   Time mend_at_;

@@ -54,7 +54,7 @@ void GiftServer::serve(const Key& key) {
   sorted.used = node_.now();
   bool more = false;
   for (const auto& [reader, ask] : std::exchange(sorted.waiting, {})) {
-    const GiftsSent sent{ask.request, ask.battle, sorted.gifts->slice(ask.from, AskGifts::kMost)};
+    const GiftsSent sent{ask.request, ask.battle, sorted.gifts->slice(ask.from, ask.limit)};
     more |= sent.page->next.has_value();
     node_.send(reader, sent);
   }

@@ -8,8 +8,8 @@ namespace {
 
 class GiftLedgers : public StageTest {
  protected:
-  explicit GiftLedgers(uint64_t seed = 1)
-      : StageTest({.cut_window = 2s, .keep_vote_ids = 3s, .keep_results = 200s}, seed) {}
+  explicit GiftLedgers(uint64_t seed = 1, Duration keep_ids = 3s)
+      : StageTest({.cut_window = 2s, .keep_vote_ids = keep_ids, .keep_results = 200s}, seed) {}
 
   // Every third vote is a free one.
   void send(const BattleId& id, size_t gifts) {
@@ -65,7 +65,23 @@ class GiftLedgers : public StageTest {
   void stop_tally() {
     for (const NodeId id : sim.fleet().with_role(Role::tally)) sim.crash(id);
   }
+  bool ready(NodeId member) {
+    return std::ranges::all_of(sim.node(member).parts(),
+                               [](const Part* part) { return part->waiting_for().empty(); });
+  }
+  void empty_store(NodeId member) {
+    sim.crash(member);
+    stores[member] = ResultStore();
+    start_stage(member);
+  }
+  // How long each call to a result store takes, on those members.
+  void slow_down(std::vector<NodeId> slow, Duration each) {
+    sim.work_time = [slow = std::move(slow), each](NodeId id, Workers workers) -> Duration {
+      return workers == Workers::bulk && std::ranges::count(slow, id) > 0 ? each : 200us;
+    };
+  }
 
+  const std::vector<NodeId> members = sim.fleet().find_cell(kStageCell)->members;
   std::map<BattleId, std::vector<Gift>> sent;
 };
 
@@ -143,6 +159,145 @@ TEST_F(GiftLedgers, OutliveEveryDiskOfTheStage) {
     sim.run_for(3s);
   }
   for (const BattleId& id : battles) expect_listed(id);
+}
+
+TEST_F(GiftLedgers, OfManyBattlesThatEndTogetherAreListedInASecond) {
+  std::vector<BattleId> battles;
+  while (battles.size() < 400) battles.push_back(start(2));
+  slow_down(members, 300us);
+  sim.latency = [](NodeId, NodeId) { return 10ms; };
+  for (const BattleId& id : battles) edges[0]->client.run(id, command::End{}, [](auto /*ended*/) {});
+  sim.run_for(1s);
+  EXPECT_EQ(held(Role::stage, "stage_ledgers_wanted"), 0);
+  expect_listed(battles.back());
+}
+
+TEST_F(GiftLedgers, AreListedThoughAFollowersDiskHangs) {
+  const BattleId id = start(20'000);
+  sim.run_for(1s);
+  stop_tally();
+  slow_down({members[members[0] == leader(id) ? 1 : 0]}, 1h);
+  must(id, command::End{});
+  sim.run_for(5s);
+  boot_cell<Tally>(sim, kTallyCell, disks);
+  sim.run_for(5s);
+  expect_listed(id);
+}
+
+TEST_F(GiftLedgers, ALeaderWhoseStoreHangsHandsOverAndIsNotReady) {
+  const BattleId id = start(100);
+  const NodeId hung = leader(id);
+  slow_down({hung}, 1h);
+  must(id, command::End{});
+  sim.run_for(5s);
+  EXPECT_NE(leader(id), hung);
+  EXPECT_FALSE(ready(hung));
+  expect_listed(id);
+  must({id.shard, 1}, command::Create{small_spec()});
+}
+
+TEST_F(GiftLedgers, ThatAreAwaitedHoldUpNoSnapshot) {
+  const BattleId id = start(10);
+  const BattleId running = must({id.shard, 1}, command::Create{small_spec()}).id;
+  stop_tally();
+  must(id, command::End{});
+  const auto log_bytes_after_reads = [&] {
+    for (int read = 0; read < 2000; ++read) {
+      must(running, command::Read{});
+      sim.run_for(10ms);
+    }
+    return disks[leader(id)].bytes();
+  };
+  const size_t before = log_bytes_after_reads();
+  EXPECT_LT(log_bytes_after_reads(), before * 3 / 2);
+}
+
+TEST_F(GiftLedgers, ManyLongSearchesHoldUpNoNewBattle) {
+  const BattleId id = start(100);
+  must(id, command::End{});
+  expect_listed(id);
+  slow_down(members, 50ms);
+  for (int search = 0; search < 200; ++search)
+    edges[1]->client.read_gifts(id, {.ids = std::vector<VoteId>(1000)}, [](const auto& /*gifts*/) {});
+  sim.run_for(500ms);
+  const Time began = sim.now();
+  must({id.shard, 1}, command::Create{small_spec()});
+  EXPECT_LT(sim.now() - began, 500ms);
+}
+
+// A battle stays in memory for a minute after its final.
+class RecentLedgers : public GiftLedgers {
+ protected:
+  RecentLedgers() : GiftLedgers(1, 60s) {}
+
+  BattleId close(size_t gifts) {
+    BattleSpec spec = small_spec();
+    spec.result_ms = 30'000;
+    const BattleId id = must(mint(), command::Create{spec}).id;
+    send(id, gifts);
+    must(id, command::Close{});
+    expect_listed(id);
+    wait_for([&] { return held(Role::stage, "stage_ledgers_wanted") == 0; });
+    return id;
+  }
+  void lose_every_store() {
+    for (const NodeId member : members) sim.crash(member);
+    for (const NodeId member : members) {
+      stores[member] = ResultStore();
+      start_stage(member);
+    }
+  }
+};
+
+TEST_F(RecentLedgers, AreOnAMembersNewDiskBeforeItIsReady) {
+  const BattleId id = close(20'000);
+  slow_down(members, 50ms);
+  for (const NodeId member : members) {
+    empty_store(member);
+    wait_for([&] { return ready(member); });
+    ASSERT_EQ(stores[member].list_gifts(id, {}, SIZE_MAX / 2).gifts.size(), 20'000U);
+  }
+}
+
+TEST_F(RecentLedgers, ThatNoMemberHasComeFromTheLanesAgain) {
+  const BattleId id = close(2000);
+  lose_every_store();
+  sim.run_for(5s);
+  expect_listed(id);
+}
+
+TEST_F(RecentLedgers, ThatAreLostEverywhereHoldUpNoLaterResult) {
+  const BattleId id = close(2000);
+  stop_tally();
+  for (const NodeId member : sim.fleet().with_role(Role::tally)) disks[member].wipe();
+  boot_cell<Tally>(sim, kTallyCell, disks);
+  lose_every_store();
+  sim.run_for(60s);
+  wait_until_forgotten();
+  EXPECT_EQ(read(id, {.limit = 1}).error().code, Code::out_of_window);
+  for (const NodeId member : members) EXPECT_TRUE(ready(member));
+}
+
+TEST_F(RecentLedgers, OutliveAMembersSlowClock) {
+  for (const NodeId member : members) {
+    sim.step_wall_clock(member, -std::chrono::days(60));
+    const BattleId id = close(2000);
+    sim.run_for(20s);
+    EXPECT_TRUE(stores[member].page_at(id, {}));
+    sim.step_wall_clock(member, std::chrono::days(60));
+  }
+}
+
+TEST_F(RecentLedgers, OutliveAStopThatIsLongerThanResultsAreKept) {
+  const BattleId id = close(2000);
+  for (const NodeId member : members) sim.crash(member);
+  stop_tally();
+  for (const NodeId member : members) {
+    start_stage(member);
+    sim.step_wall_clock(member, std::chrono::days(2));
+  }
+  sim.run_for(90s);
+  expect_listed(id);
 }
 
 class LedgerFaults : public GiftLedgers, public testing::WithParamInterface<uint64_t> {

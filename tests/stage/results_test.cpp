@@ -133,12 +133,21 @@ TEST_F(Results, ALeaderWithAnOldStoreClaimsNoAbsence) {
   EXPECT_THAT(must(id, command::Create{small_spec()}).points, ElementsAre(Points{4, 0}, Points{}));
 }
 
-TEST_F(Results, AWebhookThatOutlivesItsResultIsCountedAsGivenUp) {
-  webhook = [](const Battle& /*battle*/, const auto& done) { done(false); };
+TEST_F(Results, AResultIsKeptUntilTheWebhookHasTakenIt) {
+  bool works = false;
+  std::vector<Points> posted;
+  webhook = [&](const Battle& battle, const auto& done) {
+    if (works) posted = battle.points;
+    done(works);
+  };
   const BattleId id = play();
-  const Metrics& metrics = sim.node(leader(id)).metrics();
-  wait_for([&] { return metrics.value("stage_webhooks_waiting") == 0; }, 200s);
-  EXPECT_EQ(metrics.value("stage_webhooks_given_up_total"), 1);
+  sim.run_for(100s);
+  works = true;
+  wait_for([&] { return !posted.empty(); }, 100s);
+  EXPECT_THAT(posted, ElementsAre(Points{4, 0}, Points{}));
+  EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_webhooks_given_up_total"), 0);
+  sim.run_for(80s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
 TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {

@@ -41,7 +41,7 @@ TEST(Store, AFlippedBitInAResultIsAnErrorAndNeverAnotherResult) {
 TEST(Store, DroppingResultsFreesTheirSpaceAlsoInAFileOfFormat2) {
   for (const bool old : {false, true}) {
     const TempFolder folder;
-    const auto bytes = [&] { return file_size(folder / "results") + file_size(folder / "results-wal"); };
+    const auto bytes = [&] { return file_size(folder / "results") + file_size(folder / "results-journal"); };
     const LogId shard{1, 2, 3};
     std::vector<StoredResult> results;
     for (uint64_t number = 1; number <= 3000; ++number)
@@ -51,6 +51,7 @@ TEST(Store, DroppingResultsFreesTheirSpaceAlsoInAFileOfFormat2) {
     if (old) {
       sqlite::Database(folder / "results")
           .execute(
+              "ALTER TABLE marks DROP COLUMN floor; ALTER TABLE marks DROP COLUMN checksum; "
               "DROP TABLE gifts; DROP TABLE ledgers; PRAGMA user_version = 2; PRAGMA auto_vacuum = NONE; "
               "VACUUM");
     }
@@ -70,6 +71,91 @@ TEST(Store, OnlyALaterReleasesFileIsRefused) {
   EXPECT_EQ(ResultStore(folder / "results").marks().size(), 1U) << "one flipped bit";
   sqlite::Database(folder / "results").execute("PRAGMA application_id = 68");
   EXPECT_THROW(ResultStore(folder / "results").marks(), Refusal);
+}
+
+// Results 1 to 5 of one shard, each kept from its number.
+class FiveResults : public testing::Test {
+ protected:
+  FiveResults() {
+    for (uint64_t number = 1; number <= 5; ++number)
+      results.push_back({number, stage::new_battle({shard, number}, small_spec(), 5), number});
+    ResultStore(path).add(shard, results, 5);
+  }
+  ResultStore after(const std::string& change) {
+    sqlite::Database(path).execute(change);
+    return ResultStore(path);
+  }
+
+  const TempFolder folder;
+  const std::string path = folder / "results";
+  const LogId shard{1, 2, 3};
+  std::vector<StoredResult> results;
+};
+
+TEST_F(FiveResults, AChangedMarkIsDamage) {
+  EXPECT_THROW(after("UPDATE marks SET sequence = 4").marks(), sqlite::DamagedFile);
+}
+
+TEST_F(FiveResults, AMarkWithoutItsRowIsDamage) {
+  EXPECT_THROW(after("DELETE FROM results WHERE sequence = 5").marks(), sqlite::DamagedFile);
+}
+
+TEST_F(FiveResults, NeitherACopyNorTheScrubPassesOverAGap) {
+  ResultStore store = after("DELETE FROM results WHERE sequence = 3");
+  EXPECT_THROW(store.page(shard, 0, 10), sqlite::DamagedFile);
+  EXPECT_THROW(store.scrub(10), sqlite::DamagedFile);
+}
+
+TEST_F(FiveResults, AChangedAgeIsNotCopied) {
+  EXPECT_THROW(after("UPDATE results SET kept_from = 0").page(shard, 0, 10), DamagedRow);
+}
+
+TEST_F(FiveResults, DroppingOutOfOrderLeavesNoGapInACopy) {
+  ResultStore store;
+  results[0].kept_from = 9;
+  store.add(shard, results, 5);
+  store.prune(4, 10);
+  ResultStore copy;
+  copy.add(shard, store.page(shard, 0, 10), 5);
+  EXPECT_EQ(copy.page(shard, 0, 10).size(), 3U);
+  EXPECT_NO_THROW(copy.scrub(10));
+}
+
+TEST_F(FiveResults, AFileOfFormat4IsProvedFromItsLastGapOn) {
+  ResultStore store = after(
+      "DELETE FROM results WHERE sequence = 2; ALTER TABLE marks DROP COLUMN floor; "
+      "ALTER TABLE marks DROP COLUMN checksum; ALTER TABLE ledgers DROP COLUMN serial; "
+      "PRAGMA journal_mode = WAL");
+  EXPECT_EQ(store.page(shard, 0, 10).size(), 4U);
+  EXPECT_THROW(after("DELETE FROM results WHERE sequence = 3").page(shard, 0, 10), sqlite::DamagedFile);
+}
+
+TEST_F(FiveResults, AFinalGivesWayToAnotherWithItsIdOnlyOnceItIsDropped) {
+  ResultStore store(path);
+  StoredResult again = results[2];
+  again.sequence = 6;
+  store.add(shard, {&again, 1}, 6);
+  EXPECT_EQ(store.find(again.battle.id).value().sequence, 3U);
+  again.sequence = 7;
+  store.add(shard, {&again, 1}, 7, 4);
+  EXPECT_EQ(store.find(again.battle.id).value().sequence, 7U);
+  EXPECT_EQ(store.page(shard, 0, 10).size(), 5U);
+}
+
+TEST_F(FiveResults, ADroppedLedgerIsNotThatOfTheNextBattleWithItsId) {
+  ResultStore store(path);
+  const LedgerPart part{{shard, 9}, 1, {GiftPage{.gifts = {{{1, 1}, 0, 5}}}}};
+  store.add_gifts({&part, 1}, 10, 0);
+  EXPECT_TRUE(store.has_ledger(part.battle, 1, 20));
+  EXPECT_FALSE(store.has_ledger(part.battle, 2, 20));
+}
+
+// A full disk can refuse a write to a mapping only with SIGBUS.
+TEST_F(FiveResults, NoFileIsMappedIntoMemory) {
+  ResultStore store = after("PRAGMA journal_mode = WAL");
+  store.add(shard, {}, 6);
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) EXPECT_THAT(line, testing::Not(testing::HasSubstr(path)));
 }
 
 // Each member's store is a file, which has one retired battle with three pages of gifts.
@@ -154,6 +240,42 @@ TEST_F(DamagedStores, AResultThatTheIndexHasLostComesBackUnasked) {
   flip(members[0],
        [&](const std::string& file) { return file.find(wire::encode(id), (page - 1) * 4096) + 12; });
   wait_for([&] { return exists(path(members[0]).concat(".damaged")) && stores[members[0]].find(id); });
+}
+
+TEST_F(DamagedStores, ALeaderThatHasLostAResultUnawaresDoesNotStartItAgain) {
+  const NodeId ailing = leader(id);
+  sqlite::Database(path(ailing)).execute("DELETE FROM results");
+  EXPECT_EQ(must(id, command::Create{small_spec()}).phase, Phase::ended);
+  wait_for([&] { return exists(path(ailing).concat(".damaged")) && stores[ailing].find(id); });
+}
+
+TEST_F(DamagedStores, AMarkThatIsTooHighLosesNoLaterResult) {
+  const NodeId ailing = leader(id);
+  restart(ailing, [&] { sqlite::Database(path(ailing)).execute("UPDATE marks SET sequence = 65"); });
+  sim.run_for(5s);
+  const BattleId later = must({id.shard, 1}, command::Create{small_spec()}).id;
+  must(later, command::End{});
+  for (const NodeId member : members) wait_for([&] { return stores[member].find(later).has_value(); });
+}
+
+TEST_F(DamagedStores, OneSoundStoreOfThreeGivesItsResultsButCallsNoBattleUnknown) {
+  for (const NodeId member : {members[0], members[1]}) {
+    restart(member, [&] {
+      remove_all(path(member).parent_path());
+      replace_file(path(member).parent_path(), "");
+    });
+  }
+  sim.run_for(5s);
+  EXPECT_EQ(leader(id), members[2]);
+  EXPECT_EQ(listed(), 1200U);
+  EXPECT_EQ(refusal({id.shard, 1}, command::Read{}).code, Code::unavailable);
+}
+
+TEST_F(DamagedStores, AListThatEveryMemberHasLostHoldsUpNoCopy) {
+  for (const NodeId member : members) sqlite::Database(path(member)).execute("DELETE FROM gifts");
+  restart(members[0], [&] { remove_all(path(members[0]).parent_path()); });
+  wait_for([&] { return stores[members[0]].find(id).has_value(); });
+  EXPECT_EQ(stores[members[0]].find(id)->battle.ledger, Ledger::missing);
 }
 
 TEST_F(DamagedStores, NoneIsSetAsideWhileAllAreDamagedAndNoBattleStartsAgain) {

@@ -1,4 +1,4 @@
-// How a stage member copies a ledger: from the leaders of the sealed lanes, or from another member.
+// How a stage member copies a ledger: from the sealed lanes, or from another member.
 #pragma once
 
 #include "contracts/messages/lane_report.h"
@@ -14,9 +14,11 @@ struct AskGifts {
   uint64_t request = 0;
   BattleId battle;
   VoteId from;
-  // Only for a lane. One that has missed its seal takes this for it.
+  // Only for a lane.
   LogId lane;
+  // A lane that has missed its seal takes this for it. A member goes only by its serial.
   Standing seal;
+  uint32_t limit = kMost;
 };
 
 struct GiftsSent {
@@ -25,7 +27,7 @@ struct GiftsSent {
   BattleId battle;
   // Empty if the sender cannot give it now.
   std::optional<GiftPage> page;
-  // The lane has lost or dropped the IDs.
+  // The lane has lost or dropped the IDs, or the member's store lacks the ledger.
   bool gone = false;
 };
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+
+#include "stage/member_messages.h"
+#include "stage/store_worker.h"
+
+namespace duelcast::stage {
+
+// Looks for a result in all members' stores at once. Any one may say that here it is. That it never was takes
+// a majority, since one store can be old or damaged without knowing it.
+class Searches {
+ public:
+  // Gives the mark of this member's store, if that is open and not known to be damaged.
+  using OwnMark = std::function<std::optional<uint64_t>(const LogId&)>;
+
+  Searches(Node& node, StoreWorker& store, OwnMark own_mark);
+
+  // Gives null if the battle is not among its shard's results up to that sequence.
+  void find(const BattleId& id, uint64_t up_to, Reply<BattlePtr> reply);
+
+ private:
+  struct Search {
+    uint64_t up_to = 0;
+    Reply<BattlePtr> reply;
+    Time deadline;
+    std::set<NodeId> awaited;
+    size_t misses = 0;
+    bool missed_here = false;
+  };
+
+  void look_up(const AskResult& ask, const std::function<void(ResultSought)>& answer);
+  void take(NodeId from, ResultSought sought);
+  void finish(uint64_t request, Result<BattlePtr> result);
+  void give_up();
+
+  Node& node_;
+  StoreWorker& store_;
+  OwnMark own_mark_;
+  // It starts at random, so that an answer for this node's previous life matches no search.
+  uint64_t last_request_ = node_.world().random() >> 1U;
+  std::map<uint64_t, Search> searches_;
+  Timer timer_{node_, [this] { give_up(); }};
+};
+
+}  // namespace duelcast::stage
