@@ -26,6 +26,7 @@ std::vector<GiftPage> GiftMerger::take_pages() {
     }
     open_.gifts.push_back(gift);
     sums_[gift.host % kMaxHosts] += gift.points;
+    unknown_[gift.host % kMaxHosts] |= gift.points == 0;
   }
   pages.push_back(std::exchange(open_, {}));
   return pages;
@@ -33,7 +34,8 @@ std::vector<GiftPage> GiftMerger::take_pages() {
 
 bool GiftMerger::adds_up_to(const std::vector<Points>& final) const {
   for (size_t host = 0; host < kMaxHosts; ++host) {
-    if (sums_[host] != (host < final.size() ? final[host].gift : 0)) return false;
+    const uint64_t points = host < final.size() ? final[host].gift : 0;
+    if (unknown_[host] ? sums_[host] > points : sums_[host] != points) return false;
   }
   return true;
 }

@@ -18,7 +18,7 @@ class GiftMerger {
   void add(size_t run, const GiftPage& stretch);
   // The pages that have become whole. The last has no `next`, and no call may follow it.
   std::vector<GiftPage> take_pages();
-  // Whether the gifts so far are exactly those points, host by host.
+  // Whether the gifts so far are exactly those points, host by host, as far as theirs are known.
   bool adds_up_to(const std::vector<Points>& final) const;
 
  private:
@@ -31,6 +31,7 @@ class GiftMerger {
   size_t gifts_in_page_;
   GiftPage open_;
   std::array<uint64_t, kMaxHosts> sums_{};
+  std::array<bool, kMaxHosts> unknown_{};
 };
 
 }  // namespace duelcast::stage

@@ -363,9 +363,13 @@ void ResultStore::prune_ledgers(WallMs before, size_t limit, const Serials& spar
 }
 
 // A file from before format 4 can shrink only by being written anew, which is worth it once half is free.
+// That takes a copy and a journal of what is left, and must leave room for the logs.
 void ResultStore::give_space_back() {
   sqlite::Database& file = database();
-  if (file.number("PRAGMA freelist_count") > file.number("PRAGMA page_count") / 2)
+  const uint64_t free_pages = file.number("PRAGMA freelist_count");
+  const uint64_t used_pages = file.number("PRAGMA page_count") - free_pages;
+  if (free_pages > used_pages &&
+      std::filesystem::space(path_).available > 3 * used_pages * file.number("PRAGMA page_size"))
     file.execute("PRAGMA auto_vacuum = INCREMENTAL; VACUUM");
 }
 

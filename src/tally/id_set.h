@@ -54,7 +54,7 @@ class IdSet {
   size_t size() const { return size_; }
   // Appends the records so far, without copying. Later inserts leave those bytes alone.
   void share_records(std::vector<Bytes>& pieces) const;
-  // Appends the gifts among the records of one such piece.
+  // Appends the gifts among the records of one such piece, and those that may be gifts.
   static void add_gifts(std::string_view records, std::vector<Gift>& gifts);
   // Inserts the records of one such piece. Format 1 kept no points, so `unknown` has a bit for each host
   // whose votes may have been gifts.

@@ -8,6 +8,7 @@ namespace duelcast {
 struct Gift {
   VoteId id;
   HostNumber host = 0;
+  // 0 for an ID from a snapshot of format 1, which may also be a free vote's.
   uint32_t points = 0;
 
   bool operator==(const Gift&) const = default;
