@@ -196,6 +196,16 @@ TEST_F(GiftLedgers, ALeaderWhoseStoreHangsHandsOverAndIsNotReady) {
   must({id.shard, 1}, command::Create{small_spec()});
 }
 
+TEST_F(GiftLedgers, AreListedThoughTheLeaderIsCutFromALanesLeader) {
+  const BattleId id = start(1000);
+  const NodeId lane_leader = leader_of(sim, kTallyCell, must(id, command::Read{}).ballot.lanes[0].log);
+  sim.block(leader(id), lane_leader, true);
+  sim.block(lane_leader, leader(id), true);
+  sim.run_for(3s);
+  must(id, command::End{});
+  expect_listed(id);
+}
+
 TEST_F(GiftLedgers, ThatAreAwaitedHoldUpNoSnapshot) {
   const BattleId id = start(10);
   const BattleId running = must({id.shard, 1}, command::Create{small_spec()}).id;
