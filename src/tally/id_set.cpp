@@ -134,7 +134,8 @@ void IdSet::share_records(std::vector<Bytes>& pieces) const {
 void IdSet::add_gifts(std::string_view records, std::vector<Gift>& gifts) {
   for (; !records.empty(); records.remove_prefix(bytes_of(records[sizeof(VoteId)]))) {
     const Counted counted = read(&records.front());
-    if (counted.gift || counted.points == 0) gifts.push_back({wire::decode<VoteId>(records), counted.host, counted.points});
+    if (counted.gift || counted.points == 0)
+      gifts.push_back({wire::decode<VoteId>(records), counted.host, counted.points});
   }
 }
 

@@ -122,7 +122,8 @@ TEST_F(FullDisks, AnOldStoreIsNotWrittenAnewWithoutRoom) {
   const LogId shard{1, 2, 3};
   std::vector<StoredResult> results;
   for (uint64_t number = 1; number <= 1700; ++number)
-    results.push_back({number, {.id = {shard, number}, .spec = {.reference = std::string(3000, 'x')}}, number});
+    results.push_back(
+        {number, {.id = {shard, number}, .spec = {.reference = std::string(3000, 'x')}}, number});
   ResultStore(folder / "old").add(shard, results, results.size());
   sqlite::Database(folder / "old").execute("PRAGMA auto_vacuum = NONE; VACUUM");
   copy_file(folder / "old", folder / "stage0" / "results");

@@ -7,7 +7,9 @@ namespace {
 namespace json = boost::json;
 
 json::object gift_to_json(const Gift& gift, const Battle& battle) {
-  return {{"id", to_string(gift.id)}, {"host", battle.hosts.at(gift.host).spec.id}, {"points", gift.points != 0 ? json::value(gift.points) : json::value()}};
+  return {{"id", to_string(gift.id)},
+          {"host", battle.hosts.at(gift.host).spec.id},
+          {"points", gift.points != 0 ? json::value(gift.points) : json::value()}};
 }
 
 void list_gifts(const Call& call) {
