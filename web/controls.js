@@ -108,20 +108,20 @@ function drawVotes(show) {
 
 /**
  * @param {Show} show
- * @param {{counts: number[], lost: boolean, inexact: boolean}} result
+ * @param {import("./show.js").Result} result
  */
-function resultOf(show, { counts, lost, inexact }) {
-  if (lost) return "No result";
-  const rivals = [...counts.keys()].filter((host) => show.mayWin(host));
-  const top = Math.max(0, ...rivals.map((host) => counts[host]));
-  const winners = rivals.filter((host) => counts[host] === top);
-  const points = top.toLocaleString("en");
-  const result = winners.length === 1 ? `${show.shortNameOf(winners[0])} wins with ${points}` : `A tie at ${points}`;
-  return inexact ? `Not all votes counted. ${result}` : result;
+function resultOf(show, result) {
+  if (result.lost) return "No result";
+  const winners = show.winnersOf(result);
+  const doubt = result.inexact ? "Not all votes counted. " : "";
+  if (winners.length === 0) return `${doubt}Voting has closed`;
+  const points = result.counts[winners[0]].toLocaleString("en");
+  if (winners.length > 1) return `${doubt}A tie at ${points}`;
+  return `${doubt}${show.shortNameOf(winners[0])} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
 }
 
 /** @param {Show} show */
-function statusOf(show) {
+export function statusOf(show) {
   if (show.final) return resultOf(show, show.final);
   if (!show.newest) return "";
   const { phase, stale } = show.newest;

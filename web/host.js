@@ -1,22 +1,28 @@
 // The host's page: it sends the camera and the microphone to the battle that its address names, as
 // #battle=ID&token=TOKEN, and shows that battle without sound, which would echo.
+import { Ballots } from "./ballots.js";
 import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
 import { Host } from "./client/host.js";
-import { element, write } from "./controls.js";
+import { element, statusOf, write } from "./controls.js";
+import { Link } from "./link.js";
 import { canPlay } from "./screen.js";
-import { Show, tokenTrouble } from "./show.js";
+import { Show } from "./show.js";
 
 const EDGE = new URL("..", location.href).href;
 const WANTED = {
   video: { facingMode: "user", width: { ideal: 1280 }, height: { ideal: 720 } },
   audio: { echoCancellation: true },
 };
+// With no chunk taken for so long, it is more than a change of edge or of battle.
+const NOT_THROUGH_MS = 5000;
 const ENDINGS = new Map([
   ["ended", "The battle has ended."],
   ["displaced", "You went live on another device."],
   ["forbidden", "You have no seat in this battle."],
   ["unknown_battle", "There is no such battle."],
+  ["malformed", "This link is incomplete. Open the whole link."],
+  ["no_camera", "Your camera or microphone has stopped."],
   ["unsupported", "This battle takes no real video."],
 ]);
 
@@ -24,60 +30,97 @@ const ENDINGS = new Map([
 const video = (id) => /** @type {HTMLVideoElement} */ (document.getElementById(id));
 /** @param {string} key */
 const given = (key) => new URLSearchParams(location.hash.slice(1)).get(key) ?? "";
+/** Whom the address puts on air, and where. */
+const seat = () => JSON.stringify([given("battle"), claimsOf(given("token")).sub]);
 
-/** @type {{stream: MediaStream, host: Host, show?: Show} | undefined} */
+const link = new Link();
+/** @type {{stream: MediaStream, host: Host, sub?: string, battle: string, waits: boolean, liveAt: number} | undefined} */
 let live;
+/**
+ * It outlasts the feed at a battle's end, for the result.
+ * @type {Show | undefined}
+ */
+let show;
 let trouble = "";
 
 async function goLive() {
-  trouble = "";
+  const chosen = seat();
+  stop();
   element("live").disabled = true;
   const stream = await navigator.mediaDevices.getUserMedia(WANTED).catch(({ name }) => {
     trouble = name === "NotAllowedError" ? "Allow the camera and the microphone." : "No free camera and microphone.";
   });
-  element("live").disabled = false;
+  element("live").disabled = addressTrouble() !== "";
   if (!stream) return;
-  let token = given("token");
-  const host = new Host(EDGE, token, given("battle"), stream, {
+  if (seat() !== chosen) return release(stream);
+  let token = link.token;
+  const battle = given("battle");
+  const host = new Host(EDGE, token, battle, stream, {
     answered: (code, message) => {
       trouble = code === "ok" || code === "superseded" ? "" : `Your picture cannot be shown: ${message}`;
     },
-    ended: (code) => stop(ENDINGS.get(code) ?? `You cannot go live (${code}).`),
+    ended: (code) => stop(ENDINGS.get(code) ?? `You cannot go live (${code}).`, code === "ended"),
     token: async () => {
-      trouble = tokenTrouble(token);
-      if (given("token") === token)
-        await new Promise((resolve) => addEventListener("hashchange", resolve, { once: true }));
-      [token, trouble] = [given("token"), ""];
+      own.waits = true;
+      token = await link.insteadOf(token);
+      own.waits = false;
       return token;
     },
   });
-  live = {
-    stream,
-    host,
-    show: canPlay() ? new Show(video("picture"), EDGE, host.battle, token, "portrait0") : undefined,
-  };
+  const own = { stream, host, sub: claimsOf(token).sub, battle, waits: false, liveAt: performance.now() };
+  live = own;
+  show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), "portrait0") : undefined;
   video("mirror").srcObject = stream;
   navigator.wakeLock?.request().catch(() => {});
 }
 
-function stop(why = "") {
-  live?.host.close();
-  live?.show?.retire();
-  for (const track of live?.stream.getTracks() ?? []) track.stop();
-  [live, trouble, video("mirror").srcObject] = [undefined, why, null];
+/** @param {MediaStream} [stream] */
+function release(stream) {
+  for (const track of stream?.getTracks() ?? []) track.stop();
 }
 
-function moderation() {
-  const own = live?.show?.hostWithId(claimsOf(given("token")).sub);
+function stop(why = "", keepsShow = false) {
+  live?.host.close();
+  release(live?.stream);
+  [live, trouble, video("mirror").srcObject] = [undefined, why, null];
+  if (keepsShow) return;
+  show?.retire();
+  show = undefined;
+}
+
+function addressTrouble() {
+  if (!given("battle") || !given("token")) return "The address needs #battle=ID&token=TOKEN.";
+  if (!isSecureContext) return "A browser gives its camera only to an https address.";
+  return canHost() ? "" : "This browser cannot encode video. Use a newer one, or OBS.";
+}
+
+/** A new token for the same seat changes nothing on air. Any other address needs a tap. */
+function followAddress() {
+  const sameBattle = [live?.battle, live?.host.battle].includes(given("battle"));
+  const goesOn = sameBattle && given("token") !== "" && claimsOf(given("token")).sub === live?.sub;
+  if (!goesOn) stop(addressTrouble());
+  link.token = given("token");
+  show?.update("portrait0");
+  element("live").disabled = addressTrouble() !== "";
+}
+
+/** @param {NonNullable<typeof live>} live */
+function noticeWhile({ sub, waits, liveAt }) {
+  if (waits) return link.trouble;
+  const own = show?.hostWithId(sub);
   if (own?.blanked) return "A moderator has hidden you.";
-  return own?.muted ? "A moderator has muted you." : "";
+  if (own?.muted) return "A moderator has muted you.";
+  if (show?.viewer.awaitsToken || show?.awaitingNext) return show.trouble;
+  return performance.now() - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : "";
 }
 
 function draw() {
   requestAnimationFrame(draw);
+  if (live && (live.host.feeding || live.waits || show?.awaitingNext)) live.liveAt = performance.now();
   const muted = live?.stream.getAudioTracks().some(({ enabled }) => !enabled) ?? false;
-  write("status", !live ? "" : live.host.feeding ? "You are live" : "Connecting");
-  write("notice", trouble || moderation());
+  if (live) write("status", live.host.feeding ? "You are live" : "Connecting");
+  else write("status", show?.final ? statusOf(show) : "");
+  write("notice", trouble || (live ? noticeWhile(live) : ""));
   write("live", live ? "Stop" : "Go live");
   Object.assign(element("microphone"), { disabled: !live, ariaPressed: String(muted) });
 }
@@ -86,10 +129,6 @@ element("live").onclick = () => (live ? stop() : goLive());
 element("microphone").onclick = () => {
   for (const track of live?.stream.getAudioTracks() ?? []) track.enabled = !track.enabled;
 };
-addEventListener("hashchange", () => live?.show?.update(given("token"), "portrait0"));
-
-if (!given("battle") || !given("token")) trouble = "The address needs #battle=ID&token=TOKEN.";
-else if (!isSecureContext) trouble = "A browser gives its camera only to an https address.";
-else if (!canHost()) trouble = "This browser cannot encode video. Use a newer one, or OBS.";
-element("live").disabled = trouble !== "";
+addEventListener("hashchange", followAddress);
+followAddress();
 draw();

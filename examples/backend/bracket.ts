@@ -1,28 +1,23 @@
 // Two semi-finals and a final, which the audiences of all four hosts watch. Each link lasts the whole bracket.
-import { setTimeout as sleep } from "node:timers/promises";
-import { type Battle, type Host, signToken } from "./duelcast.ts";
-import { duelcast, setting, tokenKey, votingS } from "./settings.ts";
+import { type Host, signToken } from "./duelcast.ts";
+import { duelcast, resultS, setting, tokenKey, votingS } from "./settings.ts";
 
 const HOSTS: Host[] = ["Ana", "Bo", "Cy", "Di"].map((name) => {
   const id = name.toLowerCase();
   return { id, name, room: `room-${id}` };
 });
 const [edge] = setting("EDGES").split(",");
-const settings = { voting_s: votingS, result_s: Number(setting("RESULT_S", "10")), media: { codec: "h264" } };
+const settings = { voting_s: votingS, result_s: resultS, media: { codec: "h264" } };
 
 const mint = async () => (await duelcast.call<{ id: string }>("POST", "battle-ids")).id;
 
-/** A tie, or a result that was lost, goes to the first host. */
+/** A removed host keeps her points, but cannot win. A tie, or a result that was lost, goes to the first host. */
 async function winnerOf(battle: string): Promise<Host> {
-  for (;;) {
-    const { outcome, hosts } = await duelcast.call<Battle>("GET", `battles/${battle}`);
-    const [{ id, name, room }] = hosts.sort((a, b) => (b.points ?? 0) - (a.points ?? 0));
-    if (outcome !== "pending") {
-      console.log(`${name} wins ${battle} (${outcome})`);
-      return { id, name, room };
-    }
-    await sleep(500);
-  }
+  const { outcome, hosts } = await duelcast.untilEnded(battle);
+  const [winner] = hosts.filter(({ removed }) => !removed).sort((a, b) => (b.points ?? 0) - (a.points ?? 0));
+  if (!winner) throw new Error(`every host of ${battle} was removed`);
+  console.log(`${winner.name} wins ${battle} (${outcome})`);
+  return { id: winner.id, name: winner.name, room: winner.room };
 }
 
 async function semiFinal(hosts: Host[], final: string): Promise<Host> {

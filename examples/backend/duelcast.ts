@@ -13,8 +13,9 @@ export interface Host {
 export interface Battle {
   id: string;
   reference: string;
+  phase: "voting" | "counting" | "result" | "ended";
   outcome: "pending" | "exact" | "capped" | "forced" | "lost";
-  hosts: (Host & { points?: number; free_points?: number; gift_points?: number })[];
+  hosts: (Host & { removed: boolean; points?: number; free_points?: number; gift_points?: number })[];
 }
 
 export type Claims = { role: "viewer"; room: string } | { role: "host"; room: string; sub: string };
@@ -51,6 +52,15 @@ export class Duelcast {
       await sleep(250);
     }
     throw new Error(`${method} ${path} failed: ${trouble}`);
+  }
+
+  /** A battle's clock starts at its creation, so create the next one only when this one has let its audience go. */
+  async untilEnded(battle: string): Promise<Battle> {
+    for (;;) {
+      const read = await this.call<Battle>("GET", `battles/${battle}`);
+      if (read.phase === "ended") return read;
+      await sleep(250);
+    }
   }
 }
 

@@ -5,8 +5,9 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Battle, type Host, isSigned, signToken } from "./duelcast.ts";
-import { duelcast, setting, tokenKey, votingS } from "./settings.ts";
+import { duelcast, resultS, setting, tokenKey, votingS } from "./settings.ts";
 
 const HOSTS: Host[] = [
   { id: "ana", name: "Ana", room: "room-1" },
@@ -21,30 +22,50 @@ interface Round {
   number: number;
   battle: string;
   gift: string;
-  next?: Promise<Round>;
+  /** The next round's battle. */
+  next: string;
+  settled?: boolean;
 }
 const rounds = new Map<string, Round>();
 
+/** A real back end has a queue of jobs for this. */
+async function persist<Result>(step: () => Promise<Result>): Promise<Result> {
+  for (;;) {
+    try {
+      return await step();
+    } catch (error) {
+      console.error(error);
+      await sleep(1000);
+    }
+  }
+}
+
+/** With `after`, the battle is mixed on the machine to which its audience is connected already. */
+const mint = async (after?: string) => (await duelcast.call<{ id: string }>("POST", "battle-ids", { after })).id;
+
 /** The IDs are chosen before they are used, so that a repeat makes no second battle and no second gift. */
-async function plan(number: number, after?: string): Promise<Round> {
-  // With `after`, the battle is mixed on the machine to which its audience is connected already.
-  const { id } = await duelcast.call<{ id: string }>("POST", "battle-ids", { after });
-  const round = { number, battle: id, gift: randomUUID() };
-  rounds.set(id, round);
+async function plan(number: number, battle: string): Promise<Round> {
+  const round = { number, battle, gift: randomUUID(), next: await mint(battle) };
+  rounds.set(battle, round);
   return round;
 }
 
-async function start({ number, battle, gift }: Round) {
-  await duelcast.call("PUT", `battles/${battle}`, { hosts: HOSTS, voting_s: votingS, reference: `round-${number}` });
+/** It names the next battle before that exists, so a late webhook strands nobody. Viewers wait for it. */
+async function start({ number, battle, gift, next }: Round) {
+  const settings = { voting_s: votingS, result_s: resultS, reference: `round-${number}` };
+  await duelcast.call("PUT", `battles/${battle}`, { hosts: HOSTS, next, ...settings });
   const vote = { id: gift, host: "ana", points: 100 * number };
   const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
   console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
 }
 
-async function follow(round: Round, result: Battle): Promise<Round> {
-  const points = result.hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`);
-  console.log(`Round ${round.number}: ${result.outcome === "exact" ? points.join(", ") : "no result"}`);
-  return plan(round.number + 1, round.battle);
+async function follow(round: Round, { hosts, outcome }: Battle) {
+  const points = hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`).join(", ");
+  // The points of a capped or forced result are final too.
+  console.log(`Round ${round.number}: ${outcome === "lost" ? "no result" : `${points} (${outcome})`}`);
+  const next = await persist(() => plan(round.number + 1, round.next));
+  await persist(() => duelcast.untilEnded(round.battle));
+  await persist(() => start(next));
 }
 
 /** Gives the answer's status. Duelcast posts a result again until it gets a 2xx, and may do so even after. */
@@ -54,15 +75,10 @@ async function takeWebhook(request: IncomingMessage): Promise<number> {
   if (!isSigned(webhookSecret, request.headers, body)) return 401;
   const result: Battle = JSON.parse(body.toString());
   const round = rounds.get(result.id);
-  if (!round) return 204;
-
-  round.next ??= follow(round, result).catch((error) => {
-    round.next = undefined;
-    throw error;
-  });
-  const next = await round.next;
-  await start(next);
-  await duelcast.call("POST", `battles/${round.battle}/end`, { next: next.battle });
+  if (round && !round.settled) {
+    round.settled = true;
+    void follow(round, result);
+  }
   return 204;
 }
 
@@ -77,4 +93,4 @@ await once(server.listen(Number(setting("PORT", "8080")), "127.0.0.1"), "listeni
 console.log(`Webhook: http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
 // It names a room, so it opens every round.
 console.log(`Viewer token: ${signToken(tokenKey, { role: "viewer", room: HOSTS[0].room })}`);
-await start(await plan(1));
+await start(await plan(1, await mint()));

@@ -15,3 +15,4 @@ export const duelcast = new Duelcast(
 );
 export const tokenKey = { id: setting("TOKEN_KEY_ID"), secret: setting("TOKEN_SECRET") };
 export const votingS = Number(setting("VOTING_S", "30"));
+export const resultS = Number(setting("RESULT_S", "10"));

@@ -10,7 +10,7 @@ namespace duelcast {
 // renditions few, and a large one widens with its audience, machine by machine.
 //
 // The answer is only a hint, so a rough count of the audience does no harm. Edges that are known to be
-// crowded or out of reach are passed over.
+// crowded or out of reach are passed over, or come last if there are few others.
 class Directions {
  public:
   struct Viewers {
@@ -39,6 +39,7 @@ class Directions {
   std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;
   void scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const;
   std::vector<NodeId> starting_at(NodeId edge, uint64_t key) const;
+  std::vector<NodeId> filled_up(std::vector<NodeId> choices, uint64_t key) const;
   std::vector<std::string> urls_of(std::span<const NodeId> edges) const;
 
   Node& node_;

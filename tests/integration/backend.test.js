@@ -1,7 +1,9 @@
 // The example back end against a real cluster.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { cpSync } from "node:fs";
 import { createServer } from "node:http";
+import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -28,7 +30,11 @@ async function holdPosts(t) {
 /** Gives a function that waits for a pattern in the back end's output. */
 function startBackend(cluster, program = "main.ts") {
   const { platform_keys, token_keys } = cluster.fleet.secrets;
-  const main = fileURLToPath(new URL(`../../examples/backend/${program}`, import.meta.url));
+  // A copy, as an installed one has nothing of the checkout above it.
+  cpSync(fileURLToPath(new URL("../../examples/backend", import.meta.url)), join(cluster.folder, "backend"), {
+    recursive: true,
+  });
+  const main = join(cluster.folder, "backend", program);
   const backend = cluster.spawn(process.execPath, ["--import", "tsx", main], {
     EDGES: cluster.edges.join(),
     PLATFORM_KEY: platform_keys[0],
@@ -74,6 +80,7 @@ test("a result that comes twice, across a stage failover, starts one next round"
   assert.equal(await passOn(posts[0]), 204);
   await prints(/Round 1: Ana 0 free \+ 100 gift, Bo 0 free \+ 0 gift/);
   const [, second] = await prints(/Round 2 is battle (\w+)/);
+  assert.equal((await cluster.call("GET", `battles/${first}`)).phase, "ended", "the audience is free for round 2");
 
   const again = await until("the new leader's post", () => posts[beforeTheFailover]);
   assert.deepEqual(JSON.parse(again.body).hosts, JSON.parse(posts[0].body).hosts);
@@ -114,8 +121,12 @@ test("the audiences of both semi-finals, the losers' too, follow to the final an
     fans.push(fan);
   }
   await fans[1].viewer.vote(fans[1].battle, 1);
+  await fans[2].viewer.vote(fans[2].battle, 1);
+  await cluster.call("POST", `battles/${fans[2].battle}/hosts/di/remove`);
   for (const { battle } of fans) await cluster.call("POST", `battles/${battle}/close`);
   const [, final] = await prints(/The final is (\w+)/);
+  const finalists = (await cluster.call("GET", `battles/${final}`)).hosts.map(({ id }) => id);
+  assert.deepEqual(finalists, ["bo", "cy"], "a removed host cannot win");
   for (const fan of fans) {
     assert.equal(await until("the next battle", () => fan.next), final);
     fan.viewer.join(final, { focus: OWN_ROOM, size: 0 });

@@ -4,8 +4,11 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
+#include <boost/asio/write.hpp>
 #include <csignal>
+#include <future>
 
+#include "base/files.h"
 #include "common/media/h264/chunk.h"
 #include "support/system.h"
 #include "video.h"
@@ -170,6 +173,22 @@ TEST_F(VideoFileTest, SoundOfAnyFormStaysWithItsPictureAlsoWhenTheFileRepeats) {
   }
 }
 
+TEST_F(VideoFileTest, FewPicturesOrOnlyACoverKeepTheirSound) {
+  made("cover.jpg", "-f lavfi -i testsrc=s=32x32 -frames:v 1");
+  for (const auto& [name, picture] :
+       {std::pair{"slides.mp4", "-f lavfi -i testsrc=s=32x32:r=1/5:d=60"},
+        {"one.mp4", "-i cover.jpg"},
+        {"song.mp3", "-i cover.jpg -map 0 -map 1 -c:v copy -disposition:v attached_pic"}}) {
+    // Silent at first, so that a file which only repeats its start fails.
+    tools::VideoFile file(made(
+        name, std::string("-f lavfi -i \"aevalsrc='gte(t,0.5)*sin(3000*t)/2':d=60:s=16000\" ") + picture));
+    for (Index index = 0; index < 48; ++index) {
+      const sound::Samples span = file.take(kSlowVideo, index).sound;
+      ASSERT_TRUE(index < 4 || std::ranges::max(span) > 1000) << name << " " << index;
+    }
+  }
+}
+
 // Its brightness counts its tenths of a second, in steps of two.
 class Sender {
  public:
@@ -272,6 +291,65 @@ TEST(LiveSource, ABacklogIsSkippedAndASilentSenderLocksNobodyOut) {
   first.signal(SIGSTOP);
   const Sender second(url, "32x64");
   EXPECT_TRUE(test::eventually([&] { return listener.width == 32; }));
+}
+
+// A stream whose sender is this test, in pieces of 3 s.
+class FedStream : public VideoFileTest {
+ protected:
+  FedStream() {
+    auto opened = std::async(std::launch::async, [this] {
+      stream.emplace("tcp://127.0.0.1:" + std::to_string(door_.local_endpoint().port()));
+    });
+    door_.accept(socket_);
+    for (int count = 0; count < 3; ++count) send(piece("white"));
+    opened.get();
+  }
+
+  std::string piece(const std::string& colour) {
+    return read_whole_file(
+        made("piece.ts", "-f lavfi -i color=" + colour +
+                             ":s=32x32:r=12:d=3 -c:v libx264 -tune zerolatency -output_ts_offset " +
+                             std::to_string(10 + 3 * pieces_++)));
+  }
+
+  void send(std::string_view bytes) { boost::asio::write(socket_, boost::asio::buffer(bytes)); }
+
+  // Nothing, if it takes over 5 s.
+  std::string next_corners() {
+    Media media = kSlowVideo;
+    media.segment_ms = 1000;
+    auto taken = std::async(std::launch::async, [&] { return stream->take(media, 0).pictures[0]; });
+    if (taken.wait_for(5s) == std::future_status::ready) return corners_of(taken.get());
+    stream->set_interrupted(true);
+    return "";
+  }
+
+  boost::asio::io_context io_;
+  boost::asio::ip::tcp::acceptor door_{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  boost::asio::ip::tcp::socket socket_{io_};
+  int pieces_ = 0;
+  std::optional<tools::VideoFile> stream;
+};
+
+TEST_F(FedStream, NothingThatCameBeforeItWentOnAirIsGiven) {
+  EXPECT_EQ(next_corners(), "####");
+  // The demuxer holds a stream's last frames back until the next come.
+  send(piece("black"));
+  std::this_thread::sleep_for(1s);
+  stream->go_on_air();
+  send(piece("black"));
+  EXPECT_EQ(next_corners(), "....");
+}
+
+TEST_F(FedStream, ASenderThatRestsKeepsItsPicture) {
+  // Two frames a second at most, so a take's twelve would need over 5 s.
+  const std::jthread trickle([this, rest = piece("white")](const std::stop_token& stop) {
+    for (size_t at = 0; at < rest.size() && !stop.stop_requested(); at += 188) {
+      send(std::string_view(rest).substr(at, 188));
+      std::this_thread::sleep_for(500ms);
+    }
+  });
+  for (int count = 0; count < 11; ++count) ASSERT_EQ(next_corners(), "####") << count;
 }
 
 TEST_F(VideoFileTest, AFileWithoutVideoIsRefusedByName) {

@@ -113,6 +113,85 @@ TEST_F(Commands, AVoteCountsOnceForItsFirstChoiceAndNotAfterTheClose) {
   EXPECT_EQ(late.status, 1);
 }
 
+TEST_F(Commands, AGiftIsDecimalAndSucceedsOnlyIfItIsInTheTally) {
+  create("synthetic");
+  const std::string gift = "vote " + id + " --id " + std::string(32, '7');
+  EXPECT_THAT(command(gift + " ana --points 0100").output, HasSubstr(": counted for ana, with points 100\n"));
+  EXPECT_EQ(command(gift + " ana --points 100").status, 0);
+  EXPECT_EQ(command(gift + " ana --points 500").status, 1);
+  EXPECT_EQ(command(gift + " bo --points 100").status, 1);
+  EXPECT_EQ(command(gift + " ana --points 0x64").status, 2);
+  EXPECT_EQ(command("vote " + id + " ana --id ''").status, 2);
+  EXPECT_EQ(final_points("/v1/battles/" + id), 100);
+}
+
+TEST_F(Commands, AnInterruptedVoteGivesItsId) {
+  create("synthetic");
+  cluster->pause("edge0");
+  const Ran ran = shell(fmt::format("cd '{}' && timeout 3 '{}' vote {} ana --points 5",
+                                    folder.path().string(), DUELCAST_BINARY, id));
+  EXPECT_THAT(ran.output, ContainsRegex("interrupted.*--id [0-9a-f]{32}"));
+  cluster->pause("edge0", false);
+}
+
+TEST_F(Commands, ANameThatIsNotFoundStopsNothingWhileAnotherEdgeWorks) {
+  create("synthetic");
+  // No name server is asked for a name with an empty label.
+  const std::string lost = " --edge http://no..such:7000";
+  EXPECT_EQ(command("vote " + id + " ana" + lost + " --edge " + cluster->file().edge_urls()[0]).status, 0);
+  EXPECT_THAT(command("vote " + id + " ana" + lost).output,
+              testing::AllOf(HasSubstr("cannot resolve"), testing::Not(HasSubstr("may be saved"))));
+}
+
+TEST_F(Commands, WatchFollowsToABattleWithOtherHostsAndSizes) {
+  create("synthetic");
+  const std::string next(insist("POST", "/v1/battle-ids").at("id").as_string());
+  insist("PUT", "/v1/battles/" + next,
+         R"({"hosts": [{"id": "di", "name": "Di"}, {"id": "ana", "name": "Ana", "room": "r1"}],
+                                          "sizes": ["portrait2", "landscape1"]})");
+  const std::string token = " --token $('" DUELCAST_BINARY "' token viewer --room r1)";
+  auto own = in_background("own", "watch " + id + " < /dev/null");
+  auto room = in_background("room", "watch " + id + token + " < /dev/null");
+  for (const char* name : {"own", "room"}) wait_for(name, "Bo 0");
+  insist("POST", "/v1/battles/" + id + "/end", R"({"next": ")" + next + "\"}");
+  for (const char* name : {"own", "room"}) wait_for(name, "portrait2[^\n]* Di 0");
+  insist("POST", "/v1/battles/" + next + "/end");
+  EXPECT_EQ(own.get().status, 0) << output_of("own");
+  EXPECT_EQ(room.get().status, 0) << output_of("room");
+}
+
+TEST_F(Commands, WatchSaysThatALapsedTokenCastsNoVote) {
+  create("synthetic");
+  auto viewer = in_background("viewer", "watch " + id + " <> keys");
+  wait_for("viewer", "Bo 0");
+  FleetFile edited = cluster->file();
+  edited.secrets.keys.tokens = Secrets::generate().keys.tokens;
+  edited.save(cluster->fleet_path());
+  ASSERT_TRUE(eventually([&] { return command("status").status == 0; }));
+  shell("printf a >> " + (folder / "keys").string());
+  wait_for("viewer", "token has expired.*may not have counted");
+  end_battle();
+  viewer.wait();
+}
+
+TEST_F(Commands, AHostOutlastsAnOutageBetweenTwoBattles) {
+  options.shape.cell_size = 1;
+  create("synthetic");
+  const std::string next(insist("POST", "/v1/battle-ids").at("id").as_string());
+  auto host = in_background("host", "host " + id + " --as ana");
+  wait_for("host", "Feeding");
+  insist("POST", "/v1/battles/" + id + "/end", R"({"next": ")" + next + "\"}");
+  ASSERT_TRUE(eventually([&] { return call("GET", "/v1/battles/" + id)["phase"] == "ended"; }));
+  cluster->pause("stage0");
+  // Longer than one call's patience.
+  EXPECT_EQ(host.wait_for(14s), std::future_status::timeout) << output_of("host");
+  cluster->pause("stage0", false);
+  insist("PUT", "/v1/battles/" + next, R"({"hosts": [{"id": "di"}, {"id": "ana"}]})");
+  wait_for("host", "Feeding as host 1");
+  insist("POST", "/v1/battles/" + next + "/end");
+  EXPECT_EQ(host.get().status, 0);
+}
+
 TEST_F(Commands, MistakesAreNamed) {
   create("synthetic");
   ASSERT_EQ(shell("ffmpeg -v error -f lavfi -i testsrc=d=0.1 " + (folder / "clip.mkv").string()).status, 0);

@@ -32,6 +32,15 @@ View three_hosts(Layout layout) {
   return view;
 }
 
+TEST(View, AnOldCopyNamesNoWinnerWhoMayHaveBeenRemoved) {
+  View view = three_hosts({kGridFocus, 1});
+  view.header.phase = Phase::result;
+  view.outdated = true;
+  EXPECT_THAT(describe_view(view), testing::HasSubstr("Winner: Bo"));
+  view.header.seating[1] = kNoHost;
+  EXPECT_THAT(describe_view(view), testing::Not(testing::HasSubstr("Winner")));
+}
+
 TEST(View, TheBigTileStandsAboveTheSmallOnes) {
   EXPECT_THAT(uncoloured(draw_view(three_hosts({seat_focus(1), 1}), 36, 12)),
               testing::ElementsAre("0:10   seat1.portrait1, segment 9   ",    //

@@ -1,5 +1,6 @@
 // The player's page on small screens, with awkward names, links and endings.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, until } from "../support/cluster.js";
@@ -176,4 +177,104 @@ test("each kind of link gets a true message, and a spectator who is given a view
   await visit(id);
   await page.tap('#votes button[data-seat="0"]');
   await sees("Your votes: 1");
+});
+
+/** While `link.dark` is set, the page's sockets break at once. */
+async function breakableLink() {
+  const sockets = [];
+  const link = {
+    dark: false,
+    cut() {
+      link.dark = true;
+      for (const socket of sockets.splice(0)) socket.close();
+    },
+  };
+  await page.routeWebSocket(/watch/, (socket) =>
+    link.dark ? socket.close() : sockets.push(socket.connectToServer(), socket),
+  );
+  return link;
+}
+
+const gift = (id, host, points) => cluster.call("POST", `battles/${id}/votes`, { id: randomUUID(), host, points });
+const vote = (seat) => page.tap(`#votes button[data-seat="${seat}"]`);
+
+test("a removed host is not named the winner from an old copy of the battle", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 30 });
+  await Promise.all([gift(id, "host0", 100), gift(id, "host1", 10)]);
+  await open(id);
+  await page.route(/v1\/battles/, (route) => route.abort());
+  await cluster.call("POST", `battles/${id}/hosts/host0/remove`);
+  await cluster.call("POST", `battles/${id}/close`);
+  await sees("Voting has closed");
+  await page.unrouteAll();
+  await sees("Bo wins with 10");
+  await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("after an outage over the end, no picture from before the result stays", async () => {
+  const link = await breakableLink();
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  link.cut();
+  await gift(id, "host1", 30);
+  await finish(id);
+  await sleep(2000);
+  link.dark = false;
+  await sees("The battle has ended.");
+  await sees("Bo wins with 30");
+  assert.equal(await page.getAttribute("video", "src"), null);
+});
+
+test("a newcomer's button takes no tap that was meant for what was in its place", async () => {
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  const firstState = page.waitForFunction(() => document.querySelector('#votes [data-seat="2"]')?.disabled.toString());
+  await cluster.call("PUT", `battles/${id}/hosts/cy`, { name: "Cy", room: "room2" });
+  assert.equal(await (await firstState).jsonValue(), "true");
+  await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("refused votes are told though a later one counts and another battle follows", async () => {
+  const link = await breakableLink();
+  const [id, next] = [await cluster.create(["Ana", "Bo", "Cy"], LIGHT), await cluster.create(["Ana", "Elm"], LIGHT)];
+  await open(id);
+  link.cut();
+  for (const seat of [2, 2, 0]) await vote(seat);
+  await cluster.call("POST", `battles/${id}/hosts/host2/remove`);
+  link.dark = false;
+  await sees("2 votes did not count. Your votes: 1");
+  await visit(next);
+  await sees("Elm");
+  assert.match(await page.textContent("#notice"), /2 votes did not count/);
+  await Promise.all([id, next].map((each) => cluster.call("POST", `battles/${each}/take-down`)));
+});
+
+test("votes that wait for a token go to their battle when the next link names another", async () => {
+  const key = { id: "brief", secret: "b".repeat(64) };
+  await cluster.edit(({ secrets }) => secrets.token_keys.push(key));
+  const [id, other] = [await cluster.create(["Ana", "Bo"], LIGHT), await cluster.create(["Ana", "Cy"], LIGHT)];
+  await open(id, cluster.token({ role: "viewer", room: "room0" }, key));
+  await cluster.edit(({ secrets }) => secrets.token_keys.pop());
+  await vote(1);
+  await sees("1 vote is waiting");
+  await visit(other);
+  await until("the vote", async () => (await read(id)).hosts[1].points === 1);
+  await Promise.all([id, other].map((each) => cluster.call("POST", `battles/${each}/take-down`)));
+});
+
+test("an old link leads past a take-down, and a wrong one is not called expired", async () => {
+  const next = await cluster.create(["Ana", "Cy"], LIGHT);
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
+  await cluster.call("POST", `battles/${id}/take-down`);
+  await until("the end", async () => (await read(id)).phase === "ended");
+  for (const [battle, token, words] of [
+    [id, viewer(), "Cy"],
+    [next, viewer({ aud: "other" }), "This link is not valid. "],
+    [next.slice(0, 20), viewer(), "This link is incomplete"],
+  ]) {
+    await page.goto("about:blank");
+    await visit(battle, token);
+    await sees(words);
+  }
+  await cluster.call("POST", `battles/${next}/take-down`);
 });

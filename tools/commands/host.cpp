@@ -34,26 +34,45 @@ std::shared_ptr<tools::VideoFile> open_video(const HostOptions& options) {
   return std::make_shared<tools::VideoFile>(options.listen + "?mode=listener", options.key);
 }
 
-// Feeds a battle until it has ended, which it may have already, and gives the one that follows it.
-std::optional<BattleId> feed(tools::Gateway& gateway, const BattleId& battle, const std::string& token,
-                             const std::shared_ptr<tools::VideoFile>& video, uint64_t& chunks) {
-  tools::Feeder feeder(gateway, battle, token, video);
-  const absl::Cleanup count = [&] { chunks += feeder.saved_chunks(); };
+// What a host keeps from one battle to the next.
+struct Evening {
+  std::shared_ptr<tools::VideoFile> video;
+  uint64_t chunks = 0;
+  uint64_t since = 0;
+  // The last battle that it has fed.
+  std::optional<BattleId> fed;
+};
+
+// Until the battle has ended, which it may have already.
+void feed(tools::Gateway& gateway, const BattleId& battle, const std::string& token, Evening& evening) {
+  tools::Feeder feeder(gateway, battle, token, evening.video, evening.since);
+  const absl::Cleanup count = [&] {
+    evening.chunks += feeder.saved_chunks();
+    evening.since = feeder.since();
+  };
   gateway.run_until([&] { return feeder.feed() || feeder.end(); });
-  if (feeder.feed()) fmt::print("Feeding as host {}. Ctrl-C stops.\n", feeder.feed()->host);
+  if (feeder.feed()) {
+    evening.fed = battle;
+    fmt::print("Feeding as host {}. Ctrl-C stops.\n", feeder.feed()->host);
+  }
   std::fflush(stdout);
   gateway.run_until([&] { return feeder.end().has_value(); });
   if (feeder.end()->code != Code::ended) throw Refusal(feeder.end()->code, feeder.end()->message);
-  try {
-    // An edge's copy may not have ended yet.
-    for (;; gateway.run_until([] { return false; }, kAskAgain / 10)) {
+}
+
+std::optional<BattleId> next_after(tools::Gateway& gateway, const BattleId& battle,
+                                   const std::string& token) {
+  // An edge's copy may not have ended yet.
+  for (;; gateway.run_until([] { return false; }, kAskAgain / 10)) {
+    try {
       const Battle ended =
           battle_from_json(gateway.call({.target = tools::battle_path(battle), .bearer = token}));
       if (ended.phase == Phase::ended) return ended.next;
+    } catch (const Refusal& refusal) {
+      if (is_transient(refusal.code())) continue;
+      fmt::print("No next battle can be followed: {}\n", refusal.what());
+      return std::nullopt;
     }
-  } catch (const Refusal& refusal) {
-    fmt::print("No next battle can be followed: {}\n", refusal.what());
-    return std::nullopt;
   }
 }
 
@@ -61,24 +80,25 @@ void host(const HostOptions& options) {
   if (options.id.empty() && !options.access.has_token()) {
     throw Refusal(Code::malformed, "give the host's ID with --as, or its token with --token");
   }
-  const auto video = open_video(options);
+  Evening evening{open_video(options)};
   const auto gateway = options.access.connect();
-  uint64_t chunks = 0;
   try {
     for (std::optional<BattleId> battle = options.access.battle(); battle;) {
       try {
-        battle = feed(*gateway, *battle, options.access.token(options.id, battle), video, chunks);
+        const std::string token = options.access.token(options.id, battle);
+        feed(*gateway, *battle, token, evening);
+        battle = next_after(*gateway, *battle, token);
       } catch (const Refusal& refusal) {
         // A next battle may be named before it is created, and need not seat this host.
         const bool followed = battle != options.access.battle();
-        if (followed && refusal.code() == Code::forbidden) break;
-        if (!followed || refusal.code() != Code::unknown_battle) throw;
+        if (followed && refusal.code() == Code::forbidden && evening.fed != battle) break;
+        if (!followed || (refusal.code() != Code::unknown_battle && !is_transient(refusal.code()))) throw;
         gateway->run_until([] { return false; }, kAskAgain);
       }
     }
-    fmt::print("The battle has ended. {} chunks were taken.\n", chunks);
+    fmt::print("The battle has ended. {} chunks were taken.\n", evening.chunks);
   } catch (const tools::Interrupted&) {
-    fmt::print("Stopped. {} chunks were taken.\n", chunks);
+    fmt::print("Stopped. {} chunks were taken.\n", evening.chunks);
   }
 }
 

@@ -30,6 +30,24 @@ void add_commands(CLI::App& app) {
   add_load(app);
 }
 
+// CLI11 would take 0100 for octal.
+void read_numbers_as_decimal(CLI::App& app) {
+  const CLI::Validator decimal(
+      [](std::string& text) -> std::string {
+        if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos)
+          return text + " is not a whole number";
+        text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+        return "";
+      },
+      "");
+  for (CLI::App* command : app.get_subcommands({})) {
+    for (CLI::Option* option : command->get_options()) {
+      const std::string type = option->get_type_name();
+      if (type.starts_with("UINT") || type.starts_with("INT")) option->transform(decimal);
+    }
+  }
+}
+
 int fail(const std::exception& error, int status) {
   std::cerr << "duelcast: " << error.what() << '\n';
   return status;
@@ -46,6 +64,7 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", DUELCAST_VERSION);
   app.require_subcommand(1);
   add_commands(app);
+  read_numbers_as_decimal(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {

@@ -25,13 +25,18 @@ void vote(const VoteOptions& options) {
       .target = tools::battle_path(options.access.battle()) + "/votes",
       .bearer = options.points > 0 ? options.access.platform_key() : options.access.token(),
       .body = serialize(body)};
+  const auto gateway = options.access.connect();
+  const auto in_doubt = [&](Code code, const std::exception& error) {
+    return Refusal(code, fmt::format("{}. The vote may be saved: repeat it with --id {}", error.what(), id));
+  };
   boost::json::value answer;
   try {
-    answer = options.access.connect()->call(request);
+    answer = gateway->call(request);
   } catch (const Refusal& refusal) {
-    if (!is_transient(refusal.code())) throw;
-    throw Refusal(refusal.code(),
-                  fmt::format("{}. The vote may be saved: repeat it with --id {}", refusal.what(), id));
+    if (!is_transient(refusal.code()) && gateway->failures() == 0) throw;
+    throw in_doubt(refusal.code(), refusal);
+  } catch (const std::exception& error) {
+    throw in_doubt(Code::unavailable, error);
   }
   const std::string_view verdict = answer.at("verdict").as_string();
   if (verdict != name_of(Verdict::counted) && verdict != name_of(Verdict::already_counted)) {
@@ -40,8 +45,12 @@ void vote(const VoteOptions& options) {
   }
   const boost::json::value& points = answer.at("points");
   const bool other = !points.is_null() && points != std::max<uint64_t>(options.points, 1);
-  fmt::print("Vote {}: {} for {}{}\n", id, verdict, tools::printable(answer.at("host").as_string()),
-             other ? ", with points " + serialize(points) : "");
+  const std::string_view host = answer.at("host").as_string();
+  const bool shown = other || (options.points > 0 && !points.is_null());
+  fmt::print("Vote {}: {} for {}{}\n", id, verdict, tools::printable(host),
+             shown ? ", with points " + serialize(points) : "");
+  if (other || host != options.host)
+    throw std::runtime_error("that ID has counted for another vote, so this one is not in the tally");
 }
 
 }  // namespace
@@ -54,7 +63,10 @@ void add_vote(CLI::App& app) {
   command.add_option("--id", options->id, "The vote's ID, to repeat it safely; by default a new one");
   command.add_option("--points", options->points, "Send a gift of this many points, with the platform's key")
       ->check(CLI::PositiveNumber);
-  command.callback([options] { vote(*options); });
+  command.callback([options, &command] {
+    if (command.count("--id") > 0 && options->id.empty()) throw Refusal(Code::malformed, "--id is empty");
+    vote(*options);
+  });
 }
 
 }  // namespace duelcast

@@ -39,12 +39,14 @@ void watch(const WatchOptions& options) {
       options.layout.empty() ? Layout{protocol::kOwnRoomFocus, 1} : parse_layout(options.layout);
   const auto gateway = options.access.connect();
   tools::Screen screen;
-  tools::Watcher watcher(*gateway, screen, options.access.battle(), options.access.token(), layout, kKeys);
+  const auto token_for = [&](const BattleId& battle) { return options.access.token({}, battle); };
+  tools::Watcher watcher(*gateway, screen, options.access.battle(), token_for, layout, kKeys);
   try {
     follow_keys(*gateway, watcher);
   } catch (const tools::Interrupted&) {
-    return;
+    return watcher.give_up_votes();
   }
+  watcher.give_up_votes();
   if (!watcher.end()) return;
   if (watcher.end()->code != Code::ended) throw Refusal(watcher.end()->code, watcher.end()->message);
   screen.say("The battle has ended.");

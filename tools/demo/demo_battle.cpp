@@ -58,7 +58,7 @@ DemoBattle::DemoBattle(Gateway& gateway, Screen& screen, const Keys& keys, Codec
       spec_(demo_spec(codec, voting)),
       id_(create(gateway, keys, mint(gateway, keys), spec_)),
       viewer_token_(room_token(keys, spec_.hosts[0].room)),
-      watcher_(gateway, screen, id_, viewer_token_, {kGridFocus, kSize}),
+      watcher_(gateway, screen, id_, [this](const BattleId&) { return viewer_token_; }, {kGridFocus, kSize}),
       tap_alarm_(gateway.network(), [this](Time now) { switch_layout(now); }) {
   bring_people();
   tap_alarm_.set(client::steady_now() + kTapPeriod);

@@ -1,7 +1,5 @@
 #include "demo/gateway.h"
 
-#include <boost/json/value_to.hpp>
-
 #include "base/crypto.h"
 #include "contracts/protocol/battle_json.h"
 
@@ -12,6 +10,8 @@ constexpr Duration kPatience = 8s;
 constexpr Duration kRetryPause = 200ms;
 // A silent edge costs no more than this at first. Later rounds wait longer, for an edge that is only slow.
 constexpr Duration kFirstTimeout = 1s;
+// A client goes round all its edges, so those of a large fleet file must not crowd out the battle's.
+constexpr size_t kMostEdges = 6;
 
 }  // namespace
 
@@ -74,9 +74,21 @@ boost::json::value Gateway::call(client::HttpRequest request) {
 }
 
 client::Edges Gateway::find_edges(const BattleId& battle, const std::string& token) {
-  const auto answer = call({.target = battle_path(battle) + "/edges", .bearer = token});
-  const auto urls = boost::json::value_to<std::vector<std::string>>(answer.at("edges"));
-  return urls.empty() ? edges_ : network_.edges_of(urls);
+  return take_edges(call({.target = battle_path(battle) + "/edges", .bearer = token}));
+}
+
+client::Edges Gateway::take_edges(const boost::json::value& answer) {
+  std::vector<client::EdgeNumber> named;
+  std::vector<client::EdgeNumber> known = *edges_;
+  for (const boost::json::value& url : answer.at("edges").as_array()) {
+    named.push_back(network_.number_of(std::string(url.as_string())));
+    if (std::ranges::count(known, named.back()) == 0) known.push_back(named.back());
+  }
+  for (const client::EdgeNumber given : *edges_) {
+    if (named.size() < kMostEdges && std::ranges::count(named, given) == 0) named.push_back(given);
+  }
+  edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(known));
+  return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(named));
 }
 
 }  // namespace duelcast::tools

@@ -39,6 +39,10 @@ class Gateway {
   boost::json::value call(client::HttpRequest request);
   // Where the battle's clients should connect.
   client::Edges find_edges(const BattleId& battle, const std::string& token);
+  // The edges of an answer to /edges, and behind them some that were given. Later calls may use any of them.
+  client::Edges take_edges(const boost::json::value& answer);
+  // Attempts that were given up for another, though an edge may have read them.
+  size_t failures() const { return failures_; }
 
  private:
   void attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline, size_t tries);

@@ -5,6 +5,9 @@ namespace {
 
 // How far video is read ahead in search of the sound that goes with a frame.
 constexpr Duration kInterleaving = 1500ms;
+constexpr Duration kLongestPart = 500ms;
+// About an hour's.
+constexpr size_t kMostSoundPackets = 200'000;
 
 av::Ptr<AVCodecContext> open_stream(const AVStream& stream, const AVCodec* codec, const std::string& path) {
   auto decoder = av::own(avcodec_alloc_context3(codec));
@@ -27,6 +30,7 @@ Opening::Opening(const std::string& path, const std::string& key, const std::ato
       av::check(av_find_best_stream(&format, AVMEDIA_TYPE_VIDEO, -1, -1, &codec, 0), "find video in " + path);
   AVStream& video = *format.streams[video_stream_];
   video_decoder_ = open_stream(video, codec, path);
+  cover_ = (video.disposition & AV_DISPOSITION_ATTACHED_PIC) != 0;
   sound_stream_ = av_find_best_stream(&format, AVMEDIA_TYPE_AUDIO, -1, video_stream_, &codec, 0);
   if (sound_stream_ >= 0) sound_decoder_ = open_stream(*format.streams[sound_stream_], codec, path);
   if (!decode_frame()) throw Refusal(Code::malformed, path + " has no picture that can be decoded");
@@ -47,16 +51,33 @@ bool Opening::read_packet() {
   if (packet->stream_index == video_stream_) {
     video_packets_.push_back(std::move(packet));
   } else if (packet->stream_index == sound_stream_) {
-    avcodec_send_packet(sound_decoder_.get(), packet.get());
-    for (const auto frame = av::own(av_frame_alloc());
-         avcodec_receive_frame(sound_decoder_.get(), frame.get()) == 0;) {
-      const int64_t stamp = frame->best_effort_timestamp;
-      sound_.add(*frame, stamp == AV_NOPTS_VALUE
-                             ? std::nullopt
-                             : std::optional(samples_in(duration_of(stamp, sound_decoder_->pkt_timebase))));
-    }
+    if (sound_packets_.size() == kMostSoundPackets) sound_packets_.pop_front();
+    sound_packets_.push_back(std::move(packet));
   }
   return true;
+}
+
+void Opening::decode_sound_until(int64_t place) {
+  const auto place_of = [this](int64_t stamp) {
+    return stamp == AV_NOPTS_VALUE
+               ? std::nullopt
+               : std::optional(samples_in(duration_of(stamp, sound_decoder_->pkt_timebase)));
+  };
+  while (sound_decoder_) {
+    if (sound_packets_.empty()) {
+      if (sound_.reaches(place) || std::ssize(video_packets_) * usual_frame_ >= kInterleaving ||
+          !read_packet())
+        return;
+      continue;
+    }
+    // A stray timestamp may have put the queue far ahead.
+    if (sound_.reaches(place) && place_of(sound_packets_.front()->pts).value_or(INT64_MAX) > place) return;
+    avcodec_send_packet(sound_decoder_.get(), sound_packets_.front().get());
+    sound_packets_.pop_front();
+    for (const auto frame = av::own(av_frame_alloc());
+         avcodec_receive_frame(sound_decoder_.get(), frame.get()) == 0;)
+      sound_.add(*frame, place_of(frame->best_effort_timestamp));
+  }
 }
 
 bool Opening::decode_frame() {
@@ -68,6 +89,7 @@ bool Opening::decode_frame() {
     if (!video_packets_.empty()) {
       avcodec_send_packet(video_decoder_.get(), video_packets_.front().get());
       video_packets_.pop_front();
+      if (cover_) avcodec_send_packet(video_decoder_.get(), nullptr);
     } else if (!read_packet() && avcodec_send_packet(video_decoder_.get(), nullptr) == AVERROR_EOF) {
       return false;
     }
@@ -91,15 +113,20 @@ Duration Opening::length_of_next() const {
 Opening::Frame Opening::next(sound::Samples& sound) {
   while (frames_.size() < 3 && decode_frame()) continue;
   if (frames_.empty() || packets_.ended()) return {};
-  const Duration length = length_of_next();
-  const int64_t place = samples_in(timestamp_of(*frames_[0]));
+  const Duration whole = length_of_next();
+  const Duration length = given_ < whole ? std::min(whole - given_, kLongestPart) : kLongestPart;
+  const int64_t place = samples_in(timestamp_of(*frames_[0]) + given_);
   const int64_t count = samples_in(played_ + length) - samples_in(played_);
-  const auto may_look_further = [&] { return std::ssize(video_packets_) * usual_frame_ < kInterleaving; };
-  while (sound_decoder_ && !sound_.reaches(place + count) && may_look_further() && read_packet()) continue;
+  const bool last = frames_.size() == 1 && !live_;
+  const int64_t after = place + count + (last ? samples_in(kLongestPart) : 0);
+  decode_sound_until(after);
   sound_.take(place, count, sound);
   played_ += length;
-  Frame frame{std::move(frames_.front()), length, fitter_};
+  given_ += length;
+  Frame frame{av::own(av_frame_clone(frames_.front().get())), length, fitter_, frames_.front()->pkt_pos};
+  if (given_ < whole || (last && sound_.covers(after))) return frame;
   frames_.pop_front();
+  given_ = 0us;
   return frame;
 }
 

@@ -13,6 +13,8 @@ class Opening {
     av::Ptr<AVFrame> decoded;
     Duration length = 0us;
     std::shared_ptr<FrameFitter> fitter;
+    // Of a live stream: see `arrival_stamp`.
+    int64_t arrived = 0;
   };
 
   // Waits for the first picture. Throws Refusal if there is none.
@@ -22,13 +24,15 @@ class Opening {
   // Its sender sets the pace.
   bool live() const { return live_; }
   Packets& packets() { return packets_; }
-  // Appends the frame's sound. With nothing decoded at the end. Throws WaitInterrupted.
+  // Appends the frame's sound. A long frame comes in several parts, and a file's last lasts as long as its
+  // sound. With nothing decoded at the end. Throws as Packets::next does.
   Frame next(sound::Samples& sound);
 
  private:
   // Both say whether there was any.
   bool decode_frame();
   bool read_packet();
+  void decode_sound_until(int64_t place);
   Duration timestamp_of(const AVFrame& frame) const;
   Duration length_of_next() const;
 
@@ -40,6 +44,8 @@ class Opening {
   av::Ptr<AVCodecContext> sound_decoder_;
   std::shared_ptr<FrameFitter> fitter_;
   bool live_ = false;
+  // The video is one attached picture, such as a song's cover.
+  bool cover_ = false;
   Duration usual_frame_ = 40ms;
   // A longer step between two timestamps is a break in the clock.
   Duration longest_frame_ = 60s;
@@ -47,6 +53,10 @@ class Opening {
   std::deque<av::Ptr<AVPacket>> video_packets_;
   // The next frame, and the two that show its length and whether a timestamp is out of line.
   std::deque<av::Ptr<AVFrame>> frames_;
+  // How much of the next frame has been given.
+  Duration given_ = 0us;
+  // Few frames a minute put the reading far ahead, so sound is decoded only when it is due.
+  std::deque<av::Ptr<AVPacket>> sound_packets_;
   SoundQueue sound_;
   Duration played_ = 0us;
 };

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kLongestBacklog = 15s;
 constexpr size_t kMostQueuedBytes = 128 << 20;
 constexpr Duration kLongestSilence = 10s;
+// As long as a tile holds a silent host's last frame.
+constexpr Duration kLongestRest = 2s;
 
 }  // namespace
 
@@ -51,6 +53,8 @@ void Packets::pump() {
       bytes_ = 0;
     }
     bytes_ += more ? packet->size : 0;
+    if (more) packet->pos = arrival_stamp();
+    last_arrival_ = Clock::now();
     queue_.push_back(std::move(packet));
     arrived_.notify_one();
   }
@@ -61,6 +65,7 @@ av::Ptr<AVPacket> Packets::next(const std::atomic<bool>& interrupted) {
   std::unique_lock lock(mutex_);
   while (queue_.empty() && !ended_) {
     if (interrupted) throw WaitInterrupted();
+    if (Clock::now() > deadline_ && Clock::now() < last_arrival_ + kLongestRest) throw SenderRests();
     arrived_.wait_for(lock, 20ms);
   }
   if (ended_ || !queue_.front()) return nullptr;

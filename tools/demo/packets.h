@@ -12,10 +12,14 @@ namespace duelcast::tools {
 
 // A wait for a sender was called off. Nothing is lost by it.
 struct WaitInterrupted {};
+// The same, as the sender is there but has nothing new, like a screen that stands still.
+struct SenderRests {};
 
 // The packets of one opening of a file or a stream.
 class Packets {
  public:
+  using Clock = std::chrono::steady_clock;
+
   // Throws Refusal. `closing` ends every wait for good, and `key` is an SRT passphrase.
   Packets(const std::string& path, const std::string& key, const std::atomic<bool>& closing);
   Packets(const Packets&) = delete;
@@ -24,10 +28,13 @@ class Packets {
 
   // Not after `keep_reading`.
   AVFormatContext& format() { return *format_; }
-  // From now on a thread takes packets as they arrive, so that a backlog lies here and can be measured.
+  // From now on a thread takes packets as they arrive, so that a backlog lies here and can be measured. Each
+  // one's `pos` is then the `arrival_stamp` at which it came.
   void keep_reading(const AVStream& video);
   // Null at the end. While it waits for that thread, `interrupted` makes it throw WaitInterrupted.
   av::Ptr<AVPacket> next(const std::atomic<bool>& interrupted);
+  // From then on a wait throws SenderRests, if a packet has come lately.
+  void wait_only_until(Clock::time_point deadline) { deadline_ = deadline; }
   // Of the video that has arrived and is not yet taken.
   Duration backlog();
   // From any thread.
@@ -48,8 +55,12 @@ class Packets {
   // A null packet is the end.
   std::deque<av::Ptr<AVPacket>> queue_;
   size_t bytes_ = 0;
+  Clock::time_point last_arrival_;
+  Clock::time_point deadline_ = Clock::time_point::max();
   std::jthread reader_;
 };
+
+inline int64_t arrival_stamp() { return Packets::Clock::now().time_since_epoch() / 1us; }
 
 inline Duration duration_of(int64_t ticks, AVRational time_base) {
   return Duration(av_rescale_q(ticks, time_base, {1, 1'000'000}));

@@ -14,6 +14,7 @@ class SoundQueue {
  public:
   void add(const AVFrame& frame, std::optional<int64_t> place);
   bool reaches(int64_t place) const { return front_ + std::ssize(samples_) >= place && !samples_.empty(); }
+  bool covers(int64_t place) const { return front_ <= place && reaches(place); }
   // Appends `count` samples from that place on, with silence where there are none.
   void take(int64_t place, int64_t count, sound::Samples& out);
 

@@ -13,6 +13,8 @@ constexpr Duration kInHand = 100ms;
 constexpr Duration kLongestBurst = 12s;
 constexpr Duration kAtOnce = 100ms;
 constexpr size_t kSteadyTakes = 3;
+// With the longest segment, that is still before the tile would show a placeholder.
+constexpr Duration kLongestWait = 750ms;
 
 }  // namespace
 
@@ -65,20 +67,38 @@ void VideoFile::go_to_next_opening() {
   }
 }
 
+void VideoFile::forget_what_is_read() {
+  frames_.clear();
+  shown_ = {};
+  sound_.assign(sound::kLeadIn, 0);
+  time_ = read_;
+}
+
+void VideoFile::go_on_air() {
+  if (!live_) return;
+  on_air_since_ = arrival_stamp();
+  backlogs_.clear();
+  forget_what_is_read();
+}
+
 void VideoFile::read_until(Duration time) {
   while (read_ <= time) {
+    if (interrupted_) throw WaitInterrupted();
+    const size_t sound_before = sound_.size();
     Opening::Frame frame = current_ ? current_->next(sound_) : Opening::Frame();
-    if (frame.decoded) {
+    if (frame.decoded && live_ && frame.arrived < on_air_since_) {
+      sound_.resize(sound_before);
+    } else if (frame.decoded) {
       const Duration start = std::exchange(read_, read_ + frame.length);
       frames_.push_back({start, std::move(frame)});
-      continue;
+    } else {
+      // What the last sender left is old by the time that another comes.
+      if (live_) {
+        time += read_ - time_;
+        forget_what_is_read();
+      }
+      go_to_next_opening();
     }
-    go_to_next_opening();
-    if (!live_) continue;
-    // What the last sender left is old by now.
-    frames_.clear();
-    sound_.assign(sound::kLeadIn, 0);
-    time -= std::exchange(time_, read_) - read_;
   }
 }
 
@@ -105,6 +125,18 @@ Duration VideoFile::lasting_backlog(Duration period) {
 }
 
 VideoFile::Take VideoFile::take(const Media& media, Index index) {
+  if (current_) {
+    current_->packets().wait_only_until(shown_.owner ? Packets::Clock::now() + kLongestWait
+                                                     : Packets::Clock::time_point::max());
+  }
+  try {
+    return take_next(media, index);
+  } catch (const SenderRests&) {
+    return {h264::Clip(media.frames_in(index), shown_), sound::Samples(sound::span_size(media))};
+  }
+}
+
+VideoFile::Take VideoFile::take_next(const Media& media, Index index) {
   // In steps, so that few frames are held.
   for (Duration skip = live_ ? lasting_backlog(media.segment()) : 0us; skip > 0us; skip -= kInHand) {
     time_ += std::min(skip, kInHand);

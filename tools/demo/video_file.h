@@ -23,9 +23,11 @@ class VideoFile {
 
   bool live() const { return live_; }
   // The next segment duration, with the frames of chunk `index`. A file repeats. A live stream waits for its
-  // sender or for the next one, and skips a backlog that stays.
+  // sender or for the next one, skips a backlog that stays, and holds the picture of a sender that rests.
   Take take(const Media& media, Index index);
-  // From any thread. While it is set, a `take` that waits for a sender throws WaitInterrupted.
+  // Not during a `take`. Nothing of a live stream that has arrived so far will be given.
+  void go_on_air();
+  // From any thread. While it is set, a `take` throws WaitInterrupted.
   void set_interrupted(bool interrupted) { interrupted_ = interrupted; }
 
  private:
@@ -37,6 +39,8 @@ class VideoFile {
   std::shared_ptr<Opening> open();
   void keep_opening(bool listens);
   void go_to_next_opening();
+  Take take_next(const Media& media, Index index);
+  void forget_what_is_read();
   void read_until(Duration time);
   // Forgets the frames that are over by then.
   void pass(Duration time);
@@ -47,6 +51,7 @@ class VideoFile {
   std::atomic<bool> closing_ = false;
   std::atomic<bool> interrupted_ = false;
   bool live_ = false;
+  int64_t on_air_since_ = -1;
 
   // The start of the next take, and the end of what has been read.
   Duration time_ = 0us;

@@ -22,8 +22,13 @@ std::string coloured(Seat seat, const std::string& text) {
 }
 
 std::string status_of(const View& view) {
-  return status_text(view.media, view.header, lead_in(view.header, view.removed),
-                     [&](HostNumber host) { return view.name_of(host); });
+  const Lead lead = lead_in(view.header, view.removed);
+  // A host without a seat may have been removed since, and then cannot win.
+  for (size_t host = 0; view.outdated && host < view.header.counts.size(); ++host) {
+    if (view.header.counts[host] == lead.first && std::ranges::count(view.header.seating, host) == 0)
+      return clock_text(view.media, view.header);
+  }
+  return status_text(view.media, view.header, lead, [&](HostNumber host) { return view.name_of(host); });
 }
 
 std::string points_of(const View& view, const synthetic::MixedTile& tile) {

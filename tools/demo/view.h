@@ -15,6 +15,8 @@ struct View {
   std::vector<std::string> names;
   // See Cut::removed.
   uint64_t removed = 0;
+  // The names and `removed` are from before the header's version.
+  bool outdated = false;
   // Of the last frame. Only synthetic frames say what state their tiles are in.
   std::vector<synthetic::MixedTile> tiles;
 

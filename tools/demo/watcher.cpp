@@ -2,30 +2,51 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "contracts/protocol/battle_json.h"
 
 namespace duelcast::tools {
 namespace {
 
 constexpr int kWidest = 72;
+constexpr Duration kAskAgain = 500ms;
+constexpr Duration kLastAnswers = 3s;
+
+// In the same orientation if it can be.
+Size nearest_offered(const Battle& battle, Size wanted) {
+  const auto distance = [&](Size size) {
+    return std::tuple((battle.spec.sizes >> size & 1U) == 0, size / kRungs != wanted / kRungs,
+                      std::abs(static_cast<int>(size % kRungs) - static_cast<int>(wanted % kRungs)));
+  };
+  std::array<Size, kSizes> sizes{};
+  std::iota(sizes.begin(), sizes.end(), 0);
+  return std::ranges::min(sizes, {}, distance);
+}
 
 }  // namespace
 
-Watcher::Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, const std::string& token,
-                 Layout layout, std::string footer)
+Watcher::Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, TokenFor token_for, Layout layout,
+                 std::string footer)
     : gateway_(gateway),
       screen_(screen),
-      token_(token),
+      token_for_(std::move(token_for)),
       footer_(std::move(footer)),
-      socket_(gateway.network(), "/v1/watch", token),
-      viewer_(socket_, gateway.find_edges(battle, token), random_number(), *this),
-      join_alarm_(gateway.network(), [this](Time now) {
-        viewer_.join(now, *next_, {protocol::kOwnRoomFocus, view_.layout.size}, {now});
-      }) {
-  take_names(gateway.call({.target = battle_path(battle), .bearer = token}));
+      socket_(gateway.network(), "/v1/watch", token_for_(battle)),
+      viewer_(socket_, gateway.find_edges(battle, socket_.token()), random_number(), *this),
+      look_up_alarm_(gateway.network(), [this](Time) { look_up_next(); }),
+      size_(layout.size) {
   socket_.drive(viewer_);
+  join(battle_from_json(gateway.call({.target = battle_path(battle), .bearer = socket_.token()})), layout);
+}
+
+void Watcher::join(const Battle& battle, Layout layout) {
+  if (layout.focus == protocol::kOwnRoomFocus) layout.size = nearest_offered(battle, layout.size);
+  take_names(battle);
+  next_index_.reset();
   const Time now = client::steady_now();
-  viewer_.join(now, battle, layout, {now});
+  viewer_.join(now, battle.id, layout, {now});
+  socket_.review_deadline();
 }
 
 void Watcher::switch_to(Layout layout) {
@@ -38,14 +59,23 @@ void Watcher::vote_for(Seat seat) {
   if (!viewer_.watching()) return;
   const HostNumber host = view_.header.seating[seat];
   if (host == kNoHost) return screen_.say(fmt::format("Nobody is in seat {}.", seat));
-  viewer_.vote(client::steady_now(), viewer_.battle(), random_vote_id(), host);
+  const VoteId id = random_vote_id();
+  if (viewer_.vote(client::steady_now(), viewer_.battle(), id, host)) voted_for_[id] = view_.name_of(host);
   socket_.review_deadline();
 }
 
-void Watcher::on_joined(Time /*now*/, Layout /*layout*/, const Media& media) {
-  view_.media = media;
-  next_.reset();
+void Watcher::give_up_votes() {
+  viewer_.take_votes();
+  for (const auto& [id, name] : std::exchange(voted_for_, {}))
+    screen_.say(fmt::format("Vote for {}: no answer, so it may not have counted", name));
 }
+
+void Watcher::on_token_refused(Time /*now*/) {
+  screen_.say("The token has expired, and casts no more votes.");
+  give_up_votes();
+}
+
+void Watcher::on_joined(Time /*now*/, Layout /*layout*/, const Media& media) { view_.media = media; }
 
 void Watcher::on_segment(Time /*now*/, const client::Arrival& arrival) {
   const auto segment = wire::decode<Segment>(arrival.bytes.substr(1));
@@ -56,7 +86,8 @@ void Watcher::on_segment(Time /*now*/, const client::Arrival& arrival) {
   if (!view_.bridge) view_.layout = segment.layout;
   read_tiles(segment);
   view_.header = segment.header;
-  if (segment.header.version > names_version_) read_names();
+  view_.outdated = segment.header.version > names_version_;
+  if (view_.outdated && !reading_names_) read_names();
   show();
 }
 
@@ -73,17 +104,17 @@ void Watcher::read_tiles(const Segment& segment) {
   }
 }
 
+// An edge's copy may be behind the segment, and the next one then asks again.
 void Watcher::read_names() {
-  names_version_ = view_.header.version;
-  gateway_.send({.target = battle_path(viewer_.battle()), .bearer = token_},
-                [this](Result<boost::json::value> json) {
-                  if (json) take_names(*json);
+  reading_names_ = true;
+  gateway_.send({.target = battle_path(viewer_.battle()), .bearer = socket_.token()},
+                [this, battle = viewer_.battle()](Result<boost::json::value> json) {
+                  reading_names_ = false;
+                  if (json && battle == viewer_.battle()) take_names(battle_from_json(*json));
                 });
 }
 
-// An edge's copy may be behind the segment, and is then asked for again.
-void Watcher::take_names(const boost::json::value& json) {
-  const Battle battle = battle_from_json(json);
+void Watcher::take_names(const Battle& battle) {
   names_version_ = battle.version;
   view_.names.clear();
   view_.removed = 0;
@@ -101,19 +132,56 @@ void Watcher::show() {
   screen_.draw(lines);
 }
 
-void Watcher::on_run_ended(Time now, Code code, std::optional<BattleId> next) {
+void Watcher::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {
   screen_.keep_drawing();
-  if (next_ && code == Code::unknown_battle) return join_alarm_.set(now + 500ms);
-  if (!next) {
-    end_ = {code, fmt::format("the run is over: {}", name_of(code))};
-    return;
+  size_ = viewer_.layout().size;
+  if (next) return go_to(*next);
+  // A refused join does not name the next battle, but the battle does.
+  if (code == Code::taken_down || (code == Code::ended && !next_index_)) {
+    next_ = viewer_.battle();
+    return look_up_next();
   }
-  screen_.say("Next battle: " + to_string(*next));
-  next_index_.reset();
-  names_version_ = 0;
-  view_.names.clear();
+  end_ = {code, fmt::format("the run is over: {}", name_of(code))};
+}
+
+void Watcher::go_to(const BattleId& next) {
+  screen_.say("Next battle: " + to_string(next));
   next_ = next;
-  viewer_.join(now, *next, {protocol::kOwnRoomFocus, viewer_.layout().size}, {now});
+  votes_due_ = client::steady_now() + kLastAnswers;
+  look_up_next();
+}
+
+void Watcher::look_up_next() {
+  const std::string token = token_for_(next_);
+  gateway_.send(
+      {.target = battle_path(next_), .bearer = token}, [this, token](Result<boost::json::value> json) {
+        if (!json) {
+          if (!is_transient(json.error().code) && json.error().code != Code::unknown_battle)
+            end_ = json.error();
+        } else if (const Battle battle = battle_from_json(*json); battle.phase == Phase::ended) {
+          passed_.insert(battle.id);
+          if (battle.next && !passed_.contains(*battle.next)) return go_to(*battle.next);
+          const Code code = battle.taken_down ? Code::taken_down : Code::ended;
+          end_ = {code, fmt::format("the run is over: {}", name_of(code))};
+        } else if (battle.id != viewer_.battle() &&
+                   (token == socket_.token() || voted_for_.empty() || client::steady_now() >= votes_due_)) {
+          return join_next(battle, token);
+        }
+        if (!end_) look_up_alarm_.set(client::steady_now() + kAskAgain);
+      });
+}
+
+void Watcher::join_next(const Battle& battle, const std::string& token) {
+  if (token != socket_.token()) {
+    give_up_votes();
+    viewer_.close(client::steady_now());
+    socket_.set_token(token);
+  }
+  join(battle, {protocol::kOwnRoomFocus, size_});
+  gateway_.send({.target = battle_path(battle.id) + "/edges", .bearer = token},
+                [this](Result<boost::json::value> json) {
+                  if (json) viewer_.set_edges(gateway_.take_edges(*json));
+                });
 }
 
 void Watcher::on_switched(Time now, const client::Tap& tap, Code code) {
@@ -127,7 +195,8 @@ void Watcher::on_switched(Time now, const client::Tap& tap, Code code) {
 }
 
 void Watcher::on_vote_answered(Time /*now*/, const client::Cast& cast, VoteAnswer answer) {
-  screen_.say(fmt::format("Vote for {}: {}", view_.name_of(cast.vote.host), name_of(answer.verdict)));
+  screen_.say(fmt::format("Vote for {}: {}", voted_for_[cast.vote.id], name_of(answer.verdict)));
+  voted_for_.erase(cast.vote.id);
 }
 
 void Watcher::on_connection_lost(Time /*now*/, const Error& error) {

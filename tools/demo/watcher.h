@@ -1,8 +1,11 @@
 // A viewer that shows what it receives on a screen, and goes on to the next battle if one is named.
 #pragma once
 
+#include <set>
+
 #include "client/net/web_socket.h"
 #include "client/viewer.h"
+#include "contracts/model/battle.h"
 #include "demo/gateway.h"
 #include "demo/terminal.h"
 #include "demo/view.h"
@@ -20,13 +23,17 @@ class Watcher final : client::ViewerListener {
     Duration longest_switch = 0us;
   };
 
-  // `footer` is the last line of each drawing.
-  Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, const std::string& token, Layout layout,
+  using TokenFor = std::function<std::string(const BattleId&)>;
+
+  // With the room's own focus, the size is the nearest that a battle offers. `footer` ends each drawing.
+  Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, TokenFor token_for, Layout layout,
           std::string footer = {});
 
   Layout wanted_layout() const { return viewer_.wanted_layout(); }
   void switch_to(Layout layout);
   void vote_for(Seat seat);
+  // Says of each open vote that it may not have counted, and sends it no more.
+  void give_up_votes();
 
   // The newest segment.
   const View& view() const { return view_; }
@@ -40,26 +47,38 @@ class Watcher final : client::ViewerListener {
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
   void on_switched(Time now, const client::Tap& tap, Code code) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
+  void on_token_refused(Time now) override;
   void on_connection_lost(Time now, const Error& error) override;
   void on_stopped(Time now, const Error& error) override;
 
+  void go_to(const BattleId& next);
+  void look_up_next();
+  void join_next(const Battle& battle, const std::string& token);
+  void join(const Battle& battle, Layout layout);
   void read_tiles(const Segment& segment);
   void read_names();
-  void take_names(const boost::json::value& json);
+  void take_names(const Battle& battle);
   void show();
 
   Gateway& gateway_;
   Screen& screen_;
-  std::string token_;
+  TokenFor token_for_;
   std::string footer_;
   client::WebSocket socket_;
   client::Viewer viewer_;
-  // A next battle that has not been joined yet. It may be named before it is created.
-  std::optional<BattleId> next_;
-  client::Alarm join_alarm_;
+  // The battle to look up. It may be named before it is created.
+  BattleId next_;
+  client::Alarm look_up_alarm_;
+  // Another battle's token need not open the one that has ended, so its votes have until then.
+  Time votes_due_;
+  // Those that have ended, since their `next` may form a ring.
+  std::set<BattleId> passed_;
+  // Whom each open vote is for, as the screen had it at the key.
+  std::map<VoteId, std::string> voted_for_;
+  Size size_;
   View view_;
-  // The battle's version when the names were last asked for.
   uint64_t names_version_ = 0;
+  bool reading_names_ = false;
   std::optional<Index> next_index_;
   Totals totals_;
   std::optional<Error> end_;

@@ -100,7 +100,10 @@ export class Camera {
     return new VideoEncoder({
       output: (frame) => {
         const number = Math.round((frame.timestamp * this.media.fps) / 1e6);
+        // An encoder that was replaced may give its last frames after its successor's first.
+        if (number < this.#firstFrame(this.#nextChunk)) return;
         this.#frames.push({ number, key: frame.type === "key", bytes: bytesOf(frame) });
+        this.#frames.sort((a, b) => a.number - b.number);
         this.#giveWhatIsWhole();
       },
       error: this.failed,
@@ -159,12 +162,23 @@ export class Camera {
     if (this.#pictures.state === "closed") this.#pictures = this.#newPictureEncoder();
     const { shortSide = 720, longSide = 1280, bitsPerS = this.media.topBitsPerS } = this.#limit ?? {};
     const sides = [this.#video.videoWidth || 16, this.#video.videoHeight || 16];
-    const scale = Math.min(1, shortSide / Math.min(...sides), longSide / Math.max(...sides));
-    const [width, height] = sides.map((side) => Math.max(16, 2 * Math.round((side * scale) / 2)));
     // In steps, so that the encoder is seldom disturbed.
-    const stepped = bitsPerS * 2 ** (Math.round(2 * Math.log2(this.#share)) / 2);
-    const bitrate = Math.round(Math.max(stepped, Math.min(LEAST_BITS_PER_S, bitsPerS)));
+    const share = 2 ** (Math.round(2 * Math.log2(this.#share)) / 2);
+    const bitrate = Math.round(Math.max(bitsPerS * share, Math.min(LEAST_BITS_PER_S, bitsPerS)));
+    // An encoder cannot fit a large moving picture into few bits, so below half the bitrate the pixels go down with it.
+    const scale =
+      Math.min(1, shortSide / Math.min(...sides), longSide / Math.max(...sides)) * Math.min(1, Math.sqrt(2 * share));
+    const [width, height] = sides.map((side) => Math.max(16, 2 * Math.round((side * scale) / 2)));
     if (this.#settings === `${[width, height, bitrate]}`) return;
+    // Chromium's encoder goes on listing the SPS of every size that it has had, which edges refuse.
+    if (this.#settings && (width !== this.#canvas.width || height !== this.#canvas.height)) {
+      const old = this.#pictures;
+      old.flush().then(
+        () => old.close(),
+        () => {},
+      );
+      this.#pictures = this.#newPictureEncoder();
+    }
     this.#settings = `${[width, height, bitrate]}`;
     Object.assign(this.#canvas, { width, height });
     const form = { width, height, bitrate, framerate: this.media.fps };

@@ -1,6 +1,13 @@
 // The edges that a viewer knows, the token that opens them, and HTTP requests that any of them may answer.
 import { claimsOf } from "./claims.js";
 import { Dialer, Refusal } from "./dialer.js";
+import { CODES, isTransient } from "./messages.js";
+
+const FIRST_PAUSE_MS = 250;
+const LONGEST_PAUSE_MS = 2000;
+// A token that is refused sooner than this after it came was of no use.
+const USEFUL_AFTER_MS = 3000;
+const JWT = /^[\w-]+\.[\w-]+\.[\w-]+$/;
 
 /** @param {string[]} urls */
 const tidy = (urls) => [...new Set(urls.map((url) => url.replace(/\/+$/, "")))];
@@ -11,9 +18,18 @@ export class Edges {
   /** @type {Set<() => void>} */
   #cancellations = new Set();
   #endRenewal = () => {};
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #pause;
+  #pauseMs = 0;
+  #setAt = -Infinity;
+  /** The app has been asked for a token, and has yet to give one. */
+  awaitsToken = false;
   /** The token that took the place of the first, if any has. */
   newToken = "";
-  /** Hears of each such token. */
+  /**
+   * Hears of the end of each renewal, and of each new token with the one that it replaces.
+   * @type {(replaced?: string) => void}
+   */
   onToken = () => {};
   #given;
   #token;
@@ -26,7 +42,7 @@ export class Edges {
    */
   constructor(urls, token, renew) {
     this.#given = urls;
-    this.#token = token;
+    this.#token = token.trim();
     this.#renew = renew;
     this.urls = tidy(urls);
     /** The edge that last took a connection, or else the best one. */
@@ -57,26 +73,42 @@ export class Edges {
 
   /** @param {string} token */
   setToken(token) {
-    const changed = token !== this.#token;
-    this.#token = token;
-    this.#endRenewal();
-    this.#renewal = undefined;
-    if (!changed) return;
-    this.newToken = token;
-    this.onToken();
+    const [old, wasRefused] = [this.#token, this.#renewal !== undefined];
+    this.#token = token.trim();
+    this.#setAt = performance.now();
+    this.stopRenewing();
+    if (this.#token !== old) this.newToken = this.#token;
+    if (this.#token !== old || wasRefused) this.onToken(this.#token === old ? undefined : old);
   }
 
-  /** Asks the app for a token, unless that is under way. If it fails, the next refusal asks again. */
+  /** From now on the first token is shown like a new one. */
+  showFirstToken() {
+    this.newToken = this.#token;
+  }
+
+  /** Asks the app for a token, unless that is under way, and says whether it can. If it fails, the next refusal asks again. */
   renew() {
-    if (!this.#renew || this.#renewal) return;
+    const renew = this.#renew;
+    if (!renew || this.#renewal) return renew !== undefined;
     const renewal = new Promise((resolve) => {
       this.#endRenewal = () => resolve(undefined);
     });
     this.#renewal = renewal;
-    Promise.resolve()
-      .then(this.#renew)
-      .catch(() => this.#token)
-      .then((token) => this.#renewal === renewal && this.setToken(token));
+    const inVain = performance.now() - this.#setAt < USEFUL_AFTER_MS;
+    this.#pauseMs = inVain ? Math.min(Math.max(2 * this.#pauseMs, FIRST_PAUSE_MS), LONGEST_PAUSE_MS) : 0;
+    this.#pause = setTimeout(async () => {
+      this.awaitsToken = true;
+      const given = await (async () => (await renew()).trim())().catch(() => "");
+      // Anything else, such as an error page, is a failure.
+      if (this.#renewal === renewal) this.setToken(JWT.test(given) ? given : this.#token);
+    }, this.#pauseMs);
+    return true;
+  }
+
+  stopRenewing() {
+    clearTimeout(this.#pause);
+    this.#endRenewal();
+    [this.#renewal, this.awaitsToken] = [undefined, false];
   }
 
   /**
@@ -115,7 +147,9 @@ export class Edges {
     const response = await fetch(`${edge}/v1/${path}?token=${token}`, { signal });
     if (response.ok) return new Response(await response.arrayBuffer(), response);
     const body = await response.json();
-    if (typeof body.error !== "string" || typeof body.message !== "string") throw new Error("no edge answered");
+    // A gateway's errors may look like an edge's.
+    const busy = response.status >= 500 || response.status === 429;
+    if (!CODES.includes(body.error) || busy !== isTransient(body.error)) throw new Error("no edge answered");
     if (body.error !== "unauthorized" || !this.#renew) throw new Refusal(body);
     if (token === this.#token) this.renew();
     throw new Error("the token is being replaced");
@@ -123,5 +157,6 @@ export class Edges {
 
   close() {
     for (const cancel of this.#cancellations) cancel();
+    this.stopRenewing();
   }
 }

@@ -26,6 +26,11 @@ export class Feed {
    * @type {number[]}
    */
   #unconfirmed = [];
+  /** The last of those that the stage would take for a new choice of this device. */
+  #unconfirmedChoice = -Infinity;
+  /** When the stage first seated this device. A feed that resumes yields to a device that was chosen later. */
+  #since = 0;
+  #edges;
   #connection;
   #listener;
 
@@ -35,12 +40,16 @@ export class Feed {
    */
   constructor(edges, listener) {
     this.#listener = listener;
+    this.#edges = edges;
     this.#connection = new Connection(edges, {
       path: "feed",
-      opened: () => this.#connection.send(encodeStartFeed(this.#battle)),
+      opened: () => this.#connection.send(encodeStartFeed(this.#battle, this.#since)),
       received: (message) => this.#receive(message),
       lost: (code) => {
-        if (!this.#started && code !== "displaced") this.#unconfirmed.push(performance.now());
+        if (!this.#started && code !== "displaced") {
+          this.#unconfirmed.push(performance.now());
+          if (this.#since === 0) this.#unconfirmedChoice = performance.now();
+        }
         this.#started = false;
       },
       stopped: (code) => this.#stop(code),
@@ -83,7 +92,7 @@ export class Feed {
   /** @param {import("./connection.js").Message} message */
   #receive(message) {
     if (message.type === "feedStarted") {
-      [this.#started, this.unanswered] = [true, 0];
+      [this.#started, this.unanswered, this.#since] = [true, 0, message.since];
       this.#connection.succeed();
       this.#listener.started(message.media);
     } else if (message.type === "chunkAnswer") {
@@ -98,7 +107,11 @@ export class Feed {
   /** @param {string} code */
   #stop(code) {
     this.#unconfirmed = this.#unconfirmed.filter((at) => performance.now() - at < LATEST_START_MS);
-    if (code === "displaced" && this.#unconfirmed.shift() !== undefined) return this.#connection.moveOn(code);
+    const givenUpAt = code === "displaced" ? this.#unconfirmed.shift() : undefined;
+    if (givenUpAt !== undefined && givenUpAt <= this.#unconfirmedChoice) this.#since = 0;
+    // An open feed is told `unauthorized` when its token's key is removed.
+    if (givenUpAt !== undefined || (code === "unauthorized" && this.#edges.renew()))
+      return this.#connection.moveOn(code);
     this.close();
     this.#listener.stopped(code);
   }

@@ -10,13 +10,16 @@ import { encodeTracks } from "./messages.js";
  * @typedef {object} HostListener
  * @property {(battle: string, media: Media) => void} [started] On every connection.
  * @property {(code: string, message: string) => void} [answered] For each chunk: "ok", or why it is not shown.
- * @property {(code: string) => void} [ended] No battle follows, or the host was displaced, unseated or refused.
+ * @property {(code: string) => void} [ended] No battle follows, the host was displaced, unseated or refused, or one of
+ * the stream's tracks has ended, which is `no_camera`.
  * @property {() => Promise<string>} [token] Gives a token in place of a refused one.
  */
 
 const ASK_AGAIN_MS = 500;
 // With this many unanswered, the uplink is too slow, and another chunk would only wait behind them.
 const MOST_UNANSWERED = 3;
+// Viewers see a placeholder when no chunk has been taken for about so long.
+const HELD_MS = 2500;
 
 export class Host {
   /** The one that it feeds, or is about to. */
@@ -24,6 +27,12 @@ export class Host {
   /** @type {Camera | undefined} */
   #camera;
   #closed = false;
+  #takenAt = -Infinity;
+  /**
+   * Battles that have ended, since their `next` may form a ring.
+   * @type {Set<string>}
+   */
+  #passed = new Set();
   #stream;
   #edges;
   #feed;
@@ -46,16 +55,20 @@ export class Host {
         this.#film(media);
         listener.started?.(this.battle, media);
       },
-      answered: ({ code, message }) => listener.answered?.(code, message),
+      answered: ({ code, message }) => {
+        if (code === "ok") this.#takenAt = performance.now();
+        listener.answered?.(code, message);
+      },
       sized: (size) => this.#camera?.limit(size),
       stopped: (code) => (code === "ended" ? this.#follow(this.battle, false, true) : this.#end(code)),
     });
+    for (const track of stream.getTracks()) track.addEventListener("ended", () => this.#end("no_camera"));
     this.#follow(battle, false);
   }
 
   /** Whether an edge is taking its chunks. */
   get feeding() {
-    return this.#feed.feeding;
+    return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
   }
 
   /** The stream's tracks stay open. */
@@ -78,7 +91,8 @@ export class Host {
     try {
       const { phase, next, media } = await (await this.#edges.get(`battles/${id}`)).json();
       if (this.#closed) return;
-      if (phase === "ended") return next ? this.#follow(next, true) : this.#end("ended");
+      if (phase === "ended")
+        return next && !this.#passed.add(id).has(next) ? this.#follow(next, true) : this.#end("ended");
       if (media.codec !== "h264") return this.#end("unsupported");
       if (!hasEnded) {
         this.#edges.replace((await (await this.#edges.get(`battles/${id}/edges`)).json()).edges);
@@ -110,7 +124,7 @@ export class Host {
 
   /** @param {import("./messages.js").Chunk} chunk */
   #send(chunk) {
-    if (this.feeding) this.#camera?.adapt(this.#feed.unanswered > 0);
+    if (this.#feed.feeding) this.#camera?.adapt(this.#feed.unanswered > 0);
     if (this.#feed.unanswered < MOST_UNANSWERED) this.#feed.send(encodeTracks(chunk));
   }
 }

@@ -103,8 +103,11 @@ export function* encodeVotes(votes, doubled) {
   }
 }
 
-/** @param {string} battle */
-export const encodeStartFeed = (battle) => Uint8Array.of(32, ...id(battle));
+/**
+ * @param {string} battle
+ * @param {number} since 0 if the host has just chosen this device.
+ */
+export const encodeStartFeed = (battle, since) => Uint8Array.of(32, ...id(battle), ...(since ? varint(since) : []));
 
 /** @param {Uint8Array} bytes */
 const sized = (bytes) => joined([varint(bytes.length), bytes]);
@@ -166,7 +169,9 @@ function readMedia(reader) {
   reader.uint(2);
   const [segmentMs, fps] = [reader.uint(2), reader.uint(1)];
   reader.take(12);
-  return { codec, segmentMs, fps, topBitsPerS: reader.uint(4) };
+  const topBitsPerS = reader.uint(4);
+  reader.uint(4);
+  return { codec, segmentMs, fps, topBitsPerS };
 }
 
 /** @param {ArrayBuffer} message */
@@ -223,7 +228,13 @@ function read(reader) {
     case 31:
       return /** @type {const} */ ({ type: "tokenAnswer", code: code() });
     case 34:
-      return /** @type {const} */ ({ type: "feedStarted", host: reader.uint(1), media: readMedia(reader) });
+      return /** @type {const} */ ({
+        type: "feedStarted",
+        host: reader.uint(1),
+        media: readMedia(reader),
+        maxChunkBytes: reader.uint(4),
+        since: reader.ended ? 0 : reader.varint(),
+      });
     case 35:
       return /** @type {const} */ ({
         type: "chunkAnswer",

@@ -22,17 +22,27 @@ Address Address::resolve(const std::string& url) {
                   .authority = std::string(parts->encoded_host_and_port()),
                   .prefix = path.substr(0, path.find_last_not_of('/') + 1),
                   .tls = parts->scheme() == "https"};
-  const std::string port = parts->has_port() ? std::string(parts->port()) : address.tls ? "443" : "80";
+  address.port = parts->has_port() ? std::string(parts->port()) : address.tls ? "443" : "80";
   asio::io_context io;
   boost::system::error_code error;
-  const auto found = asio::ip::tcp::resolver(io).resolve(address.host, port, {}, error);
-  if (error) throw Refusal(Code::unavailable, fmt::format("cannot resolve {}: {}", url, error.message()));
-  // Nodes listen on IPv4 by default, while "localhost" gives ::1 first.
-  std::vector<asio::ip::tcp::endpoint> all(found.begin(), found.end());
-  std::ranges::stable_partition(all, [](const auto& endpoint) { return endpoint.address().is_v4(); });
-  address.endpoint = all.front();
-  address.spares.assign(all.begin() + 1, all.end());
+  address.take(asio::ip::tcp::resolver(io).resolve(address.host, address.port, {}, error));
+  if (error) address.unresolved = fmt::format("cannot resolve {}: {}", url, error.message());
   return address;
+}
+
+void Address::take(const asio::ip::tcp::resolver::results_type& found) {
+  std::vector<asio::ip::tcp::endpoint> all(found.begin(), found.end());
+  if (all.empty()) return;
+  // Nodes listen on IPv4 by default, while "localhost" gives ::1 first.
+  std::ranges::stable_partition(all, [](const auto& other) { return other.address().is_v4(); });
+  // The order of those that are known says which have failed.
+  std::vector<asio::ip::tcp::endpoint> known = spares;
+  known.push_back(endpoint);
+  if (std::ranges::is_permutation(all, known)) return;
+  unresolved.clear();
+  endpoint = all.front();
+  spares.assign(all.begin() + 1, all.end());
+  ++turn;
 }
 
 void Address::pass_over(uint32_t failed_turn) {

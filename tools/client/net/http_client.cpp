@@ -84,9 +84,10 @@ class HttpClient::Pool {
         if (response.keep_alive() && limit.cancel() == 1) idle_.push_back(connection);
         co_return result_of(std::move(response));
       } catch (const boost::system::system_error& failure) {
-        if (fresh) address_.pass_over(turn);
+        if (fresh) network_.pass_over(address_, turn);
         if (steady_now() >= call.deadline) break;
         error = {Code::unavailable, fmt::format("{}: {}", address_.url, failure.code().message())};
+        if (!address_.unresolved.empty()) error.message = address_.unresolved;
         idle_.clear();
       }
     }

@@ -63,11 +63,14 @@ class Network {
   Network(boost::asio::io_context& io, const Options& options);
   ~Network();
 
-  // Each address gets the next number when it is first seen. Both throw Refusal.
+  // Each address gets the next number when it is first seen. Both throw Refusal for a malformed one, and the
+  // second also if none of the names is found.
   EdgeNumber number_of(const std::string& url);
   Edges edges_of(std::span<const std::string> urls);
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
   Address& address(EdgeNumber edge) { return addresses_[edge]; }
+  // An attempt has come to nothing. The name is looked up again meanwhile, as its edge may have moved.
+  void pass_over(Address& address, uint32_t failed_turn);
   // Says that the edge is on this machine.
   void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
   // While this is on, clients pass over the other machines' edges that an edge sends them to.
@@ -99,6 +102,7 @@ class Network {
   TlsContext tls_;
   Duration poll_every_;
   std::deque<Address> addresses_;
+  boost::asio::ip::tcp::resolver resolver_{io_};
   absl::flat_hash_map<std::string, EdgeNumber> numbers_;
   int epoll_;
   // Lets the io_context watch the epoll set, unless that is polled on a timer.

@@ -37,6 +37,8 @@ class WebSocket final : public Transport {
   void disconnect(Slot slot) override;
   std::optional<EdgeNumber> edge_at(const std::string& url) override;
   const std::string& token() const { return token_; }
+  // For later connections.
+  void set_token(std::string token) { token_ = std::move(token); }
   // Bytes that the kernel has not taken yet.
   size_t unsent() const;
 

@@ -1,0 +1,8 @@
+# Clients never learnt of edges that were down when they asked
+
+- **Found by** a model-made test of the clients, and of a record of their requests.
+- **Showed:** they joined while one edge of two restarted. When the other died they stayed dark, and timely votes missed an `exact` result.
+- **Cause:** directions left out every edge that was down or draining, and a client keeps its list for the battle.
+- **Fix:** such edges take the places that are free in the list of five, which cures released clients too. The commands also keep the edges that they were given. A longer list was rejected, as the close's wait is sized for a round of five. An edge that is added to the fleet later is still learnt only from a Goodbye.
+- **Test:** `FewEdges.ThoseThatAreDownOrDrainingComeLastAndAreNotLeftOut`.
+- **Cost:** in a small fleet, a move may spend a turn on an edge that is still down.

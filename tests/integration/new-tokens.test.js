@@ -1,0 +1,103 @@
+// What the JavaScript client makes of new tokens, and of what stands between it and an edge.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, before, test } from "node:test";
+import WebSocket from "ws";
+import { GRID, Viewer } from "../../web/client/index.js";
+import { decode, encodeVotes } from "../../web/client/messages.js";
+import { Cluster, until } from "../support/cluster.js";
+
+globalThis.WebSocket = WebSocket;
+const LAYOUT = { focus: GRID, size: 0 };
+const LIMIT = { timeout: 30_000 };
+
+const cluster = new Cluster();
+let battle;
+
+const tokenFor = (claims, key) => cluster.token({ role: "viewer", battle, ...claims }, key);
+
+async function watching(t, token, listener = {}) {
+  const viewer = await Viewer.connect(cluster.edges, token, battle, listener);
+  t.after(() => viewer.close());
+  viewer.join(battle, LAYOUT);
+  await until("a picture", () => viewer.served);
+  return viewer;
+}
+
+/** Gives what `use` makes of a token, which has lapsed by then. */
+async function withLapsedToken(use) {
+  const key = { id: "brief", secret: "b".repeat(64) };
+  await cluster.edit(({ secrets }) => secrets.token_keys.push(key));
+  const made = await use(tokenFor({}, key));
+  await cluster.edit(({ secrets }) => secrets.token_keys.pop());
+  return made;
+}
+
+before(async () => {
+  await cluster.start("--cell-size", "1");
+  battle = await cluster.create(["Ana", "Bo"]);
+});
+
+after(() => cluster.stop());
+
+test("an open vote gets its true verdict though the new token is for another battle", LIMIT, async (t) => {
+  const viewer = await watching(t, tokenFor());
+  const other = await cluster.create(["Cy", "Di"]);
+  const answer = viewer.vote(battle, 1);
+  viewer.setToken(tokenFor({ battle: other }));
+  assert.match((await answer).verdict, /counted/);
+  assert.equal((await viewer.vote(battle, 1)).verdict, "forbidden");
+});
+
+test("the token listener may fail with an error page, and end its token with a newline", LIMIT, async (t) => {
+  const answers = ["<p>Bad gateway</p>".repeat(400), `${tokenFor()}\n`];
+  const viewer = await withLapsedToken((brief) => watching(t, brief, { token: async () => answers.shift() }));
+  assert.equal((await viewer.vote(battle, 0)).verdict, "counted");
+});
+
+test("a refusal of the old token that crosses the new one stops nothing", LIMIT, async (t) => {
+  const viewer = await withLapsedToken((brief) => watching(t, brief, { token: () => new Promise(() => {}) }));
+  const answer = viewer.vote(battle, 0);
+  viewer.setToken(tokenFor());
+  assert.equal((await answer).verdict, "counted");
+  assert.equal((await viewer.get(battle)).status, 200);
+});
+
+test("a new token that the edge puts off is shown again", LIMIT, async (t) => {
+  const viewer = await watching(t, tokenFor({ role: "spectator" }));
+  for (let count = 0; count < 100; count++) viewer.switchTo(LAYOUT);
+  viewer.setToken(tokenFor());
+  assert.equal((await viewer.vote(battle, 0)).verdict, "counted");
+});
+
+test("a voter that ignores TokenAnswer is made to reconnect, and today's client is not", LIMIT, async (t) => {
+  const [old, viewer] = await withLapsedToken(async (brief) => {
+    const socket = new WebSocket(`${cluster.edges[0].replace("http", "ws")}/v1/watch?token=${brief}`);
+    const voter = new Viewer(cluster.edges, brief, {});
+    await Promise.all([once(socket, "open"), voter.vote(battle, 0)]);
+    return [socket, voter];
+  });
+  const waiting = viewer.vote(battle, 0);
+  const [vote] = encodeVotes([[1, { battle, id: "2".repeat(32), host: 0 }]], false);
+  const resends = setInterval(() => old.send(vote), 1000);
+  t.after(() => [clearInterval(resends), old.close(), viewer.close()]);
+  const messages = [];
+  old.on("message", (bytes) => messages.push(decode(Uint8Array.from(bytes).buffer)));
+  assert.equal(
+    (await until("a Goodbye", () => messages.find(({ type }) => type === "goodbye"), 10_000)).code,
+    "timeout",
+  );
+  viewer.setToken(tokenFor());
+  assert.equal((await waiting).verdict, "counted");
+});
+
+test("a gateway's error in JSON is no lasting refusal", LIMIT, async (t) => {
+  const body = JSON.stringify({ error: "Bad Gateway", message: "no upstream" });
+  const gateway = createServer((_, response) => response.writeHead(502, { connection: "close" }).end(body));
+  await once(gateway.listen(0, "127.0.0.1"), "listening");
+  t.after(() => gateway.close());
+  const viewer = new Viewer([`http://127.0.0.1:${gateway.address().port}`, ...cluster.edges], tokenFor(), {});
+  t.after(() => viewer.close());
+  assert.equal((await viewer.get(battle)).status, 200);
+});
