@@ -16,6 +16,7 @@ class Allowance {
     paid_until_ = after;
     return true;
   }
+  void owe_until(Time time) { paid_until_ = std::max(paid_until_, time); }
   Time paid_until() const { return paid_until_; }
   bool unused(Time now) const { return paid_until_ <= now; }
 

@@ -16,21 +16,41 @@ VoteAllowance::VoteAllowance(Node& node) : node_(node), key_(node.world().random
 }
 
 bool VoteAllowance::admit(uint64_t token, const BattleId& battle, const VoteId& id) {
-  if (tokens_.size() >= kMostEntries && !tokens_.contains(token)) forget_lightest();
-  if (!sweep_.pending()) sweep_.set_in(kPeriod);
   uint64_t vote = key_;
   for (const uint64_t part : {token, std::bit_cast<uint64_t>(battle.shard), battle.nonce, id.low, id.high})
     vote = mix64(vote, part);
 
   const uint64_t per_s = node_.settings().viewer_votes_per_s;
-  Buckets& buckets = tokens_[token];
+  Buckets& buckets = buckets_of(token);
   const bool paid = paid_.contains(vote) || paid_before_.contains(vote);
   const bool taken = paid ? buckets.resends.take(node_.now(), per_s * (kDepth / 1s))
                           : buckets.new_ids.take(node_.now(), per_s, kDepth);
   if (!taken) return false;
   if (paid_.size() >= kMostEntries) age_ids();
   paid_.insert(vote);
+  if (!paid && battles_ != nullptr) sample(token, battle, id);
   return true;
+}
+
+void VoteAllowance::share(Battles& battles) {
+  battles_ = &battles;
+  battles.hear_overdrawn([this](const stage::Overdrawn& news) {
+    buckets_of(news.token).new_ids.owe_until(node_.now() + kDepth + news.wait_ms * 1ms);
+  });
+}
+
+VoteAllowance::Buckets& VoteAllowance::buckets_of(uint64_t token) {
+  if (tokens_.size() >= kMostEntries && !tokens_.contains(token)) forget_lightest();
+  if (!sweep_.pending()) sweep_.set_in(kPeriod);
+  return tokens_[token];
+}
+
+// No client knows the ballot's key, so none can choose IDs that are never picked.
+void VoteAllowance::sample(uint64_t token, const BattleId& battle, const VoteId& id) {
+  const Battle* copy = battles_->find(battle);
+  if (copy == nullptr) return;
+  const uint64_t vote = mix64(mix64(mix64(copy->ballot.key, token), id.low), id.high);
+  if (vote % stage::Spent::kVotes == 0) battles_->spend({battle, token, vote});
 }
 
 void VoteAllowance::age_ids() { paid_before_ = std::exchange(paid_, {}); }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "common/battles/battles.h"
 #include "contracts/model/deadlines.h"
 #include "edge/allowance.h"
 #include "runtime/node/node.h"
@@ -23,6 +24,8 @@ class VoteAllowance {
 
   // Whether the vote may go to the tally. If not, its answer is `rate_limited`.
   bool admit(uint64_t token, const BattleId& battle, const VoteId& id);
+  // Holds each token to the limit that its battle's stage keeps for all edges together.
+  void share(Battles& battles);
 
  private:
   struct Buckets {
@@ -31,12 +34,15 @@ class VoteAllowance {
     Allowance resends;
   };
 
+  Buckets& buckets_of(uint64_t token);
+  void sample(uint64_t token, const BattleId& battle, const VoteId& id);
   void age_ids();
   // The half of the tokens that owe least.
   void forget_lightest();
   void sweep();
 
   Node& node_;
+  Battles* battles_ = nullptr;
   // A token whose buckets are full again needs no entry.
   absl::flat_hash_map<uint64_t, Buckets> tokens_;
   // Hashes of the votes that were admitted in this period and the one before. The key keeps voters from

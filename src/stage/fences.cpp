@@ -6,14 +6,30 @@ namespace duelcast::stage {
 
 bool Fences::pass(const Ask& ask) {
   if (std::holds_alternative<command::Read>(ask.command)) return true;
-  const Fence fence = is_reversible(ask.command) ? ask.fence : issue();
-  uint64_t& highest = highest_[slot(ask.battle)];
+  const Fence fence = is_reversible(ask.command) ? ask.fence : issue({});
+  uint64_t& highest = highest_[slot(ask.battle, ask.command)];
   if (fence.term != term_ || fence.number < highest) return false;
-  highest = fence.number;
+  highest = std::max(highest, fence.first);
   return true;
 }
 
-size_t Fences::slot(const BattleId& id) { return mix64(id.nonce, 0) % kSlots; }
+Fence Fences::issue(const Fence& before) {
+  ++last_;
+  return {term_, last_, before.term == term_ ? before.first : last_};
+}
+
+size_t Fences::slot(const BattleId& id, const command::Command& command) {
+  const auto host_of = []<class Command>(const Command& each) -> std::string_view {
+    if constexpr (std::is_same_v<Command, command::SeatHost>) {
+      return each.host.id;
+    } else if constexpr (requires { each.host; }) {
+      return each.host;
+    } else {
+      return {};
+    }
+  };
+  return mix64(id.nonce, hash64(std::visit(host_of, command))) % kSlots;
+}
 
 bool is_reversible(const command::Command& command) {
   if (const auto* unseat = std::get_if<command::UnseatHost>(&command)) return !unseat->remove;

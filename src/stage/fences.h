@@ -6,21 +6,24 @@ namespace duelcast::stage {
 
 // Keeps a command whose caller has given up from undoing a later one, however long an edge or a link has held
 // it. The edge gets a fence from the leader, then sees that its caller still waits, and then sends both. All
-// that the caller asks after giving up has a higher fence, and no lower one passes after that.
+// that the caller asks after giving up begins with a higher fence, and no lower one passes after that.
 class Fences {
  public:
   explicit Fences(uint64_t term) : term_(term) {}
 
   // Whether the command may be proposed now. If not, it needs a new fence.
   bool pass(const Ask& ask);
-  Fence issue() { return {term_, ++last_}; }
-  // Rises when a later command of that battle passes.
-  uint64_t highest(const BattleId& id) const { return highest_[slot(id)]; }
+  Fence issue(const Fence& before);
+  // Rises when a later command passes that this one could undo.
+  uint64_t highest(const BattleId& id, const command::Command& command) const {
+    return highest_[slot(id, command)];
+  }
 
  private:
-  // Battles that share one cost each other a round trip at most.
+  // One for each host, and one for the rest of a battle. Those that share one cost each other a round trip at
+  // most.
   static constexpr size_t kSlots = 1024;
-  static size_t slot(const BattleId& id);
+  static size_t slot(const BattleId& id, const command::Command& command);
 
   uint64_t term_;
   uint64_t last_ = 0;

@@ -30,7 +30,8 @@ class Leader {
     if constexpr (std::is_same_v<Request, Ask>) {
       // Feeds only read, which needs no fence.
       if (!desk_.fences().pass(request))
-        return term_.services.clients.send(from, Fenced{request.request, desk_.fences().issue()});
+        return term_.services.clients.send(from,
+                                           Fenced{request.request, desk_.fences().issue(request.fence)});
       desk_.run(request.battle, std::move(request.command),
                 [from, id = request.request, &replies](const Result<const Battle*>& result, uint64_t ticket) {
                   replies.send(from, result ? Answer{id, {}, **result, ticket} : Answer{id, result.error()});

@@ -4,6 +4,7 @@
 
 #include "stage/cut_server.h"
 #include "stage/desk.h"
+#include "stage/token_budgets.h"
 
 namespace duelcast::stage {
 
@@ -16,6 +17,7 @@ class Watchers : public Observer {
   void take(NodeId from, const Watch& watch);
   void take(NodeId from, const Count& count);
   void take(NodeId from, const Unwatch& unwatch);
+  void take(NodeId from, const Spent& spent);
   // Finds out for the mixers what became of a battle that they follow, if the cut server lacks it.
   void inquire(const BattleId& id);
   void forget(NodeId peer);
@@ -59,6 +61,7 @@ class Watchers : public Observer {
   std::map<BattleId, Time> lost_;
   std::set<BattleId> unresolved_;
   uint64_t last_read_ = 0;
+  TokenBudgets budgets_{term_.node};
   Timer retry_;
 };
 

@@ -14,10 +14,11 @@ class Fenced : public StageTest {
     bool seen = false;
     edges[0]->client.run(
         id, command, [this](const Result<BattlePtr>& answer) { late_answer = answer; },
-        [this, &seen, waits = true]() mutable {
-          if (!std::exchange(waits, false)) return false;
+        [this, &seen, waits = true](bool /*anew*/) mutable {
+          if (!std::exchange(waits, false)) return Presence::gone;
           cut_first_edge(true);
-          return seen = true;
+          seen = true;
+          return Presence::waiting;
         });
     wait_for([&] { return seen; });
   }
@@ -61,6 +62,16 @@ TEST_F(Fenced, ManyCallersWhoWaitAllGetThrough) {
   }
   sim.run_for(1s);
   EXPECT_EQ(done, 400);
+}
+
+TEST_F(Fenced, ACallerThatGivesNoSignIsNotActedFor) {
+  const BattleId id = create();
+  edges[0]->client.run(
+      id, command::BlankHost{"host0"}, [this](const Result<BattlePtr>& answer) { late_answer = answer; },
+      [](bool /*anew*/) { return Presence::unsure; });
+  wait_for([&] { return late_answer.has_value(); });
+  EXPECT_EQ(late_answer->error().code, Code::unavailable);
+  EXPECT_FALSE(must(id, command::Read{}).hosts[0].blanked);
 }
 
 }  // namespace

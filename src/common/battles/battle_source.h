@@ -25,6 +25,7 @@ class BattleSource : public Part {
   // As StageClient's.
   void watch(const BattleId& id, uint32_t viewers);
   void count(const BattleId& id, uint32_t viewers);
+  void spend(const stage::Spent& spent);
   void unwatch(const BattleId& id);
   // Reads a watched battle through its shard's log, after this call. One at a time for each battle.
   void confirm(const BattleId& id, Reply<BattlePtr> reply);
@@ -56,6 +57,7 @@ class BattleSource : public Part {
     void on_counted(const BattleId& id, uint32_t viewers) override {
       owner.listener_.on_counted(id, viewers);
     }
+    void on_overdrawn(const stage::Overdrawn& overdrawn) override { owner.listener_.on_overdrawn(overdrawn); }
     BattleSource& owner;
   };
 

@@ -23,6 +23,8 @@ class Battles : private BattleSource::Listener {
   // Whether a battle has the hosts or seats that a request names. An empty one always holds.
   using Test = std::function<bool(const Battle&)>;
 
+  using Overdrawn = std::function<void(const stage::Overdrawn&)>;
+
   static Test offering(Layout layout) {
     return [layout](const Battle& battle) { return offers(battle, layout); };
   }
@@ -41,6 +43,11 @@ class Battles : private BattleSource::Listener {
   // call. If it is silent, the error is transient. `grant` is null for the platform, or if it has been
   // checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
+
+  // Passes it towards the stage, if the battle is watched here.
+  void spend(const stage::Spent& spent) { source_.spend(spent); }
+  // It is told what the stage says of tokens.
+  void hear_overdrawn(Overdrawn overdrawn) { overdrawn_ = std::move(overdrawn); }
 
   // Counts viewers who hold no copy here. They must be taken off again.
   void add_viewers(const BattleId& id, int64_t more);
@@ -78,12 +85,14 @@ class Battles : private BattleSource::Listener {
   void report(const BattleId& id);
   void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
   void on_counted(const BattleId& id, uint32_t viewers) override;
+  void on_overdrawn(const stage::Overdrawn& news) override { overdrawn_(news); }
   void on_unserved(const BattleId& id) override;
   void learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question);
   void sweep();
 
   Node& node_;
   Listener* listener_;
+  Overdrawn overdrawn_ = [](const stage::Overdrawn& /*news*/) {};
   BattleSource source_;
   absl::flat_hash_map<BattleId, EntryPtr> entries_;
   absl::flat_hash_map<BattleId, int64_t> added_;

@@ -28,6 +28,8 @@ constexpr Window::Limits kWindow{.least_bytes = 32,
                                  .queue = deadline::kStageAnswer / 2};
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
+// The kernel does not announce that a probe was answered.
+constexpr Duration kFirstLook = 200us;
 constexpr size_t kMaxPage = 1000;
 // As the stage encodes battles. Their JSON has six times as many at most, well within a connection's backlog.
 constexpr size_t kMaxPageBytes = 1 << 20;
@@ -42,11 +44,11 @@ class StageClient::Calls {
                          [this] { return calls_.size(); });
   }
 
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Awaited awaited) {
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe) {
     const auto answer = [reply = std::move(reply)](Result<Found> result) {
       reply(result ? Result<BattlePtr>(result->battles.front()) : result.error());
     };
-    start(Ask{battle, 0, std::move(command)}, answer, std::move(awaited));
+    start(Ask{battle, 0, std::move(command)}, answer, std::move(probe));
   }
 
   void read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {
@@ -95,6 +97,8 @@ class StageClient::Calls {
       caller_.send(Count{battle, found->second.viewers = viewers});
   }
 
+  void spend(const Spent& spent) { caller_.send(spent); }
+
   bool has_leader(const BattleId& battle) { return caller_.served(battle.shard); }
 
   void unwatch(const BattleId& battle) {
@@ -126,15 +130,16 @@ class StageClient::Calls {
     found->second.timer.set_by(node_.now() + kRetry);
   }
 
+  // The call leaves the window while its caller is probed.
   void receive(const Fenced& fenced) {
     const auto found = calls_.find(fenced.request);
-    if (found == calls_.end() || node_.now() >= found->second.deadline) return;
+    if (found == calls_.end() || !found->second.ticket) return;
     Call& call = found->second;
-    if (call.awaited && !call.awaited()) {
-      return finish(fenced.request, Error{Code::unavailable,
-                                          "keep the connection open both ways until the call is answered"});
-    }
-    call.send(call.fence = fenced.fence);
+    lines_.at(call.route).window.answered(node_.now(), *std::exchange(call.ticket, std::nullopt));
+    send_waiting(call.route);
+    call.offered = fenced.fence;
+    call.probed = node_.now();
+    look_at_caller(fenced.request, true);
   }
 
   void receive(Listed listed) {
@@ -162,6 +167,8 @@ class StageClient::Calls {
     if (watches_.contains(counted.id)) watcher_.on_counted(counted.id, counted.viewers);
   }
 
+  void receive(const Overdrawn& overdrawn) { watcher_.on_overdrawn(overdrawn); }
+
   Minter minter;
 
  private:
@@ -181,10 +188,13 @@ class StageClient::Calls {
     LogId route;
     std::function<void(const Fence&)> send;
     Fence fence;
-    Awaited awaited;
+    // It is used once the caller has answered a probe that was made after it came.
+    std::optional<Fence> offered;
+    Time probed;
+    Probe probe;
     Reply<Found> reply;
     Time deadline;
-    // Empty until it is sent.
+    // Empty unless it is with the leader.
     std::optional<Window::Ticket> ticket;
     std::string trouble = "no leader of the battle's stage answered in time";
     Timer timer;
@@ -203,7 +213,7 @@ class StageClient::Calls {
   }
 
   template <class Request>
-  void start(Request request, Reply<Found> reply, Awaited awaited = {}) {
+  void start(Request request, Reply<Found> reply, Probe probe = {}) {
     if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
@@ -216,7 +226,7 @@ class StageClient::Calls {
       if constexpr (std::is_same_v<Request, Ask>) request.fence = fence;
       caller_.send(request);
     };
-    call.awaited = std::move(awaited);
+    call.probe = std::move(probe);
     call.reply = std::move(reply);
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
@@ -236,8 +246,25 @@ class StageClient::Calls {
     if (line.window.messages() == 0) lines_.erase(route);
   }
 
+  void look_at_caller(uint64_t number, bool anew) {
+    Call& call = calls_.at(number);
+    const Time now = node_.now();
+    const Presence presence = call.probe ? call.probe(anew) : Presence::waiting;
+    if (presence == Presence::gone || now >= call.deadline) {
+      return finish(number, Error{Code::unavailable,
+                                  "the caller was not seen to wait: keep the connection open both ways, and "
+                                  "make one call at a time for each host"});
+    }
+    if (presence == Presence::unsure) return call.timer.set(now + kFirstLook + (now - call.probed) / 4);
+    call.fence = *std::exchange(call.offered, std::nullopt);
+    call.timer.set(call.deadline);
+    lines_[call.route].waiting.insert(number);
+    send_waiting(call.route);
+  }
+
   void retry(uint64_t number) {
     Call& call = calls_.at(number);
+    if (call.offered) return look_at_caller(number, false);
     const Time now = node_.now();
     if (now >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
     const bool paid = retries_.take(now, 1);
@@ -285,9 +312,8 @@ void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
   calls_->minter.mint(nonce, std::move(reply));
 }
 
-void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
-                      Awaited awaited) {
-  calls_->run(battle, std::move(command), std::move(reply), std::move(awaited));
+void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe) {
+  calls_->run(battle, std::move(command), std::move(reply), std::move(probe));
 }
 
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {
@@ -312,6 +338,8 @@ void StageClient::read_gifts(const BattleId& battle, GiftQuery query, Reply<Gift
 void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watch(battle, viewers); }
 
 void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->count(battle, viewers); }
+
+void StageClient::spend(const Spent& spent) { calls_->spend(spent); }
 
 bool StageClient::has_leader(const BattleId& battle) { return calls_->has_leader(battle); }
 

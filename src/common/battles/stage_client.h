@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/presence.h"
 #include "contracts/messages/stage.h"
 #include "runtime/log/leaders.h"
 
@@ -9,7 +10,6 @@ namespace duelcast {
 // call that takes it has returned.
 class StageClient {
  public:
-  using Awaited = std::function<bool()>;
   struct Page {
     std::vector<BattlePtr> battles;
     // Empty on the last page.
@@ -26,6 +26,7 @@ class StageClient {
     virtual void on_watched(const BattleId& id, const Result<BattlePtr>& battle) = 0;
     // Its audience on all edges together, roughly. It comes first if it needs more than one edge.
     virtual void on_counted(const BattleId& /*id*/, uint32_t /*viewers*/) {}
+    virtual void on_overdrawn(const stage::Overdrawn& /*overdrawn*/) {}
   };
 
   StageClient(Node& node, Leaders& leaders, Watcher& watcher);
@@ -34,8 +35,8 @@ class StageClient {
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
   void mint(uint64_t nonce, Reply<BattleId> reply);
   // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
-  // One that could undo a later command runs only while `awaited` says that its caller has not given up.
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Awaited awaited = {});
+  // One that could undo a later command runs only once `probe` has shown that its caller still waits.
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe = {});
   // The battles that have not ended. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.
@@ -44,6 +45,7 @@ class StageClient {
   // `viewers` are this watcher's part of the audience.
   void watch(const BattleId& battle, uint32_t viewers = 0);
   void count(const BattleId& battle, uint32_t viewers);
+  void spend(const stage::Spent& spent);
   bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 

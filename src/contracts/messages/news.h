@@ -20,7 +20,9 @@ struct Unserved {
   BattleId id;
 };
 
-using Requests = stage::Batch<510 | kNotice, stage::Watch, stage::Count, stage::Unwatch, Confirm>;
-using Replies = stage::Batch<511 | kReply, stage::Watched, stage::Counted, Confirmed, Unserved>;
+using Requests =
+    stage::Batch<510 | kNotice, stage::Watch, stage::Count, stage::Unwatch, Confirm, stage::Spent>;
+using Replies =
+    stage::Batch<511 | kReply, stage::Watched, stage::Counted, Confirmed, Unserved, stage::Overdrawn>;
 
 }  // namespace duelcast::news

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/presence.h"
 #include "base/time.h"
 
 namespace duelcast {
@@ -32,9 +33,8 @@ struct HttpRequest {
 
   const Message& message;
   boost::urls::url_view url;
-  // Asks the kernel whether the client still waits for the response: it has closed neither direction. A copy
-  // may be kept.
-  std::function<bool()> awaited;
+  // A copy may be kept. After a few uses with `anew` it takes the client for gone.
+  Probe probe;
   // The handler sets it for a caller whom it trusts. The connection's next request then waits behind no
   // crowd.
   mutable bool goes_first = false;
