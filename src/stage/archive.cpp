@@ -82,6 +82,19 @@ void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
   searches_.find(id, shards_.at(id.shard.log)->books().retired, std::move(reply));
 }
 
+void Archive::stored_among(std::vector<BattleId> ids,
+                           std::function<void(std::optional<std::vector<Battle>>)> done) {
+  store_.run(
+      [ids = std::move(ids)](ResultStore& store) {
+        std::vector<Battle> battles;
+        for (const BattleId& id : ids) {
+          if (auto result = store.find(id)) battles.push_back(std::move(result->battle));
+        }
+        return battles;
+      },
+      std::move(done));
+}
+
 void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply) {
   if (battle.outcome == Outcome::lost || (has_gifts(battle) && battle.ledger == Ledger::missing))
     return reply(Error{Code::out_of_window, "the battle's gifts were lost, or counted before 0.4.0"});

@@ -26,6 +26,8 @@ class Archive : public Part {
   bool complete(LogNumber log) const;
   // Gives null only if a majority of the cell proves that the shard has retired no such battle.
   void find(const BattleId& id, Reply<BattlePtr> reply);
+  // Those of the battles that this member's own store has, or nothing if it cannot tell.
+  void stored_among(std::vector<BattleId> ids, std::function<void(std::optional<std::vector<Battle>>)> done);
   // For a battle that has a final.
   void read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply);
   Ledgers& ledgers() { return ledgers_; }

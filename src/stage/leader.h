@@ -4,6 +4,7 @@
 #include "stage/cutter.h"
 #include "stage/feed_announcer.h"
 #include "stage/janitor.h"
+#include "stage/rewind.h"
 #include "stage/watchers.h"
 
 namespace duelcast::stage {
@@ -65,6 +66,7 @@ class Leader {
   CutServer& cuts_;
   Scorer scorer_{term_};
   Janitor janitor_{term_};
+  Rewind rewind_{term_};
   Announcer announcer_{term_};
   FeedAnnouncer feed_announcer_{term_};
   Desk desk_{term_, scorer_.bars()};

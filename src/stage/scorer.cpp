@@ -146,8 +146,7 @@ void Scorer::on_change(const Staged& staged) {
 
   if (battle.outcome == Outcome::pending) {
     if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;
-    term_.propose(
-        step::Finalize{staged.serial(), term_.services.notifier && term_.services.means.any_webhook()});
+    term_.propose(step::Finalize{staged.serial(), term_.notifies()});
   } else if (std::exchange(finalizing, false)) {
     for (size_t lane = 0; lane < staged.maxima.size(); ++lane) {
       term_.services.lanes.seal(battle.ballot.lanes[lane], staged.standing(lane));

@@ -174,16 +174,39 @@ class ShardState::Applier {
   }
 
   void operator()(const step::Retire& step) {
-    while (books_.retired < step.sequence) {
-      const Staged* staged = shard_.by_sequence_.extract(++books_.retired).mapped();
-      tell(&Observer::on_retire, *staged);
-      shard_.by_id_.erase(staged->battle.id);
-      shard_.by_serial_.erase(staged->serial());
-      shard_.battles_.erase(staged->serial());
+    while (books_.retired < step.sequence) forget(*shard_.by_sequence_.extract(++books_.retired).mapped());
+  }
+
+  void operator()(const step::SkipResults& step) {
+    if (step.sequence <= books_.settled) return;
+    books_.settled = books_.retired = step.sequence;
+    shard_.by_sequence_.clear();
+    for (const Battle& result : step.stored) {
+      Staged* staged = find(result.ballot.poll.serial);
+      if (staged == nullptr) continue;
+      // Nobody knows whether the platform has taken it.
+      if (step.notify && staged->battle.outcome == Outcome::pending)
+        books_.unnotified.emplace(staged->serial(), result.id);
+      staged->battle = result;
+      staged->timeline.cuts.clear();
+      staged->sequence = step.sequence;
+      changed(*staged);
+      forget(*staged);
+    }
+    for (auto& [serial, staged] : shard_.battles_) {
+      staged.lost |= staged.battle.phase == Phase::voting;
+      if (std::exchange(staged.sequence, 0) != 0) changed(staged);
     }
   }
 
  private:
+  void forget(const Staged& staged) {
+    tell(&Observer::on_retire, staged);
+    shard_.by_id_.erase(staged.battle.id);
+    shard_.by_serial_.erase(staged.serial());
+    shard_.battles_.erase(staged.serial());
+  }
+
   void tell(auto event, const auto&... arguments) {
     for (Observer* observer : observers_) (observer->*event)(arguments...);
   }

@@ -117,11 +117,20 @@ struct Settle {
 struct Retire {
   uint64_t sequence = 0;
 };
+// The log has gone back, as a store has results up to this sequence. It goes on from there. Its battles that
+// are `stored` take that result. Others may have had votes, removals or a final that nobody knows of any
+// more.
+struct SkipResults {
+  uint64_t sequence = 0;
+  std::vector<Battle> stored;
+  bool notify = false;
+};
 
 }  // namespace step
 
-using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes>;
+using Step =
+    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults>;
 
 }  // namespace duelcast::stage
