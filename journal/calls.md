@@ -30,7 +30,7 @@ which the contest rules promise. So a stage that hears no edge asks the home's e
 
 ## Left out, and the price
 
-Votes that come after the deadline are not held back, so they count until the close, as before. An edge sees that its viewers cannot reach it only from their TCP acknowledgements, which a proxy hides.
+Votes that come after the deadline are not held back, so they count until the close, as before. How the close learns that voters cannot reach the edges is in [hearing-the-voters.md](hearing-the-voters.md).
 
 The loss of an edge or a relay in the grace makes a close up to 5.3 s late. A screen may be 4 s behind, so a watcher's stake could end only in the last second of the grace, which would gain little.
 A load run counts that delay against the time to the final on screen.

@@ -13,6 +13,12 @@
  * back or die, which is a loss. After a loss, senders get the time to send again. Asserted: the final has every vote
  * that was read before the deadline's call.
  *
+ * With VOTERS the close is timed too, and each of two votes has a voter, who taps before the close's ping. The way
+ * to the edge may be cut for both, and comes back for each at any time. A voter may leave once its vote has been
+ * read, a lane may answer `retry`, and the edge may die. Asserted: the final has every tapped vote, unless its voter
+ * left and its edge died. With MINORITY one voter alone may be cut off. That fails, and no rule can mend it without
+ * letting one silent token hold the close.
+ *
  * VOTES (2 or 3), ENTRIES (votes sent and lane leaders replaced) and QUEUE (messages under way) bound the search.
  *
  * Each of these macros plants a bug, and must make the check fail:
@@ -26,6 +32,10 @@
  *   NO_FLOOR           the stage confirms a count below its own without telling the lane (with ROLLBACK)
  *   SENT_IS_SETTLED    an edge's mark passes a vote that has reached its lane (with CALLS)
  *   LOSS_IS_FREE       a loss does not move the deadline (with CALLS)
+ *   EDGE_VOUCHES       an edge that is well stands in for the voters (with VOTERS)
+ *   NO_STRAGGLERS      the wait ends when the first voter is back (with VOTERS)
+ *   PONG_IS_SETTLED    the votes that came with a late pong are not waited for (with VOTERS)
+ *   RETRY_DROPS        an edge drops a vote that its lane answered `retry` (with VOTERS)
  */
 
 #define NONE 255
@@ -61,6 +71,11 @@ bool rolled_back;
 byte at_edge, timely, called_for;
 /* The deadline's call has reached the edge, and there has been a loss since the deadline was set. */
 bool called, loss;
+
+/* Sets of voters: those who are cut off, have left, have answered the close's ping, and are waited for. */
+#define BOTH 3
+byte cut_off, left, heard, awaited;
+bool pinged;
 
 #define KNOWN(vote) HAS(first[size], vote)
 
@@ -200,7 +215,7 @@ inline done() {
   i = 0; after = 0; reach = 0; count = 0; ids = 0; seal_at = 0; floor = 0
 }
 
-#ifdef CALLS
+#if defined(CALLS) || defined(VOTERS)
 #define MAY_SEND(vote) HAS(at_edge, vote)
 #else
 #define MAY_SEND(vote) true
@@ -213,6 +228,28 @@ inline done() {
 
 #define READER(vote) \
   :: d_step { !HAS(at_edge, vote) -> at_edge = at_edge | BIT(vote); timely = timely | (called -> 0 : BIT(vote)) }
+
+#ifdef PONG_IS_SETTLED
+#define CALL_AGAIN skip
+#else
+#define CALL_AGAIN called = false; called_for = 0
+#endif
+#if defined(EDGE_VOUCHES)
+#define ATTENDED true
+#elif defined(NO_STRAGGLERS)
+#define ATTENDED (heard != 0)
+#else
+#define ATTENDED ((awaited & ~heard) == 0)
+#endif
+
+/* A pong comes behind its socket's vote. A goodbye stands for one. */
+#define PERSON(vote) \
+  :: d_step { !pinged && !HAS(timely | left, vote) -> timely = timely | BIT(vote) } \
+  :: d_step { HAS(timely & ~at_edge & ~cut_off & ~left, vote) -> at_edge = at_edge | BIT(vote) } \
+  :: d_step { HAS(at_edge & ~cut_off & ~left, vote) -> left = left | BIT(vote) } \
+  :: d_step { HAS(cut_off, vote) -> cut_off = cut_off & ~BIT(vote) } \
+  :: d_step { pinged && !closed && !HAS(heard | cut_off, vote) && HAS(at_edge | left | ~timely, vote) -> \
+       heard = heard | BIT(vote); CALL_AGAIN }
 
 #define VOTER(vote) \
   :: d_step { entries < ENTRIES && !rolled_back && MAY_SEND(vote) -> decide(vote); done() } \
@@ -239,6 +276,23 @@ end:
   :: d_step { loss -> loss = false }
 #endif
   :: d_step { !closed && called && !loss && SETTLED -> closed = true; assert((timely & ~counted) == 0) }
+#elif defined(VOTERS)
+  PERSON(0)
+  PERSON(1)
+  :: d_step { !pinged -> pinged = true }
+  :: d_step { !closed && (heard | left) == 0 -> cut_off = BOTH; awaited = BOTH }
+#ifdef MINORITY
+  :: d_step { !closed && !HAS(left, 0) -> cut_off = cut_off | 1 }
+#endif
+  /* Voters whose way has worked all along answer before the deadline. */
+  :: d_step { pinged && !called && (heard | cut_off | awaited) == BOTH -> called = true; called_for = at_edge }
+  /* The edge dies, which moves the deadline and its ping. */
+  :: d_step { at_edge != 0 && !closed ->
+       timely = timely & ~left; at_edge = 0; heard = 0; called = false; called_for = 0 }
+#ifdef RETRY_DROPS
+  :: d_step { !closed && at_edge != 0 -> at_edge = 0; heard = 0; called = false; called_for = 0 }
+#endif
+  :: d_step { !closed && called && SETTLED && ATTENDED -> closed = true; assert((timely & ~counted) == 0) }
 #else
   :: d_step { !closed -> closed = true }
 #endif

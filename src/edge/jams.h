@@ -33,6 +33,8 @@ class Jams {
 
   // When it last needed fewer packets from a viewer whose own last loss was then.
   Time short_of_packets_at(Time lost_at) const { return std::max(jammed_at_, std::min(full_at_, lost_at)); }
+  // When its links to other nodes last showed a jam.
+  Time links_jammed_at() const { return links_jammed_at_; }
   // Further connections would only add to it.
   bool jammed() const { return node_.now() < jammed_at_ + World::kLinkReset; }
 
@@ -50,6 +52,7 @@ class Jams {
   std::array<Time, 3> onsets_{};
   Time full_at_;
   Time jammed_at_;
+  Time links_jammed_at_ = kLongAgo;
 };
 
 }  // namespace duelcast

@@ -37,7 +37,8 @@ void CallRelay::take(const CallPost::Address& from, const calls::Mark& mark) {
 
 void CallRelay::answer(Entry& entry) {
   if (entry.callers.empty()) return;
-  const calls::Mark sum = entry.roll.sum();
+  calls::Mark sum = entry.roll.sum();
+  sum.voters = entry.roll.voters();
   for (const CallPost::Address& caller : std::exchange(entry.callers, {})) post_.send(caller, sum);
 }
 

@@ -262,6 +262,23 @@ TEST(Tls, HandshakesWaitForSpareTimeAndThoseThatWaitTooLongAreRefused) {
   EXPECT_EQ(Peer(loop, server.endpoint(), true).call(request_text("GET", "/")).body(), "ok");
 }
 
+TEST(Tls, AHealthCheckIsNoClientThatWasTurnedAway) {
+  Loop loop;
+  const TestCertificate certificate;
+  HttpServer server(loop.io, {.tls = certificate.files()},
+                    [](const HttpRequest&, const Respond& respond) { respond(HttpResponse::text("ok")); });
+  const auto turned_away_after = [&](Duration wait) {
+    const uint64_t before = server.turned_away();
+    boost::asio::ip::tcp::socket(loop.io).connect(server.endpoint());
+    std::this_thread::sleep_for(wait);
+    EXPECT_EQ(Peer(loop, server.endpoint(), true).call(request_text("GET", "/")).body(), "ok");
+    return server.turned_away() - before;
+  };
+  // A busy machine may keep any one of them waiting.
+  EXPECT_EQ(std::min({turned_away_after(0s), turned_away_after(0s), turned_away_after(0s)}), 0);
+  EXPECT_EQ(turned_away_after(600ms), 1);
+}
+
 TEST(Requests, WaitForSpareTimeOnceTheyHaveHadTheirShareUnlessTheirCallerIsTrusted) {
   Loop loop;
   bool wanted = false;

@@ -25,10 +25,12 @@ std::string pattern(size_t size, size_t seed) {
 
 class Echo : public Session {
  public:
-  Echo(Socket& socket, std::vector<Socket*>& sockets) : socket_(socket), sockets_(sockets) {
+  Echo(Socket& socket, std::vector<Socket*>& sockets, Socket::Ending& ending)
+      : socket_(socket), sockets_(sockets), ending_(ending) {
     sockets_.push_back(&socket_);
   }
   ~Echo() override {
+    ending_ = socket_.ending();
     socket_.send(frame_of("too late"));
     std::erase(sockets_, &socket_);
   }
@@ -43,6 +45,7 @@ class Echo : public Session {
  private:
   Socket& socket_;
   std::vector<Socket*>& sockets_;
+  Socket::Ending& ending_;
 };
 
 // Each test runs over plain TCP and over TLS.
@@ -55,7 +58,7 @@ class Sockets : public testing::TestWithParam<bool> {
       respond(upgrade_to_web_socket(request, files, [this](Socket& socket) {
         if (draining) throw Refusal(Code::draining, "go elsewhere");
         if (greets) socket.send(frame_of("hello"));
-        return std::make_unique<Echo>(socket, sockets);
+        return std::make_unique<Echo>(socket, sockets, ending);
       }));
     });
   }
@@ -79,6 +82,7 @@ class Sockets : public testing::TestWithParam<bool> {
   Metrics metrics;
   front::FrameFiles files;
   std::vector<Socket*> sockets;
+  Socket::Ending ending{};
   bool draining = false;
   bool greets = false;
   std::optional<TestCertificate> certificate;
@@ -86,6 +90,23 @@ class Sockets : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(, Sockets, testing::Bool(),
                          [](const auto& tls) { return tls.param ? "tls" : "plain"; });
+
+TEST_P(Sockets, ASessionLearnsOfPongsAndOfHowItsClientWent) {
+  using enum Socket::Ending;
+  for (const Socket::Ending way : {end_of_stream, close_frame, broken}) {
+    std::optional<Peer> peer = connect();
+    peer->send(client_frame("\x01\x02", 0x8a) + client_frame("odd", 0x8a) + client_frame("echo"));
+    peer->message();
+    EXPECT_EQ(sockets.at(0)->take_pong(), 0x201);
+    EXPECT_EQ(sockets.at(0)->take_pong(), std::nullopt);
+    if (way == close_frame) peer->send(client_frame("", 0x88));
+    // A close with unread bytes is a reset.
+    if (way == broken) sockets.at(0)->send(frame_of("unread"));
+    if (way != close_frame) peer.reset();
+    loop.until([&] { return sockets.empty(); });
+    EXPECT_EQ(ending, way);
+  }
+}
 
 TEST_P(Sockets, CarryEarlyLargeAndFragmentedMessagesAndAnswerPingsAndCloses) {
   Peer peer = connect(client_frame("early"));

@@ -12,7 +12,8 @@ class Line;
 // One connection, from the client's first packet until both ends have let go.
 class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
  public:
-  enum class Signal : uint8_t { open, message, close };
+  // Towards the edge, a ping is its pong.
+  enum class Signal : uint8_t { open, message, close, ping };
 
   Pipe(Line& line, client::Slot slot, client::EdgeNumber edge);
 
@@ -24,6 +25,8 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void send(std::string_view frames, const SharedFrame* shared) override;
   size_t unsent() override;
   Flight flight() override;
+  std::optional<uint16_t> take_pong() override { return std::exchange(pong_, {}); }
+  Ending ending() const override { return ending_; }
   void close() override;
 
  private:
@@ -66,6 +69,8 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   Duration waited_{};
   Duration least_latency_ = 1h;
   uint32_t resends_ = 0;
+  std::optional<uint16_t> pong_;
+  Ending ending_ = Ending::broken;
   bool client_gone_ = false;
   bool address_gone_ = false;
   bool edge_closed_ = false;

@@ -173,6 +173,28 @@ TEST_F(Backlog, VotesThatTheirCellHasStillHoldTheCloseOnceTheyAreHandedBack) {
   EXPECT_EQ(rig.router().progress(rig.ballot).oldest, cast);
 }
 
+TEST_F(Backlog, AViewersVoteHoldsTheCloseUntilItIsDecidedHoweverLongNoWayIsFound) {
+  rig.router().keep(rig.ballot);
+  cut_off_edge();
+  const Time cast = rig.sim.now();
+  rig.cast(many_votes(0, 1), 0, kViewer);
+  for (int second = 0; second < 200; ++second, rig.sim.run_for(1s))
+    ASSERT_EQ(rig.router().progress(rig.ballot).oldest, cast) << second;
+  cut_off_edge(false);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.bar() == 1; }));
+}
+
+TEST_F(Backlog, AViewersVoteThatFindsNoRoomHoldsTheCloseForGood) {
+  rig.router().keep(rig.ballot);
+  size_t reserved = 0;
+  for (; rig.router().reserve(VoteRouter::kMostBytes / 128); ++reserved) {
+  }
+  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 0, kViewer), 1ms).verdict, Verdict::retry);
+  for (; reserved > 0; --reserved) rig.router().release(VoteRouter::kMostBytes / 128);
+  rig.sim.run_for(100s);
+  EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kLongAgo);
+}
+
 TEST_F(Backlog, AnEdgeThatNeverFindsAWayLetsGoOfItsVotes) {
   cut_off_edge();
   for (uint64_t id = 0; id < 1000; ++id, rig.sim.run_for(10ms))

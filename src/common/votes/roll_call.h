@@ -26,7 +26,10 @@ class RollCall {
   void add_stakes(std::vector<NodeId>& nodes) const;
   // Every watcher that is not lost has answered the last call.
   bool complete() const;
+  // Without the voters.
   calls::Mark sum() const;
+  // Those of a lost watcher stay in it, as they were last heard.
+  std::vector<calls::Voter> voters() const;
 
  private:
   struct Watcher {

@@ -17,6 +17,10 @@ inline void append_frame(std::string& out, std::string_view payload) {
   out.append(payload);
 }
 
+inline std::string ping_frame(uint16_t payload) {
+  return {'\x89', sizeof payload, static_cast<char>(payload), static_cast<char>(payload >> 8U)};
+}
+
 // The payload of a frame that append_frame made.
 inline Bytes frame_payload(const Bytes& frame) {
   const auto length = static_cast<uint8_t>(frame.view().at(1));

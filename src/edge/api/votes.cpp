@@ -50,11 +50,14 @@ void cast(const Call& call) {
   if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
     return call.respond(response_to({Verdict::rate_limited}, {}));
   const std::string id = reader.at("host").text();
-  const auto send = [&edge = call.edge, respond = call.respond, vote, id](const BattlePtr& battle) {
+  const auto send = [&edge = call.edge, respond = call.respond, vote, id,
+                     claims = call.claims](const BattlePtr& battle) {
     const Host* host = stage::find_host(*battle, id);
     if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
-    edge.vote(battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
-              [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); });
+    edge.vote(
+        battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
+        [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); },
+        claims ? &claims->grant : nullptr);
   };
   call.with_battle(send, [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; });
 }

@@ -1,0 +1,27 @@
+// A *sample* of a battle's voters: the tokens of lowest rank, in order. Samples from many edges merge into
+// the sample of all, in which a voter who has moved appears once.
+#pragma once
+
+#include <span>
+
+#include "contracts/messages/calls.h"
+
+namespace duelcast::calls {
+
+inline constexpr size_t kSampledVoters = 64;
+// Fewer could all be on bad links of their own.
+inline constexpr size_t kFewVoters = 4;
+
+// An edge pings a sampled voter this often, and more often once its battle calls.
+inline constexpr Duration kPingEvery = 5s;
+inline constexpr Duration kClosingPingEvery = 1s;
+// For a ping's wait, its round trip and the next call.
+inline constexpr Duration kPongWait = 1500ms;
+// Voters who are cut off at one moment were last heard within this time.
+inline constexpr Duration kTogether = kPingEvery + kPongWait;
+// A voter who was last heard this long before another, and before zero, has gone for reasons of its own.
+inline constexpr Duration kVoterRemembered = 60s;
+
+void merge(std::vector<Voter>& sample, std::span<const Voter> more);
+
+}  // namespace duelcast::calls

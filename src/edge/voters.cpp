@@ -1,0 +1,132 @@
+#include "edge/voters.h"
+
+#include "base/hash.h"
+#include "edge/viewer.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kTick = 500ms;
+
+}  // namespace
+
+// One that has another socket here may only have closed the older.
+bool Voters::Voter::left() const { return said_goodbye > heard + (sockets.empty() ? 0s : calls::kPingEvery); }
+
+bool Voters::Voter::silent(Time now) const {
+  return !left() && (sockets.empty() || asked < now - deadline::kVoteRetry);
+}
+
+void Voters::Voter::listen() {
+  for (Viewer* socket : sockets) {
+    if (const Time answered = socket->answered_ping(); answered > heard) {
+      heard = answered;
+      asked = kNever;
+    }
+  }
+}
+
+Voters::Voters(Node& node, Battles& battles) : Part(node), battles_(battles) { Voters::on_fleet_change(); }
+
+// Behind a proxy, edges have a path each or share their address.
+void Voters::on_fleet_change() {
+  const std::string& url = node_.self().url;
+  const size_t path = url.find('/', url.find("//") + 2);
+  behind_proxy_ = (path != std::string::npos && path + 1 < url.size()) ||
+                  std::ranges::any_of(node_.fleet().with_role(Role::edge), [&](NodeId id) {
+                    return id != node_.id() && node_.fleet().find(id)->url == url;
+                  });
+}
+
+std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer) {
+  const Battle* battle = battles_.find(id);
+  if (battle == nullptr || battle->phase != Phase::voting || grant.only_watches || !grant.opens(*battle))
+    return std::nullopt;
+  const Seat seat{id, static_cast<uint32_t>(mix64(grant.token, battle->ballot.key))};
+  Crowd& crowd = crowds_[id];
+  Voter& voter = crowd.voters[seat.rank];
+  voter.sockets.push_back(&viewer);
+  voter.said_goodbye = crowd.next_round = kLongAgo;
+  if (!tick_.pending()) tick_.set_in(kTick);
+  return seat;
+}
+
+void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
+  const auto crowd = crowds_.find(seat.battle);
+  if (crowd == crowds_.end()) return;
+  const auto found = crowd->second.voters.find(seat.rank);
+  if (found == crowd->second.voters.end()) return;
+  Voter& voter = found->second;
+  voter.listen();
+  voter.sockets.erase(std::ranges::remove(voter.sockets, &viewer).begin(), voter.sockets.end());
+  voter.said_goodbye = left ? node_.now() : kLongAgo;
+  if (voter.sockets.empty() && voter.heard == kLongAgo) crowd->second.voters.erase(found);
+}
+
+void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
+  const Time now = node_.now();
+  size_t sampled = 0;
+  for (auto at = crowd.voters.begin(); at != crowd.voters.end() && sampled < calls::kSampledVoters;) {
+    Voter& voter = at->second;
+    voter.listen();
+    if (voter.pinged < pinged_before) {
+      for (Viewer* socket : voter.sockets) voter.pinged = socket->ping(crowd.called);
+      voter.asked = std::min(voter.asked, now);
+    }
+    if (!crowd.called) crowd.newest = std::max(crowd.newest, voter.last_sign());
+    const bool known = voter.heard != kLongAgo;
+    const bool forgotten = known && voter.last_sign() < crowd.newest - calls::kVoterRemembered;
+    if (!forgotten) ++sampled;
+    if (known && !forgotten) visit(at->first, voter);
+    at = forgotten && voter.sockets.empty() ? crowd.voters.erase(at) : std::next(at);
+  }
+  crowd.next_round = now + calls::kPingEvery / 5;
+}
+
+std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
+  const auto found = crowds_.find(call.battle);
+  if (found == crowds_.end()) return {};
+  const Time now = node_.now();
+  Time pinged_before = now - calls::kClosingPingEvery;
+  if (call.hear_from <= call.stamp)
+    pinged_before = std::max(pinged_before, now - Duration(call.stamp - call.hear_from));
+  found->second.called = true;
+  std::vector<calls::Voter> sample;
+  go_round(found->second, pinged_before, [&](uint32_t rank, const Voter& voter) {
+    sample.push_back({rank, call.stamp_of(voter.last_sign(), now), voter.left()});
+    if (voter.silent(now)) missed_ = now;
+  });
+  return sample;
+}
+
+// A battle stays watched while it has voters who have not left, so that its close hears of them.
+void Voters::tick() {
+  const Time now = node_.now();
+  const bool in_doubt = now < missed_ + calls::kClosingPingEvery && now > last_message_ + kTick;
+  // When each was last heard.
+  std::vector<Time> silent;
+  size_t others = 0;
+  const auto count = [&](uint32_t /*rank*/, const Voter& voter) {
+    if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
+  };
+  for (auto at = crowds_.begin(); at != crowds_.end();) {
+    Crowd& crowd = at->second;
+    bool over = false;
+    if (in_doubt || now >= crowd.next_round) {
+      go_round(crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
+      const bool deserted = std::ranges::all_of(crowd.voters, [](const auto& entry) {
+        return entry.second.sockets.empty() && entry.second.left();
+      });
+      const Battle* battle = deserted ? nullptr : battles_.find(at->first);
+      over = battle == nullptr || battle->phase != Phase::voting;
+      if (deserted) over = now > crowd.newest + calls::kVoterRemembered;
+    }
+    at = over ? crowds_.erase(at) : std::next(at);
+  }
+  const Time last = silent.empty() ? now : std::ranges::max(silent);
+  std::erase_if(silent, [&](Time heard) { return heard < last - calls::kTogether; });
+  deaf_ = silent.size() >= calls::kFewVoters && silent.size() > others;
+  if (!crowds_.empty()) tick_.set_in(kTick);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "common/battles/battles.h"
+#include "common/votes/voter_sample.h"
+
+namespace duelcast {
+
+class Viewer;
+
+// When the tokens that may vote in each battle were last heard at this edge. It pings a sample of them. A
+// pong crosses any proxy, and comes behind every vote that its socket had sent.
+class Voters : public Part {
+ public:
+  struct Seat {
+    BattleId battle;
+    uint32_t rank = 0;
+  };
+
+  Voters(Node& node, Battles& battles);
+
+  // Nothing unless the battle is here and voting, and the grant may vote in it.
+  std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer);
+  // A voter who has not `left` is expected back, at some edge.
+  void remove(const Seat& seat, Viewer& viewer, bool left);
+  bool follows(const BattleId& id) const { return crowds_.contains(id); }
+  void note_message(Time now) { last_message_ = now; }
+
+  // Pings those who are due.
+  std::vector<calls::Voter> sample_for(const calls::Call& call);
+  // Most voters here, of all battles, have fallen silent together.
+  bool deaf() const { return deaf_; }
+  // A proxy ends its clients' streams when it fails itself.
+  bool behind_proxy() const { return behind_proxy_; }
+
+  void on_fleet_change() override;
+
+ private:
+  struct Voter {
+    absl::InlinedVector<Viewer*, 1> sockets;
+    // When the newest ping that it has answered was sent. One that has answered none proves nothing.
+    Time heard = kLongAgo;
+    Time pinged = kLongAgo;
+    // Of the first ping since then.
+    Time asked = kNever;
+    Time said_goodbye = kLongAgo;
+
+    bool left() const;
+    Time last_sign() const { return left() ? said_goodbye : heard; }
+    bool silent(Time now) const;
+    void listen();
+  };
+  struct Crowd {
+    // By rank.
+    absl::btree_map<uint32_t, Voter> voters;
+    // The last sign of any of them before the calls began.
+    Time newest = kLongAgo;
+    bool called = false;
+    Time next_round = kLongAgo;
+  };
+  using Visit = absl::FunctionRef<void(uint32_t rank, const Voter&)>;
+
+  // Pings the sampled voters whose last ping was before that time, and visits those that have answered any.
+  void go_round(Crowd& crowd, Time pinged_before, Visit visit);
+  void tick();
+
+  Battles& battles_;
+  absl::btree_map<BattleId, Crowd> crowds_;
+  Time last_message_ = kLongAgo;
+  // When a call last found a silent voter.
+  Time missed_ = kLongAgo;
+  bool deaf_ = false;
+  bool behind_proxy_ = false;
+  Timer tick_{node_, [this] { tick(); }};
+};
+
+}  // namespace duelcast

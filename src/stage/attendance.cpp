@@ -1,0 +1,75 @@
+#include "stage/attendance.h"
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::stage {
+namespace {
+
+using calls::Stamp;
+using calls::Voter;
+
+Stamp earlier(Stamp stamp, Duration by) { return stamp - std::min<Stamp>(stamp, by.count()); }
+
+// If most voters fell silent together, and have not been heard from `before` on: when that began at most.
+std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Moment& moment, Stamp before) {
+  std::optional<Stamp> began;
+  for (const Voter& last : sample) {
+    if (last.left || last.heard >= before) continue;
+    const Stamp from = earlier(last.heard, calls::kTogether);
+    size_t silent = 0;
+    size_t others = 0;
+    for (const Voter& voter : sample) {
+      if (voter.heard >= from) ++(voter.left || voter.heard > last.heard ? others : silent);
+    }
+    // A few may have reasons of their own, so other signs decide.
+    const bool telling =
+        silent >= calls::kFewVoters || (others == 0 && (moment.deaf || (silent > 1 && !moment.fed)));
+    if (telling && silent > others) began = std::min(began.value_or(from), from);
+  }
+  return began;
+}
+
+}  // namespace
+
+bool Attendance::heard(std::vector<Voter> sample, const Moment& moment) {
+  const bool whole = sample.size() < calls::kSampledVoters;
+  Stamp newest = 0;
+  for (const Voter& voter : sample) newest = std::max(newest, voter.heard);
+  const Stamp oldest = earlier(std::min(newest, moment.zero), calls::kVoterRemembered);
+  std::erase_if(sample, [&](const Voter& voter) { return voter.heard < oldest; });
+
+  Stamp silent_before = earlier(moment.now, calls::kClosingPingEvery + calls::kPongWait);
+  if (silent_before < moment.first_call) silent_before = earlier(silent_before, calls::kPingEvery);
+  note_returns(sample, moment, silent_before);
+  const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
+  if (const auto began = cut_off(sample, moment, before)) {
+    for (const Voter& voter : sample) {
+      if (!voter.left && voter.heard >= *began && voter.heard < before)
+        awaited_.emplace(voter.rank, voter.heard);
+    }
+    stirred_ = moment.now;
+    return false;
+  }
+  if (moment.now < moment.hear_from || (!moment.due && cut_off(sample, moment, moment.hear_from)))
+    return false;
+  // Voters outside the sample may be slower than any in it.
+  return (awaited_.empty() && whole) || stirred_ <= earlier(moment.now, deadline::kQuietAfterLoss);
+}
+
+void Attendance::note_returns(std::span<const Voter> sample, const Moment& moment, Stamp silent_before) {
+  absl::btree_map<uint32_t, Stamp> still;
+  for (const Voter& voter : sample) {
+    const auto found = awaited_.find(voter.rank);
+    if (found == awaited_.end()) continue;
+    // The stamp of one pong varies a little with each call's delay.
+    if (found->second < std::min(silent_before, earlier(voter.heard, deadline::kCallEvery)))
+      stirred_ = moment.now;
+    if (!voter.left && voter.heard < moment.hear_from)
+      still[voter.rank] = std::max(found->second, voter.heard);
+  }
+  awaited_ = std::move(still);
+}
+
+}  // namespace duelcast::stage

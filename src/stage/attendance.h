@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/votes/voter_sample.h"
+
+namespace duelcast::stage {
+
+// Whether a closing battle's voters are being heard, by a sample of them.
+//
+// Voters who fall silent one by one have gone. When most fall silent together they may be *cut off*, and the
+// close waits for them. It then waits for the rest too, for as long as some keep coming back.
+class Attendance {
+ public:
+  // All times are stamps of the leader's calls.
+  struct Moment {
+    calls::Stamp now = 0;
+    calls::Stamp first_call = 0;
+    calls::Stamp zero = 0;
+    // A voter who has answered a ping from this time on has sent all its timely votes.
+    calls::Stamp hear_from = 0;
+    // The marks are so recent that those who are well have answered it.
+    bool due = false;
+    // What else is known of the way in: see Mark::deaf, and whether a host's chunks come.
+    bool deaf = false;
+    bool fed = false;
+  };
+
+  // Says whether the close need not wait for anyone.
+  bool heard(std::vector<calls::Voter> sample, const Moment& moment);
+
+ private:
+  void note_returns(std::span<const calls::Voter> sample, const Moment& moment, calls::Stamp silent_before);
+
+  // By rank: when each was last heard.
+  absl::btree_map<uint32_t, calls::Stamp> awaited_;
+  // When they were last cut off, or one last came back.
+  calls::Stamp stirred_ = 0;
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,309 @@
+// The timed close waits for a battle's own voters when they are cut off, and for nobody else.
+#include <fmt/format.h>
+
+#include "contracts/placement/homes.h"
+#include "sim/contest.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+using Viewers = std::span<SimViewer* const>;
+
+constexpr Shape kSixEdges{.edges = 6, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1};
+constexpr Duration kOnTime = kClose + 300ms;
+
+// They go on tapping, and do not know that the way is closed.
+void cut_off(Contest& contest, Viewers viewers, Duration from, Duration until) {
+  for (SimViewer* viewer : viewers) {
+    const Duration age = contest.cluster.now() - contest.created;
+    contest.cluster.sim().after(from - age, [viewer] { viewer->line().offline = true; });
+    contest.cluster.sim().after(until - age, [viewer] { viewer->go_offline(false); });
+  }
+}
+
+// They do not tap.
+std::vector<SimViewer*> join(Cluster& cluster, const BattleId& battle, size_t count,
+                             client::EdgeNumber edge) {
+  std::vector<SimViewer*> viewers;
+  while (viewers.size() < count) (viewers.emplace_back(&cluster.add_viewer(edge)))->join(battle, {});
+  cluster.run_for(1s);
+  return viewers;
+}
+
+BattlePtr await_final(Cluster& cluster, const BattleId& battle) {
+  for (int second = 0; second < 300; ++second, cluster.run_for(1s)) {
+    BattlePtr read = *cluster.command(battle, command::Read{});
+    if (read->outcome != Outcome::pending) return read;
+  }
+  throw std::runtime_error("the battle has no final");
+}
+
+Duration length_of(const Battle& battle) {
+  return 1ms * static_cast<int64_t>(battle.closed_ms - battle.created_ms);
+}
+
+TEST(Voters, WhoAreCutOffHoldTheCloseHoweverFewEachEdgeHas) {
+  for (const size_t audience : {4, 100}) {
+    for (const Duration from : {kVoting - 1s, kVoting + 3s}) {
+      SCOPED_TRACE(fmt::format("{} voters from {} ms", audience, from / 1ms));
+      const Duration shift = 1s * static_cast<int64_t>(audience / 2);
+      Contest contest(1, 3500ms, kSixEdges, kVoting + shift, audience);
+      cut_off(contest, contest.viewers, from + shift, from + shift + 10s);
+      contest.run_to(from + shift + 10s);
+      EXPECT_LE(contest.judge(), kClose + shift + 1s + allowed_for(10s));
+    }
+  }
+}
+
+TEST(Voters, WhoWereCutOffMinutesBeforeZeroMakeTheResultForced) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 150s));
+  for (SimViewer* viewer : join(cluster, battle, 5, 0)) viewer->line().offline = true;
+  EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::forced);
+}
+
+TEST(Voters, WhoComeBackSlowlyAreAllAwaited) {
+  Contest contest(1, 0s, kSixEdges, 10s, 12);
+  const Viewers all = contest.viewers;
+  cut_off(contest, all.first(9), 9s, 17s);
+  for (int late = 0; late < 3; ++late) cut_off(contest, all.subspan(9 + late, 1), 9s, 20s + late * 3s);
+  contest.run_to(26s);
+  EXPECT_LE(contest.judge(), 28s);
+}
+
+TEST(Voters, ALoneOneIsAwaitedOnlyIfItsEdgeHearsNobody) {
+  for (const bool all : {false, true}) {
+    Contest contest(1, 0s, kSmallCluster, 10s, 1);
+    const auto others = join(contest.cluster, contest.cluster.create(), 5, 0);
+    cut_off(contest, contest.viewers, 9s, 19s);
+    if (all) cut_off(contest, others, 9s, 19s);
+    contest.run_to(19s);
+    if (all) {
+      EXPECT_LE(contest.judge(), 21s);
+    } else {
+      EXPECT_LE(length_of(*await_final(contest.cluster, contest.battle)), 15300ms);
+    }
+  }
+}
+
+TEST(Voters, TwoAreAwaitedOnlyIfTheHostsAreSilentToo) {
+  for (const bool hosts_too : {false, true}) {
+    Contest contest(1, 0s, kSixEdges, 10s, 2);
+    cut_off(contest, contest.viewers, 9s, 19s);
+    contest.run_to(9s);
+    for (const char* host : {"host0", "host1"})
+      contest.cluster.host(contest.battle, host).go_offline(hosts_too);
+    EXPECT_EQ(length_of(*await_final(contest.cluster, contest.battle)) > 19s, hosts_too);
+  }
+}
+
+TEST(Voters, OfAnotherBattleDelayNothing) {
+  Contest contest(1, 0s, kSmallCluster, 10s, 3);
+  const BattleId other = contest.cluster.create();
+  for (const client::EdgeNumber edge : {0, 1, 2}) {
+    for (SimViewer* viewer : join(contest.cluster, other, 16, edge)) viewer->line().offline = true;
+  }
+  EXPECT_LE(contest.judge(), 6s + kOnTime);
+}
+
+TEST(Voters, AMinorityThatFallsSilentDelaysNothing) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 18);
+  for (SimViewer* viewer : join(contest.cluster, contest.battle, 16, 0)) viewer->line().offline = true;
+  EXPECT_LE(contest.judge(), 16s + kOnTime);
+}
+
+TEST(Voters, WhoLeaveTogetherOrFallSilentOneByOneDelayNothing) {
+  for (const bool together : {true, false}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 90s));
+    for (SimViewer* viewer : join(cluster, battle, 6, 0)) {
+      if (together) {
+        cluster.sim().after(88s, [viewer] { viewer->close(); });
+      } else {
+        cluster.run_for(14s);
+        viewer->line().offline = true;
+      }
+    }
+    EXPECT_LE(length_of(*await_final(cluster, battle)), 86s + kOnTime) << together;
+  }
+}
+
+TEST(Voters, WhoHaveMovedAreNotMissedWhereTheyWere) {
+  Contest contest(1, 0s, kSixEdges, 20s, 8);
+  for (const Duration when : {8s, 12s, 16s}) {
+    contest.run_to(when);
+    for (SimViewer* viewer : contest.viewers) viewer->line().lose_address();
+  }
+  EXPECT_LE(contest.judge(), 16s + kOnTime);
+}
+
+TEST(Voters, FarAwayDelayNothing) {
+  Cluster cluster;
+  BattleSpec spec = thin_battle(2, kVoting);
+  spec.media.segment_ms = 250;
+  const BattleId battle = cluster.create(spec);
+  for (client::EdgeNumber viewer = 0; viewer < 18; ++viewer) {
+    SimViewer& far = cluster.add_viewer(viewer % 3);
+    far.line().latency = 250ms;
+    far.join(battle, {});
+  }
+  EXPECT_LE(length_of(*await_final(cluster, battle)), kOnTime);
+}
+
+// A viewer taps while the role is down, and leaves long before it is back.
+void expect_votes_kept_through(Role role, Duration outage, bool watched) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 60s));
+  SimViewer& viewer = cluster.add_viewer(0);
+  if (watched) viewer.join(battle, {});
+  if (!watched) cluster.crash(node_id("edge0"));
+  cluster.run_for(1s);
+  for (const NodeId id : cluster.with_role(role)) cluster.crash(id);
+  if (!watched) cluster.restart(node_id("edge0"));
+  if (!watched) viewer.use_edges({cluster.member(node_id("edge0")).url});
+  for (uint64_t vote = 0; vote < 20; ++vote, cluster.run_for(500ms))
+    viewer.resend({.battle = battle, .vote = {{vote, 1}, 0}});
+  cluster.run_for(3s);
+  viewer.close();
+  cluster.run_for(outage - 13s);
+  for (const NodeId id : cluster.with_role(role)) cluster.restart(id);
+  const BattlePtr final = await_final(cluster, battle);
+  EXPECT_EQ(final->points.at(0).total(), 20);
+}
+
+TEST(ReadVotes, OutlastALongOutageOfTheTallyAndTheirViewer) {
+  expect_votes_kept_through(Role::tally, 90s, true);
+}
+
+TEST(ReadVotes, OutlastAStageThatNeverToldTheirEdgeOfTheBattle) {
+  expect_votes_kept_through(Role::stage, 20s, false);
+}
+
+TEST(ReadVotes, OverHttpOutlastAnOutageThoughToldToRetry) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 20s));
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.crash(id);
+  std::optional<Verdict> told;
+  cluster.sim().after(0s, node_id("edge0"), [&] {
+    const Grant grant{.battle = battle};
+    cluster.edge(node_id("edge0"))
+        ->edge.vote(
+            battle, {{1, 1}, 0}, [&](VoteAnswer answer) { told = answer.verdict; }, &grant);
+  });
+  cluster.run_for(70s);
+  EXPECT_EQ(told, Verdict::retry);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.restart(id);
+  EXPECT_EQ(await_final(cluster, battle)->points.at(0).total(), 1);
+}
+
+TEST(ReadVotes, OutlastALackOfRoomWhichHoldsUpNoOtherBattle) {
+  Cluster cluster({.edges = 1,
+                   .mixers = 2,
+                   .stage_cells = 1,
+                   .tally_cells = 2,
+                   .logs = 1,
+                   .settings = {.tally_vote_ids = 2000}});
+  const BattleId hot = cluster.create(thin_battle(2, 40s));
+  const CellNumber own = (*cluster.command(hot, command::Read{}))->ballot.lanes.front().cell;
+  std::vector<NodeId> others = cluster.with_role(Role::tally);
+  std::erase_if(others, [&](NodeId id) { return cluster.member(id).cell == own; });
+  for (const NodeId id : others) cluster.crash(id);
+  cluster.run_for(2s);
+  const BattleId calm = cluster.create(thin_battle(2, 10s));
+  SimViewer& viewer = cluster.join(hot);
+  SimViewer& neighbour = cluster.join(calm);
+  for (int vote = 0; vote < 2500; ++vote, cluster.run_for(1ms)) cluster.gift(hot, 1, 1);
+  for (int tap = 0; tap < 60; ++tap, cluster.run_for(250ms)) {
+    viewer.vote(0);
+    neighbour.resend({.battle = calm, .vote = {{1, 1}, 0}});
+  }
+  cluster.run_for(1s);
+  ASSERT_TRUE(viewer.answers.empty());
+  viewer.close();
+  EXPECT_LE(length_of(*await_final(cluster, calm)), 6s + kOnTime);
+  for (const NodeId id : others) cluster.restart(id);
+  EXPECT_EQ(await_final(cluster, hot)->points.at(0).total(), 60);
+}
+
+TEST(Witnesses, CountAcrossAHandOver) {
+  Contest contest(1, 0s, kSixEdges);
+  contest.run_to(kVoting + 3s);
+  contest.cluster.crash(node_id("edge0"));
+  contest.run_to(kVoting + 7s);
+  contest.cluster.drain(contest.cluster.stage_leader(contest.battle));
+  EXPECT_LE(contest.judge(), kVoting + 3s + 1500ms + deadline::kQuietAfterLoss);
+}
+
+void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>&)>& change) {
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  for (const auto& [id, member] : cluster.sim().fleet().members()) members.push_back(member);
+  for (const auto& [number, cell] : cluster.sim().fleet().cells()) cells.push_back(cell);
+  change(members);
+  cluster.sim().change_fleet(std::make_shared<const Fleet>(members, cells, cluster.sim().fleet().settings()));
+}
+
+TEST(Witnesses, AreThoseOfThePresentFleet) {
+  Contest contest(1, 0s, {.edges = 16, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 30s);
+  Cluster& cluster = contest.cluster;
+  // A stage that hears no edge looks for the home's.
+  for (const NodeId id : cluster.with_role(Role::edge)) cluster.pause(id);
+  cluster.run_for(2s);
+  for (const NodeId id : cluster.with_role(Role::edge)) cluster.pause(id, false);
+  const Homes& homes = cluster.sim().fleet().homes();
+  const uint64_t nonce = contest.battle.nonce;
+  const auto old = homes.apart(homes.home_of(nonce), Role::edge, nonce, 1 + Homes::kNeighbours);
+  change_edges(cluster, [&](std::vector<Member>& members) {
+    for (Member& member : members) member.draining = std::ranges::count(old, member.id()) > 0;
+  });
+  contest.run_to(30s);
+  EXPECT_LE(contest.judge(), 35s + 1s + allowed_for(2s));
+}
+
+TEST(Witnesses, NoneDrains) {
+  Contest contest(1, 0s, {.edges = 2, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 20s, 1);
+  Cluster& cluster = contest.cluster;
+  cluster.crash(node_id("edge1"));
+  contest.run_to(8s);
+  change_edges(cluster, [](std::vector<Member>& members) {
+    for (Member& member : members) member.draining = member.name == "edge0";
+  });
+  contest.run_to(30s);
+  EXPECT_TRUE((*cluster.command(contest.battle, command::Read{}))->on_air.clock_stopped);
+  cluster.restart(node_id("edge1"));
+  EXPECT_LE(contest.judge(), 25s + 1s + allowed_for(22s));
+}
+
+// It looks just like a dead one.
+TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 5s));
+  SimViewer& viewer = cluster.join(battle);
+  for (const auto& [id, member] : cluster.sim().fleet().members())
+    cluster.sim().block(node_id("edge0"), id, true);
+  viewer.vote(0);
+  cluster.run_for(100ms);
+  viewer.close();
+  const BattlePtr final = await_final(cluster, battle);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(final->points.at(0).total() == 1 || final->outcome != Outcome::exact),
+                   "points");
+}
+
+// A few voters who are cut off look just like a few who have stopped reading.
+TEST(Voters, AMinorityThatIsCutOffIsAwaited) {
+  Contest contest(1, 0s, kSixEdges, 10s, 12);
+  cut_off(contest, Viewers(contest.viewers).last(3), 9s, 19s);
+  EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
+}
+
+// And most voters who choose to fall silent look just like most who are cut off.
+TEST(Voters, AMajorityThatFallsSilentOnPurposeDelaysNothing) {
+  Contest contest(1, 0s, kSmallCluster, 10s, 3);
+  for (SimViewer* viewer : join(contest.cluster, contest.battle, 6, 0)) viewer->stall(true);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(await_final(contest.cluster, contest.battle)->outcome, Outcome::exact),
+                   "outcome");
+}
+
+}  // namespace
+}  // namespace duelcast::test
