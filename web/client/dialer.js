@@ -9,6 +9,8 @@ const LONGEST_TURN_MS = 2000;
 const ATTEMPT_LIFE_MS = 4000;
 // The close waits for a voter to go round its edges at this pace.
 const STEADY_TURN_MS = 600;
+// TCP, TLS and the upgrade.
+const HANDSHAKE_ROUND_TRIPS = 4;
 // Or a path that has become slower would never connect.
 const USUAL_TURN_EVERY = 7;
 
@@ -29,6 +31,8 @@ export class Refusal extends Error {
  * @typedef {object} Caller
  * @property {() => string[]} edges
  * @property {(edge: string, abandoned: AbortSignal, renewTurn: () => void) => Promise<Result>} attempt
+ * @property {(edge: string, abandoned: AbortSignal) => Promise<unknown>} [probe] Settles once that edge has answered
+ * something. It is for attempts that may wait behind an older one to the same origin.
  * @property {(result: Result, edge: string) => void} won The other attempt has been abandoned.
  * @property {(refusal: Refusal) => void} refused For good.
  * @property {() => boolean} [connected] It has a connection, which the attempts only race.
@@ -170,6 +174,7 @@ export class Dialer {
     const attempt = { edge, began: performance.now(), control: new AbortController() };
     if (!this.#caller.connected?.()) this.last = edge;
     this.#attempts.push(attempt);
+    void this.#clearTheWay();
     this.#tried++;
     this.#turnMs = Math.max(this.#turnMs, FIRST_TURN_MS);
     this.#startTurn();
@@ -187,6 +192,27 @@ export class Dialer {
     if (isTransient(code)) return this.retry(code);
     this.stop();
     this.#caller.refused(outcome.reason);
+  }
+
+  /**
+   * A browser shakes hands with one address at a time, so behind one name a hung edge holds up the next attempt. The
+   * older attempt is given up once the next edge has shown that the path is not merely long.
+   */
+  async #clearTheWay() {
+    const [older, newer] = this.#attempts;
+    if (!newer || !this.#caller.probe || new URL(older.edge).origin !== new URL(newer.edge).origin) return;
+    try {
+      await this.#caller.probe(newer.edge, newer.control.signal);
+    } catch {
+      return;
+    }
+    const now = performance.now();
+    const giveUp = () => {
+      if (this.#attempts[0] !== older || this.#attempts.length < 2) return;
+      this.#attempts.shift()?.control.abort();
+      this.#startTurn();
+    };
+    setTimeout(giveUp, older.began + HANDSHAKE_ROUND_TRIPS * (now - newer.began) - now);
   }
 
   /** @param {number} place */
