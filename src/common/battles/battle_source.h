@@ -46,6 +46,7 @@ class BattleSource : public Part {
     size_t turn = 0;
     uint32_t viewers = 0;
     bool leaderless = false;
+    size_t silent_reviews = 0;
     uint64_t request = 0;
     Reply<BattlePtr> confirmed;
   };
@@ -62,7 +63,8 @@ class BattleSource : public Part {
   };
 
   std::vector<NodeId> choices_for(const BattleId& id) const;
-  NodeId pick(const Watch& watch) const;
+  // Empty if no choice is in reach.
+  std::optional<NodeId> pick(const Watch& watch) const;
   void follow(const BattleId& id, Watch& watch);
   void leave(const BattleId& id, Watch& watch);
   void ask(const BattleId& id, Watch& watch);
