@@ -177,6 +177,28 @@ TEST_F(Roll, ALeaderUnseatsAMemberThatForgetsWithoutARestart) {
   expect_recovery("second");
 }
 
+TEST_F(Roll, ARunningMajorityGoesOnAfterOneOfItHasRestarted) {
+  rig_.sim.crash(c_);
+  rig_.restart(b_);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
+}
+
+TEST_F(Roll, OneOfASeatsTwoMachinesTakesPartAfterAPowerLossWhileItChangesHands) {
+  replace(c_);
+  rig_.sim.work_time = [this](NodeId id, Workers) { return id == c_ ? 200ms : 1ms; };
+  const size_t written = rig_.disks[a_].written;
+  rig_.bring_back(c_, 0);
+  ASSERT_TRUE(rig_.sim.run_until([&] { return rig_.disks[a_].written > written; }));
+  rig_.sim.run_for(20ms);
+  const auto elects_with = [this](size_t machine) {
+    rig_.bring_back(c_, machine);
+    for (const NodeId id : rig_.members) rig_.restart(id);
+    return !rig_.stays_leaderless();
+  };
+  for (const NodeId id : rig_.members) rig_.sim.crash(id);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(elects_with(1) || elects_with(0)) << "both are kept out", "both are kept out");
+}
+
 // A paused member is one whose VM will go back to that moment. What it says meanwhile is made from its last
 // pulse.
 class Reverted : public Roll {
