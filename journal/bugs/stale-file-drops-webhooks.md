@@ -11,7 +11,7 @@ A member that has led a shard for 2 s without the webhook that another has hands
 
 Handing over only while finals wait would have moved the shard at every final.
 
-**Tests.** `OldFiles.ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt` and `OldFiles.NoFinalWaitsIfNoMemberHasAWebhook`.
+**Tests.** `WebhookSender.WithoutAnAddressNothingCountsAsDelivered`, `OldFiles.ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt` and `OldFiles.NoFinalWaitsIfNoMemberHasAWebhook`.
 
 **Cost.** A new message between stage members. Finals that wait when the webhook is taken out for good keep `WebhooksWaiting` firing until their results are dropped.
 If only one member's file has the webhook and that member is down, the finals of that time are not posted.

@@ -1,9 +1,12 @@
+#include "app/webhook.h"
+
 #include <mutex>
 #include <thread>
 
 #include "base/files.h"
 #include "runtime/http/http_server.h"
 #include "server/cluster.h"
+#include "support/sim.h"
 
 namespace duelcast::test {
 namespace {
@@ -84,6 +87,19 @@ TEST_F(WebhookTest, TheResultIsPostedSignedUntilThePlatformTakesIt) {
   options.webhook = hook("http://127.0.0.1", platform);
   play_a_battle();
   expect_a_signed_result(platform);
+}
+
+TEST(WebhookSender, WithoutAnAddressNothingCountsAsDelivered) {
+  boost::asio::io_context io;
+  Sim sim(make_fleet({.stage_cells = 1}));
+  std::optional<bool> delivered;
+  sim.start(node_id("stage0"), [&](Node& node) {
+    const auto sender = std::make_shared<WebhookSender>(io, node);
+    sender->post({.outcome = Outcome::exact}, [&](bool taken) { delivered = taken; });
+    return sender;
+  });
+  io.run();
+  EXPECT_EQ(delivered, false);
 }
 
 TEST_F(WebhookTest, SoItIsOverHttps) {

@@ -68,6 +68,14 @@ TEST_P(TwoCells, ALeaderThatIsCutFromTheBattlesCellHandsOverForGood) {
   expect_all_counted(100);
 }
 
+TEST_P(TwoCells, ALeaderWhoseFileHasOnlyADeadCellLeavesNewBattlesToAnother) {
+  const NodeId stale = leader();
+  give_old_file({stale}, second);
+  for (const NodeId id : members_of(first)) cluster.crash(id);
+  cluster.run_for(3s);
+  for (int turn = 0; turn < 10; ++turn) EXPECT_EQ(ballot_of(create()).lanes[0].cell, second);
+}
+
 TEST_P(TwoCells, ACellsOwnOutageMovesNoShard) {
   const NodeId before = leader();
   for (const NodeId id : members_of(first)) cluster.crash(id, Crash::power);
