@@ -42,16 +42,26 @@ void Spills::on_outgrown(const tally::Outgrown& outgrown) {
       std::ranges::count(staged->battle.ballot.lanes, lane) == 0)
     return;
   if (outgrown.round == staged->round_of(lane)) return spill(*staged, lane.cell, outgrown.cause);
-  // Orders also go with confirmations, but a lane that refuses votes may have nothing to confirm.
-  std::vector<Spill> orders;
-  if (outgrown.cause == tally::Outgrown::Cause::refusing) add_due(*staged, lane, orders);
-  for (Spill& order : orders) term_.services.lanes.spill(lane, std::move(order));
+  if (outgrown.cause == tally::Outgrown::Cause::refusing) send_due(*staged, lane);
 }
 
 void Spills::on_vacancy(const tally::Vacancy& vacancy) {
   const auto found = spilled_.find(vacancy.serial);
-  if (found != spilled_.end())
-    found->second[vacancy.pair.lane.cell] = {vacancy.round, vacancy.room, term_.node.now()};
+  if (found == spilled_.end()) return;
+  const LogId& lane = vacancy.pair.lane;
+  found->second.vacancies[lane.cell] = {vacancy.round, vacancy.room, term_.node.now()};
+  uint32_t& round = found->second.rounds[lane];
+  round = std::max(round, vacancy.round);
+  if (!vacancy.waits) return;
+  const Staged& staged = *term_.state.find(vacancy.serial);
+  for (const LogId& each : own_lanes(staged, lane.cell)) send_due(staged, each);
+}
+
+// Orders also go with confirmations, but a lane may have nothing to confirm.
+void Spills::send_due(const Staged& staged, const LogId& lane) {
+  std::vector<Spill> orders;
+  add_due(staged, lane, orders);
+  for (Spill& order : orders) term_.services.lanes.spill(lane, std::move(order));
 }
 
 void Spills::on_audience(const Staged& staged, uint32_t viewers) {
@@ -62,7 +72,7 @@ void Spills::on_audience(const Staged& staged, uint32_t viewers) {
 
 std::vector<Spill> Spills::due_in(const LogId& lane) {
   std::vector<Spill> orders;
-  for (const auto& [serial, vacancies] : spilled_) add_due(*term_.state.find(serial), lane, orders);
+  for (const auto& [serial, spilled] : spilled_) add_due(*term_.state.find(serial), lane, orders);
   return orders;
 }
 
@@ -70,6 +80,9 @@ std::vector<Spill> Spills::due_in(const LogId& lane) {
 void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders) {
   if (staged.round_of(lane) == 0 || !bars_.insist(staged.battle)) return;
   const Ballot& ballot = staged.battle.ballot;
+  const auto logged = [&rounds = spilled_.at(staged.serial()).rounds](const Outlet& outlet) {
+    return !outlet.to.empty() || rounds[outlet.from] > outlet.round;
+  };
   for (const Outlet& outlet : staged.outlets) {
     if (outlet.from != lane) continue;
     orders.push_back({.poll = ballot.poll,
@@ -77,7 +90,8 @@ void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>
                       .key = mix64(ballot.key, lane.cell),
                       .round = outlet.round,
                       .to_round = outlet.to_round,
-                      .barred = bar_of(staged.battle).hosts});
+                      .barred = bar_of(staged.battle).hosts,
+                      .everywhere = outlet.to.empty() && std::ranges::all_of(staged.outlets, logged)});
   }
 }
 
@@ -136,7 +150,7 @@ Spills::Offer Spills::offer_of(const Staged& staged, CellNumber cell) const {
   const uint32_t round = staged.round_of(own.front());
   if (round == 0) return Offer::in_use;
   Offer offer = Offer::unknown;
-  const auto& vacancies = spilled_.at(staged.serial());
+  const auto& vacancies = spilled_.at(staged.serial()).vacancies;
   if (const auto last = vacancies.find(cell);
       last != vacancies.end() && last->second.round == round && last->second.heard > term_.node.now() - 1s)
     offer = last->second.room ? Offer::vacant : Offer::none;
@@ -151,7 +165,9 @@ Spills::Offer Spills::offer_of(const Staged& staged, CellNumber cell) const {
 // By their offers, and then in the order of their numbers from `from` on. Those that only other members'
 // files have as serving come last.
 std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from,
-                                           const std::set<CellNumber>& serving) const {
+                                           std::set<CellNumber> serving) const {
+  // It needs these anyway, even if they are draining.
+  for (const LogId& lane : staged.battle.ballot.lanes) serving.insert(lane.cell);
   std::vector<CellNumber> cells;
   std::ranges::copy_if(serving, std::back_inserter(cells), [&](CellNumber cell) {
     return cell != from && offer_of(staged, cell) != Offer::none;

@@ -31,17 +31,26 @@ class Spills {
     Time heard;
   };
 
+  // Of a battle that is voting and has spilled.
+  struct Spilled {
+    // The last word of each cell that it has left.
+    std::map<CellNumber, Vacancy> vacancies;
+    // The newest round that each of those lanes has begun.
+    std::map<LogId, uint32_t> rounds;
+  };
+
+  void send_due(const Staged& staged, const LogId& lane);
   void add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders);
   void spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause cause);
   Offer offer_of(const Staged& staged, CellNumber cell) const;
   std::vector<CellNumber> cells_left(const Staged& staged, CellNumber from,
-                                     const std::set<CellNumber>& serving) const;
+                                     std::set<CellNumber> serving) const;
   std::vector<LogId> lanes_in(const Staged& staged, CellNumber cell, size_t count);
 
   Term& term_;
   Bars& bars_;
-  // The battles that are voting and have spilled, by serial, with the last word of each cell that they left.
-  std::map<uint64_t, std::map<CellNumber, Vacancy>> spilled_;
+  // By serial.
+  std::map<uint64_t, Spilled> spilled_;
   // When each battle's last step was proposed.
   std::map<uint64_t, Time> proposed_;
   uint64_t& spills_;

@@ -95,10 +95,15 @@ std::vector<tally::Outgrown> Headroom::refusals(Lane& lane) const {
 std::vector<tally::Vacancy> Headroom::vacancies(const Lane& lane) const {
   std::vector<tally::Vacancy> all;
   for (const auto& [poll, spills] : lane.state().spills()) {
-    if (!lane.state().open_ids(poll)) continue;
+    if (!lane.state().open(poll)) continue;
+    const bool capped = spills.back().to.empty();
     const size_t share = battle_room();
-    const bool room = size_of(poll).ids + margin_of(share) < share;
-    all.push_back({{poll.shard, lane.id()}, poll.serial, lane.state().round_of(poll), room});
+    const bool room = !capped && size_of(poll).ids + margin_of(share) < share;
+    all.push_back({{poll.shard, lane.id()},
+                   poll.serial,
+                   lane.state().round_of(poll),
+                   room,
+                   capped && !spills.back().everywhere});
   }
   return all;
 }

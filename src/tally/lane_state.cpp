@@ -100,7 +100,8 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   const IdSet::Counted first =
       taking ? box->ids.insert(vote.id, step.hash, vote.host, vote.gift) : box->ids.find(vote.id, step.hash);
   if (first.host != kNoHost) return repeated(first, vote);
-  if (spill != nullptr && !spill->to.empty()) return kSpilled;
+  if (spill != nullptr && (!spill->to.empty() || (!spill->everywhere && box->status == Status::open)))
+    return kSpilled;
   if (barred && box->status == Status::open) return {Verdict::unknown_host};
   if (!taking) return {refuse(*box, head.share, spill != nullptr)};
 
@@ -193,8 +194,10 @@ const Spill* LaneState::spill_of(const Poll& poll, uint32_t round) const {
 // it.
 bool LaneState::needs(const Spill& order) const {
   const Box* box = find(order.poll);
-  return open(order.poll) && order.round == round_of(order.poll) &&
-         (box == nullptr || (!box->full && (box->barred & ~order.barred) == 0));
+  const Spill* logged = spill_of(order.poll, order.round);
+  const bool news =
+      logged != nullptr ? order.everywhere && !logged->everywhere : order.round == round_of(order.poll);
+  return news && open(order.poll) && (box == nullptr || (!box->full && (box->barred & ~order.barred) == 0));
 }
 
 bool LaneState::all_closed(std::string_view batch) const {
@@ -284,8 +287,11 @@ void LaneState::obey(const LaneOrders& orders) {
   finish_restoring();
   for (const Spill& order : orders.spill) {
     if (!needs(order)) continue;
-    box_for(order.poll)->shut = true;
-    spills_[order.poll].push_back(order);
+    Box& box = *box_for(order.poll);
+    box.shut = true;
+    std::vector<Spill>& spills = spills_[order.poll];
+    (order.round < spills.size() ? spills[order.round] : spills.emplace_back()) = order;
+    note_change(box);
     refused_.erase(order.poll);
   }
   for (const Standing& order : orders.audit) {

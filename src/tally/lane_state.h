@@ -28,7 +28,8 @@ class LaneState {
     std::vector<uint32_t> places;
   };
 
-  // Stands for the answer to a vote that was logged before its battle spilled. It must be forwarded.
+  // Stands for the answer to a vote that was logged before its battle spilled, or while it is being capped.
+  // Its sender must send it again.
   static constexpr VoteAnswer kSpilled{Verdict::retry, 0};
 
   // `key` is this replica's secret for its ID sets.

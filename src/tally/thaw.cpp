@@ -26,7 +26,7 @@ struct Thaw : ModelThaw<Thaw> {
   }
   static Bar of(const format4::Bar& old) { return {.poll = of(old.poll), .hosts = old.hosts}; }
   static Spill of(const format4::Spill& old) {
-    return {.poll = of(old.poll), .to = of(old.to), .key = old.key, .barred = UINT32_MAX};
+    return {.poll = of(old.poll), .to = of(old.to), .key = old.key, .barred = UINT32_MAX, .everywhere = true};
   }
   static tally::SavedLane::Box of(const format4::SavedBox& old) {
     tally::SavedLane::Box box = of(old.base);

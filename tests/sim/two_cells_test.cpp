@@ -146,6 +146,12 @@ TEST_P(TwoCells, ABattleHasItsWholeShareHoweverFewLanesItHas) {
   expect_final(battle, "capped");
 }
 
+TEST_P(TwoCells, ABattleSpillsThoughNoLeaderOfItsLanesReachesItsShards) {
+  for (const LogId& lane : ballot_of(battle).lanes)
+    part(leader(), {leader_of(cluster.sim(), first, lane.log)});
+  expect_all_counted(kRoom);
+}
+
 TEST_P(TwoCells, TheClockStopsWhileABattleWaitsForRoom) {
   for (const NodeId id : members_of(second)) cluster.crash(id);
   flood({&battle}, kRoom * 3 / 4);

@@ -3,6 +3,8 @@
 
 #include <numeric>
 
+#include "contracts/messages/vote_batch.h"
+
 namespace duelcast::test {
 namespace {
 
@@ -44,6 +46,27 @@ TEST_P(VoteRoom, TheOutcomeAndTheAnswersAgreeIfABattleIsCappedAsItCloses) {
     expect_final(battle, battle.count(Verdict::full) > 0 ? "capped" : "exact");
     cluster.run_for(25s);
   }
+}
+
+// One lane gets all the votes, so that the other has no report with which to learn of the cap.
+TEST_P(VoteRoom, NoLaneTakesANewIdOnceAnotherHasAnsweredFull) {
+  Voted& battle = create();
+  const Ballot ballot = ballot_of(battle);
+  uint64_t id = 0;
+  const auto cast_in = [&](size_t lane, int votes) {
+    for (; votes > 0; ++id) {
+      if (lane_of({id, 1}, ballot.key, ballot.lanes.size()) != lane) continue;
+      --votes;
+      ++open;
+      cast(battle, id);
+    }
+    cluster.await("the answers", [&] { return open == 0; });
+  };
+  while (battle.count(Verdict::full) == 0) cast_in(0, 200);
+  const uint64_t counted = battle.count(Verdict::counted);
+  cast_in(1, 10);
+  EXPECT_EQ(battle.count(Verdict::counted), counted);
+  expect_final(battle, "capped");
 }
 
 TEST_P(VoteRoom, BattlesThatGrowTogetherGetEqualShares) {

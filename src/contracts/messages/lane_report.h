@@ -86,6 +86,8 @@ struct Spill {
   uint32_t to_round = 0;
   // The hosts whom the battle's lanes are all known to refuse. See Bar.
   uint32_t barred = 0;
+  // Of a cap: every lane has logged it. Until then new IDs get no answer, so that none counts after a `full`.
+  bool everywhere = false;
 };
 
 // Hosts who take no new votes, one bit each.

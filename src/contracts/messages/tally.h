@@ -93,6 +93,8 @@ struct Vacancy {
   uint64_t serial = 0;
   uint32_t round = 0;
   bool room = false;
+  // The lane has logged a cap, and waits to hear that all have.
+  bool waits = false;
 };
 struct Counts {
   static constexpr uint16_t kType = 312;

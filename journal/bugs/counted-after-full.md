@@ -1,0 +1,14 @@
+# A capped battle counted a new vote after it had answered `full`
+
+**Found by** a model-made checker of recorded runs under faults, while the fixes for spills were tried.
+
+**How it showed.** Two votes that were first sent 30 and 80 ms after another vote's `full` were counted. The final was right.
+
+**Cause.** Each lane learnt of the cap with the confirmation of its next count, so a quiet lane took one more batch. Judging a battle by all its lanes had made that easier to meet, since a quiet lane is no longer near a limit of its own.
+A battle could also go on counting in a draining cell while it was capped in another.
+
+**Fix.** A cap takes two orders. After the first a lane hands a batch with new IDs back to its sender, as at a spill, and tells the stage. The second comes once every lane has, and lets them answer `full`. A draining cell in which the battle has lanes counts as room.
+
+**Test.** `VoteRoom.NoLaneTakesANewIdOnceAnotherHasAnsweredFull`.
+
+**Cost.** At the cap, new votes and the others in their batches wait for two more commits. Answering `retry` meanwhile was tried first, but each would have counted as a loss for a close that is due. A field in the lanes' format 5.
