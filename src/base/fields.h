@@ -27,7 +27,7 @@ constexpr size_t field_count() {
 template <class T>
 auto fields_of(T& value) {
   constexpr size_t kCount = field_count<std::remove_const_t<T>>();
-  static_assert(kCount <= 20, "split the struct");
+  static_assert(kCount <= 21, "split the struct");
   if constexpr (kCount == 0) return std::tuple<>();
   DUELCAST_FIELDS(1, a)
   DUELCAST_FIELDS(2, a, b)
@@ -49,6 +49,7 @@ auto fields_of(T& value) {
   DUELCAST_FIELDS(18, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r)
   DUELCAST_FIELDS(19, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s)
   DUELCAST_FIELDS(20, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t)
+  DUELCAST_FIELDS(21, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u)
 }
 
 #undef DUELCAST_FIELDS

@@ -8,8 +8,9 @@
 namespace duelcast {
 namespace {
 
-constexpr Duration kFetchWait = 2500ms;
 constexpr Duration kLease = 3s;
+// What a playlist names by default. Players start 3 s behind its end.
+constexpr Duration kLeaseKeeps = 7s;
 constexpr size_t kMaxRequests = 20'000;
 
 Error no_segment(Code code) { return {code, fmt::format("the segment cannot be had: {}", name_of(code))}; }
@@ -18,11 +19,11 @@ Error no_segment(Code code) { return {code, fmt::format("the segment cannot be h
 
 class Fetches::Request : public delivery::Reader {
  public:
-  Request(Fetches& owner, uint64_t number, Reply<Edge::Fetched> reply)
+  Request(Fetches& owner, uint64_t number, Reply<Edge::Fetched> reply, Duration wait)
       : reply(std::move(reply)),
         owner_(owner),
         number_(number),
-        deadline_(owner.node_.now() + kFetchWait),
+        deadline_(owner.node_.now() + wait),
         wake_(owner.node_, [this] { look(); }) {
     wake_.set(deadline_);
   }
@@ -48,8 +49,9 @@ class Fetches::Request : public delivery::Reader {
         index.reset();
       if (const delivery::Stored* segment =
               index && (head || !battle_ended) ? source->get(*index) : nullptr) {
-        return owner_.finish(number_, Edge::Fetched{protocol::frame_payload(segment->frame.bytes),
-                                                    segment->mixer, source->window_from()});
+        return owner_.finish(number_,
+                             Edge::Fetched{protocol::frame_payload(segment->frame.bytes), segment->mixer,
+                                           std::max(segment->kept_from, source->window_from())});
       }
       const Code code = index ? source->refusal(*index) : source->refusal();
       if (code != Code::ok) return owner_.finish(number_, no_segment(code));
@@ -64,7 +66,7 @@ class Fetches::Request : public delivery::Reader {
   Timer wake_;
 };
 
-// Keeps a rendition mixed between a pulling player's requests.
+// Keeps a rendition mixed between a pulling player's requests, and cached for players who join.
 class Fetches::Lease : public delivery::Reader {
  public:
   explicit Lease(Fetches& owner)
@@ -74,6 +76,11 @@ class Fetches::Lease : public delivery::Reader {
 
  private:
   void on_change() override {}
+  Index oldest_wanted() const override {
+    const auto& head = stream()->head();
+    return head ? head->newest - std::min<Index>(head->newest, kLeaseKeeps / head->period())
+                : delivery::kNoIndex;
+  }
 };
 
 Fetches::Fetches(Node& node, Battles& battles, delivery::Streams& streams)
@@ -89,8 +96,9 @@ Fetches::Fetches(Node& node, Battles& battles, delivery::Streams& streams)
 
 Fetches::~Fetches() = default;
 
-void Fetches::fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply) {
-  begin(rendition, std::move(reply), [this, rendition, index](uint64_t /*number*/, Request& request) {
+void Fetches::fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply,
+                    Duration wait) {
+  begin(rendition, std::move(reply), wait, [this, rendition, index](uint64_t /*number*/, Request& request) {
     // The stream need not bring its newest segment for a request that names another.
     const delivery::Demand demand{delivery::Need::joining, false, index ? delivery::kNoIndex : 0};
     request.index = index;
@@ -109,17 +117,18 @@ void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, 
   if (mixer_rank >= mixers)
     return reply(Error{Code::not_found, fmt::format("the fleet has {} mixers", mixers)});
   const NodeId mixer = node_.fleet().homes().ranked(rendition.battle, Role::mixer, mixer_rank + 1).back();
-  begin(rendition, std::move(reply), [this, rendition, index, mixer](uint64_t number, Request& /*request*/) {
-    node_.send(mixer, delivery::Audit{number, rendition, index});
-  });
+  begin(rendition, std::move(reply), Edge::kFetchWait,
+        [this, rendition, index, mixer](uint64_t number, Request& /*request*/) {
+          node_.send(mixer, delivery::Audit{number, rendition, index});
+        });
 }
 
-void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
+void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply, Duration wait,
                     std::function<void(uint64_t, Request&)> go) {
   if (requests_.size() >= kMaxRequests)
     return reply(Error{Code::overloaded, "too many segments are being fetched"});
   const uint64_t number = next_number_++;
-  requests_[number] = std::make_unique<Request>(*this, number, std::move(reply));
+  requests_[number] = std::make_unique<Request>(*this, number, std::move(reply), wait);
   const Layout layout = rendition.layout;
   const Battles::Test served = [layout](const Battle& battle) {
     return layout.is_bridge() ? (battle.spec.sizes >> layout.size & 1U) != 0 : offers(battle, layout);

@@ -13,7 +13,8 @@ class Fetches {
   ~Fetches();
 
   // See Edge::fetch and Edge::audit.
-  void fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply);
+  void fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply,
+             Duration wait);
   void audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply);
 
  private:
@@ -21,7 +22,7 @@ class Fetches {
   class Lease;
 
   // Makes a request if the battle offers the layout, and then calls `go` with its number.
-  void begin(const Rendition& rendition, Reply<Edge::Fetched> reply,
+  void begin(const Rendition& rendition, Reply<Edge::Fetched> reply, Duration wait,
              std::function<void(uint64_t, Request&)> go);
   void finish(uint64_t number, Result<Edge::Fetched> result);
 

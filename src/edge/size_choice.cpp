@@ -29,9 +29,11 @@ Layout SizeChoice::choose(Time now, Occasion occasion, const Battle& battle, Lay
       // It keeps the rung that was found. What is mixed anyway is known only of the old focus.
       return resolve_size(battle, asked, rung, {limit_.top_rung});
     case Occasion::picture:
-      // It rises a rung at a time, as a buffer on the way can make a slow path look fast to a small segment.
-      return resolve_size(battle, asked, std::clamp(std::min(auto_size_->reach(now), fits), rung, rung + 1),
-                          limit_);
+      // It rises a size at a time, as a buffer on the way can make a slow path look fast to a small segment.
+      for (size_t up = rung + 1; up <= std::min(auto_size_->reach(now), fits); ++up) {
+        if (const Layout next = resolve_size(battle, asked, up, limit_); next.rung() > rung) return next;
+      }
+      return resolve_size(battle, asked, rung, limit_);
     case Occasion::strain:
       return resolve_size(battle, asked, std::min(rung - 1, fits), limit_);
     case Occasion::refusal:

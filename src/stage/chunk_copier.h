@@ -17,7 +17,7 @@ class ChunkCopier : public Part {
   using Done = std::function<void(bool taken)>;
 
   // Calls back once they have the chunk, in the order of these calls, unless this node stops leading the log.
-  void copy(LogNumber log, const Digest& digest, Bytes chunk, Done done);
+  void copy(LogNumber log, const Digest& digest, Bytes chunk, uint32_t window_ms, Done done);
   // The bytes of the chunks that are not taken yet.
   size_t backlog() const { return backlog_; }
 

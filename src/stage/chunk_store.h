@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <bitset>
-#include <deque>
+#include <queue>
 
 #include "base/budget.h"
 #include "common/battles/outbox.h"
@@ -13,8 +13,8 @@
 
 namespace duelcast::stage {
 
-// The chunks in one member's memory. Each stays for a window after it came or was last cut, however far
-// behind the member's logs are. One that is missing is sought among the other members.
+// The chunks in one member's memory. Each stays for its battle's window after it came or was last cut,
+// however far behind the member's logs are. One that is missing is sought among the other members.
 class ChunkStore : public Part {
  public:
   // The best first.
@@ -35,14 +35,17 @@ class ChunkStore : public Part {
   // Whether this member is one of those that keep all the log's chunks.
   bool keeps(LogNumber log) const { return keeps_[log]; }
 
-  void hold(const Digest& digest, Bytes chunk);
+  void hold(const Digest& digest, Bytes chunk, Duration window);
   // Starts its time here anew.
-  void renew(const Digest& digest);
+  void renew(const Digest& digest, Duration window);
   // Null unless it is here.
   const Bytes* find(const Digest& digest) const;
   // Begins a search unless it is here, sought or lost already.
   Whereabouts seek(LogNumber log, const BattleState& battle, ChunkNumber chunk);
   bool sought(const Digest& digest) const { return searches_.contains(digest); }
+  // Whether a search has found that no member has it.
+  bool lost(const Digest& digest) const { return lost_.contains(digest); }
+  bool lost_any() const { return !lost_.empty(); }
   // Whether a new search would begin at once.
   bool has_room() const { return !held_up_; }
 
@@ -58,6 +61,7 @@ class ChunkStore : public Part {
     LogNumber log = 0;
     // The most that the chunk can have.
     size_t bytes = 0;
+    Duration window{};
     Members asked;
     // Those that are asked and have not answered.
     Members awaited;
@@ -68,7 +72,7 @@ class ChunkStore : public Part {
   void advance_all();
   // Says whether the search goes on.
   bool advance(const Digest& digest, Search& search);
-  Time expire_later(const Digest& digest);
+  Time expire_later(const Digest& digest, Duration window);
   void expire();
 
   std::function<void()> settled_;
@@ -81,7 +85,8 @@ class ChunkStore : public Part {
   size_t held_bytes_ = 0;
   // No member in reach has these.
   absl::flat_hash_set<Digest> lost_;
-  std::deque<std::pair<Time, Digest>> expiries_;
+  using Expiry = std::pair<Time, Digest>;
+  std::priority_queue<Expiry, std::vector<Expiry>, std::greater<>> expiries_;
 
   absl::flat_hash_map<Digest, Search> searches_;
   // The oldest first.

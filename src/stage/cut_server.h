@@ -76,6 +76,7 @@ class CutServer : public Observer {
   // Makes chunks that were left out included or gone. False if the cut must wait.
   bool add_chunks(const BattleId& id, Cut& cut);
   Time time_of(const BattleId& id, Index index) const;
+  Index kept_from(const BattleId& id) const;
   void send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut);
   void send_cuts(const BattleId& id, NodeId to, Follower& follower);
   void add(const Battle& battle, const KeptCut& kept, Time time);

@@ -23,7 +23,7 @@ void Janitor::on_change(const Staged& staged) {
     if (staged.timeline.cuts.empty()) return;
   }
   if (staged.battle.phase == Phase::ended && staged.sequence == 0) {
-    to_settle_.emplace(staged.cut_at + term_.node.settings().cut_window, staged.serial());
+    to_settle_.emplace(staged.cut_at + staged.battle.window(), staged.serial());
   }
 }
 

@@ -68,6 +68,8 @@ struct CopyChunk {
   uint64_t number = 0;
   Digest digest;
   Bytes chunk;
+  // Its battle's.
+  uint32_t window_ms = 0;
 };
 struct ChunkHeld {
   uint64_t number = 0;

@@ -220,8 +220,12 @@ class ShardState::Applier {
   }
 
   void cut(BattleState& state, const step::MakeCut& step) const {
-    if (format_ == 1) return state.cut_in_format1(wall_ms_, step.stale);
-    state.cut(wall_ms_, format_ == 2 ? state.as_in_format2(step) : step);
+    if (format_ == 1) {
+      state.cut_in_format1(wall_ms_, step.stale);
+    } else {
+      state.cut(wall_ms_, format_ == 2 ? state.as_in_format2(step) : step);
+    }
+    if (format_ <= 3) state.timeline.cuts.rbegin()->second.date_back(state.battle.spec.media);
   }
 
   // A lane's counts only grow, so of two reports one has all that the other has, unless the lane has lost
@@ -421,6 +425,7 @@ const Staged* ShardState::find(uint64_t serial) const { return look_up(by_serial
 const Staged* ShardState::find_result(uint64_t sequence) const { return look_up(by_sequence_, sequence); }
 
 Staged& ShardState::add(BattleState state, Time now) {
+  if (state.battle.window_ms == 0) state.battle.window_ms = state.timeline.window_ms(state.battle.spec.media);
   Staged& staged = battles_[state.serial()];
   staged = {std::move(state), now, now};
   by_serial_.emplace(staged.serial(), &staged);

@@ -235,18 +235,20 @@ stage::BattleState thaw(const format2::BattleState& old) {
 }
 
 stage::BattleState thaw(const format3::BattleState& old) {
-  return {.battle = old.sequence != 0 ? thaw(old.battle) : Thaw::of(old.battle),
-          .timeline = Thaw::timeline_of(old.timeline),
-          .maxima = Thaw::of(old.maxima),
-          .result_cuts = old.result_cuts,
-          .ending = old.ending,
-          .sequence = old.sequence,
-          .stopped_cuts = old.stopped_cuts,
-          .age_ms = old.age_ms,
-          .lost = old.lost,
-          .capped = old.capped,
-          .unheard = Thaw::of(old.unheard),
-          .rank = old.battle.ballot.poll.serial - 1};
+  stage::BattleState state{.battle = old.sequence != 0 ? thaw(old.battle) : Thaw::of(old.battle),
+                           .timeline = Thaw::timeline_of(old.timeline),
+                           .maxima = Thaw::of(old.maxima),
+                           .result_cuts = old.result_cuts,
+                           .ending = old.ending,
+                           .sequence = old.sequence,
+                           .stopped_cuts = old.stopped_cuts,
+                           .age_ms = old.age_ms,
+                           .lost = old.lost,
+                           .capped = old.capped,
+                           .unheard = Thaw::of(old.unheard),
+                           .rank = old.battle.ballot.poll.serial - 1};
+  for (auto& [index, cut] : state.timeline.cuts) cut.date_back(state.battle.spec.media);
+  return state;
 }
 
 stage::BattleState thaw(const format4::BattleState& old) {

@@ -13,6 +13,13 @@ ChunkNumber take_oldest(SeatQueue& queue) {
 
 }  // namespace
 
+// 0.4.0 changed the H.264 picture under the same `codec_version`.
+void KeptCut::date_back(const Media& media) {
+  header.flags &= ~CutHeader::kInexact;
+  removed = 0;
+  drawable = media.codec != CodecKind::h264;
+}
+
 const Digest* Timeline::digest(ChunkNumber chunk) const {
   const auto found = chunks.find(chunk);
   return found != chunks.end() ? &found->second : nullptr;
@@ -67,8 +74,10 @@ bool Timeline::keeps_any_up_to(Index index, ChunkNumber chunk) const {
 }
 
 Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
-  Cut cut{
-      .media = battle.spec.media, .header = kept.header, .chunks = Chunks::left_out, .removed = kept.removed};
+  Cut cut{.media = battle.spec.media,
+          .header = kept.header,
+          .chunks = kept.drawable ? Chunks::left_out : Chunks::gone,
+          .removed = kept.removed};
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const HostNumber host = kept.header.seating[seat];
     if (host == kNoHost) continue;

@@ -35,6 +35,12 @@ struct KeptCut {
   // One bit for each such seat, and for each such host.
   uint8_t muted = 0;
   uint64_t removed = 0;
+  // False if the release that made it drew its pictures otherwise, so that only its bridges can be made
+  // again.
+  bool drawable = true;
+
+  // Leaves what a release before 0.4.0 made of it.
+  void date_back(const Media& media);
 };
 
 struct Timeline {
@@ -45,6 +51,10 @@ struct Timeline {
   ChunkNumber last_chunk = 0;
   absl::btree_map<ChunkNumber, Digest> chunks;
 
+  // The `cut_window_s` that gave that many.
+  uint32_t window_ms(const Media& media) const {
+    return ((window - 1) * media.segment_ms + 999) / 1000 * 1000;
+  }
   // Null for a chunk that nothing names, or that a cell of one member has lost with a damaged disk.
   const Digest* digest(ChunkNumber chunk) const;
   void add_chunk(Seat seat, uint64_t sequence, const Digest& digest);

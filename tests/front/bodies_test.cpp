@@ -56,6 +56,15 @@ TEST(RepeatedCreate, IsKnownByItsWordsWhenADefaultHasChanged) {
   }
 }
 
+TEST(RepeatedCreate, InOtherWordsMatchesABattleOfAnEarlierCodecVersion) {
+  const auto request = parse_json(R"({"hosts": [{"id": "a"}, {"id": "b"}]})");
+  const command::Create create{spec_from_json(request), hash_of_request(request)};
+  Battle battle = stage::new_battle({}, create.spec, 0);
+  battle.spec.media.codec_version = 3;
+  battle.request_hash = 1;
+  EXPECT_FALSE(stage::amend(battle, create, 0));
+}
+
 TEST_F(Door, AnEmptyListPassesForABodyWithNoKeys) {
   const std::string battle = create();
   EXPECT_EQ(client->call(request_text("POST", battle + "/close", kKey, "[]")).result_int(), 200);

@@ -42,6 +42,12 @@ class Hls : public Door {
     host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
     return host;
   }
+  Index newest() { return ok("GET", battle).at("newest_index").as_int64(); }
+  // Gives an index that shows the chunk which has just been fed.
+  Index run_until_shown() {
+    for (const Index sent = newest(); newest() < sent + 2;) sim.run_for(100ms);
+    return newest();
+  }
 
   const std::string battle = create(R"("media": {"codec": "h264"}, "result_s": 1)");
   const std::string viewer = token({id_of(battle)});
@@ -84,18 +90,16 @@ TEST_F(Hls, ThePlaylistEndsWithTheBattle) {
 TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
   const Peer host = feed_one_chunk();
   // The cell's only member restarts while the chunk is the host's last picture.
-  const auto newest = [&] { return ok("GET", battle).at("newest_index").as_int64(); };
-  for (const int64_t sent = newest(); newest() < sent + 2;) sim.run_for(100ms);
-  const int64_t lost = newest();
+  const Index lost = run_until_shown();
   const NodeId stage = node_id("stage0");
   sim.crash(stage);
   sim.start<Stage>(stage, disks[stage], results);
   sim.run_for(3s);
 
   const std::string folder = signed_folder(viewer);
-  EXPECT_THAT(refusal("GET", fmt::format("{}{}.m4s", folder, lost), ""), StartsWith("410 out_of_window"));
   EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
               HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost)));
+  EXPECT_THAT(refusal("GET", fmt::format("{}{}.m4s", folder, lost), ""), StartsWith("410 out_of_window"));
   EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
               Not(HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost + 1))));
   EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(), HasSubstr(fmt::format("\n{}.m4s\n", lost + 1)));
@@ -161,21 +165,75 @@ TEST_F(Hls, ThroughAStallThePlaylistKeepsChangingAndStaysLongEnough) {
   }
 }
 
-TEST_F(Hls, AnyCutWindowLeavesThreeSecondsAndNeverLowersTheSequence) {
-  sim.run_for(20s);
+TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
-  const auto listed_with = [&](Duration window) {
+  call("GET", playlist, "");
+  sim.crash(node_id("stage0"));
+  sim.run_for(2s);
+  const Time asked = sim.now();
+  EXPECT_EQ(call("GET", playlist, "").result_int(), 200);
+  EXPECT_LT(sim.now() - asked, 1500ms);
+}
+
+TEST_F(Hls, ABattleKeepsTheCutWindowOfItsCreation) {
+  const auto set_window = [&](Duration window) {
     sim.change_fleet(make_fleet({.edges = 1,
                                  .mixers = 2,
                                  .stage_cells = 1,
                                  .tally_cells = 1,
                                  .cell_size = 1,
                                  .settings = {.cut_window = window}}));
-    return addresses_in(call("GET", playlist, "").body());
   };
-  const std::vector<std::string> narrow = listed_with(4s);
-  EXPECT_EQ(narrow.size(), 6);
-  EXPECT_GE(std::stoull(listed_with(60s).at(0)), std::stoull(narrow.at(0)));
+  const std::string folder = signed_folder(viewer);
+  const auto listed = [&](const std::string& base) {
+    return addresses_in(call("GET", base + "live.m3u8", "").body());
+  };
+  sim.run_for(10s);
+  set_window(3s);
+  const std::string later = create(R"("media": {"codec": "h264"})");
+  const Peer host = feed_one_chunk();
+  const Index shown = run_until_shown();
+  sim.run_for(10s);
+  EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, shown), "").result_int(), 200);
+  EXPECT_EQ(listed(folder).size(), 14);
+
+  set_window(60s);
+  sim.run_for(5s);
+  EXPECT_EQ(listed(folder).size(), 14);
+  const std::string narrow = addresses_in(call("GET", later + "/hls/grid.portrait0.m3u8", kKey).body()).at(0);
+  EXPECT_EQ(listed(later + "/hls/" + narrow.substr(0, narrow.rfind('/') + 1)).size(), 6);
+
+  set_window(3s);
+  ok("POST", battle + "/end");
+  sim.run_for(10s);
+  EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, newest()), "").result_int(), 200);
+}
+
+TEST_F(Hls, PlayersThatJoinHaveNothingMixedAgain) {
+  const std::string folder = signed_folder(viewer);
+  const auto mixed = [&] {
+    return sim.node(node_id("mixer0")).metrics().value(R"(segments_mixed_total{for="viewers"})") +
+           sim.node(node_id("mixer1")).metrics().value(R"(segments_mixed_total{for="viewers"})");
+  };
+  for (int reload = 0; reload < 20; ++reload, sim.run_for(500ms)) call("GET", folder + "live.m3u8", "");
+  const double before = mixed();
+  const Index from = newest();
+  for (const std::string& name : addresses_in(call("GET", folder + "live.m3u8", "").body()))
+    EXPECT_EQ(call("GET", folder + name, "").result_int(), 200);
+  EXPECT_LE(mixed() - before, newest() - from + 1);
+}
+
+TEST_F(Hls, HostsWhoSendNothingYetKeepTheirRoomOnTheMixer) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  const auto load = [&] {
+    call("GET", playlist, "");
+    return sim.node(node_id("mixer0")).metrics().value("mixer_load_share") +
+           sim.node(node_id("mixer1")).metrics().value("mixer_load_share");
+  };
+  const double admitted = load();
+  EXPECT_GT(admitted, 0);
+  ok("POST", battle + "/hosts/ana/blank");
+  for (int second = 0; second < 10; ++second, sim.run_for(1s)) EXPECT_GT(load(), 0.9 * admitted);
 }
 
 TEST_F(Hls, SoundHasAPlaylistOfItsOwn) {

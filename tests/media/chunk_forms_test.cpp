@@ -89,6 +89,56 @@ TEST(ChunkForms, AnInterlacedPictureShowsOneField) {
   EXPECT_THAT([&] { shown(frames, kVersion2); }, is_refused(Code::malformed, "interlaced"));
 }
 
+TEST(ChunkForms, PaddingDoesNotCountTowardsTheSize) {
+  for (const auto& [source, options] :
+       {std::pair{"color=s=1280x720", "-flags +ildct"}, {"color=s=1106x830", ""}})
+    EXPECT_EQ(shown(encoded(source, options)).size(), 15) << source;
+  EXPECT_THAT([] { shown(encoded("color=s=1280x722", "")); }, is_refused(Code::bad_chunk, "1280x722"));
+}
+
+TEST(ChunkForms, ACroppedPictureCostsWhatIsDecoded) {
+  const std::string crop = "-bsf:v h264_metadata=crop_right=1200:crop_bottom=600";
+  EXPECT_EQ(pixels_in(video_chunk(wire::encode(encoded("color=s=1280x720", crop))).view()), 15 * 1280 * 720);
+  EXPECT_THAT([&] { shown(encoded("color=s=1280x1280", crop)); },
+              is_refused(Code::bad_chunk, "cropped from 1280x1280"));
+}
+
+TEST(ChunkForms, ACamerasMalformedSeiIsPassedOver) {
+  const Frames plain = encoded("testsrc=s=64x64", "-pix_fmt yuv420p");
+  for (const std::string sei : {"\5\4user", "\5\x40its size is overstated"}) {
+    Frames frames = plain;
+    for (std::string& frame : frames) frame.insert(6, std::string("\0\0\1\6", 4) + sei + "\x80");
+    EXPECT_TRUE(pixels_of(shown(frames).at(14)) == pixels_of(shown(plain).at(14)));
+  }
+}
+
+TEST(ChunkForms, TimingThatSaysInterlacedIsHeeded) {
+  Frames frames =
+      encoded("color=s=64x64,geq=lum='200-150*mod(Y,2)':cb=128:cr=128", "-qp 4 -x264-params pic-struct=1");
+  EXPECT_NEAR(shown(frames)[0].planes[0].row(1)[8], 50, 2);
+  // Its `pic_struct` becomes "top field, bottom field".
+  for (std::string& frame : frames) frame.at(frame.find("\1\6\1\1\4") + 4) = '\x32';
+  EXPECT_NEAR(shown(frames)[0].planes[0].row(1)[8], 200, 2);
+}
+
+TEST(ChunkForms, AFramesUnitsAreBounded) {
+  const Frames plain = encoded("color=s=64x64", "");
+  const size_t at = plain[0].find(std::string("\0\0\1\x68", 4));
+  const std::string pps = plain[0].substr(at, plain[0].find(std::string("\0\0\1", 3), at + 3) - at);
+  const std::string delimiter("\0\0\1\x09\x10", 5);
+  const auto with = [&](size_t frame, const std::string& unit, int copies) {
+    Frames frames = plain;
+    for (int copy = 0; copy < copies; ++copy) frames[frame].insert(frame == 0 ? at : 6, unit);
+    return [=] { shown(frames); };
+  };
+  for (const size_t frame : {0, 3}) {
+    EXPECT_NO_THROW(with(frame, pps, 14)());
+    EXPECT_THAT(with(frame, pps, 17), is_refused(Code::bad_chunk, "16 parameter sets"));
+    EXPECT_NO_THROW(with(frame, delimiter, 50)());
+    EXPECT_THAT(with(frame, delimiter, 64), is_refused(Code::bad_chunk, "64 NAL units"));
+  }
+}
+
 TEST(ChunkForms, ConvertedPicturesAreTheSameWithoutSimd) {
   const Frames frames = encoded("testsrc2=s=202x116,setsar=10/11,setfield=tff",
                                 "-pix_fmt yuvj420p -colorspace bt470bg -flags +ildct");

@@ -104,6 +104,15 @@ TEST_F(Delivery, TheAutomaticSizeKeepsToTheAllowedSizes) {
   EXPECT_EQ(viewer.segments.back().layout.size, 2);
 }
 
+TEST_F(Delivery, TheAutomaticSizePassesOverSizesThatAreLeftOut) {
+  BattleSpec spec = thin_battle();
+  spec.sizes = 0b1001;
+  start(kSmallCluster, spec);
+  const SimViewer& viewer = cluster->join(battle, {kGridFocus, protocol::kAutoSize | 3});
+  cluster->run_for(5s);
+  EXPECT_EQ(viewer.segments.back().layout.size, 3);
+}
+
 TEST_F(Delivery, FieldCaseMixersAreFull) {
   BattleSpec spec = thin_battle(6);
   // Rung 0 takes a fifth of a mixer.

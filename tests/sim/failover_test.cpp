@@ -73,17 +73,13 @@ TEST(DeliveryOnTheLastMixer, PicturesGoOnWhenAllOthersFallSilent) {
     for (int seed = 1; seed <= 5; ++seed) {
       Cluster cluster({.edges = 4, .relays = 2, .mixers = mixers, .stage_cells = 1, .tally_cells = 1}, seed);
       std::vector<SimViewer*> people;
-      // A battle has 16 mixers at most, and the last of those is spared.
-      std::set<NodeId> spared;
       for (int i = 0; i < 3; ++i) {
         const BattleId battle = cluster.create(thin_battle(2));
-        const auto own = cluster.sim().fleet().homes().ranked(battle, Role::mixer, delivery::kMostChoices);
-        spared.insert(mixers > own.size() ? own.back() : node_id("mixer0"));
         for (int edge = 0; edge < 4; ++edge) people.push_back(&cluster.join(battle, {}, edge));
       }
       cluster.run_for(3s + seed * 100ms);
       for (const NodeId mixer : cluster.with_role(Role::mixer)) {
-        if (!spared.contains(mixer)) cluster.cut(mixer);
+        if (mixer != node_id("mixer0")) cluster.cut(mixer);
       }
       EXPECT_LE(longest_wait(cluster, people, 6s) / 1ms, 2000) << mixers << " mixers, seed " << seed;
       EXPECT_EQ(cluster.finish().scores.examples(), "");

@@ -50,7 +50,7 @@ TEST_P(OverloadedMixers, StillDeliverMostOfWhatTheyCanAndRecoverAtOnce) {
   EXPECT_GT(pictures_in(3s), 0.95);
 }
 
-INSTANTIATE_TEST_SUITE_P(Mixers, OverloadedMixers, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Mixers, OverloadedMixers, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace duelcast::test

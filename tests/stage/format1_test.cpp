@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "contracts/frozen/format2.h"
+#include "contracts/frozen/format4.h"
 #include "stage/shard_state.h"
 
 namespace duelcast::stage {
@@ -109,6 +109,45 @@ TEST_F(Format1, AReportThatFormat2TookAfterTheCloseStaysInTheFinal) {
   apply(1, format1::Step{format1::CloseVoting{1}});
   apply(2, frozen::format2::Step{old_count(5)});
   EXPECT_EQ(final_points(), 5);
+}
+
+TEST_F(Format1, CutsFromBeforeFormat4KeepTheirBytesOrHaveNoPicture) {
+  format1::BattleSpec video = spec;
+  video.media.codec = 1;
+  constexpr BattleId kVideo{{1, 1, 0}, 2};
+  constexpr format1::BattleId kOldVideo{{1, 1, 0}, 2};
+  apply(1,
+        format1::Step{format1::Run{
+            .battle = kOldVideo, .command = format1::Create{video}, .lanes = {{7, 101, 0}}, .window = 99}});
+  apply(1, format1::Step{format1::Run{.battle = kOldVideo, .command = format1::UnseatHost{"bo", true}}});
+  apply(kFormat,
+        Step{step::Count{{7, 101, 0}, Bytes(wire::encode(LaneReport{2, LaneReport::State::full, {}}))}});
+  apply(kFormat, Step{step::CloseVoting{2}});
+  apply(kFormat,
+        Step{step::Count{{7, 101, 0}, Bytes(wire::encode(LaneReport{2, LaneReport::State::sealed, {}}))}});
+  apply(kFormat, Step{step::Finalize{2}});
+  const auto newest_of = [&](const BattleId& id) {
+    const Staged& battle = *shard.find(id);
+    return Timeline::expand(battle.battle, battle.timeline.cuts.rbegin()->second);
+  };
+
+  apply(3, frozen::format3::Step{frozen::format3::MakeCut{.serial = 2}});
+  EXPECT_EQ(newest_of(kVideo).chunks, Chunks::gone);
+  EXPECT_EQ(newest_of(kVideo).removed, 0);
+  EXPECT_EQ(newest_of(kVideo).header.flags, 0);
+  EXPECT_EQ(newest_of(kId).chunks, Chunks::left_out);
+  shard.restore(shard.snapshot(), {});
+  EXPECT_EQ(newest_of(kVideo).chunks, Chunks::gone);
+
+  apply(4, frozen::format4::Step{frozen::format4::MakeCut{.serial = 2}});
+  EXPECT_EQ(newest_of(kVideo).chunks, Chunks::left_out);
+  EXPECT_EQ(newest_of(kVideo).removed, 2);
+  EXPECT_EQ(newest_of(kVideo).header.flags, uint8_t{CutHeader::kCapped});
+
+  const format1::BattleState old{{.id = kOldVideo, .spec = video},
+                                 {99, {}, {{0, {.header = {.seating = {255, 255, 255, 255, 255, 255}}}}}}};
+  shard.restore({Bytes(wire::encode(uint8_t{1}, format1::ShardBooks{}, old))}, {});
+  EXPECT_EQ(newest_of(kVideo).chunks, Chunks::gone);
 }
 
 TEST_F(Format1, ChunksInEntriesAndSnapshotsAreHandedOverUnderOneDigest) {

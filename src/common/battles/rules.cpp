@@ -70,11 +70,11 @@ void check_spec(const BattleSpec& spec) {
   codec->check_media(spec.media);
 }
 
-// Before 0.4.0 no hash was kept, and the codec's version was the one default that changed.
+// The codec's version is the one default that changes between releases.
 bool repeats(const command::Create& create, const Battle& battle) {
   if (create.request_hash != 0 && create.request_hash == battle.request_hash) return true;
   BattleSpec spec = create.spec;
-  if (create.request_hash != 0 && battle.request_hash == 0)
+  if (create.request_hash != 0 && spec.media.codec_version == Media().codec_version)
     spec.media.codec_version = battle.spec.media.codec_version;
   return spec == battle.spec;
 }

@@ -17,7 +17,10 @@ class RemoteStream : public Stream {
                std::vector<NodeId> choices);
 
   // The best first.
-  void set_choices(std::vector<NodeId> choices) { choices_ = std::move(choices); }
+  void set_choices(std::vector<NodeId> choices) {
+    choices_ = std::move(choices);
+    further_.reset();
+  }
   bool coming(Index index) const override;
   void handle(NodeId from, const Subscribed& message);
   void handle(NodeId from, const Deliver& message);
@@ -36,7 +39,8 @@ class RemoteStream : public Stream {
 
   bool is_relay(NodeId id) const;
   NodeId best_choice() const;
-  std::vector<NodeId> candidates() const;
+  bool mixers_silent() const;
+  std::vector<NodeId> candidates();
   NodeId next_in_walk(size_t longest);
 
   void subscribe(NodeId& slot, NodeId peer);
@@ -58,6 +62,8 @@ class RemoteStream : public Stream {
 
   Upstreams& upstreams_;
   std::vector<NodeId> choices_;
+  // Once all the mixers among those have been silent.
+  std::optional<std::vector<NodeId>> further_;
   // Its `from` is the awaited index, and its `interest` what the upstream was last told.
   Demand demand_;
   Walk walk_;

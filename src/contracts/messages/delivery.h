@@ -104,6 +104,8 @@ struct Deliver {
   SizeLimit sizes;
   // With its WebSocket framing, so that no later tier copies it.
   Bytes frame;
+  // See CutSent.
+  Index kept_from = 0;
 };
 // A fetch has waited too long for its turn, and is void.
 struct Lapsed {

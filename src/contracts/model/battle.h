@@ -149,6 +149,10 @@ struct Battle {
   Ledger ledger = Ledger::pending;
   std::vector<FormerName> former_names;
   OnAir on_air;
+  // How long its cuts keep their chunks. 0 in the results of releases before it was kept.
+  uint32_t window_ms = 0;
+
+  Duration window() const { return std::chrono::milliseconds(window_ms); }
 };
 
 using BattlePtr = std::shared_ptr<const Battle>;

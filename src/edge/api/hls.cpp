@@ -12,6 +12,8 @@ namespace {
 constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
 // Long enough for every live player. It is also how long a cache can show a battle that was taken down.
 constexpr const char* kImmutable = "public, max-age=60, immutable";
+// Proxies and players give up on a playlist that takes much longer.
+constexpr Duration kRepeatAfter = 1s;
 
 Rendition signed_rendition(const Call& call) {
   const BattleId id = call.battle_id();
@@ -42,10 +44,11 @@ void with_rendition(const Call& call, Next next) {
 
 // An ended battle's copy hears of no take-down. Its last bridge is kept for as long as anything of it is.
 void unless_withdrawn(Edge& edge, const Battle& battle, Layout layout, const Respond& respond,
-                      const std::function<void()>& next) {
-  if (battle.phase != Phase::ended) return next();
+                      const std::function<void(Index kept_from)>& next) {
+  if (battle.phase != Phase::ended) return next(0);
   edge.fetch({battle.id, {kBridgeFocus, layout.size}}, battle.newest, [=](const Result<Edge::Fetched>& kept) {
-    kept || is_transient(kept.error().code) ? next() : respond(HttpResponse::error(kept.error()));
+    if (kept) return next(kept->kept_from);
+    is_transient(kept.error().code) ? next(0) : respond(HttpResponse::error(kept.error()));
   });
 }
 
@@ -75,9 +78,10 @@ void entry(const Call& call) {
             "FRAME-RATE={3}.000,AUDIO=\"mix\"\n{4}/{5}/live.m3u8\n",
             media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
             to_string(layout));
-        unless_withdrawn(edge, *battle, layout, respond, [respond, body = Bytes(std::move(text))] {
-          respond({.content_type = kPlaylistType, .body = body});
-        });
+        unless_withdrawn(edge, *battle, layout, respond,
+                         [respond, body = Bytes(std::move(text))](Index /*kept_from*/) {
+                           respond({.content_type = kPlaylistType, .body = body});
+                         });
       },
       Battles::offering(layout));
 }
@@ -87,24 +91,24 @@ void playlist(const Call& call) {
   with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond](
                            const BattlePtr& battle, const Rendition& rendition) {
     const auto extend = [=, &playlists](Index newest, bool ended, Index kept_from) {
-      respond(media_playlist(
-          *battle, playlists.extend(rendition, battle->spec.media, newest, ended, kept_from), kKind));
+      respond(media_playlist(*battle, playlists.extend(rendition, *battle, newest, ended, kept_from), kKind));
     };
     if (battle->phase == Phase::ended && battle->newest)
       return unless_withdrawn(edge, *battle, rendition.layout, respond,
-                              [=] { extend(*battle->newest, true, 0); });
+                              [=](Index kept_from) { extend(*battle->newest, true, kept_from); });
     const auto reply = then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
       const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
       extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
     });
-    edge.fetch(rendition, std::nullopt, [=, &playlists](const Result<Edge::Fetched>& fetched) {
+    const auto answer = [=, &playlists](const Result<Edge::Fetched>& fetched) {
       // Players give up at an error, and wait while a playlist stands still.
       const Playlist* last = !fetched && is_transient(fetched.error().code)
                                  ? playlists.repeat(rendition, battle->spec.media)
                                  : nullptr;
       if (last != nullptr) return respond(media_playlist(*battle, *last, kKind));
       reply(fetched);
-    });
+    };
+    edge.fetch(rendition, std::nullopt, answer, playlists.knows(rendition) ? kRepeatAfter : Edge::kFetchWait);
   });
 }
 

@@ -39,11 +39,13 @@ std::string Playlist::text(const Battle& battle, TrackKind kind) const {
   return text;
 }
 
-const Playlist& Playlists::extend(const Rendition& rendition, const Media& media, Index newest, bool ended,
+const Playlist& Playlists::extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
                                   Index kept_from) {
+  const Media& media = battle.spec.media;
   forget_idle();
   const auto [entry, fresh] = entries_.try_emplace(rendition);
   entry->second.asked = node_.now();
+  entry->second.window = battle.window();
   Playlist& playlist = entry->second.playlist;
   const Index unlisted = fresh ? 0 : playlist.newest + 1;
   if (newest >= unlisted) entry->second.changed = node_.now();
@@ -52,7 +54,7 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Media& media
   // HLS keeps a segment available for a playlist's length after it leaves the list, so that is half the
   // window.
   const Index count =
-      std::max<int64_t>(node_.settings().cut_window / 2 / media.segment() - 1, fewest_segments(media));
+      std::max<int64_t>((battle.window() - media.segment()) / 2 / media.segment(), fewest_segments(media));
   playlist.first = std::max(playlist.first, playlist.newest + 1 - std::min(count, playlist.newest + 1));
   keep_moving(entry->second, media);
   playlist.gaps.erase(playlist.gaps.begin(), playlist.gaps.lower_bound(playlist.first));
@@ -82,10 +84,10 @@ void Playlists::keep_moving(Entry& entry, const Media& media) {
 }
 
 void Playlists::forget_idle() {
-  const Time long_ago = node_.now() - node_.settings().cut_window;
-  if (swept_ > long_ago) return;
-  swept_ = node_.now();
-  absl::erase_if(entries_, [&](const auto& entry) { return entry.second.asked < long_ago; });
+  const Time now = node_.now();
+  if (swept_ > now - node_.settings().cut_window) return;
+  swept_ = now;
+  absl::erase_if(entries_, [&](const auto& entry) { return entry.second.asked < now - entry.second.window; });
 }
 
 }  // namespace duelcast::front

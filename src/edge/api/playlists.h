@@ -24,8 +24,9 @@ class Playlists {
   explicit Playlists(Node& node) : node_(node) {}
 
   // Indexes before `kept_from` are gone.
-  const Playlist& extend(const Rendition& rendition, const Media& media, Index newest, bool ended,
+  const Playlist& extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
                          Index kept_from);
+  bool knows(const Rendition& rendition) const { return entries_.contains(rendition); }
   // Null if nobody has asked for it lately.
   const Playlist* repeat(const Rendition& rendition, const Media& media);
 
@@ -34,6 +35,8 @@ class Playlists {
     Playlist playlist;
     Time asked;
     Time changed;
+    // Its battle's.
+    Duration window{};
   };
 
   void keep_moving(Entry& entry, const Media& media);

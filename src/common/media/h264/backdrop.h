@@ -1,11 +1,14 @@
 #pragma once
 
-#include "common/media/h264/geometry.h"
+#include "common/media/h264/bridge.h"
 
 namespace duelcast::h264 {
 
 // Everything that stands still during a segment: the panel, the names, and a placeholder in every tile, which
 // the hosts' pictures then cover.
 Picture draw_backdrop(const Cut& cut, Size size, const std::vector<PlacedTile>& tiles);
+// The same in far fewer bytes: a plain panel, and tiles without text.
+Picture draw_plain_backdrop(const Cut& cut, Size size, const std::vector<PlacedTile>& tiles,
+                            BridgeText shown);
 
 }  // namespace duelcast::h264

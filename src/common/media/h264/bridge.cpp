@@ -63,4 +63,21 @@ Picture draw_bridge(const Cut& cut, Size size, BridgeText shown) {
   return picture;
 }
 
+Rect plain_bar(Size size, Seat seat) {
+  const int row = panel_bounds(size).height / 4 / 16 * 16;
+  const Rect card = panel_parts(size, Seating{}).cards[seat];
+  return {card.x, row * (1 + seat / 2), card.width, row};
+}
+
+void draw_plain_panel(const Picture& picture, const Cut& cut, Size size, BridgeText shown) {
+  const int row = plain_bar(size, 0).height;
+  if (shown.status) draw_status(picture.part({0, 0, picture.width(), row}), cut, 16);
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (cut.header.seating[seat] == kNoHost) continue;
+    const Picture bar = picture.part(plain_bar(size, seat));
+    draw_length(bar, cut.header, seat);
+    if (shown.points) draw_caption(bar, cut, seat, shown);
+  }
+}
+
 }  // namespace duelcast::h264

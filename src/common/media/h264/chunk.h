@@ -10,7 +10,7 @@ namespace duelcast::h264 {
 // or empty.
 Bytes make_chunk(const Media& media, const Clip& pictures, const sound::Samples& sound = {});
 
-// In all its frames, by its headers. 0 if those are damaged.
+// In all its frames before cropping, by its headers. 0 if those are damaged.
 size_t pixels_in(std::string_view chunk);
 
 // The frames of a track. Throws Refusal if its headers break the format's rules or limits. It decodes no

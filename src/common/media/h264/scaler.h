@@ -18,4 +18,7 @@ void stretch(const Picture& source, const Picture& target);
 // more than twice the size should be halved first.
 void scale_to_fill(const Picture& source, const Picture& target);
 
+// Fills each square of the picture's grid, as far as it lies in `rect`, with its mean colour.
+void make_mosaic(const Picture& picture, Rect rect, int side);
+
 }  // namespace duelcast::h264

@@ -1,0 +1,51 @@
+// Edges that serve other battles, or this one's pictures, but lack a way to the rest.
+#include "sim/delivery.h"
+
+namespace duelcast::test {
+namespace {
+
+class Stranded : public Delivery {
+ protected:
+  void part(const std::vector<NodeId>& some, const std::vector<NodeId>& others, bool parted = true) {
+    for (const NodeId one : some) {
+      for (const NodeId other : others) {
+        cluster->sim().block(one, other, parted);
+        cluster->sim().block(other, one, parted);
+      }
+    }
+  }
+  // Gives the viewers who have not heard of the end 3 s after their last segment.
+  ptrdiff_t held_after_the_end(const std::vector<SimViewer*>& people) {
+    cluster->begin_command(battle, command::End{});
+    cluster->await("the last segment", [&] {
+      return std::ranges::all_of(people,
+                                 [](auto* one) { return one->segments.back().header.has(CutHeader::kLast); });
+    });
+    cluster->run_for(3s);
+    return std::ranges::count_if(people, [](auto* one) { return one->run_ends != std::vector{Code::ended}; });
+  }
+};
+
+TEST_F(Stranded, FarEdgesHearOfTheEndFromTheStageIfTheirRelaysCannot) {
+  start({.edges = 12, .relays = 3, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, thin_battle(2));
+  const auto people = crowd(12);
+  part(cluster->with_role(Role::relay), cluster->with_role(Role::stage));
+  cluster->run_for(6s);
+  EXPECT_EQ(held_after_the_end(people), 0);
+  for (const SimViewer* viewer : people) EXPECT_EQ(viewer->lost_connections, 0);
+  part(cluster->with_role(Role::relay), cluster->with_role(Role::stage), false);
+}
+
+TEST_F(Stranded, AnEdgeWithNoWayToTheNewsLetsItsViewersGo) {
+  start({.edges = 2, .relays = 0, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, thin_battle(2));
+  const auto people = crowd(2);
+  // Another battle keeps the edge supplied.
+  cluster->join(cluster->create(thin_battle(2)), {}, 0);
+  part({node_id("edge0")}, cluster->with_role(Role::stage));
+  cluster->run_for(3s);
+  EXPECT_EQ(held_after_the_end(people), 0);
+  part({node_id("edge0")}, cluster->with_role(Role::stage), false);
+}
+
+}  // namespace
+}  // namespace duelcast::test
