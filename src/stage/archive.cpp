@@ -322,6 +322,17 @@ std::vector<WallMs> Archive::cell_clocks() const {
   return clocks;
 }
 
+// The others' readings are up to a tick old, so the latest is the best.
+std::optional<WallMs> Archive::agreed_time() const {
+  constexpr WallMs kNearly = 4 * kTick / 1ms;
+  const std::vector<WallMs> clocks = cell_clocks();
+  const size_t others = clocks.size() / 2;
+  for (size_t last = clocks.size(); last-- > others;) {
+    if (clocks[last] != 0 && clocks[last] - clocks[last - others] <= kNearly) return clocks[last];
+  }
+  return std::nullopt;
+}
+
 WallMs Archive::too_old_before() const {
   const auto limits = settings_.agreed();
   const WallMs now = cell_clocks()[store_.members().size() / 2];

@@ -36,6 +36,8 @@ class Archive : public Part {
   // The time before which results are due to go, if some member has one that the first shard's log has not
   // dropped yet.
   std::optional<WallMs> due_to_drop() const;
+  // Empty unless most members' wall clocks are known, and nearly the same.
+  std::optional<WallMs> agreed_time() const;
 
   std::string waiting_for() const override;
   void on_peer_reset(NodeId peer) override { news_.erase(peer); }

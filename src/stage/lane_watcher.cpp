@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFreshFor = 5 * tally::Counts::kHeartbeat / 2;
 constexpr Duration kRemembered = 5s;
 constexpr Duration kWatchTick = 100ms;
+constexpr Duration kLongPause = 1s;
 
 }  // namespace
 
@@ -122,7 +123,10 @@ void LaneWatcher::take_room(const tally::Counts& counts) {
 }
 
 void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
-  for (const LogId& lane : counts.leading) heard_[lane] = node_.now();
+  const bool recent = !catching_up();
+  for (const LogId& lane : counts.leading) {
+    if (recent) heard_[lane] = node_.now();
+  }
   for (const tally::Counts::Group& group : counts.groups) {
     Listener* shard = listener_of(group.reach.pair.shard);
     if (shard == nullptr) continue;
@@ -137,7 +141,7 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
     if (Listener* shard = listener_of(poll.shard)) shard->on_expired(lane, poll.serial);
   }
   for (const auto& [lane, leader] : counts.following) {
-    if (!node_.healthy(leader)) vouched_[lane] = node_.now();
+    if (recent && !node_.healthy(leader)) vouched_[lane] = node_.now();
   }
   for (const LogId& lane : counts.lost) {
     for (const auto& [shard, listener] : shards_) listener->on_lost(lane);
@@ -188,7 +192,15 @@ void LaneWatcher::recount_silent_lanes() {
   }
 }
 
+// What this node reads just after a pause of its own may be as old as the pause.
+bool LaneWatcher::catching_up() {
+  const Time now = node_.now();
+  if (now > std::exchange(running_at_, now) + kLongPause) caught_up_at_ = now + kWatchTick;
+  return now < caught_up_at_;
+}
+
 void LaneWatcher::tick() {
+  catching_up();
   flush();
   recount_silent_lanes();
   const auto old = [this](const auto& entry) { return node_.now() - entry.second >= kRemembered; };

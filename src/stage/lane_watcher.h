@@ -80,6 +80,7 @@ class LaneWatcher : public Part {
   void announce(const Dealings& dealings);
   void flush();
   void recount_silent_lanes();
+  bool catching_up();
   void tick();
 
   Leaders& leaders_;
@@ -94,6 +95,8 @@ class LaneWatcher : public Part {
   // Emptied at the end of each turn of the loop.
   absl::btree_map<LogId, LaneOrders> orders_;
   absl::btree_map<NodeId, tally::Confirm> confirms_;
+  Time running_at_ = node_.now();
+  Time caught_up_at_ = kLongAgo;
   Timer confirm_timer_;
   Timer flush_timer_;
   Timer tick_timer_;

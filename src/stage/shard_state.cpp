@@ -275,7 +275,7 @@ class ShardState::Applier {
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;
-    cut(state, {});
+    cut(state, {.stopped = step.clock_stopped});
     Staged& staged = shard_.add(std::move(state), now_);
     staged.cut_proposed = proposed_;
     changed(staged);

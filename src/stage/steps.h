@@ -17,6 +17,8 @@ struct Roll {
   std::vector<NodeId> watchers;
   // The battle's age at its last loss, or 0.
   uint64_t lost_ms = 0;
+  // When its age was 0, by the wall clocks of most members. 0 if they never agreed.
+  WallMs born_ms = 0;
 
   bool operator==(const Roll&) const = default;
 };
@@ -44,6 +46,8 @@ struct RunCommand {
   uint64_t key = 0;
   uint32_t window = 0;
   uint32_t keep_ids_ms = 0;
+  // The cell of those lanes has no leader.
+  bool clock_stopped = false;
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {

@@ -1,0 +1,90 @@
+// A battle's clock through long outages of its stage, and outages of the tally that the stage did not see
+// begin.
+#include "sim/contest.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Duration kLength = 40s;
+
+BattlePtr read(Cluster& cluster, const BattleId& battle) { return *cluster.command(battle, command::Read{}); }
+
+TEST(VotingClock, CountsAllOfAnOutageAfterWhichNoRunningMemberLeads) {
+  for (const size_t down : {2, 3}) {
+    for (const Duration outage : {90s, 125s, 600s}) {
+      SCOPED_TRACE(testing::Message() << down << " members for " << outage / 1s << " s");
+      Cluster cluster;
+      const BattleId battle = cluster.create(thin_battle(2, kLength));
+      const Time created = cluster.now();
+      cluster.run_for(3s);
+      std::vector<NodeId> members = cluster.with_role(Role::stage);
+      std::ranges::partition(members, [&](NodeId id) { return id == cluster.stage_leader(battle); });
+      members.resize(down);
+      for (const NodeId id : members) cluster.crash(id);
+      cluster.run_for(outage);
+      for (const NodeId id : members) cluster.restart(id);
+      cluster.await("a leader", [&] { return cluster.stage_leader(battle) != NodeId::none; });
+      const Time latest = std::max(cluster.now() + 1s, created + kLength + deadline::kGrace + 65s);
+      cluster.run_for(latest - cluster.now());
+      EXPECT_NE(read(cluster, battle)->outcome, Outcome::pending);
+    }
+  }
+}
+
+TEST(VotingClock, BelievesNoSingleWallClockAfterARestart) {
+  for (const std::chrono::milliseconds error : {-1h, 1h}) {
+    for (const bool before : {true, false}) {
+      Cluster cluster;
+      const BattleId battle = cluster.create(thin_battle(2, kLength));
+      const NodeId leader = cluster.stage_leader(battle);
+      if (before) cluster.sim().step_wall_clock(leader, error);
+      cluster.run_for(3s);
+      for (const NodeId id : cluster.with_role(Role::stage)) cluster.crash(id);
+      cluster.run_for(5s);
+      cluster.sim().step_wall_clock(leader, before ? -error : error);
+      for (const NodeId id : cluster.with_role(Role::stage)) cluster.restart(id);
+      cluster.run_for(30s);
+      EXPECT_EQ(read(cluster, battle)->phase, Phase::voting);
+    }
+  }
+}
+
+TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {
+  Cluster cluster;
+  cluster.run_for(1s);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id);
+  cluster.run_for(3s);
+  const BattleId battle = cluster.create(thin_battle(2, kVoting));
+  for (int look = 0; look < 30; ++look, cluster.run_for(100ms)) {
+    const auto on_air = read(cluster, battle)->on_air;
+    ASSERT_TRUE(on_air.clock_stopped) << look;
+    ASSERT_EQ(on_air.countdown, kVoting / 500ms);
+  }
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id, false);
+  cluster.run_for(2s);
+  EXPECT_FALSE(read(cluster, battle)->on_air.clock_stopped);
+}
+
+TEST(VotingClock, TakesNoHeartbeatFromBeforeTheStagesPauseForNew) {
+  Contest contest(1, 0s, kSmallCluster, kLength);
+  Cluster& cluster = contest.cluster;
+  contest.run_to(2s);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id);
+  cluster.run_for(300ms);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id);
+  cluster.run_for(4s);
+  const WallMs thawed = cluster.sim().wall_ms();
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id, false);
+  cluster.run_for(5s);
+  size_t cuts = 0;
+  for (const Segment& segment : contest.viewers[0]->segments) {
+    if (segment.header.cut_ms < thawed) continue;
+    ++cuts;
+    EXPECT_TRUE(segment.header.has(CutHeader::kClockStopped)) << segment.header.cut_ms - thawed;
+    EXPECT_TRUE(segment.header.has(CutHeader::kStale)) << segment.header.cut_ms - thawed;
+  }
+  EXPECT_GT(cuts, 4);
+}
+
+}  // namespace
+}  // namespace duelcast::test
