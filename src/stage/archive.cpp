@@ -14,8 +14,6 @@ constexpr Duration kPruneEvery = 5s;
 // 100 results a second, which is over ten times what a full cell adds.
 constexpr Duration kScrubEvery = 5s;
 constexpr size_t kScrubRows = 500;
-// Each ID can take a page of its own.
-constexpr size_t kFewIds = 16;
 
 Error store_unreadable() { return {Code::unavailable, "the stage cannot read its result store just now"}; }
 
@@ -104,7 +102,7 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
     return reply(Error{Code::unavailable, "the battle's gifts are still being stored"});
   if (store_.hangs()) return reply(store_unreadable());
   if (store_.busy()) return reply(store_busy());
-  const bool many = query.ids.size() > kFewIds;
+  const bool many = query.is_long();
   auto read = [id = battle.id, in_memory,
                query = std::move(query)](ResultStore& store) -> std::optional<GiftPage> {
     // Another member may have given the result, and this one be half way through its ledger.

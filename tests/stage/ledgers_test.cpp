@@ -222,17 +222,21 @@ TEST_F(GiftLedgers, ThatAreAwaitedHoldUpNoSnapshot) {
   EXPECT_LT(log_bytes_after_reads(), before * 3 / 2);
 }
 
-TEST_F(GiftLedgers, ManyLongSearchesHoldUpNoNewBattle) {
+TEST_F(GiftLedgers, ABacklogOfLongSearchesIsAnsweredAndHoldsUpNoNewBattle) {
   const BattleId id = start(100);
   must(id, command::End{});
   expect_listed(id);
   slow_down(members, 50ms);
-  for (int search = 0; search < 200; ++search)
-    edges[1]->client.read_gifts(id, {.ids = std::vector<VoteId>(1000)}, [](const auto& /*gifts*/) {});
+  int answered = 0;
+  for (int search = 0; search < 200; ++search) {
+    edges[1]->client.read_gifts(id, {.ids = std::vector<VoteId>(1000)},
+                                [&](const auto& gifts) { answered += gifts.has_value(); });
+  }
   sim.run_for(500ms);
   const Time began = sim.now();
   must({id.shard, 1}, command::Create{small_spec()});
   EXPECT_LT(sim.now() - began, 500ms);
+  wait_for([&] { return answered == 200; }, 20s);
 }
 
 // A battle stays in memory for a minute after its final.

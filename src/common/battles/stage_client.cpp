@@ -1,6 +1,7 @@
 #include "common/battles/stage_client.h"
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "base/budget.h"
@@ -51,11 +52,12 @@ class StageClient::Calls {
     start(Ask{battle, 0, std::move(command)}, answer, std::move(probe));
   }
 
+  // A shard's long searches go one at a time, so that a backlog waits here, where it has no deadline.
   void read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {
-    start(ReadGifts{battle, 0, std::move(query)}, [reply = std::move(reply)](Result<Found> result) {
-      reply(result ? Result<Gifts>(Gifts{result->battles.front(), std::move(result->gifts)})
-                   : result.error());
-    });
+    if (!query.is_long()) return start_read({battle, 0, std::move(query)}, std::move(reply));
+    auto& searches = long_searches_[battle.shard];
+    searches.emplace_back(ReadGifts{battle, 0, std::move(query)}, std::move(reply));
+    if (searches.size() == 1) start_long_search(battle.shard);
   }
 
   // Goes from shard to shard, until one has a battle for which the page has no room.
@@ -208,6 +210,25 @@ class StageClient::Calls {
 
   static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
 
+  void start_read(ReadGifts request, Reply<Gifts> reply) {
+    start(std::move(request), [reply = std::move(reply)](Result<Found> result) {
+      reply(result ? Result<Gifts>(Gifts{result->battles.front(), std::move(result->gifts)})
+                   : result.error());
+    });
+  }
+
+  // If the stage does not answer one, those behind it fail too, and so no wait outlasts its deadline by much.
+  void start_long_search(const LogId& shard) {
+    start_read(std::move(long_searches_.at(shard).front().first), [this, shard](const Result<Gifts>& result) {
+      auto& searches = long_searches_.at(shard);
+      const size_t over = !result && is_transient(result.error().code) ? searches.size() : 1;
+      std::vector<Reply<Gifts>> replies;
+      for (; replies.size() < over; searches.pop_front()) replies.push_back(std::move(searches.front().second));
+      searches.empty() ? void(long_searches_.erase(shard)) : start_long_search(shard);
+      for (const Reply<Gifts>& reply : replies) reply(result);
+    });
+  }
+
   void end_watch(const BattleId& battle, const Error& why) {
     if (watches_.erase(battle) != 0) watcher_.on_watched(battle, why);
   }
@@ -295,6 +316,8 @@ class StageClient::Calls {
   uint64_t last_call_ = node_.world().random() >> 1U;
   std::map<uint64_t, Call> calls_;
   std::map<LogId, Line> lines_;
+  // The first of each shard is under way.
+  std::map<LogId, std::deque<std::pair<ReadGifts, Reply<Gifts>>>> long_searches_;
   Budget retries_{kRetries};
   absl::btree_map<BattleId, Watching, ByRoute> watches_;
   std::vector<std::function<void()>> later_;
