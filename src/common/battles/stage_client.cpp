@@ -223,7 +223,8 @@ class StageClient::Calls {
       auto& searches = long_searches_.at(shard);
       const size_t over = !result && is_transient(result.error().code) ? searches.size() : 1;
       std::vector<Reply<Gifts>> replies;
-      for (; replies.size() < over; searches.pop_front()) replies.push_back(std::move(searches.front().second));
+      for (; replies.size() < over; searches.pop_front())
+        replies.push_back(std::move(searches.front().second));
       searches.empty() ? void(long_searches_.erase(shard)) : start_long_search(shard);
       for (const Reply<Gifts>& reply : replies) reply(result);
     });

@@ -54,7 +54,7 @@ export const voteChecks: Record<string, Check> = {
 
   verdicts: {
     run(history, expect) {
-      for (const { attempts, saved, counted } of votesOf(history)) {
+      for (const { attempts, saved } of votesOf(history)) {
         for (const attempt of attempts) {
           const { answer, battle } = attempt;
           const lateMs = (answer?.at ?? 0) - history.closeOf(battle);
@@ -64,8 +64,7 @@ export const voteChecks: Record<string, Check> = {
             counted: !removal || attempt.at < removal.at,
             unknown_host: !!removal && removal.from < (answer?.at ?? 0) && savedOtherwise,
             already_counted: true,
-            // Once the IDs are dropped, the answer to a gift says only whether that ID counted as a gift.
-            closed: lateMs >= 0 && (!saved || (lateMs >= KEEP_IDS_MS && attempt.gift > 0 && counted?.gift === 0)),
+            closed: lateMs >= 0 && !saved,
             expired: attempt.gift === 0 && lateMs >= KEEP_IDS_MS && attempt.at > history.closeOf(battle),
           };
           expect(allowed[answer?.verdict ?? "none"] ?? false, answer?.at ?? attempt.at, { attempt, saved });

@@ -1,0 +1,18 @@
+# A late gift is `closed` although its ID is in the final (open)
+
+- **Found by** the auditor, a model-made check of clients' records.
+- **Showed:** an ID counts as a free vote. Once the lanes have dropped their IDs, it is sent as a gift and answered `closed`. A free vote's own retry is `expired` by then.
+- **Cause:** the ledger has only gifts, and absence from it is read as absence from the final.
+- **Done:** the `votes` promise and the auditor had been weakened to allow this. Both are strict again.
+- **Test:** `tests/bugs/votes/late-gift-closed.py`, which is expected to fail.
+
+No cure was built. These were weighed:
+
+| Cure | Why not |
+|---|---|
+| Keep free votes' IDs in the ledger | At 25 bytes each, a finale of 30 million takes 750 MB on each member for 30 days, and one such finale an hour 540 GB. At 6 s for each million, its gift list would be `unavailable` for 3 minutes |
+| Keep a filter of them | A false match would call an unpaid gift counted, and it would not be refunded. One in a billion takes 4 bytes an ID, or 86 GB for the same load, and the lanes must still send every ID |
+| A new verdict for "not counted as a gift" | It would replace `closed` for every late gift that did not count. Released back ends refund on `closed`, so the common case would break for the sake of the rare one |
+| Separate IDs for gifts | One ID could then count twice |
+
+The back end is not misled about money: the gift's points are not in the final, and it is refunded.
