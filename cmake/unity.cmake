@@ -34,5 +34,6 @@ function(compile_by_folder target)
   endforeach()
 endfunction()
 
-# The kernel's tcp_info, which it needs, clashes with the C library's.
-set_source_files_properties(src/runtime/http/channel.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+# The kernel's tcp_info, which they need, clashes with the C library's.
+set_source_files_properties(src/runtime/http/channel.cpp src/runtime/net/packet_counts.cpp
+                            PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -55,6 +55,9 @@ groups:
       - alert: VotesShed
         expr: rate(duelcast_tally_votes_shed_total[1m]) > 0 or rate(duelcast_edge_votes_shed_total[1m]) > 0
         for: 1m
+      - alert: LinksLosePackets
+        expr: avg_over_time(duelcast_link_loss_share[2m]) > 0.02
+        annotations: {summary: "Look at the network of the machine with the highest share, and drain it meanwhile."}
       - alert: LinkBacklog
         expr: duelcast_link_queued_bytes > 32e6
         for: 30s

@@ -22,3 +22,5 @@ Designs that were thought through and dropped:
 The first fix only asked the kernel whether the caller had hung up. A plain network cut defeated it in two runs of two: the closed socket resends the request after the cut, and its FIN waits for that to be acknowledged. Hence the probe.
 
 A caller that leaves its connection open still counts as waiting. So does a proxy that has not yet heard of the caller's close.
+
+A model-made test of the first fix starved an edge 70 ms away with 21 calls a second for another host. Fences are now kept for each thing that can be undone. A stream of calls about that same thing can still make a farther caller's `unavailable`.

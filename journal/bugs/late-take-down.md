@@ -11,3 +11,5 @@
 **Test.** `Door.ATakeDownThatCannotBeRecordedStillWithdrawsEverything`.
 
 **Cost.** Such a call is now 410, and `taken_down` stays false. An ended battle's playlist costs one bridge, and is 410 after 2 minutes.
+
+A model-made test of this fix found two gaps. Mixers that were cut from the stage missed the take-down, so they now drop an ended battle that no member serves (`Door.MixersThatCouldMissATakeDownServeNoEndedBattle`). A restart kept an ended battle's reel for 2 more minutes, which now count from its last cut (`Commands.ARestartBringsBackNoCutsOfABattleThatEndedLongAgo`).

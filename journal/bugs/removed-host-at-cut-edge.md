@@ -11,3 +11,5 @@
 **Test.** `Door.AnEdgeThatCannotAskTheStageLetsNoHostIn` and `Door.ARemovalEndsTheHostsRunAndHlsAddresses`.
 
 **Cost.** A host's read, Join or tap waits for a read through the log, of which an edge makes ten a second for a battle at most. It is `unavailable` while the stage is. Hosts' HLS segments are cached apart.
+
+A model-made test of this fix kept a run open by sending NewToken first. The run now remembers whose token opened it.

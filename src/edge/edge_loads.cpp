@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
-#include "contracts/placement/homes.h"
 #include "runtime/node/link_use.h"
 
 namespace duelcast {
@@ -15,6 +15,7 @@ struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
   // Empty if the edge takes no clients.
   std::optional<uint16_t> permille;
+  WallMs wall_ms = 0;
 };
 
 struct Knock {
@@ -26,8 +27,11 @@ struct Knock {
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     : Part(node), own_(std::move(own)), post_(node, [this] { post(); }) {
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
-    if (std::ranges::count(peers_, from) > 0)
-      posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
+    if (std::ranges::count(peers_, from) == 0) return;
+    posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
+    const Homes& homes = node_.fleet().homes();
+    if (homes.machine_of(from) != homes.machine_of(node_.id()))
+      clocks_[homes.machine_of(from)] = {post.wall_ms, node_.now()};
   });
   node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
@@ -40,6 +44,7 @@ void EdgeLoads::on_fleet_change() {
   std::vector<MachineNumber> machines = homes.neighbours(own, Role::edge);
   machines.push_back(own);
   peers_.clear();
+  clocks_.clear();
   for (const MachineNumber machine : machines)
     std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
                              node_.id());
@@ -69,6 +74,15 @@ bool EdgeLoads::others_closed() const {
          std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) == kClosed; });
 }
 
+WallMs EdgeLoads::token_clock() const {
+  const WallMs own = node_.world().wall_ms();
+  std::vector<WallMs> clocks{own};
+  for (const auto& [read, when] : std::views::values(clocks_))
+    clocks.push_back(read + (node_.now() - when) / 1ms);
+  std::ranges::sort(clocks);
+  return std::min(own, clocks[(clocks.size() - 1) / 2]);
+}
+
 void EdgeLoads::knock() {
   for (const NodeId peer : peers_) {
     if (node_.healthy(peer)) node_.send(peer, Knock{});
@@ -78,7 +92,7 @@ void EdgeLoads::knock() {
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   const double load = posts_[node_.id()] = own_();
-  PostLoad post;
+  PostLoad post{.wall_ms = node_.world().wall_ms()};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
   for (const NodeId peer : peers_) {
     if (node_.healthy(peer)) node_.send(peer, post);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "contracts/placement/homes.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
@@ -19,6 +20,9 @@ class EdgeLoads : public Part {
   double mean() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
+  // The median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it, so that
+  // an edge whose clock is ahead does not refuse them all.
+  WallMs token_clock() const;
   // Sends each of the others a packet.
   void knock();
 
@@ -31,6 +35,8 @@ class EdgeLoads : public Part {
   std::function<double()> own_;
   std::vector<NodeId> peers_;
   absl::btree_map<NodeId, double> posts_;
+  // By machine: what its wall clock read, and when.
+  absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
   Timer post_;
 };
 

@@ -48,7 +48,7 @@ class Fetches::Request : public delivery::Reader {
           !(head && head->last && *index == head->newest))
         index.reset();
       if (const delivery::Stored* segment =
-              index && (head || !battle_ended) ? source->get(*index) : nullptr) {
+              index && (!battle_ended || source->current()) ? source->get(*index) : nullptr) {
         return owner_.finish(number_,
                              Edge::Fetched{protocol::frame_payload(segment->frame.bytes), segment->mixer,
                                            std::max(segment->kept_from, source->window_from())});

@@ -9,20 +9,54 @@
 namespace duelcast {
 namespace {
 
-bool answers_to(const NodeEntry& node, const std::string& name) {
-  return node.member.name == name || (!name.empty() && node.machine == name);
-}
-
-Cell* find_cell(FleetFile& file, const std::string& name) {
-  const auto found =
-      std::ranges::find(file.cells, name, [](const Cell& cell) { return std::to_string(cell.number); });
-  return found == file.cells.end() ? nullptr : &*found;
-}
-
-void check_known(const FleetFile& file, const std::string& name) {
-  if (std::ranges::none_of(file.nodes, [&](const NodeEntry& node) { return answers_to(node, name); })) {
-    throw Refusal(Code::malformed, fmt::format("the fleet has no node, machine or cell \"{}\"", name));
+// What a name on the command line means. "node:", "machine:" or "cell:" may come first.
+class Target {
+ public:
+  Target(FleetFile& file, const std::string& text) : name_(text.substr(text.find(':') + 1)) {
+    const auto may_be = [&](const std::string& kind) { return text == name_ || text == kind + ":" + name_; };
+    // A machine may be called by its IPv6 address.
+    if (!may_be("node") && !may_be("machine") && !may_be("cell")) name_ = text;
+    const auto found =
+        std::ranges::find(file.cells, name_, [](const Cell& each) { return std::to_string(each.number); });
+    if (may_be("cell") && found != file.cells.end()) cell = &*found;
+    is_node = may_be("node") && file.find(name_) != nullptr;
+    const bool is_machine =
+        may_be("machine") && !name_.empty() && std::ranges::count(file.nodes, name_, &NodeEntry::machine) > 0;
+    const int meanings = int{cell != nullptr} + int{is_node} + int{is_machine};
+    if (meanings == 0)
+      throw Refusal(Code::malformed, fmt::format("the fleet has no node, machine or cell \"{}\"", text));
+    const auto alike = [this](const NodeEntry& node) {
+      return (node.member.name == name_) == (node.machine == name_);
+    };
+    if (meanings > 1 && (cell != nullptr || !std::ranges::all_of(file.nodes, alike))) {
+      throw Refusal(Code::malformed,
+                    fmt::format("\"{0}\" has two meanings: write node:{0}, machine:{0} or cell:{0}", text));
+    }
   }
+
+  bool has(const NodeEntry& node) const { return (is_node ? node.member.name : node.machine) == name_; }
+
+  Cell* cell = nullptr;
+  bool is_node = false;
+
+ private:
+  std::string name_;
+};
+
+// The URL with the new machine in place of the old one, if its host is that one's name or address.
+std::optional<std::string> moved_url(const NodeEntry& old, const FleetMachine& fresh) {
+  boost::urls::url url = parse_http_url(old.member.url).value();
+  const std::string host = url.host_address();
+  if (host == old.address) {
+    url.set_host_address(fresh.address);
+  } else if (host == old.machine || host.starts_with(old.machine + ".")) {
+    url.set_host_address(fresh.name + (fresh.name.find_first_of(".:") == std::string::npos
+                                           ? host.substr(old.machine.size())
+                                           : ""));
+  } else {
+    return std::nullopt;
+  }
+  return std::string(url.buffer());
 }
 
 [[noreturn]] void refuse_member(const Member& member) {
@@ -38,19 +72,23 @@ void check_drained(bool draining, const std::string& name) {
 }  // namespace
 
 void set_draining(FleetFile& file, const std::string& name, bool draining) {
-  if (Cell* cell = find_cell(file, name)) {
-    cell->draining = draining;
+  const Target target(file, name);
+  if (target.cell != nullptr) {
+    target.cell->draining = draining;
     return;
   }
-  check_known(file, name);
   for (NodeEntry& node : file.nodes) {
-    if (node.member.cell != 0 && node.member.name == name) refuse_member(node.member);
-    if (answers_to(node, name)) node.member.draining = draining;
+    if (!target.has(node)) continue;
+    if (node.member.cell != 0 && target.is_node) refuse_member(node.member);
+    node.member.draining = draining;
   }
 }
 
 void put_behind_proxy(FleetFile& file, std::string url) {
-  if (const auto parts = parse_http_url(url); !parts || parts->has_query())
+  const auto parts = parse_http_url(url);
+  if (parts && parts->has_userinfo())
+    throw Refusal(Code::malformed, "the proxy's address may have no user or password");
+  if (!parts || parts->has_query())
     throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like https://live.example", url));
   if (!url.ends_with('/')) url += '/';
   for (NodeEntry& node : file.nodes) {
@@ -59,8 +97,9 @@ void put_behind_proxy(FleetFile& file, std::string url) {
 }
 
 void remove_drained(FleetFile& file, const std::string& name) {
-  if (const Cell* cell = find_cell(file, name)) {
-    check_drained(cell->draining, "cell " + name);
+  const Target target(file, name);
+  if (const Cell* cell = target.cell) {
+    check_drained(cell->draining, fmt::format("cell {}", cell->number));
     const CellNumber number = cell->number;
     file.removed.highest = std::max(file.removed.highest, number);
     for (const NodeEntry& node : file.nodes) {
@@ -70,16 +109,15 @@ void remove_drained(FleetFile& file, const std::string& name) {
     std::erase_if(file.cells, [=](const Cell& other) { return other.number == number; });
     return;
   }
-  check_known(file, name);
   for (const NodeEntry& node : file.nodes) {
-    if (!answers_to(node, name)) continue;
+    if (!target.has(node)) continue;
     if (node.member.cell != 0) refuse_member(node.member);
     check_drained(node.member.draining, node.member.name);
   }
-  std::erase_if(file.nodes, [&](const NodeEntry& node) { return answers_to(node, name); });
+  std::erase_if(file.nodes, [&](const NodeEntry& node) { return target.has(node); });
 }
 
-void replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh) {
+std::string replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh) {
   if (std::ranges::count(file.nodes, old, &NodeEntry::machine) == 0) {
     throw Refusal(Code::malformed, fmt::format("the fleet has no machine \"{}\"", old));
   }
@@ -89,15 +127,46 @@ void replace_machine(FleetFile& file, const std::string& old, const FleetMachine
     }
   }
   const bool tls = file.client_tls.has_value();
+  std::string notes;
   for (NodeEntry& node : file.nodes) {
     if (node.machine != old) continue;
     const bool default_url = node.member.url == node.default_client_url(tls);
+    const bool own_url = node.member.role == Role::edge && !default_url;
+    const std::optional<std::string> url = own_url ? moved_url(node, fresh) : std::nullopt;
+    if (url) node.member.url = *url;
+    if (own_url) {
+      notes += fmt::format(
+          "Clients are sent to {} for {}. See that its name or proxy leads to {}, or edit its url.\n",
+          node.member.url, node.member.name, fresh.name);
+    }
+    if (!node.client_address.empty() && node.client_address != "0.0.0.0" && node.client_address != "::" &&
+        node.address != fresh.address) {
+      notes +=
+          fmt::format("{} has lost its client_address, {}, and serves clients on {} until you give it one.\n",
+                      node.member.name, std::exchange(node.client_address, ""), fresh.address);
+    }
     node.machine = fresh.name;
     node.address = fresh.address;
     node.member.zone = fresh.zone;
     node.member.draining = false;
     if (default_url) node.member.url = node.default_client_url(tls);
   }
+  return notes;
+}
+
+std::vector<std::string> roles_out_of_service(const FleetFile& file) {
+  std::vector<std::string> roles;
+  for (const Role role : {Role::edge, Role::mixer}) {
+    const auto serves = [=](const NodeEntry& node) {
+      return node.member.role == role && !node.member.draining;
+    };
+    if (std::ranges::none_of(file.nodes, serves)) roles.emplace_back(name_of(role));
+  }
+  for (const Role role : {Role::stage, Role::tally}) {
+    const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
+    if (std::ranges::none_of(file.cells, serves)) roles.push_back(fmt::format("{} cell", name_of(role)));
+  }
+  return roles;
 }
 
 std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after) {

@@ -12,8 +12,11 @@ void set_draining(FleetFile& file, const std::string& name, bool draining);
 void put_behind_proxy(FleetFile& file, std::string url);
 void remove_drained(FleetFile& file, const std::string& name);
 // The nodes keep their names and ports, which is how an empty node takes a dead member's place. None drains.
-void replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
+// Gives what the operator must know of its edges' public addresses.
+std::string replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
 // Cells of which most members are elsewhere in `after`. Empty newcomers would have no majority to copy from.
 std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after);
+// Such as "edge" or "stage cell", if all of that kind are draining.
+std::vector<std::string> roles_out_of_service(const FleetFile& file);
 
 }  // namespace duelcast

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "base/error.h"
@@ -76,6 +77,8 @@ struct FleetFile {
   std::optional<TlsFiles> link_tls;
   std::optional<Webhook> webhook;
   RemovedCells removed;
+  // How the file that was loaded wrote each path.
+  std::map<std::filesystem::path, std::string> spellings;
 
   // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
   // paths in the file count from its folder. Logs a warning for each zone that the fleet cannot do without.

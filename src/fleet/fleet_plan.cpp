@@ -78,29 +78,34 @@ size_t serving_on(const FleetFile& file, const FleetMachine& machine, Role role)
 
 bool placed(const NodeEntry& node) { return node.link_port != 0; }
 
-void add_nodes(FleetFile& file, Role role, size_t count, CellNumber cell = 0) {
+void add_nodes(FleetFile& file, Role role, size_t count, std::span<const FleetMachine> machines,
+               CellNumber cell = 0) {
   for (size_t number = 0; count > 0; ++number) {
     const std::string name = fmt::format("{}{}", name_of(role), number);
     if (file.find(name) != nullptr || std::ranges::count(file.removed.members, name) > 0) continue;
+    if (std::ranges::count(machines, name, &FleetMachine::name) > 0 ||
+        std::ranges::count(file.nodes, name, &NodeEntry::machine) > 0)
+      continue;
     file.nodes.push_back({{name, role, cell}});
     --count;
   }
 }
 
-void grow_role(FleetFile& file, Role role, size_t wanted) {
+void grow_role(FleetFile& file, Role role, size_t wanted, std::span<const FleetMachine> machines) {
   const size_t present = std::ranges::count_if(
       file.nodes, [=](const NodeEntry& node) { return node.member.role == role && !node.member.draining; });
-  if (present < wanted) add_nodes(file, role, wanted - present);
+  if (present < wanted) add_nodes(file, role, wanted - present, machines);
 }
 
-void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumber logs) {
+void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumber logs,
+                std::span<const FleetMachine> machines) {
   const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
   for (size_t present = std::ranges::count_if(file.cells, serves); present < wanted; ++present) {
     CellNumber number = file.removed.highest;
     for (const Cell& cell : file.cells) number = std::max(number, cell.number);
     if (++number == 0) throw Refusal(Code::malformed, "no cell number above 65535 can be given out");
     file.cells.push_back({number, role, logs});
-    add_nodes(file, role, size, number);
+    add_nodes(file, role, size, machines, number);
   }
 }
 
@@ -198,12 +203,12 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   return shape;
 }
 
-void grow(FleetFile& file, const FleetShape& shape) {
-  grow_role(file, Role::edge, shape.edges);
-  grow_role(file, Role::relay, shape.relays);
-  grow_role(file, Role::mixer, shape.mixers);
-  grow_cells(file, Role::stage, shape.stage_cells, shape.cell_size, shape.shards);
-  grow_cells(file, Role::tally, shape.tally_cells, shape.cell_size, shape.lanes);
+void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines) {
+  grow_role(file, Role::edge, shape.edges, machines);
+  grow_role(file, Role::relay, shape.relays, machines);
+  grow_role(file, Role::mixer, shape.mixers, machines);
+  grow_cells(file, Role::stage, shape.stage_cells, shape.cell_size, shape.shards, machines);
+  grow_cells(file, Role::tally, shape.tally_cells, shape.cell_size, shape.lanes, machines);
 }
 
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines) {
@@ -260,7 +265,7 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
 void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines) {
   for (const FleetMachine& machine : machines) {
     if (serving_on(file, machine, Role::edge) < 2 || serving_on(file, machine, Role::relay) > 0) continue;
-    add_nodes(file, Role::relay, 1);
+    add_nodes(file, Role::relay, 1, machines);
     place_on_machines(file, {machine});
   }
 }

@@ -41,7 +41,7 @@ double mixing_threads(const WantedLoad& load);
 struct FleetMachine {
   std::string name;
   std::string address;
-  // Only their ratios matter.
+  // For placing, only their ratios matter.
   uint32_t cores = 1;
   std::string zone;
 };
@@ -52,7 +52,8 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
                      FleetShape shape, std::optional<size_t> edges = {});
 
 // Adds nodes and cells, not yet placed, until the file has that many that are not draining.
-void grow(FleetFile& file, const FleetShape& shape);
+// None gets the name of one of these machines, or of the file's.
+void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines = {});
 // Deals each role's unplaced nodes to the zones, and to their machines, by their cores. A machine with edges
 // gets a relay and a mixer before any gets a second. Throws Refusal if two members of a cell would have to
 // share a machine, or a majority of them a zone.

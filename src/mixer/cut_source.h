@@ -33,6 +33,8 @@ class CutSource : public Part {
   void fetch(const BattleId& battle, Index index, bool chunks = true);
   // Says up to which rung this mixer needs the hosts' pictures of a followed battle.
   void use_rung(const BattleId& battle, uint8_t rung);
+  // Whether a member that can serve the battle is in reach.
+  bool served(const BattleId& battle);
   // Also drops the battle's open fetches.
   void unfollow(const BattleId& battle);
 

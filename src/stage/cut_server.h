@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <set>
 
 #include "stage/reel.h"
@@ -83,7 +82,9 @@ class CutServer : public Observer {
   void hold_until_old(WallMs cut_ms);
   void catch_up(const BattleId& id);
   void catch_up_all();
-  void keep_a_while(const BattleId& id);
+  void keep_a_while(const BattleId& id, Duration age);
+  // By the wall clock, for a cut from before a restart.
+  Duration age_of(WallMs cut_ms) const;
   void drop_ended();
 
   Services& services_;
@@ -97,7 +98,7 @@ class CutServer : public Observer {
   std::set<BattleId> stalled_;
   Timer resume_{node_, [this] { resume(); }};
   // Ended battles, with the times at which their reels go.
-  std::deque<std::pair<Time, BattleId>> ended_;
+  std::set<std::pair<Time, BattleId>> ended_;
   // Nothing is sent while it is pending.
   Timer hold_{node_, [this] { catch_up_all(); }};
   Time held_until_ = kLongAgo;

@@ -28,7 +28,9 @@ size_t Fences::slot(const BattleId& id, const command::Command& command) {
       return {};
     }
   };
-  return mix64(id.nonce, hash64(std::visit(host_of, command))) % kSlots;
+  const bool has_own = std::holds_alternative<command::BlankHost>(command) ||
+                       std::holds_alternative<command::MuteHost>(command);
+  return mix64(id.nonce, hash64(std::visit(host_of, command), has_own ? command.index() : 0)) % kSlots;
 }
 
 bool is_reversible(const command::Command& command) {

@@ -20,8 +20,8 @@ class Fences {
   }
 
  private:
-  // One for each host, and one for the rest of a battle. Those that share one cost each other a round trip at
-  // most.
+  // A host's seat, its blanking and its muting have one each, and so has the rest of a battle. Those that
+  // share one by chance compete as if they were one.
   static constexpr size_t kSlots = 1024;
   static size_t slot(const BattleId& id, const command::Command& command);
 

@@ -292,6 +292,7 @@ class ShardState::Applier {
 
   // Ends the feeds that the change has left without a seat.
   void changed(Staged& staged) {
+    if (format_ >= 5) staged.battle.changed_ms = std::max(staged.battle.changed_ms, wall_ms_);
     const Battle& battle = staged.battle;
     std::array<bool, kSeats> fed{};
     for (const Host& host : battle.hosts) {

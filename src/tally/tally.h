@@ -24,6 +24,7 @@ class Tally : public Part {
   // A lane has applied so many more votes.
   void applied(size_t votes);
 
+  void on_drain() override;
   bool drained() const override;
   // 3 for each of the battle's lanes that this node leads, and 1 for each that it follows.
   uint64_t load_of(const BattleId& battle) const override;
@@ -36,6 +37,8 @@ class Tally : public Part {
 
   Leaders leaders_{node_};
   BatchMerger forwarder_{node_, leaders_};
+  // As in VoteMerger.
+  Time in_vain_from_ = kNever;
   std::vector<std::unique_ptr<Lane>> lanes_;
   Headroom headroom_{node_, lanes_};
   std::unique_ptr<CountReporter> reporter_;

@@ -116,5 +116,22 @@ TEST_F(Door, ChecksOfSegmentsFarAheadLeaveNothingAtTheMixer) {
   EXPECT_EQ(call("GET", battle + "/segments/grid.portrait0/" + newest + "?mixer=0").result_int(), 200);
 }
 
+TEST_F(Door, MixersThatCouldMissATakeDownServeNoEndedBattle) {
+  const std::string battle = create();
+  ok("POST", battle + "/end");
+  sim.run_for(20s);
+  const std::string bridge = battle + "/segments/bridge.portrait0/0";
+  EXPECT_EQ(call("GET", bridge).result_int(), 200);
+  for (const NodeId mixer : sim.fleet().with_role(Role::mixer)) {
+    sim.block(mixer, node_id("stage0"), true);
+    sim.block(node_id("stage0"), mixer, true);
+  }
+  EXPECT_THAT(refusal("POST", battle + "/take-down"), StartsWith("410 ended"));
+  // Each fetch of `newest` keeps the stream open.
+  for (const Time end = sim.now() + 10s; sim.now() < end; sim.run_for(100ms))
+    call("GET", battle + "/segments/bridge.portrait0/newest");
+  EXPECT_THAT(refusal("GET", bridge), StartsWith("50"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

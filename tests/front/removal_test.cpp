@@ -66,6 +66,8 @@ TEST_F(Door, ARemovalEndsTheHostsRunAndHlsAddresses) {
   Peer watching = open_socket("/v1/watch", own);
   watching.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
   next<protocol::Joined>(watching);
+  watching.send(client_frame(protocol::encode(protocol::NewToken{token({.room = "elsewhere"})})));
+  next<protocol::TokenAnswer>(watching);
 
   ok("POST", battle + "/hosts/bo/remove");
   EXPECT_THAT(refusal("GET", hers, ""), testing::StartsWith("403"));

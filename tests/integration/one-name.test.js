@@ -101,3 +101,12 @@ test("a command tries every edge, however many are silent", async (t) => {
   assert.match(String(first), /Feeding as host 0/);
   host.kill();
 });
+
+test("an edge's own path keeps a slash in a host's ID", async () => {
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const answer = await fetch(`${url}/edge1/v1/battles/${battle}/hosts/team%2Fcy`, {
+    method: "PUT",
+    headers: { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` },
+  });
+  assert.equal((await answer.json()).hosts.at(-1).id, "team/cy");
+});

@@ -278,5 +278,61 @@ TEST_F(FleetCommand, FieldCaseACountOfEdgesStillMakesEveryMachineAWholeHome) {
   }
 }
 
+TEST_F(FleetCommand, ANewFleetBeyondLoopbackAsksForTlsUnlessItIsPlain) {
+  const FleetFile file = write("--machines m1=192.0.2.1 --cell-size 1");
+  EXPECT_EQ(file.link_tls.value().ca, folder / "fleet-ca.crt");
+  EXPECT_THAT(file.edge_urls(), testing::Each(testing::StartsWith("https://")));
+  remove(folder / "fleet.toml");
+  EXPECT_FALSE(write("--machines m1=192.0.2.1 --cell-size 1 --plain").client_tls);
+  EXPECT_FALSE(write("--machines m2=192.0.2.2 --edges 4").link_tls);
+}
+
+TEST_F(FleetCommand, ANameWithTwoMeaningsIsAvoidedOrRefused) {
+  EXPECT_EQ(write("--machines edge1=127.9.0.1,m2=127.9.0.2 --cell-size 1").find("edge1"), nullptr);
+  write("--machines edge0=127.9.0.3 --mixers 9");
+  expect_refusal("--drain edge0", "two meanings");
+  for (const NodeEntry& node : write("--drain machine:edge0").nodes)
+    EXPECT_EQ(node.member.draining, node.machine == "edge0");
+  EXPECT_THAT(run("--drain node:edge0,edge2").output, HasSubstr("no edge takes new work"));
+}
+
+TEST_F(FleetCommand, PathsStayAsTheyWereWritten) {
+  write(machines(1, 5));
+  const std::string tls =
+      fmt::format("[client_tls]\ncert = \"../ssl/edge.crt\"\nkey = \"{}\"\n", (folder / "edge.key").string());
+  replace_file(folder / "fleet.toml", read_whole_file(folder / "fleet.toml") + tls);
+  write("--drain edge0");
+  EXPECT_THAT(read_whole_file(folder / "fleet.toml"), HasSubstr(tls));
+}
+
+TEST_F(FleetCommand, AReplacedMachinesEdgeLosesItsOldAddresses) {
+  FleetFile file = write(machines(1, 5));
+  NodeEntry& edge = *std::ranges::find(file.nodes, Role::edge, [](auto& node) { return node.member.role; });
+  edge.member.url = fmt::format("https://{}.live.example:7000", edge.machine);
+  edge.client_address = "127.9.1.1";
+  file.save(folder / "fleet.toml");
+  const NodeEntry moved = write("--replace " + edge.machine + " m9=127.9.0.9").node(edge.member.name);
+  EXPECT_EQ(moved.member.url, "https://m9.live.example:7000");
+  EXPECT_EQ(moved.client_address, "");
+}
+
+TEST_F(FleetCommand, WhatWouldGiveABrokenFleetLeavesTheFileAlone) {
+  write(machines(1, 5));
+  expect_refusal("--proxy https://user:password@live.example", "no user or password");
+  expect_refusal("--replace m3 =127.9.0.9", "has no name");
+  expect_refusal("--machines m6=127.9.0.6,m6=127.9.0.7 --edges 9", "cannot be at both");
+  expect_refusal("--replace m3 m9=192.0.2.9", "could not reach each other");
+  expect_refusal("--replace m3 m9=::1", "could not reach each other");
+  remove(folder / "fleet.toml");
+  expect_refusal("--machines m1=0.0.0.0 --cell-size 1", "one that other nodes can dial");
+  expect_refusal("--machines m1=127.9.0.1@96 --cell-size 1 --battles 100 --viewers 5000",
+                 "and the machines have 96");
+}
+
+TEST_F(FleetCommand, AListOfMachinesMayHaveComments) {
+  replace_file(folder / "machines", "# rack one\r\nm1=127.9.0.1  # the old one\r\n");
+  EXPECT_EQ(write("--machines-file machines --cell-size 1").nodes[0].machine, "m1");
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "stage/rig.h"
 
 namespace duelcast::test {
@@ -170,6 +172,55 @@ TEST_F(Commands, AnEdgeWhoseFileLacksAStageCellGivesNoList) {
   wait_for([&] { return page.has_value(); });
   ASSERT_FALSE(*page);
   EXPECT_EQ(page->error().code, Code::unavailable);
+}
+
+TEST_F(Commands, AnEdgeWhoseFileGivesACellTooFewLogsDeniesNoBattle) {
+  const FleetPtr right = make_fleet({.edges = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  const auto members = std::views::values(right->members());
+  std::vector<Cell> cells{*right->find_cell(kStageCell), *right->find_cell(kTallyCell)};
+  const BattleId id =
+      must({{create().shard.epoch, kStageCell, --cells[0].logs}, 1}, command::Create{small_spec()}).id;
+  sim.node(node_id("edge0"))
+      .change_fleet(std::make_shared<Fleet>(std::vector(members.begin(), members.end()), cells));
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unavailable);
+  std::optional<Result<StageClient::Page>> page;
+  edges[0]->client.list("", 10, [&](const Result<StageClient::Page>& result) { page = result; });
+  wait_for([&] { return page.has_value(); });
+  EXPECT_FALSE(*page);
+}
+
+TEST_F(Commands, AWatcherHearsOfChangesAfterTheLogHasGoneBack) {
+  const BattleId id = create();
+  edges[1]->client.watch(id);
+  const std::span<const NodeId> members = sim.fleet().with_role(Role::stage);
+  const auto restart = [&](const std::function<void(NodeId)>& meanwhile) {
+    for (const NodeId member : members) sim.crash(member);
+    for (const NodeId member : members) meanwhile(member);
+    for (const NodeId member : members) start_stage(member);
+    sim.run_for(3s);
+  };
+  SimDisks backups;
+  restart([&](NodeId member) { backups[member] = disks[member]; });
+  for (const bool muted : {true, false, true}) must(id, command::MuteHost{"host0", muted});
+  sim.run_for(1s);
+  mixers[0]->source.unfollow(id);
+  restart([&](NodeId member) { disks[member] = backups[member]; });
+  must(id, command::UnseatHost{"host1", true});
+  sim.run_for(1s);
+  EXPECT_TRUE(edges[1]->watched.back().value()->hosts[1].removed);
+}
+
+TEST_F(Commands, ARestartBringsBackNoCutsOfABattleThatEndedLongAgo) {
+  const BattleId id = create();
+  must(id, command::End{});
+  sim.run_for(100s);
+  mixers[0]->source.unfollow(id);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.crash(member);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) start_stage(member);
+  sim.run_for(25s);
+  mixers[1]->source.follow(id);
+  sim.run_for(1s);
+  EXPECT_THAT(mixers[1]->refusals, ElementsAre(std::pair(std::optional<Index>(), Code::ended)));
 }
 
 }  // namespace

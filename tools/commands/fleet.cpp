@@ -1,15 +1,12 @@
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <cmath>
 
 #include "base/files.h"
 #include "commands/options.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/machine_list.h"
 #include "fleet/zone_loss.h"
 
 namespace duelcast {
@@ -31,30 +28,8 @@ struct FleetOptions {
   std::vector<std::string> remove;
   std::vector<std::pair<std::string, std::string>> replace;
   bool carry_folders = false;
+  bool plain = false;
 };
-
-// "NAME=ADDRESS", or a name or address to look up. "ZONE/" may come first. "@CORES" may follow, and gives 0
-// if it does not.
-FleetMachine parse_machine(const std::string& text) {
-  const std::vector<std::string> zoned = absl::StrSplit(text, absl::MaxSplits('/', 1));
-  const std::string zone = zoned.size() > 1 ? zoned[0] : "";
-  if (zoned.size() > 1 && (!is_plain_name(zone) || zoned[1].empty())) {
-    throw Refusal(Code::malformed,
-                  fmt::format("machine \"{}\" must be ZONE/MACHINE, with a zone of {}", text, kPlainName));
-  }
-  const std::vector<std::string> sized = absl::StrSplit(zoned.back(), absl::MaxSplits('@', 1));
-  uint32_t cores = 0;
-  if (sized.size() > 1 && (!absl::SimpleAtoi(sized[1], &cores) || cores == 0))
-    throw Refusal(Code::malformed, fmt::format("machine \"{}\" needs a number of cores after the @", text));
-  const std::pair<std::string, std::string> parts = absl::StrSplit(sized[0], absl::MaxSplits('=', 1));
-  const std::string& host = parts.second.empty() ? parts.first : parts.second;
-  boost::asio::io_context io;
-  boost::system::error_code error;
-  const auto found = boost::asio::ip::tcp::resolver(io).resolve(host, "0", {}, error);
-  if (error)
-    throw Refusal(Code::malformed, fmt::format("cannot find machine \"{}\": {}", host, error.message()));
-  return {parts.first, found.begin()->endpoint().address().to_string(), cores, zone};
-}
 
 // Those that have a node which is not draining. The file has no sizes, so they count as alike.
 std::vector<FleetMachine> machines_in(const FleetFile& file) {
@@ -67,23 +42,18 @@ std::vector<FleetMachine> machines_in(const FleetFile& file) {
   return machines;
 }
 
-// New nodes go on the machines that are named, or else on those of the file.
-std::vector<FleetMachine> machines_for(const FleetOptions& options, const FleetFile& file) {
+// Their cores are 0 if none are given.
+std::vector<FleetMachine> named_machines(const FleetOptions& options, const FleetFile& file) {
   std::vector<std::string> names = options.machines;
-  if (!options.machines_file.empty()) {
-    const std::string text = read_whole_file(options.machines_file);
-    absl::string_view rest = text;
-    absl::ConsumePrefix(&rest, "\xEF\xBB\xBF");
-    for (const auto name : absl::StrSplit(rest, absl::ByAnyChar(" ,\t\r\n"), absl::SkipEmpty()))
-      names.emplace_back(name);
-  }
+  if (!options.machines_file.empty())
+    std::ranges::copy(read_machine_names(options.machines_file), std::back_inserter(names));
   std::vector<FleetMachine> machines;
-  std::ranges::transform(names, std::back_inserter(machines), parse_machine);
-  if (machines.empty()) return machines_in(file);
+  machines.reserve(names.size());
+  for (const std::string& name : names) machines.push_back(parse_machine(name, file));
+  check_machine_names(machines, file);
   const auto unsized = std::ranges::count(machines, 0U, &FleetMachine::cores);
   if (unsized != 0 && unsized != std::ssize(machines))
     throw Refusal(Code::malformed, "give the cores of every machine, or of none");
-  for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
   return machines;
 }
 
@@ -147,12 +117,16 @@ void print_zones(const Fleet& fleet, const WantedLoad& load) {
 // Gives what the operator must know before the file is copied.
 std::string replace_machines(FleetFile& file, const FleetOptions& options) {
   const FleetFile before = file;
-  for (const auto& [old, fresh] : options.replace) replace_machine(file, old, parse_machine(fresh));
+  std::string notes;
+  for (const auto& [old, fresh] : options.replace)
+    notes += replace_machine(file, old, parse_machine(fresh, file));
   const std::vector<CellNumber> cells = cells_moved_away(before, file);
   if (cells.empty()) {
-    return options.replace.empty() ? ""
-                                   : "Keep the old folders, and move no other member of those cells, until "
-                                     "`duelcast status` exits 0.\n";
+    return options.replace.empty()
+               ? ""
+               : notes +
+                     "Keep the old folders, and move no other member of those cells, until "
+                     "`duelcast status` exits 0.\n";
   }
   if (!options.carry_folders) {
     throw Refusal(
@@ -162,10 +136,11 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
             "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
             fmt::join(cells, " and of cell ")));
   }
-  return fmt::format(
-      "Before you copy the file, stop the members that move, and carry their folders to the new machines. "
-      "Otherwise the data of cell {} is LOST.\n",
-      fmt::join(cells, " and of cell "));
+  return notes + fmt::format(
+                     "Before you copy the file, stop the members that move, and carry their folders to the "
+                     "new machines. "
+                     "Otherwise the data of cell {} is LOST.\n",
+                     fmt::join(cells, " and of cell "));
 }
 
 std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {
@@ -179,6 +154,51 @@ std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {
   return notes;
 }
 
+// Gives what the operator must do for it.
+std::string add_tls(FleetFile& file, const std::vector<FleetMachine>& machines,
+                    const std::filesystem::path& folder) {
+  if (std::ranges::all_of(machines, is_loopback, &FleetMachine::address)) return "";
+  file.client_tls = {folder / "edge.crt", folder / "edge.key"};
+  file.link_tls = {folder / "node.crt", folder / "node.key", folder / "fleet-ca.crt"};
+  return "It asks for TLS, so no node starts until edge.crt, edge.key, node.crt, node.key and fleet-ca.crt "
+         "lie "
+         "beside it. To send keys, tokens and votes in the clear instead, remove it and run this with "
+         "--plain.\n";
+}
+
+// Only if the size of every machine is known.
+void check_cores(const FleetFile& file, const std::vector<FleetMachine>& machines, double mixing_threads) {
+  double cores = 0;
+  for (const FleetMachine& machine : machines) cores += machine.cores;
+  double needed = mixing_threads;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.member.draining && node.member.cell == 0) continue;
+    if (cores == 0 || std::ranges::count(machines, node.machine, &FleetMachine::name) == 0) return;
+    needed += node.member.role == Role::mixer ? 0 : 1;
+  }
+  if (needed > cores)
+    throw Refusal(Code::malformed,
+                  fmt::format("that load needs {} cores, and the machines have {}", needed, cores));
+}
+
+// A file that had such nodes already can still be edited.
+void check_links(const FleetFile& before, const FleetFile& after) {
+  const std::string nodes = unlinkable_nodes(after);
+  if (nodes.empty() || !unlinkable_nodes(before).empty()) return;
+  throw Refusal(Code::malformed,
+                fmt::format("{} could not reach each other. Give all machines addresses of one family, and "
+                            "loopback for all or none, as in NAME=ADDRESS",
+                            nodes));
+}
+
+void save_if_readable(const FleetFile& file, const std::filesystem::path& path) {
+  const std::filesystem::path trial = path.string() + ".trial";
+  const absl::Cleanup remove_trial = [&] { std::filesystem::remove(trial); };
+  file.save(trial);
+  FleetFile::load(trial);
+  file.save(path);
+}
+
 void write_fleet(const CLI::App& command, const FleetOptions& options) {
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
@@ -188,14 +208,19 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   for (const std::string& name : options.undrain) set_draining(file, name, false);
   const size_t edges_before = file.edge_urls().size();
   const size_t cells_before = file.cells.size();
-  std::vector<FleetMachine> machines = machines_for(options, file);
+  const std::vector<FleetMachine> named = named_machines(options, file);
+  std::vector<FleetMachine> machines = named.empty() ? machines_in(file) : named;
+  for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
+  const std::string tls_note = file.nodes.empty() && !options.plain
+                                   ? add_tls(file, machines, absolute(options.path).parent_path())
+                                   : "";
   agree_on_zones(file, machines);
   const double threads = std::ceil(mixing_threads(options.load));
   if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
     file.settings.mixer_threads = static_cast<uint32_t>(
         std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));
   }
-  grow(file, wanted_shape(command, options, file, machines));
+  grow(file, wanted_shape(command, options, file, machines), machines);
   std::string new_cells;
   for (size_t i = cells_before; i < file.cells.size(); ++i)
     new_cells += fmt::format(" {}", file.cells[i].number);
@@ -205,10 +230,15 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   for (const std::string& name : options.remove) remove_drained(file, name);
   if (!options.proxy.empty()) put_behind_proxy(file, options.proxy);
   const FleetPtr fleet = file.fleet();
-  file.save(options.path);
+  if (options.load.viewers + options.load.battles + options.load.votes_per_s > 0)
+    check_cores(file, named, threads);
+  check_links(before, file);
+  save_if_readable(file, options.path);
 
   print_summary(file, options.path);
   print_zones(*fleet, options.load);
+  for (const std::string& role : roles_out_of_service(file))
+    fmt::print("Warning: no {} takes new work.\n", role);
   if (threads > 0 && options.load.codec == CodecKind::h264) {
     fmt::print("H.264 at that load needs {} mixing threads, each with a core. The fleet has {}.\n", threads,
                fleet->with_role(Role::mixer).size() * file.settings.mixer_threads);
@@ -217,7 +247,7 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
   }
-  fmt::print("{}{}Copy it to every machine{}.\n", notes, notes_on_removals(before, file),
+  fmt::print("{}{}{}Copy it to every machine{}.\n", tls_note, notes, notes_on_removals(before, file),
              new_cells.empty() ? "" : ", start the nodes, then run `duelcast found" + new_cells + "`");
 }
 
@@ -234,7 +264,9 @@ void add_fleet(CLI::App& app) {
           "Where new nodes go: host names, addresses or NAME=ADDRESS, each after ZONE/ if there are zones, "
           "and with @CORES if they differ")
       ->delimiter(',');
-  command.add_option("--machines-file", options->machines_file, "The same, one a line");
+  command.add_option("--machines-file", options->machines_file,
+                     "The same, one a line, with # before comments");
+  command.add_flag("--plain", options->plain, "Gives a new fleet beyond loopback no TLS");
   command.add_option("--proxy", options->proxy,
                      "The public address under which each edge has its name as a path");
   const auto add_load = [&](const std::string& name, double& value, const std::string& help) {
@@ -256,7 +288,8 @@ void add_fleet(CLI::App& app) {
   const auto add_edit = [&](const std::string& name, auto& value, const std::string& help) {
     return command.add_option(name, value, help)->group("Changes");
   };
-  add_edit("--drain", options->drain, "Nodes, machines or cell numbers that take no new work")
+  add_edit("--drain", options->drain,
+           "Nodes, machines or cell numbers that take no new work; node:, machine: or cell: may come first")
       ->delimiter(',');
   add_edit("--undrain", options->undrain, "The same, taking work again")->delimiter(',');
   add_edit("--remove", options->remove, "The same, once drained and idle")->delimiter(',');

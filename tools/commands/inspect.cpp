@@ -71,12 +71,29 @@ void print_segment(const Bytes& bytes, bool all) {
   }
 }
 
+// A running node may remove a file, or begin one, between the listing and the reading.
+std::string describe_at_one_time(FolderDisk& disk, bool all) {
+  constexpr int kMostTries = 20;
+  for (int tries = 1;; ++tries) {
+    const std::vector<std::string> before = disk.list();
+    const auto stands = [&] {
+      return tries == kMostTries || std::ranges::is_permutation(before, disk.list());
+    };
+    try {
+      std::string text = describe_logs(disk, all);
+      if (stands()) return text;
+    } catch (const std::system_error&) {
+      if (stands()) throw;
+    }
+  }
+}
+
 void inspect(const InspectOptions& options) {
   if (is_directory(options.path)) {
     FolderDisk disk(options.path,
                     options.accept_loss ? FolderDisk::Access::repair : FolderDisk::Access::look);
     if (options.accept_loss) fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
-    fmt::print("{}", describe_logs(disk, options.all));
+    fmt::print("{}", describe_at_one_time(disk, options.all));
     return;
   }
   const Bytes bytes(read_whole_file(options.path));

@@ -1,16 +1,20 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <thread>
 
 #include "base/json_text.h"
 #include "commands/options.h"
 #include "fleet/admin_client.h"
 #include "fleet/cell_view.h"
+#include "fleet/fleet_edits.h"
 
 namespace duelcast {
 namespace {
 
 namespace json = boost::json;
+
+constexpr Duration kLinkPatience = 2s;
 
 struct StatusOptions {
   std::filesystem::path fleet;
@@ -108,25 +112,57 @@ void print_cells(const FleetFile& file, const json::array& reports) {
   for (const auto& [number, cell] : fleet->cells()) fmt::print("{}", CellView(cell, members[number]).text());
 }
 
-void status(const StatusOptions& options) {
-  const FleetFile file = FleetFile::load(options.fleet);
+json::array ask_all(const FleetFile& file, const std::string& query) {
   std::vector<std::string> names;
   names.reserve(file.nodes.size());
   for (const NodeEntry& node : file.nodes) names.push_back(node.member.name);
-  const std::string query =
-      options.battle.empty() ? "" : "?battle=" + to_string(parse_battle_id(options.battle));
   const std::vector<Result<HttpAnswer>> answers = ask_nodes(file, names, "/status" + query);
-
   json::array reports;
   for (size_t i = 0; i < names.size(); ++i) reports.push_back(report_of(file.nodes[i], answers[i]));
+  return reports;
+}
+
+// Each as the names of a node and of one that it cannot reach, though both are needed.
+std::set<std::pair<std::string, std::string>> broken_links(const FleetFile& file,
+                                                           const json::array& reports) {
+  const auto needed = [](const NodeEntry* node) {
+    return node != nullptr && (!node->member.draining || node->member.cell != 0);
+  };
+  std::set<std::pair<std::string, std::string>> links;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const json::value* peers = reports[i].as_object().if_contains("unreachable");
+    if (peers == nullptr || !needed(&file.nodes[i])) continue;
+    for (const std::string& peer : json::value_to<std::vector<std::string>>(*peers)) {
+      if (needed(file.find(peer))) links.emplace(file.nodes[i].member.name, peer);
+    }
+  }
+  return links;
+}
+
+// A link to a node that has just started needs a moment.
+bool a_link_stays_broken(const FleetFile& file, const json::array& reports) {
+  const auto before = broken_links(file, reports);
+  if (before.empty()) return false;
+  std::this_thread::sleep_for(kLinkPatience);
+  return std::ranges::any_of(broken_links(file, ask_all(file, "")),
+                             [&](const auto& link) { return before.contains(link); });
+}
+
+void status(const StatusOptions& options) {
+  const FleetFile file = FleetFile::load(options.fleet);
+  const std::string query =
+      options.battle.empty() ? "" : "?battle=" + to_string(parse_battle_id(options.battle));
+  const json::array reports = ask_all(file, query);
+  const std::vector<std::string> idle_roles = roles_out_of_service(file);
   if (options.as_json) {
     fmt::print("{}\n", json_text(reports));
   } else {
     print_nodes(file, reports, !query.empty());
     print_cells(file, reports);
+    for (const std::string& role : idle_roles) fmt::print("NO {} takes new work\n", role);
   }
   const std::string digest = file.digest();
-  for (size_t i = 0; i < names.size(); ++i) {
+  for (size_t i = 0; i < reports.size(); ++i) {
     // Even a node that drains honours the keys of its file.
     if (has_another_file(reports[i], digest)) throw CLI::RuntimeError(1);
     // A node that has refused its files would not start again.
@@ -136,6 +172,7 @@ void status(const StatusOptions& options) {
     const Member& member = file.nodes[i].member;
     if (!well && (!member.draining || member.cell != 0)) throw CLI::RuntimeError(1);
   }
+  if (!idle_roles.empty() || a_link_stays_broken(file, reports)) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

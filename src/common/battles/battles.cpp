@@ -147,7 +147,7 @@ void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
 }
 
 void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question) {
-  if (battle && (!entry->battle || (*battle)->version > entry->battle->version)) {
+  if (battle && (!entry->battle || (*battle)->recency() > entry->battle->recency())) {
     entry->battle = *battle;
     if (listener_ != nullptr) listener_->on_watched((*battle)->id, battle);
   }

@@ -88,7 +88,7 @@ class StageClient::Calls {
   }
 
   void watch(const BattleId& battle, uint32_t viewers) {
-    if (!watches_.emplace(battle, Watching{0, viewers}).second) return;
+    if (!watches_.emplace(battle, Watching{{}, viewers}).second) return;
     caller_.send(Watch{battle, viewers});
     if (!caller_.exists(battle.shard))
       later([=, this] { end_watch(battle, unlisted(node_.fleet(), battle.shard)); });
@@ -145,10 +145,11 @@ class StageClient::Calls {
   }
 
   void receive(Listed listed) {
-    for (const CellNumber cell : listed.cells) {
-      if (node_.fleet().find_cell(cell) != nullptr) continue;
+    for (const LogId& shard : listed.shards) {
+      if (caller_.exists(shard)) continue;
       return finish(listed.request, Error{Code::unavailable,
-                                          fmt::format("this edge's fleet file lacks stage cell {}", cell)});
+                                          fmt::format("this edge's fleet file lacks log {} of stage cell {}",
+                                                      shard.log, shard.cell)});
     }
     Found found{.next = listed.next};
     for (Battle& battle : listed.battles) found.battles.push_back(share(battle));
@@ -160,8 +161,8 @@ class StageClient::Calls {
   void receive(Watched watched) {
     if (!watched.battle) return end_watch(watched.id, no_such_battle());
     const auto found = watches_.find(watched.id);
-    if (found == watches_.end() || watched.battle->version <= found->second.version) return;
-    found->second.version = watched.battle->version;
+    if (found == watches_.end() || watched.battle->recency() <= found->second.recency) return;
+    found->second.recency = watched.battle->recency();
     watcher_.on_watched(watched.id, share(*watched.battle));
   }
 
@@ -181,7 +182,7 @@ class StageClient::Calls {
   };
   struct Watching {
     // The one that the watcher has.
-    uint64_t version = 0;
+    std::pair<WallMs, uint64_t> recency;
     uint32_t viewers = 0;
   };
   struct Call {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/votes/batch_merger.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast {
 
@@ -10,12 +11,15 @@ class VoteMerger : public Part {
  public:
   VoteMerger(Node& node, Leaders& leaders);
 
-  bool drained() const override { return merger_.waiting() == 0; }
+  void on_drain() override { in_vain_from_ = node_.now() + deadline::kHandBackRelayed; }
+  bool drained() const override { return merger_.waiting() == 0 || node_.now() >= in_vain_from_; }
 
  private:
   void take(NodeId from, const tally::Votes& votes);
 
   BatchMerger merger_;
+  // Senders have then tried another way, so a drain waits no longer for a cell that may have stopped too.
+  Time in_vain_from_ = kNever;
 };
 
 }  // namespace duelcast

@@ -151,8 +151,12 @@ struct Battle {
   OnAir on_air;
   // How long its cuts keep their chunks. 0 in the results of releases before it was kept.
   uint32_t window_ms = 0;
+  // The stage's wall time at its last change, which never falls. 0 before 0.5.0.
+  WallMs changed_ms = 0;
 
   Duration window() const { return std::chrono::milliseconds(window_ms); }
+  // Higher for a later copy, even if the log has gone back in between and uses versions again.
+  auto recency() const { return std::pair(changed_ms, version); }
 };
 
 using BattlePtr = std::shared_ptr<const Battle>;

@@ -60,8 +60,7 @@ std::string credential_of(const HttpRequest& request) {
 
 void check_caller(Call& call, uint8_t allowed) {
   const std::string credential = credential_of(call.request);
-  if (!is_platform_key(call.keyring.keys(), credential))
-    call.claims = check_token(call.keyring.keys(), credential, call.node.world().wall_ms());
+  if (!is_platform_key(call.keyring.keys(), credential)) call.claims = call.keyring.check(credential);
   call.request.goes_first = call.from_platform();
   const Callers caller = call.from_platform()                   ? kPlatform
                          : call.claims->role == TokenRole::host ? kHost

@@ -47,8 +47,7 @@ void unless_withdrawn(Edge& edge, const Battle& battle, Layout layout, const Res
                       const std::function<void(Index kept_from)>& next) {
   if (battle.phase != Phase::ended) return next(0);
   edge.fetch({battle.id, {kBridgeFocus, layout.size}}, battle.newest, [=](const Result<Edge::Fetched>& kept) {
-    if (kept) return next(kept->kept_from);
-    is_transient(kept.error().code) ? next(0) : respond(HttpResponse::error(kept.error()));
+    kept ? next(kept->kept_from) : respond(HttpResponse::error(kept.error()));
   });
 }
 

@@ -41,8 +41,18 @@ std::unique_ptr<Session> Keyring::tie(uint64_t key, Socket& socket, std::unique_
   return tied;
 }
 
-Grant Keyring::check_viewer(std::string_view token) const {
-  return check_token(keys_, token, node_.world().wall_ms()).as_viewer();
+// This machine's clock comes first, since slow neighbours must not put a token's `nbf` in the future.
+Claims Keyring::check(std::string_view token) const {
+  const WallMs own = node_.world().wall_ms();
+  try {
+    return check_token(keys_, token, own);
+  } catch (const Refusal&) {
+    const WallMs agreed = edge_.token_clock();
+    if (agreed >= own) throw;
+    return check_token(keys_, token, agreed);
+  }
 }
+
+Grant Keyring::check_viewer(std::string_view token) const { return check(token).as_viewer(); }
 
 }  // namespace duelcast::front

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "contracts/protocol/tokens.h"
+#include "edge/edge.h"
 #include "runtime/http/session.h"
 #include "runtime/node/node.h"
 
@@ -12,13 +13,15 @@ namespace duelcast::front {
 // platform's are closed, and a viewer's goes on watching while its votes wait for a new token.
 class Keyring final : public TokenChecker {
  public:
-  Keyring(Node& node, Keys keys) : node_(node) { set(std::move(keys)); }
+  Keyring(Node& node, const Edge& edge, Keys keys) : node_(node), edge_(edge) { set(std::move(keys)); }
 
   const Keys& keys() const { return keys_; }
   void set(Keys keys);
   // Closes the socket if that key goes while the returned session lives.
   std::unique_ptr<Session> tie(uint64_t key, Socket& socket, std::unique_ptr<Session> session);
 
+  // Throws Refusal.
+  Claims check(std::string_view token) const;
   Grant check_viewer(std::string_view token) const override;
   bool holds(uint64_t key) const override { return std::ranges::count(fingerprints_, key) > 0; }
 
@@ -26,6 +29,7 @@ class Keyring final : public TokenChecker {
   class Tied;
 
   Node& node_;
+  const Edge& edge_;
   Keys keys_;
   std::vector<uint64_t> fingerprints_;
   std::set<Tied*> tied_;

@@ -3,9 +3,13 @@
 #include <absl/strings/escaping.h>
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <map>
+#include <mutex>
+#include <thread>
 
 #include "base/http_url.h"
 #include "runtime/net/http_connection.h"
@@ -19,34 +23,71 @@ namespace http = boost::beast::http;
 constexpr size_t kCallsAtOnce = 256;
 constexpr size_t kMostAnswerBytes = 8 << 20;
 
-// Asio looks up one name at a time. Calls share a look-up that is under way, or a slow name server would have
-// each wait for all before it.
+// A look-up cannot be cancelled, so each has a thread that nobody waits for, not even the process's exit.
+// Calls share one that is under way.
 class LookUps : public asio::execution_context::service {
  public:
   using Found = std::function<void(net::ErrorCode, std::vector<net::Endpoint>)>;
   static inline asio::execution_context::id id;
 
-  explicit LookUps(asio::io_context& io) : service(io), resolver_(io) {}
+  explicit LookUps(asio::io_context& io) : service(io), io_(io) {}
 
   // The addresses come sorted, so that their order is the same each time.
-  void find(const std::string& host, const std::string& port, Found found) {
-    std::vector<Found>& waiting = waiting_[{host, port}];
+  void find(const std::string& host, uint16_t port, Found found) {
+    const Name name{host, port};
+    std::vector<Found>& waiting = waiting_[name];
     waiting.push_back(std::move(found));
     if (waiting.size() > 1) return;
-    resolver_.async_resolve(host, port, asio::ip::tcp::resolver::numeric_service,
-                            [this, host, port](net::ErrorCode error, const auto& entries) {
-                              std::vector<net::Endpoint> endpoints(entries.begin(), entries.end());
-                              std::sort(endpoints.begin(), endpoints.end());
-                              const auto entry = waiting_.extract({host, port});
-                              for (const Found& each : entry.mapped()) each(error, endpoints);
-                            });
+    if (!work_) work_.emplace(io_.get_executor());
+    net::ErrorCode not_numeric;
+    const auto address = asio::ip::make_address(host, not_numeric);
+    if (!not_numeric) return answer(name, {}, {{address, port}});
+    try {
+      std::thread(resolve, way_back_, name).detach();
+    } catch (const std::system_error&) {
+      answer(name, asio::error::no_memory, {});
+    }
   }
 
  private:
-  void shutdown() override { waiting_.clear(); }
+  using Name = std::pair<std::string, uint16_t>;
+  struct WayBack {
+    // Null once the io_context is going.
+    LookUps* owner = nullptr;
+    std::mutex mutex;
+  };
 
-  asio::ip::tcp::resolver resolver_;
-  std::map<std::pair<std::string, std::string>, std::vector<Found>> waiting_;
+  static void resolve(const std::shared_ptr<WayBack>& back, const Name& name) {
+    asio::io_context own;
+    net::ErrorCode error;
+    const auto entries = asio::ip::tcp::resolver(own).resolve(
+        name.first, std::to_string(name.second), asio::ip::tcp::resolver::numeric_service, error);
+    std::vector<net::Endpoint> endpoints(entries.begin(), entries.end());
+    std::sort(endpoints.begin(), endpoints.end());
+    const std::scoped_lock lock(back->mutex);
+    if (back->owner != nullptr) back->owner->answer(name, error, endpoints);
+  }
+
+  // From any thread.
+  void answer(const Name& name, net::ErrorCode error, const std::vector<net::Endpoint>& endpoints) {
+    asio::post(io_, [=, this] {
+      const auto entry = waiting_.extract(name);
+      if (waiting_.empty()) work_.reset();
+      for (const Found& each : entry.mapped()) each(error, endpoints);
+    });
+  }
+
+  void shutdown() override {
+    const std::scoped_lock lock(way_back_->mutex);
+    way_back_->owner = nullptr;
+    waiting_.clear();
+    work_.reset();
+  }
+
+  asio::io_context& io_;
+  std::shared_ptr<WayBack> way_back_ = std::make_shared<WayBack>(this);
+  std::optional<asio::executor_work_guard<asio::io_context::executor_type>> work_;
+  std::map<Name, std::vector<Found>> waiting_;
 };
 
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -61,7 +102,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void start(LookUps& look_ups) {
-    const std::string port = url_.has_port() ? url_.port() : secure() ? "443" : "80";
+    const uint16_t port = url_.has_port() ? url_.port_number() : secure() ? 443 : 80;
     look_ups.find(url_.host_address(), port, std::bind_front(&Exchange::dial, shared_from_this()));
   }
 
