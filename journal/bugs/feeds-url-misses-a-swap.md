@@ -6,8 +6,8 @@
 
 **Cause.** The announcer compared seats and not hosts. Any failure rested the whole shard for 2 s.
 
-**Fix.** It compares hosts, and a host who leaves clears the seat's bit, so a read no longer lists her successor early. Each battle rests by itself, from 2 s to 16 s, and repeats have a window of their own.
+**Fix.** It compares hosts, and a host who leaves clears the seat's bit, so a read no longer lists her successor early. Each battle rests for 2 s by itself, and repeats have a window of their own. A rest that doubled up to 16 s came first, and left a back end that refused some posts at random with old lists for over 5 s.
 
 **Test.** `FeedPosts.*`.
 
-**Cost.** A back end that is down gets a repeat for each battle every 16 s, one at a time for a shard, and may hear 16 s after its return.
+**Cost.** A back end that is down gets up to 20 repeats a second from a shard, where it got one in 2 s.

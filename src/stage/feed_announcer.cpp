@@ -5,8 +5,9 @@ namespace {
 
 // It counts posts in place of bytes.
 constexpr Window::Limits kFeedWindow{.least_bytes = 1, .most_bytes = 8, .most_messages = 8, .queue = 1s};
-constexpr Duration kFirstRest = 2s;
-constexpr Duration kLongestRest = 16s;
+constexpr Duration kRepeatAfter = 2s;
+// After a failed repeat, which bounds what thousands of battles send to a back end that is down.
+constexpr Duration kRest = 50ms;
 
 uint64_t feeding_hosts(const Battle& battle) {
   uint64_t hosts = 0;
@@ -29,13 +30,14 @@ void FeedAnnouncer::on_cut(const Staged& staged) {
   if (!term_.services.announces_feeds || staged.battle.phase != Phase::voting) return;
   Known& known = known_[staged.serial()];
   if (staged.battle.newest == 0) known.told = 0;
-  if (known.told == feeding_hosts(staged.battle) || term_.node.now() < known.resting_until) return;
+  if (known.told == feeding_hosts(staged.battle) || term_.node.now() < known.repeat_at) return;
   if (std::exchange(known.in_hand, true)) return;
-  (known.rest == 0s ? news_ : repeats_).due.push_back(staged.serial());
+  (known.repeat_at ? repeats_ : news_).due.push_back(staged.serial());
   timer_.set_soon();
 }
 
 void FeedAnnouncer::send_due(Line& line) {
+  if (term_.node.now() < line.resting_until) return timer_.set_by(line.resting_until);
   for (; !line.due.empty() && line.window.open(); line.due.pop_front()) {
     const uint64_t serial = line.due.front();
     const Staged* staged = term_.state.find(serial);
@@ -45,6 +47,7 @@ void FeedAnnouncer::send_due(Line& line) {
     term_.services.notifier(staged->battle, term_.guard([this, &line, serial, ticket](bool delivered) {
       const Time now = term_.node.now();
       delivered ? line.window.answered(now, ticket) : line.window.failed(now, ticket);
+      if (!delivered && &line == &repeats_) line.resting_until = now + kRest;
       finish(serial, delivered);
     }));
   }
@@ -56,9 +59,7 @@ void FeedAnnouncer::finish(uint64_t serial, bool delivered) {
   const auto found = known_.find(serial);
   if (found == known_.end()) return;
   Known& known = found->second;
-  const Duration rest = std::clamp(2 * known.rest, kFirstRest, kLongestRest);
-  known =
-      delivered ? Known{.told = known.told} : Known{.rest = rest, .resting_until = term_.node.now() + rest};
+  known = delivered ? Known{.told = known.told} : Known{.repeat_at = term_.node.now() + kRepeatAfter};
 }
 
 }  // namespace duelcast::stage

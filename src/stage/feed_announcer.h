@@ -22,13 +22,13 @@ class FeedAnnouncer : public Observer {
     std::optional<uint64_t> told;
     // It waits or is on its way.
     bool in_hand = false;
-    // Since its last failure, if no post has been taken since.
-    Duration rest{};
-    Time resting_until;
+    // Set while its last post has failed.
+    std::optional<Time> repeat_at;
   };
   struct Line {
     Window window;
     std::deque<uint64_t> due;
+    Time resting_until;
   };
 
   void send_due(Line& line);

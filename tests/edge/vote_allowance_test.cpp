@@ -83,7 +83,7 @@ TEST_F(VoteAllowances, AFullTableTakesNewTokensAndKeepsTheLargestDebts) {
   EXPECT_LE(tokens(), VoteAllowance::kMostEntries);
   EXPECT_EQ(send(0, 0, 2 * kDepth), kDepth);
   sim.run_for(6s);
-  EXPECT_EQ(send(UINT64_MAX, 0, 1), 1);
+  EXPECT_EQ(tokens(), 1);
 }
 
 }  // namespace

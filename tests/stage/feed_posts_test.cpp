@@ -55,7 +55,7 @@ TEST_F(FeedPosts, BattlesWhosePostsAreRefusedDelayNoOther) {
     stream(connect({id.shard, nonce}, "host0"));
   }
   sim.run_for(30s);
-  EXPECT_LE(posts, 8 * 5);
+  EXPECT_LE(posts, 8 * 15);
   stream(connect(id, "host1"));
   sim.run_for(1s);
   EXPECT_THAT(feeding[id], ElementsAre("host1"));

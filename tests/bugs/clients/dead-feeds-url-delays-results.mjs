@@ -1,3 +1,4 @@
+#!/usr/bin/env -S tests/bugs/clients/in-namespace
 // The webhook's name has a silent address and a working one. Once results have settled on the working one, feeds_url goes down.
 // CONTROL=1 leaves it up. /etc/hosts is replaced in the story's own mount namespace.
 import fs from "node:fs";
