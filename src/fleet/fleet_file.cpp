@@ -43,7 +43,7 @@ FleetPtr FleetFile::fleet() const {
     member.machine = node.machine.empty() ? node.address : node.machine;
     member.address = node.address;
   }
-  return std::make_shared<Fleet>(members, cells, settings);
+  return std::make_shared<Fleet>(members, cells, settings, removed.highest);
 }
 
 const NodeEntry* FleetFile::find(std::string_view name) const {

@@ -197,6 +197,11 @@ void CountReporter::show_holdings() {
       for (const NodeId reader : readers) {
         if (node_.healthy(reader)) node_.send(reader, holdings);
       }
+      if (!readers.empty() || !removed_.gone(holdings.pair.shard.cell)) continue;
+      tally::Orders orders{lane->id()};
+      for (const uint64_t serial : holdings.serials)
+        orders.orders.abandon.push_back({holdings.pair.shard, serial});
+      lane->take(node_.id(), orders);
     }
   }
 }

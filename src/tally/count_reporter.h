@@ -6,6 +6,7 @@
 
 #include "contracts/messages/tally.h"
 #include "runtime/log/replica.h"
+#include "tally/removed_stages.h"
 
 namespace duelcast {
 
@@ -51,6 +52,7 @@ class CountReporter : public Part {
   Headroom& headroom_;
   const std::vector<std::unique_ptr<Lane>>& lanes_;
   std::map<NodeId, Watcher> watchers_;
+  RemovedStages removed_{node_};
   size_t votes_in_round_ = 0;
   Time next_round_{};
   Timer round_timer_;
