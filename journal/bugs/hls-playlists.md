@@ -7,4 +7,4 @@
 - **Test:** `Hls.AnIndexWhoseChunksAreLostIsAGap`, `PlayersThatJoinHaveNothingMixedAgain` and `AKnownPlaylistIsRepeatedBeforeAProxyGivesUp`.
 - **Cost:** a field in two messages between nodes, and 2 MB at an edge for a top rendition that is pulled.
 
-RFC 8216 wants a new segment in every playlist, within one and a half target durations. In a stall none is cut, and the sequence number is the index, so a filler would take an address that later has other bytes. That stays as it is.
+RFC 8216 wants a new segment in every playlist, within one and a half target durations. In a stall none is cut, and the sequence number is the index, so a filler would take an address that later has other bytes. That stays open, and `Hls.InAStallThePlaylistGainsASegmentEveryOneAndAHalfTargetDurations` is expected to fail.

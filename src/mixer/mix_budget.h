@@ -49,9 +49,12 @@ class MixBudget {
     absl::btree_map<Layout, Use> uses;
     MixCost cost;
     double viewers = 0;
-    // For automatic sizes. SizeLimits sets both.
+    // For automatic sizes. SizeLimits sets these.
     uint8_t top_rung = kRungs - 1;
     Time held_until;
+    // A larger size within `top_rung` for which there was no room.
+    Layout refused;
+    Time refused_until;
 
     // Once the viewers who can have moved down to that rung.
     MixCost cost_at(size_t rung) const;

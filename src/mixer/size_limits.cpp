@@ -15,9 +15,12 @@ constexpr Duration kHold = 10s;
 constexpr double kFullShare = 0.8;
 // One rung costs about this many times the one below it.
 constexpr int kRungRatio = 2;
+// A battle that costs this many times as much for each viewer is two rungs ahead, and gives one up for the
+// other.
+constexpr int kTwoRungsAhead = 3;
 
 double cost_for_each_viewer(const Account& account, MixLimits limits) {
-  return account.cost_at(account.top_rung).share_of(limits) / (1 + account.viewers);
+  return account.cost_at(account.top_rung).share_of(limits) / std::max(account.viewers, 1.0);
 }
 
 uint8_t highest_rung(const Account& account, bool with_fixed) {
@@ -60,8 +63,14 @@ void SizeLimits::note_shortage() {
 void SizeLimits::note_too_large(const Rendition& rendition) {
   const auto found = budget_.accounts().find(rendition.battle);
   const size_t rung = rendition.layout.rung();
-  if (found == budget_.accounts().end() || highest_movable(found->second) >= rung) return;
-  found->second.top_rung = std::min<size_t>(found->second.top_rung, rung - 1);
+  if (found == budget_.accounts().end()) return;
+  Account& account = found->second;
+  if (highest_movable(account) < rung) {
+    account.top_rung = std::min<size_t>(account.top_rung, rung - 1);
+  } else {
+    account.refused = rendition.layout;
+    account.refused_until = node_.now() + kHold;
+  }
 }
 
 SizeLimit SizeLimits::of(const Rendition& rendition) const {
@@ -130,7 +139,8 @@ void SizeLimits::raise_one(MixCost planned, bool pressed) {
     if (!pressed && account.top_rung == kRungs - 1) continue;
     const double each = cost_for_each_viewer(account, limits);
     if (each > dearest.first && highest_movable(account) > 0) dearest = {each, &account};
-    if (account.top_rung == kRungs - 1 || node_.now() < account.held_until) continue;
+    if (pressed && lacks_one(account)) waiting.emplace_back(each, &account);
+    if (lacks_one(account) || account.top_rung == kRungs - 1 || node_.now() < account.held_until) continue;
     // A limit that holds nobody back costs nothing to lift.
     if (!pressed && highest_movable(account) < account.top_rung) {
       account.top_rung = kRungs - 1;
@@ -141,13 +151,16 @@ void SizeLimits::raise_one(MixCost planned, bool pressed) {
   std::ranges::stable_sort(waiting, {}, &std::pair<double, Account*>::first);
   for (const auto& [each, account] : waiting) {
     const double own = account->cost.share_of(limits);
-    const double used = planned.share_of(limits) + own * (kRungRatio - 1);
+    const bool one = lacks_one(*account);
+    const double more = own * (kRungRatio - 1) / static_cast<double>(one ? account->uses.size() : 1);
+    const double used = planned.share_of(limits) + more;
     if (!pressed || used <= kSpareShare ||
-        MixBudget::is_fair(Need::enlarging, account->viewers, own * kRungRatio, used)) {
+        MixBudget::is_fair(Need::enlarging, account->viewers, own + more, used)) {
+      // The room is kept until its viewers ask again.
+      if (one) return;
       ++account->top_rung;
       account->held_until = node_.now() + 3 * kMove;
-    } else if (dearest.first > each * kRungRatio * kRungRatio) {
-      // It is the dearer one even after both have moved, so they do not take turns.
+    } else if (dearest.first > each * kTwoRungsAhead) {
       lower_one(*dearest.second);
     } else {
       continue;
@@ -155,6 +168,11 @@ void SizeLimits::raise_one(MixCost planned, bool pressed) {
     next_raise_ = node_.now() + kMove;
     return;
   }
+}
+
+bool SizeLimits::lacks_one(const Account& account) const {
+  return node_.now() < account.refused_until && account.refused.rung() <= account.top_rung &&
+         !account.uses.contains(account.refused);
 }
 
 void SizeLimits::lower_one(Account& account) {

@@ -28,6 +28,8 @@ class SizeLimits {
   // Returns the cost of all battles once their viewers have moved.
   MixCost lower(bool pressed);
   void raise_one(MixCost planned, bool pressed);
+  // Whether one of its layouts waits for room at a rung that its others have.
+  bool lacks_one(const MixBudget::Account& account) const;
   void lower_one(MixBudget::Account& account);
 
   Node& node_;

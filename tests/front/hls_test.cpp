@@ -11,6 +11,7 @@
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
 #include "stage/stage.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -163,6 +164,18 @@ TEST_F(Hls, ThroughAStallThePlaylistKeepsChangingAndStaysLongEnough) {
     EXPECT_GE(names.size(), 6);
     last = names;
   }
+}
+
+// RFC 8216, section 6.2.1.
+TEST_F(Hls, InAStallThePlaylistGainsASegmentEveryOneAndAHalfTargetDurations) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  const auto last = [&] { return addresses_in(call("GET", playlist, "").body()).back(); };
+  last();
+  sim.crash(node_id("stage0"));
+  sim.run_for(1s);
+  const std::string before = last();
+  sim.run_for(1500ms);
+  EXPECT_KNOWN_BUG(EXPECT_NE(last(), before) << "no new segment", "no new segment");
 }
 
 TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {

@@ -16,12 +16,13 @@ class Sharing : public testing::Test {
  protected:
   using People = std::vector<SimViewer*>;
 
-  void start(size_t mixers, uint32_t mbit_per_s = 1) {
+  void start(size_t mixers, uint32_t mbit_per_s = 1, uint64_t seed = 1) {
     cluster.emplace(Shape{.edges = 1,
                           .mixers = mixers,
                           .stage_cells = 1,
                           .tally_cells = 1,
-                          .settings = {.mixer_mbit_per_s = mbit_per_s}});
+                          .settings = {.mixer_mbit_per_s = mbit_per_s}},
+                    seed);
   }
 
   // Its rungs take 2, 4, 8 and 16% of 1 Mbit/s.
@@ -86,9 +87,14 @@ TEST_F(Sharing, WithMixersToSpareNoPictureGetsSmaller) {
   EXPECT_THAT(cluster->host(battle, "host0").sizes, IsEmpty());
 }
 
-TEST_F(Sharing, SmallAudiencesShrinkFirstAndGrowAgainAndNobodyIsRefused) {
+// The parameter is the seed, which decides how the battles are split over the mixers.
+class SharingTwoMixers : public Sharing, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seed, SharingTwoMixers, testing::Values(1, 10, 15),
+                         testing::PrintToStringParamName());
+
+TEST_P(SharingTwoMixers, SmallAudiencesShrinkFirstAndGrowAgainAndNobodyIsRefused) {
   // The top rung takes as much of one as H.264's does of four threads.
-  start(2, 2);
+  start(2, 2, GetParam());
   std::vector<BattleId> battles;
   People few;
   for (int i = 0; i < 24; ++i) {
