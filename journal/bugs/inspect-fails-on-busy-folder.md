@@ -6,7 +6,7 @@
 
 **Cause.** The node removed it between the listing and the reading.
 
-**Fix.** `inspect` begins again if the list has changed, up to 20 times.
+**Fix.** `inspect` opens all files before it reads one. Beginning again whenever the list had changed came first, and ran out of its 20 tries in 2 of 5 runs on a busy machine.
 
 **Test.** `tests/bugs/field/inspect-fails-on-busy-folder.py`, which meets the race only by chance.
 

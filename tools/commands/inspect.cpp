@@ -3,6 +3,9 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <fstream>
+#include <map>
+
 #include "base/files.h"
 #include "base/wire.h"
 #include "commands/commands.h"
@@ -71,29 +74,47 @@ void print_segment(const Bytes& bytes, bool all) {
   }
 }
 
-// A running node may remove a file, or begin one, between the listing and the reading.
-std::string describe_at_one_time(FolderDisk& disk, bool all) {
-  constexpr int kMostTries = 20;
-  for (int tries = 1;; ++tries) {
-    const std::vector<std::string> before = disk.list();
-    const auto stands = [&] {
-      return tries == kMostTries || std::ranges::is_permutation(before, disk.list());
-    };
-    try {
-      std::string text = describe_logs(disk, all);
-      if (stands()) return text;
-    } catch (const std::system_error&) {
-      if (stands()) throw;
-    }
+// A folder with the files that it had at one moment. They stay readable when a running node removes them.
+class OpenedFolder : public FolderDisk {
+ public:
+  explicit OpenedFolder(const std::filesystem::path& path) : FolderDisk(path, Access::look) {
+    do {
+      names_ = FolderDisk::list();
+      files_.clear();
+      for (const std::string& name : names_) files_[name].open(path / name, std::ios::binary);
+      // Now, so that it tells of no later file. If it is unreadable, `read` meets that again.
+      try {
+        ends_ = FolderDisk::read(raft::kEndsName);
+      } catch (const std::system_error&) {
+        ends_.reset();
+      }
+    } while (!std::ranges::is_permutation(names_, FolderDisk::list()));
   }
-}
+
+  std::vector<std::string> list() override { return names_; }
+  Bytes read(const std::string& name) override {
+    if (name == raft::kEndsName && ends_) return *ends_;
+    std::ifstream& file = files_[name];
+    // That gives the cause.
+    if (!file.is_open()) return FolderDisk::read(name);
+    file.seekg(0);
+    return Bytes(std::string(std::istreambuf_iterator<char>(file), {}));
+  }
+
+ private:
+  std::vector<std::string> names_;
+  std::map<std::string, std::ifstream> files_;
+  std::optional<Bytes> ends_;
+};
 
 void inspect(const InspectOptions& options) {
   if (is_directory(options.path)) {
-    FolderDisk disk(options.path,
-                    options.accept_loss ? FolderDisk::Access::repair : FolderDisk::Access::look);
-    if (options.accept_loss) fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
-    fmt::print("{}", describe_at_one_time(disk, options.all));
+    if (options.accept_loss) {
+      FolderDisk disk(options.path, FolderDisk::Access::repair);
+      fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
+    }
+    OpenedFolder folder(options.path);
+    fmt::print("{}", describe_logs(folder, options.all));
     return;
   }
   const Bytes bytes(read_whole_file(options.path));
