@@ -275,6 +275,15 @@ TEST(Witnesses, NoneDrains) {
   EXPECT_LE(contest.judge(), 25s + 1s + allowed_for(22s));
 }
 
+// Its viewers' screens may be 4 s behind, so the close gives them time to move.
+TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
+  Contest contest(1, 0s, kSixEdges);
+  contest.run_to(kClose - 1s);
+  contest.cluster.crash(node_id("edge0"), Crash::power);
+  const Duration closed = contest.judge();
+  EXPECT_KNOWN_BUG(EXPECT_LE(closed, kClose + 3s), "closed");
+}
+
 // It looks just like a dead one.
 TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
   Cluster cluster;
