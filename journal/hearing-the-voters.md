@@ -47,5 +47,5 @@ Not impossible, but not built: an edge that dies before zero takes its sample al
 
 ## The price
 
-A sampled voter costs one packet every 5 s and about seven more in the grace, and its pings 4 bytes each under the bitrate cap. In a battle of under 64 viewers on an edge that is everybody. A mark grows by up to 800 bytes. We did not measure the CPU.
+A sampled voter costs one packet every 5 s and about seven more in the grace, and its pings 4 bytes each under the bitrate cap. In a battle of under 64 viewers on an edge that is everybody. A mark grows by up to 1.6 KB. We did not measure the CPU.
 Calm closes on real processes were 0.0 to 0.1 s late.

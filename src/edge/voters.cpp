@@ -26,18 +26,6 @@ void Voters::Voter::listen() {
   }
 }
 
-Voters::Voters(Node& node, Battles& battles) : Part(node), battles_(battles) { Voters::on_fleet_change(); }
-
-// Behind a proxy, edges have a path each or share their address.
-void Voters::on_fleet_change() {
-  const std::string& url = node_.self().url;
-  const size_t path = url.find('/', url.find("//") + 2);
-  behind_proxy_ = (path != std::string::npos && path + 1 < url.size()) ||
-                  std::ranges::any_of(node_.fleet().with_role(Role::edge), [&](NodeId id) {
-                    return id != node_.id() && node_.fleet().find(id)->url == url;
-                  });
-}
-
 std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting || grant.only_watches || !grant.opens(*battle))
@@ -66,6 +54,7 @@ void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
 void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
   const Time now = node_.now();
   size_t sampled = 0;
+  size_t goodbyes = 0;
   for (auto at = crowd.voters.begin(); at != crowd.voters.end() && sampled < calls::kSampledVoters;) {
     Voter& voter = at->second;
     voter.listen();
@@ -75,8 +64,9 @@ void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
     }
     if (!crowd.called) crowd.newest = std::max(crowd.newest, voter.last_sign());
     const bool known = voter.heard != kLongAgo;
-    const bool forgotten = known && voter.last_sign() < crowd.newest - calls::kVoterRemembered;
-    if (!forgotten) ++sampled;
+    const bool forgotten = known && (voter.last_sign() < crowd.newest - calls::kVoterRemembered ||
+                                     (voter.left() && ++goodbyes > calls::kSampledVoters));
+    if (!forgotten && !voter.left()) ++sampled;
     if (known && !forgotten) visit(at->first, voter);
     at = forgotten && voter.sockets.empty() ? crowd.voters.erase(at) : std::next(at);
   }

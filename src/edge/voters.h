@@ -12,14 +12,14 @@ class Viewer;
 
 // When the tokens that may vote in each battle were last heard at this edge. It pings a sample of them. A
 // pong crosses any proxy, and comes behind every vote that its socket had sent.
-class Voters : public Part {
+class Voters {
  public:
   struct Seat {
     BattleId battle;
     uint32_t rank = 0;
   };
 
-  Voters(Node& node, Battles& battles);
+  Voters(Node& node, Battles& battles) : node_(node), battles_(battles) {}
 
   // Nothing unless the battle is here and voting, and the grant may vote in it.
   std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer);
@@ -32,10 +32,6 @@ class Voters : public Part {
   std::vector<calls::Voter> sample_for(const calls::Call& call);
   // Most voters here, of all battles, have fallen silent together.
   bool deaf() const { return deaf_; }
-  // A proxy ends its clients' streams when it fails itself.
-  bool behind_proxy() const { return behind_proxy_; }
-
-  void on_fleet_change() override;
 
  private:
   struct Voter {
@@ -66,13 +62,13 @@ class Voters : public Part {
   void go_round(Crowd& crowd, Time pinged_before, Visit visit);
   void tick();
 
+  Node& node_;
   Battles& battles_;
   absl::btree_map<BattleId, Crowd> crowds_;
   Time last_message_ = kLongAgo;
   // When a call last found a silent voter.
   Time missed_ = kLongAgo;
   bool deaf_ = false;
-  bool behind_proxy_ = false;
   Timer tick_{node_, [this] { tick(); }};
 };
 

@@ -1,6 +1,7 @@
 #include "stage/attendance.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "contracts/model/deadlines.h"
 
@@ -21,7 +22,12 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
     size_t silent = 0;
     size_t others = 0;
     for (const Voter& voter : sample) {
-      if (voter.heard >= from) ++(voter.left || voter.heard > last.heard ? others : silent);
+      if (voter.left) {
+        // Only a goodbye from after the silence began shows that the way works.
+        others += earlier(voter.heard, calls::kTogether) > last.heard ? 1 : 0;
+      } else if (voter.heard >= from) {
+        ++(voter.heard > last.heard ? others : silent);
+      }
     }
     // A few may have reasons of their own, so other signs decide.
     const bool telling =
@@ -34,7 +40,7 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
 }  // namespace
 
 bool Attendance::heard(std::vector<Voter> sample, const Moment& moment) {
-  const bool whole = sample.size() < calls::kSampledVoters;
+  const bool whole = std::cmp_less(std::ranges::count(sample, false, &Voter::left), calls::kSampledVoters);
   Stamp newest = 0;
   for (const Voter& voter : sample) newest = std::max(newest, voter.heard);
   const Stamp oldest = earlier(std::min(newest, moment.zero), calls::kVoterRemembered);
@@ -54,8 +60,9 @@ bool Attendance::heard(std::vector<Voter> sample, const Moment& moment) {
   }
   if (moment.now < moment.hear_from || (!moment.due && cut_off(sample, moment, moment.hear_from)))
     return false;
-  // Voters outside the sample may be slower than any in it.
-  return (awaited_.empty() && whole) || stirred_ <= earlier(moment.now, deadline::kQuietAfterLoss);
+  // A client may send its open votes only at their next turn, and voters outside the sample may be slower than any in it.
+  const Duration quiet = awaited_.empty() && whole ? deadline::kVoteRetry + deadline::kTransit : deadline::kQuietAfterLoss;
+  return stirred_ <= earlier(moment.now, quiet);
 }
 
 void Attendance::note_returns(std::span<const Voter> sample, const Moment& moment, Stamp silent_before) {

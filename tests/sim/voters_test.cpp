@@ -98,6 +98,25 @@ TEST(Voters, TwoAreAwaitedOnlyIfTheHostsAreSilentToo) {
   }
 }
 
+TEST(Voters, WhoStayAreAwaitedHoweverManyHavePassedBy) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  for (int wave = 0; wave < 7; ++wave) {
+    const auto passing = join(contest.cluster, contest.battle, 100, wave % 3);
+    contest.cluster.run_for(1s);
+    for (SimViewer* viewer : passing) viewer->close();
+  }
+  cut_off(contest, contest.viewers, 18s, 30s);
+  contest.run_to(30s);
+  EXPECT_LE(contest.judge(), 34s);
+}
+
+TEST(Voters, WhoAreBackGetTheTimeForOneResend) {
+  Contest contest(1, 0s, kSmallCluster, 10s, 6);
+  cut_off(contest, contest.viewers, 9s, 19s);
+  contest.run_to(19s);
+  EXPECT_GT(contest.judge(), 19s + deadline::kVoteRetry + deadline::kTransit);
+}
+
 TEST(Voters, OfAnotherBattleDelayNothing) {
   Contest contest(1, 0s, kSmallCluster, 10s, 3);
   const BattleId other = contest.cluster.create();

@@ -12,7 +12,14 @@ void merge(std::vector<Voter>& sample, std::span<const Voter> more) {
     return std::tuple(voter.rank, ~(voter.heard + (voter.left ? 0 : kMove)), voter.left);
   });
   sample.erase(std::ranges::unique(sample, {}, &Voter::rank).begin(), sample.end());
-  sample.resize(std::min(sample.size(), kSampledVoters));
+  size_t present = 0;
+  size_t goodbyes = 0;
+  std::vector<Voter> kept;
+  for (const Voter& voter : sample) {
+    if (present == kSampledVoters) break;
+    if (++(voter.left ? goodbyes : present) <= kSampledVoters) kept.push_back(voter);
+  }
+  sample = std::move(kept);
 }
 
 }  // namespace duelcast::calls

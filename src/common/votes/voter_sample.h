@@ -8,6 +8,7 @@
 
 namespace duelcast::calls {
 
+// Those who have left take none of these places. As many of them may stand in between.
 inline constexpr size_t kSampledVoters = 64;
 // Fewer could all be on bad links of their own.
 inline constexpr size_t kFewVoters = 4;
