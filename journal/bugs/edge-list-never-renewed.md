@@ -6,3 +6,7 @@
 - **Fix:** such edges take the places that are free in the list of five, which cures released clients too. The commands also keep the edges that they were given. A longer list was rejected, as the close's wait is sized for a round of five. An edge that is added to the fleet later is still learnt only from a Goodbye.
 - **Test:** `FewEdges.ThoseThatAreDownOrDrainingComeLastAndAreNotLeftOut`.
 - **Cost:** in a small fleet, a move may spend a turn on an edge that is still down.
+
+With all five named edges dead, the close took a sixth or seventh as its witness, and 96 of 660 timely votes missed an `exact` result. Now only the first five that are not draining can vouch, so it waits or is `forced`
+(`Close.TakesNoWitnessThatItsViewersWereNotToldOf`). Those viewers still have no picture until one of their edges returns. Naming all seven would cure that, but with three zones it puts a second edge of a lost zone
+into every viewer's round. That was reasoned, and not measured.

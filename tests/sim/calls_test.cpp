@@ -137,6 +137,22 @@ TEST(Close, WaitsForAnEdgeThatDiedWithTheStagesLeader) {
   }
 }
 
+TEST(Close, TakesNoWitnessThatItsViewersWereNotToldOf) {
+  Shape shape = kSixEdges;
+  shape.edges = shape.machines = 12;
+  Contest contest(1, 0s, shape);
+  Cluster& cluster = contest.cluster;
+  const auto named = cluster.edge(node_id("edge0"))->edge.find_edges(contest.battle, false);
+  for (SimViewer* viewer : contest.viewers) viewer->use_edges(named);
+  contest.run_to(kVoting - 2s);
+  std::vector<NodeId> lost = cluster.with_role(Role::edge);
+  std::erase_if(lost, [&](NodeId id) { return std::ranges::count(named, cluster.member(id).url) == 0; });
+  for (const NodeId id : lost) cluster.crash(id, Crash::power);
+  contest.run_to(kClose + 8s);
+  for (const NodeId id : lost) cluster.restart(id);
+  EXPECT_GT(contest.judge(), kClose + 8s);
+}
+
 TEST(Close, IsNotHeldUpByIdleEdgesThatFlap) {
   Contest contest(1, 0s, kSixEdges);
   for (const char* edge : {"edge2", "edge5"}) flap(contest.cluster, node_id(edge), kNever);
