@@ -60,8 +60,10 @@ bool Attendance::heard(std::vector<Voter> sample, const Moment& moment) {
   }
   if (moment.now < moment.hear_from || (!moment.due && cut_off(sample, moment, moment.hear_from)))
     return false;
-  // A client may send its open votes only at their next turn, and voters outside the sample may be slower than any in it.
-  const Duration quiet = awaited_.empty() && whole ? deadline::kVoteRetry + deadline::kTransit : deadline::kQuietAfterLoss;
+  // A client may send its open votes only at their next turn, and voters outside the sample may be slower
+  // than any in it.
+  const Duration quiet =
+      awaited_.empty() && whole ? deadline::kVoteRetry + deadline::kTransit : deadline::kQuietAfterLoss;
   return stirred_ <= earlier(moment.now, quiet);
 }
 
