@@ -10,6 +10,6 @@
 A stage node is `faulty` while a voting battle's cell is not in its file.
 
 **Tests.** `LaneChoice.AvoidsSickCellsAndUsesADrainingOneOnlyIfAllAre`, which used to expect the stand-in, and `tests/bugs/operator/idle-cell-has-a-battle.py`.
-The finder's script insisted on the create before the founding, which is now refused. The copy creates the battle afterwards in that case, and is otherwise the same.
+That script first insisted on a create before the founding, which is now refused. In that case it now creates the battle afterwards.
 
 **Cost.** Availability: creates are refused while only a draining cell works and a serving one is listed but not founded. If the serving cells are down, a new battle waits for one of them with its clock stopped.

@@ -12,4 +12,4 @@
 
 **Cost.** Links changed. If a cell is removed without draining, the list is `unavailable` until the leaders have the new file.
 
-The tester's script wanted all 1,000 battles on one page, though its write-up allowed a shorter page with a cursor. `tests/bugs/api/list-page-cut-off.py` follows the cursors, and wants each battle once.
+`tests/bugs/api/list-page-cut-off.py` first wanted all 1,000 battles on one page. It now follows the cursors, and wants each battle once.
