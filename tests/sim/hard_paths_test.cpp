@@ -1,0 +1,49 @@
+// Paths and loads on which the timed promises are known to break.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+class HardPaths : public testing::Test {
+ protected:
+  HardPaths() { spdlog::set_level(spdlog::level::critical); }
+
+  void expect_every_promise() { EXPECT_EQ(cluster.finish().scores.examples(), ""); }
+
+  Cluster cluster;
+};
+
+TEST_F(HardPaths, ADelayThatFallsAtOnceKeepsTheBitrateCap) {
+  SimViewer& viewer = cluster.join(cluster.create());
+  for (int round = 0; round < 20; ++round) {
+    for (Duration delay = 100ms; delay <= 500ms; delay += 100ms, cluster.run_for(1s))
+      viewer.line().latency = delay;
+    cluster.run_for(cluster.sim().between(2s, 3s));
+    viewer.line().latency = 5ms;
+    cluster.run_for(3s);
+  }
+  EXPECT_KNOWN_BUG(expect_every_promise(), "bitrate");
+}
+
+TEST_F(HardPaths, EdgesThatAreAllShortOfCpuKeepTheirViewersPromises) {
+  const BattleId battle = cluster.create();
+  std::vector<SimViewer*> viewers(200);
+  for (SimViewer*& viewer : viewers) (viewer = &cluster.add_viewer())->join(battle, {});
+  cluster.run_for(3s);
+  const auto slow_down = [this](double times) {
+    for (const NodeId edge : cluster.with_role(Role::edge)) cluster.sim().hardware(edge).slowness = times;
+  };
+  slow_down(1000);
+  for (SimViewer* viewer : viewers) viewer->switch_to({seat_focus(1), 0});
+  cluster.run_for(10s);
+  slow_down(1);
+  cluster.run_for(10s);
+  EXPECT_KNOWN_BUG(expect_every_promise(), "switch");
+}
+
+}  // namespace
+}  // namespace duelcast::test
