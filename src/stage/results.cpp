@@ -236,9 +236,12 @@ bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dro
   return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before);
 }
 
+// Its result is due to be dropped, or it never had one, as a log that went back has forgotten its battle.
 bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const {
-  return Query(database(), "SELECT 1 FROM ledgers WHERE battle = ? AND serial != ? AND kept_from < ?", battle,
-               serial, dropped_before)
+  return Query(database(),
+               "SELECT 1 FROM ledgers WHERE battle = ?1 AND (serial != ?2 AND kept_from < ?3 OR "
+               "serial < ?2 AND NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
+               battle, serial, dropped_before)
       .step();
 }
 

@@ -103,6 +103,19 @@ TEST_F(Rewound, ABattleThatWasVotingAndHasNoStoredResultIsNotCalledExact) {
   EXPECT_EQ(must(finish(id), command::Read{}).outcome, Outcome::lost);
 }
 
+TEST_F(Rewound, ABattleThatIsCreatedAgainListsOnlyItsOwnGifts) {
+  back_up();
+  const BattleId id = start(100);
+  must(id, command::Close{});
+  sim.run_for(2s);
+  restore();
+  must(id, command::Create{small_spec()});
+  vote(id, 1, 1, 7);
+  finish(id);
+  for (const NodeId member : members_)
+    EXPECT_THAT(stores[member].list_gifts(id, {}, 9).gifts, ElementsAre(testing::Field(&Gift::points, 7)));
+}
+
 TEST_F(Rewound, ARestartThatLosesNothingChangesNothing) {
   const BattleId id = start(5);
   const BattleId ended = finish(start(100));
