@@ -135,6 +135,8 @@ void Watcher::show() {
 void Watcher::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {
   screen_.keep_drawing();
   size_ = viewer_.layout().size;
+  joins_unread_ = joins_unread_ && code == Code::unknown_battle;
+  if (joins_unread_) return look_up_alarm_.set(client::steady_now() + kAskAgain);
   if (next) return go_to(*next);
   // A refused join does not name the next battle, but the battle does.
   if (code == Code::taken_down || (code == Code::ended && !next_index_)) {
@@ -156,6 +158,11 @@ void Watcher::look_up_next() {
   gateway_.send(
       {.target = battle_path(next_), .bearer = token}, [this, token](Result<boost::json::value> json) {
         if (!json) {
+          if (json.error().code == Code::unauthorized && token == socket_.token() &&
+              (joins_unread_ || next_ != viewer_.battle())) {
+            joins_unread_ = true;
+            return join({.id = next_}, {protocol::kOwnRoomFocus, size_});
+          }
           if (!is_transient(json.error().code) && json.error().code != Code::unknown_battle)
             end_ = json.error();
         } else if (const Battle battle = battle_from_json(*json); battle.phase == Phase::ended) {

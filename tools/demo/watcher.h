@@ -78,6 +78,8 @@ class Watcher final : client::ViewerListener {
   Size size_;
   View view_;
   uint64_t names_version_ = 0;
+  // The token has expired, so it cannot read the next battle, but its socket still watches.
+  bool joins_unread_ = false;
   bool reading_names_ = false;
   std::optional<Index> next_index_;
   Totals totals_;
