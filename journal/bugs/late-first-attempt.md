@@ -24,3 +24,6 @@ The first fix only asked the kernel whether the caller had hung up. A plain netw
 A caller that leaves its connection open still counts as waiting. So does a proxy that has not yet heard of the caller's close.
 
 A model-made test of the first fix starved an edge 70 ms away with 21 calls a second for another host. Fences are now kept for each thing that can be undone. A stream of calls about that same thing can still make a farther caller's `unavailable`.
+
+**Still open** is a cut between the platform and a proxy (`tests/bugs/api/late-call-behind-nginx.py`, from a model-made test). The proxy gets the resent request before the close, and acknowledges the probe itself.
+The edge sees the same bytes at the same times as from a caller who has just made that call, so no fix at the edge is possible. It needs an order from the caller, such as a number on each call, which was not built.

@@ -10,6 +10,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kPostEvery = 1s;
+constexpr Duration kClockKept = 5 * kPostEvery;
 
 struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
@@ -77,10 +78,11 @@ bool EdgeLoads::others_closed() const {
 WallMs EdgeLoads::token_clock() const {
   const WallMs own = node_.world().wall_ms();
   std::vector<WallMs> clocks{own};
-  for (const auto& [read, when] : std::views::values(clocks_))
-    clocks.push_back(read + (node_.now() - when) / 1ms);
+  for (const auto& [read, when] : std::views::values(clocks_)) {
+    if (node_.now() < when + kClockKept) clocks.push_back(read + (node_.now() - when) / 1ms);
+  }
   std::ranges::sort(clocks);
-  return std::min(own, clocks[(clocks.size() - 1) / 2]);
+  return std::min(own, clocks[clocks.size() / 2]);
 }
 
 void EdgeLoads::knock() {

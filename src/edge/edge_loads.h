@@ -20,8 +20,8 @@ class EdgeLoads : public Part {
   double mean() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
-  // The median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it, so that
-  // an edge whose clock is ahead does not refuse them all.
+  // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
+  // so that an edge whose clock is ahead does not refuse them all.
   WallMs token_clock() const;
   // Sends each of the others a packet.
   void knock();
