@@ -173,7 +173,7 @@ TEST(Voters, FarAwayDelayNothing) {
 // A viewer taps while the role is down, and leaves long before it is back.
 void expect_votes_kept_through(Role role, Duration outage, bool watched) {
   Cluster cluster;
-  const BattleId battle = cluster.create(thin_battle(2, 60s));
+  const BattleId battle = cluster.create(thin_battle(2, outage + 20s));
   SimViewer& viewer = cluster.add_viewer(0);
   if (watched) viewer.join(battle, {});
   if (!watched) cluster.crash(node_id("edge0"));
@@ -192,7 +192,7 @@ void expect_votes_kept_through(Role role, Duration outage, bool watched) {
 }
 
 TEST(ReadVotes, OutlastALongOutageOfTheTallyAndTheirViewer) {
-  expect_votes_kept_through(Role::tally, 90s, true);
+  expect_votes_kept_through(Role::tally, 200s, true);
 }
 
 TEST(ReadVotes, OutlastAStageThatNeverToldTheirEdgeOfTheBattle) {
@@ -204,16 +204,19 @@ TEST(ReadVotes, OverHttpOutlastAnOutageThoughToldToRetry) {
   const BattleId battle = cluster.create(thin_battle(2, 20s));
   for (const NodeId id : cluster.with_role(Role::tally)) cluster.crash(id);
   std::optional<Verdict> told;
-  cluster.sim().after(0s, node_id("edge0"), [&] {
-    const Grant grant{.battle = battle};
-    cluster.edge(node_id("edge0"))
-        ->edge.vote(
-            battle, {{1, 1}, 0}, [&](VoteAnswer answer) { told = answer.verdict; }, &grant);
-  });
-  cluster.run_for(70s);
+  // The second finds its line stalled.
+  for (const uint64_t id : {1, 2}) {
+    cluster.sim().after(0s, node_id("edge0"), [&, id] {
+      const Grant grant{.battle = battle};
+      cluster.edge(node_id("edge0"))
+          ->edge.vote(
+              battle, {{id, 1}, 0}, [&](VoteAnswer answer) { told = answer.verdict; }, &grant);
+    });
+    cluster.run_for(8s);
+  }
   EXPECT_EQ(told, Verdict::retry);
   for (const NodeId id : cluster.with_role(Role::tally)) cluster.restart(id);
-  EXPECT_EQ(await_final(cluster, battle)->points.at(0).total(), 1);
+  EXPECT_EQ(await_final(cluster, battle)->points.at(0).total(), 2);
 }
 
 TEST(ReadVotes, OutlastALackOfRoomWhichHoldsUpNoOtherBattle) {
