@@ -237,9 +237,11 @@ bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dro
 }
 
 // Its result is due to be dropped, or it never had one, as a log that went back has forgotten its battle.
+// Format 4 stored no serial. Those of later battles are wall times, and its own were far smaller.
 bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const {
   return Query(database(),
                "SELECT 1 FROM ledgers WHERE battle = ?1 AND (serial != ?2 AND kept_from < ?3 OR "
+               "serial IS NULL AND kept_from < min(?2, ?3) OR "
                "serial < ?2 AND NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
                battle, serial, dropped_before)
       .step();

@@ -185,6 +185,17 @@ TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
   EXPECT_THROW(ResultStore(folder / "results/in a file").marks(), std::runtime_error);
 }
 
+TEST(Store, ALedgerOfFormat4PassesForItsOwnBattleButNotForALaterOneWithItsId) {
+  const TempFolder folder;
+  const BattleId id{{1, 2, 3}, 4};
+  const std::array parts{LedgerPart{id, 7, {GiftPage{}}}};
+  ResultStore(folder / "results").add_gifts(parts, 1000, 0);
+  sqlite::Database(folder / "results").execute("UPDATE ledgers SET serial = NULL");
+  const ResultStore store(folder / "results");
+  EXPECT_TRUE(store.has_ledger(id, 7, 2000));
+  EXPECT_FALSE(store.has_ledger(id, 3000, 2000));
+}
+
 TEST(Snapshot, HoldsOnlyTheDigestsOfTheWindow) {
   using namespace stage;
   const BattleId id{{1, 1, 0}, 1};
