@@ -73,9 +73,11 @@ byte at_edge, timely, called_for;
 bool called, loss;
 
 /* Sets of voters: those who are cut off, have left, have answered the close's ping, and are waited for. */
+#ifdef VOTERS
 #define BOTH 3
 byte cut_off, left, heard, awaited;
 bool pinged;
+#endif
 
 #define KNOWN(vote) HAS(first[size], vote)
 
