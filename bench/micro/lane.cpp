@@ -34,7 +34,7 @@ void apply(benchmark::State& state) {
       bytes += batch.size();
       answers.clear();
       const auto start = Clock::now();
-      lanes[number % kLanes]->count(batch.view(), false, answers);
+      lanes[number % kLanes]->count(batch.view(), {}, answers);
       total += Clock::now() - start;
     }
     size_t counted = 0;

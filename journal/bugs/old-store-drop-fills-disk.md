@@ -1,8 +1,8 @@
 # Dropping results from a store of 0.3.0 filled the disk
 
-- **Found by** a model-made test of the core.
-- **Showed:** free space went from 48 MB to none and stayed so, and the log could not be written.
-- **Cause:** such a file shrinks only by `VACUUM`, which was tried whatever the room, and left its log behind when it failed.
-- **Fix:** it is tried only with room for three times what is left. The journal is truncated after a failure.
-- **Test:** `FullDisks.AnOldStoreIsNotWrittenAnewWithoutRoom`.
-- **Cost:** with less room the file keeps its size, and only uses its free pages again.
+- **Found by** a model-made test of the operator's tools.
+- **Showed:** lowering `keep_results_days` on a nearly full disk took all the free space, and in one run of two the log then failed.
+- **Cause:** such a file gives space back only by being written anew, and that began whatever room there was.
+- **Fix:** it is written anew only with room for three times its live pages. Until then its freed pages are used again, and the file does not shrink. The tester's script demands that it shrink, so it still fails, with the free space unchanged and the node ready.
+- **Test:** `FullDisks.AnOldStoreIsNotWrittenAnewWithoutRoom`. It was not seen to fail without the fix.
+- **Cost:** none measured.

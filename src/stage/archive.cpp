@@ -77,7 +77,7 @@ bool Archive::complete(LogNumber log) const {
 }
 
 void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
-  searches_.find(id, shards_.at(id.shard.log)->books().retired, std::move(reply));
+  searches_.find(id, shards_.at(id.shard.log)->books().retired, dropped_before(), std::move(reply));
 }
 
 void Archive::stored_among(std::vector<BattleId> ids,

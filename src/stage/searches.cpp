@@ -18,10 +18,11 @@ Searches::Searches(Node& node, StoreWorker& store, OwnMark own_mark)
   node.on<ResultSought>([this](NodeId from, ResultSought sought) { take(from, std::move(sought)); });
 }
 
-void Searches::find(const BattleId& id, uint64_t up_to, Reply<BattlePtr> reply) {
+void Searches::find(const BattleId& id, uint64_t up_to, WallMs dropped_before, Reply<BattlePtr> reply) {
   if (searches_.size() >= kMostSearches) return reply(store_busy());
   const AskResult ask{++last_request_, id};
-  Search& search = searches_[ask.request] = {up_to, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
+  Search& search = searches_[ask.request] = {
+      up_to, dropped_before, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
   timer_.set_by(search.deadline);
   for (const NodeId peer : store_.peers()) {
     search.awaited.insert(peer);
@@ -44,7 +45,9 @@ void Searches::take(NodeId from, ResultSought sought) {
   const auto found = searches_.find(sought.request);
   if (found == searches_.end() || found->second.awaited.erase(from) == 0) return;
   Search& search = found->second;
-  if (sought.result) {
+  if (sought.result && sought.result->kept_from < search.dropped_before) {
+    search.due = std::make_shared<const Battle>(sought.result->battle);
+  } else if (sought.result) {
     if (search.missed_here) {
       store_.run(
           [shard = sought.result->battle.id.shard, sequence = sought.result->sequence](ResultStore& store) {
@@ -56,8 +59,8 @@ void Searches::take(NodeId from, ResultSought sought) {
     return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
   }
   if (sought.searched >= search.up_to) {
-    search.missed_here |= from == node_.id();
-    if (++search.misses > store_.members().size() / 2) return finish(sought.request, BattlePtr());
+    search.missed_here |= from == node_.id() && !sought.result;
+    if (++search.misses > store_.members().size() / 2) return finish(sought.request, search.due);
   }
   if (search.awaited.empty()) finish(sought.request, unproved());
 }

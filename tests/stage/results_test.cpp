@@ -60,6 +60,22 @@ TEST_F(Results, AResultIsDroppedAfterItsTime) {
   EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
+TEST_F(Results, AMemberThatStillHasADroppedFinalDoesNotAnswerForALaterBattle) {
+  const BattleId id = play();
+  const NodeId first = leader(id);
+  const StoredResult dropped = stores[first].find(id).value();
+  sim.run_for(75s);
+  must(id, command::Create{small_spec()});
+  vote(id, 0, 1);
+  must(id, command::End{});
+  wait_until_retired(id);
+  const uint64_t mark = stores[first].marks().at(id.shard);
+  stores[first] = ResultStore();
+  stores[first].add(id.shard, {&dropped, 1}, mark);
+  sim.work_time = [first](NodeId node, Workers /*workers*/) { return node == first ? 100us : 5000us; };
+  EXPECT_EQ(must(id, command::Read{}).points.at(0).free, 1U);
+}
+
 TEST_F(Results, ALeaderWhoseClockIsFarAheadDropsNoResultEarly) {
   const BattleId id = play();
   sim.step_wall_clock(leader(id), std::chrono::days(400));
