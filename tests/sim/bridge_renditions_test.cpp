@@ -183,5 +183,50 @@ TEST_F(BridgeRenditions, ASegmentThatWaitedOnTheWayLooksNoYounger) {
   }
 }
 
+TEST_F(BridgeRenditions, ASlowClockQuestionMakesNoBridgeLookOlder) {
+  start();
+  // The relays then answer before the clock is read again.
+  for (size_t edge = 1; edge < edges.size(); ++edge) open(edge).take(10, 14);
+  cluster->run_for(1s);
+  cluster->sim().isolate(node_id("edge1"), true);
+  Taker& taker = open(0);
+  taker.take(10, 14);
+  cluster->run_for(900ms);
+  cluster->sim().isolate(node_id("edge1"), false);
+  cluster->await("the bridges", [&] { return taker.done(); });
+  for (const Stored& stored : taker.taken) EXPECT_GT(flattery(stored), -50ms);
+}
+
+TEST_F(BridgeRenditions, AHeadFromBeforeAnUnconfirmedPauseIsNotCurrent) {
+  start();
+  const Taker& taker = open(0, {});
+  cluster->run_for(2s);
+  ASSERT_TRUE(taker.stream()->current());
+  const Time cut = taker.stream()->head()->cut_at;
+  const NodeId edge = node_id("edge1");
+  cluster->sim().isolate(edge, true);
+  cluster->sim().pause_vm(edge, true);
+  cluster->run_for(2900ms);
+  cluster->sim().pause_vm(edge, false);
+  const MissedTime& missed = cluster->sim().node(edge).world().missed;
+  ASSERT_TRUE(cluster->sim().run_until([&] { return missed.may_have_paused_since(cut); }, 500ms));
+  EXPECT_FALSE(taker.stream()->current());
+  cluster->sim().isolate(edge, false);
+  cluster->await("a young head", [&] { return taker.stream()->current(); });
+}
+
+TEST_F(BridgeRenditions, AnIdleLinksEndMakesNoPauseOfAClockStep) {
+  start();
+  const NodeId edge = node_id("edge1");
+  take(0, 1, 2);
+  const size_t links = cluster->sim().open_links(edge);
+  for (int second = 0; second < 30; ++second) {
+    cluster->sim().step_wall_clock(edge, 5s);
+    cluster->run_for(1s);
+  }
+  EXPECT_LT(cluster->sim().open_links(edge), links);
+  EXPECT_EQ(cluster->sim().node(edge).world().missed.total(), 0us);
+}
+
 }  // namespace
 }  // namespace duelcast::test

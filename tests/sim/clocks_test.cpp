@@ -61,6 +61,14 @@ TEST_P(Clocks, APictureFromBeforeALongPauseIsKnownToBeOld) {
   expect_picture_for(2s);
 }
 
+TEST(SteppedClock, MakesNoCloseLookLate) {
+  Cluster cluster;
+  cluster.create(thin_battle(2, 3s));
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.sim().step_wall_clock(id, 1h);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.finish().close_delay.example, "");
+}
+
 INSTANTIATE_TEST_SUITE_P(, Clocks, story_seeds());
 
 }  // namespace

@@ -47,5 +47,21 @@ TEST_F(Stranded, AnEdgeWithNoWayToTheNewsLetsItsViewersGo) {
   part({node_id("edge0")}, cluster->with_role(Role::stage), false);
 }
 
+TEST_F(Stranded, FarEdgesTurnToTheMixersSoonIfNoRelayReachesOne) {
+  start({.edges = 40, .relays = 20, .mixers = 40, .stage_cells = 1, .tally_cells = 1, .machines = 20},
+        thin_battle(2));
+  crowd(40);
+  part(cluster->with_role(Role::relay), cluster->with_role(Role::mixer));
+  std::vector<SimViewer*> people;
+  for (size_t edge = 20; edge < 40; edge += 4) {
+    people.push_back(&cluster->add_viewer(edge));
+    people.back()->join(battle, {seat_focus(1), 0});
+  }
+  cluster->run_for(1750ms);
+  for (const SimViewer* viewer : people) EXPECT_FALSE(viewer->segments.empty());
+  cluster->run_for(8s);
+  part(cluster->with_role(Role::relay), cluster->with_role(Role::mixer), false);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -34,6 +34,9 @@ class RemoteStream : public Stream {
   void start(Demand demand) override;
   void stop() override;
   void fetch(Index index) override;
+  void take_way_of(const Stream& other) override {
+    choices_ = static_cast<const RemoteStream&>(other).choices_;
+  }
   void on_rest_changed() override { tell_interest(); }
   void tell_interest();
 

@@ -74,7 +74,6 @@ void Node::peer_health_changed(NodeId peer) {
 }
 
 void Node::peer_reset(NodeId peer) {
-  world_.missed.confirm(now(), world_.wall_ms());
   for (Part* part : parts_) part->on_peer_reset(peer);
 }
 
