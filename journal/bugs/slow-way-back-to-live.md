@@ -3,7 +3,7 @@
 - **Found by** `BackToLive.WhileEachBridgeTakesLongerToFetchThanItLasts`, on other seeds than its own.
 - **Showed:** 11 of 240 cases missed the limit.
 - **Cause:** a resumed run made three trips in turn: for the picture's head, the bridge's head and the bridges. The bridge could also take another relay than the picture, whose link to the mixer was not open.
-- **Fix:** a Join whose age shows a gap subscribes and fetches at once, and a new bridge stream takes the picture's way. The first part alone left 4 of 240 cases, and both leave 5 of 600.
-- **What remains:** those five have an automatic size. None of 240 failed when all layouts took one relay, which would end the spread of a battle over relays.
-- **Test:** that test, with `DUELCAST_RESHUFFLE` from 0 to 99.
+- **Fix:** a Join whose age shows a gap subscribes and fetches at once, and a new bridge stream takes the picture's way. The bridges that are fetched ahead also grow with the time spent, since the gap does. The first part alone left 4 of 240 cases, the first two 5 of 600, and all three 1 of 600.
+- **What remains:** that one has an automatic size and segments of 1 s, and was not traced.
+- **Test:** `ColdResume.ItsBridgesAreAskedForAlongWithItsPicture`, and the first test with `DUELCAST_RESHUFFLE` from 0 to 99.
 - **Cost:** edges may ask several relays for one bridge, and a resumed run may fetch a bridge that it does not need. Not measured.

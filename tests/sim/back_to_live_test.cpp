@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "common/delivery/subscriber.h"
 #include "sim/cluster.h"
 
 namespace duelcast::test {
@@ -84,6 +85,25 @@ TEST_P(BackToLive, WhileEachBridgeTakesLongerToFetchThanItLasts) {
   viewer->go_offline(false);
   expect_live_after(3s);
   cluster.lag(0s);
+}
+
+// An automatic size resumes on a lower rung, for which the edge has no streams yet.
+using ColdResume = BackToLive;
+INSTANTIATE_TEST_SUITE_P(Segments, ColdResume,
+                         testing::Combine(testing::Values(250, 500, 1000), testing::Values(true)));
+
+TEST_P(ColdResume, ItsBridgesAreAskedForAlongWithItsPicture) {
+  viewer->go_offline(true);
+  run_with_votes(60s);
+  std::map<uint16_t, std::pair<Time, NodeId>> first;
+  cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
+    if (cluster.member(from).role == Role::edge)
+      first.try_emplace(wire::Reader(message).get<uint16_t>(), cluster.now(), to);
+  };
+  viewer->go_offline(false);
+  expect_live_after(60s);
+  cluster.sim().tap = {};
+  EXPECT_EQ(first.at(delivery::Fetch::kType), first.at(delivery::Subscribe::kType));
 }
 
 TEST_P(BackToLive, ALongRoundTripNeedsNoBridges) {
