@@ -100,6 +100,7 @@ function followAddress() {
   const goesOn = sameBattle && given("token") !== "" && claimsOf(given("token")).sub === live?.sub;
   if (!goesOn) stop(addressTrouble());
   link.token = given("token");
+  live?.host.setToken(link.token);
   show?.update("portrait0");
   element("live").disabled = addressTrouble() !== "";
 }

@@ -71,6 +71,11 @@ export class Host {
     return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
   }
 
+  /** @param {string} token For the same host. It opens later connections and battles. */
+  setToken(token) {
+    this.#edges.setToken(token);
+  }
+
   /** The stream's tracks stay open. */
   close() {
     this.#closed = true;
