@@ -116,7 +116,8 @@ TEST_F(TwoClocks, APauseThatIsConfirmedLateAddsNothingForAPeerMetSince) {
   sim.run_for(600ms);
   at_a.errors_ms.clear();
   const Time before = sim.node(a).now();
-  sim.node(a).peer_reset(a);
+  World& world = sim.node(a).world();
+  world.missed.confirm(before, world.wall_ms());
   ASSERT_GE(sim.node(a).now() - before, 2s - 1ms);
   sim.run_for(1s);
   EXPECT_THAT(at_a.errors_ms, testing::AllOf(testing::SizeIs(10), Each(Le(5))));
