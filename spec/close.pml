@@ -15,9 +15,11 @@
  *
  * With VOTERS the close is timed too, and each of two votes has a voter, who taps before the close's ping. The way
  * to the edge may be cut for both, and comes back for each at any time. A voter may leave once its vote has been
- * read, a lane may answer `retry`, and the edge may die. Asserted: the final has every tapped vote, unless its voter
- * left and its edge died. With MINORITY one voter alone may be cut off. That fails, and no rule can mend it without
- * letting one silent token hold the close.
+ * read, and a lane may answer `retry`. The edge may die, which may cut off one voter alone, or no node may reach it for
+ * a while. Asserted: the final has every tapped vote, unless its voter left and its edge died. With MINORITY one voter
+ * alone may be cut off while no edge is lost. That fails, and no rule can mend it without letting one silent token
+ * hold the close. The same holds for an edge that is out of reach while other voters are heard, which acts as
+ * LOST_IS_DEAD does. A voter here stands for four or more, and the stage has been told of each before its edge is lost.
  *
  * VOTES (2 or 3), ENTRIES (votes sent and lane leaders replaced) and QUEUE (messages under way) bound the search.
  *
@@ -35,6 +37,8 @@
  *   EDGE_VOUCHES       an edge that is well stands in for the voters (with VOTERS)
  *   NO_STRAGGLERS      the wait ends when the first voter is back (with VOTERS)
  *   PONG_IS_SETTLED    the votes that came with a late pong are not waited for (with VOTERS)
+ *   SAMPLE_DIES        the close forgets the voters of an edge that has died (with VOTERS)
+ *   LOST_IS_DEAD       the close ends without an edge that is out of reach, though it hears no voter (with VOTERS)
  *   RETRY_DROPS        an edge drops a vote that its lane answered `retry` (with VOTERS)
  */
 
@@ -76,7 +80,7 @@ bool called, loss;
 #ifdef VOTERS
 #define BOTH 3
 byte cut_off, left, heard, awaited;
-bool pinged;
+bool pinged, unreached;
 #endif
 
 #define KNOWN(vote) HAS(first[size], vote)
@@ -217,7 +221,9 @@ inline done() {
   i = 0; after = 0; reach = 0; count = 0; ids = 0; seal_at = 0; floor = 0
 }
 
-#if defined(CALLS) || defined(VOTERS)
+#if defined(VOTERS)
+#define MAY_SEND(vote) (HAS(at_edge, vote) && !unreached)
+#elif defined(CALLS)
 #define MAY_SEND(vote) HAS(at_edge, vote)
 #else
 #define MAY_SEND(vote) true
@@ -244,13 +250,23 @@ inline done() {
 #define ATTENDED ((awaited & ~heard) == 0)
 #endif
 
+#ifdef SAMPLE_DIES
+#define STRANDED 0
+#else
+#define STRANDED (awaited | cut_off)
+#endif
+/* The edge dies, which moves the deadline and its ping. These voters then find no other door. */
+#define DEATH(voters) \
+  :: d_step { !closed -> timely = timely & ~left; at_edge = 0; heard = 0; called = false; called_for = 0; \
+       unreached = false; cut_off = cut_off | (voters & ~left); awaited = STRANDED }
+
 /* A pong comes behind its socket's vote. A goodbye stands for one. */
 #define PERSON(vote) \
   :: d_step { !pinged && !HAS(timely | left, vote) -> timely = timely | BIT(vote) } \
   :: d_step { HAS(timely & ~at_edge & ~cut_off & ~left, vote) -> at_edge = at_edge | BIT(vote) } \
   :: d_step { HAS(at_edge & ~cut_off & ~left, vote) -> left = left | BIT(vote) } \
   :: d_step { HAS(cut_off, vote) -> cut_off = cut_off & ~BIT(vote) } \
-  :: d_step { pinged && !closed && !HAS(heard | cut_off, vote) && HAS(at_edge | left | ~timely, vote) -> \
+  :: d_step { pinged && !closed && !unreached && !HAS(heard | cut_off, vote) && HAS(at_edge | left | ~timely, vote) -> \
        heard = heard | BIT(vote); CALL_AGAIN }
 
 #define VOTER(vote) \
@@ -287,10 +303,15 @@ end:
   :: d_step { !closed && !HAS(left, 0) -> cut_off = cut_off | 1 }
 #endif
   /* Voters whose way has worked all along answer before the deadline. */
-  :: d_step { pinged && !called && (heard | cut_off | awaited) == BOTH -> called = true; called_for = at_edge }
-  /* The edge dies, which moves the deadline and its ping. */
-  :: d_step { at_edge != 0 && !closed ->
-       timely = timely & ~left; at_edge = 0; heard = 0; called = false; called_for = 0 }
+  :: d_step { pinged && !called && !unreached && (heard | cut_off | awaited) == BOTH -> called = true; called_for = at_edge }
+  DEATH(0)
+  DEATH(1)
+  /* Losing the edge moves the deadline too, and no mark comes until it is back. */
+  :: d_step { !closed && !unreached -> unreached = true; heard = 0; called = false; called_for = 0 }
+  :: d_step { unreached -> unreached = false }
+#ifdef LOST_IS_DEAD
+  :: d_step { !closed && unreached && pinged -> closed = true; assert((timely & ~counted) == 0) }
+#endif
 #ifdef RETRY_DROPS
   :: d_step { !closed && at_edge != 0 -> at_edge = 0; heard = 0; called = false; called_for = 0 }
 #endif

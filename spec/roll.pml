@@ -10,6 +10,7 @@
  * A request and its handling are one step. Acting on the answers is a later one, so votes and copies outlive the
  * disks that gave them. Pre-votes, timers and snapshots only remove executions, and are left out. Openings and
  * rejoins stand in for commands. With REPLACED the spares begin in their seats, which reaches further.
+ * With VACANCIES a leader may also take a seat from its process, and a rejoin after that forgives its machine.
  *
  * Each of these macros weakens one rule, and must make the check fail:
  *   VOTER_AT_START       a restarted member keeps its vote, as in plain Raft
@@ -20,6 +21,7 @@
  *   BY_NONCE             either counts if the roll names its process, even in a later admission
  *   REPLACED_ELECT       a replaced machine takes part in an election by all
  *   OFFER_FORGIVES       it does so after an entry that offers it the seat again, committed or not
+ *   HASTY_VACANCY        a vacancy need not be committed for the next rejoin to forgive
  */
 
 #define MACHINES (3 + SPARES)
@@ -37,6 +39,7 @@ byte line[ENTRIES + 1];     /* itself and all before it */
 byte made_in[ENTRIES + 1];
 byte admits[ENTRIES + 1];   /* machines */
 byte ousts[ENTRIES + 1];    /* the names of those that lose their seat to another */
+byte vacancies, pardons;    /* entries */
 #define LEADS_TO(a, b) HAS(line[b], a)
 /* Within a term, entries are made in order. */
 #define UP_TO_DATE(a, b) (8 * made_in[last[a]] + last[a] >= 8 * made_in[last[b]] + last[b])
@@ -91,8 +94,9 @@ inline count_vote(standing, voter) {
     :: LEADS_TO(j, last[standing]) ->
        yes = yes || (HAS(ousts[j], NAME(voter)) && tenure[voter] != 0 && tenure[voter] < LENGTH(j));
 #ifdef OFFER_FORGIVES
-       yes = yes && !HAS(admits[j], voter)
+       yes = yes && !HAS(admits[j], voter);
 #endif
+       yes = yes && !(HAS(pardons, j) && HAS(admits[j], voter))
     :: else
     fi
   }
@@ -283,8 +287,23 @@ active proctype cell() {
           /* A command, or else a rejoin. */
           :: d_step {
                role[m] == leader && e == 1 && made < ENTRIES && (other == m || PEERS(m, other)) ->
+               look_up(m, SEAT(other));
+#ifdef HASTY_VACANCY
+               yes = other != m && HAS(vacancies, given);
+#else
+               yes = other != m && HAS(vacancies, given) && LEADS_TO(given, commit[m]);
+#endif
+               pardons = pardons | (yes << (made + 1));
                set = (other == m -> 0 : BIT(other)); append(m, set); copy_at[3 * m + SEAT(other)] = 0
              }
+#ifdef VACANCIES
+          :: d_step {
+               role[m] == leader && e == 1 && made < ENTRIES && other < 3 && other != SEAT(m) ->
+               look_up(m, other);
+               set = admits[given] & (9 << other); append(m, 0); copy_at[3 * m + other] = 0;
+               vacancies = vacancies | BIT(made)
+             }
+#endif
           :: skip
           fi
        :: d_step { role[m] != unused && restarts < RESTARTS -> restarts++; start(m); skip }

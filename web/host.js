@@ -34,7 +34,7 @@ const given = (key) => new URLSearchParams(location.hash.slice(1)).get(key) ?? "
 const seat = () => JSON.stringify([given("battle"), claimsOf(given("token")).sub]);
 
 const link = new Link();
-/** @type {{stream: MediaStream, host: Host, sub?: string, battle: string, waits: boolean, liveAt: number} | undefined} */
+/** @type {{stream: MediaStream, host: Host, sub?: string, waits: boolean, liveAt: number} | undefined} */
 let live;
 /**
  * It outlasts the feed at a battle's end, for the result.
@@ -67,7 +67,7 @@ async function goLive() {
       return token;
     },
   });
-  const own = { stream, host, sub: claimsOf(token).sub, battle, waits: false, liveAt: performance.now() };
+  const own = { stream, host, sub: claimsOf(token).sub, waits: false, liveAt: performance.now() };
   live = own;
   show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), "portrait0") : undefined;
   video("mirror").srcObject = stream;
@@ -96,7 +96,7 @@ function addressTrouble() {
 
 /** A new token for the same seat changes nothing on air. Any other address needs a tap. */
 function followAddress() {
-  const sameBattle = [live?.battle, live?.host.battle].includes(given("battle"));
+  const sameBattle = live?.host.hasReached(given("battle"));
   const goesOn = sameBattle && given("token") !== "" && claimsOf(given("token")).sub === live?.sub;
   if (!goesOn) stop(addressTrouble());
   link.token = given("token");
@@ -106,9 +106,9 @@ function followAddress() {
 }
 
 /** @param {NonNullable<typeof live>} live */
-function noticeWhile({ sub, waits, liveAt }) {
+function noticeWhile({ host, sub, waits, liveAt }) {
   if (waits) return link.trouble;
-  const own = show?.hostWithId(sub);
+  const own = show?.hostWithId(host.battle, sub);
   if (own?.blanked) return "A moderator has hidden you.";
   if (own?.muted) return "A moderator has muted you.";
   if (show?.viewer.awaitsToken || show?.awaitingNext) return show.trouble;

@@ -20,7 +20,7 @@ export interface Battle {
 
 export type Claims = { role: "viewer"; room: string } | { role: "host"; room: string; sub: string };
 
-const ATTEMPTS = 40;
+const ATTEMPTS_PER_WARNING = 40;
 const MAX_WEBHOOK_AGE_S = 300;
 
 export class Duelcast {
@@ -31,27 +31,25 @@ export class Duelcast {
     private readonly platformKey: string,
   ) {}
 
-  /** Every call is safe to repeat, so a passing failure is tried again on the next edge, which later calls keep. */
+  /** Every call is safe to repeat, so it outlasts an outage by going round the edges. Later calls keep the edge. */
   async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
-    let trouble = "";
-    for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
+    for (let attempt = 1; ; attempt++) {
       const edge = this.edge;
       const { status, text } = await fetch(`${this.edges[edge]}/v1/${path}`, {
         method,
         headers: { Authorization: `Bearer ${this.platformKey}` },
         body: JSON.stringify(body),
         // A gift must not spend its grace on a silent edge.
-        signal: AbortSignal.timeout(attempt < this.edges.length ? 1000 : 10_000),
+        signal: AbortSignal.timeout(attempt <= this.edges.length ? 1000 : 10_000),
       })
         .then(async (response) => ({ status: response.status, text: await response.text() }))
         .catch((error) => ({ status: 503, text: String(error.cause ?? error) }));
       if (status === 200) return JSON.parse(text);
-      trouble = text;
-      if (status < 500 && status !== 429) break;
+      if (status < 500 && status !== 429) throw new Error(`${method} ${path} failed: ${text}`);
+      if (attempt % ATTEMPTS_PER_WARNING === 0) console.error(`${method} ${path} still fails: ${text}`);
       this.edge = (edge + 1) % this.edges.length;
       await sleep(250);
     }
-    throw new Error(`${method} ${path} failed: ${trouble}`);
   }
 
   /** A battle's clock starts at its creation, so create the next one only when this one has let its audience go. */

@@ -10,3 +10,6 @@
 With all five named edges dead, the close took a sixth or seventh as its witness, and 96 of 660 timely votes missed an `exact` result. Now only the first five that are not draining can vouch, so it waits or is `forced`
 (`Close.TakesNoWitnessThatItsViewersWereNotToldOf`). Those viewers still have no picture until one of their edges returns. Naming all seven would cure that, but with three zones it puts a second edge of a lost zone
 into every viewer's round. That was reasoned, and not measured.
+
+**The second fix** names up to eight spares from all over the fleet. A client probes one at each turn after a whole round has failed, and dials it only if it answers, so a round is as short as before.
+`tests/bugs/record/all-named-edges-die.mjs` and `Directions.SparesAreOtherEdgesFromAllOverTheFleet` show it. It costs eight URLs in each answer. Released clients still know five edges.

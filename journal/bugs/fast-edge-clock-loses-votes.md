@@ -6,7 +6,7 @@
 
 **Cause.** Each edge judged tokens by its own clock alone.
 
-**Fix.** Neighbouring edges' posts carry their wall time. A token has expired only if it has by this machine's clock and by the median of the neighbourhood's. It takes two neighbours to outvote a machine, so with one or two machines of edges the bug stays (`TokenClock.OneOfTwoMachinesFindsThatItIsAhead`, expected to fail). Letting the earlier of two clocks win came first: a model-made test then had a healthy edge take expired tokens, also after its slow neighbour had stopped. Readings now lapse after 5 s. The stage's clock could be the third voice, which was not tried.
+**Fix.** Neighbouring edges' posts carry their wall time. A token has expired only if it has by this machine's clock and by the median of the neighbourhood's. It takes two neighbours to outvote a machine, so with one or two machines of edges the bug stays (`TokenClock.OneOfTwoMachinesFindsThatItIsAhead`, expected to fail). Letting the earlier of two clocks win came first: a model-made test then had a healthy edge take expired tokens, also after its slow neighbour had stopped. Readings now lapse after 5 s. An edge that hears fewer than two other machines of edges now asks a stage cell's members too, which leaves only fleets of one or two machines (`TokenClock.TheStagesMachinesOutvoteAnEdgeThatHasFewNeighbours`).
 
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It compares hosts, and a host who leaves clears the seat's bit, so a read no longer lists her successor early. Each battle rests for 2 s by itself, and repeats have a window of their own. A rest that doubled up to 16 s came first, and left a back end that refused some posts at random with old lists for over 5 s.
 
-**Test.** `FeedPosts.*`.
+**Test.** `FeedPosts.*`. Eight battles do not reach the shard's bound on repeats, so one case has 200.
 
 **Cost.** A back end that is down gets up to 20 repeats a second from a shard, where it got one in 2 s.

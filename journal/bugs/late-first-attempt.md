@@ -25,5 +25,30 @@ A caller that leaves its connection open still counts as waiting. So does a prox
 
 A model-made test of the first fix starved an edge 70 ms away with 21 calls a second for another host. Fences are now kept for each thing that can be undone. A stream of calls about that same thing can still make a farther caller's `unavailable`.
 
-**Still open** is a cut between the platform and a proxy (`tests/bugs/api/late-call-behind-nginx.py`, from a model-made test). The proxy gets the resent request before the close, and acknowledges the probe itself.
-The edge sees the same bytes at the same times as from a caller who has just made that call, so no fix at the edge is possible. It needs an order from the caller, such as a number on each call, which was not built.
+A model-made test found that a `remove` which was given up undid a later seating. It had been left out because nothing undoes it, and the question is what it can undo (`Fenced.AHeldUpRemovalLosesToASeating`).
+
+## Behind nginx
+
+A model-made test cut the platform from nginx, which then got the resent request before the close, and acknowledged the probe itself. We first held that no fix was possible, since the edge sees the same bytes
+as from a new call. But the recipe can make nginx say more.
+
+**Fix.** A caller sends its request after its connection has opened, and nginx knows that connection's age. The edge hands nginx a fence by `X-Accel-Redirect`, gets it back with the age, and dates it back (`edge/api/commander.h`).
+That is safe for any connection. The recipe closes each after one call only so that old ones are not refused.
+
+**Test.** `tests/bugs/api/late-call-behind-nginx.py`, now with the manual's recipe and five stories, each of which failed before its fix. `Fenced.AFenceThatIsDatedBack*`.
+
+**Cost.** A connection and a TLS handshake for each call through nginx, but for pages and HLS. Those commands pass nginx twice, so a paused edge can cost them 2 s twice. One that waits through a change of leader is 503, and is repeated. The recipe must be taken again.
+
+| Thought through or tried | Why it lost |
+|---|---|
+| The age alone, without the second pass | nginx writes the header once. An edge that is paused, or tried second, takes it for fresh |
+| nginx's wall time | It orders by two machines' clocks |
+| `keepalive_timeout 0` for the whole server | With HTTP/2 nginx then refuses all of a connection's streams but the first, and a model-made test found that the player never started. HTTP/2 ignores a location's value, so its connections end after 5 s instead (`one-name.test.js`) |
+| One try | Of 2,000 opposite calls back to back on a busy loopback, 53 were 503, as the fence's way to nginx counts as age. With four tries none was |
+| A 307 with the fence, or `If-Match` | Today's callers follow no redirect and send no version |
+| A 503 to every first attempt | Two late attempts look like a call and its repeat |
+| Waiting for the close | The cut can come back |
+
+With TLS a request is sent only after nginx has accepted its connection. Without it, a cut can hold up the handshake's last packet, and `$tcpinfo_rtt` has that delay if both ends use TCP timestamps. Without them it is 0, as a model-made test showed, and such a call is refused.
+**Still open** without TLS (`tests/bugs/api/plain-call-at-paused-nginx.py`, from the same test): nginx cannot see how long a connection waited to be accepted. Refusing every plain call would end all moderation in such a fleet.
+A proxy whose VM is frozen with its clock understates the age. A further proxy in front of nginx hides the caller again.

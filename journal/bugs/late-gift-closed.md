@@ -14,5 +14,10 @@ No cure was built. These were weighed:
 | Keep a filter of them | A false match would call an unpaid gift counted, and it would not be refunded. One in a billion takes 4 bytes an ID, or 86 GB for the same load, and the lanes must still send every ID |
 | A new verdict for "not counted as a gift" | It would replace `closed` for every late gift that did not count. Released back ends refund on `closed`, so the common case would break for the sake of the rare one |
 | Separate IDs for gifts | One ID could then count twice |
+| Keep the IDs of small battles only | The wrong answer stays in the finales, which have the most IDs. Every battle with a vote would wait for a ledger |
+
+The strict promise allows only `already_counted` for an ID in the final and `closed` for any other, so no new verdict keeps it, and the answer must come from a record of the IDs. No exact record of 30 million random IDs
+is smaller than 13 bytes each. If each of the peak's 8 million viewers votes once a minute, 30 days have 350 billion IDs: 4.5 TB for each replica at that bound, and 1.4 TB for the filter that is wrong once in a billion.
+The lanes would also hold a finale's IDs for the 3 minutes of copying, where they now hold them for 2, and so have room for fewer finales.
 
 The back end is not misled about money: the gift's points are not in the final, and it is refunded.

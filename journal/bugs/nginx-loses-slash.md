@@ -6,7 +6,7 @@
 
 **Cause.** A `proxy_pass` with a path passes the decoded address on.
 
-**Fix.** It passes the address as it was sent. The manual gives the lines for TLS, which no test runs.
+**Fix.** It passes the address as it was sent. The manual prints the lines for TLS, and the test runs them against a chain with two intermediates.
 
 **Test.** `tests/integration/one-name.test.js`.
 

@@ -1,4 +1,4 @@
-# One tally member keeps every lane while another catches up (open)
+# One tally member keeps every lane while another catches up
 
 **Found by** a run of the largest battle on a fleet.
 
@@ -7,6 +7,8 @@
 **Cause.** A member that catches up is not fit to lead. A leader that is sending a snapshot does not give way even to a member that is fit, since its successor would begin the transfer again.
 
 **What was considered.** Giving way all the same would spread the lanes, but would lengthen the time with one copy fewer. It would not have helped that run, where no peer was fit. A cure needs a transfer that another member can take up.
-We changed nothing. The state ends when the transfer does, and with several tally cells a hot battle spills.
+At first we changed nothing.
 
-**Test.** `Leftovers.AMemberThatLeadsEveryLaneHandsSomeBackWhileAnotherCatchesUp` is expected to fail. It shows the leader that does not give way, and not the delay under load.
+**Fix.** It now gives way to a fit member. The lead only moves up a fixed order, so a transfer begins again a few times at most, which is the cost. With no fit peer it still keeps every lane until the transfer ends.
+
+**Test.** `Leftovers.AMemberThatLeadsEveryLaneHandsSomeBackWhileAnotherCatchesUp`. It shows the leader that gives way, and not the delay under load.

@@ -9,6 +9,6 @@
 **Fix.** The file's `[removed]` table tells them apart. A lane's leader abandons a cell's battles once its file has the cell as removed, and no heard member of a majority has listed it for `keep_vote_ids_s`.
 If the cell comes back after that, its open battles end `lost`.
 
-**Test.** `Leftovers.IdsOfAStageCellGoOnlyOnceEveryFileHasItAsRemoved`.
+**Test.** `Leftovers.IdsOfAStageCellGoOnlyOnceEveryFileHasItAsRemoved`, which fails without the fix.
 
 **Cost.** A message between tally members. A cell that is deleted from the file by hand, with no `[removed]`, still keeps its IDs.

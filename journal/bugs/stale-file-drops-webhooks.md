@@ -14,4 +14,6 @@ Handing over only while finals wait would have moved the shard at every final.
 **Tests.** `WebhookSender.WithoutAnAddressNothingCountsAsDelivered`, `OldFiles.ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt` and `OldFiles.NoFinalWaitsIfNoMemberHasAWebhook`.
 
 **Cost.** A new message between stage members. Finals that wait when the webhook is taken out for good keep `WebhooksWaiting` firing until their results are dropped.
-If only one member's file has the webhook and that member is down, the finals of that time are not posted.
+
+A model-made review saw that finals were not posted if the only member with the webhook was down. A silent member now counts as it was last heard, and the members pass that on to one that restarts
+(`OldFiles.AFinalWaitsWhileTheOnlyMemberWithTheWebhookIsDown`). Waiting for every member would have piled up finals in fleets without a webhook. If the webhook is taken out while a member is dead, finals wait until it is back or replaced.

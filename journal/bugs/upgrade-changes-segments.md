@@ -4,7 +4,7 @@
 - **Showed:** H.264 pictures of cuts that need no chunk, bridges of a battle whose leader was removed, and all segments of a `capped` result.
 - **Cause:** 0.4.0 changed the drawing under `codec_version` 3, and gave replayed cuts of earlier formats its new flags and the set of removed hosts.
 - **Fix:** a cut from an entry or a snapshot before format 4 has neither, and its H.264 picture is refused as if its chunks were gone. Bridges still cover it. The old drawing was not brought back, as it would serve 15 s after one upgrade.
-- **Test:** `Format1.CutsFromBeforeFormat4KeepTheirBytesOrHaveNoPicture`. `ThinRungs.BattlesOfVersion3KeepTheirBytes` pins the bytes of 0.4.0.
+- **Test:** `Format1.CutsFromBeforeFormat4KeepTheirBytesOrHaveNoPicture`. `ThinRungs.BattlesOfVersion3KeepTheirBytes` pins the bytes of 0.4.0. In one real upgrade from 0.3.0, such a bridge kept its bytes and the picture was answered 410.
 - **Cost:** one byte for each kept cut in format 5. What 0.4.0 has already served or put in its snapshots cannot be told from its own cuts.
 
 ## Damaged chunks on two processors

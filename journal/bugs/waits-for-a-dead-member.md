@@ -1,20 +1,34 @@
 # A cell whose running majority has restarted waits for its dead members
 
-**Open.** Both waits were considered by reasoning, and no change was built.
+**Partly fixed.** The wait after a crash remains.
 
 - **Found by** model-made tests with restarts in turn and with a zone out, and by the log's random faults.
-- **Showed:** with one member of three down, a clean restart of another stops the cell until the first is back or replaced. And after a power loss while a seat changes hands, both of its machines are kept out until one is emptied.
+- **Showed:** with one member of three down, a clean restart of another stopped the cell until the first was back or replaced. And after a power loss while a machine got its seat back, both machines were kept out until one was emptied.
 - **Cause:** a restarted member has no vote until a majority of the others, or everybody, has admitted it.
 
-## Why the first cannot be ended safely
+## A clean restart
 
-Take members A, B and C, with A down and B restarted. In one history B's disk is current. In the other, B stopped cleanly once before, its folder was backed up, it ran again and committed an entry with A while C was cut off, and
-it has now started from that backup. B and C hold the same bytes in both. The second is within the assumption on disks, so electing would lose an acknowledged vote there. A note of a clean stop does not help, as the backup has it too.
+A note of a clean stop on the member's own disk proves nothing, as a backup has it too. One in a running member's memory does. The stopping process falls silent, saves everything, and leaves its nonce, its admissions and
+a digest of its ballots and ends with one peer. That peer hands them to one later process, which takes them if it found the same on its disk. The cell then sees one process that was paused, which the model covers.
+With two keepers, or two heirs, a backup from that stop could take the seat a second time.
 
-C can vouch for B only if it knows that nothing was committed without it, as when it has led without a break since before B's stop. That would cure one case of three, and needs a new proof in `spec/roll.pml`.
+- **A failed attempt:** falling silent as soon as the logs were handed over stalled the random suites, whose members drain without stopping. It now happens only just before the process ends.
+- **Tests:** `CleanRestart.*`, `tests/bugs/storage/restart-beside-a-dead-member.py` and `RandomMachines.SeatsThatAreKeptOverCleanRestartsLoseNothingCommitted`.
+- **Cost:** one sync and one round trip at such a stop. The member counts as flapping for a minute.
 
-## The second
+## Why the wait after a crash cannot be ended safely
 
-Letting a mere offer of the seat forgive a replaced machine is `OFFER_FORGIVES` in the model, which loses entries. The operator's way out is in the runbook.
+Take members A, B and C, with A silent and B restarted. In one history B crashed when C last heard it, and its disk is current. In the other, only its link to C failed then. It committed an entry with A, and has now started from a copy of
+its disk at that moment. B and C hold the same bytes in both. The second is within the assumption on disks, so electing would lose an acknowledged vote there. That C has led all along does not help, as A and B can elect without it.
 
-- **Tests:** `Roll.ARunningMajorityGoesOnAfterOneOfItHasRestarted` and `Roll.OneOfASeatsTwoMachinesTakesPartAfterAPowerLossWhileItChangesHands`, both expected to fail.
+B and C could first commit that A has no seat, after which C would have every entry. But C alone could then admit members, and a cut that moves from A to C would stop a cell that goes on today.
+
+`Roll.ARunningMajorityGoesOnAfterOneOfItHasCrashed` is expected to fail.
+
+## A seat that changes hands
+
+One entry ousted the successor, and the returning machine stayed out until it had saved that the entry was committed. Letting the mere offer forgive it is `OFFER_FORGIVES` in `spec/roll.pml`, which loses entries.
+Now a first entry only makes the seat vacant, and keeps nobody out. The second is appended once that is committed, so any log that has it also has all of the successor's time. It ousts the one and forgives the other together.
+
+- **Tests:** `Roll/SeatChangesHands.*`, and `VACANCIES` in the model. That holds with two successors and no restart. With a restart, `HASTY_VACANCY` fails after 20 million states, and the real rule was stopped unfinished after 120 million without a violation.
+- **Cost:** one more commit when a replaced machine returns.

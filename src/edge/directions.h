@@ -27,6 +27,8 @@ class Directions {
   // One edge to use, and then edges on other machines for when that fails.
   std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
   std::vector<std::string> for_host(const BattleId& battle) const;
+  // For a client whose `named` edges are all down: others from all over the fleet.
+  std::vector<std::string> spares(std::span<const std::string> named) const;
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
   // For a new battle: the home of the one before it, or its first fallback that has room.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <set>
 
+#include "contracts/messages/clocks.h"
 #include "runtime/node/link_use.h"
 
 namespace duelcast {
@@ -30,10 +32,9 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
     if (std::ranges::count(peers_, from) == 0) return;
     posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
-    const Homes& homes = node_.fleet().homes();
-    if (homes.machine_of(from) != homes.machine_of(node_.id()))
-      clocks_[homes.machine_of(from)] = {post.wall_ms, node_.now()};
+    take_clock(from, post.wall_ms);
   });
+  node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
   node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
   post_.set_in(Duration(node.world().random() % kPostEvery.count()));
@@ -85,6 +86,29 @@ WallMs EdgeLoads::token_clock() const {
   return std::min(own, clocks[clocks.size() / 2]);
 }
 
+void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
+  const Homes& homes = node_.fleet().homes();
+  if (node_.fleet().find(from) != nullptr && homes.machine_of(from) != homes.machine_of(node_.id()))
+    clocks_[homes.machine_of(from)] = {wall_ms, node_.now()};
+}
+
+// It takes two other machines to outvote this one.
+void EdgeLoads::ask_clocks() {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber own = homes.machine_of(node_.id());
+  std::set<MachineNumber> heard{own};
+  for (const NodeId peer : peers_) {
+    if (node_.healthy(peer)) heard.insert(homes.machine_of(peer));
+  }
+  if (heard.size() > 2 || node_.in_doubt()) return;
+  const std::vector<CellNumber> cells = homes.cells_near(own, Role::stage);
+  if (cells.empty()) return;
+  for (const NodeId member : node_.fleet().find_cell(cells.front())->members) {
+    if (node_.healthy(member) && heard.insert(homes.machine_of(member)).second)
+      node_.send(member, AskClock{});
+  }
+}
+
 void EdgeLoads::knock() {
   for (const NodeId peer : peers_) {
     if (node_.healthy(peer)) node_.send(peer, Knock{});
@@ -99,6 +123,7 @@ void EdgeLoads::post() {
   for (const NodeId peer : peers_) {
     if (node_.healthy(peer)) node_.send(peer, post);
   }
+  ask_clocks();
 }
 
 }  // namespace duelcast

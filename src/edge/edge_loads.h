@@ -21,7 +21,7 @@ class EdgeLoads : public Part {
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
   // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
-  // so that an edge whose clock is ahead does not refuse them all.
+  // so that an edge whose clock is ahead does not refuse them all. If they are few, a stage cell's count too.
   WallMs token_clock() const;
   // Sends each of the others a packet.
   void knock();
@@ -31,6 +31,8 @@ class EdgeLoads : public Part {
 
  private:
   void post();
+  void take_clock(NodeId from, WallMs wall_ms);
+  void ask_clocks();
 
   std::function<double()> own_;
   std::vector<NodeId> peers_;

@@ -22,10 +22,6 @@ constexpr size_t kAnswerBytes = 4;
 // Keeps the frame's header at two bytes.
 constexpr size_t kAnswersInFrame = 30;
 
-bool is_lasting(VoteAnswer answer) {
-  return answer.verdict != Verdict::retry && answer.verdict != Verdict::rate_limited;
-}
-
 }  // namespace
 
 // A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer

@@ -30,11 +30,12 @@ std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, 
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting || grant.only_watches || !grant.opens(*battle))
     return std::nullopt;
-  const Seat seat{id, static_cast<uint32_t>(mix64(grant.token, battle->ballot.key))};
+  const Seat seat{id, calls::rank_of(grant, *battle)};
   Crowd& crowd = crowds_[id];
   Voter& voter = crowd.voters[seat.rank];
   voter.sockets.push_back(&viewer);
-  voter.said_goodbye = crowd.next_round = kLongAgo;
+  // No earlier ping has reached this socket.
+  voter.pinged = voter.said_goodbye = crowd.next_round = kLongAgo;
   if (!tick_.pending()) tick_.set_in(kTick);
   return seat;
 }
@@ -48,7 +49,10 @@ void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
   voter.listen();
   voter.sockets.erase(std::ranges::remove(voter.sockets, &viewer).begin(), voter.sockets.end());
   voter.said_goodbye = left ? node_.now() : kLongAgo;
-  if (voter.sockets.empty() && voter.heard == kLongAgo) crowd->second.voters.erase(found);
+  // One that has answered no ping here may be missed at the edge that it came from.
+  const bool matters =
+      left && (voter.pinged != kLongAgo || crowd->second.voters.size() <= calls::kSampledVoters);
+  if (voter.sockets.empty() && voter.heard == kLongAgo && !matters) crowd->second.voters.erase(found);
 }
 
 void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
@@ -63,7 +67,7 @@ void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
       voter.asked = std::min(voter.asked, now);
     }
     if (!crowd.called) crowd.newest = std::max(crowd.newest, voter.last_sign());
-    const bool known = voter.heard != kLongAgo;
+    const bool known = voter.last_sign() != kLongAgo;
     const bool forgotten = known && (voter.last_sign() < crowd.newest - calls::kVoterRemembered ||
                                      (voter.left() && ++goodbyes > calls::kSampledVoters));
     if (!forgotten && !voter.left()) ++sampled;
@@ -83,10 +87,26 @@ std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
   found->second.called = true;
   std::vector<calls::Voter> sample;
   go_round(found->second, pinged_before, [&](uint32_t rank, const Voter& voter) {
-    sample.push_back({rank, call.stamp_of(voter.last_sign(), now), voter.left()});
+    sample.push_back({rank, call.stamp_of(voter.last_sign(), now), voter.left(), voter.connected()});
     if (voter.silent(now)) missed_ = now;
   });
   return sample;
+}
+
+bool Voters::any_connected(const BattleId& id) const {
+  const auto found = crowds_.find(id);
+  return found != crowds_.end() && std::ranges::any_of(found->second.voters, [](const auto& entry) {
+           return entry.second.connected();
+         });
+}
+
+void Voters::tell(Crowd& crowd, const stage::Heard& heard) {
+  uint64_t hash = 0;
+  for (const stage::Heard::Voter& voter : heard.voters)
+    hash = mix64(hash, voter.rank * 2ULL + (voter.left ? 1 : 0));
+  if (std::exchange(crowd.told_of, hash) == hash && node_.now() < crowd.told + calls::kTellEvery) return;
+  crowd.told = node_.now();
+  if (!heard.voters.empty()) battles_.tell(heard);
 }
 
 // A battle stays watched while it has voters who have not left, so that its close hears of them.
@@ -96,14 +116,18 @@ void Voters::tick() {
   // When each was last heard.
   std::vector<Time> silent;
   size_t others = 0;
-  const auto count = [&](uint32_t /*rank*/, const Voter& voter) {
-    if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
-  };
   for (auto at = crowds_.begin(); at != crowds_.end();) {
     Crowd& crowd = at->second;
     bool over = false;
-    if (in_doubt || now >= crowd.next_round) {
+    if (in_doubt || now >= std::min(crowd.next_round, crowd.told + calls::kTellEvery)) {
+      stage::Heard heard{at->first, node_.id(), life_};
+      const auto count = [&](uint32_t rank, const Voter& voter) {
+        heard.voters.push_back(
+            {rank, static_cast<uint32_t>((now - voter.last_sign()) / 1ms), voter.left(), voter.connected()});
+        if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
+      };
       go_round(crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
+      tell(crowd, heard);
       const bool deserted = std::ranges::all_of(crowd.voters, [](const auto& entry) {
         return entry.second.sockets.empty() && entry.second.left();
       });

@@ -11,7 +11,8 @@ namespace duelcast {
 class Viewer;
 
 // When the tokens that may vote in each battle were last heard at this edge. It pings a sample of them. A
-// pong crosses any proxy, and comes behind every vote that its socket had sent.
+// pong crosses any proxy, and comes behind every vote that its socket had sent. The stage is told of the
+// sample all along, since this edge may be gone by the close.
 class Voters {
  public:
   struct Seat {
@@ -21,6 +22,8 @@ class Voters {
 
   Voters(Node& node, Battles& battles) : node_(node), battles_(battles) {}
 
+  // See calls::Mark::life.
+  void set_life(uint64_t life) { life_ = life; }
   // Nothing unless the battle is here and voting, and the grant may vote in it.
   std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer);
   // A voter who has not `left` is expected back, at some edge.
@@ -32,6 +35,7 @@ class Voters {
   std::vector<calls::Voter> sample_for(const calls::Call& call);
   // Most voters here, of all battles, have fallen silent together.
   bool deaf() const { return deaf_; }
+  bool any_connected(const BattleId& id) const;
 
  private:
   struct Voter {
@@ -44,6 +48,7 @@ class Voters {
     Time said_goodbye = kLongAgo;
 
     bool left() const;
+    bool connected() const { return !sockets.empty() && !left(); }
     Time last_sign() const { return left() ? said_goodbye : heard; }
     bool silent(Time now) const;
     void listen();
@@ -55,15 +60,20 @@ class Voters {
     Time newest = kLongAgo;
     bool called = false;
     Time next_round = kLongAgo;
+    // When the stage was last told of the sample, and a hash of who was in it.
+    Time told = kLongAgo;
+    uint64_t told_of = 0;
   };
   using Visit = absl::FunctionRef<void(uint32_t rank, const Voter&)>;
 
   // Pings the sampled voters whose last ping was before that time, and visits those that have answered any.
   void go_round(Crowd& crowd, Time pinged_before, Visit visit);
+  void tell(Crowd& crowd, const stage::Heard& heard);
   void tick();
 
   Node& node_;
   Battles& battles_;
+  uint64_t life_ = 0;
   absl::btree_map<BattleId, Crowd> crowds_;
   Time last_message_ = kLongAgo;
   // When a call last found a silent voter.

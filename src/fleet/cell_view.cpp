@@ -15,6 +15,8 @@ CellView::CellView(Cell cell, const Reports& reports) : cell_(std::move(cell)), 
       continue;
     }
     running_.insert(name);
+    for (const std::string& peer : json::value_to<Names>(report.at("unreachable")))
+      apart_.insert({{name, peer}, {peer, name}});
     if (const auto epoch = report.at("epoch").to_number<uint64_t>(); epoch != 0) epochs_[epoch].insert(name);
   }
   for (size_t number = 0; number < cell_.logs; ++number) read_log(number, reports);
@@ -84,13 +86,24 @@ std::string CellView::on_epochs() const {
   return text;
 }
 
+// Whether one of them reaches a majority of the cell among them.
+bool CellView::can_elect(const Names& voters) const {
+  return std::ranges::any_of(voters, [&](const std::string& one) {
+    const size_t votes = std::ranges::count_if(voters, [&](const std::string& other) {
+      return !apart_.contains({one, other});
+    });
+    return 2 * votes > cell_.members.size();
+  });
+}
+
 // A member that restarts has no vote until a majority of voters readmits it, or all members are present.
 CellView::Names CellView::unsafe_to_stop() const {
-  const size_t majority = cell_.members.size() / 2 + 1;
   Names needed;
-  for (const Names& voters : voters_) {
-    if (voters.size() < majority) return running_;
-    if (voters.size() == majority) needed.insert(voters.begin(), voters.end());
+  for (const std::string& name : running_) {
+    for (Names others : voters_) {
+      others.erase(name);
+      if (!can_elect(others)) needed.insert(name);
+    }
   }
   return needed;
 }
@@ -99,8 +112,9 @@ std::string CellView::text() const {
   std::string text = fmt::format("{}{} cell {} {}\n{}", cell_.draining ? "draining " : "",
                                  name_of(cell_.role), cell_.number, verdict(), on_epochs());
   if (const Names needed = unsafe_to_stop(); !needed.empty() && !epochs_.empty()) {
-    text += fmt::format("  UNSAFE to stop or restart {}: the cell would wait until all its members run\n",
-                        fmt::join(needed, ", "));
+    text += fmt::format(
+        "  UNSAFE to stop or restart {}: the cell would wait, and after a crash until all its members run\n",
+        fmt::join(needed, ", "));
   }
   return text;
 }

@@ -26,6 +26,7 @@ class CellView {
   void read_log(size_t number, const Reports& reports);
   std::string verdict() const;
   std::string on_epochs() const;
+  bool can_elect(const Names& voters) const;
   Names unsafe_to_stop() const;
 
   Cell cell_;
@@ -33,6 +34,8 @@ class CellView {
   Names running_;
   std::map<uint64_t, Names> epochs_;
   Names missing_;
+  // Pairs of which either cannot reach the other, both ways round.
+  std::set<std::pair<std::string, std::string>> apart_;
   // How many logs each leads.
   std::map<std::string, size_t> leaders_;
   size_t leaderless_ = 0;

@@ -22,7 +22,8 @@ std::filesystem::path created(const std::filesystem::path& folder) {
 }
 
 // Runs between fork and exec, so it allocates nothing.
-[[noreturn]] void become(const char* const* arguments, pid_t parent, int log, gid_t group) {
+[[noreturn]] void become(const char* program, const char* const* arguments, pid_t parent, int log,
+                         gid_t group) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -35,14 +36,16 @@ std::filesystem::path created(const std::filesystem::path& folder) {
   // No library may wait for the terminal.
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
-  if (getppid() == parent) execv(arguments[0], const_cast<char* const*>(arguments));
+  if (getppid() == parent) execv(program, const_cast<char* const*>(arguments));
   _exit(kCannotRun);
 }
 
 }  // namespace
 
-Children::Children(Options options) : options_(std::move(options)), lock_(created(options_.data), O_RDONLY) {
-  options_.binary = canonical(options_.binary);
+Children::Children(Options options)
+    : options_(std::move(options)),
+      program_name_(canonical(options_.binary)),
+      lock_(created(options_.data), O_RDONLY) {
   if (flock(lock_.descriptor(), LOCK_EX | LOCK_NB) != 0) {
     throw std::runtime_error(fmt::format("another duelcast is running from {}", options_.data.string()));
   }
@@ -57,12 +60,13 @@ pid_t Children::spawn(const std::string& name) const {
   std::optional<OpenFile> log;
   if (options_.log_files) log.emplace(log_path(name), O_WRONLY | O_CREAT | O_APPEND);
   const std::array<const char*, 8> arguments = {
-      options_.binary.c_str(), "node",   name.c_str(),         "--fleet",
-      options_.fleet.c_str(),  "--data", options_.data.c_str()};
+      program_name_.c_str(),  "node",   name.c_str(),         "--fleet",
+      options_.fleet.c_str(), "--data", options_.data.c_str()};
   const pid_t parent = getpid();
   const gid_t group = options_.own_groups ? static_cast<gid_t>(node_id(name)) : getgid();
   const pid_t pid = fork();
-  if (pid == 0) become(arguments.data(), parent, log ? log->descriptor() : STDERR_FILENO, group);
+  if (pid == 0)
+    become(options_.binary.c_str(), arguments.data(), parent, log ? log->descriptor() : STDERR_FILENO, group);
   if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + name);
   return pid;
 }

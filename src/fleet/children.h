@@ -15,6 +15,7 @@ namespace duelcast {
 class Children {
  public:
   struct Options {
+    // /proc/self/exe stays this process's program when a package has replaced its file.
     std::filesystem::path binary;
     std::filesystem::path fleet;
     // Created, and locked against a second owner.
@@ -58,6 +59,7 @@ class Children {
   pid_t spawn(const std::string& name) const;
 
   Options options_;
+  std::filesystem::path program_name_;
   OpenFile lock_;
   std::map<std::string, Child> children_;
 };

@@ -125,6 +125,13 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
     if (node.machine != old && (node.machine == fresh.name || node.address == fresh.address)) {
       throw Refusal(Code::malformed, fmt::format("{} already runs {}", fresh.name, node.member.name));
     }
+    if (node.member.cell != 0 && node.machine == fresh.name && node.address == fresh.address) {
+      throw Refusal(
+          Code::malformed,
+          fmt::format("cell {0} could not tell the new {1} from the old one, should that come back. "
+                      "Give it another name, as in {1}b={2}",
+                      node.member.cell, old, fresh.address));
+    }
   }
   const bool tls = file.client_tls.has_value();
   std::string notes;

@@ -23,6 +23,8 @@ constexpr uint16_t kFirstPort = 7000;
 // What one node or cell is planned to carry. docs/operations.md lists these.
 constexpr double kEdgeFill = 0.8;
 constexpr double kEdgeVotesPerS = 25'000;
+// Half of the 3 s in which a lost edge's viewers must be back.
+constexpr double kEdgeHandshakeMs = 1500;
 constexpr double kNodeKbit = 400'000;
 constexpr double kRenditionsPerBattle = 20;
 constexpr double kMixerRenditions = 4000;
@@ -42,15 +44,16 @@ double renditions_of(const WantedLoad& load) {
 
 size_t enough_for(std::initializer_list<double> needs) { return std::max(1.0, std::ceil(std::max(needs))); }
 
-// The worst case is the largest machine among the smallest.
-double edge_fill(std::span<const FleetMachine> machines) {
-  if (machines.size() < 2) return kEdgeFill;
+// The share of a neighbourhood's cores that the loss of one machine leaves, or 1 if there is nothing to fall
+// back on. The worst case is the largest machine among the smallest.
+double neighbours_left(std::span<const FleetMachine> machines) {
+  if (machines.size() < 2) return 1;
   std::vector<double> cores;
   for (const FleetMachine& machine : machines) cores.push_back(machine.cores);
   std::ranges::sort(cores);
   const auto heirs = std::span(cores).first(std::min(cores.size() - 1, Homes::kNeighbours));
   const double left = std::accumulate(heirs.begin(), heirs.end(), 0.0);
-  return std::min(kEdgeFill, left / (left + cores.back()));
+  return left / (left + cores.back());
 }
 
 std::map<std::string, double> cores_by_zone(std::span<const FleetMachine> machines) {
@@ -179,7 +182,7 @@ double mixing_threads(const WantedLoad& load) {
 
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
                      FleetShape shape, std::optional<size_t> edges) {
-  const double fill = edge_fill(machines);
+  const double fill = std::min(kEdgeFill, neighbours_left(machines));
   const double renditions = renditions_of(load);
   const double feeds_kbit = load.battles * kHostsPerBattle * load.feed_kbit;
   const double left = share_left(machines);
@@ -187,8 +190,11 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
                                      load.viewers * load.viewer_kbit / (1000.0 * settings.edge_mbit_per_s));
   // A zone may get one edge more than its share.
   const double over_zones = left < 1 ? (full_edges + 1) / left : 0;
-  shape.edges =
-      edges.value_or(1 + enough_for({full_edges / fill, over_zones, load.votes_per_s / kEdgeVotesPerS}));
+  const double least_left = std::min(left, neighbours_left(machines));
+  const double over_handshakes =
+      load.viewers * load.handshake_ms * (1 - least_left) / (kEdgeHandshakeMs * least_left);
+  shape.edges = edges.value_or(
+      1 + enough_for({full_edges / fill, over_zones, over_handshakes, load.votes_per_s / kEdgeVotesPerS}));
   const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
   shape.relays = enough_for({2, homes});
   shape.mixers =

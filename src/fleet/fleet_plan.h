@@ -30,6 +30,8 @@ struct WantedLoad {
   CodecKind codec = CodecKind::h264;
   // Synthetic only: for one second of one rendition.
   double mix_cpu_ms = 0.2;
+  // An edge's CPU for a viewer's TLS handshake, or 0 without TLS.
+  double handshake_ms = 0;
 };
 
 // By the codec's own estimates, which admission uses too. Each rendition has the lowest rung that reaches

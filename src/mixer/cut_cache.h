@@ -34,6 +34,7 @@ class CutCache : private CutSource::Listener {
     std::weak_ptr<Scene> scene;
     Time arrived;
     Time cut_at;
+    Duration doubt{};
     Index kept_from = 0;
     // As in MixInput.
     Duration decoding{};
@@ -55,7 +56,8 @@ class CutCache : private CutSource::Listener {
     absl::btree_map<Index, std::vector<Waiter>> waiting;
   };
 
-  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Index kept_from, bool live) override;
+  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration doubt, Index kept_from,
+              bool live) override;
   void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) override;
   void follow(const BattleId& battle, Followed& followed);
   void drop(BattleId battle, Code code);

@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kTick = 500ms;
 constexpr size_t kPageResults = 2000;
-constexpr size_t kPageGifts = 40'000;
+// A member has one page on its way at a time, beside its logs.
+constexpr size_t kPageBytes = 1 << 20;
+constexpr Duration kAwaitPage = 5s;
 constexpr Duration kPruneEvery = 5s;
 // 100 results a second, which is over ten times what a full cell adds.
 constexpr Duration kScrubEvery = 5s;
@@ -27,10 +29,7 @@ Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& lead
       shards_(std::move(shards)),
       store_(node, store),
       ledgers_(node, store_, replica, leaders, shards_, [this] { return cell_clocks().back(); }),
-      searches_(node, store_,
-                [this](const LogId& shard) {
-                  return sound(node_.id()) ? std::optional(stored(shard)) : std::nullopt;
-                }),
+      searches_(node, store_, *this),
       writing_(shards_.size()),
       ask_at_(shards_.size()),
       timer_(node, [this] { tick(); }) {
@@ -42,38 +41,50 @@ Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& lead
   } catch (const std::runtime_error& error) {
     spdlog::warn("starts without its results: {}", error.what());
   }
+  store_.speaks_for = [this](const LogId& shard) {
+    return shard.log < shards_.size() && replica_.caught_up(shard.log) && !abandoned();
+  };
   node.on<StoredMarks>([this](NodeId from, StoredMarks message) {
     marks_[from] = std::move(message.marks);
     news_[from] = message.news;
   });
   node.on<AskResults>([this](NodeId from, const AskResults& ask) { send_page(from, ask); });
-  node.on<ResultPage>([this](NodeId /*from*/, ResultPage page) { write(std::move(page)); });
+  node.on<ResultPage>([this](NodeId from, ResultPage page) { take(from, std::move(page)); });
   timer_.set_soon();
 }
 
 uint64_t Archive::stored_by_majority(const LogId& shard) const {
   std::vector<uint64_t> marks;
-  for (const NodeId member : store_.members()) marks.push_back(sound(member) ? mark_of(member, shard) : 0);
+  for (const NodeId member : store_.members()) marks.push_back(vouched_by(member, shard));
   std::ranges::sort(marks);
   return marks[(marks.size() - 1) / 2];
 }
 
-uint64_t Archive::highest_known_mark(const LogId& shard) const {
-  uint64_t highest = 0;
-  for (const NodeId member : store_.members()) {
-    if (sound(member)) highest = std::max(highest, mark_of(member, shard));
-  }
-  return highest;
+bool Archive::has_heard_the_stores() const {
+  const size_t sound_ones =
+      std::ranges::count_if(store_.members(), [this](NodeId member) { return sound(member); });
+  return sound_ones > store_.members().size() / 2 &&
+         std::ranges::all_of(store_.peers(), [this](NodeId peer) { return news_.contains(peer); });
 }
 
-std::optional<uint64_t> Archive::highest_mark(const LogId& shard) const {
-  const size_t heard =
-      std::ranges::count_if(store_.members(), [this](NodeId member) { return sound(member); });
-  return heard > store_.members().size() / 2 ? std::optional(highest_known_mark(shard)) : std::nullopt;
+// One store's word will do for a result that it has, but a bare number takes a majority.
+std::optional<ResultsMark> Archive::mark_to_go_on_from(const LogId& shard) const {
+  if (!shards_[shard.log]->books().eras.in_doubt) return std::nullopt;
+  std::vector<ResultsMark> ahead;
+  for (const NodeId member : store_.members()) {
+    const ResultsMark mark = mark_of(member, shard);
+    if (sound(member) && judge(shard, mark) == Eras::Verdict::ahead) ahead.push_back(mark);
+  }
+  std::ranges::sort(ahead, std::greater(),
+                    [](const ResultsMark& mark) { return std::pair(mark.sequence, mark.era); });
+  for (size_t higher = 0; higher < ahead.size(); ++higher) {
+    if (ahead[higher].proved || higher >= store_.members().size() / 2) return ahead[higher];
+  }
+  return std::nullopt;
 }
 
 bool Archive::complete(LogNumber log) const {
-  return sound(node_.id()) && stored(replica_.id(log)) >= shards_[log]->books().retired;
+  return sound() && stored(replica_.id(log)) >= shards_[log]->books().retired;
 }
 
 void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
@@ -100,7 +111,7 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
   const bool in_memory = shards_[battle.id.shard.log]->find(battle.id) != nullptr;
   if (awaits_ledger(battle) || (in_memory && !ledgers_.secure(battle)))
     return reply(Error{Code::unavailable, "the battle's gifts are still being stored"});
-  if (store_.hangs()) return reply(store_unreadable());
+  if (store_.hangs() || abandoned()) return reply(store_unreadable());
   if (store_.busy()) return reply(store_busy());
   const bool many = query.is_long();
   auto read = [id = battle.id, in_memory,
@@ -120,7 +131,7 @@ void Archive::catch_up(LogNumber log) {
   const ShardState& state = *shards_[log];
   const LogId shard = replica_.id(log);
   const uint64_t mark = stored(shard);
-  if (state_ != State::open || shard.epoch == 0 || writing_[log]) return;
+  if (state_ != State::open || !store_.speaks_for(shard) || writing_[log]) return;
   // A store is ahead of the leader only if the log has gone back.
   if (mark >= state.books().settled && !replica_.leads(log)) return;
   if (mark >= state.books().retired && mark < state.books().settled) {
@@ -129,17 +140,23 @@ void Archive::catch_up(LogNumber log) {
     const std::vector<WallMs> clocks = cell_clocks();
     if (clocks[clocks.size() / 2] == 0) return;
     ResultPage page{shard, mark, std::min(state.books().settled, mark + kPageResults)};
+    page.era = state.books().eras.present;
     for (uint64_t sequence = mark + 1; sequence <= page.mark; ++sequence) {
       page.results.push_back({sequence, state.find_result(sequence)->battle, clocks.back()});
     }
     return write(std::move(page));
   }
-  if (node_.now() < ask_at_[log]) return;
+  if (node_.now() < std::max(ask_at_[log], awaited_until_)) return;
   std::vector<NodeId> ahead = store_.peers();
-  std::erase_if(ahead, [&](NodeId peer) { return mark_of(peer, shard) <= mark; });
+  std::erase_if(ahead, [&](NodeId peer) {
+    const ResultsMark theirs = mark_of(peer, shard);
+    return theirs.sequence <= mark || !may_copy(shard, theirs);
+  });
   if (ahead.empty()) return;
   ask_at_[log] = node_.now() + kTick;
-  node_.send(ahead[node_.world().random() % ahead.size()], AskResults{shard, mark});
+  awaited_ = ahead[node_.world().random() % ahead.size()];
+  awaited_until_ = node_.now() + kAwaitPage;
+  node_.send(awaited_, AskResults{shard, mark});
 }
 
 std::optional<WallMs> Archive::due_to_drop() const {
@@ -152,18 +169,27 @@ std::optional<WallMs> Archive::due_to_drop() const {
 }
 
 std::string Archive::waiting_for() const {
-  if (!sound(node_.id())) return "its result store: " + store_.trouble();
+  if (!sound()) return "its result store: " + trouble();
   for (size_t log = 0; log < shards_.size(); ++log) {
     if (!complete(log)) return "the stored results of shard " + std::to_string(log) + " from another member";
   }
   return ledgers_.caught_up() ? "" : "the gifts of recent finals from another member";
 }
 
+void Archive::on_peer_health(NodeId peer) {
+  if (peer == awaited_) awaited_until_ = {};
+  tell_marks(peer);
+}
+
+void Archive::on_peer_reset(NodeId peer) {
+  if (peer == awaited_) awaited_until_ = {};
+  news_.erase(peer);
+}
+
 void Archive::tick() {
   timer_.set_in(kTick);
   open();
-  const StoreNews news{node_.world().wall_ms(), oldest_, sound(node_.id()), ledgers_.has_all()};
-  for (const NodeId peer : store_.peers()) node_.send(peer, StoredMarks{marks_[node_.id()], news});
+  for (const NodeId peer : store_.peers()) tell_marks(peer);
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
   prune();
   scrub();
@@ -171,10 +197,17 @@ void Archive::tick() {
   replica_.set_unfit(unfitness());
 }
 
+void Archive::tell_marks(NodeId peer) {
+  if (std::ranges::count(store_.peers(), peer) == 0) return;
+  const StoreNews news{node_.world().wall_ms(), oldest_, sound(), ledgers_.has_all(),
+                       news_.contains(peer) && !sound(peer)};
+  node_.send(peer, StoredMarks{marks_[node_.id()], news});
+}
+
 // Only a leader reads the lanes' gifts and lists the stored ones.
 std::string Archive::unfitness() const {
   if (store_.slow()) return "its result store's disk is slow or hangs";
-  if (!sound(node_.id()) || store_.writes_fail()) return "its result store: " + store_.trouble();
+  if (!sound() || store_.writes_fail()) return "its result store: " + trouble();
   return filled_ ? "" : waiting_for();
 }
 
@@ -187,8 +220,9 @@ bool Archive::logs_caught_up() const {
 
 // A damaged file stays in use until it can be replaced, since most of it may be sound.
 void Archive::open() {
-  const bool replace = store_.damaged() && peers_have_all();
+  const bool replace = (store_.damaged() || abandoned()) && peers_have_all();
   if (state_ == State::opening || (state_ == State::open && !replace)) return;
+  if (replace) spdlog::warn("sets its result store aside, and copies the others' results: {}", trouble());
   state_ = State::opening;
   filled_ = false;
   marks_.erase(node_.id());
@@ -198,27 +232,54 @@ void Archive::open() {
         if (replace) store.set_aside();
         return store.marks();
       },
-      [this, replace](std::optional<std::map<LogId, uint64_t>> marks) {
+      [this](std::optional<std::map<LogId, ResultsMark>> marks) {
         state_ = marks ? State::open : State::closed;
         if (!marks) return;
-        if (replace) spdlog::warn("has set its damaged result store aside, and copies the others' results");
         store_.forget_damage();
         marks_[node_.id()] = std::move(*marks);
       });
 }
 
+Eras::Verdict Archive::judge(const LogId& shard, const ResultsMark& mark) const {
+  const ShardBooks& books = shards_[shard.log]->books();
+  return books.eras.judge(mark, books.settled);
+}
+
+// Until a log has caught up, it may be of the store's history.
+bool Archive::abandoned() const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    const LogId shard = replica_.id(log);
+    if (replica_.caught_up(log) && judge(shard, own_mark(shard)) == Eras::Verdict::abandoned) return true;
+  }
+  return false;
+}
+
 bool Archive::sound(NodeId member) const {
-  if (member == node_.id()) return state_ == State::open && !store_.damaged();
+  if (member == node_.id()) return sound();
   const auto news = news_.find(member);
   return news != news_.end() && news->second.sound;
+}
+
+std::string Archive::trouble() const {
+  return abandoned() ? "it has results of a history that the cell has abandoned" : store_.trouble();
+}
+
+uint64_t Archive::vouched_by(NodeId member, const LogId& shard) const {
+  const ResultsMark mark = mark_of(member, shard);
+  return sound(member) && judge(shard, mark) == Eras::Verdict::in_line ? mark.sequence : 0;
+}
+
+bool Archive::may_copy(const LogId& shard, const ResultsMark& mark) const {
+  return judge(shard, mark) == Eras::Verdict::in_line ||
+         (replica_.leads(shard.log) && mark == mark_to_go_on_from(shard));
 }
 
 // Results that are not retired are still in memory, but their ledgers are not.
 bool Archive::peers_have_all() const {
   for (size_t log = 0; log < shards_.size(); ++log) {
     const auto has_all = [&](const auto& peer) {
-      return peer.second.sound && peer.second.has_ledgers &&
-             mark_of(peer.first, replica_.id(log)) >= shards_[log]->books().retired;
+      return peer.second.sound && peer.second.has_ledgers && peer.second.stands_in &&
+             vouched_by(peer.first, replica_.id(log)) >= shards_[log]->books().retired;
     };
     if (!replica_.caught_up(log) || std::ranges::none_of(news_, has_all)) return false;
   }
@@ -262,21 +323,38 @@ ResultStore::Serials Archive::battles_to_spare() const {
   return battles;
 }
 
+// A failed read looks like damage, and may pass. So a file that cannot be replaced is scrubbed without a
+// pause, and is sound again after a whole pass without a sign of damage.
 void Archive::scrub() {
   if (state_ != State::open || node_.now() < scrub_at_) return;
   scrub_at_ = kNever;
   store_.run(
-      [](ResultStore& store) {
-        store.scrub(kScrubRows);
-        return true;
+      [anew = std::exchange(damages_seen_, store_.damages()) != store_.damages()](ResultStore& store) {
+        if (anew) store.scrub_from_the_start();
+        return store.scrub(kScrubRows);
       },
-      [this](std::optional<bool> /*sound*/) { scrub_at_ = node_.now() + kScrubEvery; });
+      [this](std::optional<bool> at_end) {
+        const bool on_trial = at_end && store_.damaged() && damages_seen_ == store_.damages();
+        if (on_trial && *at_end) {
+          store_.forget_damage();
+          replica_.set_unfit(unfitness());
+        }
+        scrub_at_ = node_.now() + (on_trial ? 0s : kScrubEvery);
+        scrub();
+      });
+}
+
+void Archive::take(NodeId from, ResultPage page) {
+  if (from == awaited_) awaited_until_ = {};
+  if (!store_.speaks_for(page.shard)) return;
+  ask_at_[page.shard.log] = node_.now() + kTick;
+  if (may_copy(page.shard, mark_of(from, page.shard))) write(std::move(page));
+  for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
 }
 
 void Archive::write(ResultPage page) {
   const LogNumber log = page.shard.log;
-  if (state_ != State::open || log >= shards_.size() || writing_[log] || page.after != stored(page.shard))
-    return;
+  if (state_ != State::open || writing_[log] || page.after != stored(page.shard)) return;
   for (StoredResult& result : page.results) {
     if (result.gifts || ledgers_.secure(result.battle)) continue;
     // The log decides that for a battle in memory.
@@ -290,9 +368,9 @@ void Archive::write(ResultPage page) {
   std::erase_if(page.results, [&](const StoredResult& result) { return result.sequence > page.mark; });
   writing_[log] = true;
   const LogId shard = page.shard;
-  const uint64_t mark = page.mark;
+  const ResultsMark mark{page.mark, page.era};
   store_.write([page = std::move(page), dropped = dropped_before()](
-                   ResultStore& store) { store.add(page.shard, page.results, page.mark, dropped); },
+                   ResultStore& store) { store.add(page.shard, page.results, page.mark, dropped, page.era); },
                [this, shard, mark](bool written) {
                  writing_[shard.log] = false;
                  if (!written || state_ != State::open) return;
@@ -303,13 +381,16 @@ void Archive::write(ResultPage page) {
 }
 
 void Archive::send_page(NodeId to, const AskResults& ask) {
-  if (stored(ask.shard) <= ask.after || store_.busy()) return;
-  store_.run([ask](ResultStore& store) { return store.page(ask.shard, ask.after, kPageResults, kPageGifts); },
-             [this, to, ask, mark = stored(ask.shard)](std::optional<std::vector<StoredResult>> results) {
-               if (!results) return;
-               const uint64_t last = results->empty() ? mark : std::min(mark, results->back().sequence);
-               node_.send(to, ResultPage{ask.shard, ask.after, last, std::move(*results)});
-             });
+  const ResultPage none{ask.shard, ask.after, ask.after};
+  if (stored(ask.shard) <= ask.after || store_.busy()) return node_.send(to, none);
+  store_.run(
+      [ask](ResultStore& store) { return store.page(ask.shard, ask.after, kPageResults, kPageBytes); },
+      [this, to, ask, none, mark = own_mark(ask.shard)](std::optional<std::vector<StoredResult>> results) {
+        if (!results) return node_.send(to, none);
+        const uint64_t last =
+            std::min(mark.sequence, results->empty() ? UINT64_MAX : results->back().sequence);
+        node_.send(to, ResultPage{ask.shard, ask.after, last, std::move(*results), mark.era});
+      });
 }
 
 std::vector<WallMs> Archive::cell_clocks() const {
@@ -333,15 +414,15 @@ std::optional<WallMs> Archive::agreed_time() const {
 
 WallMs Archive::too_old_before() const {
   const auto limits = settings_.agreed();
-  const WallMs now = cell_clocks()[store_.members().size() / 2];
+  const WallMs now = reached_time();
   return limits ? now - std::min(now, limits->keep_results_ms) : 0;
 }
 
-uint64_t Archive::mark_of(NodeId member, const LogId& shard) const {
+ResultsMark Archive::mark_of(NodeId member, const LogId& shard) const {
   const auto marks = marks_.find(member);
-  if (marks == marks_.end()) return 0;
+  if (marks == marks_.end()) return {};
   const auto mark = marks->second.find(shard);
-  return mark == marks->second.end() ? 0 : mark->second;
+  return mark == marks->second.end() ? ResultsMark{} : mark->second;
 }
 
 }  // namespace duelcast::stage

@@ -8,20 +8,20 @@ namespace duelcast::stage {
 
 // Keeps a node's result store complete. It stores each shard's results in sequence, each after its ledger:
 // from memory while the shard has them, and otherwise from a peer's store. A store that cannot be opened
-// counts as empty, and a damaged one is set aside and copied anew.
-class Archive : public Part {
+// counts as empty. One that is damaged, or of an abandoned history, is set aside and copied anew.
+class Archive : public Part, Searches::Marks {
  public:
   // `shards` is by log number.
   Archive(Node& node, ResultStore& store, Replica& replica, Leaders& leaders, const CellSettings& settings,
           std::vector<const ShardState*> shards);
 
   // The sequence up to which this node, and a majority of the cell, have stored the shard's results.
-  uint64_t stored(const LogId& shard) const { return mark_of(node_.id(), shard); }
+  uint64_t stored(const LogId& shard) const { return own_mark(shard).sequence; }
   uint64_t stored_by_majority(const LogId& shard) const;
-  // The highest mark among the members in reach whose stores are sound.
-  uint64_t highest_known_mark(const LogId& shard) const;
-  // The same, but empty until those are a majority.
-  std::optional<uint64_t> highest_mark(const LogId& shard) const;
+  // Every member in reach has told its marks, and a majority's stores are sound.
+  bool has_heard_the_stores() const;
+  // Empty unless the stores show that the shard's log has gone back.
+  std::optional<ResultsMark> mark_to_go_on_from(const LogId& shard) const;
   // Whether this member's store is sound, and has every result that the shard has retired.
   bool complete(LogNumber log) const;
   // Gives null only if a majority of the cell proves that the shard has retired no such battle.
@@ -38,24 +38,38 @@ class Archive : public Part {
   std::optional<WallMs> due_to_drop() const;
   // Empty unless most members' wall clocks are known, and nearly the same.
   std::optional<WallMs> agreed_time() const;
+  // The latest time that most members' wall clocks have reached, or 0.
+  WallMs reached_time() const { return cell_clocks()[store_.members().size() / 2]; }
 
   std::string waiting_for() const override;
-  void on_peer_reset(NodeId peer) override { news_.erase(peer); }
+  void on_peer_health(NodeId peer) override;
+  void on_peer_reset(NodeId peer) override;
 
  private:
   // Other jobs get their turn between two such steps. One needs a few megabytes of free disk, so it is halved
   // whenever it fails.
   static constexpr size_t kPruneRows = 256;
 
+  ResultsMark own_mark(const LogId& shard) const override { return mark_of(node_.id(), shard); }
+  bool sound() const override { return state_ == State::open && !store_.damaged() && !abandoned(); }
+  Eras::Verdict judge(const LogId& shard, const ResultsMark& mark) const override;
+
   void tick();
+  void tell_marks(NodeId peer);
   void open();
+  bool abandoned() const;
   bool sound(NodeId member) const;
+  std::string trouble() const;
+  // The member's mark, or 0 unless its store is sound and in line with the log.
+  uint64_t vouched_by(NodeId member, const LogId& shard) const;
+  bool may_copy(const LogId& shard, const ResultsMark& mark) const;
   bool logs_caught_up() const;
   bool peers_have_all() const;
   std::string unfitness() const;
   void prune();
   ResultStore::Serials battles_to_spare() const;
   void scrub();
+  void take(NodeId from, ResultPage page);
   void write(ResultPage page);
   void send_page(NodeId to, const AskResults& ask);
   // The members' wall clocks in rising order, with 0 for one that is not known.
@@ -63,7 +77,7 @@ class Archive : public Part {
   // By the files and clocks of the members in reach. 0 if they are too few.
   WallMs too_old_before() const;
   WallMs dropped_before() const { return shards_[0]->books().dropped_before; }
-  uint64_t mark_of(NodeId member, const LogId& shard) const;
+  ResultsMark mark_of(NodeId member, const LogId& shard) const;
 
   Replica& replica_;
   const CellSettings& settings_;
@@ -72,7 +86,7 @@ class Archive : public Part {
   Ledgers ledgers_;
   Searches searches_;
   enum class State : uint8_t { closed, opening, open } state_ = State::closed;
-  std::map<NodeId, std::map<LogId, uint64_t>> marks_;
+  std::map<NodeId, std::map<LogId, ResultsMark>> marks_;
   // As the other members last told them.
   std::map<NodeId, StoreNews> news_;
   // It has been whole since it was opened. Being a moment behind later is no reason to hand over.
@@ -80,11 +94,15 @@ class Archive : public Part {
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;
+  // The member that was last asked for a page.
+  NodeId awaited_ = NodeId::none;
+  Time awaited_until_;
   WallMs oldest_ = UINT64_MAX;
   WallMs pruned_before_ = 0;
   size_t prune_rows_ = kPruneRows;
   Time prune_at_;
   Time scrub_at_;
+  uint64_t damages_seen_ = 0;
   Timer timer_;
 };
 

@@ -30,27 +30,67 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
       }
     }
     // A few may have reasons of their own, so other signs decide.
-    const bool telling =
-        silent >= calls::kFewVoters || (others == 0 && (moment.deaf || (silent > 1 && !moment.fed)));
+    const bool with_hosts =
+        moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
+    const bool telling = silent >= calls::kFewVoters ||
+                         (others == 0 && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts))));
     if (telling && silent > others) began = std::min(began.value_or(from), from);
   }
   return began;
 }
 
+// The same for the voters of lost edges, once they have had the time to move. No client can bring that about,
+// so they need not be most of the battle's.
+std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Attendance::Displaced> displaced,
+                              const Attendance::Moment& moment) {
+  if (!moment.due || sample.empty()) return std::nullopt;
+  Stamp began = moment.hear_from;
+  size_t silent = 0;
+  size_t moved = 0;
+  bool unreached = false;
+  for (const Attendance::Displaced& each : displaced) {
+    if (each.rank > sample.back().rank) break;
+    const Voter& voter = *std::ranges::lower_bound(sample, each.rank, {}, &Voter::rank);
+    if (each.moved || voter.rank != each.rank || voter.left || voter.heard >= moment.hear_from) {
+      ++moved;
+      continue;
+    }
+    ++silent;
+    began = std::min(began, voter.heard);
+    unreached |= each.edge_unreached;
+  }
+  if (silent >= calls::kFewVoters && silent > moved) return began;
+  Attendance::Moment with_sign = moment;
+  with_sign.deaf = true;
+  return unreached ? cut_off(sample, with_sign, moment.hear_from) : std::nullopt;
+}
+
+bool pollers_cut_off(const Attendance::Audience& audience, const Attendance::Moment& moment) {
+  if (!moment.due || audience.pollers.size() < calls::kFewVoters) return false;
+  std::vector<Voter> all = audience.sample;
+  calls::merge(all, audience.pollers);
+  return cut_off(all, moment, earlier(moment.hear_from, calls::kPollEvery)).has_value();
+}
+
 }  // namespace
 
-bool Attendance::heard(std::vector<Voter> sample, const Moment& moment) {
+bool Attendance::heard(Audience audience, const Moment& moment) {
+  std::vector<Voter>& sample = audience.sample;
   const bool whole = std::cmp_less(std::ranges::count(sample, false, &Voter::left), calls::kSampledVoters);
   Stamp newest = 0;
   for (const Voter& voter : sample) newest = std::max(newest, voter.heard);
   const Stamp oldest = earlier(std::min(newest, moment.zero), calls::kVoterRemembered);
-  std::erase_if(sample, [&](const Voter& voter) { return voter.heard < oldest; });
+  const auto gone = [&](const Voter& voter) { return voter.heard < oldest; };
+  std::erase_if(sample, gone);
+  std::erase_if(audience.pollers, gone);
 
   Stamp silent_before = earlier(moment.now, calls::kClosingPingEvery + calls::kPongWait);
   if (silent_before < moment.first_call) silent_before = earlier(silent_before, calls::kPingEvery);
   note_returns(sample, moment, silent_before);
   const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
-  if (const auto began = cut_off(sample, moment, before)) {
+  std::optional<Stamp> began = cut_off(sample, moment, before);
+  if (!began) began = stranded(sample, audience.displaced, moment);
+  if (began) {
     for (const Voter& voter : sample) {
       if (!voter.left && voter.heard >= *began && voter.heard < before)
         awaited_.emplace(voter.rank, voter.heard);
@@ -58,12 +98,18 @@ bool Attendance::heard(std::vector<Voter> sample, const Moment& moment) {
     stirred_ = moment.now;
     return false;
   }
+  if (pollers_cut_off(audience, moment)) {
+    pollers_were_cut_off_ = true;
+    stirred_ = moment.now;
+    return false;
+  }
   if (moment.now < moment.hear_from || (!moment.due && cut_off(sample, moment, moment.hear_from)))
     return false;
   // A client may send its open votes only at their next turn, and voters outside the sample may be slower
   // than any in it.
-  const Duration quiet =
-      awaited_.empty() && whole ? deadline::kVoteRetry + deadline::kTransit : deadline::kQuietAfterLoss;
+  const Duration quiet = awaited_.empty() && whole && !pollers_were_cut_off_
+                             ? deadline::kVoteRetry + deadline::kTransit
+                             : deadline::kQuietAfterLoss;
   return stirred_ <= earlier(moment.now, quiet);
 }
 

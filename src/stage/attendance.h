@@ -8,8 +8,9 @@ namespace duelcast::stage {
 
 // Whether a closing battle's voters are being heard, by a sample of them.
 //
-// Voters who fall silent one by one have gone. When most fall silent together they may be *cut off*, and the
-// close waits for them. It then waits for the rest too, for as long as some keep coming back.
+// Voters who fall silent one by one have gone. When most fall silent together, or most of a lost edge's are
+// heard nowhere else, they may be *cut off*, and the close waits for them. It then waits for the rest too,
+// for as long as some keep coming back.
 class Attendance {
  public:
   // All times are stamps of the leader's calls.
@@ -24,10 +25,27 @@ class Attendance {
     // What else is known of the way in: see Mark::deaf, and whether a host's chunks come.
     bool deaf = false;
     bool fed = false;
+    // When a host was last on air.
+    calls::Stamp last_fed = 0;
+  };
+
+  // A voter who was answering at an edge when that was lost.
+  struct Displaced {
+    uint32_t rank = 0;
+    bool moved = false;
+    // The edge may be running yet, and hold its votes.
+    bool edge_unreached = false;
+  };
+
+  struct Audience {
+    std::vector<calls::Voter> sample;
+    std::vector<Displaced> displaced{};
+    // Those who vote over HTTP, each heard when a playlist was last asked for.
+    std::vector<calls::Voter> pollers{};
   };
 
   // Says whether the close need not wait for anyone.
-  bool heard(std::vector<calls::Voter> sample, const Moment& moment);
+  bool heard(Audience audience, const Moment& moment);
 
  private:
   void note_returns(std::span<const calls::Voter> sample, const Moment& moment, calls::Stamp silent_before);
@@ -36,6 +54,7 @@ class Attendance {
   absl::btree_map<uint32_t, calls::Stamp> awaited_;
   // When they were last cut off, or one last came back.
   calls::Stamp stirred_ = 0;
+  bool pollers_were_cut_off_ = false;
 };
 
 }  // namespace duelcast::stage

@@ -79,13 +79,13 @@ class CutServer : public Observer {
   void send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut);
   void send_cuts(const BattleId& id, NodeId to, Follower& follower);
   void add(const Battle& battle, const KeptCut& kept, Time time);
-  void hold_until_old(WallMs cut_ms);
+  // For a newest cut from before a restart.
+  void note_undated(const BattleId& id, WallMs cut_ms);
   void catch_up(const BattleId& id);
   void catch_up_all();
-  void keep_a_while(const BattleId& id, Duration age);
-  // By the wall clock, for a cut from before a restart.
-  Duration age_of(WallMs cut_ms) const;
+  void keep_a_while(const BattleId& id);
   void drop_ended();
+  void drop(BattleId id);
 
   Services& services_;
   Node& node_;
@@ -99,6 +99,8 @@ class CutServer : public Observer {
   Timer resume_{node_, [this] { resume(); }};
   // Ended battles, with the times at which their reels go.
   std::set<std::pair<Time, BattleId>> ended_;
+  // Those that ended before a restart, with their last cuts' wall times. They go sooner by the cell's clocks.
+  std::map<BattleId, WallMs> undated_;
   // Nothing is sent while it is pending.
   Timer hold_{node_, [this] { catch_up_all(); }};
   Time held_until_ = kLongAgo;

@@ -37,7 +37,7 @@ class Desk : public Observer {
 
   Term& term_;
   Bars& bars_;
-  Fences fences_{term_.caller};
+  Fences fences_{term_.caller, term_.node.now()};
   absl::flat_hash_map<uint64_t, Answered> waiting_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.

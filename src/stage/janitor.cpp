@@ -30,7 +30,7 @@ void Janitor::on_change(const Staged& staged) {
 void Janitor::sweep() {
   timer_.set_in(kSweepEvery);
   // A sequence that some store has already must not be given out again.
-  const bool in_step = term_.services.archive.highest_mark(term_.shard) && !term_.went_back();
+  const bool in_step = !term_.state.books().eras.in_doubt;
   while (in_step && !to_settle_.empty() && to_settle_.begin()->first <= term_.node.now()) {
     term_.propose_later(step::Settle{to_settle_.extract(to_settle_.begin()).value().second});
   }

@@ -23,19 +23,34 @@ class LaneChoice : public Part {
   std::vector<LogId> lanes_in(const Cell& cell, size_t count);
   // Whether some lane has a leader. One election does not make a cell sick.
   bool works(const Cell& cell);
+  // Calls back, perhaps at once, when what `works` says of these cells is fresh.
+  void confirm(std::vector<CellNumber> cells, std::function<void()> then) {
+    await({std::move(cells), node_.now(), std::move(then)});
+  }
   const std::set<CellNumber>& own_cells() const { return own_; }
 
   void on_fleet_change() override { watch_.set_soon(); }
 
  private:
+  struct Waiting {
+    std::vector<CellNumber> cells;
+    Time since;
+    std::function<void()> then;
+  };
+
+  void await(Waiting waiting);
   // In the order of preference for that battle. Draining cells are left out, unless all are draining.
   std::vector<const Cell*> cells_for(LogNumber shard, uint64_t turn) const;
   // Has Leaders watch the cells that come first, before a battle needs them.
   void watch();
+  void review();
 
   Leaders& leaders_;
   // The cells that come first for some battle. They also stand in for each other.
   std::set<CellNumber> own_;
+  // Each with the cells that it still waits for.
+  std::vector<Waiting> waiting_;
+  Timer review_{node_, [this] { review(); }};
   Timer watch_{node_, [this] { watch(); }};
 };
 

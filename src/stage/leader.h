@@ -29,14 +29,7 @@ class Leader {
       farewell = [from, &replies, shard = term_.shard] { replies.send(from, NotLeader{shard}); };
     }
     if constexpr (std::is_same_v<Request, Ask>) {
-      // Feeds only read, which needs no fence.
-      if (!desk_.fences().pass(request))
-        return term_.services.clients.send(from,
-                                           Fenced{request.request, desk_.fences().issue(request.fence)});
-      desk_.run(request.battle, std::move(request.command),
-                [from, id = request.request, &replies](const Result<const Battle*>& result, uint64_t ticket) {
-                  replies.send(from, result ? Answer{id, {}, **result, ticket} : Answer{id, result.error()});
-                });
+      scorer_.when_informed(request, [=, this, &replies] { run(from, request, replies); });
     } else if constexpr (std::is_same_v<Request, List>) {
       desk_.list(from, request);
     } else if constexpr (std::is_same_v<Request, ReadGifts>) {
@@ -62,6 +55,17 @@ class Leader {
   }
 
  private:
+  void run(NodeId from, Ask request, auto& replies) {
+    // Feeds only read, which needs no fence.
+    if (const Time now = term_.node.now(); !desk_.fences().pass(request, now))
+      return term_.services.clients.send(from,
+                                         Fenced{request.request, desk_.fences().issue(request.fence, now)});
+    desk_.run(request.battle, std::move(request.command),
+              [from, id = request.request, &replies](const Result<const Battle*>& result, uint64_t ticket) {
+                replies.send(from, result ? Answer{id, {}, **result, ticket} : Answer{id, result.error()});
+              });
+  }
+
   Term term_;
   CutServer& cuts_;
   Scorer scorer_{term_};

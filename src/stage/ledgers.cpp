@@ -42,10 +42,12 @@ Ledgers::Ledgers(Node& node, StoreWorker& store, const Replica& replica, Leaders
 
 bool Ledgers::secure(const Battle& battle) {
   if (battle.ledger != Ledger::stored && !awaits_ledger(battle)) return true;
+  if (!store_.speaks_for(battle.id.shard)) return false;
   const auto [found, added] = entries_.try_emplace(battle.id);
   found->second.wanted = node_.now();
   if (!added) return found->second.held;
   found->second.serial = battle.ballot.poll.serial;
+  found->second.closed_ms = battle.closed_ms;
   found->second.points = battle.points;
   start_.set_soon();
   return false;
@@ -128,10 +130,10 @@ void Ledgers::tell_held() {
 
 void Ledgers::serve(NodeId to, const AskGifts& ask) {
   const GiftsSent refusal{ask.request, ask.battle};
-  if (store_.busy()) return node_.send(to, refusal);
+  if (store_.busy() || !store_.speaks_for(ask.battle.shard)) return node_.send(to, refusal);
   store_.run(
       [ask, dropped = dropped_before()](ResultStore& own) {
-        if (!own.has_ledger(ask.battle, ask.seal.poll.serial, dropped))
+        if (!own.has_ledger(ask.battle, ask.seal.poll.serial, dropped, ask.closed_ms))
           return GiftsSent{ask.request, ask.battle, std::nullopt, true};
         return GiftsSent{ask.request, ask.battle, own.list_gifts(ask.battle, ask.from, ask.limit)};
       },
@@ -140,7 +142,7 @@ void Ledgers::serve(NodeId to, const AskGifts& ask) {
 
 void Ledgers::hear(NodeId from, const LedgersHeld& held) {
   for (const BattleId& id : held.battles) {
-    if (!pending(id)) continue;
+    if (!store_.speaks_for(id.shard) || !pending(id)) continue;
     secure(in_memory(id)->battle);
     Entry& entry = entries_.at(id);
     entry.deniers.erase(from);
@@ -202,8 +204,8 @@ void Ledgers::start_copies() {
 
 void Ledgers::check(const BattleId& id, Entry& entry) {
   entry.copy = std::make_shared<Copy>(Copy{{}, {0, 0}});
-  store_.run([id, serial = entry.serial,
-              dropped = dropped_before()](ResultStore& own) { return own.has_ledger(id, serial, dropped); },
+  store_.run([id, serial = entry.serial, closed_ms = entry.closed_ms, dropped = dropped_before()](
+                 ResultStore& own) { return own.has_ledger(id, serial, dropped, closed_ms); },
              [this, id, copy = std::weak_ptr(entry.copy)](std::optional<bool> held) {
                if (copy.expired()) return;
                Entry& same = entries_.at(id);
@@ -227,7 +229,8 @@ void Ledgers::start(const BattleId& id, Entry& entry) {
   } else {
     put_first(peers, replica_.status()[id.shard.log].leader);
     std::ranges::stable_partition(peers, [&](NodeId peer) { return entry.holders.contains(peer); });
-    sources.push_back({std::move(peers), {.battle = id, .seal = {{id.shard, entry.serial}}}});
+    sources.push_back(
+        {std::move(peers), {.battle = id, .seal = {{id.shard, entry.serial}}, .closed_ms = entry.closed_ms}});
   }
   if (from_lanes) entry.gone_from_lanes = sources.empty();
   if (sources.empty()) return finish(id, entry, false);
@@ -275,7 +278,7 @@ void Ledgers::go_on(const BattleId& id, Entry& entry) {
     return finish(id, entry, false);
   }
   copy.unwritten_pages += pages.size();
-  unwritten_.emplace_back(entry.copy, LedgerPart{id, entry.serial, std::move(pages)});
+  unwritten_.emplace_back(entry.copy, LedgerPart{id, entry.serial, std::move(pages), entry.closed_ms});
   write_.set_soon();
 }
 

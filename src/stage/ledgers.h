@@ -64,6 +64,7 @@ class Ledgers : public Part {
   };
   struct Entry {
     uint64_t serial = 0;
+    WallMs closed_ms = 0;
     std::vector<Points> points;
     Time wanted;
     Time try_from;

@@ -7,16 +7,17 @@ namespace {
 
 using sqlite::Query;
 
+// Format 5 had the same for era 0.
 uint64_t checksum_of_mark(std::string_view shard, const StoreMark& mark) {
-  return hash64(shard, hash64(wire::encode(mark)));
+  return hash64(shard, hash64(wire::encode(mark.sequence, mark.floor)) + mark.era);
 }
 
 }  // namespace
 
 std::map<LogId, StoreMark> read_marks(sqlite::Database& file) {
   std::map<LogId, StoreMark> marks;
-  for (Query row(file, "SELECT shard, sequence, floor, checksum FROM marks"); row.step();) {
-    const StoreMark mark{row.number(1), row.number(2)};
+  for (Query row(file, "SELECT shard, sequence, floor, checksum, era FROM marks"); row.step();) {
+    const StoreMark mark{row.number(1), row.number(2), row.number(4)};
     if (checksum_of_mark(row.bytes(0), mark) != row.number(3)) throw file.damage("a mark has changed");
     marks[wire::decode<LogId>(row.bytes(0))] = mark;
   }
@@ -33,8 +34,8 @@ void prove_result(sqlite::Database& file, const LogId& shard, const StoreMark& m
 }
 
 void write_mark(sqlite::Database& file, const LogId& shard, const StoreMark& mark) {
-  Query(file, "REPLACE INTO marks VALUES (?, ?, ?, ?)", shard, mark.sequence, mark.floor,
-        checksum_of_mark(wire::encode(shard), mark))
+  Query(file, "REPLACE INTO marks (shard, sequence, floor, checksum, era) VALUES (?, ?, ?, ?, ?)", shard,
+        mark.sequence, mark.floor, checksum_of_mark(wire::encode(shard), mark), mark.era)
       .step();
 }
 

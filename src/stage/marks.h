@@ -5,6 +5,7 @@
 #include <map>
 
 #include "contracts/model/battle.h"
+#include "stage/eras.h"
 #include "stage/sqlite.h"
 
 namespace duelcast::stage {
@@ -13,6 +14,7 @@ namespace duelcast::stage {
 struct StoreMark {
   uint64_t sequence = 0;
   uint64_t floor = 0;
+  Era era = 0;
 };
 
 // These throw sqlite::DamagedFile.

@@ -106,10 +106,11 @@ void Means::review() {
   }
   own_.missed.assign(missed.begin(), missed.end());
   own_.reached = probe_for_others();
+  own_.with_webhook = others_with_webhook();
   board_.put_up(own_);
 
   const auto others = std::views::values(board_.others());
-  if (board_.has_majority()) others_have_webhook_ = std::ranges::any_of(others, &Report::webhook);
+  if (board_.has_majority()) others_have_webhook_ = !own_.with_webhook.empty();
   const bool lacks_webhook = !own_.webhook && others_have_webhook_;
   if (node_.in_doubt()) return;
   for (size_t log = 0; log < shards_.size(); ++log) {
@@ -122,6 +123,21 @@ void Means::review() {
       if (shard.outdone_in.empty()) shard.outdone_in = advantage_of(other, shard);
     }
   }
+}
+
+std::vector<NodeId> Means::others_with_webhook() const {
+  const std::map<NodeId, Report>& heard = board_.others();
+  std::vector<NodeId> members;
+  for (const NodeId member : node_.fleet().find_cell(node_.self().cell)->members) {
+    const auto names = [member](const Report& report) {
+      return std::ranges::count(report.with_webhook, member) > 0;
+    };
+    const bool has = heard.contains(member)
+                         ? heard.at(member).webhook
+                         : names(own_) || std::ranges::any_of(std::views::values(heard), names);
+    if (has && member != node_.id()) members.push_back(member);
+  }
+  return members;
 }
 
 // One that hears a whole cell knows all that another could.

@@ -15,9 +15,10 @@ class Means : public Part {
         const std::vector<const ShardState*>& shards);
 
   void set_webhook(bool has);
-  // By the files of all members that are heard.
+  // By the files of all members, as each was last heard.
   bool any_webhook() const { return own_.webhook || others_have_webhook_; }
-  // The tally cells that take new work by any of those. Empty unless a majority is heard.
+  // The tally cells that take new work by the file of any member that is heard. Empty unless a majority is
+  // heard.
   std::optional<std::set<CellNumber>> serving_cells() const;
 
   // For the next seconds the shard needs this tally cell. Those of its battles are found within one.
@@ -38,6 +39,8 @@ class Means : public Part {
     std::vector<CellNumber> missed;
     // Of those that others miss. They keep answering this member.
     std::vector<CellNumber> reached;
+    // The other members that had the webhook when they were last heard, here or by others.
+    std::vector<NodeId> with_webhook;
 
     bool operator==(const Report&) const = default;
   };
@@ -54,6 +57,7 @@ class Means : public Part {
   void tick();
   void find_needs();
   void review();
+  std::vector<NodeId> others_with_webhook() const;
   bool misses(CellNumber number);
   std::vector<CellNumber> probe_for_others();
   std::string advantage_of(const Report& other, const Shard& shard) const;

@@ -15,10 +15,12 @@ struct StoreNews {
   bool sound = false;
   // It has the ledger of every battle in memory that the log calls stored.
   bool has_ledgers = false;
+  // The sender has heard that the receiver's store is not sound. So its own news are not older than that.
+  bool stands_in = false;
 };
 struct StoredMarks {
   static constexpr uint16_t kType = 230;
-  std::map<LogId, uint64_t> marks;
+  std::map<LogId, ResultsMark> marks;
   StoreNews news;
 };
 struct AskResults {
@@ -33,6 +35,7 @@ struct ResultPage {
   uint64_t after = 0;
   uint64_t mark = 0;
   std::vector<StoredResult> results;
+  Era era = 0;
 };
 // From a member whose own copy is damaged.
 struct AskRow {
@@ -59,8 +62,9 @@ struct ResultSought {
   static constexpr uint16_t kType = 237;
   uint64_t request = 0;
   std::optional<StoredResult> result;
-  // Without a result: the mark of the sender's store, unless that is damaged or could not be read.
-  std::optional<uint64_t> searched;
+  ResultsMark mark;
+  // The store was read, and is not known to be damaged.
+  bool sound = false;
 };
 
 struct CopyChunk {

@@ -1,6 +1,7 @@
 #include "stage/results.h"
 
 #include <absl/strings/str_cat.h>
+#include <fmt/format.h>
 
 #include <filesystem>
 #include <set>
@@ -16,7 +17,7 @@ using sqlite::Query;
 using stage::StoreMark;
 
 // Covers the tables and the encodings. Rows of format 1 stay as they are, so each later one says its own.
-constexpr uint8_t kStoreFormat = 5;
+constexpr uint8_t kStoreFormat = 6;
 // A row of format 1 begins with its battle's epoch, which is never 0.
 using RowHead = std::pair<Epoch, uint8_t>;
 constexpr RowHead kRowHead{0, kStoreFormat};
@@ -43,31 +44,46 @@ uint64_t checksum_of_page(const BattleId& battle, std::string_view page) {
   return hash64(page, hash64(wire::encode(battle)));
 }
 
+// Format 5 lacks only Host::since.
+bool has_todays_layout(std::string_view row) {
+  return row.starts_with(wire::encode(kRowHead)) || row.starts_with(wire::encode(RowHead{0, 5}));
+}
+
 // Before format 5 it covered only the battle.
 uint64_t checksum_of_result(std::string_view row, uint64_t sequence, WallMs kept_from) {
-  return row.starts_with(wire::encode(kRowHead)) ? hash64(row, mix64(sequence, kept_from)) : hash64(row);
+  return has_todays_layout(row) ? hash64(row, mix64(sequence, kept_from)) : hash64(row);
 }
 
 Battle read_battle(std::string_view row) {
   wire::Reader reader(row);
   const auto head = reader.get<RowHead>();
-  if (head == kRowHead) return reader.get<Battle>();
+  if (has_todays_layout(row)) return reader.get<Battle>();
   if (head == frozen::format4::kRowHead) return frozen::thaw(reader.get<frozen::format4::Battle>());
   if (head == frozen::format3::kRowHead) return frozen::thaw(reader.get<frozen::format1::Battle>());
   return frozen::thaw(wire::decode<frozen::format1::Battle>(row));
 }
 
+bool has_column(sqlite::Database& file, std::string_view table, std::string_view column) {
+  return file.number(
+             fmt::format("SELECT count(*) FROM pragma_table_info('{}') WHERE name = '{}'", table, column)
+                 .c_str()) > 0;
+}
+
 // Goes by the tables, since the numbers of the format have no checksum.
 void bring_up_to_date(sqlite::Database& file) {
-  if (file.number("SELECT count(*) FROM pragma_table_info('marks') WHERE name = 'checksum'") > 0) return;
+  const bool has_floors = has_column(file, "marks", "checksum");
+  if (has_floors && has_column(file, "marks", "era")) return;
   const bool empty = file.number("SELECT count(*) FROM sqlite_schema") == 0;
   file.execute(empty ? absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; BEGIN;", kResultTables) : "BEGIN");
   if (file.number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") == 0)
     file.execute(kLedgerTables);
-  file.execute("ALTER TABLE ledgers ADD COLUMN serial INT");
-  stage::add_floors(file);
-  file.execute(absl::StrCat("PRAGMA user_version = ", kStoreFormat,
-                            "; PRAGMA application_id = ", kStoreFormat, "; COMMIT"));
+  for (const auto& [table, column] :
+       {std::pair("ledgers", "serial"), {"ledgers", "closed_ms"}, {"marks", "era"}}) {
+    if (!has_column(file, table, column))
+      file.execute(fmt::format("ALTER TABLE {} ADD COLUMN {} INT", table, column));
+  }
+  if (!has_floors) stage::add_floors(file);
+  file.execute(fmt::format("PRAGMA user_version = {0}; PRAGMA application_id = {0}; COMMIT", kStoreFormat));
 }
 
 }  // namespace
@@ -111,17 +127,17 @@ ResultStore ResultStore::copy() const {
   return target;
 }
 
-std::map<LogId, uint64_t> ResultStore::marks() const {
-  std::map<LogId, uint64_t> marks;
+std::map<LogId, ResultsMark> ResultStore::marks() const {
+  std::map<LogId, ResultsMark> marks;
   for (const auto& [shard, mark] : stage::read_marks(database())) {
     stage::prove_result(database(), shard, mark, mark.sequence);
-    marks[shard] = mark.sequence;
+    marks[shard] = {mark.sequence, mark.era, mark.sequence > mark.floor};
   }
   return marks;
 }
 
 void ResultStore::add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
-                      WallMs dropped_before) {
+                      WallMs dropped_before, Era era) {
   change([&] {
     StoreMark own = stage::read_marks(database())[shard];
     std::set<uint64_t> added;
@@ -130,14 +146,15 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
         if (earlier->kept_from >= dropped_before) continue;
         own.floor = std::max(own.floor, earlier->sequence);
       }
-      drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, dropped_before);
+      drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, dropped_before,
+                          result.battle.closed_ms);
       insert(result);
       added.insert(result.sequence);
     }
     uint64_t gap = mark;
     while (added.contains(gap)) --gap;
     if (gap > own.sequence) own.floor = gap;
-    own.sequence = std::max(own.sequence, mark);
+    if (mark > own.sequence) std::tie(own.sequence, own.era) = std::pair(mark, era);
     stage::write_mark(database(), shard, own);
   });
 }
@@ -149,7 +166,8 @@ void ResultStore::insert(const StoredResult& result) {
         kept_from, row, checksum_of_result(wire::encode(row), sequence, kept_from))
       .step();
   if (battle.ledger != Ledger::stored) return;
-  Query(database(), "REPLACE INTO ledgers VALUES (?, ?, ?)", battle.id, kept_from, battle.ballot.poll.serial)
+  Query(database(), "REPLACE INTO ledgers (battle, kept_from, serial, closed_ms) VALUES (?, ?, ?, ?)",
+        battle.id, kept_from, battle.ballot.poll.serial, battle.closed_ms)
       .step();
   if (gifts) insert_gifts(battle.id, {&*gifts, 1});
 }
@@ -190,7 +208,7 @@ void ResultStore::prove(const LogId& shard, uint64_t sequence) const {
 }
 
 std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, size_t limit,
-                                            size_t most_gifts) const {
+                                            size_t most_bytes) const {
   const StoreMark mark = stage::read_marks(database())[shard];
   Query query(database(),
               "SELECT id, battle, checksum, sequence, kept_from FROM results "
@@ -198,7 +216,7 @@ std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, 
               shard, after, mark.sequence);
   std::vector<StoredResult> results;
   uint64_t next = std::max(after, mark.floor) + 1;
-  for (size_t gifts = 0; gifts < most_gifts && results.size() < limit;) {
+  for (size_t bytes = 0; bytes < most_bytes && results.size() < limit;) {
     if (!query.step()) {
       if (next <= mark.sequence) throw database().damage("it lacks a result");
       break;
@@ -206,19 +224,22 @@ std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, 
     StoredResult& result = results.emplace_back(checked_result(query));
     if (result.battle.id.shard != shard || (result.sequence > mark.floor && result.sequence != next++))
       throw database().damage("it lacks a result");
+    bytes += query.bytes(1).size();
     if (result.battle.ledger != Ledger::stored) continue;
     std::optional<GiftPage> first = page_at(result.battle.id, {});
-    if (first && !first->next) gifts += result.gifts.emplace(std::move(*first)).gifts.size();
+    if (first && !first->next) bytes += sizeof(Gift) * result.gifts.emplace(std::move(*first)).gifts.size();
   }
   return results;
 }
 
 void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before) {
   change([&] {
-    Query keep_ledger(database(), "INSERT OR IGNORE INTO ledgers VALUES (?, ?, ?)");
-    for (const auto& [battle, serial, pages] : parts) {
-      drop_earlier_ledger(battle, serial, dropped_before);
-      keep_ledger.run_with(battle, kept_from, serial);
+    Query keep_ledger(
+        database(),
+        "INSERT OR IGNORE INTO ledgers (battle, kept_from, serial, closed_ms) VALUES (?, ?, ?, ?)");
+    for (const auto& [battle, serial, pages, closed_ms] : parts) {
+      drop_earlier_ledger(battle, serial, dropped_before, closed_ms);
+      keep_ledger.run_with(battle, kept_from, serial, closed_ms);
       insert_gifts(battle, pages);
     }
   });
@@ -232,23 +253,28 @@ void ResultStore::mend_gifts(const BattleId& battle, const GiftPage& page) {
 }
 
 // The last page is written last.
-bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const {
-  return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before);
+bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                             WallMs closed_ms) const {
+  return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before, closed_ms);
 }
 
-// Its result is due to be dropped, or it never had one, as a log that went back has forgotten its battle.
+// Its result is due to be dropped, or it never had one, as a log that went back has forgotten its battle
+// or its close.
 // Format 4 stored no serial. Those of later battles are wall times, and its own were far smaller.
-bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const {
+bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                                     WallMs closed_ms) const {
   return Query(database(),
                "SELECT 1 FROM ledgers WHERE battle = ?1 AND (serial != ?2 AND kept_from < ?3 OR "
                "serial IS NULL AND kept_from < min(?2, ?3) OR "
-               "serial < ?2 AND NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
-               battle, serial, dropped_before)
+               "(serial < ?2 OR ?4 != 0 AND closed_ms != ?4) AND "
+               "NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
+               battle, serial, dropped_before, closed_ms)
       .step();
 }
 
-void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) {
-  if (!has_earlier_ledger(battle, serial, dropped_before)) return;
+void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                                      WallMs closed_ms) {
+  if (!has_earlier_ledger(battle, serial, dropped_before, closed_ms)) return;
   Query(database(), "DELETE FROM gifts WHERE battle = ?", battle).step();
   Query(database(), "DELETE FROM ledgers WHERE battle = ?", battle).step();
 }
@@ -348,7 +374,7 @@ void ResultStore::prune_ledgers(WallMs before, size_t limit, const Serials& spar
     due.emplace_back(key_of(row.bytes(0)), row.number(1) != 0);
   }
   for (const auto& [id, has_result] : due) {
-    if (has_result || (spared.contains(id) && !has_earlier_ledger(id, spared.at(id), before))) {
+    if (has_result || (spared.contains(id) && !has_earlier_ledger(id, spared.at(id), before, 0))) {
       Query(database(),
             "UPDATE ledgers SET kept_from = coalesce((SELECT kept_from FROM results WHERE id = ?1), ?2) "
             "WHERE battle = ?1",
@@ -389,7 +415,7 @@ WallMs ResultStore::oldest() const {
 }
 
 // An index has no checksums. Each row vouches for the one before it, and the mark for the last.
-void ResultStore::scrub(size_t limit) {
+bool ResultStore::scrub(size_t limit) {
   std::map<LogId, StoreMark> marks = stage::read_marks(database());
   for (const auto& [shard, mark] : marks) stage::prove_result(database(), shard, mark, mark.sequence);
   Query rows(database(),
@@ -398,15 +424,24 @@ void ResultStore::scrub(size_t limit) {
              "FROM results WHERE rowid > ? ORDER BY rowid LIMIT ?",
              std::exchange(scrubbed_row_, 0), limit);
   size_t count = 0;
+  size_t pages = 0;
   for (; rows.step(); ++count) {
     scrubbed_row_ = rows.number(5);
     if (rows.number(6) == 0) throw database().damage("its index lacks a result");
     const StoredResult result = checked_result(rows);
     const LogId& shard = result.battle.id.shard;
     stage::prove_result(database(), shard, marks[shard], result.sequence - 1);
-    if (result.battle.ledger == Ledger::stored) whole_page_at(result.battle.id, {});
+    std::optional<VoteId> from = std::exchange(scrubbed_gift_, {});
+    for (; from && result.battle.ledger == Ledger::stored;
+         from = whole_page_at(result.battle.id, *from).next) {
+      if (++pages <= limit) continue;
+      scrubbed_gift_ = *from;
+      --scrubbed_row_;
+      return false;
+    }
   }
   if (count < limit) scrubbed_row_ = 0;
+  return count < limit;
 }
 
 void ResultStore::set_aside() {

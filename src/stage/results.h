@@ -8,6 +8,7 @@
 #include <span>
 
 #include "contracts/model/gift.h"
+#include "stage/eras.h"
 #include "stage/sqlite.h"
 
 namespace duelcast {
@@ -33,6 +34,8 @@ struct LedgerPart {
   BattleId battle;
   uint64_t serial = 0;
   std::vector<GiftPage> pages;
+  // A log that has gone back can close one battle twice, with other gifts.
+  WallMs closed_ms = 0;
 };
 
 // Its checksum is wrong, or a ledger lacks the page. The rest of the store is of use.
@@ -59,26 +62,25 @@ class ResultStore {
   // A store in memory with the same contents.
   ResultStore copy() const;
 
-  // For each shard, the sequence up to which this store has every result that is still kept. Throws Refusal
-  // for the file of a later release.
-  std::map<LogId, uint64_t> marks() const;
+  // Throws Refusal for the file of a later release.
+  std::map<LogId, ResultsMark> marks() const;
   // Adds the results and raises the shard's mark to at least that, in one durable step. A result takes the
   // place of an earlier battle's with its ID only if that is kept from before `dropped_before`.
   void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
-           WallMs dropped_before = 0);
+           WallMs dropped_before = 0, Era era = 0);
   std::optional<StoredResult> find(const BattleId& id) const;
   // Throws if the shard's mark covers that result, and the store cannot find it.
   void prove(const LogId& shard, uint64_t sequence) const;
-  // It leaves out no result that is still kept. It stops early once the results have `most_gifts` with them.
+  // It leaves out no result that is still kept. It stops early once they and their gifts take `most_bytes`.
   std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit,
-                                 size_t most_gifts = SIZE_MAX) const;
+                                 size_t most_bytes = SIZE_MAX) const;
 
   // The ledgers are kept from that time, until their results bring their own. One with another serial that is
   // kept from before `dropped_before` belongs to an earlier battle with that ID.
   void add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before);
   // Puts another member's copy in the place of a damaged page.
   void mend_gifts(const BattleId& battle, const GiftPage& page);
-  bool has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const;
+  bool has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms = 0) const;
   // The stored page that covers the ID.
   std::optional<GiftPage> page_at(const BattleId& battle, const VoteId& id) const;
   // These need a whole ledger.
@@ -90,9 +92,10 @@ class ResultStore {
   void prune(WallMs before, size_t limit, const Serials& spared = {}, WallMs now = 0);
   // When the oldest result or ledger is kept from, or UINT64_MAX.
   WallMs oldest() const;
-  // Checks the next so many results, and that none is missing or lost to an index. After the last it
-  // starts again.
-  void scrub(size_t limit);
+  // Checks the next so many results and pages of gifts, and that none is missing or lost to an index. It says
+  // whether it has come to the end, and then starts again.
+  bool scrub(size_t limit);
+  void scrub_from_the_start() { std::tie(scrubbed_row_, scrubbed_gift_) = std::pair(0, VoteId{}); }
   // Renames the file, so that the next call starts an empty one.
   void set_aside();
 
@@ -100,8 +103,9 @@ class ResultStore {
   sqlite::Database& database() const;
   void change(const std::function<void()>& statements);
   std::optional<StoredResult> other_with_id(const StoredResult& result) const;
-  bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before) const;
-  void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before);
+  bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                          WallMs closed_ms) const;
+  void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms);
   void insert(const StoredResult& result);
   size_t prune_results(WallMs before, size_t limit, const Serials& spared, WallMs now);
   void prune_ledgers(WallMs before, size_t limit, const Serials& spared, WallMs now);
@@ -113,6 +117,8 @@ class ResultStore {
 
   std::string path_;
   uint64_t scrubbed_row_ = 0;
+  // Where the next row's ledger goes on.
+  VoteId scrubbed_gift_;
   mutable std::unique_ptr<sqlite::Database> database_;
 };
 

@@ -7,28 +7,40 @@
 namespace duelcast::stage {
 namespace {
 
-constexpr Duration kLookEvery = 500ms;
+constexpr Duration kLookEvery = 100ms;
 
 }  // namespace
 
 Rewind::Rewind(Term& term) : term_(term), timer_(term.node, [this] { look(); }) { timer_.set_soon(); }
 
-// The archive first copies what another member has beyond this one.
 void Rewind::look() {
+  if (!term_.state.books().eras.in_doubt) return;
   Archive& archive = term_.services.archive;
-  const uint64_t mark = archive.highest_known_mark(term_.shard);
-  if (!term_.went_back() || archive.stored(term_.shard) < mark) return timer_.set_in(kLookEvery);
+  if (!archive.has_heard_the_stores()) return timer_.set_in(kLookEvery);
+  const std::optional<ResultsMark> mark = archive.mark_to_go_on_from(term_.shard);
+  if (!mark || !term_.went_back()) {
+    // The log may have lost no result, but the era in which its last was stored.
+    if (mark) term_.propose(step::BeginEra{mark->era});
+    return begin_era();
+  }
+  // The archive first copies what another member has beyond this one.
+  if (archive.stored(term_.shard) < mark->sequence) return timer_.set_in(kLookEvery);
   const auto ids = std::views::keys(term_.state.by_id());
-  archive.stored_among({ids.begin(), ids.end()},
-                       term_.guard([this, mark](std::optional<std::vector<Battle>> stored) {
-                         timer_.set_in(kLookEvery);
-                         if (!stored) return;
-                         spdlog::error(
-                             "the log of shard {} has gone back: it goes on after its stored results, and "
-                             "battles without a final end as lost",
-                             term_.shard.log);
-                         term_.propose(step::SkipResults{mark, std::move(*stored), term_.notifies()});
-                       }));
+  archive.stored_among(
+      {ids.begin(), ids.end()}, term_.guard([this, mark](std::optional<std::vector<Battle>> stored) {
+        if (!stored) return timer_.set_in(kLookEvery);
+        spdlog::error(
+            "the log of shard {} has gone back: it goes on after its stored results, and "
+            "battles without a final end as lost",
+            term_.shard.log);
+        term_.propose(step::BeginEra{mark->era});
+        term_.propose(step::SkipResults{mark->sequence, std::move(*stored), term_.notifies()});
+        begin_era();
+      }));
+}
+
+void Rewind::begin_era() {
+  term_.propose(step::BeginEra{term_.services.replica.status()[term_.shard.log].term});
 }
 
 }  // namespace duelcast::stage

@@ -4,14 +4,15 @@
 
 namespace duelcast::stage {
 
-// Brings a shard whose log has gone back, by a restore or an accepted loss, into line with its stored
-// results.
+// Begins a shard's next era after an election by all. If its log has gone back, by a restore or an accepted
+// loss, it first brings it into line with the stored results.
 class Rewind {
  public:
   explicit Rewind(Term& term);
 
  private:
   void look();
+  void begin_era();
 
   Term& term_;
   Timer timer_;

@@ -5,6 +5,12 @@
 #include <algorithm>
 
 namespace duelcast::stage {
+namespace {
+
+// A tally that starts with the stage has spoken by then. A close by a call needs none.
+constexpr Duration kLanesReturn = 5s;
+
+}  // namespace
 
 Time expiry_of(const Staged& staged, const CellSettings& settings) {
   if (awaits_ledger(staged.battle)) return kNever;
@@ -27,6 +33,31 @@ Scorer::Scorer(Term& term)
 Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
 
 bool Scorer::stale(const Battle& battle) const { return !term_.services.lanes.fresh(battle.ballot); }
+
+void Scorer::when_informed(const Ask& ask, std::function<void()> then) {
+  const command::Command& asked = ask.command;
+  if (std::holds_alternative<command::Close>(asked) || std::holds_alternative<command::End>(asked) ||
+      std::holds_alternative<command::TakeDown>(asked))
+    return when_current(ask.battle, std::move(then));
+  if (!std::holds_alternative<command::Create>(asked) || term_.state.find(ask.battle) != nullptr)
+    return then();
+  LaneChoice& choice = term_.services.choice;
+  choice.confirm({choice.own_cells().begin(), choice.own_cells().end()}, term_.guard(std::move(then)));
+}
+
+bool Scorer::may_be_behind(const BattleId& id) const {
+  const Staged* staged = term_.state.find(id);
+  const auto heard = [this](const LogId& lane) { return heard_.contains(lane); };
+  return staged != nullptr && staged->battle.phase == Phase::voting &&
+         term_.node.now() < began_ + kLanesReturn && battles_.at(staged->serial()).from_disk &&
+         !std::ranges::all_of(staged->battle.ballot.lanes, heard);
+}
+
+void Scorer::when_current(const BattleId& id, std::function<void()> then) {
+  if (!may_be_behind(id)) return then();
+  closes_.emplace_back(id, std::move(then));
+  review_closes_.set_by(term_.node.now() + Term::kTick);
+}
 
 std::string Scorer::blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const {
   std::string reports;
@@ -56,6 +87,7 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
   }
   LaneOrders due{.bar = bars_.due_in(lane), .spill = spills_.due_in(lane)};
   if (group.reach.after == 0) due.audit = doubts(lane, group.reports);
+  if (group.reach.after == 0 && due.audit.empty()) heard_.insert(lane);
   if (!due.empty()) {
     committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
       orders.audit.insert(orders.audit.end(), due.audit.begin(), due.audit.end());
@@ -65,6 +97,23 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     };
   }
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
+  if (group.reach.after == 0) close_sealed(lane, group.reports);
+}
+
+// Such a battle is voting only because the shard's log went back. Its lanes answer `closed` already.
+void Scorer::close_sealed(const LogId& lane, const Bytes& reports) {
+  counted_.insert(lane);
+  for_each_report(reports, [this](const LaneReport& report) {
+    if (report.state == LaneReport::State::sealed) sealed_.insert(report.serial);
+  });
+  std::erase_if(sealed_, [this](uint64_t serial) {
+    const Staged* staged = term_.state.find(serial);
+    if (staged == nullptr || staged->battle.phase != Phase::voting) return true;
+    const bool counted = std::ranges::all_of(staged->battle.ballot.lanes,
+                                             [this](const LogId& each) { return counted_.contains(each); });
+    if (counted) term_.propose_later(step::CloseVoting{serial});
+    return counted;
+  });
 }
 
 // A lane leaves out a battle that has no votes there, but also one that has expired. That one is voting only
@@ -109,6 +158,9 @@ LaneOrders Scorer::review(const tally::Holdings& holdings) {
   const auto& battles = term_.state.battles();
   const uint64_t next = term_.state.books().last_serial + 1;
   const uint64_t oldest = battles.empty() ? next : battles.begin()->first;
+  const uint64_t unused = holdings.serials.empty() ? 0 : holdings.serials.back() + 1;
+  if (unused > next || holdings.forgotten_below > oldest)
+    term_.propose(step::SkipSerials{std::max(unused, holdings.forgotten_below), holdings.forgotten_below});
   LaneOrders orders;
   if (oldest > holdings.forgotten_below) orders.forget_below.push_back({term_.shard, oldest});
   for (const uint64_t serial : holdings.serials) {
@@ -135,7 +187,9 @@ LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
 void Scorer::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   const auto [found, added] = battles_.try_emplace(staged.serial());
-  auto& [lanes, finalizing] = found->second;
+  auto& [lanes, finalizing, from_disk] = found->second;
+  if (added)
+    from_disk = staged.serial() <= last_inherited_ && staged.cut_proposed <= began_ - deadline::kCutsKept;
   for (const LogId& lane : std::span(battle.ballot.lanes).subspan(lanes))
     term_.services.means.want(term_.shard.log, lane.cell);
   term_.services.lanes.add(battle.ballot, !added || battle.newest == 0,

@@ -10,8 +10,8 @@ Error unproved() { return {Code::unavailable, "too few of the stage's members ca
 
 }  // namespace
 
-Searches::Searches(Node& node, StoreWorker& store, OwnMark own_mark)
-    : node_(node), store_(store), own_mark_(std::move(own_mark)) {
+Searches::Searches(Node& node, StoreWorker& store, const Marks& marks)
+    : node_(node), store_(store), marks_(marks) {
   node.on<AskResult>([this](NodeId from, const AskResult& ask) {
     look_up(ask, [this, from](const ResultSought& sought) { node_.send(from, sought); });
   });
@@ -22,7 +22,7 @@ void Searches::find(const BattleId& id, uint64_t up_to, WallMs dropped_before, R
   if (searches_.size() >= kMostSearches) return reply(store_busy());
   const AskResult ask{++last_request_, id};
   Search& search = searches_[ask.request] = {
-      up_to, dropped_before, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
+      id.shard, up_to, dropped_before, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
   timer_.set_by(search.deadline);
   for (const NodeId peer : store_.peers()) {
     search.awaited.insert(peer);
@@ -34,10 +34,10 @@ void Searches::find(const BattleId& id, uint64_t up_to, WallMs dropped_before, R
 void Searches::look_up(const AskResult& ask, const std::function<void(ResultSought)>& answer) {
   if (store_.busy()) return answer({ask.request});
   store_.run([id = ask.battle](ResultStore& store) { return store.find(id); },
-             [this, ask, answer,
-              mark = own_mark_(ask.battle.shard)](std::optional<std::optional<StoredResult>> found) {
+             [this, ask, answer, mark = marks_.own_mark(ask.battle.shard),
+              sound = marks_.sound()](std::optional<std::optional<StoredResult>> found) {
                if (!found) return answer({ask.request});
-               answer({ask.request, std::move(*found), own_mark_(ask.battle.shard) ? mark : std::nullopt});
+               answer({ask.request, std::move(*found), mark, sound && marks_.sound()});
              });
 }
 
@@ -45,6 +45,7 @@ void Searches::take(NodeId from, ResultSought sought) {
   const auto found = searches_.find(sought.request);
   if (found == searches_.end() || found->second.awaited.erase(from) == 0) return;
   Search& search = found->second;
+  if (marks_.judge(search.shard, sought.mark) == Eras::Verdict::abandoned) sought = {sought.request};
   if (sought.result && sought.result->kept_from < search.dropped_before) {
     search.due = std::make_shared<const Battle>(sought.result->battle);
   } else if (sought.result) {
@@ -58,7 +59,7 @@ void Searches::take(NodeId from, ResultSought sought) {
     }
     return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
   }
-  if (sought.searched >= search.up_to) {
+  if (sought.sound && sought.mark.sequence >= search.up_to) {
     search.missed_here |= from == node_.id() && !sought.result;
     if (++search.misses > store_.members().size() / 2) return finish(sought.request, search.due);
   }

@@ -11,10 +11,16 @@ namespace duelcast::stage {
 // a majority, since one store can be old or damaged without knowing it.
 class Searches {
  public:
-  // Gives the mark of this member's store, if that is open and not known to be damaged.
-  using OwnMark = std::function<std::optional<uint64_t>(const LogId&)>;
+  class Marks {
+   public:
+    virtual ~Marks() = default;
+    virtual ResultsMark own_mark(const LogId& shard) const = 0;
+    // This member's store is open, and not known to be damaged.
+    virtual bool sound() const = 0;
+    virtual Eras::Verdict judge(const LogId& shard, const ResultsMark& mark) const = 0;
+  };
 
-  Searches(Node& node, StoreWorker& store, OwnMark own_mark);
+  Searches(Node& node, StoreWorker& store, const Marks& marks);
 
   // Gives null if the battle is not among its shard's results up to that sequence. A result that is due to be
   // dropped is given only once a majority has no later battle with its ID.
@@ -22,6 +28,7 @@ class Searches {
 
  private:
   struct Search {
+    LogId shard;
     uint64_t up_to = 0;
     WallMs dropped_before = 0;
     Reply<BattlePtr> reply;
@@ -39,7 +46,7 @@ class Searches {
 
   Node& node_;
   StoreWorker& store_;
-  OwnMark own_mark_;
+  const Marks& marks_;
   // It starts at random, so that an answer for this node's previous life matches no search.
   uint64_t last_request_ = node_.world().random() >> 1U;
   std::map<uint64_t, Search> searches_;

@@ -199,6 +199,14 @@ class ShardState::Applier {
     }
   }
 
+  void operator()(const step::BeginEra& step) { books_.eras.begin(step.era, books_.settled); }
+
+  void operator()(const step::SkipSerials& step) {
+    books_.last_serial = std::max(books_.last_serial + 1, step.next) - 1;
+    for (auto& [serial, staged] : shard_.battles_)
+      staged.lost |= serial < step.forgotten_below && staged.battle.phase == Phase::voting;
+  }
+
  private:
   void forget(const Staged& staged) {
     tell(&Observer::on_retire, staged);
@@ -311,10 +319,15 @@ class ShardState::Applier {
   // Makes the feed its host's current one, or ends it and gives null.
   Staged* open(const step::OpenFeed& step) {
     Staged* staged = look_up(shard_.by_id_, step.battle);
-    if (staged == nullptr || staged->battle.phase == Phase::ended) return end_feed(step.feed, Code::ended);
-    const std::vector<Host>& hosts = staged->battle.hosts;
-    if (step.host >= hosts.size() || !hosts[step.host].seat) return end_feed(step.feed, Code::forbidden);
-    SeatQueue& queue = staged->timeline.seats[*hosts[step.host].seat];
+    if (staged == nullptr) return end_feed(step.feed, Code::ended);
+    if (step.host >= staged->battle.hosts.size()) return end_feed(step.feed, Code::forbidden);
+    Host& host = staged->battle.hosts[step.host];
+    // Before `ended`, which would send it on to the next battle.
+    if (step.feed.since < host.since) return end_feed(step.feed, Code::displaced);
+    if (staged->battle.phase == Phase::ended) return end_feed(step.feed, Code::ended);
+    if (!host.seat) return end_feed(step.feed, Code::forbidden);
+    if (format_ >= 6) host.since = step.feed.since;
+    SeatQueue& queue = staged->timeline.seats[*host.seat];
     if (step.feed.rank() < queue.feed.rank()) return end_feed(step.feed, Code::displaced);
     if (step.feed.rank() > queue.feed.rank()) {
       end_feed(std::exchange(queue.feed, step.feed), Code::displaced);
@@ -393,6 +406,7 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   const uint8_t format = read_format(reader);
   books_ = format <= 3   ? frozen::thaw(reader.get<frozen::format1::ShardBooks>())
            : format == 4 ? frozen::thaw(reader.get<frozen::format4::ShardBooks>())
+           : format == 5 ? frozen::thaw(reader.get<frozen::format5::ShardBooks>())
                          : reader.get<ShardBooks>();
   size_t next = 1;
   const auto next_chunk = [&] {

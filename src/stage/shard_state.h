@@ -55,6 +55,7 @@ struct ShardBooks {
   // See step::DropResults.
   WallMs dropped_before = 0;
   uint64_t created = 0;
+  Eras eras{};
 };
 
 // The state that one shard's log drives.
@@ -68,6 +69,8 @@ class ShardState {
   explicit ShardState(Found found = [](const Digest&, const Bytes&) {}) : found_(std::move(found)) {}
 
   void apply(const Bytes& entry, Time now, std::span<Observer* const> observers, Time proposed = kLongAgo);
+  // The log has had an election by all.
+  void doubt() { books_.eras.in_doubt = true; }
   std::vector<Bytes> snapshot() const;
   // Without the cuts and digests, which are in the log already. It is ripe once they have left the window.
   Outline outline();

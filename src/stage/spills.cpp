@@ -95,23 +95,38 @@ void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>
   }
 }
 
-// Only the first cell spills for its rate, so that a vote makes one further hop unless room runs out.
+// A spill is for good, so a cell that has just fallen silent must not get it.
 void Spills::spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause cause) {
   const bool for_rate = cause == tally::Outgrown::Cause::rate;
+  auto cells = candidates(staged, from, for_rate);
+  if (!cells || !confirming_.insert(staged.serial()).second) return;
+  term_.services.choice.confirm(std::move(*cells), term_.guard([=, this, serial = staged.serial()] {
+    confirming_.erase(serial);
+    if (const Staged* still = term_.state.find(serial)) choose(*still, from, for_rate);
+  }));
+}
+
+// Only the first cell spills for its rate, so that a vote makes one further hop unless room runs out.
+std::optional<std::vector<CellNumber>> Spills::candidates(const Staged& staged, CellNumber from,
+                                                          bool for_rate) const {
   if (staged.battle.phase != Phase::voting || (for_rate && !staged.outlets.empty()) ||
       offer_of(staged, from) != Offer::in_use)
-    return;
+    return std::nullopt;
   const auto proposed = proposed_.find(staged.serial());
-  if (proposed != proposed_.end() && term_.node.now() < proposed->second + 1s) return;
-  Means& means = term_.services.means;
-  const auto serving = means.serving_cells();
-  if (!serving) return;
+  if (proposed != proposed_.end() && term_.node.now() < proposed->second + 1s) return std::nullopt;
+  const auto serving = term_.services.means.serving_cells();
+  if (!serving) return std::nullopt;
+  std::vector<CellNumber> left = cells_left(staged, from, *serving);
+  left.resize(std::min(left.size(), kCellsAsked));
+  return left;
+}
 
-  const std::vector<CellNumber> left = cells_left(staged, from, *serving);
-  const auto asked = std::span(left).first(std::min(left.size(), kCellsAsked));
+void Spills::choose(const Staged& staged, CellNumber from, bool for_rate) {
+  const auto asked = candidates(staged, from, for_rate);
+  if (!asked) return;
   std::vector<CellNumber> cells;
   bool awaits_news = false;
-  for (const CellNumber number : asked) {
+  for (const CellNumber number : *asked) {
     if (cells.size() == (for_rate ? kCellsForRate : 1)) break;
     const Cell* cell = term_.node.fleet().find_cell(number);
     if (cell == nullptr || (for_rate && cell->draining) || offer_of(staged, number) == Offer::unknown)
@@ -123,8 +138,8 @@ void Spills::spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause
     }
   }
   if (awaits_news) return;
-  if (for_rate ? cells.size() < kLeastCellsForRate : cells.empty() && !left.empty()) {
-    for (const CellNumber cell : asked) means.want(term_.shard.log, cell);
+  if (for_rate ? cells.size() < kLeastCellsForRate : cells.empty() && !asked->empty()) {
+    for (const CellNumber cell : *asked) term_.services.means.want(term_.shard.log, cell);
     return;
   }
 

@@ -42,6 +42,10 @@ class Spills {
   void send_due(const Staged& staged, const LogId& lane);
   void add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders);
   void spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause cause);
+  // Nothing if the battle does not need it, or must wait.
+  std::optional<std::vector<CellNumber>> candidates(const Staged& staged, CellNumber from,
+                                                    bool for_rate) const;
+  void choose(const Staged& staged, CellNumber from, bool for_rate);
   Offer offer_of(const Staged& staged, CellNumber cell) const;
   std::vector<CellNumber> cells_left(const Staged& staged, CellNumber from,
                                      std::set<CellNumber> serving) const;
@@ -53,6 +57,8 @@ class Spills {
   std::map<uint64_t, Spilled> spilled_;
   // When each battle's last step was proposed.
   std::map<uint64_t, Time> proposed_;
+  // The battles that wait for a sign of life from their candidates.
+  std::set<uint64_t> confirming_;
   uint64_t& spills_;
 };
 

@@ -2,12 +2,14 @@
 #pragma once
 
 #include "contracts/messages/commands.h"
+#include "stage/eras.h"
 #include "stage/timeline.h"
 
 namespace duelcast::stage {
 
-// Of entries and snapshots. Earlier formats are in src/contracts/frozen, and are still read.
-inline constexpr uint8_t kFormat = 5;
+// Of entries and snapshots. Earlier formats are in src/contracts/frozen, and are still read. Format 5 lacks
+// only Host::since, so today's types read it.
+inline constexpr uint8_t kFormat = 6;
 
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;
@@ -129,12 +131,22 @@ struct SkipResults {
   std::vector<Battle> stored;
   bool notify = false;
 };
+// See Eras.
+struct BeginEra {
+  Era era = 0;
+};
+// The log has gone back, and its clocks too: a lane knows battles below `next`, and has forgotten those below
+// `forgotten_below`. It takes no votes of one that has such a serial now.
+struct SkipSerials {
+  uint64_t next = 0;
+  uint64_t forgotten_below = 0;
+};
 
 }  // namespace step
 
-using Step =
-    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults>;
+using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
+                          step::SkipResults, step::BeginEra, step::SkipSerials>;
 
 }  // namespace duelcast::stage

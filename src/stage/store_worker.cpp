@@ -33,7 +33,7 @@ StoreWorker::StoreWorker(Node& node, ResultStore& store)
   node.metrics().gauge("stage_store_jobs", "Calls that wait for the result store",
                        [this] { return jobs_ + long_jobs_.size(); });
   node.on<AskRow>([this](NodeId from, const AskRow& ask) {
-    if (busy()) return;
+    if (busy() || !speaks_for(ask.row.battle.shard)) return;
     run([ask](ResultStore& own) { return read_row(own, ask.row); },
         [this, from](const std::optional<RowSent>& sent) {
           if (sent && (sent->result || sent->gifts)) node_.send(from, *sent);
@@ -118,7 +118,7 @@ void StoreWorker::note(const std::exception_ptr& failure) {
     std::rethrow_exception(failure);
   } catch (const std::runtime_error& error) {
     if (trouble_ != error.what()) spdlog::error("{}", trouble_ = error.what());
-    damaged_ |= dynamic_cast<const sqlite::DamagedFile*>(&error) != nullptr;
+    if (dynamic_cast<const sqlite::DamagedFile*>(&error) != nullptr) ++damages_;
     const auto* damage = dynamic_cast<const DamagedRow*>(&error);
     if (damage == nullptr) return;
     on_damaged_row(damage->row);

@@ -36,13 +36,17 @@ class StoreWorker : public Part {
   bool slow() const { return node_.now() < slow_until_; }
   bool writes_fail() const { return writes_fail_; }
 
+  // Whether the store is known to be of the shard's present history. Otherwise nothing is passed on from it.
+  std::function<bool(const LogId&)> speaks_for;
   // Hears of each row that proves damaged.
   std::function<void(const StoredRow&)> on_damaged_row;
   // What the last failure said.
   const std::string& trouble() const { return trouble_; }
   // A call has found the whole file damaged.
-  bool damaged() const { return damaged_; }
-  void forget_damage() { damaged_ = false; }
+  bool damaged() const { return damages_ > forgotten_; }
+  // How many have.
+  uint64_t damages() const { return damages_; }
+  void forget_damage() { forgotten_ = damages_; }
 
   // This node's cell, itself included.
   const std::vector<NodeId>& members() const { return node_.fleet().find_cell(node_.self().cell)->members; }
@@ -81,7 +85,8 @@ class StoreWorker : public Part {
   Time slow_until_;
   bool writes_fail_ = false;
   std::string trouble_;
-  bool damaged_ = false;
+  uint64_t damages_ = 0;
+  uint64_t forgotten_ = 0;
   Time mend_at_;
   uint64_t& failures_;
 };

@@ -206,6 +206,12 @@ stage::ShardBooks thaw(const format4::ShardBooks& old) {
   return books;
 }
 
+stage::ShardBooks thaw(const format5::ShardBooks& old) {
+  stage::ShardBooks books = thaw(old.base);
+  books.created = old.created;
+  return books;
+}
+
 stage::BattleState thaw(const format1::BattleState& old, const std::function<stage::Digest()>& next_chunk) {
   const format1::Timeline& timeline = old.timeline;
   format2::BattleState state{

@@ -1,6 +1,7 @@
 // Converts what earlier releases stored on a stage node. See contracts/frozen/thaw.h.
 #pragma once
 
+#include "contracts/frozen/format5.h"
 #include "contracts/frozen/thaw.h"
 #include "stage/reel.h"
 #include "stage/shard_state.h"
@@ -20,6 +21,7 @@ stage::Step thaw(const format3::Step& old);
 stage::Step thaw(const format4::Step& old);
 stage::ShardBooks thaw(const format1::ShardBooks& old);
 stage::ShardBooks thaw(const format4::ShardBooks& old);
+stage::ShardBooks thaw(const format5::ShardBooks& old);
 // `next_chunk` gives the digest of each chunk that the snapshot holds, in order.
 stage::BattleState thaw(const format1::BattleState& old, const std::function<stage::Digest()>& next_chunk);
 stage::BattleState thaw(const format2::BattleState& old);

@@ -34,9 +34,9 @@ class Watchers : public Observer {
 
  private:
   struct Subscribers {
-    // With their viewers.
-    std::map<NodeId, uint32_t> watchers;
-    // The sum of those, as the watchers were last told.
+    // Each one's newest, with its viewers as of now.
+    std::map<NodeId, Watch> watchers;
+    // The sum of those viewers, as the watchers were last told.
     uint32_t told = 0;
     // Mixers wait to hear what became of the battle.
     bool followed = false;

@@ -17,6 +17,7 @@ constexpr Duration kPausePerReport = 8us;
 constexpr Duration kLongestPause = deadline::kReportBatch;
 // So many waiting votes are worth an extra commit at the stage.
 constexpr size_t kUrgentVotes = 2000;
+constexpr Duration kRemindFor = 10s;
 
 // An empty group says something too: that the lane has no votes of the shard.
 void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pair> pairs) {
@@ -102,8 +103,10 @@ void CountReporter::recount(NodeId from, const tally::Recount& recount) {
       counts.lost.push_back(id);
       continue;
     }
-    if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied())
+    if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied()) {
       add_all(counts, *lane, watcher.pairs);
+      if (lane->follows()) add_outgrown(counts, watcher, *lane);
+    }
     if (!lane->follows()) continue;
     counts.following.emplace_back(id, lane->leader());
     add_room(counts, watcher, *lane);
@@ -119,15 +122,27 @@ void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
     for (const Standing& audit : item.orders.audit) {
       if (lane->state().expired(audit.poll)) counts.expired.emplace_back(lane->id(), audit.poll);
     }
+    if (!item.orders.audit.empty()) counts.audited.push_back(item.reach.pair);
     lane->leads() ? lane->take(item) : lane->pass_on(from, pack(tally::Confirm{{item}}));
   }
-  if (!counts.expired.empty()) node_.send(from, counts);
+  if (!counts.audited.empty()) node_.send(from, counts);
 }
 
 void CountReporter::add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const {
   const auto watched = [&](const auto& news) { return std::ranges::binary_search(watcher.pairs, news.pair); };
   std::ranges::copy_if(headroom_.refusals(lane), std::back_inserter(counts.outgrown), watched);
   std::ranges::copy_if(headroom_.vacancies(lane), std::back_inserter(counts.vacancies), watched);
+}
+
+void CountReporter::add_outgrown(tally::Counts& counts, const Watcher& watcher, const Lane& lane) const {
+  const size_t share = headroom_.battle_room();
+  for (const tally::Pair& pair : watcher.pairs) {
+    if (pair.lane != lane.id()) continue;
+    lane.state().report_shard(pair.shard, [&](const LogId& shard, const LaneReport& report) {
+      if (const auto outgrown = headroom_.judge(lane, {shard, report.serial}, share))
+        counts.outgrown.push_back(*outgrown);
+    });
+  }
 }
 
 void CountReporter::send_current(NodeId to, const Watcher& watcher, tally::Counts counts) const {
@@ -185,6 +200,13 @@ void CountReporter::send_heartbeats() {
   if (!watchers_.empty()) heartbeat_timer_.set_in(tally::Counts::kHeartbeat);
 }
 
+// The stage may have been restored, and must not give out serials that a lane has forgotten.
+void CountReporter::on_peer_health(NodeId peer) {
+  const Member* member = node_.fleet().find(peer);
+  if (member != nullptr && member->role == Role::stage && node_.healthy(peer))
+    remind_until_ = node_.now() + kRemindFor;
+}
+
 // A shard that has retired its last battle in a lane watches it no more, so its whole cell is told.
 void CountReporter::show_holdings() {
   holdings_timer_.set_in(kShowHoldings);
@@ -192,6 +214,8 @@ void CountReporter::show_holdings() {
     if (!lane->leads()) continue;
     for (const tally::Holdings& holdings : lane->state().holdings(lane->id())) {
       std::vector<NodeId> readers = watchers_of(holdings.pair);
+      if (readers.empty() && !lane->state().holds(holdings.pair.shard) && node_.now() >= remind_until_)
+        continue;
       const Cell* cell = node_.fleet().find_cell(holdings.pair.shard.cell);
       if (readers.empty() && cell != nullptr) readers = cell->members;
       for (const NodeId reader : readers) {

@@ -24,6 +24,7 @@ class CountReporter : public Part {
   // A lane has a new leader, on this node.
   void report_all(const Lane& lane);
 
+  void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { watchers_.erase(peer); }
 
  private:
@@ -42,6 +43,7 @@ class CountReporter : public Part {
   void recount(NodeId from, const tally::Recount& recount);
   void confirm(NodeId from, const tally::Confirm& confirm);
   size_t report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages);
+  void add_outgrown(tally::Counts& counts, const Watcher& watcher, const Lane& lane) const;
   void add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const;
   void send_current(NodeId to, const Watcher& watcher, tally::Counts counts) const;
   void send_round();
@@ -55,6 +57,8 @@ class CountReporter : public Part {
   RemovedStages removed_{node_};
   size_t votes_in_round_ = 0;
   Time next_round_{};
+  // Until then it also shows the holdings that have no battle left.
+  Time remind_until_{};
   Timer round_timer_;
   Timer heartbeat_timer_;
   Timer holdings_timer_;

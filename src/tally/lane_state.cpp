@@ -397,6 +397,9 @@ std::vector<tally::Holdings> LaneState::holdings(const LogId& lane) const {
     }
     if (box.status != Status::expired) all.back().serials.push_back(poll.serial);
   }
+  for (const auto& [shard, serial] : marks_) {
+    if (!holds(shard)) all.push_back({{shard, lane}, serial});
+  }
   return all;
 }
 

@@ -127,6 +127,32 @@ TEST_F(Show, AnEdgeMayRefuseATapInTime) {
   EXPECT_EQ(broken(), "");
 }
 
+// A viewer leaves its edge with an open tap. The next says Ready in good time, and nothing more.
+class MovedTap : public Show {
+ protected:
+  std::string broken_if(bool next_fails) {
+    FakeTransport edge;
+    client::ViewerListener nobody;
+    client::Viewer viewer(edge, four_edges(), 1, nobody);
+    witness_.follow(viewer);
+    viewer.join(now_, kBattle, kGrid, {now_});
+    edge.accept(viewer);
+    play(1);
+    const client::Tap open = tap(kBig);
+    edge.accept(viewer);
+    edge.say(viewer, protocol::Ready{});
+    fail_edge(edge.attempts.at(next_fails ? 1 : 0), 3s);
+    witness_.on_second_bytes(now_ += 1s, 3);
+    witness_.on_connection_lost(now_, {Code::timeout, "the edge is silent"});
+    witness_.on_switched(now_ += 900ms, open, Code::timeout);
+    return broken();
+  }
+};
+
+TEST_F(MovedTap, MayBeGivenUpIfTheNextEdgeHasFailed) { EXPECT_EQ(broken_if(true), ""); }
+
+TEST_F(MovedTap, MustBeAnsweredByAHealthyNextEdge) { EXPECT_EQ(broken_if(false), "switch"); }
+
 TEST_F(Show, AStallExcusesATapOnlyUntilTwoSecondsAfterIt) {
   play(1);
   witness_.set_stalled(now_, true);

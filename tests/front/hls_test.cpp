@@ -43,6 +43,14 @@ class Hls : public Door {
     host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
     return host;
   }
+  void set_window(Duration window) {
+    sim.change_fleet(make_fleet({.edges = 1,
+                                 .mixers = 2,
+                                 .stage_cells = 1,
+                                 .tally_cells = 1,
+                                 .cell_size = 1,
+                                 .settings = {.cut_window = window}}));
+  }
   Index newest() { return ok("GET", battle).at("newest_index").as_int64(); }
   // Gives an index that shows the chunk which has just been fed.
   Index run_until_shown() {
@@ -189,14 +197,6 @@ TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {
 }
 
 TEST_F(Hls, ABattleKeepsTheCutWindowOfItsCreation) {
-  const auto set_window = [&](Duration window) {
-    sim.change_fleet(make_fleet({.edges = 1,
-                                 .mixers = 2,
-                                 .stage_cells = 1,
-                                 .tally_cells = 1,
-                                 .cell_size = 1,
-                                 .settings = {.cut_window = window}}));
-  };
   const std::string folder = signed_folder(viewer);
   const auto listed = [&](const std::string& base) {
     return addresses_in(call("GET", base + "live.m3u8", "").body());
@@ -220,6 +220,17 @@ TEST_F(Hls, ABattleKeepsTheCutWindowOfItsCreation) {
   ok("POST", battle + "/end");
   sim.run_for(10s);
   EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, newest()), "").result_int(), 200);
+}
+
+TEST_F(Hls, NoCacheServesAnEndedBattleForLongerOnceTheWindowIsRaised) {
+  const std::string folder = signed_folder(viewer);
+  set_window(600s);
+  ok("POST", battle + "/end");
+  sim.run_for(3s);
+  const std::string last = fmt::format("{}{}.m4s", folder, newest());
+  EXPECT_EQ(call("GET", last, "").result_int(), 200);
+  for (const Time end = sim.now() + 16s; sim.now() < end; sim.run_for(200ms)) call("GET", last, "");
+  EXPECT_EQ(call("GET", last, "").result_int(), 410);
 }
 
 TEST_F(Hls, PlayersThatJoinHaveNothingMixedAgain) {

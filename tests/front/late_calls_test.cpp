@@ -32,6 +32,23 @@ TEST_F(Door, ACallWhoseCallerHasHungUpUndoesNothing) {
   EXPECT_EQ(ok("GET", battle).at("version"), version);
 }
 
+TEST_F(Door, AGiftThatWasGivenUpDoesNotCountOnceItsGuestIsSeated) {
+  const std::string battle = create();
+  const auto gift = [](uint64_t number) {
+    return fmt::format(R"({{"id": "{}", "host": "cy", "points": 10}})", to_string(VoteId{number, 1}));
+  };
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(1)), StartsWith("404 unknown_host"));
+  ok("PUT", battle + "/hosts/cy");
+  Peer gone(loop, door->endpoint());
+  gone.send(request_text("POST", battle + "/votes", kKey, gift(1)));
+  gone.stop_sending();
+  EXPECT_EQ(gone.response().result_int(), 503);
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(2)).at("verdict"), "counted");
+  ok("POST", battle + "/close");
+  sim.run_for(1s);
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 10);
+}
+
 TEST_F(Door, AnEndThatNamesTheNextBattleTooLateIsRefused) {
   const std::string battle = create();
   const std::string next = fmt::format(R"({{"next": "{}"}})", to_string(id_of(create())));

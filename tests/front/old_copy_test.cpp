@@ -24,5 +24,21 @@ TEST_F(Door, AnEdgeThatCannotAskTheStageRefusesNoHostSeatOrRoomForGood) {
   }
 }
 
+TEST_F(Door, AViewersVoteIsKeptThoughItsEdgeHasNoCopyOfTheBattle) {
+  const std::string battle = create();
+  const std::string viewer = token({id_of(battle)});
+  sim.run_for(Battles::kKeep + 2s);
+  sim.isolate(node_id("stage0"), true);
+  for (const auto& [digit, host] : {std::pair{'a', "bo"}, {'b', "nobody"}}) {
+    const std::string vote = R"({"id": ")" + std::string(32, digit) + R"(", "host": ")" + host + R"("})";
+    EXPECT_THAT(refusal("POST", battle + "/votes", viewer, vote), StartsWith("503 unavailable"));
+  }
+  sim.isolate(node_id("stage0"), false);
+  sim.run_for(8s);
+  const boost::json::value final = ok("POST", battle + "/close");
+  EXPECT_EQ(final.at_pointer("/hosts/0/points"), 0);
+  EXPECT_EQ(final.at_pointer("/hosts/1/points"), 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

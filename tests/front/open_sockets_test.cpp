@@ -55,6 +55,19 @@ TEST_F(OpenSockets, AfterItsTokenExpiresAViewerWatchesOnAndItsVotesWaitForANewOn
   EXPECT_EQ(vote(viewer, 2), Verdict::counted);
 }
 
+// A client may have had the first vote's answer from another edge.
+TEST_F(OpenSockets, AReusedTagGetsNoAnswerOfItsLastVote) {
+  Peer viewer = watch(token({id}));
+  sim.pause(node_id("tally0"), true);
+  send(viewer, protocol::CastVote{1, id, {1, 1}, 1});
+  send(viewer, protocol::CastVote{1, id, {2, 1}, 5});
+  EXPECT_EQ(next<protocol::VoteAnswers>(viewer).items.at(0).answer.verdict, Verdict::unknown_host);
+  sim.pause(node_id("tally0"), false);
+  sim.run_for(2s);
+  send(viewer, protocol::CastVote{2, id, {3, 1}, 1});
+  EXPECT_EQ(next<protocol::VoteAnswers>(viewer).items.at(0).tag, 2);
+}
+
 TEST_F(OpenSockets, AViewerThatMayNotKnowNewTokenIsMadeToReconnectForANewToken) {
   const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 4);
   Peer viewer = watch(sign_token(kTokenKey, {.grant = {id}, .expires_s = expires_s}), false);
@@ -136,6 +149,18 @@ TEST_F(OpenSockets, AHostsSeventeenthSocketEndsItsOldest) {
   while (sockets.size() < 17) sockets.push_back(open_socket("/v1/feed", own));
   send(sockets[0], protocol::StartFeed{BattleId{}});
   EXPECT_EQ(next<protocol::Goodbye>(sockets[0]).code, Code::superseded);
+}
+
+TEST_F(OpenSockets, AttemptsThatWereGivenUpEndNoSocket) {
+  const std::string own = token({id, "", "ana"});
+  Peer host = open_socket("/v1/feed", own);
+  // The loop does not run meanwhile, as when the edge is paused.
+  for (int attempt = 0; attempt < 40; ++attempt)
+    Peer(loop, door->endpoint()).send(handshake_text("/v1/feed?token=" + own));
+  open_socket("/v1/feed", own);
+  EXPECT_EQ(sim.node(node_id("edge0")).metrics().value("viewer_sockets_superseded_total"), 0);
+  send(host, protocol::StartFeed{id});
+  next<protocol::FeedStarted>(host);
 }
 
 TEST_F(OpenSockets, PartOfAChunkEarnsAReceipt) {

@@ -78,6 +78,15 @@ TEST_F(Door, ARemovalEndsTheHostsRunAndHlsAddresses) {
   EXPECT_EQ(next<protocol::RunEnded>(watching).code, Code::forbidden);
 }
 
+TEST_F(Door, ARunThatEndsBeforeItsBattleNamesNoNextOne) {
+  const std::string battle = create(fmt::format(R"("next": "{}")", to_string(id_of(create()))));
+  Peer watching = open_socket("/v1/watch", token({id_of(battle), "", "bo"}));
+  watching.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+  next<protocol::Joined>(watching);
+  ok("POST", battle + "/hosts/bo/remove");
+  EXPECT_EQ(next<protocol::RunEnded>(watching).next, std::nullopt);
+}
+
 TEST_F(Door, AnEdgeThatCannotAskTheStageLetsNoHostIn) {
   const std::string battle = create();
   const std::string own = token({id_of(battle), "", "bo"});

@@ -55,6 +55,17 @@ TEST(Tokens, OfOtherLibrariesAreAccepted) {
   }
 }
 
+TEST(Tokens, ASubjectIsOneVoterUnlessAJtiTellsViewersApart) {
+  const auto subject = [](const std::string& more) {
+    return check_token(kKeys, foreign_token(R"({"role":"viewer","room":"r",)" + more + "}"), kNow)
+        .grant.subject;
+  };
+  EXPECT_NE(subject(R"("exp":2000,"sub":"ana")"), 0);
+  EXPECT_EQ(subject(R"("exp":2000,"sub":"ana")"), subject(R"("exp":3000,"sub":"ana")"));
+  EXPECT_NE(subject(R"("exp":2000,"sub":"ana")"), subject(R"("exp":2000,"sub":"bo")"));
+  EXPECT_EQ(subject(R"("exp":2000,"sub":"guest","jti":"1")"), 0);
+}
+
 TEST(Tokens, KeepAWholeEmojiAndTextThatLooksLikeHalfOfOne) {
   const std::string token = foreign_token(R"({"role":"viewer","room":"\ud83d\ude00\\ud83d","exp":2000})");
   EXPECT_EQ(check_token(kKeys, token, kNow).grant.room, "😀\\ud83d");

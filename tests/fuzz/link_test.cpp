@@ -49,7 +49,7 @@ class LinkFuzz : public testing::Test, public LinkConnection::Listener {
   }
 
   void on_input(size_t /*bytes*/, bool /*mid_message*/) override {}
-  void on_ping() override {}
+  void on_signal(LinkEnd::Signal /*signal*/) override {}
   void on_message(const Bytes& message) override { messages_.emplace_back(message.view()); }
   void on_broken(const std::string& cause) override {
     cause_ = cause;
@@ -87,7 +87,7 @@ TEST_F(LinkFuzz, OnlyWholeFramesBecomeMessages) {
     std::vector<std::string> whole;
     for (wire::Reader reader(input); reader.rest().size() >= sizeof(uint32_t);) {
       const auto size = reader.get<uint32_t>();
-      if (size >= static_cast<uint32_t>(LinkConnection::Signal::pong)) continue;
+      if (size >= static_cast<uint32_t>(LinkConnection::Signal::echo)) continue;
       if (size > reader.rest().size()) break;
       whole.emplace_back(reader.take(size));
     }

@@ -8,7 +8,7 @@ import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import WebSocket from "ws";
-import { signToken } from "../../examples/backend/duelcast.ts";
+import { Duelcast, signToken } from "../../examples/backend/duelcast.ts";
 import { OWN_ROOM, Viewer } from "../../web/client/index.js";
 import { Cluster, until } from "../support/cluster.js";
 
@@ -55,6 +55,19 @@ function startBackend(cluster, program = "main.ts") {
 test("viewers of one room who are signed in the same second get tokens of their own", () => {
   const sign = () => signToken({ id: "key1", secret: "secret" }, { role: "viewer", room: "room-1" });
   assert.equal(new Set(Array.from({ length: 30 }, sign)).size, 30);
+});
+
+test("a call outlasts an outage of every edge, but not a lasting refusal", async (t) => {
+  let calls = 0;
+  const edge = createServer((request, response) => {
+    response.writeHead(request.url.endsWith("wrong") ? 400 : ++calls > 44 ? 200 : 503).end("{}");
+  });
+  await once(edge.listen(0, "127.0.0.1"), "listening");
+  t.after(() => edge.close().closeAllConnections());
+  t.mock.method(console, "error", () => {});
+  const duelcast = new Duelcast([`http://127.0.0.1:${edge.address().port}`], "key");
+  assert.deepEqual(await duelcast.call("GET", "battles"), {});
+  await assert.rejects(duelcast.call("GET", "wrong"), /GET wrong failed/);
 });
 
 test("a result that comes twice, across a stage failover, starts one next round", async (t) => {

@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
+import http2 from "node:http2";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -102,6 +103,38 @@ test("a command tries every edge, however many are silent", async (t) => {
   host.kill();
 });
 
+test("a create whose body is large names its next battle", async () => {
+  const [battle, next] = [await cluster.call("POST", "battle-ids"), await cluster.call("POST", "battle-ids")];
+  const rooms = Array.from({ length: 256 }, (_, room) => String(room).padStart(128, "0"));
+  const answer = await fetch(`${url}/edge1/v1/battles/${battle.id}`, {
+    method: "PUT",
+    headers: { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` },
+    body: JSON.stringify({ hosts: [{ id: "ana" }, { id: "bo" }], rooms, next: next.id }),
+  });
+  assert.equal((await answer.json()).next, next.id);
+});
+
+test("with HTTP/2 a page's files load together, and a back end that keeps its connection gets through", async (t) => {
+  const path = join(cluster.folder, "http2.socket");
+  await startNginx(cluster, { http: oneNameRecipe(cluster).replace("server {", `$& listen unix:${path} http2;`) });
+  let session;
+  t.after(() => session.destroy());
+  const status = async (method, target) => {
+    if (!session || session.closed) session = http2.connect("http://live", { createConnection: () => connect(path) });
+    const authorization = `Bearer ${cluster.fleet.secrets.platform_keys[0]}`;
+    const stream = session.request({ ":method": method, ":path": target, authorization }).end().resume();
+    const [[headers]] = await Promise.all([once(stream, "response"), once(stream, "close")]);
+    return headers[":status"];
+  };
+  const files = Array.from({ length: 10 }, () => status("GET", "/player/"));
+  assert.deepEqual(await Promise.all(files), Array(10).fill(200));
+
+  const battle = await cluster.create(["Ana", "Bo"]);
+  for (const call of ["blank", "unblank"]) {
+    await until(call, async () => (await status("POST", `/v1/battles/${battle}/hosts/host0/${call}`)) === 200);
+  }
+});
+
 test("an edge's own path keeps a slash in a host's ID", async () => {
   const battle = await cluster.create(["Ana", "Bo"]);
   const answer = await fetch(`${url}/edge1/v1/battles/${battle}/hosts/team%2Fcy`, {
@@ -109,4 +142,34 @@ test("an edge's own path keeps a slash in a host's ID", async () => {
     headers: { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` },
   });
   assert.equal((await answer.json()).hosts.at(-1).id, "team/cy");
+});
+
+test("with its lines for TLS, the recipe carries calls and sockets to edges whose certificate it trusts", async () => {
+  const file = (name) => join(cluster.folder, name);
+  const issue = (name, issuer) => {
+    const signer = issuer ? `-CA ${issuer}.crt -CAkey ${issuer}.key` : "";
+    const words = `req -x509 -newkey rsa:2048 -nodes -subj /CN=${name} -keyout ${name}.key -out ${name}.crt ${signer}`;
+    execFileSync("openssl", words.trim().split(" "), { cwd: cluster.folder, stdio: "ignore" });
+    return readFileSync(file(`${name}.crt`));
+  };
+  const chain = [issue("root"), issue("upper", "root"), issue("lower", "upper"), issue("live.example", "lower")];
+  writeFileSync(file("edge.crt"), Buffer.concat(chain.slice(1).reverse()));
+  issue("stranger");
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const proxy = await startNginx(cluster, { http: oneNameRecipe(cluster, file("root.crt")) });
+  execFileSync(binary, ["fleet", cluster.fleetPath, "--proxy", proxy]);
+  appendFileSync(
+    cluster.fleetPath,
+    `\n[client_tls]\ncert = "${file("edge.crt")}"\nkey = "${file("live.example.key")}"\n`,
+  );
+  // Edges take up TLS only at a start.
+  for (const edge of cluster.fleet.node.filter(({ role }) => role === "edge"))
+    process.kill(JSON.parse(await cluster.admin(edge, "status")).pid, "SIGKILL");
+  const headers = { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` };
+  const statusAt = async (base) => (await fetch(`${base}/v1/battles/${battle}`, { headers })).status;
+  for (const base of [`${proxy}/edge0`, `${proxy}/edge1`, proxy])
+    await until(base, async () => (await statusAt(base)) === 200);
+  const host = cluster.feed(battle, 0, "--edge", proxy);
+  assert.match(String(await Promise.race([once(host.stdout, "data"), once(host, "exit")])), /Feeding as host 0/);
+  assert.equal(await statusAt(await startNginx(cluster, { http: oneNameRecipe(cluster, file("stranger.crt")) })), 502);
 });

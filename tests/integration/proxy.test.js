@@ -26,7 +26,7 @@ before(async () => {
 after(() => cluster.stop());
 
 test("the edge gives out its address without the slash, and serves the player there", async () => {
-  assert.deepEqual(await cluster.call("GET", `battles/${battle}/edges`), { edges: [url] });
+  assert.deepEqual(await cluster.call("GET", `battles/${battle}/edges`), { edges: [url], spares: [] });
   const page = await fetch(`${url}/player?a[]=1`);
   assert.equal(page.status, 200);
   assert.equal(new URL(page.url).pathname, "/live/player/");

@@ -37,11 +37,15 @@ std::vector<Bytes> Recorder::snapshot() { return {Bytes(), Bytes(wire::encode(ap
 void Recorder::restore(std::vector<Bytes> pieces) {
   ASSERT_EQ(pieces.size(), 3U);
   EXPECT_FALSE(leading_);
-  const size_t before = applied_.size();
+  const auto part_of = [this](const auto& commands) {
+    return std::ranges::mismatch(applied_, commands).in1 == applied_.end();
+  };
+  const bool first = applied_.empty();
+  const size_t before = part_of(history_.commands) ? applied_.size() : 0;
   applied_ = wire::decode<std::vector<History::Command>>(pieces[1]);
   ballast = pieces[2];
   EXPECT_GE(applied_.size(), before) << "a snapshot took the machine back";
-  EXPECT_TRUE(std::ranges::mismatch(applied_, history_.commands).in1 == applied_.end()) << "a wrong snapshot";
+  EXPECT_TRUE(part_of(history_.commands) || (first && part_of(history_.abandoned))) << "a wrong snapshot";
 }
 
 void Recorder::on_lead() {
@@ -92,6 +96,15 @@ void Rig::start(NodeId id) {
 void Rig::lose_power(NodeId id) {
   sim.crash(id, true);
   disks[id].lose_power(sim.rng());
+}
+
+void Rig::stop(NodeId id) {
+  for (const auto call : {&Replica::on_drain, &Replica::on_leave}) {
+    sim.after(0s, id, [this, id, call] { (replica(id).*call)(); });
+    sim.run_for(1us);
+    std::ignore = sim.run_until([&] { return replica(id).drained(); }, 500ms);
+  }
+  sim.crash(id);
 }
 
 void Rig::restart_with(NodeId id, const SimDisk& disk) {

@@ -18,6 +18,8 @@ struct History {
   };
   std::vector<Command> commands;
   std::map<uint64_t, NodeId> leaders;
+  // What `commands` were before the whole cell went back. A member may start from a snapshot of these.
+  std::vector<Command> abandoned;
 };
 
 class Recorder : public Machine {
@@ -61,6 +63,8 @@ class Rig {
 
   void start(NodeId id);
   void lose_power(NodeId id);
+  // As on SIGTERM. It is killed if that takes over a second.
+  void stop(NodeId id);
   // From a copy of an old disk, or from an empty one.
   void restart_with(NodeId id, const SimDisk& disk);
   void restart(NodeId id) { restart_with(id, disks[id]); }

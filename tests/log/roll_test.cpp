@@ -177,33 +177,86 @@ TEST_F(Roll, ALeaderUnseatsAMemberThatForgetsWithoutARestart) {
   expect_recovery("second");
 }
 
-TEST_F(Roll, ARunningMajorityGoesOnAfterOneOfItHasRestarted) {
+class CleanRestart : public Roll {
+ protected:
+  void stop(NodeId id) {
+    rig_.stop(id);
+    rig_.sim.run_for(1s);
+  }
+  void lose(NodeId id) {
+    rig_.sim.crash(id);
+    rig_.sim.run_for(1s);
+  }
+};
+
+TEST_F(CleanRestart, ARunningMajorityGoesOnAfterEachOfItHasRestarted) {
+  lose(c_);
+  for (const NodeId id : {b_, a_, b_, b_}) {
+    stop(id);
+    rig_.start(id);
+    ASSERT_TRUE(rig_.converges());
+    ASSERT_TRUE(rig_.commit("after a restart") || rig_.commit("after the handover"));
+  }
+  rig_.start(c_);
+  expect_recovery("after a restart");
+}
+
+TEST_F(CleanRestart, AnotherDiskThanTheOneThatWasLeftHasNoVote) {
+  lose(c_);
+  const SimDisk old = rig_.disks[b_];
+  ASSERT_TRUE(rig_.commit("second"));
+  stop(b_);
+  rig_.restart_with(b_, old);
+  expect_no_commit();
+  rig_.start(c_);
+  expect_recovery("second");
+}
+
+TEST_F(CleanRestart, ABackupOfTheDiskThatWasLeftCannotTakeTheSeatASecondTime) {
+  lose(c_);
+  stop(b_);
+  const SimDisk backup = rig_.disks[b_];
+  rig_.start(b_);
+  ASSERT_TRUE(rig_.commit("second"));
+  rig_.restart_with(b_, backup);
+  expect_no_commit();
+  rig_.start(c_);
+  expect_recovery("second");
+}
+
+TEST_F(Roll, ARunningMajorityGoesOnAfterOneOfItHasCrashed) {
   rig_.sim.crash(c_);
   rig_.restart(b_);
   EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
 }
 
-TEST_F(Roll, OneOfASeatsTwoMachinesTakesPartAfterAPowerLossWhileItChangesHands) {
+// The power fails so many milliseconds after the leader has begun to write.
+class SeatChangesHands : public Roll, public testing::WithParamInterface<int> {};
+
+TEST_P(SeatChangesHands, OneOfItsTwoMachinesTakesPartAfterAPowerLoss) {
   replace(c_);
   rig_.sim.work_time = [this](NodeId id, Workers) { return id == c_ ? 200ms : 1ms; };
   const size_t written = rig_.disks[a_].written;
   rig_.bring_back(c_, 0);
   ASSERT_TRUE(rig_.sim.run_until([&] { return rig_.disks[a_].written > written; }));
-  rig_.sim.run_for(20ms);
+  rig_.sim.run_for(1ms * GetParam());
   const auto elects_with = [this](size_t machine) {
     rig_.bring_back(c_, machine);
     for (const NodeId id : rig_.members) rig_.restart(id);
     return !rig_.stays_leaderless();
   };
   for (const NodeId id : rig_.members) rig_.sim.crash(id);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(elects_with(1) || elects_with(0)) << "both are kept out", "both are kept out");
+  ASSERT_TRUE(elects_with(1) || elects_with(0)) << "both are kept out";
+  expect_recovery("first");
 }
+
+INSTANTIATE_TEST_SUITE_P(Roll, SeatChangesHands, testing::Values(0, 1, 20, 70, 150, 300, 500));
 
 // A paused member is one whose VM will go back to that moment. What it says meanwhile is made from its last
 // pulse.
 class Reverted : public Roll {
  protected:
-  void confirm_and_forget(bool heard_by_third) {
+  void confirm_and_forget(bool heard_by_third, bool third_hears_leader = false) {
     raft::Pulse pulse;
     rig_.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
       wire::Reader reader(message);
@@ -214,7 +267,7 @@ class Reverted : public Roll {
     rig_.sim.tap = nullptr;
     ASSERT_FALSE(pulse.acks.empty());
     rig_.sim.pause(b_, true);
-    rig_.partition({{b_, c_}});
+    third_hears_leader ? rig_.partition({{b_, c_}, {a_, c_}}) : rig_.partition({{b_, c_}});
     rig_.propose(a_, "second");
     rig_.sim.run_for(20ms);
     pulse.number += 1000;
@@ -224,6 +277,7 @@ class Reverted : public Roll {
     if (heard_by_third) rig_.sim.node(c_).receive(b_, pack(pulse));
     rig_.sim.run_for(20ms);
     ASSERT_TRUE(rig_.recorder(a_).has("second"));
+    if (third_hears_leader) rig_.sim.run_for(100ms);
     rig_.sim.crash(a_);
     rig_.sim.pause(b_, false);
   }
@@ -231,6 +285,16 @@ class Reverted : public Roll {
 
 TEST_F(Reverted, AMemberThatHasHeardItSinceTakesItsVoteAway) {
   confirm_and_forget(true);
+  expect_no_commit();
+  rig_.start(a_);
+  expect_recovery("second");
+}
+
+TEST_F(Reverted, AMemberThatHasOnlyHeardOfTheCommitElectsNobodyWithIt) {
+  rig_.disks[c_].append_error = EIO;
+  ASSERT_TRUE(rig_.commit("the last that the third takes"));
+  confirm_and_forget(false, true);
+  rig_.disks[c_].append_error = 0;
   expect_no_commit();
   rig_.start(a_);
   expect_recovery("second");

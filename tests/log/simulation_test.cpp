@@ -11,8 +11,9 @@ namespace {
 
 class Storm {
  public:
-  Storm(size_t members, uint64_t seed, bool moves_machines)
+  Storm(size_t members, uint64_t seed, bool moves_machines, bool restarts_cleanly)
       : moves_machines_(moves_machines),
+        restarts_cleanly_(restarts_cleanly),
         rig_({.members = members,
               .logs = static_cast<LogNumber>(1 + seed % 3),
               .seed = seed,
@@ -94,6 +95,7 @@ class Storm {
   void disturb(NodeId id) {
     const NodeId other = rig_.members[pick(rig_.members.size())];
     if (moves_machines_ && pick(4) == 0) return move_machine(id);
+    if (restarts_cleanly_ && pick(3) == 0) return restart_cleanly(id);
     switch (pick(16)) {
       case 0:
         return stop(id);
@@ -135,6 +137,14 @@ class Storm {
     if (!sim_.running(id)) return;
     forgive_repaired_disks();
     pick(2) == 0 ? sim_.crash(id) : rig_.lose_power(id);
+  }
+
+  // The backup then passes for the disk that was left.
+  void restart_cleanly(NodeId id) {
+    if (!sim_.running(id) || sim_.paused(id)) return;
+    rig_.stop(id);
+    backups_[holder(id)] = rig_.disks[id];
+    if (pick(4) != 0) rig_.start(id);
   }
 
   void restart_all() {
@@ -237,6 +247,7 @@ class Storm {
   }
 
   bool moves_machines_;
+  bool restarts_cleanly_;
   Rig rig_;
   Sim& sim_ = rig_.sim;
   std::map<Holder, SimDisk> backups_;
@@ -252,7 +263,7 @@ void print_replay_hint(int /*signal*/) {
   std::ignore = ::write(STDERR_FILENO, replay_hint.data(), replay_hint.size());
 }
 
-void play_storms(size_t members, uint64_t last, bool moves_machines) {
+void play_storms(size_t members, uint64_t last, bool moves_machines, bool restarts_cleanly = false) {
   uint64_t first = 1;
   if (const char* range = std::getenv("DUELCAST_SEEDS")) {
     // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion)
@@ -262,7 +273,7 @@ void play_storms(size_t members, uint64_t last, bool moves_machines) {
   for (uint64_t seed = first; seed <= last && !testing::Test::HasFailure(); ++seed) {
     replay_hint = fmt::format("replay with DUELCAST_SEEDS={0}-{0}\n", seed);
     SCOPED_TRACE(replay_hint);
-    EXPECT_NO_THROW(Storm(members, seed, moves_machines).run());
+    EXPECT_NO_THROW(Storm(members, seed, moves_machines, restarts_cleanly).run());
   }
   std::signal(SIGABRT, earlier_handler);
 }
@@ -274,6 +285,10 @@ TEST_P(RandomFaults, LoseNothingCommittedAndEndInProgress) { play_storms(GetPara
 
 TEST_P(RandomMachines, SuccessorsClonesAndStaleFilesLoseNothingCommitted) {
   play_storms(GetParam(), 60, true);
+}
+
+TEST_P(RandomMachines, SeatsThatAreKeptOverCleanRestartsLoseNothingCommitted) {
+  play_storms(GetParam(), 60, true, true);
 }
 
 INSTANTIATE_TEST_SUITE_P(Cells, RandomFaults, testing::Values(1, 3, 5), testing::PrintToStringParamName());

@@ -212,8 +212,9 @@ TEST(Damage, EntriesThatAKilledProcessNeverSyncedSurviveAFailedSyncOfItsSuccesso
   Rig rig({.members = 1});
   const NodeId only = rig.leader();
   SimDisk& disk = rig.disks[only];
+  const uint64_t term = rig.replica(only).status()[0].term;
   rig.sim.crash(only);
-  const raft::Record unsynced{raft::EntryHead{.previous = {1, 1}, .term = 1}, Bytes("unsynced")};
+  const raft::Record unsynced{raft::EntryHead{.previous = {term, 1}, .term = term}, Bytes("unsynced")};
   disk.append(disk.list().back(), raft::frame({&unsynced, 1}));
   disk.sync_error = EIO;
   rig.start(only);
@@ -245,8 +246,9 @@ TEST(Formats, InspectingListsTheEntries) {
   Rig rig({.members = 1});
   ASSERT_TRUE(rig.commit("seven b"));
   const std::string text = describe_logs(rig.disks[rig.leader()], true);
-  EXPECT_THAT(text, HasSubstr("log 0: term 1, no snapshot, then 2 entries up to index 2 of term 1"));
-  EXPECT_THAT(text, HasSubstr("2 term 1: command of 7 bytes"));
+  const std::string term = "term " + std::to_string(rig.replica(rig.leader()).status()[0].term);
+  EXPECT_THAT(text, HasSubstr("log 0: " + term + ", no snapshot, then 2 entries up to index 2 of " + term));
+  EXPECT_THAT(text, HasSubstr("2 " + term + ": command of 7 bytes"));
 }
 
 }  // namespace

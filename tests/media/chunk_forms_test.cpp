@@ -121,6 +121,38 @@ TEST(ChunkForms, TimingThatSaysInterlacedIsHeeded) {
   EXPECT_NEAR(shown(frames)[0].planes[0].row(1)[8], 200, 2);
 }
 
+TEST(ChunkForms, TimingIsHeededWhateverSharesItsUnit) {
+  const Frames plain =
+      encoded("color=s=64x64,geq=lum='200-150*mod(Y,2)':cb=128:cr=128", "-qp 4 -x264-params pic-struct=1");
+  const std::string escaped("\5\4\0\0\3\1\7", 7);
+  const std::string large = "\5\xff\1" + std::string(256, 'u');
+  for (const auto& [before, behind] :
+       {std::pair<std::string, std::string>{"", "\5\x40its size is overstated"},
+        {"", "\5\4user"},
+        {escaped, ""},
+        {large, large}}) {
+    Frames frames = plain;
+    for (std::string& frame : frames)
+      frame.replace(frame.find("\1\6\1\1\4") + 2, 3, fmt::format("{}\1\1\x32{}", before, behind));
+    EXPECT_NEAR(shown(frames)[0].planes[0].row(1)[8], 200, 2) << before << behind;
+  }
+  Frames overstated = plain;
+  for (std::string& frame : overstated) frame.at(frame.find("\1\6\1\1\4") + 3) = 9;
+  EXPECT_NEAR(shown(overstated)[0].planes[0].row(1)[8], 50, 2);
+}
+
+TEST(ChunkForms, AVendorsDataDoesNotPassForTiming) {
+  const Frames plain = encoded("color=s=64x64", "-x264-params pic-struct=1");
+  const std::string timing("\0\0\1\6\1\1\4\x80", 8);
+  // Each size leaves out data that reads as bad timing. The second unit even adds up.
+  const std::string vendor = std::string("\0\0\1\6\5\x10", 6) + std::string(16, 'u') + "\1\2\xf4\x17";
+  Frames frames = plain;
+  for (std::string& frame : frames) {
+    frame.replace(frame.find(timing), timing.size(), fmt::format("{0}more\x80{1}{0}\x80", vendor, timing));
+  }
+  EXPECT_TRUE(pixels_of(shown(frames).at(14)) == pixels_of(shown(plain).at(14)));
+}
+
 TEST(ChunkForms, AFramesUnitsAreBounded) {
   const Frames plain = encoded("color=s=64x64", "");
   const size_t at = plain[0].find(std::string("\0\0\1\x68", 4));

@@ -96,8 +96,13 @@ TEST_F(ClusterTest, FieldCaseStatusSaysBeforehandThatAStopIsUnsafeWhileAZoneIsOu
                       HasSubstr("tally cell 2 is led by")));
 
   EXPECT_EQ(cluster->stop("tally1"), 0);
-  cluster->start("tally1");
   expect_status(HasSubstr("tally cell 2 WAITS"));
+  cluster->start("tally1");
+  expect_status(HasSubstr("tally cell 2 is led by"));
+
+  cluster->kill("tally1");
+  cluster->start("tally1");
+  expect_status(AllOf(ContainsRegex("tally1 [^\n]*a leader of log"), HasSubstr("tally cell 2 WAITS")));
 }
 
 TEST_F(ClusterTest, FieldCaseADrainedMachineHandsOverItsLeaders) {

@@ -316,6 +316,38 @@ TEST_F(FleetCommand, AReplacedMachinesEdgeLosesItsOldAddresses) {
   EXPECT_EQ(moved.client_address, "");
 }
 
+TEST_F(FleetCommand, ASuccessorNeedsAnotherNameOrAddress) {
+  write(machines(1, 5));
+  expect_refusal("--replace m3 m3=127.9.0.4", "could not tell the new m3 from the old");
+  write("--replace m3 m3b=127.9.0.4");
+  write("--replace m3b m3b=127.9.0.40");
+}
+
+TEST_F(FleetCommand, APlanLeavesRoomForTheHandshakesOfLostViewers) {
+  const auto edges_for = [&](const std::string& words) {
+    remove(folder / "fleet.toml");
+    return write(words + " --viewers 28500 --viewer-kbit 20 --codec synthetic --cell-size 3")
+        .edge_urls()
+        .size();
+  };
+  const std::string three = "--machines m1=192.0.2.1,m2=192.0.2.2,m3=192.0.2.3";
+  const std::string zoned =
+      "--machines a/m1=192.0.2.1,a/m2=192.0.2.2,b/m3=192.0.2.3,b/m4=192.0.2.4,c/m5=192.0.2.5,c/m6=192.0.2.6";
+  // 9,500 viewers turn to two thirds of the edges, and there is a spare.
+  EXPECT_EQ(edges_for(three + " --plain"), 4);
+  EXPECT_EQ(edges_for(three), 11);
+  EXPECT_GE(edges_for(zoned), 11);
+  for (const auto& [key, edges] : {std::pair{"ec -pkeyopt ec_paramgen_curve:P-256", 7}, {"rsa:3072", 30}}) {
+    ASSERT_EQ(
+        shell(fmt::format("cd '{}' && openssl req -x509 -newkey {} -nodes -subj /CN=edge -keyout edge.key "
+                          "-out edge.crt",
+                          folder.path().string(), key))
+            .status,
+        0);
+    EXPECT_EQ(edges_for(three), edges) << key;
+  }
+}
+
 TEST_F(FleetCommand, WhatWouldGiveABrokenFleetLeavesTheFileAlone) {
   write(machines(1, 5));
   expect_refusal("--proxy https://user:password@live.example", "no user or password");

@@ -25,7 +25,7 @@ class Supervision : public testing::Test {
 
   void start(const std::string& arguments, const std::string& errors = "&1") {
     const std::string line = fmt::format("cd '{}' && exec '{}' {} >>output 2>{}", folder.path().string(),
-                                         DUELCAST_BINARY, arguments, errors);
+                                         program.string(), arguments, errors);
     const std::array<const char*, 4> shell = {"sh", "-c", line.c_str()};
     replace_file(folder / "output", "");
     ASSERT_EQ(
@@ -69,6 +69,7 @@ class Supervision : public testing::Test {
   }
 
   TempFolder folder;
+  std::filesystem::path program = DUELCAST_BINARY;
   FleetFile file{.secrets = Secrets::generate()};
 
  private:
@@ -110,6 +111,18 @@ TEST_F(Supervision, MachineRunsItsOwnNodesAndFollowsEdits) {
   EXPECT_EQ(pid_of("relay0"), untouched);
   EXPECT_EQ(end(SIGTERM), 0);
   EXPECT_TRUE(says("[relay0] [info] drained"));
+}
+
+TEST_F(Supervision, ANodeThatDiesAfterAnInstallComesBackOnItsMachinesProgram) {
+  write_fleet({.edges = 0, .relays = 1, .mixers = 0, .stage_cells = 0, .tally_cells = 0});
+  program = folder / "duelcast";
+  copy_file(DUELCAST_BINARY, program);
+  start("machine here --fleet fleet.toml");
+  ASSERT_TRUE(eventually([&] { return pid_of("relay0") != 0; }));
+  replace_file(program, "#!/bin/sh\necho a later release\n");
+  expect_a_restart_of("relay0");
+  EXPECT_THAT(read_whole_file(folder / "output"), Not(HasSubstr("a later release")));
+  EXPECT_EQ(read_whole_file(fmt::format("/proc/{}/comm", pid_of("relay0"))), "duelcast\n");
 }
 
 TEST_F(Supervision, AFailedForkCostsNoOtherNodeAndIsTriedAgain) {

@@ -113,6 +113,26 @@ TEST_P(Authority, AViewerOfTheNewSeatIsNotRefusedAtAnEdgeThatMissedIt) {
   EXPECT_TRUE(here->answers[id].saved());
 }
 
+TEST_P(Authority, ARemovedHostSeesNoMoreAtAnEdgeThatMissedIt) {
+  const auto watch = [&](const std::string& host) -> SimViewer& {
+    SimViewer& viewer = cluster.add_viewer(0, {.battle = battle, .host = host});
+    viewer.join(battle, {});
+    cluster.await("the picture", [&] { return !viewer.segments.empty(); });
+    return viewer;
+  };
+  const SimViewer& stays = watch("host0");
+  const SimViewer& removed = watch("host1");
+  block_stage(true);
+  const auto after = cluster.command(battle, command::UnseatHost{"host1", true});
+  ASSERT_TRUE(after);
+  cluster.run_for(5s);
+  EXPECT_GE(here->segments.back().header.version, (*after)->version);
+  EXPECT_LT(removed.segments.back().header.version, (*after)->version);
+  EXPECT_THAT(removed.run_ends, testing::ElementsAre(Code::forbidden));
+  EXPECT_GT(stays.last_picture, cluster.now() - 1s);
+  EXPECT_THAT(stays.run_ends, testing::IsEmpty());
+}
+
 TEST_P(Authority, AnEdgeWhoseFleetLacksTheCellAnswersTransientlyAndThenTruly) {
   const BattleId unseen = [&] {
     BattleId id;
@@ -158,6 +178,26 @@ TEST_P(Authority, ADeposedLeaderDoesNotDenyABattleOrHostThatItMissed) {
   EXPECT_EQ(vote({battle.shard, 7}, {{1, 1}, 0}), Verdict::retry);
   seat_third_host();
   EXPECT_EQ(vote(battle, {{1, 1}, 2}), Verdict::retry);
+}
+
+TEST_P(Authority, ALateUnknownAnswersNoLaterQuestion) {
+  const BattleId next{battle.shard, battle.nonce + 1};
+  Sim& sim = cluster.sim();
+  const NodeId leader = cluster.stage_leader(battle);
+  // The first answer stays in its link until the battle exists and a gift has asked again.
+  sim.block(leader, kEdge, true);
+  sim.after(0s, kEdge, [&] { cluster.edge(kEdge)->edge.stage().watch(next); });
+  cluster.run_for(100ms);
+  sim.after(0s, kEdge, [&] { cluster.edge(kEdge)->edge.stage().unwatch(next); });
+  bool created = false;
+  const NodeId other = node_id("edge1");
+  sim.after(0s, other, [&] {
+    cluster.edge(other)->edge.stage().run(next, command::Create{thin_battle()},
+                                          [&](const Result<BattlePtr>& made) { created = made.has_value(); });
+  });
+  cluster.await("the battle", [&] { return created; });
+  sim.after(10ms, [&] { sim.block(leader, kEdge, false); });
+  EXPECT_EQ(vote(next, {{1, 1}, 0, 50}), Verdict::counted);
 }
 
 TEST_P(Authority, WhatTrulyDoesNotExistIsRefusedAtOnce) {

@@ -197,6 +197,29 @@ TEST_F(BridgeRenditions, ASlowClockQuestionMakesNoBridgeLookOlder) {
   for (const Stored& stored : taker.taken) EXPECT_GT(flattery(stored), -50ms);
 }
 
+TEST_F(BridgeRenditions, NorDoesASlowClockQuestionOfTheMixer) {
+  constexpr uint16_t kAskClock = 20 | kReply;
+  start(thin_battle(), 1);
+  const NodeId mixer = node_id("mixer0");
+  const std::vector<NodeId> members = cluster->with_role(Role::stage);
+  const auto hold = [&](bool held) {
+    for (const NodeId member : members) cluster->sim().block(mixer, member, held);
+  };
+  bool asked = false;
+  cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
+    if (from == mixer && wire::Reader(message).get<uint16_t>() == kAskClock) hold(asked = true);
+  };
+  for (const NodeId member : members) cluster->sim().break_session(mixer, member);
+  Taker& taker = open(0);
+  taker.take(10, 14);
+  cluster->run_for(900ms);
+  cluster->sim().tap = nullptr;
+  ASSERT_TRUE(asked);
+  hold(false);
+  cluster->await("the bridges", [&] { return taker.done(); });
+  for (const Stored& stored : taker.taken) EXPECT_GT(flattery(stored), -50ms);
+}
+
 TEST_F(BridgeRenditions, AHeadFromBeforeAnUnconfirmedPauseIsNotCurrent) {
   start();
   const Taker& taker = open(0, {});

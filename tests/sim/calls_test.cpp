@@ -173,6 +173,23 @@ TEST(Close, WaitsWhileADoorIsFullButOnlyAfterALoss) {
   }
 }
 
+// Only an edge with many connections looks for jams, so the other shows that nothing else is a loss here.
+TEST(Close, TakesAJamAtAnEdgeWithViewersForALoss) {
+  for (const size_t connections : {0, 1000}) {
+    Contest contest(1, 0s, kSmallCluster, kVoting, 18);
+    Cluster& cluster = contest.cluster;
+    const NodeId edge = node_id("edge0");
+    cluster.sim().after(0s, edge,
+                        [&] { cluster.edge(edge)->edge.count_connections(connections, 1'000'000, 0); });
+    contest.run_to(kVoting + 3s);
+    cluster.black_out_machine(edge);
+    cluster.run_for(180ms);
+    cluster.black_out_machine(edge, false);
+    const Duration due = connections > 0 ? kVoting + 3300ms + deadline::kQuietAfterLoss : kClose;
+    EXPECT_NEAR(contest.judge() / 1ms, due / 1ms, 300);
+  }
+}
+
 TEST(Close, WaitsWhileNoClientReachesAnyEdge) {
   Contest contest(1, 0s, kSmallCluster, kVoting, 18);
   contest.run_to(kVoting - 1s);

@@ -17,6 +17,22 @@ class Clocks : public LiveBattle {
   }
 };
 
+TEST(TokenClock, TheStagesMachinesOutvoteAnEdgeThatHasFewNeighbours) {
+  for (const size_t edges : {1, 2, 3}) {
+    Cluster cluster({.edges = edges, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    if (edges == 3) cluster.crash(node_id("edge2"));
+    const NodeId edge = node_id("edge0");
+    const auto lead_after = [&](NodeId stepped, std::chrono::hours step) {
+      cluster.sim().step_wall_clock(stepped, step);
+      cluster.run_for(8s);
+      return static_cast<double>(cluster.edge(edge)->edge.token_clock()) -
+             static_cast<double>(cluster.sim().wall_ms());
+    };
+    EXPECT_NEAR(lead_after(node_id("stage0"), -2h), 0, 100) << edges;
+    EXPECT_NEAR(lead_after(edge, 2h), 0, 100) << edges;
+  }
+}
+
 TEST_P(Clocks, ASlewOfTwoSecondsCostsNoPicture) {
   start();
   vote_gap = 500ms;

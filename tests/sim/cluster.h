@@ -43,8 +43,8 @@ class Cluster : public Machines {
   // Waits for the open votes, ends every battle, closes the viewers and judges the record.
   check::Findings finish();
 
-  // Its token opens every battle that host0 is in.
-  SimViewer& add_viewer(client::EdgeNumber edge = 0);
+  // By default its token opens every battle that host0 is in.
+  SimViewer& add_viewer(client::EdgeNumber edge = 0, Grant grant = {.room = "host0"});
   SimHost& add_host(const BattleId& battle, const std::string& id);
   // The newest feed of that host. Creating a battle starts one for each of its hosts.
   SimHost& host(const BattleId& battle, const std::string& id) { return *feeds_.at({battle, id}); }

@@ -10,8 +10,10 @@
 namespace duelcast::test {
 namespace {
 
-// Gives the packets of the busiest machine 20 s after the hiccup, over those before it.
-double rise_after_hiccup(uint64_t seed, double use) {
+constexpr Duration kAtRest = 200ms;
+
+// `judge` is called 20 s after the hiccup, with the busiest machine's packets a second before it.
+auto after_hiccup(uint64_t seed, double use, auto judge) {
   spdlog::set_level(spdlog::level::critical);
   Cluster cluster(
       {.edges = 32, .relays = 16, .mixers = 32, .stage_cells = 2, .tally_cells = 1, .machines = 16}, seed);
@@ -28,7 +30,27 @@ double rise_after_hiccup(uint64_t seed, double use) {
   cluster.run_for(2s);
   cluster.lag(0s);
   cluster.run_for(20s);
-  return Level::measure(cluster, 5s).busiest_machine_packets_per_s / steady;
+  return judge(cluster, crowd, steady);
+}
+
+double rise_after_hiccup(uint64_t seed, double use) {
+  return after_hiccup(seed, use, [](Cluster& cluster, auto& /*crowd*/, double steady) {
+    return Level::measure(cluster, 5s).busiest_machine_packets_per_s / steady;
+  });
+}
+
+// Gives the longest of the machines' queues, at its shortest in the next 5 s.
+Duration queue_after_hiccup(uint64_t seed, double use) {
+  return after_hiccup(seed, use, [](Cluster& cluster, auto& crowd, double /*steady*/) {
+    Duration shortest = Duration::max();
+    for (int look = 0; look < 5; ++look, cluster.run_for(1s)) {
+      const auto& machines = cluster.sim().network().machines();
+      shortest = std::min(
+          shortest, std::ranges::max(machines, {}, &SimNetwork::Machine::free_at).free_at - cluster.now());
+    }
+    if (shortest < kAtRest) crowd.demand_progress();
+    return shortest;
+  });
 }
 
 TEST(FullLinks, StrainANodeForAsLongAsItsFalseAlarmsGoOn) {
@@ -47,7 +69,18 @@ TEST(FullLinks, StrainANodeForAsLongAsItsFalseAlarmsGoOn) {
 }
 
 TEST(FullLinks, ComeToRestAfterAHiccup) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) EXPECT_LT(queue_after_hiccup(seed, 0.67), kAtRest) << seed;
+}
+
+TEST(FullLinks, CarryNoMorePacketsAfterAHiccup) {
   EXPECT_KNOWN_BUG(EXPECT_LE(rise_after_hiccup(1, 0.85), 1.1), "rise_after_hiccup");
+}
+
+TEST(FullLinks, ComeToRestAfterAHiccupThoughNearlyAllWasInUse) {
+  const auto expect_rest = [] {
+    for (uint64_t seed = 1; seed <= 16; ++seed) ASSERT_LT(queue_after_hiccup(seed, 0.85), kAtRest) << seed;
+  };
+  EXPECT_KNOWN_BUG(expect_rest(), "queue_after_hiccup");
 }
 
 }  // namespace

@@ -29,6 +29,27 @@ TEST_F(HardPaths, ADelayThatFallsAtOnceKeepsTheBitrateCap) {
   EXPECT_KNOWN_BUG(expect_every_promise(), "bitrate");
 }
 
+TEST_F(HardPaths, ABacklogOfVotesOnTwoConnectionsCostsNoPicture) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 1000;
+  SimViewer& viewer = cluster.join(cluster.create(spec));
+  const auto vote_for = [&](Duration span) {
+    for (Duration spent{}; spent < span; spent += 100ms, cluster.run_for(100ms)) {
+      viewer.vote(0);
+      if (spent % 2s == 0s && viewer.client().watching()) viewer.switch_to({seat_focus(spent / 2s % 2), 0});
+    }
+  };
+  const auto pause_stage = [this](bool paused) {
+    cluster.set_outage(check::Fault::Kind::role, paused);
+    for (const NodeId member : cluster.with_role(Role::stage)) cluster.pause(member, paused);
+  };
+  pause_stage(true);
+  vote_for(40s);
+  pause_stage(false);
+  vote_for(60s);
+  EXPECT_KNOWN_BUG(expect_every_promise(), "was sent a bridge");
+}
+
 TEST_F(HardPaths, EdgesThatAreAllShortOfCpuKeepTheirViewersPromises) {
   const BattleId battle = cluster.create();
   std::vector<SimViewer*> viewers(200);

@@ -18,9 +18,8 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
       seed_(machines.sim().rng()()),
       witness_(recorder),
       line_(machines, viewer_,
-            [grant = Grant{grant.battle, std::move(grant.room), "", seed_}](Edge& door, Socket& socket) {
-              return door.open_viewer(socket, grant);
-            }),
+            [grant = Grant{grant.battle, std::move(grant.room), std::move(grant.host), seed_}](
+                Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
       viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {
   witness_.follow(viewer_);
 }

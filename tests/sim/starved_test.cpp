@@ -214,12 +214,14 @@ TEST_P(Starved, ALeaderHandsOverOnlyToAMemberThatLacksLess) {
 // Keeps the types of the messages.
 struct Listening : Socket {
   void send(std::string_view frames, const SharedFrame* /*shared*/) override {
+    if (frames.starts_with('\x89')) return void(++pings);
     types.push_back(wire::decode<uint8_t>(protocol::frame_payload(Bytes::copy(frames))));
   }
   size_t unsent() override { return 0; }
   void close() override {}
 
   std::vector<uint8_t> types;
+  size_t pings = 0;
 };
 
 TEST_P(Starved, AnEdgeThatNoStageAnswersWelcomesNoHostUntilOneDoes) {
@@ -258,6 +260,7 @@ TEST_P(Starved, AnEdgeWithoutSegmentsGoesQuietAndKeepsItsViewersIfNoOtherIsBette
   const auto session = cluster->edge(node_id("edge0"))->edge.open_viewer(racer, {battle});
   cluster->run_for(40s);
   EXPECT_THAT(racer.types, testing::IsEmpty());
+  EXPECT_EQ(racer.pings, 0);
   EXPECT_EQ(lost_connections(), moves);
   for (const NodeId edge : cluster->with_role(Role::edge))
     part(edge, bit_of(Role::relay) | bit_of(Role::mixer), false);

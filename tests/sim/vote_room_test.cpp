@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "contracts/messages/vote_batch.h"
+#include "support/fleet_draft.h"
 
 namespace duelcast::test {
 namespace {
@@ -46,6 +47,18 @@ TEST_P(VoteRoom, TheOutcomeAndTheAnswersAgreeIfABattleIsCappedAsItCloses) {
     expect_final(battle, battle.count(Verdict::full) > 0 ? "capped" : "exact");
     cluster.run_for(25s);
   }
+}
+
+TEST_P(VoteRoom, ACapInTheGraceDelaysNoClose) {
+  Voted& battle = create(10s);
+  const Time created = cluster.now();
+  flood({&battle}, kRoom * 6 / 10);
+  cluster.run_for(created + 13s - cluster.now());
+  for (uint64_t id = kRoom; id < kRoom + kRoom * 3 / 10; ++id, ++open) cast(battle, id);
+  cluster.run_for(10s);
+  const BattlePtr final = *cluster.command(battle.id, command::Read{});
+  EXPECT_LE(final->closed_ms - final->created_ms, 15'300);
+  expect_final(battle, "capped");
 }
 
 // One lane gets all the votes, so that the other has no report with which to learn of the cap.
@@ -144,6 +157,53 @@ TEST_P(Spill, AHotBattleSpreadsOverFourFurtherCellsAndEachVoteCountsOnce) {
   flood({&hot}, 8100);
   EXPECT_EQ(hot.count(Verdict::counted), 8000);
   EXPECT_EQ(hot.count(Verdict::closed), 100);
+}
+
+TEST_P(Spill, AHotBattleSpreadsThoughNoLeaderOfItsLanesReachesItsShards) {
+  Voted& hot = create();
+  const NodeId leader = cluster.stage_leader(hot.id);
+  // One member leads every lane, and the others still speak for them.
+  const CellNumber cell = ballot_of(hot).lanes[0].cell;
+  const NodeId cut = members_of(cell)[0];
+  cluster.sim().change_fleet(edited(cluster.sim().fleet(), [&](Draft& draft) {
+    for (Member& member : draft.members) member.draining = member.cell == cell && member.id() != cut;
+  }));
+  cluster.run_for(3s);
+  cluster.sim().block(leader, cut, true);
+  cluster.sim().block(cut, leader, true);
+  cluster.run_for(1s);
+  flood({&hot}, 8000);
+  EXPECT_GT(ballot_of(hot).added, 0);
+  expect_final(hot, "exact");
+}
+
+TEST_P(Spill, NoneGoesToACellThatHasJustLostPower) {
+  for (Duration idle = 0s; idle < 3s; idle += 700ms) {
+    Voted& hot = create();
+    const CellNumber dark = 101 + (ballot_of(hot).lanes[0].cell - 100) % kCells;
+    cluster.run_for(5s + idle);
+    for (const NodeId id : members_of(dark)) cluster.crash(id, Crash::power);
+    flood({&hot}, 3000);
+    EXPECT_GT(ballot_of(hot).added, 0);
+    expect_final(hot, "exact");
+    for (const NodeId id : members_of(dark)) cluster.restart(id);
+    cluster.run_for(5s);
+  }
+}
+
+TEST_P(Spill, NoNewBattleGoesToACellThatHasJustLostPower) {
+  for (CellNumber dark = 101; dark < 101 + kCells; ++dark) {
+    cluster.run_for(5s);
+    for (const NodeId id : members_of(dark)) cluster.crash(id, Crash::power);
+    std::vector<BattleId> ids;
+    for (int battle = 0; battle < 12; ++battle)
+      cluster.begin_create(thin_battle(), [&](const BattleId& id) { ids.push_back(id); });
+    cluster.await("the battles", [&] { return ids.size() == 12; });
+    for (const BattleId& id : ids) EXPECT_NE(ballot_of({id}).lanes[0].cell, dark);
+    for (const NodeId id : members_of(dark)) cluster.restart(id);
+    for (const BattleId& id : ids) cluster.end(id);
+    cluster.run_for(30s);
+  }
 }
 
 // It leaves its first cell at once, for its rate.

@@ -98,6 +98,16 @@ TEST(Voters, TwoAreAwaitedOnlyIfTheHostsAreSilentToo) {
   }
 }
 
+TEST(Voters, ALoneOneIsAwaitedOnlyIfTheHostsFellSilentWithIt) {
+  for (const bool together : {true, false}) {
+    Contest contest(1, 0s, kSixEdges, 30s, 1);
+    cut_off(contest, contest.viewers, 29s, 39s);
+    contest.run_to(together ? 29s : 5s);
+    for (const char* host : {"host0", "host1"}) contest.cluster.host(contest.battle, host).go_offline(true);
+    EXPECT_EQ(length_of(*await_final(contest.cluster, contest.battle)) > 39s, together);
+  }
+}
+
 TEST(Voters, WhoStayAreAwaitedHoweverManyHavePassedBy) {
   Contest contest(1, 0s, kSmallCluster, 20s, 6);
   for (int wave = 0; wave < 7; ++wave) {
@@ -155,6 +165,109 @@ TEST(Voters, WhoHaveMovedAreNotMissedWhereTheyWere) {
     for (SimViewer* viewer : contest.viewers) viewer->line().lose_address();
   }
   EXPECT_LE(contest.judge(), 16s + kOnTime);
+}
+
+// So many vote over HTTP at each edge in turn, and stop a second before their players do.
+BattlePtr final_of_http_voters(uint64_t voters, Duration polls_end, Duration polls_resume,
+                               size_t on_sockets = 0) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 0);
+  Cluster& cluster = contest.cluster;
+  join(cluster, contest.battle, on_sockets, 0);
+  for (int64_t turn = 0; turn < 100; ++turn) {
+    const NodeId edge = node_id(fmt::format("edge{}", turn % 3));
+    cluster.sim().after(contest.created + 2s + turn * 500ms - cluster.now(), edge, [&, edge, turn] {
+      const Duration age = cluster.now() - contest.created;
+      if (age < polls_end || age > polls_resume) cluster.edge(edge)->edge.note_poll(contest.battle);
+      const Grant grant{.battle = contest.battle, .token = 1 + turn % voters};
+      if (age < std::min(polls_end, Duration(20s)) - 1s)
+        cluster.edge(edge)->edge.vote(
+            contest.battle, {{static_cast<uint64_t>(turn), 1}, 0}, [](VoteAnswer) {}, &grant);
+    });
+  }
+  return await_final(cluster, contest.battle);
+}
+
+TEST(HttpVoters, AreAwaitedWhileNoPlayerAsksForAPlaylist) {
+  const BattlePtr back = final_of_http_voters(5, 18s, 35s);
+  EXPECT_EQ(back->outcome, Outcome::exact);
+  EXPECT_NEAR(length_of(*back) / 1ms, 40'000, 500);
+  EXPECT_EQ(final_of_http_voters(5, 18s, 1h)->outcome, Outcome::forced);
+}
+
+// It looks just like an audience that watched by HLS, and is cut off.
+TEST(HttpVoters, AreNotHeldByAnotherPlayersLastRequest) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 0);
+  Cluster& cluster = contest.cluster;
+  const NodeId id = node_id("edge0");
+  for (uint64_t turn = 0; turn < 10; ++turn) {
+    contest.run_to(8s + turn * 1s);
+    cluster.sim().after(0s, id, [&, turn] {
+      Edge& edge = cluster.edge(id)->edge;
+      const Grant grant{.battle = contest.battle, .token = 1 + turn};
+      edge.vote(
+          contest.battle, {{turn, 1}, 0}, [](VoteAnswer) {}, &grant);
+      if (turn == 9) edge.note_poll(contest.battle);
+    });
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(await_final(cluster, contest.battle)->outcome, Outcome::exact), "outcome");
+}
+
+TEST(HttpVoters, DelayNothingIfTheyAreHeardOrFewOrAMinority) {
+  EXPECT_LE(length_of(*final_of_http_voters(5, 1h, 1h)), 16s + kOnTime);
+  EXPECT_LE(length_of(*final_of_http_voters(3, 18s, 1h)), 16s + kOnTime);
+  EXPECT_LE(length_of(*final_of_http_voters(5, 18s, 1h, 6)), 16s + kOnTime);
+}
+
+TEST(Voters, WhoDoNotWatchAtAnEdgeHaveTheTimeToMoveWhenItPauses) {
+  for (const bool over_http : {true, false}) {
+    Contest contest(1, 0s, kSmallCluster, 20s, 0);
+    Cluster& cluster = contest.cluster;
+    const NodeId edge = node_id("edge2");
+    contest.run_to(18s);
+    const Grant grant{.battle = contest.battle, .token = 1};
+    for (const uint64_t id : {1, 2}) {
+      if (over_http) {
+        cluster.sim().after(0s, edge, [&] {
+          cluster.edge(edge)->edge.vote(
+              contest.battle, {{id, 1}, 0}, [](VoteAnswer) {}, &grant);
+        });
+      } else if (id == 1) {
+        cluster.add_viewer(2).resend({.battle = contest.battle, .vote = {{id, 1}, 0}});
+      }
+      cluster.run_for(1s);
+    }
+    contest.run_to(22s);
+    cluster.pause(edge);
+    EXPECT_GE(length_of(*await_final(cluster, contest.battle)), 22s + deadline::kQuietAfterLoss) << over_http;
+  }
+}
+
+void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>&)>& change) {
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  for (const auto& [id, member] : cluster.sim().fleet().members()) members.push_back(member);
+  for (const auto& [number, cell] : cluster.sim().fleet().cells()) cells.push_back(cell);
+  change(members);
+  cluster.sim().change_fleet(std::make_shared<const Fleet>(members, cells, cluster.sim().fleet().settings()));
+}
+
+TEST(Voters, WhoWereSentOnAreNotMissedIfTheyOnlyVoteOrHaveLeftSince) {
+  for (const bool watching : {false, true}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 120s));
+    std::vector<SimViewer*> viewers;
+    for (uint64_t id = 0; id < 8; ++id) {
+      SimViewer& viewer = *viewers.emplace_back(&cluster.add_viewer(2));
+      watching ? viewer.join(battle, {}) : viewer.resend({.battle = battle, .vote = {{id, 1}, 0}});
+    }
+    cluster.run_for(6s);
+    change_edges(cluster, [](std::vector<Member>& members) {
+      for (Member& member : members) member.draining = member.name == "edge2";
+    });
+    cluster.run_for(3s);
+    for (SimViewer* viewer : viewers) viewer->close();
+    EXPECT_LE(length_of(*await_final(cluster, battle)), 116s + kOnTime) << watching;
+  }
 }
 
 TEST(Voters, FarAwayDelayNothing) {
@@ -257,15 +370,6 @@ TEST(Witnesses, CountAcrossAHandOver) {
   EXPECT_LE(contest.judge(), kVoting + 3s + 1500ms + deadline::kQuietAfterLoss);
 }
 
-void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>&)>& change) {
-  std::vector<Member> members;
-  std::vector<Cell> cells;
-  for (const auto& [id, member] : cluster.sim().fleet().members()) members.push_back(member);
-  for (const auto& [number, cell] : cluster.sim().fleet().cells()) cells.push_back(cell);
-  change(members);
-  cluster.sim().change_fleet(std::make_shared<const Fleet>(members, cells, cluster.sim().fleet().settings()));
-}
-
 TEST(Witnesses, AreThoseOfThePresentFleet) {
   Contest contest(1, 0s, {.edges = 16, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 30s);
   Cluster& cluster = contest.cluster;
@@ -297,6 +401,83 @@ TEST(Witnesses, NoneDrains) {
   EXPECT_LE(contest.judge(), 25s + 1s + allowed_for(22s));
 }
 
+// All voters are at one edge, and find no other door when it goes.
+TEST(LostEdge, ItsVotersAreMissedAlsoAfterItsRestartOrWithTheStagesLeader) {
+  for (const Duration when : {12s, 19s, 22s}) {
+    for (const std::string_view then : {"nothing", "a restart", "the leader goes too"}) {
+      SCOPED_TRACE(fmt::format("at {} s, and then {}", when / 1s, then));
+      Contest contest(1, 4s, {.edges = 1, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 20s,
+                      6);
+      Cluster& cluster = contest.cluster;
+      cut_off(contest, contest.viewers, when, 40s);
+      contest.run_to(when);
+      cluster.crash(node_id("edge0"), Crash::power);
+      if (then == "the leader goes too") cluster.crash(cluster.stage_leader(contest.battle), Crash::power);
+      cluster.run_for(then == "a restart" ? 100ms : 3s);
+      cluster.restart(node_id("edge0"));
+      contest.run_to(40s);
+      EXPECT_LE(contest.judge(), 45s);
+    }
+  }
+}
+
+TEST(LostEdge, ItsVotersAreAwaitedThoughTheyAreAMinority) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 15);
+  cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
+  contest.run_to(17s);
+  contest.cluster.crash(node_id("edge2"), Crash::power);
+  contest.run_to(35s);
+  EXPECT_LE(contest.judge(), 40s);
+}
+
+TEST(LostEdge, AFewOfItsVotersWhoNeverReturnDelayNothing) {
+  const auto length = [](size_t moving, bool all_return) {
+    Contest contest(1, 0s, kSmallCluster, 20s, 2);
+    const auto gone = join(contest.cluster, contest.battle, moving > 0 ? 4 : 3, 2);
+    join(contest.cluster, contest.battle, moving, 2);
+    contest.run_to(17s);
+    contest.cluster.crash(node_id("edge2"), Crash::power);
+    for (SimViewer* viewer : gone) {
+      if (!all_return) viewer->close();
+    }
+    const Duration length = contest.judge();
+    EXPECT_LE(length, 20s + deadline::kWatcherLost + deadline::kQuietAfterLoss + deadline::kCallEvery);
+    return length;
+  };
+  // The loss itself delays the close if only the calls find it. Two runs then differ by their messages'
+  // delays.
+  for (const size_t moving : {0, 5})
+    EXPECT_LE(length(moving, false), std::max<Duration>(16s + kOnTime, length(moving, true) + 100ms));
+}
+
+TEST(LostEdge, VotersWhoMovedAndThenLeftAreNotMissed) {
+  for (const Duration stay : {8s, 30s}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 200s));
+    const auto viewers = join(cluster, battle, 6, 2);
+    cluster.run_for(5s);
+    cluster.crash(node_id("edge2"), Crash::power);
+    cluster.run_for(stay);
+    for (SimViewer* viewer : viewers) viewer->close();
+    EXPECT_LE(length_of(*await_final(cluster, battle)), 196s + kOnTime);
+  }
+}
+
+TEST(Voters, WhoLeftWhileTheStageHeardNoEdgeAreNotMissed) {
+  Contest contest(1, 0s, kSmallCluster, 100s, 0);
+  Cluster& cluster = contest.cluster;
+  const auto viewers = join(cluster, contest.battle, 6, 2);
+  cluster.run_for(5s);
+  const auto stages = cluster.with_role(Role::stage);
+  for (const NodeId id : stages) cluster.pause(id);
+  for (SimViewer* viewer : viewers) viewer->close();
+  cluster.run_for(30s);
+  for (const NodeId id : stages) cluster.pause(id, false);
+  const BattlePtr final = await_final(cluster, contest.battle);
+  EXPECT_EQ(final->outcome, Outcome::exact);
+  EXPECT_LE(length_of(*final), 137s);
+}
+
 // Its viewers' screens may be 4 s behind, so the close gives them time to move.
 TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
   Contest contest(1, 0s, kSixEdges);
@@ -306,8 +487,45 @@ TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
   EXPECT_KNOWN_BUG(EXPECT_LE(closed, kClose + 3s), "closed");
 }
 
-// It looks just like a dead one.
-TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
+void block_edge2(Cluster& cluster, bool blocked) {
+  for (const auto& [id, member] : cluster.sim().fleet().members())
+    cluster.sim().block(node_id("edge2"), id, blocked);
+}
+
+// A viewer votes at an edge that no node reaches, and leaves. So many `others` watch elsewhere.
+BattlePtr final_with_an_edge_cut_off(size_t others, const std::function<void(Cluster&)>& later) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 10s));
+  SimViewer& viewer = cluster.join(battle, {}, 2);
+  join(cluster, battle, others, 0);
+  cluster.run_for(3s);
+  block_edge2(cluster, true);
+  viewer.vote(0);
+  cluster.run_for(100ms);
+  viewer.close();
+  cluster.run_for(8s);
+  later(cluster);
+  return await_final(cluster, battle);
+}
+
+TEST(ReadVotes, AtAnEdgeThatNoNodeReachesAreAwaitedWhileNoVoterIsHeard) {
+  EXPECT_EQ(final_with_an_edge_cut_off(0, [](Cluster&) {})->outcome, Outcome::forced);
+  const BattlePtr mended = final_with_an_edge_cut_off(0, [](Cluster& cluster) {
+    cluster.run_for(20s);
+    block_edge2(cluster, false);
+  });
+  EXPECT_EQ(mended->outcome, Outcome::exact);
+  EXPECT_EQ(mended->points.at(0).total(), 1);
+  const BattlePtr restarted = final_with_an_edge_cut_off(0, [](Cluster& cluster) {
+    cluster.crash(node_id("edge2"));
+    block_edge2(cluster, false);
+    cluster.restart(node_id("edge2"));
+  });
+  EXPECT_LE(length_of(*restarted), 16s);
+}
+
+// The stage has yet to be told of its only voter.
+TEST(ReadVotes, OutlastAnEdgeThatIsCutOffJustAfterTheirViewersJoin) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, 5s));
   SimViewer& viewer = cluster.join(battle);
@@ -317,6 +535,13 @@ TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
   cluster.run_for(100ms);
   viewer.close();
   const BattlePtr final = await_final(cluster, battle);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(final->points.at(0).total() == 1 || final->outcome != Outcome::exact),
+                   "points");
+}
+
+// It looks just like a dead one, of which one viewer never returned.
+TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
+  const BattlePtr final = final_with_an_edge_cut_off(3, [](Cluster&) {});
   EXPECT_KNOWN_BUG(EXPECT_TRUE(final->points.at(0).total() == 1 || final->outcome != Outcome::exact),
                    "points");
 }

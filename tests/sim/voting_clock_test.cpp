@@ -49,6 +49,29 @@ TEST(VotingClock, BelievesNoSingleWallClockAfterARestart) {
   }
 }
 
+TEST(VotingClock, OneClockThatIsAheadAfterARestartUsesUpNoTimeForWaiting) {
+  for (size_t wrong = 0; wrong < 3; ++wrong) {
+    for (const size_t restarted : {2, 3}) {
+      SCOPED_TRACE(testing::Message() << "member " << wrong << ", with " << restarted << " back");
+      Cluster cluster;
+      const BattleId battle = cluster.create(thin_battle(2, 10s));
+      cluster.run_for(7s);
+      const std::vector<NodeId> members = cluster.with_role(Role::stage);
+      for (const NodeId id : members) cluster.crash(id);
+      for (const NodeId id : cluster.with_role(Role::tally)) cluster.crash(id);
+      cluster.run_for(5s);
+      cluster.sim().step_wall_clock(members[wrong], 90s);
+      for (size_t next = 0; next < restarted; ++next) cluster.restart(members[(wrong + next) % 3]);
+      cluster.run_for(20s);
+      if (restarted < 3) cluster.restart(members[(wrong + 2) % 3]);
+      cluster.run_for(5s);
+      const BattlePtr waiting = read(cluster, battle);
+      EXPECT_EQ(waiting->phase, Phase::voting);
+      EXPECT_GT(waiting->on_air.countdown, 0);
+    }
+  }
+}
+
 TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {
   Cluster cluster;
   cluster.run_for(1s);

@@ -81,6 +81,25 @@ TEST_F(Cuts, OfAnEndedBattleOutliveItsStateAndARestartOfTheCell) {
   EXPECT_LT(last.cut_at, sim.now() - deadline::kCutsKept);
 }
 
+TEST_F(Cuts, OfAnEndedBattleOutliveARestartOnAClockThatIsAhead) {
+  const BattleId id = create();
+  sim.run_for(5s);
+  must(id, command::End{});
+  sim.run_for(10s);
+  const NodeId wrong = leader(id);
+  sim.step_wall_clock(wrong, 1h);
+  sim.crash(wrong);
+  start_stage(wrong);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    if (member != wrong) part(mixers[1]->node.id(), member);
+  }
+  sim.run_for(10s);
+  mixers[1]->source.follow(id);
+  sim.run_for(3s);
+  EXPECT_THAT(mixers[1]->refusals, ElementsAre());
+  EXPECT_EQ(mixers[1]->live[id].size(), 1U);
+}
+
 TEST_F(Cuts, ATakeDownWithdrawsThemFromEveryMember) {
   const BattleId id = create();
   part(mixers[1]->node.id(), leader(id));
@@ -140,6 +159,20 @@ TEST_F(Cuts, NeverLookYoungerThanTheyAre) {
   sim.run_for(3s);
   EXPECT_LT(sim.now() - cuts(id).back().cut_at, 600ms);
   for (const CutRecorder::Seen& seen : cuts(id)) EXPECT_LT(flattered(seen), 20ms) << seen.cut->header.index;
+}
+
+TEST_F(Cuts, TheFirstOfASessionShowsHowLongItHasWaited) {
+  const BattleId id = create();
+  const NodeId mixer = mixers[1]->node.id();
+  mixers[1]->leaders.keep({id.shard.cell});
+  sim.run_for(2s);
+  mixers[1]->source.follow(id);
+  sim.run_for(1us);
+  sim.pause(mixer, true);
+  sim.run_for(1200ms);
+  sim.pause(mixer, false);
+  sim.run_for(1s);
+  EXPECT_LT(flattered(mixers[1]->live[id].at(0)), deadline::kUnseenWait + 20ms);
 }
 
 TEST_F(Cuts, OneThatIsCalledOldAfterAQuickRestartIsOldEnoughForABridge) {

@@ -25,6 +25,18 @@ class FeedPosts : public StageTest {
     sim.after(5ms, leader(battle.id), [done, taken = !refused.contains(battle.id)] { done(taken); });
   }
 
+  void start_refused(const LogId& shard, uint64_t battles) {
+    for (uint64_t nonce = 1; nonce <= battles; ++nonce) {
+      refused.insert(must({shard, nonce}, command::Create{small_spec()}).id);
+      stream(connect({shard, nonce}, "host0"));
+    }
+  }
+  void expect_prompt_post(const BattleId& id) {
+    stream(connect(id, "host1"));
+    sim.run_for(1s);
+    EXPECT_THAT(feeding[id], ElementsAre("host1"));
+  }
+
   Notifier notifier = [this](const Battle& battle, const std::function<void(bool)>& done) {
     take(battle, done);
   };
@@ -50,15 +62,24 @@ TEST_F(FeedPosts, ASwapBetweenTwoCutsIsPosted) {
 
 TEST_F(FeedPosts, BattlesWhosePostsAreRefusedDelayNoOther) {
   const BattleId id = create();
-  for (uint64_t nonce = 1; nonce <= 8; ++nonce) {
-    refused.insert(must({id.shard, nonce}, command::Create{small_spec()}).id);
-    stream(connect({id.shard, nonce}, "host0"));
-  }
+  start_refused(id.shard, 8);
   sim.run_for(30s);
   EXPECT_LE(posts, 8 * 15);
-  stream(connect(id, "host1"));
-  sim.run_for(1s);
-  EXPECT_THAT(feeding[id], ElementsAre("host1"));
+  expect_prompt_post(id);
+}
+
+TEST_F(FeedPosts, AShardRepeatsAtMostTwentyRefusedPostsASecond) {
+  const BattleId id = create();
+  start_refused(id.shard, 200);
+  wait_for([&] { return feeding.size() == refused.size(); });
+  feeding.clear();
+  for (int second = 0; second < 15; ++second) {
+    posts = 0;
+    sim.run_for(1s);
+    EXPECT_LE(posts, 20U) << "in second " << second;
+  }
+  EXPECT_EQ(feeding.size(), refused.size()) << "each has its turn";
+  expect_prompt_post(id);
 }
 
 }  // namespace

@@ -239,6 +239,36 @@ TEST_F(Feeds, ADeviceThatReconnectsDoesNotDisplaceOneThatWentLiveLater) {
   EXPECT_TRUE(connect(id, "host0").started);
 }
 
+TEST_F(Feeds, ADeviceThatTheHostHasLeftIsNotSentOnAfterTheEnd) {
+  const BattleId id = create();
+  const uint64_t left = connect(id, "host0").started.value().since;
+  const uint64_t chosen = connect(id, "host0").started.value().since;
+  const auto answer = [&](uint64_t since) { return connect(id, "host0", 1, {}, since).goodbye.value().code; };
+  must(id, command::UnseatHost{"host0"});
+  must(id, command::SeatHost{small_spec().hosts[0]});
+  EXPECT_EQ(answer(left), Code::displaced);
+  must(id, command::End{});
+  // Ended, and then only stored.
+  for (const Duration later : {5s, 300s}) {
+    start_stage(kill_leader(id));
+    sim.run_for(later);
+    EXPECT_EQ(answer(left), Code::displaced);
+    EXPECT_EQ(connect(id, "host0", 1, {}, 0, 3600).goodbye.value().code, Code::displaced);
+    EXPECT_EQ(answer(chosen), Code::ended);
+    EXPECT_EQ(answer(0), Code::ended);
+  }
+}
+
+TEST_F(Feeds, AFirstStartThatComesLateRanksByTheTimeOfItsChoice) {
+  const BattleId id = create();
+  const TestHost& other = connect(id, "host0");
+  sim.run_for(20s);
+  for (const uint64_t waited_s : {uint64_t{30}, UINT64_MAX})
+    EXPECT_EQ(connect(id, "host0", 1, {}, 0, waited_s).goodbye.value().code, Code::displaced);
+  EXPECT_FALSE(other.closed);
+  EXPECT_TRUE(connect(id, "host0", 1, {}, 0, 10).started);
+}
+
 TEST_F(Feeds, AHostThatIsSentAwayIsToldWhereToGo) {
   const TestHost& host = connect(create(), "host0");
   edges[0]->feeds.on_drain();

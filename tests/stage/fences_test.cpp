@@ -14,8 +14,8 @@ class Fenced : public StageTest {
     bool seen = false;
     edges[0]->client.run(
         id, command, [this](const Result<BattlePtr>& answer) { late_answer = answer; },
-        [this, &seen, waits = true](bool /*anew*/) mutable {
-          if (!std::exchange(waits, false)) return Presence::gone;
+        [this, &seen, waits = std::make_shared<bool>(true)](bool /*anew*/) {
+          if (!std::exchange(*waits, false)) return Presence::gone;
           cut_first_edge(true);
           seen = true;
           return Presence::waiting;
@@ -26,6 +26,24 @@ class Fenced : public StageTest {
   void let_it_through() {
     cut_first_edge(false);
     wait_for([&] { return late_answer.has_value(); });
+  }
+
+  // As for a proxy. Gives the fence that is offered in place of an answer.
+  std::optional<stage::Fence> ask(const BattleId& id, const command::Command& command,
+                                  stage::Fence fence = {}) {
+    std::optional<stage::Fence> offered;
+    bool answered = false;
+    edges[0]->client.run(
+        id, command, [&](const Result<BattlePtr>& answer) { EXPECT_TRUE(answered = bool(answer)); }, fence,
+        [&](const stage::Fence& other) { offered = other; });
+    wait_for([&] { return answered || offered; });
+    return offered;
+  }
+
+  stage::Fence dated_back(const BattleId& id, Duration age) {
+    stage::Fence fence = ask(id, command::MuteHost{"host0"}).value();
+    fence.number -= std::min<uint64_t>(fence.number, age / 1us);
+    return fence;
   }
 
   std::optional<Result<BattlePtr>> late_answer;
@@ -49,6 +67,41 @@ TEST_F(Fenced, AHeldUpCommandLosesUnderANewLeader) {
   ASSERT_TRUE(run(id, command::Read{}, 1));
   let_it_through();
   EXPECT_TRUE(must(id, command::Read{}).hosts[1].seat);
+}
+
+TEST_F(Fenced, AHeldUpRemovalLosesToASeating) {
+  const BattleId id = create();
+  abandon(id, command::UnseatHost{"host1", true});
+  ASSERT_TRUE(run(id, command::SeatHost{small_spec().hosts[1]}, 1));
+  let_it_through();
+  EXPECT_TRUE(must(id, command::Read{}).hosts[1].seat);
+}
+
+TEST_F(Fenced, AFenceThatIsDatedBackLosesOnlyToWhatCameSince) {
+  const BattleId id = create();
+  const command::BlankHost unblank{"host0", false};
+  sim.run_for(5s);
+  must(id, command::BlankHost{"host0", true});
+  sim.run_for(1s);
+  EXPECT_TRUE(ask(id, unblank, dated_back(id, 2s)));
+  EXPECT_TRUE(must(id, command::Read{}).hosts[0].blanked);
+  EXPECT_FALSE(ask(id, command::BlankHost{"host1", true}, dated_back(id, 2s)));
+
+  const stage::Fence fence = dated_back(id, 500ms);
+  EXPECT_FALSE(ask(id, unblank, fence));
+  EXPECT_FALSE(ask(id, unblank, fence));
+  must(id, command::BlankHost{"host0", true});
+  EXPECT_TRUE(ask(id, unblank, fence));
+  EXPECT_TRUE(must(id, command::Read{}).hosts[0].blanked);
+}
+
+TEST_F(Fenced, AFenceThatIsDatedBackBeforeItsTermLoses) {
+  const BattleId id = create();
+  sim.run_for(20s);
+  must(id, command::BlankHost{"host0", true});
+  kill_leader(id);
+  must(id, command::Read{});
+  EXPECT_TRUE(ask(id, command::BlankHost{"host0", false}, dated_back(id, 10s)));
 }
 
 TEST_F(Fenced, ManyCallersWhoWaitAllGetThrough) {

@@ -1,6 +1,7 @@
 // A fleet file or a data folder from earlier decides nothing for good.
 #include "stage/rig.h"
 #include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -83,6 +84,45 @@ TEST_F(OldFiles, ABattleThatOldFoldersReopenAfterItsIdsHaveExpiredIsNotExact) {
   }
 }
 
+class Restored : public OldFiles {
+ protected:
+  // The stage goes back to before 50 of 80 votes, which may have expired. The platform closes the battle at
+  // once, and the tally is back a while later.
+  Battle final_with_tally_after(Duration outage, bool expired) {
+    const BattleId id = create();
+    vote(id, 0, 30);
+    const SimDisks old = disks;
+    vote(id, 0, 50);
+    if (expired) final_of(id);
+    mixers[0]->source.unfollow(id);
+    sim.run_for(expired ? 30s : 0s);
+    const auto pause_tally = [this](bool paused) {
+      for (const NodeId member : sim.fleet().with_role(Role::tally)) sim.pause(member, paused);
+    };
+    pause_tally(true);
+    restart_stage([&](NodeId member) {
+      disks[member] = old.at(member);
+      stores.erase(member);
+    });
+    sim.after(outage, [=] { pause_tally(false); });
+    while (!run(id, command::Close{})) sim.run_for(10ms);
+    sim.run_for(outage + 2s);
+    return must(id, command::Read{});
+  }
+};
+
+TEST_F(Restored, ACloseWaitsForTheLanesOfABattleThatMayHaveBeenReopened) {
+  EXPECT_EQ(final_with_tally_after(3s, false).points.at(0).total(), 80);
+  EXPECT_EQ(final_with_tally_after(3s, true).outcome, Outcome::lost);
+}
+
+// It looks like any restart of the stage, after which a close needs no tally.
+TEST_F(Restored, ACloseInALongOutageOfTheTallyGivesNoOldCountAsExact) {
+  const Battle final = final_with_tally_after(15s, false);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(final.outcome != Outcome::exact || final.points.at(0).total() == 80),
+                   "outcome");
+}
+
 TEST_F(OldFiles, ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt) {
   const BattleId id = create();
   const NodeId stale = leader(id);
@@ -110,6 +150,43 @@ TEST_F(OldFiles, ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt) {
   wait_for([&] { return !posted.empty(); });
   sim.run_for(10s);
   EXPECT_NE(leader(id), stale);
+}
+
+TEST_F(OldFiles, AFinalWaitsWhileTheOnlyMemberWithTheWebhookIsDown) {
+  const auto members = sim.fleet().with_role(Role::stage);
+  const Notifier none = [](const Battle& /*battle*/, auto done) { done(false); };
+  for (const NodeId member : {members[0], members[1]}) {
+    sim.crash(member);
+    sim.start<Stage>(member, disks[member], stores[member], none).announce(false, false);
+    wait_for([&] { return settled(sim, kStageCell); });
+    sim.run_for(3s);
+  }
+  std::vector<BattleId> posted;
+  webhook = [&](const Battle& battle, auto done) {
+    posted.push_back(battle.id);
+    done(true);
+  };
+  sim.crash(members[2]);
+  sim.run_for(5s);
+  const BattleId id = create();
+  final_of(id);
+  start_stage(members[2]);
+  sim.run_for(20s);
+  EXPECT_THAT(posted, testing::Contains(id));
+}
+
+// Releases before format 5 dropped results that were still to be posted.
+TEST_F(OldFiles, AFinalWhoseResultIsGoneIsCountedAsGivenUp) {
+  webhook = [](const Battle& /*battle*/, auto done) { done(false); };
+  const BattleId id = create();
+  must(id, command::End{});
+  sim.run_for(40s);
+  const Metrics& metrics = sim.node(leader(id)).metrics();
+  EXPECT_EQ(metrics.value("stage_webhooks_given_up_total"), 0);
+  for (auto& [member, store] : stores) store.prune(INT64_MAX, 10);
+  sim.run_for(60s);
+  EXPECT_EQ(metrics.value("stage_webhooks_given_up_total"), 1);
+  EXPECT_EQ(metrics.value("stage_webhooks_waiting"), 0);
 }
 
 TEST_F(OldFiles, NoFinalWaitsIfNoMemberHasAWebhook) {

@@ -69,7 +69,7 @@ TEST_F(Results, AMemberThatStillHasADroppedFinalDoesNotAnswerForALaterBattle) {
   vote(id, 0, 1);
   must(id, command::End{});
   wait_until_retired(id);
-  const uint64_t mark = stores[first].marks().at(id.shard);
+  const uint64_t mark = stores[first].marks().at(id.shard).sequence;
   stores[first] = ResultStore();
   stores[first].add(id.shard, {&dropped, 1}, mark);
   sim.work_time = [first](NodeId node, Workers /*workers*/) { return node == first ? 100us : 5000us; };
@@ -120,12 +120,41 @@ TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
     disks[member].wipe();
     stores[member] = ResultStore();
     start_stage(member);
-    wait_for([&] { return settled(sim, kStageCell) && stores[member].marks()[shard] == kBattles; });
+    wait_for([&] { return settled(sim, kStageCell) && stores[member].marks()[shard].sequence == kBattles; });
     EXPECT_EQ(stores[member].page(shard, 0, 2 * kBattles).size(), kBattles);
   }
   EXPECT_EQ(pages, 6U);
   sim.tap = {};
   EXPECT_EQ(must({shard, 7}, command::Create{small_spec()}).phase, Phase::ended);
+}
+
+TEST_F(Results, LargeOnesReachANewDiskOverASlowLinkOnce) {
+  const LogId shard = mint().shard;
+  BattleSpec spec = small_spec();
+  for (size_t room = 0; room < BattleSpec::kMaxRooms; ++room)
+    spec.rooms.push_back(std::string(60, 'r') + std::to_string(room));
+  constexpr uint64_t kBattles = 300;
+  for (uint64_t nonce = 0; nonce < kBattles; ++nonce) {
+    must({shard, nonce}, command::Create{spec});
+    must({shard, nonce}, command::End{});
+  }
+  wait_until_retired({shard});
+  const NodeId member = sim.fleet().with_role(Role::stage)[(shard.log + 1) % 3];
+  sim.crash(member);
+  stores[member] = ResultStore();
+  sim.network().machine_of(member)->budget = {.bytes_per_s = 1'500'000};
+  size_t sent = 0;
+  size_t largest = 0;
+  sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+    if (wire::decode<uint16_t>(message) != stage::ResultPage::kType) return;
+    sent += message.size();
+    largest = std::max(largest, message.size());
+  };
+  start_stage(member);
+  wait_for([&] { return stores[member].marks()[shard].sequence == kBattles; }, 60s);
+  sim.tap = {};
+  EXPECT_LT(largest, 1'200'000U);
+  EXPECT_LT(sent, 6'000'000U);
 }
 
 TEST_F(Results, ALeaderWithAnOldStoreClaimsNoAbsence) {
@@ -196,7 +225,7 @@ TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
   const ResultStore copy = reopened.copy();
   reopened.prune(1, 10);
   EXPECT_FALSE(reopened.find(id));
-  EXPECT_EQ(reopened.marks()[id.shard], 1U);
+  EXPECT_EQ(reopened.marks()[id.shard].sequence, 1U);
   EXPECT_EQ(copy.find(id).value().battle.spec, small_spec());
   EXPECT_THROW(ResultStore(folder / "results/in a file").marks(), std::runtime_error);
 }

@@ -1,5 +1,7 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "stage/rig.h"
+#include "support/known_bug.h"
+#include "tally/tally.h"
 
 namespace duelcast::test {
 namespace {
@@ -38,6 +40,26 @@ class Rewound : public StageTest {
     }
     for (const NodeId id : members_) start_stage(id);
     sim.run_for(3s);
+  }
+  // The clocks go back with the logs.
+  BattleId play_before_the_lanes_are_heard() {
+    const auto part = [&](bool parted) {
+      for (const NodeId tally : sim.fleet().with_role(Role::tally)) {
+        for (const NodeId id : members_) sim.block(tally, id, parted);
+      }
+    };
+    back_up();
+    finish(start(100));
+    for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
+    sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+      if (wire::decode<uint16_t>(message) == tally::Holdings::kType) part(true);
+    };
+    restore(members_.size());
+    const BattleId id = must({shard_, 1}, command::Create{small_spec()}).id;
+    sim.tap = nullptr;
+    part(false);
+    sim.run_for(5s);
+    return finish(id);
   }
   void expect_final(const BattleId& id, uint64_t gift) {
     const Battle battle = must(id, command::Read{});
@@ -94,6 +116,16 @@ TEST_F(Rewound, AReopenedBattleKeepsItsPublishedFinalAndIsPostedAgain) {
   }
 }
 
+TEST_F(Rewound, AReopenedBattleThatItsLanesHaveSealedClosesAgainWithAllItsVotes) {
+  const BattleId id = start(5);
+  back_up();
+  vote(id, 1, 20, 100);
+  must(id, command::Close{});
+  sim.run_for(1s);
+  restore(members_.size());
+  expect_final(id, 2005);
+}
+
 TEST_F(Rewound, ABattleThatWasVotingAndHasNoStoredResultIsNotCalledExact) {
   const BattleId id = start(5);
   back_up();
@@ -116,6 +148,18 @@ TEST_F(Rewound, ABattleThatIsCreatedAgainListsOnlyItsOwnGifts) {
     EXPECT_THAT(stores[member].list_gifts(id, {}, 9).gifts, ElementsAre(testing::Field(&Gift::points, 7)));
 }
 
+TEST_F(Rewound, StoresThatGotTheLogsOwnResultsInALostEraStayInUse) {
+  const BattleId ended = finish(start(100));
+  back_up();
+  for (const NodeId id : members_) {
+    old_stores_[id] = ResultStore();
+    old_stores_[id].add(shard_, stores[id].page(shard_, 0, 9), 1, 0, sim.wall_ms());
+  }
+  restore(members_.size());
+  expect_final(ended, 100);
+  expect_final(finish(start(7)), 7);
+}
+
 TEST_F(Rewound, ARestartThatLosesNothingChangesNothing) {
   const BattleId id = start(5);
   const BattleId ended = finish(start(100));
@@ -123,6 +167,97 @@ TEST_F(Rewound, ARestartThatLosesNothingChangesNothing) {
   restore();
   expect_final(ended, 100);
   expect_final(finish(id), 5);
+}
+
+TEST_F(Rewound, NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo) {
+  back_up();
+  finish(start(100));
+  for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
+  restore(members_.size());
+  expect_final(finish(start(7)), 7);
+}
+
+TEST_F(Rewound, ABattleThatGetsAForgottenSerialBeforeTheLanesAreHeardIsNotExact) {
+  EXPECT_EQ(must(play_before_the_lanes_are_heard(), command::Read{}).outcome, Outcome::lost);
+}
+
+TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
+  const Battle battle = must(play_before_the_lanes_are_heard(), command::Read{});
+  EXPECT_KNOWN_BUG(EXPECT_EQ(battle.outcome, Outcome::exact), "outcome");
+}
+
+// All members go back. Later one is restored from a backup of the time that was given up.
+class AbandonedStore : public Rewound, public testing::WithParamInterface<std::tuple<int, bool, bool>> {};
+
+TEST_P(AbandonedStore, IsCopiedAnewAndSpoilsNoBattle) {
+  const auto [later_results, of_the_leader, all_restart] = GetParam();
+  const size_t place = shard_.log + (of_the_leader ? 0 : 1);
+  const NodeId odd = members_[place % members_.size()];
+  back_up();
+  const std::array abandoned = {finish(start(100)), finish(start(100))};
+  const SimDisk late_log = disks[odd];
+  const ResultStore late_store = stores[odd].copy();
+  restore(members_.size());
+  std::vector<BattleId> ended(later_results);
+  for (BattleId& id : ended) id = finish(start(7));
+  const BattleId voting = start(5);
+
+  const std::vector<NodeId> stopped = all_restart ? members_ : std::vector{odd};
+  for (const NodeId id : stopped) sim.crash(id);
+  disks[odd] = late_log;
+  stores[odd] = late_store.copy();
+  for (const NodeId id : stopped) start_stage(id);
+  sim.run_for(10s);
+  expect_final(finish(voting), 5);
+  expect_on_every_member(voting);
+  for (const BattleId& id : abandoned) EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+  for (const BattleId& id : ended) {
+    expect_on_every_member(id);
+    EXPECT_EQ(stores[odd].list_gifts(id, {}, 9).gifts.size(), 1U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Rewound, AbandonedStore,
+                         testing::Combine(testing::Values(0, 2, 3), testing::Bool(), testing::Bool()));
+
+// Format 5 has no eras, so the upgrade gives both histories the same one.
+TEST_F(Rewound, AStoreThatWasAbandonedUnderFormat5IsCopiedAnew) {
+  const NodeId odd = members_[shard_.log % members_.size()];
+  back_up();
+  const BattleId abandoned = finish(start(100));
+  const std::vector<StoredResult> late = stores[odd].page(shard_, 0, 9);
+  restore(members_.size());
+  finish(start(7));
+
+  sim.crash(odd);
+  const Era era = stores[odd].marks().at(shard_).era;
+  stores[odd] = ResultStore();
+  stores[odd].add(shard_, late, late.size(), 0, era);
+  start_stage(odd);
+  sim.run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(run(abandoned, command::Read{})) << "it is served", "it is served");
+}
+
+TEST_F(Rewound, ABattleThatClosesAgainListsTheGiftsOfItsSecondFinal) {
+  const BattleId id = start(5);
+  back_up();
+  const std::vector<NodeId> tallies = sim.fleet().find_cell(kTallyCell)->members;
+  const SimDisks early = disks;
+  vote(id, 1, 1, 100);
+  must(id, command::Close{});
+  sim.run_for(2s);
+  for (const NodeId tally : tallies) sim.crash(tally);
+  for (const NodeId tally : tallies) disks[tally] = early.at(tally);
+  for (const NodeId member : members_) sim.crash(member);
+  for (const NodeId tally : tallies) sim.start<Tally>(tally, disks[tally]);
+  restore();
+  vote(id, 1, 1, 7);
+  expect_final(finish(id), 12);
+  for (const NodeId member : members_) {
+    EXPECT_THAT(
+        stores[member].list_gifts(id, {}, 9).gifts,
+        testing::UnorderedElementsAre(testing::Field(&Gift::points, 5), testing::Field(&Gift::points, 7)));
+  }
 }
 
 }  // namespace

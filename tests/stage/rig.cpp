@@ -20,7 +20,8 @@ StageEdge::StageEdge(Node& node)
       feeds(node, leaders, [](const BattleId& /*battle*/) { return std::vector<std::string>{"elsewhere"}; }),
       votes(node, leaders) {}
 
-void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Index /*kept_from*/, bool is_live) {
+void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration /*doubt*/,
+                         Index /*kept_from*/, bool is_live) {
   if (!is_live) return fetched.push_back(cut);
   std::vector<Seen>& seen = live[battle];
   if (!seen.empty()) {
@@ -157,12 +158,12 @@ Battle StageTest::wait_for_final(const BattleId& id) {
 }
 
 TestHost& StageTest::connect(const BattleId& id, const std::string& host, size_t edge,
-                             std::optional<Grant> grant, uint64_t since) {
+                             std::optional<Grant> grant, uint64_t since, uint64_t waited_s) {
   TestHost& made = hosts.emplace_back();
   made.sim = &sim;
   made.seed = hosts.size();
   made.session = edges[edge]->feeds.open(made, grant.value_or(Grant{id, "", host}));
-  made.session->on_message(protocol::encode(protocol::StartFeed{id, since}));
+  made.session->on_message(protocol::encode(protocol::StartFeed{id, since, waited_s}));
   wait_for([&] { return made.started || made.goodbye; });
   return made;
 }

@@ -47,7 +47,8 @@ struct CutRecorder : CutSource::Listener {
   explicit CutRecorder(Node& own_node) : node(own_node), leaders(node), source(node, leaders, *this) {}
   // Fails the test if the live cuts repeat an index, skip one that could still be shown,
   // or their counts fall.
-  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Index /*kept_from*/, bool is_live) override;
+  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration /*doubt*/, Index /*kept_from*/,
+              bool is_live) override;
   void on_cut_refused(const BattleId& /*battle*/, std::optional<Index> index, Code code) override {
     refusals.emplace_back(index, code);
   }
@@ -114,7 +115,7 @@ class StageTest : public testing::Test {
 
   // Returns once the feed is started or refused.
   TestHost& connect(const BattleId& id, const std::string& host, size_t edge = 0,
-                    std::optional<Grant> grant = {}, uint64_t since = 0);
+                    std::optional<Grant> grant = {}, uint64_t since = 0, uint64_t waited_s = 0);
   // Sends a chunk each period, up to `jitter` late, for as long as `streaming` holds.
   void stream(TestHost& host, Duration jitter = 0s);
 

@@ -1,8 +1,11 @@
+#include <fmt/format.h>
+
 #include <fstream>
 
 #include "base/files.h"
 #include "common/battles/rules.h"
 #include "stage/rig.h"
+#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::test {
@@ -150,6 +153,19 @@ TEST_F(FiveResults, ADroppedLedgerIsNotThatOfTheNextBattleWithItsId) {
   EXPECT_FALSE(store.has_ledger(part.battle, 2, 20));
 }
 
+TEST_F(FiveResults, TheScrubGoesOnWhereItLeftALongLedger) {
+  ResultStore store(path);
+  LedgerPart part{{shard, 6}, 0};
+  for (uint64_t page = 0; page < 9; ++page)
+    part.pages.push_back({.from = {page, 0}, .next = VoteId{page + 1, 0}});
+  store.add_gifts({&part, 1}, 6, 0);
+  StoredResult result{6, stage::new_battle(part.battle, small_spec(), 5), 6};
+  result.battle.ledger = Ledger::stored;
+  store.add(shard, {&result, 1}, 6);
+  EXPECT_FALSE(store.scrub(7));
+  EXPECT_THROW(store.scrub(7), DamagedRow) << "its last page is missing";
+}
+
 // A full disk can refuse a write to a mapping only with SIGBUS.
 TEST_F(FiveResults, NoFileIsMappedIntoMemory) {
   ResultStore store = after("PRAGMA journal_mode = WAL");
@@ -256,6 +272,57 @@ TEST_F(DamagedStores, AMarkThatIsTooHighLosesNoLaterResult) {
   const BattleId later = must({id.shard, 1}, command::Create{small_spec()}).id;
   must(later, command::End{});
   for (const NodeId member : members) wait_for([&] { return stores[member].find(later).has_value(); });
+}
+
+TEST_F(DamagedStores, AMarkThatFlippedBeforeTheUpgradeEndsNoBattle) {
+  const BattleId voting = must({id.shard, 1}, command::Create{small_spec()}).id;
+  for (const NodeId member : members) sim.crash(member);
+  stores[members[0]] = ResultStore(path(members[0]));
+  sqlite::Database(path(members[0]))
+      .execute(
+          "UPDATE marks SET sequence = sequence + 64; ALTER TABLE marks DROP COLUMN floor; "
+          "ALTER TABLE marks DROP COLUMN checksum");
+  for (const NodeId member : members) start_stage(member);
+  sim.run_for(5s);
+  must(voting, command::End{});
+  sim.run_for(1s);
+  EXPECT_EQ(must(voting, command::Read{}).outcome, Outcome::exact);
+  for (const NodeId member : members) wait_for([&] { return stores[member].find(voting).has_value(); });
+  EXPECT_EQ(stores[members[0]].marks().at(id.shard).sequence, 2U);
+}
+
+// 1 flips to 3. The upgrade makes that a sound mark without rows, in the same era as the log's results.
+TEST_F(DamagedStores, AMarkThatFlippedToASettledSequenceBeforeTheUpgradeSkipsNoResult) {
+  const NodeId behind = members[(id.shard.log + 1) % members.size()];
+  restart(behind, [&] {
+    for (const uint64_t nonce : {1, 2}) {
+      must({id.shard, nonce}, command::Create{small_spec()});
+      must({id.shard, nonce}, command::End{});
+    }
+    sim.run_for(10s);
+    stores[behind].add(id.shard, {}, 3, 0, stores[behind].marks().at(id.shard).era);
+  });
+  sim.run_for(20s);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(stores[behind].find({id.shard, 2})) << "it is never copied",
+                   "it is never copied");
+}
+
+TEST_F(DamagedStores, TheScrubMendsALaterPageOfGiftsThatNobodyReads) {
+  const Gift last = stores[members[0]].list_gifts(id, {}, 2000).gifts.back();
+  flip(members[0], [&](const std::string& file) { return file.find(wire::encode(last.id)); });
+  wait_for([&] { return stores[members[0]].page_at(id, last.id).has_value(); }, 20s);
+}
+
+TEST_F(DamagedStores, FilesThatWereUnreadableForAWhileAreSoundAgainWithoutARestart) {
+  const auto rename_all = [&](const char* from, const char* to) {
+    for (const NodeId member : members)
+      sqlite::Database(path(member)).execute(fmt::format("ALTER TABLE {} RENAME TO {}", from, to));
+    sim.run_for(12s);
+  };
+  rename_all("results", "away");
+  EXPECT_EQ(refusal({id.shard, 1}, command::Read{}).code, Code::unavailable);
+  rename_all("away", "results");
+  EXPECT_EQ(refusal({id.shard, 1}, command::Read{}).code, Code::unknown_battle);
 }
 
 TEST_F(DamagedStores, OneSoundStoreOfThreeGivesItsResultsButCallsNoBattleUnknown) {

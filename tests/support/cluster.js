@@ -27,9 +27,20 @@ export async function until(what, look, limitMs = 30_000) {
 export class Cluster {
   folder = mkdtempSync(join(tmpdir(), "duelcast-"));
   #children = [];
+  #aheadS = 0;
+
+  /** Has the nodes' wall clocks start from that time. Call it before `start`. */
+  setClock(ms) {
+    this.#aheadS = Math.round((ms - Date.now()) / 1000);
+  }
 
   async start(...options) {
-    const up = this.spawn(binary, ["up", "--data", join(this.folder, "data"), ...options]);
+    const clock = {
+      LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+      FAKETIME: this.#aheadS > 0 ? `+${this.#aheadS}` : `${this.#aheadS}`,
+      FAKETIME_DONT_FAKE_MONOTONIC: "1",
+    };
+    const up = this.spawn(binary, ["up", "--data", join(this.folder, "data"), ...options], this.#aheadS ? clock : {});
     const edges = [];
     for await (const line of createInterface(up.stdout)) {
       if (line.startsWith("Edge: ")) edges.push(line.slice("Edge: ".length));
@@ -110,7 +121,7 @@ export class Cluster {
 
   token(claims, { id, secret } = this.fleet.secrets.token_keys[0]) {
     const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
-    const exp = Math.floor(Date.now() / 1000) + 3600;
+    const exp = Math.floor(Date.now() / 1000) + this.#aheadS + 3600;
     const signed = `${part({ alg: "HS256", typ: "JWT", kid: id })}.${part({ exp, ...claims })}`;
     return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
   }

@@ -31,11 +31,12 @@ export async function startNginx(cluster, { http = "access_log off;", server }) 
   return url;
 }
 
-/** The recipe for one name as the manual prints it, for the first two edges. */
-export function oneNameRecipe(cluster) {
+/** The recipe for one name as the manual prints it, for the first two edges. With their `authority`, they have TLS. */
+export function oneNameRecipe(cluster, authority) {
   const manual = readFileSync(new URL("../../docs/operations.md", import.meta.url), "utf8");
-  const [, lines] = manual.match(/## Edges behind one name.*?```nginx\n(.*?)```/s);
-  return lines
+  const [, plain, more] = manual.match(/## Edges behind one name.*?```nginx\n(.*?)```.*?```nginx\n(.*?)```/s);
+  const withTls = plain.replaceAll("proxy_pass http:", "proxy_pass https:").replace("server {\n", `$&${more}`);
+  return (authority ? withTls.replace("/etc/ssl/certs/ca-certificates.crt", authority) : plain)
     .replace(/10\.0\.0\.(\d):7000/g, (_, number) => new URL(cluster.edges[number - 1]).host)
     .replaceAll("/var/log/nginx", cluster.folder);
 }

@@ -25,9 +25,10 @@ class SimLinks::Connection : public LinkEnd {
     wire_->write(end_, {Kind::message, kLengthBytes + message.size(), std::move(message)});
   }
   void push(Signal signal) override {
+    greet();
     links_.sim_.tap_pings(links_.node_.id(), link_.peer());
     links_.process_.charge(0);
-    wire_->write(end_, {signal == Signal::ping ? Kind::ping : Kind::pong, kLengthBytes});
+    wire_->write(end_, {.kind = Kind::signal, .bytes = kLengthBytes, .signal = signal});
   }
   void flush() override { greet(); }
   size_t queued() const override { return wire_->queued(end_); }
@@ -45,7 +46,7 @@ class SimLinks::Connection : public LinkEnd {
     if (frame.kind == Kind::closed) return listener.on_broken("it hung up");
     if (frame.kind != Kind::part) links_.process_.charge(frame.message.size());
     listener.on_input(frame.bytes, std::exchange(mid_message_, frame.kind == Kind::part));
-    if (frame.kind == Kind::ping) listener.on_ping();
+    if (frame.kind == Kind::signal) listener.on_signal(frame.signal);
     if (frame.kind == Kind::message) listener.on_message(frame.message);
   }
 

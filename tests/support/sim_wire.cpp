@@ -14,7 +14,7 @@ constexpr Duration kHealingSeenWithin = 50ms;
 Traffic traffic_of(SimWire::Kind kind) {
   using enum SimWire::Kind;
   if (kind == part || kind == message) return Traffic::messages;
-  if (kind == ping || kind == pong) return Traffic::pings;
+  if (kind == signal) return Traffic::pings;
   return kind == closed ? Traffic::closes : Traffic::dials;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "runtime/node/link_ends.h"
 #include "support/sim_tcp.h"
 
 namespace duelcast::test {
@@ -21,14 +22,14 @@ class SimWire : public std::enable_shared_from_this<SimWire> {
     yield,
     part,
     message,
-    ping,
-    pong,
+    signal,
     closed
   };
   struct Frame {
     Kind kind;
     size_t bytes = 0;
     Bytes message;
+    LinkEnd::Signal signal{};
   };
   // Runs on the process of its end. It is dropped when that end closes.
   using Reader = std::function<void(const Frame&)>;

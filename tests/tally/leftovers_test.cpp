@@ -1,6 +1,5 @@
 // What stays behind in a tally cell after a change of the fleet or a fault.
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
 #include "tally/vote_rig.h"
 
 namespace duelcast::test {
@@ -54,7 +53,7 @@ TEST(Leftovers, AMemberThatLeadsEveryLaneHandsSomeBackWhileAnotherCatchesUp) {
   rig.sim.run_for(1s);
   drain_others(false);
   rig.sim.run_for(5s);
-  EXPECT_KNOWN_BUG(EXPECT_LE(led(), 2) << "it keeps the lanes", "it keeps the lanes");
+  EXPECT_LE(led(), 2);
   EXPECT_TRUE(rig.sim.run_until([&] { return led() == 1; }, 120s));
 }
 

@@ -80,6 +80,7 @@ const BROKEN_RULES = [
   ["leaves a full edge before its answers", "viewer", 'message.code === "overloaded"', "false"],
   ["waits at a full edge for good", "viewer", "FULL_EDGE_KEPT_MS = 1300", "FULL_EDGE_KEPT_MS = Infinity"],
   ["takes its seat back from a later device", "feed", "this.#battle, this.#since", "this.#battle, 0"],
+  ["passes an old choice for a new one", "feed", "this.#since, this.#waitedS()", "this.#since"],
   ["yields to its own first connection", "feed", "givenUpAt <= this.#unconfirmedChoice", "false"],
   ["sends chunks into a silence", "feed", " && !this.#connection.racing", ""],
   ["fights its successor for good", "feed", "LATEST_START_MS = 30_000", "LATEST_START_MS = Infinity"],

@@ -353,9 +353,12 @@ void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
   if (from_edge) note_late_read(Promise::switching);
   const bool given_up =
       !from_edge && (code == Code::timeout || (code == Code::superseded && wait >= deadline::kTapAtClient));
+  // The Ready that drew a viewer to its second connection may be all that it has heard there.
+  const bool moved = connection_.lost == second_heard_ && client_ != nullptr && client_->connected();
+  const Connection present = moved ? Connection{client_->edge(), second_heard_, second_heard_} : connection_;
   // An edge that the viewer reached by its own deadline had the time to answer.
-  const bool had_time = connection_.lost >= now && connection_.since <= tap.at + deadline::kTapAtEdge;
-  const Connection& blamed = had_time || !former_.served ? connection_ : former_;
+  const bool had_time = present.lost >= now && present.since <= tap.at + deadline::kTapAtEdge;
+  const Connection& blamed = had_time ? present : former_.served ? former_ : connection_;
   // A failure counts if nothing has come since, whether the connection was kept or not.
   const Time since = std::min(tap.at, std::max(blamed.heard, last_segment_));
 

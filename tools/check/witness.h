@@ -54,7 +54,10 @@ class Witness final : public client::ViewerListener {
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   void on_bytes(Time now, size_t bytes) override;
   // They count for the bitrate, but are no sign of life of the run's edge.
-  void on_second_bytes(Time now, size_t bytes) override { take_bytes(now, bytes); }
+  void on_second_bytes(Time now, size_t bytes) override {
+    take_bytes(now, bytes);
+    second_heard_ = now;
+  }
   void on_connection_lost(Time now, const Error& error) override;
 
  private:
@@ -132,6 +135,7 @@ class Witness final : public client::ViewerListener {
   // The newest, and the last one that was lost after it had brought a segment.
   Connection connection_;
   Connection former_;
+  Time second_heard_ = Time::min();
   std::vector<TimelyVotes> timely_;
   std::vector<Stall> stalls_;
   std::optional<client::Intent> joining_;

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "commands/options.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/handshake_cost.h"
 #include "fleet/machine_list.h"
 #include "fleet/zone_loss.h"
 
@@ -77,7 +78,9 @@ FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, co
   }
   const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
   const auto edges = command.count("--edges") > 0 ? std::optional(options.shape.edges) : std::nullopt;
-  const FleetShape estimated = shape_for(options.load, file.settings, machines, options.shape, edges);
+  WantedLoad load = options.load;
+  if (file.client_tls) load.handshake_ms = handshake_ms(file.client_tls->cert);
+  const FleetShape estimated = shape_for(load, file.settings, machines, options.shape, edges);
   FleetShape shape = options.shape;
   for (const auto& [flag, count] : {std::pair{"--edges", &FleetShape::edges},
                                     {"--relays", &FleetShape::relays},

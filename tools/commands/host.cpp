@@ -1,6 +1,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <set>
+
 #include "commands/access.h"
 #include "contracts/protocol/battle_json.h"
 #include "demo/feeder.h"
@@ -39,13 +41,16 @@ struct Evening {
   std::shared_ptr<tools::VideoFile> video;
   uint64_t chunks = 0;
   uint64_t since = 0;
+  Time chosen = client::steady_now();
   // The last battle that it has fed.
   std::optional<BattleId> fed;
+  // Those that have ended, since their `next` may form a ring.
+  std::set<BattleId> passed;
 };
 
 // Until the battle has ended, which it may have already.
 void feed(tools::Gateway& gateway, const BattleId& battle, const std::string& token, Evening& evening) {
-  tools::Feeder feeder(gateway, battle, token, evening.video, evening.since);
+  tools::Feeder feeder(gateway, battle, token, evening.video, evening.since, evening.chosen);
   const absl::Cleanup count = [&] {
     evening.chunks += feeder.saved_chunks();
     evening.since = feeder.since();
@@ -87,7 +92,9 @@ void host(const HostOptions& options) {
       try {
         const std::string token = options.access.token(options.id, battle);
         feed(*gateway, *battle, token, evening);
+        evening.passed.insert(*battle);
         battle = next_after(*gateway, *battle, token);
+        if (battle && evening.passed.contains(*battle)) break;
       } catch (const Refusal& refusal) {
         // A next battle may be named before it is created, and need not seat this host.
         const bool followed = battle != options.access.battle();

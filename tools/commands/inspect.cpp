@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <map>
+#include <set>
 
 #include "base/files.h"
 #include "base/wire.h"
@@ -107,8 +108,31 @@ class OpenedFolder : public FolderDisk {
   std::optional<Bytes> ends_;
 };
 
+bool has_logs(const std::filesystem::path& folder) {
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, unreadable)) {
+    const std::string name = entry.path().filename();
+    if (raft::wal_number(name) || raft::is_snapshot_name(name)) return true;
+  }
+  return false;
+}
+
+// A machine's folder would pass for an empty node's.
+void check_for_nodes(const std::filesystem::path& folder) {
+  if (has_logs(folder)) return;
+  std::set<std::string> nodes;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (has_logs(entry)) nodes.insert(entry.path());
+  }
+  if (!nodes.empty()) {
+    throw Refusal(Code::malformed, fmt::format("{} holds the folders of nodes, so name one of them: {}",
+                                               folder.string(), fmt::join(nodes, ", ")));
+  }
+}
+
 void inspect(const InspectOptions& options) {
   if (is_directory(options.path)) {
+    check_for_nodes(options.path);
     if (options.accept_loss) {
       FolderDisk disk(options.path, FolderDisk::Access::repair);
       fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));

@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include "app/log_sink.h"
 #include "app/node_process.h"
 #include "commands/options.h"
@@ -17,6 +19,8 @@ void add_node(CLI::App& app) {
   command.add_option("--data", options->data, "Holds a folder for each stage and tally node")
       ->capture_default_str();
   command.callback([options] {
+    // A supervisor starts it as /proc/self/exe, which `top` would call "exe".
+    prctl(PR_SET_NAME, program_invocation_short_name);
     log_without_waiting();
     run_node(options->fleet, options->name, options->data);
   });

@@ -26,6 +26,7 @@ void press(tools::Watcher& watcher, char key) {
 void follow_keys(tools::Gateway& gateway, tools::Watcher& watcher) {
   const tools::Keyboard keyboard;
   while (!gateway.run_until([&] { return watcher.end().has_value(); }, 20ms)) {
+    if (std::ferror(stdout) != 0) throw std::runtime_error("cannot write to the output");
     if (watcher.totals().segments == 0) continue;
     for (const char key : tools::Keyboard::typed()) {
       if (key == 'q') return;

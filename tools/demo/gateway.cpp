@@ -87,8 +87,27 @@ client::Edges Gateway::take_edges(const boost::json::value& answer) {
   for (const client::EdgeNumber given : *edges_) {
     if (named.size() < kMostEdges && std::ranges::count(named, given) == 0) named.push_back(given);
   }
+  spares_.clear();
+  if (const auto* spares = answer.as_object().if_contains("spares")) {
+    for (const boost::json::value& url : spares->as_array())
+      spares_.push_back(network_.number_of(std::string(url.as_string())));
+  }
   edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(known));
   return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(named));
+}
+
+// An edge refuses the request for good.
+void Gateway::try_spare(std::function<void(client::EdgeNumber)> if_up) {
+  if (spares_.empty()) return;
+  std::ranges::rotate(spares_, spares_.begin() + 1);
+  const client::EdgeNumber spare = spares_.back();
+  http_.send(spare, {.target = "/v1/"}, [=, this](const Result<client::HttpAnswer>& answer) {
+    if (!answer && is_transient(answer.error().code)) return;
+    std::vector<client::EdgeNumber> known = *edges_;
+    if (std::ranges::count(known, spare) == 0) known.push_back(spare);
+    edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(known));
+    if_up(spare);
+  });
 }
 
 }  // namespace duelcast::tools

@@ -41,6 +41,8 @@ class Gateway {
   client::Edges find_edges(const BattleId& battle, const std::string& token);
   // The edges of an answer to /edges, and behind them some that were given. Later calls may use any of them.
   client::Edges take_edges(const boost::json::value& answer);
+  // Asks the next of that answer's spares for a sign of life.
+  void try_spare(std::function<void(client::EdgeNumber)> if_up);
   // Attempts that were given up for another, though an edge may have read them.
   size_t failures() const { return failures_; }
 
@@ -52,6 +54,7 @@ class Gateway {
   client::Network network_;
   client::HttpClient http_;
   client::Edges edges_;
+  std::vector<client::EdgeNumber> spares_;
   size_t failures_ = 0;
   bool interrupted_ = false;
 };

@@ -1,5 +1,7 @@
 #include "demo/packets.h"
 
+#include <filesystem>
+
 namespace duelcast::tools {
 namespace {
 
@@ -23,7 +25,10 @@ Packets::Packets(const std::string& path, const std::string& key, const std::ato
   AVDictionary* options = nullptr;
   av_dict_set_int(&options, "rw_timeout", kLongestSilence.count(), 0);
   if (!key.empty()) av_dict_set(&options, "passphrase", key.c_str(), 0);
-  const int result = avformat_open_input(&format, path.c_str(), nullptr, &options);
+  // FFmpeg would take what comes before a colon for a protocol.
+  std::error_code no_such_name;
+  const std::string url = std::filesystem::exists(path, no_such_name) ? "file:" + path : path;
+  const int result = avformat_open_input(&format, url.c_str(), nullptr, &options);
   av_dict_free(&options);
   av::check(result, "open " + path);
   format_.reset(format);

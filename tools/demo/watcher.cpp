@@ -14,9 +14,9 @@ constexpr Duration kAskAgain = 500ms;
 constexpr Duration kLastAnswers = 3s;
 
 // In the same orientation if it can be.
-Size nearest_offered(const Battle& battle, Size wanted) {
+Size nearest_offered(uint8_t offered, Size wanted) {
   const auto distance = [&](Size size) {
-    return std::tuple((battle.spec.sizes >> size & 1U) == 0, size / kRungs != wanted / kRungs,
+    return std::tuple((offered >> size & 1U) == 0, size / kRungs != wanted / kRungs,
                       std::abs(static_cast<int>(size % kRungs) - static_cast<int>(wanted % kRungs)));
   };
   std::array<Size, kSizes> sizes{};
@@ -41,7 +41,7 @@ Watcher::Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, Token
 }
 
 void Watcher::join(const Battle& battle, Layout layout) {
-  if (layout.focus == protocol::kOwnRoomFocus) layout.size = nearest_offered(battle, layout.size);
+  if (layout.focus == protocol::kOwnRoomFocus) layout.size = nearest_offered(battle.spec.sizes, layout.size);
   take_names(battle);
   next_index_.reset();
   const Time now = client::steady_now();
@@ -135,6 +135,11 @@ void Watcher::show() {
 void Watcher::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {
   screen_.keep_drawing();
   size_ = viewer_.layout().size;
+  if (joins_unread_ && !next_index_ && code == Code::unknown_layout) {
+    untried_sizes_ &= ~(1U << size_);
+    size_ = nearest_offered(untried_sizes_, size_);
+    if (untried_sizes_ != 0) return look_up_alarm_.set(client::steady_now());
+  }
   joins_unread_ = joins_unread_ && code == Code::unknown_battle;
   if (joins_unread_) return look_up_alarm_.set(client::steady_now() + kAskAgain);
   if (next) return go_to(*next);
@@ -149,6 +154,7 @@ void Watcher::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next
 void Watcher::go_to(const BattleId& next) {
   screen_.say("Next battle: " + to_string(next));
   next_ = next;
+  untried_sizes_ = 0xff;
   votes_due_ = client::steady_now() + kLastAnswers;
   look_up_next();
 }

@@ -6,7 +6,7 @@
 #include "client/net/web_socket.h"
 #include "client/viewer.h"
 #include "contracts/model/battle.h"
-#include "demo/gateway.h"
+#include "demo/spare_finder.h"
 #include "demo/terminal.h"
 #include "demo/view.h"
 
@@ -66,6 +66,7 @@ class Watcher final : client::ViewerListener {
   std::string footer_;
   client::WebSocket socket_;
   client::Viewer viewer_;
+  SpareFinder spares_{gateway_, viewer_};
   // The battle to look up. It may be named before it is created.
   BattleId next_;
   client::Alarm look_up_alarm_;
@@ -80,6 +81,8 @@ class Watcher final : client::ViewerListener {
   uint64_t names_version_ = 0;
   // The token has expired, so it cannot read the next battle, but its socket still watches.
   bool joins_unread_ = false;
+  // One bit for each size that such a join has yet to try.
+  uint8_t untried_sizes_ = 0;
   bool reading_names_ = false;
   std::optional<Index> next_index_;
   Totals totals_;

@@ -30,6 +30,7 @@ export class Refusal extends Error {
  * @template Result
  * @typedef {object} Caller
  * @property {() => string[]} edges
+ * @property {(abandoned: AbortSignal) => Promise<string | undefined>} [trySpare] Gives a further edge that is up.
  * @property {(edge: string, abandoned: AbortSignal, renewTurn: () => void) => Promise<Result>} attempt
  * @property {(edge: string, abandoned: AbortSignal) => Promise<unknown>} [probe] Settles once that edge has answered
  * something. It is for attempts that may wait behind an older one to the same origin.
@@ -145,10 +146,17 @@ export class Dialer {
     const lifeLeftMs = (this.#attempts[0]?.began ?? Infinity) + ATTEMPT_LIFE_MS - performance.now();
     if (lifeLeftMs <= 0) this.#attempts.shift()?.control.abort();
     this.#abandonFrom(this.#caller.connected?.() ? 0 : 1);
+    if (this.#tried >= this.#caller.edges().length && this.#restMs <= LONGEST_REST_MS) void this.#trySpare();
     const edge = this.#nextEdge();
     if (edge) return void this.#attempt(edge);
     this.#wait(Math.max(lifeLeftMs, FIRST_REST_MS), Infinity);
     this.resume();
+  }
+
+  /** A spare takes a turn only once it has answered, since the close waits for no longer a round. */
+  async #trySpare() {
+    const spare = await this.#caller.trySpare?.(AbortSignal.timeout(ATTEMPT_LIFE_MS));
+    if (spare && this.#tried >= this.#caller.edges().length) this.#round.unshift(spare);
   }
 
   #nextEdge() {

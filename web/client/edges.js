@@ -31,6 +31,8 @@ export class Edges {
    * @type {(replaced?: string) => void}
    */
   onToken = () => {};
+  /** @type {string[]} */
+  #spares = [];
   #given;
   #token;
   #renew;
@@ -49,9 +51,23 @@ export class Edges {
     this.current = this.urls[0];
   }
 
-  /** @param {string[]} urls The best first. The edges that were given at the start stay known. */
-  replace(urls) {
-    this.urls = tidy([...urls, ...this.#given]);
+  /** @param {{edges: string[], spares?: string[]}} directions The edges that were given at the start stay known. */
+  replace({ edges, spares = [] }) {
+    this.urls = tidy([...edges, ...this.#given]);
+    this.#spares = tidy(spares);
+  }
+
+  /**
+   * Gives the next spare edge, if it is up.
+   * @param {AbortSignal} signal
+   */
+  async trySpare(signal) {
+    const spare = this.#spares.shift();
+    if (!spare) return;
+    this.#spares.push(spare);
+    // An edge refuses this for good, and a gateway without its edge does not.
+    const outcome = await this.ask(spare, "watch", signal).catch((error) => error);
+    return outcome instanceof Refusal ? spare : undefined;
   }
 
   /** @param {string[]} urls */
@@ -127,6 +143,7 @@ export class Edges {
       /** @type {Dialer<Response>} */
       const dialer = new Dialer({
         edges: () => this.urls,
+        trySpare: (signal) => this.trySpare(signal),
         attempt: (edge, signal) => this.ask(edge, path, signal),
         won: finish,
         refused: finish,

@@ -12,10 +12,22 @@ import { encodeChunk, encodeStartFeed } from "./messages.js";
 
 // After this long, whoever displaces the host is another device and not a connection that it gave up.
 const LATEST_START_MS = 30_000;
+// Nobody turns to another device sooner.
+const STALE_CHOICE_MS = 5000;
+
+// The first stops while a phone sleeps, and the second can be set back.
+const clocks = () => [performance.now(), Date.now()];
 
 export class Feed {
-  /** Chunks that this connection has not answered yet. */
-  unanswered = 0;
+  /**
+   * When each chunk was sent that this connection has not answered yet.
+   * @type {Map<number, number>}
+   */
+  #unanswered = new Map();
+  #askedAt = 0;
+  /** The least that an answer has taken on this connection. */
+  #roundTripMs = 0;
+  #segmentMs = Infinity;
   #battle = "";
   #started = false;
   #number = 0;
@@ -30,6 +42,8 @@ export class Feed {
   #unconfirmedChoice = -Infinity;
   /** When the stage first seated this device. A feed that resumes yields to a device that was chosen later. */
   #since = 0;
+  /** Stands in for that until the first FeedStarted. */
+  #chosenAt = clocks();
   #edges;
   #connection;
   #listener;
@@ -43,7 +57,10 @@ export class Feed {
     this.#edges = edges;
     this.#connection = new Connection(edges, {
       path: "feed",
-      opened: () => this.#connection.send(encodeStartFeed(this.#battle, this.#since)),
+      opened: () => {
+        this.#askedAt = performance.now();
+        this.#connection.send(encodeStartFeed(this.#battle, this.#since, this.#waitedS()));
+      },
       received: (message) => this.#receive(message),
       lost: (code) => {
         if (!this.#started && code !== "displaced") {
@@ -61,6 +78,11 @@ export class Feed {
   /** Whether an edge is taking its chunks. */
   get feeding() {
     return this.#started && !this.#connection.racing;
+  }
+
+  /** The unanswered chunks beyond those that the round trip explains. */
+  get heldUp() {
+    return this.#unanswered.size - Math.round(this.#roundTripMs / this.#segmentMs);
   }
 
   /** @param {string} battle */
@@ -82,21 +104,31 @@ export class Feed {
     this.#waiting = undefined;
   }
 
+  #waitedS() {
+    const ms = Math.max(...clocks().map((now, i) => now - this.#chosenAt[i]));
+    return this.#since === 0 && ms >= STALE_CHOICE_MS ? Math.floor(ms / 1000) : 0;
+  }
+
   #sendWaiting() {
     if (!this.#waiting || !this.feeding) return;
     this.#connection.send(this.#waiting);
     this.#waiting = undefined;
-    this.unanswered++;
+    this.#unanswered.set(this.#number - 1, performance.now());
   }
 
   /** @param {import("./connection.js").Message} message */
   #receive(message) {
     if (message.type === "feedStarted") {
-      [this.#started, this.unanswered, this.#since] = [true, 0, message.since];
+      [this.#started, this.#since] = [true, message.since];
+      [this.#roundTripMs, this.#segmentMs] = [performance.now() - this.#askedAt, message.media.segmentMs];
+      this.#unanswered.clear();
       this.#connection.succeed();
       this.#listener.started(message.media);
     } else if (message.type === "chunkAnswer") {
-      this.unanswered--;
+      const sentAt = this.#unanswered.get(message.number) ?? -Infinity;
+      this.#unanswered.delete(message.number);
+      // A refusal may come from the edge alone.
+      if (message.code === "ok") this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - sentAt);
       this.#listener.answered(message);
     } else if (message.type === "feedSize") {
       this.#listener.sized?.(message);
@@ -108,7 +140,7 @@ export class Feed {
   #stop(code) {
     this.#unconfirmed = this.#unconfirmed.filter((at) => performance.now() - at < LATEST_START_MS);
     const givenUpAt = code === "displaced" ? this.#unconfirmed.shift() : undefined;
-    if (givenUpAt !== undefined && givenUpAt <= this.#unconfirmedChoice) this.#since = 0;
+    if (givenUpAt !== undefined && givenUpAt <= this.#unconfirmedChoice) [this.#since, this.#chosenAt] = [0, clocks()];
     // An open feed is told `unauthorized` when its token's key is removed.
     if (givenUpAt !== undefined || (code === "unauthorized" && this.#edges.renew()))
       return this.#connection.moveOn(code);

@@ -1,5 +1,6 @@
 // A Duelcast host: it carries one feed across connections, and on to the battles that follow.
 import { Camera } from "./camera.js";
+import { claimsOf } from "./claims.js";
 import { Refusal } from "./dialer.js";
 import { Edges } from "./edges.js";
 import { Feed } from "./feed.js";
@@ -16,8 +17,8 @@ import { encodeTracks } from "./messages.js";
  */
 
 const ASK_AGAIN_MS = 500;
-// With this many unanswered, the uplink is too slow, and another chunk would only wait behind them.
-const MOST_UNANSWERED = 3;
+// With this many held up, the uplink is too slow, and another chunk would only wait behind them.
+const MOST_HELD_UP = 3;
 // Viewers see a placeholder when no chunk has been taken for about so long.
 const HELD_MS = 2500;
 
@@ -33,6 +34,7 @@ export class Host {
    * @type {Set<string>}
    */
   #passed = new Set();
+  #sub;
   #stream;
   #edges;
   #feed;
@@ -47,6 +49,7 @@ export class Host {
    * @param {HostListener} listener
    */
   constructor(edges, token, battle, stream, listener = {}) {
+    this.#sub = claimsOf(token).sub;
     this.#stream = stream;
     this.#listener = listener;
     this.#edges = new Edges([edges].flat(), token, listener.token?.bind(listener));
@@ -69,6 +72,11 @@ export class Host {
   /** Whether an edge is taking its chunks. */
   get feeding() {
     return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
+  }
+
+  /** @param {string} battle Whether it is this one's, or one that led to it. */
+  hasReached(battle) {
+    return battle === this.battle || this.#passed.has(battle);
   }
 
   /** @param {string} token For the same host. It opens later connections and battles. */
@@ -94,13 +102,17 @@ export class Host {
   async #follow(id, isNext, hasEnded = false) {
     this.battle = id;
     try {
-      const { phase, next, media } = await (await this.#edges.get(`battles/${id}`)).json();
+      const { phase, next, media, hosts } = await (await this.#edges.get(`battles/${id}`)).json();
       if (this.#closed) return;
-      if (phase === "ended")
-        return next && !this.#passed.add(id).has(next) ? this.#follow(next, true) : this.#end("ended");
+      if (phase === "ended") {
+        if (!next || this.#passed.add(id).has(next)) return this.#end("ended");
+        // Only the answer to a feed tells whether the host has turned to another device in that battle.
+        const wasHers = hosts.some((/** @type {{id: string}} */ host) => host.id === this.#sub);
+        return wasHers && !hasEnded ? this.#feed.start(id) : this.#follow(next, true);
+      }
       if (media.codec !== "h264") return this.#end("unsupported");
       if (!hasEnded) {
-        this.#edges.replace((await (await this.#edges.get(`battles/${id}/edges`)).json()).edges);
+        this.#edges.replace(await (await this.#edges.get(`battles/${id}/edges`)).json());
         return this.#closed ? undefined : this.#feed.start(id);
       }
     } catch (error) {
@@ -129,7 +141,7 @@ export class Host {
 
   /** @param {import("./messages.js").Chunk} chunk */
   #send(chunk) {
-    if (this.#feed.feeding) this.#camera?.adapt(this.#feed.unanswered > 0);
-    if (this.#feed.unanswered < MOST_UNANSWERED) this.#feed.send(encodeTracks(chunk));
+    if (this.#feed.feeding) this.#camera?.adapt(this.#feed.heldUp > 0);
+    if (this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(encodeTracks(chunk));
   }
 }

@@ -106,8 +106,10 @@ export function* encodeVotes(votes, doubled) {
 /**
  * @param {string} battle
  * @param {number} since 0 if the host has just chosen this device.
+ * @param {number} waitedS How long ago that was, if it was long.
  */
-export const encodeStartFeed = (battle, since) => Uint8Array.of(32, ...id(battle), ...(since ? varint(since) : []));
+export const encodeStartFeed = (battle, since, waitedS = 0) =>
+  Uint8Array.of(32, ...id(battle), ...(since || waitedS ? varint(since) : []), ...(waitedS ? varint(waitedS) : []));
 
 /** @param {Uint8Array} bytes */
 const sized = (bytes) => joined([varint(bytes.length), bytes]);

@@ -25,7 +25,12 @@ class BattleSource : public Part {
   // As StageClient's.
   void watch(const BattleId& id, uint32_t viewers);
   void count(const BattleId& id, uint32_t viewers);
-  void spend(const stage::Spent& spent);
+  void tell(const auto& notice) {
+    const auto found = watches_.find(notice.battle);
+    if (found == watches_.end() || !found->second.source) return;
+    const NodeId source = *found->second.source;
+    source == kStage ? stage_.tell(notice) : outbox_.send(source, notice);
+  }
   void unwatch(const BattleId& id);
   // Reads a watched battle through its shard's log, after this call. One at a time for each battle.
   void confirm(const BattleId& id, Reply<BattlePtr> reply);
@@ -47,6 +52,8 @@ class BattleSource : public Part {
     uint32_t viewers = 0;
     bool leaderless = false;
     size_t silent_reviews = 0;
+    // The numbers of its Watch at a relay, and of its confirmation.
+    uint64_t opening = 0;
     uint64_t request = 0;
     Reply<BattlePtr> confirmed;
   };
@@ -78,7 +85,8 @@ class BattleSource : public Part {
   StageClient stage_;
   stage::Outbox<news::Requests> outbox_{node_};
   std::map<BattleId, Watch> watches_;
-  uint64_t last_request_ = 0;
+  // So that an answer for this node's previous life matches nothing.
+  uint64_t last_request_ = node_.world().random() >> 1U;
   Time renewed_;
   Timer review_{node_, [this] { review(); }};
 };

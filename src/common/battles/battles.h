@@ -44,8 +44,9 @@ class Battles : private BattleSource::Listener {
   // checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
 
-  // Passes it towards the stage, if the battle is watched here.
-  void spend(const stage::Spent& spent) { source_.spend(spent); }
+  // These pass it towards the stage, if the battle is watched here.
+  void spend(const stage::Spent& spent) { source_.tell(spent); }
+  void tell(const auto& voters) { source_.tell(voters); }
   // It is told what the stage says of tokens.
   void hear_overdrawn(Overdrawn overdrawn) { overdrawn_ = std::move(overdrawn); }
 

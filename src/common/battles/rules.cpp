@@ -9,7 +9,6 @@
 namespace duelcast::stage {
 namespace {
 
-constexpr size_t kMaxIdBytes = 128;
 constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kMaxReferenceBytes = 256;
 constexpr size_t kMaxFormerNames = 64;

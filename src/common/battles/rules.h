@@ -6,6 +6,8 @@
 
 namespace duelcast::stage {
 
+inline constexpr size_t kMaxIdBytes = 128;
+
 // The checks that need no battle. A leader makes them before it proposes, since codecs differ between builds.
 void check_command(const command::Command& command);
 void check_next(const BattleId& battle, const std::optional<BattleId>& next);

@@ -29,8 +29,6 @@ constexpr Window::Limits kWindow{.least_bytes = 32,
                                  .queue = deadline::kStageAnswer / 2};
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
-// The kernel does not announce that a probe was answered.
-constexpr Duration kFirstLook = 200us;
 constexpr size_t kMaxPage = 1000;
 // As the stage encodes battles. Their JSON has six times as many at most, well within a connection's backlog.
 constexpr size_t kMaxPageBytes = 1 << 20;
@@ -45,11 +43,17 @@ class StageClient::Calls {
                          [this] { return calls_.size(); });
   }
 
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe) {
-    const auto answer = [reply = std::move(reply)](Result<Found> result) {
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe,
+           const Fence& fence = {}, Offer offer = {}) {
+    const auto answer = [reply = std::move(reply), offer](Result<Found> result) {
+      if (result && result->fence) return offer(*result->fence);
       reply(result ? Result<BattlePtr>(result->battles.front()) : result.error());
     };
-    start(Ask{battle, 0, std::move(command)}, answer, std::move(probe));
+    start(Ask{battle, 0, std::move(command), fence}, answer, std::move(probe), offer != nullptr);
+  }
+
+  void check_caller(Probe probe, CallerChecks::Done done) {
+    callers_.check(std::move(probe), node_.now() + kDeadline, std::move(done));
   }
 
   // A shard's long searches go one at a time, so that a backlog waits here, where it has no deadline.
@@ -88,8 +92,9 @@ class StageClient::Calls {
   }
 
   void watch(const BattleId& battle, uint32_t viewers) {
-    if (!watches_.emplace(battle, Watching{{}, viewers}).second) return;
-    caller_.send(Watch{battle, viewers});
+    const auto [found, added] = watches_.emplace(battle, Watching{{}, viewers});
+    if (!added) return;
+    send_watch(battle, found->second);
     if (!caller_.exists(battle.shard))
       later([=, this] { end_watch(battle, unlisted(node_.fleet(), battle.shard)); });
   }
@@ -99,7 +104,7 @@ class StageClient::Calls {
       caller_.send(Count{battle, found->second.viewers = viewers});
   }
 
-  void spend(const Spent& spent) { caller_.send(spent); }
+  void tell(const auto& notice) { caller_.send(notice); }
 
   bool has_leader(const BattleId& battle) { return caller_.served(battle.shard); }
 
@@ -116,9 +121,7 @@ class StageClient::Calls {
     for (const auto& [number, call] : calls_) {
       if (call.route == shard && call.ticket && node_.now() < call.deadline) call.send(call.fence);
     }
-    for_route(watches_, shard, [&](const BattleId& battle, const Watching& watching) {
-      caller_.send(Watch{battle, watching.viewers});
-    });
+    for_route(watches_, shard, std::bind_front(&Calls::send_watch, this));
   }
 
   bool needs(const LogId& shard) const { return has_route(watches_, shard) || lines_.contains(shard); }
@@ -127,7 +130,7 @@ class StageClient::Calls {
     if (answer.battle) return finish(answer.request, Found{{share(*answer.battle)}});
     if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
     const auto found = calls_.find(answer.request);
-    if (found == calls_.end()) return;
+    if (found == calls_.end() || !found->second.ticket) return;
     found->second.trouble = std::move(answer.error.message);
     found->second.timer.set_by(node_.now() + kRetry);
   }
@@ -137,11 +140,11 @@ class StageClient::Calls {
     const auto found = calls_.find(fenced.request);
     if (found == calls_.end() || !found->second.ticket) return;
     Call& call = found->second;
+    if (call.hands_on_fence) return finish(fenced.request, Found{.fence = fenced.fence});
     lines_.at(call.route).window.answered(node_.now(), *std::exchange(call.ticket, std::nullopt));
     send_waiting(call.route);
-    call.offered = fenced.fence;
-    call.probed = node_.now();
-    look_at_caller(fenced.request, true);
+    call.timer.cancel();
+    callers_.check(call.probe, call.deadline, std::bind_front(&Calls::go_on, this, fenced));
   }
 
   void receive(Listed listed) {
@@ -159,9 +162,11 @@ class StageClient::Calls {
   void receive(GiftsRead read) { finish(read.request, Found{{share(read.battle)}, std::move(read.page)}); }
 
   void receive(Watched watched) {
-    if (!watched.battle) return end_watch(watched.id, no_such_battle());
     const auto found = watches_.find(watched.id);
-    if (found == watches_.end() || watched.battle->recency() <= found->second.recency) return;
+    if (found == watches_.end()) return;
+    if (!watched.battle && watched.request == found->second.request)
+      return end_watch(watched.id, no_such_battle());
+    if (!watched.battle || watched.battle->recency() <= found->second.recency) return;
     found->second.recency = watched.battle->recency();
     watcher_.on_watched(watched.id, share(*watched.battle));
   }
@@ -179,11 +184,13 @@ class StageClient::Calls {
     std::vector<BattlePtr> battles;
     GiftPage gifts;
     std::optional<BattleId> next;
+    std::optional<Fence> fence;
   };
   struct Watching {
     // The one that the watcher has.
     std::pair<WallMs, uint64_t> recency;
     uint32_t viewers = 0;
+    uint64_t request = 0;
   };
   struct Call {
     Call(Calls& calls, uint64_t number) : timer(calls.node_, [&calls, number] { calls.retry(number); }) {}
@@ -191,10 +198,8 @@ class StageClient::Calls {
     LogId route;
     std::function<void(const Fence&)> send;
     Fence fence;
-    // It is used once the caller has answered a probe that was made after it came.
-    std::optional<Fence> offered;
-    Time probed;
     Probe probe;
+    bool hands_on_fence = false;
     Reply<Found> reply;
     Time deadline;
     // Empty unless it is with the leader.
@@ -231,12 +236,16 @@ class StageClient::Calls {
     });
   }
 
+  void send_watch(const BattleId& battle, Watching& watching) {
+    caller_.send(Watch{battle, watching.viewers, watching.request = ++last_call_});
+  }
+
   void end_watch(const BattleId& battle, const Error& why) {
     if (watches_.erase(battle) != 0) watcher_.on_watched(battle, why);
   }
 
   template <class Request>
-  void start(Request request, Reply<Found> reply, Probe probe = {}) {
+  void start(Request request, Reply<Found> reply, Probe probe = {}, bool hands_on_fence = false) {
     if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
@@ -245,11 +254,13 @@ class StageClient::Calls {
     request.request = ++last_call_;
     Call& call = calls_.try_emplace(last_call_, *this, last_call_).first->second;
     call.route = Routes::any_epoch(shard_of(request));
+    if constexpr (std::is_same_v<Request, Ask>) call.fence = request.fence;
     call.send = [this, request = std::move(request)](const Fence& fence) mutable {
       if constexpr (std::is_same_v<Request, Ask>) request.fence = fence;
       caller_.send(request);
     };
     call.probe = std::move(probe);
+    call.hands_on_fence = hands_on_fence;
     call.reply = std::move(reply);
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
@@ -269,17 +280,12 @@ class StageClient::Calls {
     if (line.window.messages() == 0) lines_.erase(route);
   }
 
-  void look_at_caller(uint64_t number, bool anew) {
+  void go_on(const Fenced& fenced, const std::optional<Error>& absent) {
+    const uint64_t number = fenced.request;
+    if (!calls_.contains(number)) return;
+    if (absent) return finish(number, *absent);
     Call& call = calls_.at(number);
-    const Time now = node_.now();
-    const Presence presence = call.probe ? call.probe(anew) : Presence::waiting;
-    if (presence == Presence::gone || now >= call.deadline) {
-      return finish(number, Error{Code::unavailable,
-                                  "the caller was not seen to wait: keep the connection open both ways, and "
-                                  "make one call at a time for each host"});
-    }
-    if (presence == Presence::unsure) return call.timer.set(now + kFirstLook + (now - call.probed) / 4);
-    call.fence = *std::exchange(call.offered, std::nullopt);
+    call.fence = fenced.fence;
     call.timer.set(call.deadline);
     lines_[call.route].waiting.insert(number);
     send_waiting(call.route);
@@ -287,7 +293,6 @@ class StageClient::Calls {
 
   void retry(uint64_t number) {
     Call& call = calls_.at(number);
-    if (call.offered) return look_at_caller(number, false);
     const Time now = node_.now();
     if (now >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
     const bool paid = retries_.take(now, 1);
@@ -313,6 +318,7 @@ class StageClient::Calls {
 
   Node& node_;
   Watcher& watcher_;
+  CallerChecks callers_{node_};
   ShardCaller<ClientRequests, ClientReplies> caller_;
   // It starts at random, so that an answer for this node's previous life matches no call.
   uint64_t last_call_ = node_.world().random() >> 1U;
@@ -341,6 +347,15 @@ void StageClient::run(const BattleId& battle, command::Command command, Reply<Ba
   calls_->run(battle, std::move(command), std::move(reply), std::move(probe));
 }
 
+void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
+                      const Fence& fence, Offer offer) {
+  calls_->run(battle, std::move(command), std::move(reply), {}, fence, std::move(offer));
+}
+
+void StageClient::check_caller(Probe probe, CallerChecks::Done done) {
+  calls_->check_caller(std::move(probe), std::move(done));
+}
+
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {
   BattleId from;
   try {
@@ -364,7 +379,9 @@ void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watc
 
 void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->count(battle, viewers); }
 
-void StageClient::spend(const Spent& spent) { calls_->spend(spent); }
+void StageClient::tell(const std::variant<Spent, Heard, Polled>& notice) {
+  std::visit([this](const auto& each) { calls_->tell(each); }, notice);
+}
 
 bool StageClient::has_leader(const BattleId& battle) { return calls_->has_leader(battle); }
 

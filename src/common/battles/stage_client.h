@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/presence.h"
+#include "common/battles/caller_checks.h"
 #include "contracts/messages/stage.h"
 #include "runtime/log/leaders.h"
 
@@ -37,6 +37,13 @@ class StageClient {
   // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
   // One that could undo a later command runs only once `probe` has shown that its caller still waits.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe = {});
+  // For a caller whom no probe reaches. If the command needs another fence than this, it does not run, and
+  // `offer` gets one in place of the reply.
+  using Offer = std::function<void(const stage::Fence&)>;
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
+           const stage::Fence& fence, Offer offer);
+  // As before such a command. Unlike other callbacks, `done` may run at once.
+  void check_caller(Probe probe, CallerChecks::Done done);
   // The battles that have not ended. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.
@@ -45,7 +52,7 @@ class StageClient {
   // `viewers` are this watcher's part of the audience.
   void watch(const BattleId& battle, uint32_t viewers = 0);
   void count(const BattleId& battle, uint32_t viewers);
-  void spend(const stage::Spent& spent);
+  void tell(const std::variant<stage::Spent, stage::Heard, stage::Polled>& notice);
   bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 

@@ -2,14 +2,21 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace duelcast::calls {
 
-// A voter who moves says goodbye to one edge just after it was heard at another.
+uint32_t rank_of(const Grant& grant, const Battle& battle) {
+  return static_cast<uint32_t>(mix64(grant.subject != 0 ? grant.subject : grant.token, battle.ballot.key));
+}
+
 void merge(std::vector<Voter>& sample, std::span<const Voter> more) {
-  constexpr Stamp kMove = Duration(kPingEvery).count();
   sample.insert(sample.end(), more.begin(), more.end());
   std::ranges::sort(sample, {}, [](const Voter& voter) {
-    return std::tuple(voter.rank, ~(voter.heard + (voter.left ? 0 : kMove)), voter.left);
+    return std::tuple(
+        voter.rank,
+        kNever - recency(Time(Duration(std::min<Stamp>(voter.heard, INT64_MAX / 2))), voter.connected),
+        voter.left);
   });
   sample.erase(std::ranges::unique(sample, {}, &Voter::rank).begin(), sample.end());
   size_t present = 0;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "contracts/messages/calls.h"
+#include "contracts/model/grant.h"
 
 namespace duelcast::calls {
 
@@ -22,6 +23,19 @@ inline constexpr Duration kPongWait = 1500ms;
 inline constexpr Duration kTogether = kPingEvery + kPongWait;
 // A voter who was last heard this long before another, and before zero, has gone for reasons of its own.
 inline constexpr Duration kVoterRemembered = 60s;
+// An edge tells the stage of its sample at least this often.
+inline constexpr Duration kTellEvery = 2500ms;
+
+// One who votes over HTTP counts as watching for this long.
+inline constexpr Duration kVotedLately = 15s;
+// An HLS audience asks for a playlist at least this often, also through a cache.
+inline constexpr Duration kPollEvery = 2500ms;
+
+uint32_t rank_of(const Grant& grant, const Battle& battle);
+
+// Of two words about one voter, the higher holds. A voter says goodbye to one edge while another has yet to
+// ping it again.
+inline Time recency(Time heard, bool connected) { return heard + (connected ? kPingEvery : 0s); }
 
 void merge(std::vector<Voter>& sample, std::span<const Voter> more);
 

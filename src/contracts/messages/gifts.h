@@ -19,6 +19,8 @@ struct AskGifts {
   // A lane that has missed its seal takes this for it. A member goes only by its serial.
   Standing seal;
   uint32_t limit = kMost;
+  // Only for a member. See LedgerPart.
+  WallMs closed_ms = 0;
 };
 
 struct GiftsSent {

@@ -20,8 +20,8 @@ struct Unserved {
   BattleId id;
 };
 
-using Requests =
-    stage::Batch<510 | kNotice, stage::Watch, stage::Count, stage::Unwatch, Confirm, stage::Spent>;
+using Requests = stage::Batch<510 | kNotice, stage::Watch, stage::Count, stage::Unwatch, Confirm,
+                              stage::Spent, stage::Heard, stage::Polled>;
 using Replies =
     stage::Batch<511 | kReply, stage::Watched, stage::Counted, Confirmed, Unserved, stage::Overdrawn>;
 

@@ -118,6 +118,8 @@ struct Counts {
   std::vector<Vacancy> vacancies;
   // Battles of an audit that have expired in that lane.
   std::vector<std::pair<LogId, Poll>> expired;
+  // Those whose audit that answers.
+  std::vector<Pair> audited;
 };
 // The shards have committed these counts, except as the orders say.
 struct Confirm {

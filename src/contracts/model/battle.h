@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/wire.h"
 #include "contracts/model/media.h"
 
 namespace duelcast {
@@ -48,6 +49,23 @@ struct Host {
   // Removed by a moderator: its token no longer connects, and it cannot be seated again.
   bool removed = false;
   bool muted = false;
+  // The highest Feed::since that it has had here. It outlasts the seat and the battle, so that a device which
+  // the host has left stays off the air.
+  uint64_t since = 0;
+
+  // One byte holds `muted` and whether `since` follows, which it never does in format 5.
+  void write(wire::Writer& writer) const {
+    writer.put(std::tie(spec, seat, blanked, removed));
+    writer.put(static_cast<uint8_t>((muted ? 1 : 0) + (since != 0 ? 2 : 0)));
+    if (since != 0) writer.put(since);
+  }
+  void read(wire::Reader& reader) {
+    auto head = std::tie(spec, seat, blanked, removed);
+    reader.get(head);
+    const auto flags = reader.get<uint8_t>();
+    muted = (flags & 1U) != 0;
+    since = (flags & 2U) != 0 ? reader.get<uint64_t>() : 0;
+  }
 };
 
 // What a host was called up to a cut, whose pictures must not change.

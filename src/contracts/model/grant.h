@@ -20,6 +20,8 @@ struct Grant {
   bool only_watches = false;
   // The fingerprint of the key that signed it.
   uint64_t key = 0;
+  // Stands for the `sub` of a viewer, which a renewal keeps. 0 if it has none.
+  uint64_t subject = 0;
 
   bool opens(const Battle& candidate) const {
     const auto banned = [this](const Host& member) { return member.removed && member.spec.id == host; };

@@ -89,6 +89,7 @@ template <TrackKind kKind>
 void playlist(const Call& call) {
   with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond](
                            const BattlePtr& battle, const Rendition& rendition) {
+    edge.note_poll(battle->id);
     const auto extend = [=, &playlists](Index newest, bool ended, Index kept_from) {
       respond(media_playlist(*battle, playlists.extend(rendition, *battle, newest, ended, kept_from), kKind));
     };

@@ -50,16 +50,32 @@ void cast(const Call& call) {
   if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
     return call.respond(response_to({Verdict::rate_limited}, {}));
   const std::string id = reader.at("host").text();
-  const auto send = [&edge = call.edge, respond = call.respond, vote, id,
-                     claims = call.claims](const BattlePtr& battle) {
+  const auto send = [&edge = call.edge, respond = call.respond, vote, id, claims = call.claims,
+                     probe = call.request.probe](const BattlePtr& battle) {
     const Host* host = stage::find_host(*battle, id);
     if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
-    edge.vote(
-        battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
-        [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); },
-        claims ? &claims->grant : nullptr);
+    const auto number = static_cast<HostNumber>(host - battle->hosts.data());
+    const auto go_on = [=, &edge](const std::optional<Error>& absent) {
+      if (absent) return respond(HttpResponse::error(*absent));
+      edge.vote(
+          battle->id, {vote.id, number, vote.gift},
+          [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); },
+          claims ? &claims->grant : nullptr);
+    };
+    // Before a guest was seated, a later attempt may have been answered `unknown_host`, and the gift
+    // refunded.
+    if (!claims && number >= battle->spec.hosts.size()) return edge.stage().check_caller(probe, go_on);
+    go_on(std::nullopt);
   };
-  call.with_battle(send, [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; });
+  call.edge.battle(
+      call.battle_id(), call.claims ? &call.claims->grant : nullptr,
+      [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; },
+      [&edge = call.edge, claims = call.claims, battle = call.battle_id(), vote, id,
+       next = then<BattlePtr>(call.respond, send)](const Result<BattlePtr>& copy) {
+        if (claims && !copy && copy.error().code == Code::unavailable && id.size() <= stage::kMaxIdBytes)
+          edge.keep_vote(battle, vote.id, id, claims->grant);
+        next(copy);
+      });
 }
 
 }  // namespace

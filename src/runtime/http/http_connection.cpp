@@ -113,6 +113,8 @@ void HttpConnection::on_progress() {
   set_idle(false);
   send_response();
   for (size_t served = 0; open() && !exchange_ && !blocked(); ++served) {
+    // An attempt that its client has given up must not count against the sockets that it still uses.
+    if (upgrade_ && !client_stays()) return drop();
     if (upgrade_) return std::exchange(upgrade_, nullptr)(poller_, release(), std::move(input_));
     // Some clients send an empty line after a body.
     if (!parser_) input_.erase(0, input_.find_first_not_of("\r\n"));

@@ -24,6 +24,9 @@ class Leaders : public Part {
   bool has_room(const LogId& log);
   // The watch is so new that a member's first word may still be on its way.
   bool awaits_news(CellNumber cell);
+  // An idle link counts as healthy. So this asks the cell's leaders if none has spoken `since`, and holds
+  // until one has or their links have had the time to fail.
+  bool confirming(CellNumber cell, Time since);
   // 0 until a member has told.
   Epoch epoch(CellNumber cell);
   // How many logs it has by its members' word, which a fleet file may contradict. 0 until a member has told.
@@ -50,6 +53,7 @@ class Leaders : public Part {
     std::vector<uint64_t> terms;
     std::vector<uint8_t> current;
     std::vector<uint8_t> crowded;
+    Time heard = kLongAgo;
 
     bool knows_a_leader() const { return std::ranges::any_of(current, std::identity()); }
   };
@@ -57,6 +61,7 @@ class Leaders : public Part {
     Epoch epoch = 0;
     LogNumber logs = 0;
     Time began;
+    Time probed = kLongAgo;
     // Since the last renewal.
     bool asked = false;
     std::map<NodeId, Source> members;

@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include "runtime/log/bequests.h"
 #include "runtime/log/founding.h"
-#include "runtime/log/log.h"
 
 namespace duelcast::raft {
 
@@ -15,11 +15,13 @@ class CellMember {
 
   Context& context() { return context_; }
   Founding& founding() { return founding_; }
+  Bequests& bequests() { return bequests_; }
   std::deque<Log>& logs() { return logs_; }
   void on_peer_reset(NodeId id);
   void set_crowded(LogNumber log, bool crowded) { crowded_[log] = crowded ? 1 : 0; }
 
  private:
+  std::deque<Log> open_logs(Stored& stored, const std::vector<Machine*>& machines);
   Peer* find_peer(NodeId id);
   // Whether the sender is of this cell, with its epoch and its members.
   bool admit(Peer& peer, Epoch epoch, bool from_leader);
@@ -50,6 +52,7 @@ class CellMember {
   bool started_ = false;
   bool pulse_due_ = false;
   uint64_t last_pulse_ = 0;
+  Bequests bequests_{context_, logs_, last_pulse_};
   Time next_handover_;
   absl::btree_set<NodeId> watchers_;
   CellNews news_;

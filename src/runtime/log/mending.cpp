@@ -32,7 +32,7 @@ void Log::send_patch(Peer& peer, Position previous) {
 
 void Log::receive(Peer& /*from*/, const Patch& patch) {
   const bool idle = leader_ == nullptr && (state_ == State::follower || state_ == State::pre_candidate);
-  if (!idle || !damaged() || patch.previous != entries_.last()) return;
+  if (!idle || astray_ || !damaged() || patch.previous != entries_.last()) return;
   const auto extend = [this](const Entry& entry) {
     if (entry.term > term()) return false;
     append(entry, kLongAgo);

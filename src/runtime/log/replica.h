@@ -27,6 +27,8 @@ class Machine {
 
   // Committed entries, in order. The indexes have gaps where the log has entries of its own.
   virtual void apply(LogIndex index, const Bytes& entry) = 0;
+  // In the same order: a leader that all members elected has begun. Only there can the log have gone back.
+  virtual void on_reopened() {}
   // The state after the last applied entry. Called on the node's thread, so large parts should be buffers
   // that the machine already shares. `restore` gets the same pieces, at any alignment, and replaces all
   // state.
@@ -102,6 +104,7 @@ class Replica : public Part {
   void on_peer_reset(NodeId peer) override;
   void on_drain() override;
   bool drained() const override;
+  void on_leave() override;
   std::string waiting_for() const override;
 
  private:

@@ -32,7 +32,7 @@ void Log::receive(Peer& from, const Reject& reject) {
   if (!meet_term(reject.term) || state_ != State::leader) return;
   Progress& progress = progress_[from.number];
   if (progress.snapshot || (progress.probing && reject.previous + 1 != progress.next)) return;
-  progress.next = entries_.last_candidate(reject.hint) + 1;
+  progress.next = reject.astray ? 0 : entries_.last_candidate(reject.hint) + 1;
   probe(from);
 }
 

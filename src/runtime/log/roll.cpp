@@ -17,10 +17,11 @@ bool Roll::outlived(MachineId machine, LogIndex tenure) const {
   return since != replaced.end() && tenure != 0 && tenure < since->second;
 }
 
-void Roll::admit(const Admission& holder, Position place) {
+void Roll::admit(const Admission& holder, Position place, Kind kind) {
   const auto seat = std::ranges::find(seats, holder.node, node_of);
   if (seat == seats.end()) return seats.push_back({holder, place});
   if (seat->holder.machine != holder.machine) replaced[seat->holder.machine] = place.index;
+  if (seat->vacant() && kind == Kind::rejoin) replaced.erase(holder.machine);
   *seat = {holder, place};
 }
 

@@ -11,6 +11,9 @@ struct Roll {
   struct Seat {
     Admission holder;
     Position given;
+
+    // It is no process's, though it stays its machine's.
+    bool vacant() const { return given.index != 0 && holder.nonce == 0; }
   };
 
   std::vector<Seat> seats;
@@ -24,10 +27,12 @@ struct Roll {
     return admitted.index != 0 && admitted == seat_of(node).given;
   }
   // Whether a disk that last served under `tenure` has missed a successor's time. Only a committed admission
-  // renews a tenure, so an attempt to readmit the machine changes nothing.
+  // renews a tenure, so a mere attempt to readmit the machine changes nothing.
   bool outlived(MachineId machine, LogIndex tenure) const;
 
-  void admit(const Admission& holder, Position place);
+  // A rejoin follows a vacancy only once that is committed. The log then has all of the earlier holders'
+  // time, so the new one has missed nothing.
+  void admit(const Admission& holder, Position place, Kind kind);
 };
 
 struct Snapshot {

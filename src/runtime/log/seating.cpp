@@ -16,7 +16,10 @@ Standing Log::standing() const {
   return {.last = entries_.last(),
           .admitted = admitted(),
           .tenure = ballot_.tenure,
-          .reached = context_.wal.reached(number_)};
+          .reached = context_.wal.reached(number_),
+          .wall_ms = node_.world().wall_ms(),
+          .roll = entries_.roll_changed(),
+          .commit = leader_commit_};
 }
 
 void Log::note_admission() {
@@ -40,11 +43,32 @@ void Log::give_up_seat() {
   become_follower();
 }
 
+void Log::fall_silent() {
+  become_follower();
+  election_timer_.cancel();
+  received_.reset();
+}
+
+// A place in the log stands for all entries up to it.
+uint64_t Log::digest() const { return hash64(wire::encode(ballot_, entries_.last(), damaged())); }
+
+void Log::inherit(const Bequest::Share& share) {
+  if (astray_) return;
+  admission_ = share.admitted;
+  inherited_ = share.commit;
+  commit_ = std::max(commit_, share.commit);
+}
+
 bool Log::kept_out(const Peer& peer) const {
   return entries_.roll().outlived(peer.machine, standings_[peer.number].tenure);
 }
 
 bool Log::elected_by_majority() const {
+  // A majority that lacks a committed entry has a member whose memory went back.
+  const auto knows_more = [this](const Grant& grant) {
+    return grant.standing && grant.standing->commit > entries_.last().index;
+  };
+  if (leader_commit_ > entries_.last().index || std::ranges::any_of(grants_, knows_more)) return false;
   const size_t others = std::ranges::count_if(context_.peers, [this](const Peer& peer) {
     const Grant& grant = grants_[peer.number];
     return grant.standing && entries_.roll().counts(peer.id, grant.standing->admitted);
@@ -61,7 +85,18 @@ bool Log::elected_by_all() const {
     if (!grant.standing || entries_.roll().outlived(grant.machine, grant.standing->tenure)) return false;
     all.push_back(*grant.standing);
   }
-  return !too_damaged(all);
+  return !too_damaged(all) && !outnumbered();
+}
+
+// A majority shares a roll that this log lacks, so it may be of an abandoned history, however late its terms
+// are. Those members need no election by all.
+bool Log::outnumbered() const {
+  std::map<LogIndex, size_t> strangers;
+  return !voter() && std::ranges::any_of(context_.peers, [&](const Peer& peer) {
+    const Standing& theirs = *grants_[peer.number].standing;
+    return theirs.admitted.index != 0 && !entries_.roll().counts(peer.id, theirs.admitted) &&
+           ++strangers[theirs.roll] >= context_.majority();
+  });
 }
 
 bool Log::too_damaged(std::span<const Standing> all) const {
@@ -102,8 +137,14 @@ void Log::offer_seat(const Peer& peer) {
   const size_t others = std::ranges::count_if(context_.peers, [&](const Peer& other) {
     return &other != &peer && confirms(other) && context_.takes_part(other);
   });
-  if (voter() && 1 + others >= context_.majority())
-    append_admissions(Kind::rejoin, {{peer.id, peer.nonce, peer.machine}});
+  const Roll::Seat seat = entries_.roll().seat_of(peer.id);
+  if (!voter() || 1 + others < context_.majority() || (seat.vacant() && seat.given.index > commit_)) return;
+  // A machine that returns gets its seat by way of a vacancy. At every point one of the two can then take
+  // part in an election by all.
+  const bool returns = !seat.vacant() && seat.holder.machine != peer.machine &&
+                       entries_.roll().replaced.contains(peer.machine);
+  append_admissions(Kind::rejoin, {returns ? Admission{peer.id, 0, seat.holder.machine}
+                                           : Admission{peer.id, peer.nonce, peer.machine}});
 }
 
 // Its memory went back with its disk, as in a VM that was reverted, and its pulses did not show it.

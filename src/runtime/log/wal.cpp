@@ -146,7 +146,7 @@ void Wal::finish_batch(const std::string& error) {
 
 void Wal::cover(LogNumber log, Position last) {
   covered_[log] = last;
-  if (last.index > written_ends_[log].index) written_ends_[log] = last;
+  if (last.index > written_ends_[log].index || last > written_ends_[log]) written_ends_[log] = last;
   remove_covered_files();
 }
 

@@ -20,6 +20,7 @@ class Wal {
   // Starts the next batch, unless one is under way.
   void flush();
   bool saved(Ticket ticket) const { return ticket <= saved_; }
+  bool idle() const { return !batch_ && waiting_.empty(); }
   // False while the disk fails or is too far behind. The logs then take no more entries.
   bool works() const { return error_.empty() && waiting_bytes_ < kMaxWaitingBytes; }
   // The batch under way or the last one has taken seconds. Others had better lead, but it goes on.

@@ -15,7 +15,6 @@ namespace {
 
 // Connections beyond this many unfinished handshakes are closed at once.
 constexpr size_t kMaxGreetings = 2048;
-constexpr Duration kGreetingLimit = 2 * World::kLinkReset;
 
 asio::ip::tcp::acceptor listen_on(asio::io_context& io, const Endpoint& endpoint) {
   try {
@@ -80,7 +79,8 @@ asio::awaitable<void> Links::accept() {
 
 asio::awaitable<void> Links::greet(StreamPtr stream) {
   // Destroying the timer spares the connection, also if it has already run out.
-  auto deadline = std::make_shared<asio::steady_timer>(io_, kGreetingLimit);
+  auto deadline = std::make_shared<asio::steady_timer>(
+      io_, World::kLinkReset + Link::dial_life(node_.hearing().most_slowness(node_.now())));
   deadline->async_wait([stream, running = std::weak_ptr(deadline)](ErrorCode) {
     if (!running.expired()) stream->close();
   });

@@ -15,6 +15,8 @@ class Link : public LinkEnd::Listener {
   // More than this in the queue ends the session.
   static constexpr size_t kMaxQueued = LinkEnd::kMaxMessage;
   static constexpr Duration kCheckPeriod = 50ms;
+  // For connecting, and again for the handshake's three round trips.
+  static Duration dial_life(Duration slowness) { return World::kLinkReset + 3 * slowness; }
 
   Link(LinkSet& links, NodeId peer);
   ~Link() override;
@@ -47,13 +49,15 @@ class Link : public LinkEnd::Listener {
  private:
   void on_input(size_t bytes, bool mid_message) override;
   void on_message(const Bytes& message) override;
-  void on_ping() override;
+  void on_signal(LinkEnd::Signal kind) override;
   void on_broken(const std::string& cause) override { end_session(cause); }
 
   // Call it before anything that may put the link in use.
   void wake(Time now);
   void hear();
   void signal(LinkEnd::Signal signal, Time now);
+  void send_probe(Time now);
+  void time_way(Duration round_trip);
   void dial_if_due(Time now);
   void forget(const Dial& dial);
   void drop_dials(const std::function<bool(const DialPtr&)>& which);
@@ -78,6 +82,10 @@ class Link : public LinkEnd::Listener {
   Time last_heard_;
   Time last_sent_;
   Time last_dial_;
+  Time probed_ = kLongAgo;
+  bool awaits_echo_ = false;
+  // As this link last measured it.
+  Duration round_trip_{};
   Time failed_at_;
   Time recovered_at_;
   // The last cause logged, so that a peer which stays down fills no log.

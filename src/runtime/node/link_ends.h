@@ -13,7 +13,8 @@ namespace duelcast {
 // One session's connection after its handshake.
 class LinkEnd {
  public:
-  enum class Signal : uint32_t { ping = 0xffff'ffff, pong = 0xffff'fffe };
+  // A probe is a ping that is timed, so its echo goes at once.
+  enum class Signal : uint32_t { echo = 0xffff'fffc, probe, pong, ping };
 
   // Never called after `close`, nor from within `start` or a `push`.
   class Listener {
@@ -22,7 +23,7 @@ class LinkEnd {
     // Bytes have arrived. `mid_message` if they belong to a message that began earlier.
     virtual void on_input(size_t bytes, bool mid_message) = 0;
     virtual void on_message(const Bytes& message) = 0;
-    virtual void on_ping() = 0;
+    virtual void on_signal(Signal signal) = 0;
     virtual void on_broken(const std::string& cause) = 0;
   };
 

@@ -22,10 +22,12 @@ class LinkUse {
   // These are that much under a multiple of the links' check period. Neither rate rises with the path's
   // delay, or a full link would stay full. A notice needs one answer, and TCP resends what a silent peer has
   // missed.
-  bool ping_due(Time now, Duration quiet, Duration silence, bool in_doubt) const {
-    if (silence >= Hearing::kSilence || (pinged_ && now - last_busy_ >= kInUse)) return quiet >= 990ms;
+  bool ping_due(Time now, Duration quiet, Duration silence, bool in_doubt, Duration slowness) const {
+    if (silence >= Hearing::kSilence + slowness || (pinged_ && !is_busy(now)))
+      return quiet >= std::max<Duration>(990ms, slowness);
     // A peer that is slow to answer a stream of notices says nothing unless it is asked.
-    return quiet >= (in_doubt ? 190ms : 90ms) || (!pinged_ && silence >= 190ms);
+    return quiet >= std::max<Duration>(in_doubt ? 190ms : 90ms, slowness) ||
+           (!pinged_ && silence >= 190ms + slowness);
   }
   static Duration dial_after(Duration down, bool in_doubt) {
     return std::clamp<Duration>(down / 10, in_doubt ? 990ms : 190ms, 2s);
@@ -51,7 +53,8 @@ class LinkUse {
   void pinged() { pinged_ = true; }
 
   // Silence makes the link unhealthy only while this holds.
-  bool in_use(Time now) const { return awaiting_ || now - last_busy_ < kInUse; }
+  bool in_use(Time now) const { return awaiting_ || is_busy(now); }
+  bool is_busy(Time now) const { return now - last_busy_ < kInUse; }
   Time closes_at() const { return last_message_ + kClose; }
   // A session that ends now says nothing of the peer's health, as the peer's clock may have closed it.
   bool idle(Time now) const { return !awaiting_ && now >= closes_at() - kInUse; }

@@ -60,6 +60,8 @@ class Part {
   // The process stops soon: take no new work, and hand over what can be handed over.
   virtual void on_drain() {}
   virtual bool drained() const { return true; }
+  // All parts are drained, and the process stops as soon as they are again.
+  virtual void on_leave() {}
   // Empty if the part can do its job. Otherwise what it waits for, in words for an operator.
   virtual std::string waiting_for() const { return {}; }
   // Empty, or trouble that an operator should know of, though the node should keep its work.

@@ -1,56 +1,78 @@
 #!/usr/bin/env python3
 """call-behind-a-cut, with the manual's nginx recipe in front of the edges. The cut is between the platform and nginx. CONTROL=1 leaves it out."""
-# KNOWN BUG: the host has blanked False
-from cluster import *
-
-
-def nft(rules):
-    subprocess.run(["nft", "-f", "-"], check=True, input=rules.encode())
+from proxy import *
 
 
 def main():
-    with Cluster() as cluster:
-        f = cluster.folder
-        servers = "".join(f"server {edge.address}:7000 max_fails=0;" for edge in cluster.edges)
-        open(f"{f}/nginx.conf", "w").write(
-            f"""daemon off; master_process off; pid {f}/pid; error_log {f}/nginx.log; events {{}} http {{ access_log off;
-          upstream edges {{ random; {servers} }}
-          server {{ listen 127.0.0.1:8080; proxy_http_version 1.1; proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection upgrade;
-            proxy_connect_timeout 300ms; proxy_next_upstream error timeout non_idempotent; proxy_next_upstream_timeout 6s;
-            location / {{ proxy_pass http://edges; proxy_read_timeout 2s; }} }} }}"""
-        )
-        nginx = subprocess.Popen(["nginx", "-e", f"{f}/nginx.log", "-c", f"{f}/nginx.conf"])
-        try:
-            at, headers = f"battles/{cluster.create()}", {"Authorization": f"Bearer {cluster.key}"}
-            time.sleep(0.5)
+    with Cluster(edge=3) as cluster:
+        nginx = start_nginx(cluster)
+        headers, behind = {"Authorization": f"Bearer {cluster.key}"}, cluster.edges[:2]
 
-            def call(link, method, path):
-                link.request(method, f"/v1/{at}{path}", headers=headers)
-                reply = link.getresponse()
-                body = json.loads(reply.read())
-                if reply.status != 200:
-                    raise RuntimeError(body)
-                return body
+        def insist(path):
+            for _ in range(2):
+                link = http.client.HTTPConnection(*PROXY, timeout=5)
+                link.request("POST", f"/v1/{path}", headers=headers)
+                status = link.getresponse().status
+                if status != 503:
+                    break
+            if status != 200:
+                raise RuntimeError(f"{path} is answered {status}")
 
-            link, other = (http.client.HTTPConnection("127.0.0.1", 8080, timeout=seconds) for seconds in (1, 5))
-            call(other, "POST", "/hosts/ana/blank")
+        def after_other_calls(link, send):
             for _ in range(20):
-                call(link, "GET", "")
-            if not CONTROL:
-                nft(
-                    f"table ip faults {{ chain input {{ type filter hook input priority 0; tcp sport {link.sock.getsockname()[1]} drop; }}\n}}"
-                )
-            try:
-                call(link, "POST", "/hosts/ana/unblank")
-            except TimeoutError:
-                link.close()
-                call(other, "POST", "/hosts/ana/unblank")
-            call(other, "POST", "/hosts/ana/blank")
-            if not CONTROL:
+                link.request("GET", "/player/")
+                link.getresponse().read()
+            cut(link.source_address[1])
+            send()
+
+        def on_a_new_connection(link, send):
+            link.connect()
+            cut(link.source_address[1])
+            send()
+
+        def in_the_handshake(link, send):
+            cut(link.source_address[1], "tcp flags & syn == 0")
+            send()
+
+        def without_timestamps(link, send):
+            with open("/proc/sys/net/ipv4/tcp_timestamps", "w") as setting:
+                setting.write("0")
+            in_the_handshake(link, send)
+
+        def while_the_edges_pause(link, send):
+            for edge in [] if CONTROL else behind:
+                edge.process.send_signal(signal.SIGSTOP)
+            send()
+            cut(link.source_address[1])
+
+        try:
+            undone = []
+            for port, hold_up in enumerate(
+                (after_other_calls, on_a_new_connection, in_the_handshake, while_the_edges_pause, without_timestamps),
+                9000,
+            ):
+                at = f"battles/{cluster.create()}"
+                insist(f"{at}/hosts/ana/blank")
+                link = http.client.HTTPConnection(*PROXY, timeout=1, source_address=("127.0.0.1", port))
+                hold_up(link, lambda: link.request("POST", f"/v1/{at}/hosts/ana/unblank", headers=headers))
+                with contextlib.suppress(TimeoutError):
+                    link.getresponse()
+                # In the other stories the close is lost altogether.
+                if hold_up is after_other_calls:
+                    link.close()
+                if hold_up is while_the_edges_pause:
+                    cluster.must("POST", f"{at}/hosts/ana/blank", edge=2)
+                    for edge in behind:
+                        edge.process.send_signal(signal.SIGCONT)
+                    time.sleep(1)
+                else:
+                    insist(f"{at}/hosts/ana/unblank")
+                    insist(f"{at}/hosts/ana/blank")
                 nft("delete table ip faults")
-            time.sleep(5)
-            blanked = call(other, "GET", "")["hosts"][0]["blanked"]
-            return not blanked, f"the last call was blank, and 5 s after the cut the host has blanked {blanked}"
+                time.sleep(5)
+                if not cluster.must("GET", at)["hosts"][0]["blanked"]:
+                    undone.append(hold_up.__name__)
+            return bool(undone), f"the last call was blank, and 5 s after the cut it was undone in {undone}"
         finally:
             nginx.kill()
 

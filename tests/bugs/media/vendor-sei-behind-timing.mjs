@@ -1,5 +1,4 @@
 #!/usr/bin/env node
-// KNOWN BUG: the chunks got code 0
 // A camera's badly sized vendor SEI message shares its NAL unit with a sound timing message. CONTROL=1 sizes it rightly.
 import("./lab.mjs").then(({ main, CONTROL, cat, chunkOf, encode, ffmpeg, range, readSegment, sleep }) =>
   main(async (lab) => {

@@ -1,5 +1,4 @@
 #!/usr/bin/env node
-// KNOWN BUG: went on air by itself
 // A live phone loses its network. The host goes live on a second phone, and later taps Stop. The next battle begins, and the
 // forgotten phone's network returns. CONTROL=1: it returns before the first battle ends.
 import("./lab.mjs").then(({ main, sleep, until, happens, CONTROL, LIGHT }) =>

@@ -1,6 +1,5 @@
 #!/usr/bin/env node
 // Twelve edges. The five that a battle's viewers know are killed 2 s before zero, and with CONTROL=1 four of them.
-// KNOWN BUG: 12 of 12 viewers had no picture.* 0 of [0-9]+ timely votes
 import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
   main({ machines: 12, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
     const { Viewer } = await client(),

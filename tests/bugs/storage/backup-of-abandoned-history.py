@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """All machines are restored from an earlier backup. Later one is restored from a later backup, which dates from before that. CONTROL=1 uses the earlier one again."""
-# KNOWN BUG: ends lost|, 503\)
 import collections, os, shutil, time
 from rig import CONTROL, main, sh
 

@@ -1,0 +1,13 @@
+// Of SEI only the timing matters, which may say that a frame is interlaced. Cameras' own messages are often
+// malformed, and the decoder would take that for damage.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace duelcast::h264 {
+
+// A NAL unit with nothing but this SEI unit's timing message, if it has a whole one.
+std::optional<std::string> timing_unit(std::string_view unit);
+
+}  // namespace duelcast::h264

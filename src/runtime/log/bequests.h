@@ -1,0 +1,42 @@
+#pragma once
+
+#include "runtime/log/log.h"
+
+namespace duelcast::raft {
+
+// Carries a seat over a clean restart that the others could not readmit. The stopping process falls silent,
+// and tells one running member what its disk holds. That one passes it on to one later process, which goes on
+// as the first if it found just that on its disk. To the cell it is one process that was paused.
+class Bequests {
+ public:
+  // `pulses` is the number of this member's last pulse.
+  Bequests(Context& context, std::deque<Log>& logs, uint64_t& pulses);
+
+  // This process takes no further part in the logs.
+  bool silent() const { return keeper_ != nullptr; }
+  // It is silent, and has nothing to wait for.
+  bool settled() const { return kept_ || !context_.node.healthy(keeper_->id) || !context_.wal.works(); }
+  // For a process that is about to stop. Once it is silent, this is repeated until its seat is kept.
+  void leave();
+  void on_pulse(const Peer& peer, bool first_of_session);
+
+ private:
+  struct Held {
+    Bequest bequest;
+    Nonce heir = 0;
+  };
+
+  bool needed() const;
+  uint64_t digest() const;
+  void inherit(const Bequest& bequest);
+
+  Context& context_;
+  std::deque<Log>& logs_;
+  uint64_t& pulses_;
+  const uint64_t found_ = digest();
+  const Peer* keeper_ = nullptr;
+  bool kept_ = false;
+  std::map<NodeId, Held> held_;
+};
+
+}  // namespace duelcast::raft

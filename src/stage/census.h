@@ -1,0 +1,88 @@
+#pragma once
+
+#include "common/votes/voter_sample.h"
+#include "runtime/node/node.h"
+
+namespace duelcast::stage {
+
+// What each edge last said of each battle's voters, so that the close misses those of an edge that is gone.
+// Every member keeps it, since the leader may be lost with that edge.
+//
+// An edge's word *lapses* when it is not renewed. Its voters are then *stranded*, until it speaks again or
+// another edge hears them. Goodbyes outlast their edge's word, since an earlier edge may still miss the
+// voter.
+class Census {
+ public:
+  struct Stranded {
+    uint32_t rank = 0;
+    // See calls::Voter.
+    Time heard;
+    NodeId edge = NodeId::none;
+    uint64_t life = 0;
+    // It had not fallen silent before its edge did.
+    bool was_answering = false;
+    // Another edge has heard it since.
+    bool moved = false;
+    // Its edge has restarted, and so holds none of its votes.
+    bool edge_died = false;
+  };
+  using News = std::variant<Heard, Polled>;
+  using IsVoting = std::function<bool(const BattleId&)>;
+
+  Census(Node& node, IsVoting is_voting);
+
+  // Also tells the other members.
+  void take(const News& news);
+  // The edge answers the battle's calls, so its marks have its voters.
+  void answered(const BattleId& id, NodeId edge, uint64_t life);
+  // By rank, and no more than a sample can use.
+  std::vector<Stranded> stranded(const BattleId& id, Time zero);
+  // kLongAgo if none is known.
+  Time goodbye_of(const BattleId& id, uint32_t rank) const;
+  // Those who were voting over HTTP when a playlist was last asked for. There are none if votes have come
+  // since.
+  struct Pollers {
+    Time polled = kLongAgo;
+    std::vector<uint32_t> ranks{};
+  };
+  Pollers pollers(const BattleId& id) const;
+
+ private:
+  using Copies = Batch<242 | kNotice, Heard, Polled>;
+  struct Word {
+    Time said;
+    std::vector<Heard::Voter> voters;
+  };
+  struct Entry {
+    // By edge and life.
+    absl::btree_map<std::pair<NodeId, uint64_t>, Word> words;
+    absl::btree_map<uint32_t, Stranded> stranded;
+    // Both by rank, and only the lowest.
+    absl::btree_map<uint32_t, Time> goodbyes;
+    absl::btree_map<uint32_t, Time> http_votes;
+    Time polled = kLongAgo;
+    Time voted = kLongAgo;
+    // The last sign of any voter on a socket.
+    Time newest = kLongAgo;
+    // No word lapses before this.
+    Time next_lapse = kNever;
+
+    void note(NodeId edge, uint64_t life);
+    void lapse(Time now);
+  };
+
+  void keep(const News& news);
+  void keep(Entry& entry, const Heard& heard) const;
+  void keep(Entry& entry, const Polled& polled) const;
+  void send_copies();
+  void sweep();
+
+  Node& node_;
+  IsVoting is_voting_;
+  absl::btree_map<BattleId, Entry> entries_;
+  Copies copies_;
+  Timer send_copies_{node_, [this] { send_copies(); }};
+  Timer sweep_{node_, [this] { sweep(); }};
+};
+
+}  // namespace duelcast::stage
