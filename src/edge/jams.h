@@ -33,13 +33,21 @@ class Jams {
 
   // When it last needed fewer packets from a viewer whose own last loss was then.
   Time short_of_packets_at(Time lost_at) const { return std::max(jammed_at_, std::min(full_at_, lost_at)); }
-  // When its links to other nodes last showed a jam.
+  // When its links to other nodes last showed a jam that was no mere lag. That is known a second later.
   Time links_jammed_at() const { return links_jammed_at_; }
   // Further connections would only add to it.
   bool jammed() const { return node_.now() < jammed_at_ + World::kLinkReset; }
 
  private:
   static constexpr double kSegmentPacketsPerS = 4;
+
+  // A lag makes TCP resend too, but those packets soon prove needless.
+  struct Doubt {
+    Time jammed_at;
+    size_t lost_before = 0;
+  };
+
+  void weigh_doubt(Time now);
 
   Node& node_;
   // What votes and new connections take, if nothing is pooled.
@@ -53,6 +61,11 @@ class Jams {
   Time full_at_;
   Time jammed_at_;
   Time links_jammed_at_ = kLongAgo;
+  std::optional<Doubt> doubt_;
+  // The links' lost packets, as counted last and the time before.
+  size_t lost_ = 0;
+  size_t lost_before_ = 0;
+  Time counted_ = kLongAgo;
 };
 
 }  // namespace duelcast

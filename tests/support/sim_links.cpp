@@ -33,6 +33,7 @@ class SimLinks::Connection : public LinkEnd {
   void flush() override { greet(); }
   size_t queued() const override { return wire_->queued(end_); }
   bool take_loss() override { return wire_->take_loss(end_); }
+  uint32_t lost_packets() const override { return wire_->lost_packets(end_); }
   bool has_input() const override { return wire_->has_input(end_); }
 
  private:

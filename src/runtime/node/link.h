@@ -32,6 +32,7 @@ class Link : public LinkEnd::Listener {
   bool admit(LinkEndPtr connection, uint64_t sessions_at_hello);
   void end_session(const std::string& cause);
   bool take_loss();
+  size_t lost_packets() const { return lost_earlier_ + (connection_ ? connection_->lost_packets() : 0); }
 
   // The steps of a dial. Its answer brings no connection if the peer's own dial has won.
   void on_dial_connected(Dial& dial);
@@ -75,6 +76,8 @@ class Link : public LinkEnd::Listener {
   std::vector<Bytes> waiting_;
   size_t waiting_bytes_ = 0;
   uint64_t sessions_ = 0;
+  // Packets of ended sessions.
+  size_t lost_earlier_ = 0;
   bool healthy_ = true;
   bool needs_flush_ = false;
   bool overflowed_ = false;

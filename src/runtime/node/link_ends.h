@@ -43,6 +43,8 @@ class LinkEnd {
   virtual bool has_input() const = 0;
   // Whether a resent packet has got through since the last call.
   virtual bool take_loss() = 0;
+  // Those that it has resent, less those that have proved needless.
+  virtual uint32_t lost_packets() const = 0;
   // For how long the network has been out, if it is. TCP must not back off meanwhile.
   virtual void press_resends(std::optional<Duration> /*outage*/) {}
 };

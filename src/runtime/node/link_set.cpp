@@ -34,6 +34,10 @@ std::vector<NodeId> LinkSet::take_lossy_peers() {
   return peers;
 }
 
+size_t LinkSet::lost_packets() const {
+  return sum([](const Link& link) { return link.lost_packets(); });
+}
+
 size_t LinkSet::open_links() const {
   return sum([](const Link& link) -> size_t { return link.connected() ? 1 : 0; });
 }

@@ -1,0 +1,8 @@
+# A lag that lost no packet delayed the close by 4.5 s
+
+- **Found by** a run of `scenarios/blackout.toml` at 0.002, which 0.4.0 had passed. A battle closed 4.4 s late where 1 s is allowed, in three runs of three.
+- **Wrong guesses:** the newest rules on silent voters, and a stalled disk. A trace showed every voter heard, and a loss at the start of the scenario's lag of 150 ms.
+- **Cause:** when the delay rises at once, TCP resends packets that are only late. An edge took resends to three machines for a jam, and [a jam is a loss](known-full-link-loses-votes.md) for the close.
+- **Fix:** the edge still sheds packets at the first sign, but tells the close only a second later, and only if the resends have not proved needless. The receiver's duplicate acknowledgements prove that. The loss keeps its first date, and a jam in the last second holds up no timely vote.
+- **Test:** `tests/bugs/record/lag-delays-close.py` closed 2.85 s late before, and 0.03 s after. The simulator's TCP resends nothing needlessly, so it could not show this. `Jams.CountForTheClose*` shows that a real loss still counts.
+- **Cost:** a busy edge reads each link's counters twice more a second.
