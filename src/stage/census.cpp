@@ -68,7 +68,7 @@ void Census::keep(Entry& entry, const Heard& heard) const {
   const Time now = node_.now();
   entry.lapse(now);
   if (entry.words.insert_or_assign({heard.edge, heard.life}, Word{now, heard.voters}).second)
-    entry.note(heard.edge, heard.life);
+    entry.note(heard.edge, heard.life, now);
   entry.next_lapse = std::min(entry.next_lapse, now + kLapse);
   for (const Heard::Voter& voter : heard.voters) {
     const Time sign = heard_at(voter, now);
@@ -81,7 +81,8 @@ void Census::keep(Entry& entry, const Heard& heard) const {
 }
 
 void Census::answered(const BattleId& id, NodeId edge, uint64_t life) {
-  if (const auto found = entries_.find(id); found != entries_.end()) found->second.note(edge, life);
+  if (const auto found = entries_.find(id); found != entries_.end())
+    found->second.note(edge, life, node_.now());
 }
 
 std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
@@ -114,10 +115,10 @@ Census::Pollers Census::pollers(const BattleId& id) const {
   return {found->second.polled, {ranks.begin(), ranks.end()}};
 }
 
-void Census::Entry::note(NodeId edge, uint64_t life) {
+void Census::Entry::note(NodeId edge, uint64_t life, Time now) {
   absl::erase_if(stranded, [&](auto& entry) {
     Stranded& voter = entry.second;
-    voter.edge_died |= voter.edge == edge;
+    if (voter.edge == edge) voter.edge_back = std::min(voter.edge_back, now);
     return voter.edge == edge && voter.life == life;
   });
 }

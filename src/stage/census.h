@@ -23,8 +23,8 @@ class Census {
     bool was_answering = false;
     // Another edge has heard it since.
     bool moved = false;
-    // Its edge has restarted, and so holds none of its votes.
-    bool edge_died = false;
+    // When its edge was first heard in a new life, in which it holds none of its votes.
+    Time edge_back = kNever;
   };
   using News = std::variant<Heard, Polled>;
   using IsVoting = std::function<bool(const BattleId&)>;
@@ -67,7 +67,7 @@ class Census {
     // No word lapses before this.
     Time next_lapse = kNever;
 
-    void note(NodeId edge, uint64_t life);
+    void note(NodeId edge, uint64_t life, Time now);
     void lapse(Time now);
   };
 

@@ -450,6 +450,30 @@ TEST(LostEdge, AFewOfItsVotersWhoNeverReturnDelayNothing) {
     EXPECT_LE(length(moving, false), std::max<Duration>(16s + kOnTime, length(moving, true) + 100ms));
 }
 
+// Four of fourteen close their pages as their edge dies.
+BattlePtr final_after_leavers(std::optional<Duration> edge_back_at) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 20s));
+  join(cluster, battle, 10, 1);
+  const auto leavers = join(cluster, battle, 4, 2);
+  cluster.run_for(8s);
+  cluster.crash(node_id("edge2"), Crash::power);
+  for (SimViewer* viewer : leavers) viewer->close();
+  if (edge_back_at) cluster.sim().after(*edge_back_at - 10s, [&] { cluster.restart(node_id("edge2")); });
+  return await_final(cluster, battle);
+}
+
+TEST(LostEdge, AMinorityThatLeftWithItIsNotAwaitedOnceItIsBack) {
+  EXPECT_LE(length_of(*final_after_leavers(12s)), 16s + kOnTime);
+  const BattlePtr late = final_after_leavers(30s);
+  EXPECT_EQ(late->outcome, Outcome::exact);
+  EXPECT_GE(length_of(*late), 30s + deadline::kQuietAfterLoss);
+}
+
+TEST(LostEdge, AMinorityThatLeftWithItForcesNoCloseIfItStaysAway) {
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final_after_leavers({})->outcome, Outcome::exact), "Outcome::exact");
+}
+
 TEST(LostEdge, VotersWhoMovedAndThenLeftAreNotMissed) {
   for (const Duration stay : {8s, 30s}) {
     Cluster cluster;

@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // 20 viewers stay at edge1. Four more at edge0 close their pages just after edge0 is killed (SIG=SIGTERM: stopped), 14 s
 // before zero. It is back 2 s later. CONTROL=1 kills none.
-// KNOWN BUG: forced, [0-9.]+ s after zero
 import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
     const { Viewer } = await client(),
