@@ -37,7 +37,7 @@ That is safe for any connection. The recipe closes each after one call only so t
 
 **Test.** `tests/bugs/api/late-call-behind-nginx.py`, now with the manual's recipe and five stories, each of which failed before its fix. `Fenced.AFenceThatIsDatedBack*`.
 
-**Cost.** A connection and a TLS handshake for each call through nginx, but for pages and HLS. Those commands pass nginx twice, so a paused edge can cost them 2 s twice. One that waits through a change of leader is 503, and is repeated. The recipe must be taken again.
+**Cost.** A connection and a TLS handshake for each call through nginx, but for pages and HLS. Those commands pass nginx twice (see also `waiting-call-refused.md`). The recipe must be taken again.
 
 | Thought through or tried | Why it lost |
 |---|---|
@@ -51,4 +51,6 @@ That is safe for any connection. The recipe closes each after one call only so t
 
 With TLS a request is sent only after nginx has accepted its connection. Without it, a cut can hold up the handshake's last packet, and `$tcpinfo_rtt` has that delay if both ends use TCP timestamps. Without them it is 0, as a model-made test showed, and such a call is refused.
 **Still open** without TLS (`tests/bugs/api/plain-call-at-paused-nginx.py`, from the same test): nginx cannot see how long a connection waited to be accepted. Refusing every plain call would end all moderation in such a fleet.
+A second look found no cure either. A call that waited in the queue and one that is made as nginx wakes give the edge the same bytes, and the second must be served. None of nginx's `$tcpinfo_` variables moves while a connection waits.
+`so_keepalive` would end a waiting connection only in a cut of seconds, and viewers' connections in a blackout with it. Refusing a call once whenever the last one came another way refuses healthy calls all day with a proxy in each zone, and two late attempts would still pass.
 A proxy whose VM is frozen with its clock understates the age. A further proxy in front of nginx hides the caller again.

@@ -7,5 +7,14 @@
 - **Test:** `Door.AGiftThatWasGivenUpDoesNotCountOnceItsGuestIsSeated`.
 - **Cost:** a round trip to the caller for a guest's gift over HTTP.
 
-**Still open** (`tests/bugs/api/early-gift-behind-nginx.py`): nginx answers the probe itself, so this still needs the caller's close to reach it. A gift that is sent before its guest's seating, and held up by a cut before nginx, can count after a retry was refused.
-Dating the gift back as for a command would take every guest's gift through nginx twice and the stage's log, and refuse it in each change of leader. The same goes for a gift that is sent before its battle's creation, and whose retry gets `unknown_battle`.
+## Behind nginx
+
+nginx answers the probe itself, so a gift that a cut held up before nginx still counted.
+
+- **Fix:** the edge hands nginx the time for which the guest has been in the roster, and gets it back with the age of the caller's connection. A younger connection was opened after the seating.
+  A duration means the same at every edge. The edge counts from when it learnt of her, and asks the leader only if that is too short, as for its first gift of a battle. A battle with a final needs no check.
+- **Test:** `tests/bugs/api/early-gift-behind-nginx.py`, `waiting-call-behind-nginx.py`, `Door.BehindAProxyAGuestsGift*` and `Fenced.AGuestsTenure*`.
+- **Cost:** a guest's gift passes nginx twice. One on a connection that is older than her seating is 503, and is repeated. Links changed.
+- **Dropped:** a fence from the leader for each gift, which would keep timely gifts from the tally while the stage is away. And the seating's fence as its time: a seating can be held up after its fence, while a retry is refused.
+
+Not covered: a gift that is sent before its battle's creation, is held up, and whose retry gets `unknown_battle`. The same check would be needed for every gift. That answer speaks only of its own attempt, and the manual refunds nothing on it.

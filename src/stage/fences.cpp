@@ -1,16 +1,26 @@
 #include "stage/fences.h"
 
-#include "base/hash.h"
-
 namespace duelcast::stage {
+namespace {
+
+// Never 0, which is where a fence of unknown age is dated back to.
+uint64_t number_at(Time time) { return 1 + (time - kLongAgo) / 1us; }
+
+}  // namespace
+
+Fences::Fences(uint64_t term, const CommandTimes& earlier, Time now) : term_(term), last_(number_at(now)) {
+  for (size_t slot = 0; slot < slots_.size(); ++slot) {
+    const uint64_t number = number_at(earlier.of(slot));
+    slots_[slot] = {number, number};
+  }
+}
 
 bool Fences::pass(const Ask& ask, Time now) {
-  if (std::holds_alternative<command::Read>(ask.command) ||
-      std::holds_alternative<command::Create>(ask.command))
-    return true;
+  const auto slot = CommandTimes::slot(ask.battle, ask.command);
+  if (!slot) return true;
   const Fence fence = can_undo(ask.command) ? ask.fence : issue({}, now);
   if (fence.term != term_ || fence.first > last_) return false;
-  Slot& passed = slots_[slot(ask.battle, ask.command)];
+  Slot& passed = slots_[*slot];
   // A repeat that follows itself undoes nothing.
   if (fence.number < passed.highest && fence.first != passed.latest) return false;
   passed = {std::max(passed.highest, fence.first), fence.first};
@@ -18,23 +28,13 @@ bool Fences::pass(const Ask& ask, Time now) {
 }
 
 Fence Fences::issue(const Fence& before, Time now) {
-  last_ = std::max<uint64_t>(last_ + 1, kBegun + (now - start_) / 1us);
+  last_ = std::max(last_ + 1, number_at(now));
   return {term_, last_, before.term == term_ ? before.first : last_};
 }
 
-size_t Fences::slot(const BattleId& id, const command::Command& command) {
-  const auto host_of = []<class Command>(const Command& each) -> std::string_view {
-    if constexpr (std::is_same_v<Command, command::SeatHost>) {
-      return each.host.id;
-    } else if constexpr (requires { each.host; }) {
-      return each.host;
-    } else {
-      return {};
-    }
-  };
-  const bool has_own = std::holds_alternative<command::BlankHost>(command) ||
-                       std::holds_alternative<command::MuteHost>(command);
-  return mix64(id.nonce, hash64(std::visit(host_of, command), has_own ? command.index() : 0)) % kSlots;
+uint64_t Fences::latest(const BattleId& id, const command::Command& command) const {
+  const auto slot = CommandTimes::slot(id, command);
+  return slot ? slots_[*slot].latest : 0;
 }
 
 bool can_undo(const command::Command& command) {

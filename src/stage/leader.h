@@ -12,8 +12,9 @@ namespace duelcast::stage {
 // The duties of a shard's leader. They live for one term, and keep nothing that the next leader needs.
 class Leader {
  public:
-  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts)
-      : term_(services, log, state), cuts_(cuts) {
+  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts,
+         const CommandTimes& commands)
+      : term_(services, log, state), cuts_(cuts), commands_(commands) {
     for (const auto& [serial, staged] : state.battles()) {
       for (Observer* observer : observers_) observer->on_change(staged);
     }
@@ -32,6 +33,8 @@ class Leader {
       scorer_.when_informed(request, [=, this, &replies] { run(from, request, replies); });
     } else if constexpr (std::is_same_v<Request, List>) {
       desk_.list(from, request);
+    } else if constexpr (std::is_same_v<Request, AskTenure>) {
+      desk_.tell_tenure(from, request);
     } else if constexpr (std::is_same_v<Request, ReadGifts>) {
       desk_.read_gifts(from, std::move(request));
     } else if constexpr (std::is_same_v<Request, step::OpenFeed>) {
@@ -68,12 +71,13 @@ class Leader {
 
   Term term_;
   CutServer& cuts_;
+  const CommandTimes& commands_;
   Scorer scorer_{term_};
   Janitor janitor_{term_};
   Rewind rewind_{term_};
   Announcer announcer_{term_};
   FeedAnnouncer feed_announcer_{term_};
-  Desk desk_{term_, scorer_.bars()};
+  Desk desk_{term_, scorer_.bars(), commands_};
   Watchers watchers_{term_, desk_, cuts_};
   Cutter cutter_{term_, scorer_, watchers_};
   std::array<Observer*, 7> observers_{&scorer_,         &cutter_, &janitor_, &announcer_,

@@ -45,6 +45,7 @@ class ShardState::Applier {
       result = refusal.error();
     }
     if (std::holds_alternative<command::TakeDown>(step.command)) tell(&Observer::on_take_down, step.battle);
+    tell(&Observer::on_command, step.battle, step.command);
     tell(&Observer::on_answer, step.request, result, next_number(books_.last_ticket));
   }
 

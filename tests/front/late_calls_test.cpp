@@ -49,6 +49,30 @@ TEST_F(Door, AGiftThatWasGivenUpDoesNotCountOnceItsGuestIsSeated) {
   EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 10);
 }
 
+TEST_F(Door, BehindAProxyAGuestsGiftCountsOnlyIfItsConnectionIsNewerThanHerSeating) {
+  const std::string battle = create();
+  ok("PUT", battle + "/hosts/cy");
+  sim.run_for(60s);
+  // As nginx does, for a connection of that age.
+  const auto status = [&](uint64_t number, int age_s) {
+    const std::string gift =
+        fmt::format(R"({{"id": "{}", "host": "cy", "points": 10}})", to_string(VoteId{number, 1}));
+    for (std::string fence;;) {
+      std::string request = request_text("POST", battle + "/votes", kKey, gift);
+      request.insert(request.find('\n') + 1, fmt::format("Duelcast-Proxy: {}.000 050 {}\r\n", age_s, fence));
+      const Response response = Peer(loop, door->endpoint()).call(request);
+      fence = response["Duelcast-Fence"];
+      if (fence.empty()) return response.result_int();
+    }
+  };
+  EXPECT_EQ(status(1, 50), 200);
+  EXPECT_EQ(status(2, 120), 503);
+  ok("POST", battle + "/close");
+  sim.run_for(1s);
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 10);
+  EXPECT_EQ(status(1, 120), 200);
+}
+
 TEST_F(Door, AnEndThatNamesTheNextBattleTooLateIsRefused) {
   const std::string battle = create();
   const std::string next = fmt::format(R"({{"next": "{}"}})", to_string(id_of(create())));

@@ -103,6 +103,25 @@ test("a command tries every edge, however many are silent", async (t) => {
   host.kill();
 });
 
+test("a command goes on to another edge if its first dies between two passes", async () => {
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const dying = createServer((socket) => {
+    dying.close();
+    const head = "HTTP/1.1 503 \r\nX-Accel-Redirect: @duelcast_fenced\r\nDuelcast-Fence: 1.1.1\r\n\r\n";
+    socket.once("data", () => socket.end(head));
+  }).listen(0, "127.0.0.1");
+  await once(dying, "listening");
+  const recipe = oneNameRecipe(cluster)
+    .replace(`server ${new URL(cluster.edges[0]).host}`, "#")
+    .replace(new URL(cluster.edges[0]).host, `127.0.0.1:${dying.address().port}`);
+  const answer = await fetch(`${await startNginx(cluster, { http: recipe })}/edge0/v1/battles/${battle}/hosts/cy`, {
+    method: "PUT",
+    headers: { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` },
+    body: JSON.stringify({ name: "Cy" }),
+  });
+  assert.equal((await answer.json()).hosts.at(-1).name, "Cy");
+});
+
 test("a create whose body is large names its next battle", async () => {
   const [battle, next] = [await cluster.call("POST", "battle-ids"), await cluster.call("POST", "battle-ids")];
   const rooms = Array.from({ length: 256 }, (_, room) => String(room).padStart(128, "0"));

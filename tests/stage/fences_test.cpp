@@ -104,6 +104,40 @@ TEST_F(Fenced, AFenceThatIsDatedBackBeforeItsTermLoses) {
   EXPECT_TRUE(ask(id, command::BlankHost{"host0", false}, dated_back(id, 10s)));
 }
 
+TEST_F(Fenced, ANewLeaderServesACallerWhoCameJustAfterTheLastAnswer) {
+  const BattleId id = create();
+  sim.run_for(5s);
+  ASSERT_FALSE(ask(id, command::BlankHost{"host0", true}, dated_back(id, 0s)));
+  const Time connected = sim.now();
+  kill_leader(id);
+  must(id, command::Read{});
+  stage::Fence fence = dated_back(id, 0s);
+  fence.number -= (sim.now() - connected + 10ms) / 1us;
+  EXPECT_FALSE(ask(id, command::BlankHost{"host0", false}, fence));
+  EXPECT_FALSE(must(id, command::Read{}).hosts[0].blanked);
+}
+
+TEST_F(Fenced, AGuestsTenureIsNeverOverstated) {
+  const BattleId id = create();
+  const auto tenure = [&] {
+    std::optional<Duration> told;
+    edges[1]->client.tenure(id, "cy", [&](const Result<Duration>& answer) { told = *answer; });
+    wait_for([&] { return told.has_value(); });
+    return *told;
+  };
+  sim.run_for(5s);
+  EXPECT_EQ(tenure(), 0s);
+  const Time before = sim.now();
+  must(id, command::SeatHost{{.id = "cy"}});
+  sim.run_for(5s);
+  for (int leader = 0; leader < 2; ++leader) {
+    if (leader > 0) kill_leader(id);
+    const Duration told = tenure();
+    EXPECT_GT(told, 4900ms);
+    EXPECT_LT(told, (sim.now() - before) * 1.001);
+  }
+}
+
 TEST_F(Fenced, ManyCallersWhoWaitAllGetThrough) {
   const BattleId id = create();
   size_t done = 0;

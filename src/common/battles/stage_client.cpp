@@ -27,6 +27,10 @@ constexpr Window::Limits kWindow{.least_bytes = 32,
                                  .most_bytes = 4096,
                                  .most_messages = 4096,
                                  .queue = deadline::kStageAnswer / 2};
+// A fence is dated back too far by its way to the proxy, and a next leader has a command's time too late by
+// its way there. Each way has a busy node's nap. A caller's next call comes after both if its answer waits so
+// long.
+constexpr Duration kSettle = 25ms;
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
@@ -45,15 +49,25 @@ class StageClient::Calls {
 
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe,
            const Fence& fence = {}, Offer offer = {}) {
-    const auto answer = [reply = std::move(reply), offer](Result<Found> result) {
-      if (result && result->fence) return offer(*result->fence);
-      reply(result ? Result<BattlePtr>(result->battles.front()) : result.error());
+    const auto answer = [this, reply = std::move(reply), offer,
+                         dated = fence.term != 0](Result<Found> result) {
+      if (!result) return reply(result.error());
+      if (result->fence) return offer(*result->fence);
+      if (!dated) return reply(result->battles.front());
+      settling_.emplace_back(node_.now() + kSettle, std::bind_front(reply, result->battles.front()));
+      settle_timer_.set_by(settling_.front().first);
     };
     start(Ask{battle, 0, std::move(command), fence}, answer, std::move(probe), offer != nullptr);
   }
 
   void check_caller(Probe probe, CallerChecks::Done done) {
     callers_.check(std::move(probe), node_.now() + kDeadline, std::move(done));
+  }
+
+  void tenure(const BattleId& battle, std::string host, Reply<Duration> reply) {
+    start(AskTenure{battle, 0, std::move(host)}, [reply = std::move(reply)](Result<Found> result) {
+      reply(result ? Result<Duration>(result->tenure) : result.error());
+    });
   }
 
   // A shard's long searches go one at a time, so that a backlog waits here, where it has no deadline.
@@ -159,6 +173,10 @@ class StageClient::Calls {
     finish(listed.request, std::move(found));
   }
 
+  void receive(const Tenure& tenure) {
+    finish(tenure.request, Found{.tenure = Duration(std::min<uint64_t>(tenure.us, 24h / 1us))});
+  }
+
   void receive(GiftsRead read) { finish(read.request, Found{{share(read.battle)}, std::move(read.page)}); }
 
   void receive(Watched watched) {
@@ -185,6 +203,7 @@ class StageClient::Calls {
     GiftPage gifts;
     std::optional<BattleId> next;
     std::optional<Fence> fence;
+    Duration tenure{};
   };
   struct Watching {
     // The one that the watcher has.
@@ -234,6 +253,13 @@ class StageClient::Calls {
       searches.empty() ? void(long_searches_.erase(shard)) : start_long_search(shard);
       for (const Reply<Gifts>& reply : replies) reply(result);
     });
+  }
+
+  void settle() {
+    const auto reply = std::move(settling_.front().second);
+    settling_.pop_front();
+    if (!settling_.empty()) settle_timer_.set(settling_.front().first);
+    reply();
   }
 
   void send_watch(const BattleId& battle, Watching& watching) {
@@ -328,6 +354,8 @@ class StageClient::Calls {
   std::map<LogId, std::deque<std::pair<ReadGifts, Reply<Gifts>>>> long_searches_;
   Budget retries_{kRetries};
   absl::btree_map<BattleId, Watching, ByRoute> watches_;
+  std::deque<std::pair<Time, std::function<void()>>> settling_;
+  Timer settle_timer_{node_, [this] { settle(); }};
   std::vector<std::function<void()>> later_;
   Timer later_timer_{node_, [this] {
                        for (const auto& action : std::exchange(later_, {})) action();
@@ -354,6 +382,10 @@ void StageClient::run(const BattleId& battle, command::Command command, Reply<Ba
 
 void StageClient::check_caller(Probe probe, CallerChecks::Done done) {
   calls_->check_caller(std::move(probe), std::move(done));
+}
+
+void StageClient::tenure(const BattleId& battle, std::string host, Reply<Duration> reply) {
+  calls_->tenure(battle, std::move(host), std::move(reply));
 }
 
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {

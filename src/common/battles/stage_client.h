@@ -38,12 +38,14 @@ class StageClient {
   // One that could undo a later command runs only once `probe` has shown that its caller still waits.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe = {});
   // For a caller whom no probe reaches. If the command needs another fence than this, it does not run, and
-  // `offer` gets one in place of the reply.
+  // `offer` gets one in place of the reply. The reply waits until a new call would be seen to be newer.
   using Offer = std::function<void(const stage::Fence&)>;
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
            const stage::Fence& fence, Offer offer);
   // As before such a command. Unlike other callbacks, `done` may run at once.
   void check_caller(Probe probe, CallerChecks::Done done);
+  // For how long the host has been in the battle's roster, at least.
+  void tenure(const BattleId& battle, std::string host, Reply<Duration> reply);
   // The battles that have not ended. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/api/call.h"
+#include "edge/api/proxy_pass.h"
 
 namespace duelcast::front {
 
@@ -18,12 +18,7 @@ class Commander {
   BattleId battle_;
   Respond respond_;
   Probe probe_;
-  // A proxy would answer a probe by itself. It takes a fence and brings it back, with the age of the caller's
-  // connection at that moment.
-  bool proxied_ = false;
-  // Dated back by that age.
-  stage::Fence fence_;
-  uint64_t tries_ = 0;
+  std::optional<ProxyPass> pass_;
 };
 
 }  // namespace duelcast::front

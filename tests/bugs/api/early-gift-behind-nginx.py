@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """A gift for a guest who is not seated yet is held up by a cut between the platform and nginx. CONTROL=1 leaves the cut out."""
-# KNOWN BUG: answered unknown_host, and the guest has 1000 points
 from proxy import *
 
 
