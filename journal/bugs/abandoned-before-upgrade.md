@@ -1,11 +1,17 @@
 # One member's restore loses gifts, if the cell went back before its upgrade
 
-Open, with no test yet. Found by a model-made test of restores and restarts, on real processes at 432f87d.
+Found by a model-made test of restores and restarts, on real processes at 432f87d.
 
 A whole cell is restored under an earlier release and upgraded. Then one member is restored from the abandoned time. A tally member turns ready, and once it leads, a battle with 10 acknowledged gifts ends `lost` (3 of 3). A stage member dies with SIGSEGV in `Applier::forget` at each start. It holds if the cell's restore was made under this release.
 
 Cause, by reading: earlier releases counted terms up by one, so both histories use the same term and index for different entries. `receive(Append)` finds a match, and the present tail is applied to the abandoned prefix. Both stores are of era 0 too.
 
-An untried way out: a folder with no entry of a clock term cannot prove its prefix to a leader that has committed one. Treat it as astray, and copy its store anew.
+**Fix:** all members must hold an election by all's first entry before it commits. So once a clock term is committed, a folder without one is a backup from before the upgrade, whose prefix nothing can prove. Its log is dropped and copied, and its member sets the result store aside too.
+
+**Two traps on the way,** both found by reading. A leader that only *has* such an entry is not enough: if the upgrade's first leader died at once, both followers would drop sound logs. And the rule must look at what the folder held at the start, or an empty member that is being filled with old entries would trip it.
+
+**Tests:** `LogBeforeTheUpgrade/Abandoned.*` renumbers both histories' terms. Its two stories without snapshots fail without the fix. With the real 0.5.0 before the upgrade, three runs of three lost gift lists before the fix, and none of three after.
+
+**Cost:** restoring one member from a backup of an earlier release copies its logs and its whole store. The doubt about the store is kept in memory, so a crash in the second between the two copies leaves a store that only its marks judge.
 
 An untested lead nearby: `Rewind::look` proposes `BeginEra` and `SkipResults` separately, so sequences might be reused if only the first commits.

@@ -19,8 +19,8 @@ A cell can go back only through an election by all, so each one begins something
 
 **A failed attempt:** at first a candidate withdrew whenever a majority named admissions that it did not count. Seed 836 of the random restarts then had no leader for good, as those members did not count each other either.
 
-**What remains:** if the clocks went back with the first restore, and the whole cell restarts while one member has the abandoned backup, that one wins. Results that were abandoned under format 5 have no era, and show only if there are more of them than the cell has.
-`Log/AbandonedWithTheClocks.*` and `Rewound.AStoreThatWasAbandonedUnderFormat5IsCopiedAnew` are expected to fail. The second writes the store as the upgrade would leave it.
+**What this left open** has fixes of its own: [wrong clocks](clock-once-ahead-revives-backup.md) and [a restore before the upgrade](abandoned-before-upgrade.md). Results that were abandoned under format 5 have no era, so a store that is restored without its log shows only if it has more of them than the cell.
+`Rewound.AStoreThatWasAbandonedUnderFormat5IsCopiedAnew` is expected to fail.
 
 **Tests:** `Log/Abandoned.*`, `Rewound/AbandonedStore.*`, `Rewound.ABattleThatClosesAgainListsTheGiftsOfItsSecondFinal` and `tests/bugs/storage/backup-of-abandoned-history.py`.
 

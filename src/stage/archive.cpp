@@ -232,9 +232,10 @@ void Archive::open() {
         if (replace) store.set_aside();
         return store.marks();
       },
-      [this](std::optional<std::map<LogId, ResultsMark>> marks) {
+      [this, replace](std::optional<std::map<LogId, ResultsMark>> marks) {
         state_ = marks ? State::open : State::closed;
         if (!marks) return;
+        if (replace) abandoned_with_a_log_ = false;
         store_.forget_damage();
         marks_[node_.id()] = std::move(*marks);
       });
@@ -245,8 +246,15 @@ Eras::Verdict Archive::judge(const LogId& shard, const ResultsMark& mark) const 
   return books.eras.judge(mark, books.settled);
 }
 
+// The others hear of it before this member's vote, so no new leader goes on from these results.
+void Archive::abandon() {
+  if (std::exchange(abandoned_with_a_log_, true)) return;
+  for (const NodeId peer : store_.peers()) tell_marks(peer);
+}
+
 // Until a log has caught up, it may be of the store's history.
 bool Archive::abandoned() const {
+  if (abandoned_with_a_log_) return true;
   for (size_t log = 0; log < shards_.size(); ++log) {
     const LogId shard = replica_.id(log);
     if (replica_.caught_up(log) && judge(shard, own_mark(shard)) == Eras::Verdict::abandoned) return true;

@@ -31,6 +31,8 @@ class Archive : public Part, Searches::Marks {
   // For a battle that has a final.
   void read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply);
   Ledgers& ledgers() { return ledgers_; }
+  // The store is copied anew, whatever its marks say.
+  void abandon();
   // Stores what the shard has settled, unless that is under way.
   void catch_up(LogNumber log);
   // The time before which results are due to go, if some member has one that the first shard's log has not
@@ -91,6 +93,7 @@ class Archive : public Part, Searches::Marks {
   std::map<NodeId, StoreNews> news_;
   // It has been whole since it was opened. Being a moment behind later is no reason to hand over.
   bool filled_ = false;
+  bool abandoned_with_a_log_ = false;
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;

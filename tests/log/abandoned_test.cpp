@@ -1,6 +1,7 @@
 // Every member goes back to an early backup. Later one gets a backup of the time that was given up.
 #include "log/rig.h"
-#include "support/known_bug.h"
+#include "runtime/log/disk_job.h"
+#include "runtime/log/records.h"
 
 namespace duelcast::test {
 namespace {
@@ -14,7 +15,44 @@ struct Story {
   int later_commands = 0;
   bool all_restart = false;
   bool clocks_go_back = false;
+  // The cell is upgraded only after the first restore.
+  bool old_release = false;
 };
+
+// Gives a history the terms 1, 2 and so on, as releases up to 0.5.0 did.
+SimDisks with_counted_terms(SimDisks disks) {
+  std::set<raft::Term> terms{0};
+  for (const bool count : {false, true}) {
+    const auto visit = [&](raft::Term& term) {
+      if (count)
+        term = std::distance(terms.begin(), terms.find(term));
+      else
+        terms.insert(term);
+    };
+    for (auto& [id, disk] : disks) {
+      for (const std::string& name : disk.list()) {
+        std::vector<raft::Record> records = raft::parse(name, disk.read(name)).records;
+        std::erase_if(records,
+                      [](const auto& record) { return std::holds_alternative<raft::MarkHead>(record.head); });
+        for (auto& [head, body] : records) {
+          if (auto* ballot = std::get_if<raft::BallotHead>(&head)) visit(ballot->ballot.term);
+          if (auto* entry = std::get_if<raft::EntryHead>(&head)) {
+            visit(entry->term);
+            visit(entry->previous.term);
+          }
+          if (auto* snapshot = std::get_if<raft::SnapshotHead>(&head)) {
+            visit(snapshot->term);
+            visit(snapshot->last.term);
+            for (raft::Roll::Seat& seat : snapshot->seats) visit(seat.given.term);
+            body = {};
+          }
+        }
+        raft::replace_file(disk, name, raft::frame(records));
+      }
+    }
+  }
+  return disks;
+}
 
 class Abandoned : public testing::TestWithParam<Story> {
  protected:
@@ -43,7 +81,7 @@ void Abandoned::play() {
   const size_t shared = history_.commands.size();
   for (int restart = 0; restart < story.restarts; ++restart) restart_all(rig_.disks);
   commit("abandoned", story.commands);
-  const SimDisks late = rig_.disks;
+  const SimDisks late = story.old_release ? with_counted_terms(rig_.disks) : rig_.disks;
 
   history_.abandoned = history_.commands;
   history_.commands.resize(shared);
@@ -51,6 +89,7 @@ void Abandoned::play() {
   for (const NodeId id : rig_.members) rig_.sim.step_wall_clock(id, story.clocks_go_back ? -1h : 0h);
   restart_all(early);
   commit("present", story.later_commands);
+  if (story.old_release) restart_all(with_counted_terms(rig_.disks));
 
   const NodeId odd = rig_.by_role().back();
   SimDisks mixed = rig_.disks;
@@ -73,13 +112,16 @@ INSTANTIATE_TEST_SUITE_P(Log, Abandoned,
                                          Story{90, 3, true, 2, false, true}));
 
 // The abandoned log has the later terms, and no running member knows better.
-using AbandonedWithTheClocks = Abandoned;
+INSTANTIATE_TEST_SUITE_P(LogWithTheClocks, Abandoned,
+                         testing::Values(Story{5, 3, false, 9, true, true}, Story{90, 1, true, 2, true, true},
+                                         Story{30, 3, true, 90, true, true}));
 
-TEST_P(AbandonedWithTheClocks, LosesThoughTheWholeCellRestarts) {
-  EXPECT_KNOWN_BUG(play(), "members disagree");
-}
-
-INSTANTIATE_TEST_SUITE_P(Log, AbandonedWithTheClocks, testing::Values(Story{5, 3, false, 9, true, true}));
+// Both histories have the same terms at the same indexes.
+INSTANTIATE_TEST_SUITE_P(LogBeforeTheUpgrade, Abandoned,
+                         testing::Values(Story{5, 1, false, 9, false, false, true},
+                                         Story{5, 1, false, 9, true, false, true},
+                                         Story{30, 1, true, 32, false, false, true},
+                                         Story{90, 1, true, 2, true, false, true}));
 
 }  // namespace
 }  // namespace duelcast::test

@@ -187,16 +187,19 @@ TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
 }
 
 // All members go back. Later one is restored from a backup of the time that was given up.
-class AbandonedStore : public Rewound, public testing::WithParamInterface<std::tuple<int, bool, bool>> {};
+class AbandonedStore : public Rewound,
+                       public testing::WithParamInterface<std::tuple<int, bool, bool, bool>> {};
 
 TEST_P(AbandonedStore, IsCopiedAnewAndSpoilsNoBattle) {
-  const auto [later_results, of_the_leader, all_restart] = GetParam();
+  const auto [later_results, of_the_leader, all_restart, clocks_go_back] = GetParam();
   const size_t place = shard_.log + (of_the_leader ? 0 : 1);
   const NodeId odd = members_[place % members_.size()];
   back_up();
+  if (clocks_go_back) restore();
   const std::array abandoned = {finish(start(100)), finish(start(100))};
   const SimDisk late_log = disks[odd];
   const ResultStore late_store = stores[odd].copy();
+  for (const NodeId id : members_) sim.step_wall_clock(id, clocks_go_back ? -1h : 0h);
   restore(members_.size());
   std::vector<BattleId> ended(later_results);
   for (BattleId& id : ended) id = finish(start(7));
@@ -218,7 +221,8 @@ TEST_P(AbandonedStore, IsCopiedAnewAndSpoilsNoBattle) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rewound, AbandonedStore,
-                         testing::Combine(testing::Values(0, 2, 3), testing::Bool(), testing::Bool()));
+                         testing::Combine(testing::Values(0, 2, 3), testing::Bool(), testing::Bool(),
+                                          testing::Bool()));
 
 // Format 5 has no eras, so the upgrade gives both histories the same one.
 TEST_F(Rewound, AStoreThatWasAbandonedUnderFormat5IsCopiedAnew) {

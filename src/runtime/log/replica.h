@@ -29,6 +29,9 @@ class Machine {
   virtual void apply(LogIndex index, const Bytes& entry) = 0;
   // In the same order: a leader that all members elected has begun. Only there can the log have gone back.
   virtual void on_reopened() {}
+  // This member's log is dropped, as it may be of a history that the cell has given up. So may whatever else
+  // the member has stored. A `restore` follows.
+  virtual void on_abandoned() {}
   // The state after the last applied entry. Called on the node's thread, so large parts should be buffers
   // that the machine already shares. `restore` gets the same pieces, at any alignment, and replaces all
   // state.

@@ -15,7 +15,8 @@ constexpr Duration kResumeWithin = 10s;
 // Returns whether the follower is now known to take entries.
 bool Log::track(Progress& progress, const Ack& ack) {
   if (progress.snapshot) {
-    if (ack.agreed < entries_.base().index && ack.agreed < progress.snapshot->last().index) {
+    const bool astray = progress.next == 0;
+    if ((astray || ack.agreed < entries_.base().index) && ack.agreed < progress.snapshot->last().index) {
       if (std::exchange(progress.interrupted, kNever) != kNever) progress.snapshot->resume(ack.snapshot);
       return false;
     }
@@ -70,11 +71,14 @@ void Log::replicate(Peer& peer) {
 }
 
 Append Log::append_after(LogIndex index) const {
+  // After a restart of all, only the tenure says that more than the snapshot is committed.
+  const LogIndex committed = std::max(commit_, ballot_.tenure);
   return {.epoch = context_.epoch(),
           .log = number_,
           .term = term(),
           .previous = entries_.position(index),
-          .commit = commit_};
+          .commit = commit_,
+          .has_lineage = !entries_.roll(committed).lineage.empty()};
 }
 
 void Log::encode_entries(LogIndex first, size_t room) {

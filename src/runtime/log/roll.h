@@ -19,6 +19,8 @@ struct Roll {
   std::vector<Seat> seats;
   // For each machine that has lost its seat to another, the entry that last did so.
   std::map<MachineId, LogIndex> replaced;
+  // The clock terms that began with an election by all. Histories part only there, so these name this one.
+  std::vector<Term> lineage{};
 
   // Empty for a seat that was never given.
   Seat seat_of(NodeId node) const;

@@ -13,13 +13,15 @@ Position Log::admitted() const {
 }
 
 Standing Log::standing() const {
+  const std::vector<Term>& lineage = entries_.roll().lineage;
   return {.last = entries_.last(),
           .admitted = admitted(),
           .tenure = ballot_.tenure,
           .reached = context_.wal.reached(number_),
           .wall_ms = node_.world().wall_ms(),
           .roll = entries_.roll_changed(),
-          .commit = leader_commit_};
+          .commit = leader_commit_,
+          .lineage = lineage.empty() ? 0 : lineage.back()};
 }
 
 void Log::note_admission() {
@@ -97,6 +99,15 @@ bool Log::outnumbered() const {
     return theirs.admitted.index != 0 && !entries_.roll().counts(peer.id, theirs.admitted) &&
            ++strangers[theirs.roll] >= context_.majority();
   });
+}
+
+// The same after a restart of all. This log has the later terms only because some clocks were wrong.
+bool Log::of_another_history() const {
+  const size_t strangers = std::ranges::count_if(grants_, [this](const Grant& grant) {
+    return grant.standing && grant.standing->lineage != 0 &&
+           std::ranges::count(entries_.roll().lineage, grant.standing->lineage) == 0;
+  });
+  return !voter() && strangers >= context_.majority();
 }
 
 bool Log::too_damaged(std::span<const Standing> all) const {

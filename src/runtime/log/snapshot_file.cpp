@@ -23,8 +23,11 @@ SnapshotFile::SnapshotFile(Node& node, Disk& disk, Wal& wal, LogNumber log,
 void SnapshotFile::save(Snapshot snapshot, Term term, std::function<void()> saved) {
   idle_from_ = kNever;
   const size_t bytes = snapshot.bytes();
+  const Roll& roll = snapshot.roll;
   std::vector<Record> records{
-      {wal_.head()}, {SnapshotHead{log_, snapshot.last, term, snapshot.pieces.size(), snapshot.roll}}};
+      {wal_.head()},
+      {SnapshotHead{log_, snapshot.last, term, snapshot.pieces.size(), roll.seats, roll.replaced},
+       Bytes(wire::encode(roll.lineage))}};
   for (Bytes& piece : snapshot.pieces) records.push_back({PieceHead{}, std::move(piece)});
   run_disk_job(
       node_, Workers::bulk,
