@@ -8,13 +8,13 @@
 
 ## A clean restart
 
-A note of a clean stop on the member's own disk proves nothing, as a backup has it too. One in a running member's memory does. The stopping process falls silent, saves everything, and leaves its nonce, its admissions and
-a digest of its ballots and ends with one peer. That peer hands them to one later process, which takes them if it found the same on its disk. The cell then sees one process that was paused, which the model covers.
+A note of a clean stop on the member's own disk proves nothing, as a backup has it too. One in a running member's memory does. The stopping process falls silent, and leaves its nonce, its admissions,
+its terms and its synced ends with one peer. That peer hands them to one later process, which takes them if it holds those ends. The cell then sees one process that was paused, which the model covers.
 With two keepers, or two heirs, a backup from that stop could take the seat a second time.
 
 - **A failed attempt:** falling silent as soon as the logs were handed over stalled the random suites, whose members drain without stopping. It now happens only just before the process ends.
 - **Tests:** `CleanRestart.*`, `tests/bugs/storage/restart-beside-a-dead-member.py` and `RandomMachines.SeatsThatAreKeptOverCleanRestartsLoseNothingCommitted`.
-- **Cost:** one sync and one round trip at such a stop. The member counts as flapping for a minute.
+- **Cost:** one round trip at a stop. A member that keeps its vote so counts as flapping for a minute.
 
 ## Why the wait after a crash cannot be ended safely
 

@@ -224,6 +224,77 @@ TEST_F(CleanRestart, ABackupOfTheDiskThatWasLeftCannotTakeTheSeatASecondTime) {
   expect_recovery("second");
 }
 
+TEST_F(CleanRestart, ACellGoesOnThoughTheOthersCannotReachEachOther) {
+  rig_.sim.block(b_, c_, true);
+  for (const std::string round : {"once", "twice"}) {
+    ASSERT_TRUE(rig_.commit("before " + round) || rig_.commit("after a handover " + round));
+    stop(a_);
+    rig_.start(a_);
+    rig_.sim.run_for(3s);
+    ASSERT_TRUE(rig_.commit(round));
+  }
+  expect_recovery("twice");
+}
+
+TEST_F(CleanRestart, AMemberWhoseDiskWasFailingKeepsItsVote) {
+  lose(c_);
+  for (const NodeId id : {b_, a_}) {
+    rig_.disks[id].append_error = ENOSPC;
+    rig_.propose(rig_.leader(), "never saved there");
+    rig_.sim.run_for(2s);
+    stop(id);
+    rig_.disks[id].append_error = 0;
+    rig_.start(id);
+    ASSERT_TRUE(rig_.converges());
+    ASSERT_TRUE(rig_.commit("with room") || rig_.commit("after the handover"));
+  }
+}
+
+TEST_F(CleanRestart, AMemberThatTheOthersCanReadmitTakesANewSeat) {
+  rig_.sim.tap = [](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+    EXPECT_NE(wire::decode<uint16_t>(message), raft::TakeSeat::kType);
+  };
+  stop(a_);
+  rig_.start(a_);
+  expect_recovery("first");
+}
+
+// The first member stops, and leaves its seat with the second.
+class DeathMeanwhile : public CleanRestart {
+ protected:
+  void play(NodeId dead) {
+    stop(stopped_);
+    for (int i = 0; i < 40; ++i) ASSERT_TRUE(rig_.commit(std::string(100'000, 'x')));
+    ASSERT_TRUE(rig_.commit("meanwhile"));
+    lose(dead);
+    rig_.start(stopped_);
+  }
+
+  const NodeId stopped_ = rig_.members[0];
+};
+
+TEST_F(DeathMeanwhile, TheStoppedMemberKeepsItsVoteAndIsReadyOnceItHasWhatItMissed) {
+  play(rig_.members[2]);
+  ASSERT_TRUE(rig_.sim.run_until([&] { return rig_.replica(stopped_).caught_up(0); }));
+  EXPECT_TRUE(rig_.recorder(stopped_).has("meanwhile"));
+  EXPECT_TRUE(rig_.commit("second") || rig_.commit("after the handover"));
+}
+
+TEST_F(DeathMeanwhile, TheCellGoesOnThoughItsKeeperHasDied) {
+  play(rig_.members[1]);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
+}
+
+TEST_F(CleanRestart, NoSeatIsLeftWithAMemberThatHasJustFallenSilent) {
+  ASSERT_TRUE(rig_.converges());
+  rig_.sim.pause(b_, true);
+  rig_.sim.run_for(150ms);
+  stop(c_);
+  rig_.start(c_);
+  rig_.sim.run_for(3s);
+  EXPECT_TRUE(rig_.commit("second"));
+}
+
 TEST_F(Roll, ARunningMajorityGoesOnAfterOneOfItHasCrashed) {
   rig_.sim.crash(c_);
   rig_.restart(b_);

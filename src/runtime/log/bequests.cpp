@@ -16,34 +16,29 @@ Bequests::Bequests(Context& context, std::deque<Log>& logs, uint64_t& pulses)
   });
   node.on<SeatKept>([this](NodeId /*from*/, SeatKept /*kept*/) { kept_ = silent(); });
   node.on<TakeSeat>([this](NodeId /*from*/, const TakeSeat& take) {
-    if (take.heir == context_.nonce && take.bequest.disk == found_ && !silent()) inherit(take.bequest);
+    if (take.heir == context_.nonce && !silent()) inherit(take.bequest);
   });
 }
 
-// The others are a majority only with this member.
-bool Bequests::needed() const {
-  const size_t others =
-      std::ranges::count_if(context_.peers, [this](const Peer& peer) { return context_.takes_part(peer); });
-  return others > 0 && others + 1 == context_.majority() && context_.wal.works() &&
-         std::ranges::any_of(logs_, &Log::voter);
-}
-
-uint64_t Bequests::digest() const {
-  uint64_t digest = mix64(context_.epoch(), context_.machine);
-  for (const Log& log : logs_) digest = mix64(digest, log.digest());
-  return digest;
+// There is only one, or a backup from this stop could take the seat a second time.
+const Peer* Bequests::choose_keeper() const {
+  const Peer* keeper = nullptr;
+  for (const Peer& peer : context_.peers) {
+    if (!context_.takes_part(peer)) continue;
+    if (context_.node.now() < peer.heard + 2 * kTick) return &peer;
+    if (keeper == nullptr || peer.heard > keeper->heard) keeper = &peer;
+  }
+  return keeper;
 }
 
 void Bequests::leave() {
   if (!silent()) {
-    if (!needed()) return;
-    keeper_ = &*std::ranges::find_if(context_.peers,
-                                     [this](const Peer& peer) { return context_.takes_part(peer); });
+    if (std::ranges::any_of(logs_, &Log::voter)) keeper_ = choose_keeper();
+    if (!silent()) return;
     for (Log& log : logs_) log.fall_silent();
   }
   if (kept_) return;
-  if (!context_.wal.idle()) return context_.wal.flush();
-  Bequest bequest{context_.nonce, pulses_, digest()};
+  Bequest bequest{context_.nonce, pulses_, context_.epoch(), context_.machine};
   for (const Log& log : logs_) bequest.shares.push_back(log.share());
   context_.node.send(keeper_->id, LeaveSeat{std::move(bequest)});
 }
@@ -52,14 +47,21 @@ void Bequests::on_pulse(const Peer& peer, bool first_of_session) {
   const auto found = held_.find(peer.id);
   if (found == held_.end() || peer.nonce == found->second.bequest.nonce) return;
   Held& held = found->second;
-  if (held.heir == 0 || (held.heir == peer.nonce && first_of_session))
-    context_.node.send(peer.id, TakeSeat{held.heir = peer.nonce, held.bequest});
+  if (held.heir == 0) held.heir = peer.nonce;
+  if (first_of_session) held.told = false;
+  if (held.heir != peer.nonce || held.told || std::ranges::all_of(logs_, &Log::has_leader)) return;
+  held.told = true;
+  context_.node.send(peer.id, TakeSeat{held.heir, held.bequest});
 }
 
 void Bequests::inherit(const Bequest& bequest) {
-  const auto admitted_anew = [this](const Log& log) { return log.names(context_.nonce); };
-  if (bequest.shares.size() != logs_.size() || std::ranges::any_of(logs_, admitted_anew)) return;
-  spdlog::info("{}: its disk is as it left it, so it keeps its vote", context_.node.self().name);
+  const auto keeps = [this](const Log& log, const Bequest::Share& share) {
+    return log.holds(share.synced) && !log.names(context_.nonce);
+  };
+  if (bequest.epoch != context_.epoch() || bequest.machine != context_.machine ||
+      !std::ranges::equal(logs_, bequest.shares, keeps))
+    return;
+  spdlog::info("{}: it has all that it had confirmed, so it keeps its vote", context_.node.self().name);
   context_.nonce = bequest.nonce;
   // The pulses that it has sent since are no sign of a memory that went back.
   pulses_ += bequest.pulses;

@@ -4,9 +4,9 @@
 
 namespace duelcast::raft {
 
-// Carries a seat over a clean restart that the others could not readmit. The stopping process falls silent,
-// and tells one running member what its disk holds. That one passes it on to one later process, which goes on
-// as the first if it found just that on its disk. To the cell it is one process that was paused.
+// Carries a seat over a clean restart that the others cannot readmit. The stopping process falls silent, and
+// tells one running member what it has promised. If that one lacks a leader, it passes this on to the next
+// process, which goes on as the first if it holds all of it. To the cell it is one process that was paused.
 class Bequests {
  public:
   // `pulses` is the number of this member's last pulse.
@@ -15,7 +15,7 @@ class Bequests {
   // This process takes no further part in the logs.
   bool silent() const { return keeper_ != nullptr; }
   // It is silent, and has nothing to wait for.
-  bool settled() const { return kept_ || !context_.node.healthy(keeper_->id) || !context_.wal.works(); }
+  bool settled() const { return kept_ || !context_.node.healthy(keeper_->id); }
   // For a process that is about to stop. Once it is silent, this is repeated until its seat is kept.
   void leave();
   void on_pulse(const Peer& peer, bool first_of_session);
@@ -24,16 +24,16 @@ class Bequests {
   struct Held {
     Bequest bequest;
     Nonce heir = 0;
+    // In the heir's present session.
+    bool told = false;
   };
 
-  bool needed() const;
-  uint64_t digest() const;
+  const Peer* choose_keeper() const;
   void inherit(const Bequest& bequest);
 
   Context& context_;
   std::deque<Log>& logs_;
   uint64_t& pulses_;
-  const uint64_t found_ = digest();
   const Peer* keeper_ = nullptr;
   bool kept_ = false;
   std::map<NodeId, Held> held_;

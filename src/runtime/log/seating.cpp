@@ -51,14 +51,13 @@ void Log::fall_silent() {
   received_.reset();
 }
 
-// A place in the log stands for all entries up to it.
-uint64_t Log::digest() const { return hash64(wire::encode(ballot_, entries_.last(), damaged())); }
-
 void Log::inherit(const Bequest::Share& share) {
-  if (astray_) return;
+  give_up_seat();
+  heir_ = true;
   admission_ = share.admitted;
-  inherited_ = share.commit;
-  commit_ = std::max(commit_, share.commit);
+  ballot_.tenure = std::max(ballot_.tenure, admission_.index);
+  set_ballot(std::max(term(), share.term), ballot_.voted || term() <= share.term);
+  admission_ticket_ = ballot_ticket_;
 }
 
 bool Log::kept_out(const Peer& peer) const {

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """One member is stopped cleanly, as for a backup. Meanwhile another dies, and the first is started again. CONTROL=1 has the death first."""
-# KNOWN BUG: neither has crashed; a read gives 503.*WAITS
 import time
 
 from rig import CONTROL, main, wait
