@@ -13,3 +13,5 @@ into every viewer's round. That was reasoned, and not measured.
 
 **The second fix** names up to eight spares from all over the fleet. A client probes one at each turn after a whole round has failed, and dials it only if it answers, so a round is as short as before.
 `tests/bugs/record/all-named-edges-die.mjs` and `Directions.SparesAreOtherEdgesFromAllOverTheFleet` show it. It costs eight URLs in each answer. Released clients still know five edges.
+
+`tests/bugs/record/watch-finds-a-spare.mjs` shows the same for `duelcast watch`, which printed nothing more under 0.5.0.

@@ -217,7 +217,7 @@ class Lab {
       await sleep(1200);
       return (await page.time()) > before + 0.5;
     };
-    await page.goto(`${this.edges[0]}/${path}/#battle=${battle}&token=${token}`);
+    await page.goto(`${this.site ?? this.edges[0]}/${path}/#battle=${battle}&token=${token}`);
     return page;
   }
 }

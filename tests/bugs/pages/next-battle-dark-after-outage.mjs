@@ -1,28 +1,6 @@
 #!/usr/bin/env node
-// The page knows one origin. For 60 s all its packets are dropped. Meanwhile its edge restarts and the next battle begins.
-// A picture is due within 2 s + t / 10 of the end. CONTROL=1: the battle goes on. DARK_S sets t.
-// KNOWN BUG: after 60 s the picture took
-import("./lab.mjs").then(({ main, sleep, until, CONTROL, LIGHT }) =>
-  main(
-    async (lab) => {
-      const darkS = Number(process.env.DARK_S ?? 60);
-      const create = () => lab.create(["Ana", "Bo"], { ...LIGHT, voting_s: 1000 });
-      const id = await create();
-      const page = await lab.open(await lab.browser(), "player", id, lab.token({}));
-      await page.says(/left/);
-      await sleep(3000);
-      lab.offline(true);
-      await lab.killEdgeOf(page);
-      const dark = sleep(darkS * 1000);
-      await sleep((darkS - 25) * 1000);
-      if (!CONTROL) await lab.call("POST", `battles/${id}/end`, { next: await create() });
-      await dark;
-      lab.offline(false);
-      const backAt = Date.now();
-      await until("the picture", async () => !(await page.words()).trouble, 80_000);
-      const [tookS, limitS] = [(Date.now() - backAt) / 1000, 2 + darkS / 10];
-      return [tookS <= limitS, `after ${darkS} s the picture took ${tookS.toFixed(1)} s, and the limit is ${limitS} s`];
-    },
-    ["--cell-size", "1", "--edges", "1"],
-  ),
-);
+// dark-minute.mjs, on the edge's own page.
+import { darkMinute, ONE_EDGE } from "./dark-minute.mjs";
+import { main } from "./lab.mjs";
+
+await main(darkMinute, ONE_EDGE);
