@@ -12,3 +12,14 @@
 - **Dropped:** the entry's `proposed` time, which errs on the old side, and here that is the unsafe one. The time of applying comes too late on a follower.
 
 A call is still 503 if it was committed just as its leader failed, or if the new leader has restarted or taken a snapshot over since the connection opened. Its repeat is served.
+
+## With HTTP/2
+
+nginx keeps an HTTP/2 connection for 5 s, whatever a location says. A back end's second change of one thing on it was 503 for that long, where 0.5.0 served it.
+
+- **Fix:** nginx numbers a connection's requests as they come, which is as they were sent. A call passes if the thing's last one came earlier on the same connection. The first of such a chain has passed by its age.
+- **Test:** `Fenced.CallsOnAnOldConnection*`, and the HTTP/2 case of `one-name.test.js`, which used to repeat its calls.
+- **Left:** the order is not known to a new leader, and changes from two connections still wait for the older one's end.
+
+The 5 s also end HLS players' connections. hls.js in Chromium played for 45 s through the recipe with TLS and HTTP/2, behind a delaying proxy, on 9 connections against 1 with `keepalive_time 1h`.
+No request failed up to 300 ms. It had no further stall at round trips of 40 and 150 ms, and one of 0.2 s at 300 ms. At 600 ms it stalled over 60 times either way. No promise covers an HLS player's pace, and a longer limit would refuse a back end's calls for as long, so it stays.

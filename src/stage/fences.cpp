@@ -21,9 +21,12 @@ bool Fences::pass(const Ask& ask, Time now) {
   const Fence fence = can_undo(ask.command) ? ask.fence : issue({}, now);
   if (fence.term != term_ || fence.first > last_) return false;
   Slot& passed = slots_[*slot];
-  // A repeat that follows itself undoes nothing.
-  if (fence.number < passed.highest && fence.first != passed.latest) return false;
-  passed = {std::max(passed.highest, fence.first), fence.first};
+  // A repeat that follows itself undoes nothing, nor does a call that was sent after the latest.
+  const bool follows =
+      fence.first == passed.latest ||
+      (fence.connection != 0 && fence.connection == passed.connection && fence.place >= passed.place);
+  if (fence.number < passed.highest && !follows) return false;
+  passed = {std::max(passed.highest, fence.first), fence.first, fence.connection, fence.place};
   return true;
 }
 

@@ -26,6 +26,9 @@ class Fences {
   struct Slot {
     uint64_t highest = 0;
     uint64_t latest = 0;
+    // Of the latest.
+    uint64_t connection = 0;
+    uint64_t place = 0;
   };
 
   uint64_t term_;

@@ -149,9 +149,21 @@ test("with HTTP/2 a page's files load together, and a back end that keeps its co
   assert.deepEqual(await Promise.all(files), Array(10).fill(200));
 
   const battle = await cluster.create(["Ana", "Bo"]);
-  for (const call of ["blank", "unblank"]) {
-    await until(call, async () => (await status("POST", `/v1/battles/${battle}/hosts/host0/${call}`)) === 200);
+  session.close();
+  for (const call of ["blank", "unblank", "blank"]) {
+    assert.equal(await status("POST", `/v1/battles/${battle}/hosts/host0/${call}`), 200, call);
   }
+
+  // A call that an edge holds up does not undo one that was sent after it.
+  const edge = cluster.fleet.node.find(({ role }) => role === "edge");
+  const { pid } = JSON.parse(await cluster.admin(edge, "status"));
+  process.kill(pid, "SIGSTOP");
+  const heldUp = status("POST", `/edge0/v1/battles/${battle}/hosts/host0/unblank`);
+  await status("POST", `/edge1/v1/battles/${battle}/hosts/host0/blank`).finally(() => process.kill(pid, "SIGCONT"));
+  assert.equal(await heldUp, 503);
+
+  await cluster.call("POST", `battles/${battle}/hosts/host0/blank`);
+  await until("unblank", async () => (await status("POST", `/v1/battles/${battle}/hosts/host0/unblank`)) === 200);
 });
 
 test("an edge's own path keeps a slash in a host's ID", async () => {

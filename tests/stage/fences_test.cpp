@@ -104,6 +104,22 @@ TEST_F(Fenced, AFenceThatIsDatedBackBeforeItsTermLoses) {
   EXPECT_TRUE(ask(id, command::BlankHost{"host0", false}, dated_back(id, 10s)));
 }
 
+TEST_F(Fenced, CallsOnAnOldConnectionPassInTheOrderInWhichTheyWereSent) {
+  const BattleId id = create();
+  sim.run_for(5s);
+  const auto passes = [&](uint64_t connection, uint64_t place, Duration age = 2s) {
+    stage::Fence fence = dated_back(id, age);
+    std::tie(fence.connection, fence.place) = std::pair(connection, place);
+    return !ask(id, command::BlankHost{"host0", place % 2 == 0}, fence);
+  };
+  EXPECT_TRUE(passes(7, 1));
+  EXPECT_TRUE(passes(7, 4));
+  EXPECT_FALSE(passes(7, 3));
+  EXPECT_FALSE(passes(8, 5));
+  EXPECT_TRUE(passes(9, 2, 0s));
+  EXPECT_FALSE(passes(7, 5));
+}
+
 TEST_F(Fenced, ANewLeaderServesACallerWhoCameJustAfterTheLastAnswer) {
   const BattleId id = create();
   sim.run_for(5s);

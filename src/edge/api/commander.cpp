@@ -17,7 +17,7 @@ void Commander::run(command::Command command) const {
   });
   if (!pass_) return stage_.run(battle_, std::move(command), std::move(reply), probe_);
   const auto [term, us] = pass_->reading;
-  const stage::Fence dated_back{term, us - std::min(us, pass_->age_us), us};
+  const stage::Fence dated_back{term, us - std::min(us, pass_->age_us), us, pass_->connection, pass_->place};
   stage_.run(battle_, std::move(command), std::move(reply), dated_back,
              [respond = respond_, pass = *pass_](const stage::Fence& fence) {
                respond(pass.again({fence.term, fence.number}));

@@ -3,11 +3,15 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "base/hash.h"
+
 namespace duelcast::front {
 namespace {
 
 // "SECONDS.MILLISECONDS 0ROUND_TRIP_US", and " TERM.US.TRY" when it brings a reading back.
 constexpr std::string_view kProxyHeader = "Duelcast-Proxy";
+// "PLACE CONNECTION", where the connection is any text that no other has.
+constexpr std::string_view kOrderHeader = "Duelcast-Order";
 // A reading's way to the proxy counts as age, and the next may be quicker.
 constexpr uint64_t kMostTries = 4;
 
@@ -35,7 +39,13 @@ std::optional<ProxyPass> ProxyPass::of(const HttpRequest& request) {
   // If TCP could not measure it, the age is unknown.
   const bool unmeasured = header.find(" 00 ") != std::string_view::npos;
   const uint64_t age_us = unmeasured ? UINT64_MAX : (numbers[0] * 1000 + numbers[1] + 1) * 1000 + numbers[2];
-  return ProxyPass{age_us, {numbers[3], numbers[4]}, numbers[5]};
+  ProxyPass pass{age_us, {numbers[3], numbers[4]}, numbers[5]};
+  const std::string_view order = request.header(kOrderHeader);
+  if (const size_t space = order.find(' '); space != std::string_view::npos) {
+    pass.connection = hash64(order.substr(space), 0);
+    pass.place = parse_whole(kOrderHeader, order.substr(0, space), 0, UINT64_MAX);
+  }
+  return pass;
 }
 
 HttpResponse ProxyPass::again(const Reading& next) const {

@@ -24,6 +24,9 @@ struct ProxyPass {
   // All zeros in the first pass.
   Reading reading;
   uint64_t tries = 0;
+  // See stage::Fence.
+  uint64_t connection = 0;
+  uint64_t place = 0;
 };
 
 }  // namespace duelcast::front
