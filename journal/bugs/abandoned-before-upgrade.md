@@ -10,6 +10,8 @@ Cause, by reading: earlier releases counted terms up by one, so both histories u
 
 **Two traps on the way,** both found by reading. A leader that only *has* such an entry is not enough: if the upgrade's first leader died at once, both followers would drop sound logs. And the rule must look at what the folder held at the start, or an empty member that is being filled with old entries would trip it.
 
+**A gap in the first fix,** found by a model-made test of it (7 of 7): an upgrade that was rolled back leaves a backup with counted terms of the abandoned time and *then* a clock term. So the leader now names its first clock term, and a folder must have that very one (`LogAfterARollBack/Abandoned.*`).
+
 **Tests:** `LogBeforeTheUpgrade/Abandoned.*` renumbers both histories' terms. Its two stories without snapshots fail without the fix. With the real 0.5.0 before the upgrade, three runs of three lost gift lists before the fix, and none of three after.
 
 **Cost:** restoring one member from a backup of an earlier release copies its logs and its whole store. The doubt about the store is kept in memory, so a crash in the second between the two copies leaves a store that only its marks judge.

@@ -14,4 +14,6 @@ Cause: `Log::term_by_the_clock` makes the wrong time a lasting term, so the aban
 
 **Tests:** `LogWithTheClocks/Abandoned.*`, `Rewound/AbandonedStore.*` and `tests/bugs/storage/clock-once-ahead-revives-backup.py`. All were seen to fail without the fix, the last as its running battle could no longer be ended.
 
-**Cost:** 6 bytes in each log's snapshots for each restart of a whole cell. If most members are restored from the abandoned time and the cell restarts, they now win over the one that was not, as a majority of disks should.
+**Cost:** 6 bytes in each log's snapshots for each restart of a whole cell.
+
+**The first fix brought a bug.** It let any majority win. A model-made test of it restored two members from the abandoned time with right clocks, and the one live folder was wiped, with three published finals (2 of 2). That story and one odd member whose clocks have since caught up leave the same disks. So a log now gives way only while its term is ahead of the members' middle clock. Otherwise the cell waits, and `status` names the folder (`Log/TwoAbandoned.*`, seen to fail).

@@ -17,6 +17,8 @@ struct Story {
   bool clocks_go_back = false;
   // The cell is upgraded only after the first restore.
   bool old_release = false;
+  // It was upgraded in the abandoned time too.
+  bool rolled_back = false;
 };
 
 // Gives a history the terms 1, 2 and so on, as releases up to 0.5.0 did.
@@ -81,7 +83,8 @@ void Abandoned::play() {
   const size_t shared = history_.commands.size();
   for (int restart = 0; restart < story.restarts; ++restart) restart_all(rig_.disks);
   commit("abandoned", story.commands);
-  const SimDisks late = story.old_release ? with_counted_terms(rig_.disks) : rig_.disks;
+  if (story.rolled_back) restart_all(with_counted_terms(rig_.disks));
+  const SimDisks late = story.old_release && !story.rolled_back ? with_counted_terms(rig_.disks) : rig_.disks;
 
   history_.abandoned = history_.commands;
   history_.commands.resize(shared);
@@ -122,6 +125,38 @@ INSTANTIATE_TEST_SUITE_P(LogBeforeTheUpgrade, Abandoned,
                                          Story{5, 1, false, 9, true, false, true},
                                          Story{30, 1, true, 32, false, false, true},
                                          Story{90, 1, true, 2, true, false, true}));
+
+INSTANTIATE_TEST_SUITE_P(LogAfterARollBack, Abandoned,
+                         testing::Values(Story{5, 1, false, 9, false, false, true, true},
+                                         Story{5, 1, false, 9, true, false, true, true}));
+
+// Nothing tells this from one odd member whose clocks were once ahead.
+using TwoAbandoned = Abandoned;
+
+TEST_P(TwoAbandoned, MakeTheCellWaitAndWipeNoFolder) {
+  const SimDisks early = rig_.disks;
+  const size_t shared = history_.commands.size();
+  restart_all(rig_.disks);
+  commit("abandoned", 5);
+  SimDisks mixed = rig_.disks;
+  history_.abandoned = history_.commands;
+  history_.commands.resize(shared);
+  history_.leaders.clear();
+  restart_all(early);
+  commit("present", 5);
+
+  const NodeId live = rig_.members[0];
+  mixed[live] = rig_.disks[live];
+  for (const NodeId id : rig_.members) rig_.sim.crash(id);
+  for (const NodeId id : rig_.members) rig_.restart_with(id, mixed[id]);
+  ASSERT_TRUE(rig_.stays_leaderless());
+  EXPECT_THAT(rig_.replica(live).waiting_for(), testing::HasSubstr("is of another history than most"));
+  rig_.restart_with(rig_.members[1], SimDisk());
+  commit("last", 1);
+  EXPECT_TRUE(rig_.recorder(rig_.members[2]).has("present4" + std::string(50, '.')));
+}
+
+INSTANTIATE_TEST_SUITE_P(Log, TwoAbandoned, testing::Values(Story{}, Story{.snapshots = true}));
 
 }  // namespace
 }  // namespace duelcast::test

@@ -71,14 +71,12 @@ void Log::replicate(Peer& peer) {
 }
 
 Append Log::append_after(LogIndex index) const {
-  // After a restart of all, only the tenure says that more than the snapshot is committed.
-  const LogIndex committed = std::max(commit_, ballot_.tenure);
   return {.epoch = context_.epoch(),
           .log = number_,
           .term = term(),
           .previous = entries_.position(index),
           .commit = commit_,
-          .has_lineage = !entries_.roll(committed).lineage.empty()};
+          .origin = committed_roll().origin()};
 }
 
 void Log::encode_entries(LogIndex first, size_t room) {

@@ -22,6 +22,8 @@ struct Roll {
   // The clock terms that began with an election by all. Histories part only there, so these name this one.
   std::vector<Term> lineage{};
 
+  // The first term of the lineage, or 0.
+  Term origin() const { return lineage.empty() ? 0 : lineage.front(); }
   // Empty for a seat that was never given.
   Seat seat_of(NodeId node) const;
   // Whether a member that names this admission as its own may vote and confirm entries.

@@ -13,7 +13,7 @@ Position Log::admitted() const {
 }
 
 Standing Log::standing() const {
-  const std::vector<Term>& lineage = entries_.roll().lineage;
+  const std::vector<Term>& lineage = committed_roll().lineage;
   return {.last = entries_.last(),
           .admitted = admitted(),
           .tenure = ballot_.tenure,
@@ -86,7 +86,7 @@ bool Log::elected_by_all() const {
     if (!grant.standing || entries_.roll().outlived(grant.machine, grant.standing->tenure)) return false;
     all.push_back(*grant.standing);
   }
-  return !too_damaged(all) && !outnumbered();
+  return !too_damaged(all) && !outnumbered() && !of_another_history();
 }
 
 // A majority shares a roll that this log lacks, so it may be of an abandoned history, however late its terms
@@ -100,11 +100,11 @@ bool Log::outnumbered() const {
   });
 }
 
-// The same after a restart of all. This log has the later terms only because some clocks were wrong.
+// The same after a restart of all: this log has the latest terms, but a majority has another lineage.
 bool Log::of_another_history() const {
-  const size_t strangers = std::ranges::count_if(grants_, [this](const Grant& grant) {
-    return grant.standing && grant.standing->lineage != 0 &&
-           std::ranges::count(entries_.roll().lineage, grant.standing->lineage) == 0;
+  const size_t strangers = std::ranges::count_if(standings_, [this](const Standing& theirs) {
+    return theirs.lineage != 0 && theirs.last < entries_.last() &&
+           std::ranges::count(entries_.roll().lineage, theirs.lineage) == 0;
   });
   return !voter() && strangers >= context_.majority();
 }
