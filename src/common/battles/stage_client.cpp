@@ -36,6 +36,8 @@ constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
 // As the stage encodes battles. Their JSON has six times as many at most, well within a connection's backlog.
 constexpr size_t kMaxPageBytes = 1 << 20;
+// Each of them may send a whole page.
+constexpr size_t kMostShardsAtOnce = 32;
 
 }  // namespace
 
@@ -79,20 +81,8 @@ class StageClient::Calls {
   }
 
   // Goes from shard to shard, until one has a battle for which the page has no room.
-  void list(BattleId from, size_t limit, size_t bytes, Page page, Reply<Page> reply) {
-    start(List{from, 0, limit - page.battles.size(), bytes}, [=, this](const Result<Found>& result) mutable {
-      if (!result) return reply(result.error());
-      for (const BattlePtr& battle : result->battles) {
-        page.battles.push_back(battle);
-        bytes -= std::min(bytes, wire::encode(*battle).size());
-      }
-      if (result->next) {
-        page.cursor = to_string(*result->next);
-      } else if (const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1)) {
-        return list({*next, 0}, limit, bytes, std::move(page), std::move(reply));
-      }
-      reply(std::move(page));
-    });
+  void list(const BattleId& from, size_t limit, Reply<Page> reply) {
+    ask_shards(std::make_shared<Listing>(Listing{from, limit, std::move(reply)}));
   }
 
   // The first shard at or after that place.
@@ -227,6 +217,21 @@ class StageClient::Calls {
     Timer timer;
   };
 
+  struct Listing {
+    // In the first shard that has not been asked.
+    std::optional<BattleId> from;
+    size_t limit = 0;
+    // Empty once it has been called.
+    Reply<Page> reply;
+    Page page{};
+    size_t bytes = 0;
+    // It grows with each shard that leaves room, as a page of many quiet ones must come within a proxy's
+    // patience.
+    size_t at_once = 1;
+    // In the shards' order.
+    std::deque<std::optional<Result<Found>>> answers{};
+  };
+
   // The open calls of one route.
   struct Line {
     Window window{kWindow};
@@ -234,6 +239,46 @@ class StageClient::Calls {
   };
 
   static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
+
+  void ask_shards(const std::shared_ptr<Listing>& listing) {
+    while (listing->from && listing->answers.size() < listing->at_once) {
+      const BattleId from = *listing->from;
+      const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1);
+      listing->from = next ? std::optional(BattleId{*next, 0}) : std::nullopt;
+      start(List{from, 0, listing->limit - listing->page.battles.size(), kMaxPageBytes - listing->bytes},
+            [this, listing, answer = &listing->answers.emplace_back()](Result<Found> result) {
+              *answer = std::move(result);
+              if (listing->reply) fill_page(listing);
+            });
+    }
+  }
+
+  void fill_page(const std::shared_ptr<Listing>& listing) {
+    Page& page = listing->page;
+    const auto reply = [&](Result<Page> result) {
+      std::exchange(listing->reply, nullptr)(std::move(result));
+    };
+    for (auto& answers = listing->answers; !answers.empty() && answers.front(); answers.pop_front()) {
+      const Result<Found>& found = *answers.front();
+      if (!found) return reply(found.error());
+      std::optional<BattleId> left_out = found->next;
+      for (const BattlePtr& battle : found->battles) {
+        if (page.battles.size() == listing->limit || listing->bytes == kMaxPageBytes) {
+          left_out = battle->id;
+          break;
+        }
+        page.battles.push_back(battle);
+        listing->bytes = std::min(listing->bytes + wire::encode(*battle).size(), kMaxPageBytes);
+      }
+      if (left_out) {
+        page.cursor = to_string(*left_out);
+        return reply(std::move(page));
+      }
+      listing->at_once = std::min(listing->at_once + 1, kMostShardsAtOnce);
+    }
+    ask_shards(listing);
+    if (listing->answers.empty()) reply(std::move(page));
+  }
 
   void start_read(ReadGifts request, Reply<Gifts> reply) {
     start(std::move(request), [reply = std::move(reply)](Result<Found> result) {
@@ -400,7 +445,7 @@ void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> repl
   const std::optional<LogId> shard = calls_->shard_from(from.shard.cell, from.shard.log);
   if (!shard) return calls_->later([reply] { reply(Page{}); });
   const uint64_t nonce = *shard == Routes::any_epoch(from.shard) ? from.nonce : 0;
-  calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), kMaxPageBytes, {}, std::move(reply));
+  calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), std::move(reply));
 }
 
 void StageClient::read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {
