@@ -43,7 +43,7 @@ the cut lasts, so the close does the same in both. Waiting in the first means th
 | Most of a battle's own tokens can make it `forced`. The platform decides who gets those | `Voters.AMajorityThatFallsSilentOnPurposeDelaysNothing` |
 | An edge that no node reaches looks dead. Waiting for its read votes would make every edge's death a `forced` result | `ReadVotes.OutlastAnEdgeThatNoNodeReaches` |
 
-Not impossible, but not built: an edge that dies before zero takes its sample along. If its voters then find every other door blocked outside the fleet, nobody misses them. Calls all through a battle would cure that, at the price of their messages.
+Voters who use HTTP have [limits of their own](bugs/http-voters-cut-off.md#what-cannot-be-told-apart).
 
 ## The price
 

@@ -1,13 +1,23 @@
-# An audience that votes over HTTP was never missed
+# An audience that votes over HTTP was never missed (partly open)
 
-- **Found by** a model-made test of the core.
+- **Found by** model-made tests of the core, and then of the first fix.
 - **Showed:** 18 HTTP voters were cut off across zero. 54 of 252 timely votes were `closed`, under `exact`.
 - **Cause:** only a WebSocket made a voter.
-- **Fix:** edges tell the stage who votes over HTTP, and when a playlist was last asked for. When the playlists stop, those voters count as silent. An audience that fetches nothing gives no sign but its votes, and their end looks like any pause in tapping. That part stays open, and it is what the finder's case plays.
-- **Test:** `HttpVoters.*`. `tests/bugs/record/http-voters-cut-off.mjs` is expected to fail.
-- **Cost:** one notice every 2.5 s for each battle at each edge with such clients. A battle whose last HLS player leaves is held if four tokens had just voted over HTTP and they are most of its voters. One request of a spectator can bring that about (`HttpVoters.AreNotHeldByAnotherPlayersLastRequest`, expected to fail). A model-made test showed it on real processes, also with six HLS viewers who simply left. We kept the rule, since a lost vote is worse than a late close.
+- **First fix:** all who had voted over HTTP in the last 15 s counted as silent once nobody asked for a playlist. It erred three ways. A spectator's one request made a calm battle `forced`. HLS viewers who had not voted for 15 s were forgotten. And one vote during an outage ended the wait for all.
+- **Fix:** a request for a playlist is anonymous, so it speaks only for tokens that may vote and have opened HLS themselves. Those are remembered for the whole battle. The hosts' video is a second sign, as it is for a lone voter: with it, players count who have not voted lately, and so do voters who fetch nothing. Only four tokens that vote later end the wait. `docs/guarantees.md` has the table.
+- **Not chosen:** dropping the rule, as two model-made reviews proposed. That loses timely votes under `exact`, which [the order of promises](../hearing-the-voters.md#the-order-of-promises) puts above a late close. An address for each player would give each a sign, but HLS addresses are promised to be shared. The rate of requests says nothing behind a cache, and anybody can raise it.
+- **Test:** `HttpVoters.*` and `tests/bugs/record/hls-finale-cut-off.mjs`, which lost its votes before. `AreNotHeldByAnotherPlayersLastRequest` gave `forced` before.
+- **Cost:** one notice every 2.5 s for each battle at each edge with such clients, with up to 128 ranks. An audience that stops together with its hosts before zero makes the result `forced`. Voters whose back end opens HLS for them count as fetching nothing.
 
-All HTTP voters share the time of the last playlist request of anybody. So one player that is still heard hides their outage (`tests/bugs/record/one-player-hides-outage.mjs`, from a model-made test, expected to fail).
-A sign for each voter would cure both errors, but an HLS address is shared and cached.
+## What cannot be told apart
 
-The same test found that an HLS viewer is forgotten 15 s after its last vote, though it still polls. An audience that is cut off as its finale begins then loses its votes (`tests/bugs/record/hls-finale-cut-off.mjs`, expected to fail).
+In each row, every node sees the same in both runs, so one of them gets the wrong close.
+
+| A cut | Its twin, with no fault | The close | Expected to fail |
+|---|---|---|---|
+| Four HLS viewers vote, and are cut off | They vote and leave, since a player has no goodbye | waits | `HttpVoters.WhoVoteAndAllLeaveDelayNothing` |
+| Voters who fetch nothing are cut off, in a battle whose hosts are not | They stop tapping | does not wait, or no such battle would ever be `exact` | `tests/bugs/record/http-voters-cut-off.mjs` |
+| All players but one are cut off | A cache asks for them all | does not wait | `tests/bugs/record/one-player-hides-outage.mjs` |
+
+The last twin differs in the past rate of requests, unless the cache has just been put in. An edge that dialled its own public address could tell the second pair apart when the fault is in the proxy. That was not built.
+A new leader does not know when the hosts' video stopped, so it misses nobody who fetches nothing.

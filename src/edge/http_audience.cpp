@@ -11,14 +11,19 @@ const Battle* HttpAudience::find_voting(const BattleId& id) {
   return battle;
 }
 
-void HttpAudience::note_poll(const BattleId& id) {
-  if (find_voting(id) != nullptr) entries_[id].polled = node_.now();
+void HttpAudience::note_poll(const BattleId& id, const Grant* viewer) {
+  const Battle* battle = find_voting(id);
+  if (battle == nullptr) return;
+  Entry& entry = entries_[id];
+  entry.polled = node_.now();
+  if (viewer != nullptr && viewer->votes_in(*battle))
+    calls::add_to_lowest(entry.players, calls::rank_of(*viewer, *battle));
 }
 
 void HttpAudience::note_vote(const BattleId& id, const Grant& grant) {
   const Battle* battle = find_voting(id);
   if (battle == nullptr || !grant.opens(*battle)) return;
-  auto& [polled, voted, voters] = entries_[id];
+  auto& [polled, voted, voters, players] = entries_[id];
   voters[calls::rank_of(grant, *battle)] = voted = node_.now();
   if (voters.size() > calls::kSampledVoters) voters.erase(std::prev(voters.end()));
 }
@@ -42,6 +47,7 @@ void HttpAudience::tell() {
   for (auto& [id, entry] : entries_) {
     stage::Polled polled{id};
     if (entry.polled >= now - calls::kVotedLately) polled.age_ms = age_ms(entry.polled);
+    polled.players.assign(entry.players.begin(), entry.players.end());
     for (const auto& [rank, voted] : std::exchange(entry.voters, {}))
       polled.voters.emplace_back(rank, age_ms(voted));
     if (polled.age_ms || !polled.voters.empty()) battles_.tell(polled);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "common/battles/battles.h"
 
@@ -11,7 +12,7 @@ class HttpAudience {
  public:
   HttpAudience(Node& node, Battles& battles) : node_(node), battles_(battles) {}
 
-  void note_poll(const BattleId& id);
+  void note_poll(const BattleId& id, const Grant* viewer);
   void note_vote(const BattleId& id, const Grant& grant);
   // kLongAgo unless that was lately.
   Time polled(const BattleId& id) const;
@@ -23,6 +24,8 @@ class HttpAudience {
     Time voted = kLongAgo;
     // Since the stage was last told: when those of lowest rank voted.
     absl::btree_map<uint32_t, Time> voters;
+    // The lowest ranks that have opened HLS.
+    absl::btree_set<uint32_t> players;
   };
 
   // Null unless the battle is here and voting.

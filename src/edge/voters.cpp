@@ -28,8 +28,7 @@ void Voters::Voter::listen() {
 
 std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer) {
   const Battle* battle = battles_.find(id);
-  if (battle == nullptr || battle->phase != Phase::voting || grant.only_watches || !grant.opens(*battle))
-    return std::nullopt;
+  if (battle == nullptr || battle->phase != Phase::voting || !grant.votes_in(*battle)) return std::nullopt;
   const Seat seat{id, calls::rank_of(grant, *battle)};
   Crowd& crowd = crowds_[id];
   Voter& voter = crowd.voters[seat.rank];

@@ -40,8 +40,11 @@ class Attendance {
   struct Audience {
     std::vector<calls::Voter> sample;
     std::vector<Displaced> displaced{};
-    // Those who vote over HTTP, each heard when a playlist was last asked for.
-    std::vector<calls::Voter> pollers{};
+    // Those who vote over HTTP, each heard at its last vote.
+    std::vector<calls::Voter> http_voters{};
+    // The ranks that have opened HLS, in order, and when anybody last asked for a playlist.
+    std::vector<uint32_t> players{};
+    calls::Stamp polled = 0;
   };
 
   // Says whether the close need not wait for anyone.
@@ -54,7 +57,7 @@ class Attendance {
   absl::btree_map<uint32_t, calls::Stamp> awaited_;
   // When they were last cut off, or one last came back.
   calls::Stamp stirred_ = 0;
-  bool pollers_were_cut_off_ = false;
+  bool http_was_cut_off_ = false;
 };
 
 }  // namespace duelcast::stage

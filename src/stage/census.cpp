@@ -26,16 +26,50 @@ void put_among_lowest(absl::btree_map<uint32_t, Time>& times, uint32_t rank, Tim
 
 }  // namespace
 
+void Census::keep(const auto& news) {
+  if (is_voting_(news.battle)) keep(entries_[news.battle], news);
+  if (!sweep_.pending()) sweep_.set_in(kSweepEvery);
+}
+
+void Census::take(NodeId /*from*/, const auto& copy) { keep(copy); }
+
 Census::Census(Node& node, IsVoting is_voting) : node_(node), is_voting_(std::move(is_voting)) {
-  node.on<Copies>([this](NodeId /*from*/, const Copies& copies) {
-    for (const News& news : copies.items) keep(news);
+  node.on<Copies>([this](NodeId from, const Copies& copies) {
+    for (const auto& item : copies.items) std::visit([&](const auto& each) { take(from, each); }, item);
   });
 }
 
 void Census::take(const News& news) {
-  keep(news);
-  copies_.items.push_back(news);
+  std::visit(
+      [this](const auto& each) {
+        keep(each);
+        copies_.items.emplace_back(each);
+      },
+      news);
   send_copies_.set_by(node_.now() + kCopyEvery);
+}
+
+void Census::recall(const BattleId& id, Duration age) {
+  if (began_ + age < node_.now()) return;
+  copies_.items.emplace_back(Recall{id});
+  send_copies_.set_soon();
+}
+
+void Census::take(NodeId from, const Recall& recall) {
+  const Time now = node_.now();
+  const auto age_ms = [now](Time then) { return static_cast<uint32_t>((now - then) / 1ms); };
+  Copies reply;
+  for (const Stranded& voter : stranded(recall.battle, now)) {
+    if (!voter.moved)
+      reply.items.emplace_back(Missed{recall.battle, voter.rank, age_ms(voter.heard), voter.edge, voter.life,
+                                      voter.was_answering});
+  }
+  const OverHttp& http = over_http(recall.battle);
+  Polled polled{.battle = recall.battle, .players = {http.players.begin(), http.players.end()}};
+  if (http.polled != kLongAgo) polled.age_ms = age_ms(http.polled);
+  for (const auto& [rank, voted] : http.votes) polled.voters.emplace_back(rank, age_ms(voted));
+  reply.items.emplace_back(std::move(polled));
+  node_.send(from, reply);
 }
 
 void Census::send_copies() {
@@ -45,23 +79,29 @@ void Census::send_copies() {
   }
 }
 
-void Census::keep(const News& news) {
-  std::visit(
-      [this](const auto& each) {
-        if (is_voting_(each.battle)) keep(entries_[each.battle], each);
-      },
-      news);
-  if (!sweep_.pending()) sweep_.set_in(kSweepEvery);
+void Census::keep(Entry& entry, const Missed& missed) const {
+  if (entry.words.contains({missed.edge, missed.life})) return;
+  entry.stranded.try_emplace(missed.rank, Stranded{.rank = missed.rank,
+                                                   .heard = node_.now() - 1ms * missed.age_ms,
+                                                   .edge = missed.edge,
+                                                   .life = missed.life,
+                                                   .was_answering = missed.was_answering});
 }
 
 void Census::keep(Entry& entry, const Polled& polled) const {
   const Time now = node_.now();
-  if (polled.age_ms) entry.polled = std::max(entry.polled, now - 1ms * *polled.age_ms);
-  for (const auto& [rank, age_ms] : polled.voters) entry.voted = std::max(entry.voted, now - 1ms * age_ms);
-  const Time lately = std::max(entry.polled, entry.voted) - calls::kVotedLately;
-  absl::erase_if(entry.http_votes, [&](const auto& vote) { return vote.second < lately; });
-  for (const auto& [rank, age_ms] : polled.voters)
-    put_among_lowest(entry.http_votes, rank, now - 1ms * age_ms, calls::kSampledVoters);
+  OverHttp& http = entry.http;
+  if (polled.age_ms) http.polled = std::max(http.polled, now - 1ms * *polled.age_ms);
+  for (const uint32_t rank : polled.players) calls::add_to_lowest(http.players, rank);
+  for (const auto& [rank, age_ms] : polled.voters) {
+    // Old votes only give way one by one, so that a few voters who are still heard erase no others.
+    if (http.votes.size() == calls::kSampledVoters && !http.votes.contains(rank)) {
+      const auto oldest =
+          std::ranges::min_element(http.votes, {}, [](const auto& vote) { return vote.second; });
+      if (oldest->second < now - calls::kVotedLately) http.votes.erase(oldest);
+    }
+    put_among_lowest(http.votes, rank, now - 1ms * age_ms, calls::kSampledVoters);
+  }
 }
 
 void Census::keep(Entry& entry, const Heard& heard) const {
@@ -108,11 +148,10 @@ Time Census::goodbye_of(const BattleId& id, uint32_t rank) const {
   return found != entry->second.goodbyes.end() ? found->second : kLongAgo;
 }
 
-Census::Pollers Census::pollers(const BattleId& id) const {
+const OverHttp& Census::over_http(const BattleId& id) const {
+  static const OverHttp none;
   const auto found = entries_.find(id);
-  if (found == entries_.end() || found->second.voted > found->second.polled + calls::kPollEvery) return {};
-  const auto ranks = std::views::keys(found->second.http_votes);
-  return {found->second.polled, {ranks.begin(), ranks.end()}};
+  return found != entries_.end() ? found->second.http : none;
 }
 
 void Census::Entry::note(NodeId edge, uint64_t life, Time now) {

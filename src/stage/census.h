@@ -5,6 +5,16 @@
 
 namespace duelcast::stage {
 
+// A battle's tokens that use HTTP, by rank and only the lowest.
+struct OverHttp {
+  // When anybody last asked for a playlist.
+  Time polled = kLongAgo;
+  // When each last voted.
+  absl::btree_map<uint32_t, Time> votes;
+  // They have opened HLS.
+  absl::btree_set<uint32_t> players;
+};
+
 // What each edge last said of each battle's voters, so that the close misses those of an edge that is gone.
 // Every member keeps it, since the leader may be lost with that edge.
 //
@@ -33,22 +43,30 @@ class Census {
 
   // Also tells the other members.
   void take(const News& news);
+  // If this process is younger than the battle, it asks the other members for what no edge would tell again.
+  void recall(const BattleId& id, Duration age);
   // The edge answers the battle's calls, so its marks have its voters.
   void answered(const BattleId& id, NodeId edge, uint64_t life);
   // By rank, and no more than a sample can use.
   std::vector<Stranded> stranded(const BattleId& id, Time zero);
   // kLongAgo if none is known.
   Time goodbye_of(const BattleId& id, uint32_t rank) const;
-  // Those who were voting over HTTP when a playlist was last asked for. There are none if votes have come
-  // since.
-  struct Pollers {
-    Time polled = kLongAgo;
-    std::vector<uint32_t> ranks{};
-  };
-  Pollers pollers(const BattleId& id) const;
+  const OverHttp& over_http(const BattleId& id) const;
 
  private:
-  using Copies = Batch<242 | kNotice, Heard, Polled>;
+  struct Recall {
+    BattleId battle;
+  };
+  // As Stranded, for one that has not moved.
+  struct Missed {
+    BattleId battle;
+    uint32_t rank = 0;
+    uint32_t age_ms = 0;
+    NodeId edge = NodeId::none;
+    uint64_t life = 0;
+    bool was_answering = false;
+  };
+  using Copies = Batch<242 | kNotice, Heard, Polled, Missed, Recall>;
   struct Word {
     Time said;
     std::vector<Heard::Voter> voters;
@@ -57,11 +75,9 @@ class Census {
     // By edge and life.
     absl::btree_map<std::pair<NodeId, uint64_t>, Word> words;
     absl::btree_map<uint32_t, Stranded> stranded;
-    // Both by rank, and only the lowest.
+    // By rank, and only the lowest.
     absl::btree_map<uint32_t, Time> goodbyes;
-    absl::btree_map<uint32_t, Time> http_votes;
-    Time polled = kLongAgo;
-    Time voted = kLongAgo;
+    OverHttp http;
     // The last sign of any voter on a socket.
     Time newest = kLongAgo;
     // No word lapses before this.
@@ -71,14 +87,18 @@ class Census {
     void lapse(Time now);
   };
 
-  void keep(const News& news);
+  void keep(const auto& news);
+  void keep(Entry& entry, const Missed& missed) const;
   void keep(Entry& entry, const Heard& heard) const;
   void keep(Entry& entry, const Polled& polled) const;
+  void take(NodeId from, const auto& copy);
+  void take(NodeId from, const Recall& recall);
   void send_copies();
   void sweep();
 
   Node& node_;
   IsVoting is_voting_;
+  Time began_ = node_.now();
   absl::btree_map<BattleId, Entry> entries_;
   Copies copies_;
   Timer send_copies_{node_, [this] { send_copies(); }};

@@ -167,55 +167,151 @@ TEST(Voters, WhoHaveMovedAreNotMissedWhereTheyWere) {
   EXPECT_LE(contest.judge(), 16s + kOnTime);
 }
 
-// So many vote over HTTP at each edge in turn, and stop a second before their players do.
-BattlePtr final_of_http_voters(uint64_t voters, Duration polls_end, Duration polls_resume,
-                               size_t on_sockets = 0) {
-  Contest contest(1, 0s, kSmallCluster, 20s, 0);
-  Cluster& cluster = contest.cluster;
-  join(cluster, contest.battle, on_sockets, 0);
-  for (int64_t turn = 0; turn < 100; ++turn) {
-    const NodeId edge = node_id(fmt::format("edge{}", turn % 3));
-    cluster.sim().after(contest.created + 2s + turn * 500ms - cluster.now(), edge, [&, edge, turn] {
-      const Duration age = cluster.now() - contest.created;
-      if (age < polls_end || age > polls_resume) cluster.edge(edge)->edge.note_poll(contest.battle);
-      const Grant grant{.battle = contest.battle, .token = 1 + turn % voters};
-      if (age < std::min(polls_end, Duration(20s)) - 1s)
-        cluster.edge(edge)->edge.vote(
-            contest.battle, {{static_cast<uint64_t>(turn), 1}, 0}, [](VoteAnswer) {}, &grant);
+// A battle that counts down for 40 s, and whose clients use HTTP at each edge in turn.
+class HttpContest {
+ public:
+  static constexpr Duration kZero = 40s;
+  static constexpr Duration kInTime = kZero + deadline::kGrace + 300ms;
+
+  explicit HttpContest(size_t on_sockets = 0) { join(contest_.cluster, contest_.battle, on_sockets, 0); }
+
+  // All three take the tokens from `first` to `last`, which act at that age of the battle.
+  void open_hls(uint64_t first, uint64_t last, Duration age = 2s) {
+    each(first, last, age,
+         [this](Edge& edge, const Grant& grant) { edge.note_poll(contest_.battle, &grant); });
+  }
+  void open_hls_to_watch(uint64_t first, uint64_t last, Duration age) {
+    each(first, last, age, [this](Edge& edge, Grant grant) {
+      grant.only_watches = true;
+      edge.note_poll(contest_.battle, &grant);
     });
   }
-  return await_final(cluster, contest.battle);
+  void vote(uint64_t first, uint64_t last, Duration age) {
+    each(first, last, age, [this](Edge& edge, const Grant& grant) {
+      edge.vote(
+          contest_.battle, {{++votes_, 1}, 0}, [](VoteAnswer) {}, &grant);
+    });
+  }
+  void poll(Duration from, Duration until) {
+    for (Duration age = from; age <= until; age += 500ms)
+      at(age, [this](Edge& edge) { edge.note_poll(contest_.battle); });
+  }
+  void cut_hosts_off(Duration from, Duration until) {
+    for (const char* name : {"host0", "host1"}) {
+      auto& host = contest_.cluster.host(contest_.battle, name);
+      contest_.cluster.sim().after(wait_for(from), [&host] { host.go_offline(true); });
+      contest_.cluster.sim().after(wait_for(until), [&host] { host.go_offline(false); });
+    }
+  }
+  BattlePtr final() { return await_final(contest_.cluster, contest_.battle); }
+  // Expects an exact result.
+  Duration length() {
+    const BattlePtr battle = final();
+    EXPECT_EQ(battle->outcome, Outcome::exact);
+    return length_of(*battle);
+  }
+
+ private:
+  Duration wait_for(Duration age) const { return contest_.created + age - contest_.cluster.now(); }
+  void at(Duration age, std::function<void(Edge&)> act) {
+    const NodeId id = node_id(fmt::format("edge{}", turn_++ % 3));
+    contest_.cluster.sim().after(wait_for(age), id, [this, id, act = std::move(act)] {
+      Edge& edge = contest_.cluster.edge(id)->edge;
+      edge.battle(contest_.battle, nullptr, {},
+                  [&edge, act](const Result<BattlePtr>& /*battle*/) { act(edge); });
+    });
+  }
+  void each(uint64_t first, uint64_t last, Duration age,
+            const std::function<void(Edge&, const Grant&)>& act) {
+    for (uint64_t token = first; token <= last; ++token)
+      at(age, [this, token, act](Edge& edge) { act(edge, {.battle = contest_.battle, .token = token}); });
+  }
+
+  Contest contest_{1, 0s, kSmallCluster, kZero, 0};
+  size_t turn_ = 0;
+  uint64_t votes_ = 0;
+};
+
+// So many watch by HLS and vote. No playlist is asked for from 2 s before zero until `back`.
+void play_until_cut_off(HttpContest& contest, uint64_t voters, Duration back, Duration vote_at = 37s) {
+  contest.open_hls(1, voters);
+  contest.vote(1, voters, vote_at);
+  contest.poll(2s, 38s);
+  contest.poll(back, 70s);
 }
 
 TEST(HttpVoters, AreAwaitedWhileNoPlayerAsksForAPlaylist) {
-  const BattlePtr back = final_of_http_voters(5, 18s, 35s);
-  EXPECT_EQ(back->outcome, Outcome::exact);
-  EXPECT_NEAR(length_of(*back) / 1ms, 40'000, 500);
-  EXPECT_EQ(final_of_http_voters(5, 18s, 1h)->outcome, Outcome::forced);
+  for (const uint64_t voters : {5, 300}) {
+    HttpContest back;
+    play_until_cut_off(back, voters, 55s);
+    EXPECT_NEAR(back.length() / 1ms, 59'500, 500);
+  }
+  HttpContest gone;
+  play_until_cut_off(gone, 5, 1h);
+  EXPECT_EQ(gone.final()->outcome, Outcome::forced);
 }
 
-// It looks just like an audience that watched by HLS, and is cut off.
-TEST(HttpVoters, AreNotHeldByAnotherPlayersLastRequest) {
-  Contest contest(1, 0s, kSmallCluster, 20s, 0);
-  Cluster& cluster = contest.cluster;
-  const NodeId id = node_id("edge0");
-  for (uint64_t turn = 0; turn < 10; ++turn) {
-    contest.run_to(8s + turn * 1s);
-    cluster.sim().after(0s, id, [&, turn] {
-      Edge& edge = cluster.edge(id)->edge;
-      const Grant grant{.battle = contest.battle, .token = 1 + turn};
-      edge.vote(
-          contest.battle, {{turn, 1}, 0}, [](VoteAnswer) {}, &grant);
-      if (turn == 9) edge.note_poll(contest.battle);
-    });
+TEST(HttpVoters, AreAwaitedThoughOneOfThemStillVotes) {
+  HttpContest contest;
+  play_until_cut_off(contest, 8, 65s);
+  for (Duration age = 39s; age < 65s; age += 1s) contest.vote(1, 1, age);
+  EXPECT_GT(contest.length(), 65s);
+}
+
+TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedOnlyIfTheHostsFellSilentWithThem) {
+  for (const Duration hosts_stop : {10s, 38s, 300s}) {
+    HttpContest contest;
+    play_until_cut_off(contest, 5, 55s, 3s);
+    contest.cut_hosts_off(hosts_stop, hosts_stop == 38s ? 55s : 1h);
+    EXPECT_EQ(contest.length() > 55s, hosts_stop == 38s) << hosts_stop / 1s;
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(await_final(cluster, contest.battle)->outcome, Outcome::exact), "outcome");
+}
+
+TEST(HttpVoters, WhoFetchNothingAreAwaitedIfAllFellSilentWithTheHosts) {
+  HttpContest contest;
+  contest.vote(1, 5, 37s);
+  contest.cut_hosts_off(38s, 55s);
+  EXPECT_GT(contest.length(), 55s);
+}
+
+TEST(HttpVoters, WhoFetchNothingAreNotHeldByHostsWhoStopWhileOthersAreHeardOrAtZero) {
+  for (const std::string_view story : {"socket", "votes", "polls", "zero"}) {
+    HttpContest contest(story == "socket" ? 1 : 0);
+    contest.vote(1, 12, 30s);
+    contest.cut_hosts_off(story == "zero" ? HttpContest::kZero : 31s, 1h);
+    if (story == "votes") contest.vote(13, 16, 39s);
+    if (story == "polls") contest.poll(2s, 50s);
+    EXPECT_LE(contest.length(), HttpContest::kInTime) << story;
+  }
+}
+
+TEST(HttpVoters, AreNotHeldByAnotherPlayersLastRequest) {
+  for (const bool spectators : {true, false}) {
+    HttpContest contest;
+    for (uint64_t token = 1; token <= 10; ++token) contest.vote(token, token, 27s + token * 1s);
+    spectators ? contest.open_hls_to_watch(1, 10, 30s) : contest.open_hls(1, 3, 30s);
+    contest.poll(30s, 37s);
+    EXPECT_LE(contest.length(), HttpContest::kInTime);
+  }
 }
 
 TEST(HttpVoters, DelayNothingIfTheyAreHeardOrFewOrAMinority) {
-  EXPECT_LE(length_of(*final_of_http_voters(5, 1h, 1h)), 16s + kOnTime);
-  EXPECT_LE(length_of(*final_of_http_voters(3, 18s, 1h)), 16s + kOnTime);
-  EXPECT_LE(length_of(*final_of_http_voters(5, 18s, 1h, 6)), 16s + kOnTime);
+  HttpContest heard;
+  play_until_cut_off(heard, 5, 38s);
+  EXPECT_LE(heard.length(), HttpContest::kInTime);
+  HttpContest few;
+  play_until_cut_off(few, 3, 1h);
+  EXPECT_LE(few.length(), HttpContest::kInTime);
+  HttpContest minority(6);
+  play_until_cut_off(minority, 5, 1h);
+  EXPECT_LE(minority.length(), HttpContest::kInTime);
+}
+
+// A player has no goodbye, so they look just like an audience that is cut off.
+TEST(HttpVoters, WhoVoteAndAllLeaveDelayNothing) {
+  HttpContest contest;
+  play_until_cut_off(contest, 6, 1h);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contest.final()->outcome, Outcome::exact), "outcome");
 }
 
 TEST(Voters, WhoDoNotWatchAtAnEdgeHaveTheTimeToMoveWhenItPauses) {
@@ -421,6 +517,21 @@ TEST(LostEdge, ItsVotersAreMissedAlsoAfterItsRestartOrWithTheStagesLeader) {
   }
 }
 
+TEST(LostEdge, ItsVotersAreMissedByALeaderThatHasRestartedSince) {
+  Contest contest(1, 0s, {.edges = 1, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 30s, 6);
+  Cluster& cluster = contest.cluster;
+  cut_off(contest, contest.viewers, 15s, 50s);
+  contest.run_to(15s);
+  const NodeId leader = cluster.stage_leader(contest.battle);
+  for (const NodeId id : {node_id("edge0"), leader}) cluster.crash(id, Crash::power);
+  cluster.run_for(3s);
+  for (const NodeId id : {node_id("edge0"), leader}) cluster.restart(id);
+  contest.run_to(29s);
+  ASSERT_EQ(cluster.stage_leader(contest.battle), leader);
+  contest.run_to(50s);
+  EXPECT_GT(contest.judge(), 50s);
+}
+
 TEST(LostEdge, ItsVotersAreAwaitedThoughTheyAreAMinority) {
   Contest contest(1, 0s, kSmallCluster, 20s, 15);
   cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
@@ -509,6 +620,37 @@ TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
   contest.cluster.crash(node_id("edge0"), Crash::power);
   const Duration closed = contest.judge();
   EXPECT_KNOWN_BUG(EXPECT_LE(closed, kClose + 3s), "closed");
+}
+
+// Each commit takes just over a period, so every other cut is missed.
+Duration close_after_lag(Duration from) {
+  Contest contest(1, 0s, kSixEdges, 10s);
+  contest.run_to(from);
+  contest.cluster.lag(260ms);
+  contest.run_to(from + 3s);
+  contest.cluster.lag(0s);
+  return contest.judge();
+}
+
+TEST(MissedCuts, InTheGraceDelayNoClose) { EXPECT_LE(close_after_lag(10500ms), 15s + 300ms); }
+
+TEST(MissedCuts, BeforeZeroDelayNoClose) {
+  const Duration closed = close_after_lag(4s);
+  EXPECT_KNOWN_BUG(EXPECT_LE(closed, 16s), "closed");
+}
+
+// An answer that takes just under a second is no spell, and the close hears of it a round trip later.
+TEST(SlowVotes, ThatMakeNoSpellDelayNoCloseByOverASecond) {
+  std::string late;
+  for (Duration lag = 90ms; lag <= 200ms; lag += 10ms) {
+    Contest contest(1, 0s, kSixEdges);
+    contest.run_to(kClose - 200ms);
+    contest.cluster.lag(lag);
+    contest.cluster.sim().after(1200ms, [&contest] { contest.cluster.lag(0s); });
+    contest.judge();
+    late += check::judge(contest.cluster.recorder().record()).close_delay.example;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "where its spells allow");
 }
 
 void block_edge2(Cluster& cluster, bool blocked) {

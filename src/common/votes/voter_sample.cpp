@@ -10,6 +10,11 @@ uint32_t rank_of(const Grant& grant, const Battle& battle) {
   return static_cast<uint32_t>(mix64(grant.subject != 0 ? grant.subject : grant.token, battle.ballot.key));
 }
 
+void add_to_lowest(absl::btree_set<uint32_t>& ranks, uint32_t rank) {
+  ranks.insert(rank);
+  if (ranks.size() > kSampledVoters) ranks.erase(std::prev(ranks.end()));
+}
+
 void merge(std::vector<Voter>& sample, std::span<const Voter> more) {
   sample.insert(sample.end(), more.begin(), more.end());
   std::ranges::sort(sample, {}, [](const Voter& voter) {

@@ -2,6 +2,8 @@
 // the sample of all, in which a voter who has moved appears once.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <span>
 
 #include "contracts/messages/calls.h"
@@ -32,6 +34,7 @@ inline constexpr Duration kVotedLately = 15s;
 inline constexpr Duration kPollEvery = 2500ms;
 
 uint32_t rank_of(const Grant& grant, const Battle& battle);
+void add_to_lowest(absl::btree_set<uint32_t>& ranks, uint32_t rank);
 
 // Of two words about one voter, the higher holds. A voter says goodbye to one edge while another has yet to
 // ping it again.

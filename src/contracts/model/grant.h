@@ -32,6 +32,7 @@ struct Grant {
     }
     return std::ranges::count(candidate.spec.rooms, room) > 0;
   }
+  bool votes_in(const Battle& candidate) const { return !only_watches && opens(candidate); }
 };
 
 // What a viewer's open socket needs of the keys in force.

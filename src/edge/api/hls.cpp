@@ -63,8 +63,13 @@ void entry(const Call& call) {
   const std::string signature =
       sign_battle(call.keyring.keys(), call.battle_id(), call.claims ? call.claims->grant.host : "");
   call.with_battle(
-      [&edge = call.edge, respond = call.respond, layout, signature](const BattlePtr& battle) {
+      [&edge = call.edge, respond = call.respond, claims = call.claims, layout,
+       signature](const BattlePtr& battle) {
         require_playable(*battle, layout);
+        if (claims) {
+          const Grant viewer = claims->as_viewer();
+          edge.note_poll(battle->id, &viewer);
+        }
         // The address is relative, so that it holds behind a proxy that adds a prefix.
         const Media& media = battle->spec.media;
         const h264::Rect bounds = h264::picture_bounds(layout.size);

@@ -1,0 +1,57 @@
+// An audience that uses HTTP through the proxy of a cluster from lab.mjs.
+import { newId, request, sleep, until } from "./lab.mjs";
+
+export const VIEWERS = "127.3.0.1";
+
+export function overHttp({ cluster, call }, battle) {
+  const tokenOf = (n) => cluster.token({ role: "viewer", battle: battle.id, sub: `v${n}` });
+  const urlOf = (n, what) => `${cluster.urls[n % cluster.urls.length]}/v1/battles/${battle.id}/${what}`;
+  let polls = 0;
+  return {
+    // Viewer n sends one vote to the edges in turn, until it has a verdict.
+    async vote(n) {
+      const options = {
+        method: "POST",
+        token: tokenOf(n),
+        body: { id: newId(), host: "ana" },
+        ms: 1000,
+        from: VIEWERS,
+      };
+      for (let turn = 0; ; await sleep(200)) {
+        const { status, json } = await request(urlOf(turn++, "votes"), options);
+        if (status === 200) return json.verdict;
+      }
+    },
+    // Viewer n's player reloads its media playlist each second.
+    async play(n, from = VIEWERS) {
+      const token = tokenOf(n),
+        get = (url) => request(url, { token, ms: 1000, from }),
+        master = urlOf(n, "hls/seat0.portrait1.m3u8");
+      const { data } = await until(async () => {
+        const reply = await get(master);
+        return reply.status === 200 && reply;
+      }, 8000);
+      const media = new URL(
+        `${data}`.split("\n").find((line) => line && line[0] !== "#"),
+        master,
+      ).href;
+      for (; ; await sleep(1000)) if ((await get(media)).status === 200) polls++;
+    },
+    // Gives a story's result, for these timely votes.
+    async judge(votes, zero) {
+      const refused = (await Promise.all(votes)).filter((verdict) => verdict === "closed").length;
+      const final = await until(
+        async () => {
+          const read = await call("GET", `battles/${battle.id}`);
+          return read.outcome !== "pending" && read;
+        },
+        100000,
+        500,
+      );
+      return [
+        refused === 0 || final.outcome !== "exact",
+        `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome} (${polls} playlists)`,
+      ];
+    },
+  };
+}
