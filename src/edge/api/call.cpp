@@ -43,6 +43,11 @@ const Route& find_route(Call& call) {
     if (route.method == call.request.method()) return route;
     other_methods.emplace_back(to_string(route.method));
   }
+  // The proxy passes on the path of an edge that it does not know, and clients must try another.
+  const Member& self = call.node.self();
+  if (other_methods.empty() && segments.size() > 1 && segments[1] == "v1" &&
+      self.url.ends_with('/' + self.name))
+    throw Refusal(Code::unavailable, "the proxy has no edge at this path");
   if (other_methods.empty()) throw Refusal(Code::not_found, "no call has this address");
   throw Refusal(Code::unsupported, fmt::format("this address takes {}", fmt::join(other_methods, " or ")));
 }
