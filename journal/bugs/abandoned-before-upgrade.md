@@ -12,6 +12,8 @@ Cause, by reading: earlier releases counted terms up by one, so both histories u
 
 **A gap in the first fix,** found by a model-made test of it (7 of 7): an upgrade that was rolled back leaves a backup with counted terms of the abandoned time and *then* a clock term. So the leader now names its first clock term, and a folder must have that very one (`LogAfterARollBack/Abandoned.*`).
 
+**Another,** from the same test (2 of 2): that backup won the second upgrade's first election, and wiped both live folders. Their logs had no lineage, so they had no say. They now count as of another history, and the cell waits for the operator (`Log/TwoAbandoned.FromBefore*`). It also waits if most members really were restored from before the upgrade, beside a live one.
+
 **Tests:** `LogBeforeTheUpgrade/Abandoned.*` renumbers both histories' terms. Its two stories without snapshots fail without the fix. With the real 0.5.0 before the upgrade, three runs of three lost gift lists before the fix, and none of three after.
 
 **Cost:** restoring one member from a backup of an earlier release copies its logs and its whole store. The doubt about the store is kept in memory, so a crash in the second between the two copies leaves a store that only its marks judge.

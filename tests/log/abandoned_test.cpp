@@ -156,6 +156,19 @@ TEST_P(TwoAbandoned, MakeTheCellWaitAndWipeNoFolder) {
   EXPECT_TRUE(rig_.recorder(rig_.members[2]).has("present4" + std::string(50, '.')));
 }
 
+// So it looks if the two went on after a rolled-back upgrade, and one has the backup of that try.
+TEST_P(TwoAbandoned, FromBeforeTheUpgradeMakeItWaitToo) {
+  commit("early", 3);
+  SimDisks mixed = with_counted_terms(rig_.disks);
+  restart_all(mixed);
+  const NodeId upgraded = rig_.members[0];
+  mixed[upgraded] = rig_.disks[upgraded];
+  for (const NodeId id : rig_.members) rig_.sim.crash(id);
+  for (const NodeId id : rig_.members) rig_.restart_with(id, mixed[id]);
+  ASSERT_TRUE(rig_.stays_leaderless());
+  EXPECT_THAT(rig_.replica(upgraded).waiting_for(), testing::HasSubstr("is of another history than most"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Log, TwoAbandoned, testing::Values(Story{}, Story{.snapshots = true}));
 
 }  // namespace

@@ -103,8 +103,10 @@ bool Log::outnumbered() const {
 // The same after a restart of all: this log has the latest terms, but a majority has another lineage.
 bool Log::of_another_history() const {
   const size_t strangers = std::ranges::count_if(standings_, [this](const Standing& theirs) {
-    return theirs.lineage != 0 && theirs.last < entries_.last() &&
-           std::ranges::count(entries_.roll().lineage, theirs.lineage) == 0;
+    if (theirs.last.index == 0 || theirs.last >= entries_.last()) return false;
+    // It is from before this log's upgrade, or has gone on without it.
+    if (theirs.last.term < kFirstClockTerm) return committed_roll().origin() != 0;
+    return theirs.lineage != 0 && std::ranges::count(entries_.roll().lineage, theirs.lineage) == 0;
   });
   return !voter() && strangers >= context_.majority();
 }
