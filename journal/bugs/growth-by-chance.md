@@ -1,10 +1,12 @@
-# The test of growth failed by chance (open)
+# The test of growth failed by chance
 
 - **Found by** playing it with `DUELCAST_RESHUFFLE`: 4 of 14 runs failed.
-- **Showed:** the worst relay's pings or the worst tally member's links after a stall were over 1.5 times higher on 64 machines than on 32.
-- **Cause:** the test compared one sample of each. Over those runs a relay's pings after its home's stall were 118 to 272 on 32 machines, and 119 to 223 on 64. A tally member's links after the network's stall were 24 to 54, and 24 to 37. So nothing grows.
-- **Tried:** a figure over the limit is judged by its mean over a second seed, and a third. The limit and the load are the same.
+- **Showed:** a worst node's pings or links after a disturbance were over 1.5 times higher on 64 machines than on 32.
+- **Cause:** the test, which played different stories in the two fleets. Nothing grows.
+  - A stall of 0.6 s that begins just before a cut costs a relay about 210 pings a second, and one just after it 120, in both sizes.
+  - The links that the votes had opened closed just about when the last figures were taken, so a tally member had 24 or 50.
+  - The far machine could hold a member of the battle's stage.
+- **Fix:** each disturbance begins just before a cut, which is the worst moment. The votes' links close first, and the far machine has no such member. The election and the network's stall are always played three times, and judged by their means. The limit and the load are the same.
+- **Tried:** playing further seeds after a failure. That was undone, since it only ever helps a run to pass. The moment alone left 7 failures in 18, and all but the means 2 in 12.
 - **Test:** `Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet`.
-- **Cost:** on such a seed the test takes two or three times as long.
-
-That change was undone, since it plays further seeds only after a failure. The test is as it was, and still fails on some seeds.
+- **Cost:** the test plays about half a minute more of each fleet.

@@ -1,10 +1,14 @@
-# A backlog of votes on two connections holds pictures back
-
-**Still open.**
+# A backlog of votes on two connections held pictures back
 
 - **Found by** the simulator, at seeds 9203282 and 9205202 of 283b043.
-- **Shows:** tens of seconds after an outage, a viewer is sent a bridge that no fault explains. Its open votes do not get fewer.
-- **Cause:** late answers make the viewer send its votes on a second connection. Each connection then answers at the whole rate that segments leave over, and the one with the picture pays for both. So pictures fall behind by about 2% until one is too old.
-- **Tried:** once a picture is nearly too old, taking the time that it lost from the small messages' share. That cured segments of 250 ms in 3 of 3 runs. With segments of 1 s it only put the bridge off by 6 s, so it was left out. Stopping the first connection's answers is unsafe, since the second may answer nothing.
-- **Untried:** closing the second connection when the first one answers too.
-- **Test:** `HardPaths.ABacklogOfVotesOnTwoConnectionsCostsNoPicture` is expected to fail.
+- **Showed:** tens of seconds after an outage, a viewer was sent a bridge that no fault explained.
+- **Cause:** the connection with the picture pays for the answers on both, so pictures fall behind while two are open. The second should close 5 s after the first has last failed. But its own late answers counted as a failure too, and so kept it open for as long as the backlog lasted.
+- **Fix:** in both clients, only the first connection's failures keep the second.
+- **Tried before:** once a picture is nearly too old, taking the time that it lost from the small messages' share. With segments of 1 s that only put the bridge off by 6 s.
+- **Test:** `HardPaths.ABacklogOfVotesOnTwoConnectionsCostsNoPicture`, and the trace "Nor do the second's own failures".
+- **Cost:** a backlog is answered by one connection, at the rate that the bitrate cap leaves.
+
+## A test that failed once in 150 reshuffles
+
+`SecondConnection.Carries*` gave the first backlog 5 s. The first edge says `retry` after 3 s, and the cap lets 19 answers a second pass, so at ten votes a second the backlog lasts 5.0 to 5.2 s.
+The test now works that time out: 3.5, 4.3 and 5.3 s for its three rates.

@@ -47,7 +47,7 @@ TEST_F(HardPaths, ABacklogOfVotesOnTwoConnectionsCostsNoPicture) {
   vote_for(40s);
   pause_stage(false);
   vote_for(60s);
-  EXPECT_KNOWN_BUG(expect_every_promise(), "was sent a bridge");
+  expect_every_promise();
 }
 
 TEST_F(HardPaths, EdgesThatAreAllShortOfCpuKeepTheirViewersPromises) {

@@ -57,9 +57,12 @@ class SecondConnection : public testing::TestWithParam<int> {
 };
 
 TEST_P(SecondConnection, CarriesTheVotesWithinTheBitrateCapWhileThePictureStays) {
+  // The first edge says `retry` after 3 s. The cap then lets 19 answers a second pass, ten at a time, so
+  // those to the votes so far are through after 3.3 s at one vote a second, and after 5.3 s at ten.
+  const Duration backlog_gone = 3300ms + 200ms * GetParam();
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     start(seed);
-    vote_for(5s);
+    vote_for(backlog_gone);
     longest_wait = {};
     vote_for(25s);
     EXPECT_LT(longest_wait, 500ms);

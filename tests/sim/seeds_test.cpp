@@ -99,6 +99,8 @@ std::string describe(uint64_t seed) {
 // A fleet has this long to come to rest after its faults, and its level is then measured.
 constexpr Duration kRest = 10s;
 constexpr Duration kLevelSpan = 5s;
+// After the last battle, until nodes have let go of it and their links have closed.
+constexpr Duration kLinksLinger = 60s;
 
 // The same fleet and crowd without faults, around the same age: links outlast the battles that opened them,
 // so their number rises for the first minute. The faults then need not wait, and can meet a fleet that has
@@ -110,6 +112,19 @@ Level usual_level(uint64_t seed, Duration age) {
   crowd.calm_down();
   cluster.run_for(age - kSpan / 2 - cluster.age());
   return Level::measure(cluster, kSpan);
+}
+
+// Which links are open depends on the edges that the viewers happen to be at. Once all have gone, it does
+// not.
+std::string links_left_open(Cluster& cluster, uint64_t seed) {
+  Cluster unused(shape_of(seed), seed);
+  unused.run_for(kRest);
+  const size_t usual = unused.sim().open_links();
+  for (Duration waited{}; cluster.sim().open_links() > usual; waited += 1s, cluster.run_for(1s)) {
+    if (waited == kLinksLinger)
+      return fmt::format("open links stay up: {}, from {}\n", cluster.sim().open_links(), usual);
+  }
+  return "";
 }
 
 // The checks give wall times, and the story gives seconds since the start.
@@ -157,7 +172,7 @@ Ending play(uint64_t seed) {
     if (const auto& [excess, example] = findings.way_back; excess > 0us) {
       ending.problems += fmt::format("back to live {} ms late: {}\n", excess / 1ms, example);
     }
-    ending.problems += level.risen_from(usual_level(seed, age));
+    ending.problems += level.packets_risen_from(usual_level(seed, age)) + links_left_open(*cluster, seed);
   } catch (const std::exception& error) {
     ending.problems += std::string(error.what()) + '\n';
     if (cluster) ending.scores = check::judge(cluster->recorder().record()).scores;

@@ -1,0 +1,8 @@
+# The seeds' check of open links failed by chance
+
+- **Found by** sweeps at b269d31: seeds 9502152, 9600684 and 9602793, about 1 in 2,000.
+- **Showed:** 10 to 15 s after the faults, over 1.3 times as many links were open as in the same seed without faults.
+- **Cause:** the check. The two runs are different histories. In 9502152 a viewer had moved to the one edge that uses the relays, which takes 28 link ends of 125. In the others, links were still lingering, and were within the limit 4 to 8 s later.
+- **Fix:** once all battles are over, a seed must within a minute have no more open links than a fleet that was never used. So one link that stays open now fails it, where 30% more did not. Links that stay in use still count by their packets.
+- **Test:** `Seeds.KeepEveryPromiseAndRecover`.
+- **Cost:** a seed plays about 45 s more of an idle fleet.
