@@ -6,3 +6,12 @@
 - **Fix:** a voter is its `sub`, and a renewal moves the seats of any other token. A model-made review saw that viewers may share a `sub` if a `jti` tells them apart, so that a cut-off audience would pass for one voter. Such tokens count by themselves. An idle socket takes a seat in its token's battle. The stage keeps goodbyes.
 - **Test:** `tests/bugs/record/moved-voters-are-known.mjs` and `Voters.WhoWereSentOnAreNotMissed*`.
 - **Cost:** a token with a `jti` or without a `sub` that is renewed only for the move is still two voters. A room's token that only votes is not awaited after a drain, and is missed after a broken socket until it votes again.
+
+## When their edge dies
+
+- **Found by** a second model-made test of the core. One edge's death or stop made a result `forced`, with all viewers back. Six of 26 had renewed a token with a `jti` for the move, or only voted, under a room's token.
+- **Fix for renewals:** an edge says which voters came by a resume. One that no edge knew before stands for one who is missed. Ranking by `sub` alone was rejected, since viewers may share it, and a cut-off audience would then pass for one voter.
+- **Fix for room tokens:** no other edge would report them, so their silence proves nothing, and a minority of them gets only the 4.5 s after the loss, as HTTP voters do.
+- **Test:** `tests/bugs/record/renewed-on-the-move.mjs` and `room-voters-moved.mjs`, `LostEdge.AMinorityThatNoOtherEdge*` and `LostEdge.ItsVotersAreAwaitedThoughOthers*`.
+- **Cost:** such a minority that finds no other door for 4.5 s is left behind. A viewer who resumes after over a minute away, or renews while moving between two live edges, hides one who is missed. With over 64 voters the two counts are samples, so they can differ by chance.
+- **Open:** if those who only vote are most of the battle's, the close still waits (`LostEdge.AMajorityThatHasMoved*`, expected to fail). By reading, so it does if they renew a `jti` token. A client that sent its last vote again on each new socket would cure the first, which was not built.

@@ -40,16 +40,15 @@ bool HttpAudience::voted_lately(const BattleId& id) const {
 
 void HttpAudience::tell() {
   const Time now = node_.now();
-  const auto age_ms = [now](Time then) { return static_cast<uint32_t>((now - then) / 1ms); };
   absl::erase_if(entries_, [&](const auto& each) {
     return std::max(each.second.voted, each.second.polled) < now - calls::kVotedLately;
   });
   for (auto& [id, entry] : entries_) {
     stage::Polled polled{id};
-    if (entry.polled >= now - calls::kVotedLately) polled.age_ms = age_ms(entry.polled);
+    if (entry.polled >= now - calls::kVotedLately) polled.age_ms = calls::age_ms(entry.polled, now);
     polled.players.assign(entry.players.begin(), entry.players.end());
     for (const auto& [rank, voted] : std::exchange(entry.voters, {}))
-      polled.voters.emplace_back(rank, age_ms(voted));
+      polled.voters.emplace_back(rank, calls::age_ms(voted, now));
     if (polled.age_ms || !polled.voters.empty()) battles_.tell(polled);
   }
   if (!entries_.empty()) tell_.set_in(calls::kTellEvery);

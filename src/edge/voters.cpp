@@ -26,12 +26,14 @@ void Voters::Voter::listen() {
   }
 }
 
-std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer) {
+std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer,
+                                        bool resumed) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting || !grant.votes_in(*battle)) return std::nullopt;
   const Seat seat{id, calls::rank_of(grant, *battle)};
   Crowd& crowd = crowds_[id];
   Voter& voter = crowd.voters[seat.rank];
+  if (resumed && voter.heard == kLongAgo) voter.resumed = node_.now();
   voter.sockets.push_back(&viewer);
   // No earlier ping has reached this socket.
   voter.pinged = voter.said_goodbye = crowd.next_round = kLongAgo;
@@ -54,7 +56,7 @@ void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
   if (voter.sockets.empty() && voter.heard == kLongAgo && !matters) crowd->second.voters.erase(found);
 }
 
-void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
+void Voters::go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit) {
   const Time now = node_.now();
   size_t sampled = 0;
   size_t goodbyes = 0;
@@ -62,7 +64,10 @@ void Voters::go_round(Crowd& crowd, Time pinged_before, Visit visit) {
     Voter& voter = at->second;
     voter.listen();
     if (voter.pinged < pinged_before) {
-      for (Viewer* socket : voter.sockets) voter.pinged = socket->ping(crowd.called);
+      for (Viewer* socket : voter.sockets) {
+        voter.pinged = socket->ping(crowd.called);
+        voter.traceable |= socket->names(id);
+      }
       voter.asked = std::min(voter.asked, now);
     }
     if (!crowd.called) crowd.newest = std::max(crowd.newest, voter.last_sign());
@@ -85,7 +90,7 @@ std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
     pinged_before = std::max(pinged_before, now - Duration(call.stamp - call.hear_from));
   found->second.called = true;
   std::vector<calls::Voter> sample;
-  go_round(found->second, pinged_before, [&](uint32_t rank, const Voter& voter) {
+  go_round(call.battle, found->second, pinged_before, [&](uint32_t rank, const Voter& voter) {
     sample.push_back({rank, call.stamp_of(voter.last_sign(), now), voter.left(), voter.connected()});
     if (voter.silent(now)) missed_ = now;
   });
@@ -122,10 +127,11 @@ void Voters::tick() {
       stage::Heard heard{at->first, node_.id(), life_};
       const auto count = [&](uint32_t rank, const Voter& voter) {
         heard.voters.push_back(
-            {rank, static_cast<uint32_t>((now - voter.last_sign()) / 1ms), voter.left(), voter.connected()});
+            {rank, calls::age_ms(voter.last_sign(), now), voter.left(), voter.connected(), voter.traceable});
+        if (voter.resumed) heard.voters.back().resumed_ms = calls::age_ms(*voter.resumed, now);
         if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
       };
-      go_round(crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
+      go_round(at->first, crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
       tell(crowd, heard);
       const bool deserted = std::ranges::all_of(crowd.voters, [](const auto& entry) {
         return entry.second.sockets.empty() && entry.second.left();

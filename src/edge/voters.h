@@ -25,7 +25,7 @@ class Voters {
   // See calls::Mark::life.
   void set_life(uint64_t life) { life_ = life; }
   // Nothing unless the battle is here and voting, and the grant may vote in it.
-  std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer);
+  std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer, bool resumed);
   // A voter who has not `left` is expected back, at some edge.
   void remove(const Seat& seat, Viewer& viewer, bool left);
   bool follows(const BattleId& id) const { return crowds_.contains(id); }
@@ -46,6 +46,9 @@ class Voters {
     // Of the first ping since then.
     Time asked = kNever;
     Time said_goodbye = kLongAgo;
+    // See stage::Heard::Voter.
+    bool traceable = false;
+    std::optional<Time> resumed{};
 
     bool left() const;
     bool connected() const { return !sockets.empty() && !left(); }
@@ -67,7 +70,7 @@ class Voters {
   using Visit = absl::FunctionRef<void(uint32_t rank, const Voter&)>;
 
   // Pings the sampled voters whose last ping was before that time, and visits those that have answered any.
-  void go_round(Crowd& crowd, Time pinged_before, Visit visit);
+  void go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit);
   void tell(Crowd& crowd, const stage::Heard& heard);
   void tick();
 

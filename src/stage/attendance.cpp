@@ -60,7 +60,7 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
       ++moved;
       continue;
     }
-    ++silent;
+    silent += each.traceable ? 1 : 0;
     began = std::min(began, voter.heard);
     unreached |= each.edge_unreached;
   }
@@ -129,7 +129,7 @@ bool all_cut_off(const Attendance::Audience& audience, const Attendance::Moment&
 
 bool Attendance::heard(Audience audience, const Moment& moment) {
   std::vector<Voter>& sample = audience.sample;
-  const bool whole = std::cmp_less(std::ranges::count(sample, false, &Voter::left), calls::kSampledVoters);
+  const bool whole = calls::is_whole(sample);
   Stamp newest = 0;
   for (const Voter& voter : sample) newest = std::max(newest, voter.heard);
   const Stamp oldest = earlier(std::min(newest, moment.zero), calls::kVoterRemembered);

@@ -35,6 +35,8 @@ class Attendance {
     bool moved = false;
     // The edge may be running yet, and hold its votes.
     bool edge_unreached = false;
+    // Another edge would report it if it had come there.
+    bool traceable = false;
   };
 
   struct Audience {

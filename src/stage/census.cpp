@@ -57,17 +57,16 @@ void Census::recall(const BattleId& id, Duration age) {
 
 void Census::take(NodeId from, const Recall& recall) {
   const Time now = node_.now();
-  const auto age_ms = [now](Time then) { return static_cast<uint32_t>((now - then) / 1ms); };
   Copies reply;
   for (const Stranded& voter : stranded(recall.battle, now)) {
     if (!voter.moved)
-      reply.items.emplace_back(Missed{recall.battle, voter.rank, age_ms(voter.heard), voter.edge, voter.life,
-                                      voter.was_answering});
+      reply.items.emplace_back(Missed{recall.battle, voter.rank, calls::age_ms(voter.heard, now), voter.edge,
+                                      voter.life, voter.was_answering, voter.traceable});
   }
   const OverHttp& http = over_http(recall.battle);
   Polled polled{.battle = recall.battle, .players = {http.players.begin(), http.players.end()}};
-  if (http.polled != kLongAgo) polled.age_ms = age_ms(http.polled);
-  for (const auto& [rank, voted] : http.votes) polled.voters.emplace_back(rank, age_ms(voted));
+  if (http.polled != kLongAgo) polled.age_ms = calls::age_ms(http.polled, now);
+  for (const auto& [rank, voted] : http.votes) polled.voters.emplace_back(rank, calls::age_ms(voted, now));
   reply.items.emplace_back(std::move(polled));
   node_.send(from, reply);
 }
@@ -85,7 +84,8 @@ void Census::keep(Entry& entry, const Missed& missed) const {
                                                    .heard = node_.now() - 1ms * missed.age_ms,
                                                    .edge = missed.edge,
                                                    .life = missed.life,
-                                                   .was_answering = missed.was_answering});
+                                                   .was_answering = missed.was_answering,
+                                                   .traceable = missed.traceable});
 }
 
 void Census::keep(Entry& entry, const Polled& polled) const {
@@ -141,6 +141,25 @@ std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
   return voters;
 }
 
+std::vector<Time> Census::strangers(const BattleId& id, uint32_t last_rank) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return {};
+  absl::btree_map<uint32_t, Time> first_seen;
+  for (const Word& word : std::views::values(found->second.words)) {
+    for (const Heard::Voter& voter : word.voters) {
+      if (voter.rank > last_rank) break;
+      Time& first = first_seen.try_emplace(voter.rank, kNever).first->second;
+      first = std::min(first, voter.resumed_ms ? word.said - 1ms * *voter.resumed_ms : kLongAgo);
+    }
+  }
+  std::vector<Time> came;
+  for (const auto& [rank, first] : first_seen) {
+    if (first != kLongAgo && !found->second.stranded.contains(rank)) came.push_back(first);
+  }
+  std::ranges::sort(came, std::greater());
+  return came;
+}
+
 Time Census::goodbye_of(const BattleId& id, uint32_t rank) const {
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return kLongAgo;
@@ -179,7 +198,8 @@ void Census::Entry::lapse(Time now) {
                               .heard = heard_at(voter, word.said),
                               .edge = source.first,
                               .life = source.second,
-                              .was_answering = 1ms * voter.age_ms < calls::kTogether};
+                              .was_answering = 1ms * voter.age_ms < calls::kTogether,
+                              .traceable = voter.traceable};
     }
     return true;
   });

@@ -31,6 +31,8 @@ class Census {
     uint64_t life = 0;
     // It had not fallen silent before its edge did.
     bool was_answering = false;
+    // See Heard::Voter.
+    bool traceable = false;
     // Another edge has heard it since.
     bool moved = false;
     // When its edge was first heard in a new life, in which it holds none of its votes.
@@ -49,6 +51,8 @@ class Census {
   void answered(const BattleId& id, NodeId edge, uint64_t life);
   // By rank, and no more than a sample can use.
   std::vector<Stranded> stranded(const BattleId& id, Time zero);
+  // When *strangers* up to that rank came, the newest first. No edge knew them until they resumed.
+  std::vector<Time> strangers(const BattleId& id, uint32_t last_rank) const;
   // kLongAgo if none is known.
   Time goodbye_of(const BattleId& id, uint32_t rank) const;
   const OverHttp& over_http(const BattleId& id) const;
@@ -65,6 +69,7 @@ class Census {
     NodeId edge = NodeId::none;
     uint64_t life = 0;
     bool was_answering = false;
+    bool traceable = false;
   };
   using Copies = Batch<242 | kNotice, Heard, Polled, Missed, Recall>;
   struct Word {

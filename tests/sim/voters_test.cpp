@@ -532,6 +532,37 @@ TEST(LostEdge, ItsVotersAreMissedByALeaderThatHasRestartedSince) {
   EXPECT_GT(contest.judge(), 50s);
 }
 
+// Six vote once under a room's token without watching, and their edge dies. So many `others` watch elsewhere.
+Outcome outcome_with_room_voters(size_t others) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 20s));
+  join(cluster, battle, others, 1);
+  for (uint64_t id = 0; id < 6; ++id) cluster.add_viewer(2).resend({.battle = battle, .vote = {{id, 1}, 0}});
+  cluster.run_for(8s);
+  cluster.crash(node_id("edge2"));
+  return await_final(cluster, battle)->outcome;
+}
+
+TEST(LostEdge, AMinorityThatNoOtherEdgeWouldReportIsNotAwaited) {
+  EXPECT_EQ(outcome_with_room_voters(10), Outcome::exact);
+}
+
+// Their new sockets name no battle, so they look just like an audience that is cut off.
+TEST(LostEdge, AMajorityThatHasMovedWithNothingToSendForcesNoClose) {
+  EXPECT_KNOWN_BUG(EXPECT_EQ(outcome_with_room_voters(2), Outcome::exact), "Outcome::exact");
+}
+
+TEST(LostEdge, ItsVotersAreAwaitedThoughOthersResumeOrJoin) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 15);
+  cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
+  contest.run_to(17s);
+  contest.cluster.crash(node_id("edge2"), Crash::power);
+  for (SimViewer* viewer : Viewers(contest.viewers).first(10)) viewer->line().lose_address();
+  join(contest.cluster, contest.battle, 6, 0);
+  contest.run_to(35s);
+  EXPECT_GT(contest.judge(), 35s);
+}
+
 TEST(LostEdge, ItsVotersAreAwaitedThoughTheyAreAMinority) {
   Contest contest(1, 0s, kSmallCluster, 20s, 15);
   cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);

@@ -1,6 +1,7 @@
 #include "common/votes/voter_sample.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/hash.h"
 
@@ -13,6 +14,10 @@ uint32_t rank_of(const Grant& grant, const Battle& battle) {
 void add_to_lowest(absl::btree_set<uint32_t>& ranks, uint32_t rank) {
   ranks.insert(rank);
   if (ranks.size() > kSampledVoters) ranks.erase(std::prev(ranks.end()));
+}
+
+bool is_whole(std::span<const Voter> sample) {
+  return std::cmp_less(std::ranges::count(sample, false, &Voter::left), kSampledVoters);
 }
 
 void merge(std::vector<Voter>& sample, std::span<const Voter> more) {

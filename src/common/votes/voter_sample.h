@@ -36,10 +36,14 @@ inline constexpr Duration kPollEvery = 2500ms;
 uint32_t rank_of(const Grant& grant, const Battle& battle);
 void add_to_lowest(absl::btree_set<uint32_t>& ranks, uint32_t rank);
 
+inline uint32_t age_ms(Time then, Time now) { return static_cast<uint32_t>((now - then) / 1ms); }
+
 // Of two words about one voter, the higher holds. A voter says goodbye to one edge while another has yet to
 // ping it again.
 inline Time recency(Time heard, bool connected) { return heard + (connected ? kPingEvery : 0s); }
 
+// It has room for more, so it leaves nobody out.
+bool is_whole(std::span<const Voter> sample);
 void merge(std::vector<Voter>& sample, std::span<const Voter> more);
 
 }  // namespace duelcast::calls
