@@ -1,7 +1,7 @@
 #include "stage/attendance.h"
 
 #include <algorithm>
-#include <utility>
+#include <set>
 
 #include "contracts/model/deadlines.h"
 
@@ -12,12 +12,6 @@ using calls::Stamp;
 using calls::Voter;
 
 Stamp earlier(Stamp stamp, Duration by) { return stamp - std::min<Stamp>(stamp, by.count()); }
-
-// Whether the hosts' video was last on air about when one who was last `heard` then fell silent.
-bool with_hosts(Stamp heard, const Attendance::Moment& moment) {
-  return moment.last_fed >= earlier(heard, calls::kTogether) &&
-         earlier(moment.last_fed, 2 * calls::kTogether) < heard;
-}
 
 // If most voters fell silent together, and have not been heard from `before` on: when that began at most.
 std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Moment& moment, Stamp before) {
@@ -36,9 +30,10 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
       }
     }
     // A few may have reasons of their own, so other signs decide.
-    const bool telling =
-        silent >= calls::kFewVoters ||
-        (others == 0 && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts(last.heard, moment)))));
+    const bool with_hosts =
+        moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
+    const bool telling = silent >= calls::kFewVoters ||
+                         (others == 0 && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts))));
     if (telling && silent > others) began = std::min(began.value_or(from), from);
   }
   return began;
@@ -70,59 +65,33 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
   return unreached ? cut_off(sample, with_sign, moment.hear_from) : std::nullopt;
 }
 
-// Tokens that use HTTP answer no pings, so they count as last heard with a `sign` that they share. It says
-// nothing of their way if as many as make an audience have voted since.
-bool silent_since(Stamp sign, std::vector<Voter> silent, const Attendance::Audience& audience,
-                  const Attendance::Moment& moment) {
-  const auto voted_since = [&](const Voter& voter) { return earlier(voter.heard, calls::kPollEvery) > sign; };
-  if (std::cmp_greater_equal(std::ranges::count_if(audience.http_voters, voted_since), calls::kFewVoters))
-    return false;
-  for (Voter& voter : silent) voter.heard = sign;
-  for (const Voter& voter : audience.http_voters) {
-    if (voted_since(voter)) std::erase_if(silent, [&](const Voter& each) { return each.rank == voter.rank; });
-  }
-  calls::merge(silent, {});
-  if (silent.size() < calls::kFewVoters) return false;
-  calls::merge(silent, audience.sample);
-  return cut_off(silent, moment, earlier(moment.hear_from, calls::kPollEvery)).has_value();
-}
-
-std::vector<Voter> voting_until(Stamp sign, const Attendance::Audience& audience) {
-  std::vector<Voter> voters = audience.http_voters;
-  std::erase_if(voters, [&](const Voter& voter) { return voter.heard < earlier(sign, calls::kVotedLately); });
-  return voters;
-}
-
-// Anybody can ask for a playlist, so that is a sign only of the voters who have opened HLS themselves. A
-// player leaves without a word. So those who have not just voted count only if the hosts' video is no sign
-// that the way works.
+// HLS viewers answer no pings, so they count as last heard with the last request for a playlist. Anybody can
+// make one, so it speaks only for the voters who have opened HLS themselves.
 bool players_cut_off(const Attendance::Audience& audience, const Attendance::Moment& moment) {
+  if (!moment.due) return false;
   const std::vector<uint32_t>& players = audience.players;
-  std::vector<Voter> silent = voting_until(audience.polled, audience);
-  std::erase_if(silent, [&](const Voter& voter) {
+  std::set<uint32_t> silent;
+  // A player leaves without a word. So those who have not just voted count only if the finale's video is
+  // missing too.
+  if (!moment.fed && audience.polled >= earlier(moment.zero, calls::kTogether))
+    silent.insert(players.begin(), players.end());
+  size_t voted_since = 0;
+  for (const Voter& voter : audience.http_voters) {
     const bool beyond_sample = players.size() == calls::kSampledVoters && voter.rank > players.back();
-    return !beyond_sample && !std::ranges::binary_search(players, voter.rank);
-  });
-  const bool way_in_doubt = moment.last_fed == 0 ? audience.polled >= earlier(moment.zero, calls::kTogether)
-                                                 : with_hosts(audience.polled, moment);
-  if (!moment.fed && way_in_doubt) {
-    for (const uint32_t rank : players) silent.push_back({rank});
+    if (earlier(voter.heard, calls::kPollEvery) > audience.polled) {
+      ++voted_since;
+      silent.erase(voter.rank);
+    } else if (voter.heard >= earlier(audience.polled, calls::kVotedLately) &&
+               (beyond_sample || std::ranges::binary_search(players, voter.rank))) {
+      silent.insert(voter.rank);
+    }
   }
-  return silent_since(audience.polled, std::move(silent), audience, moment);
-}
-
-// The only sign of those who just vote is that the hosts' video stopped before zero, and all else with it.
-bool all_cut_off(const Attendance::Audience& audience, const Attendance::Moment& moment) {
-  Stamp newest = audience.polled;
-  for (const Voter& voter : audience.sample) newest = std::max(newest, voter.heard);
-  if (moment.fed || moment.last_fed == 0 || moment.last_fed >= moment.zero ||
-      earlier(newest, calls::kPollEvery) > moment.last_fed)
-    return false;
-  std::vector<Voter> silent = voting_until(moment.last_fed, audience);
-  std::erase_if(silent, [&](const Voter& voter) {
-    return std::ranges::binary_search(audience.sample, voter.rank, {}, &Voter::rank);
-  });
-  return silent_since(moment.last_fed, std::move(silent), audience, moment);
+  if (silent.size() < calls::kFewVoters || voted_since >= calls::kFewVoters) return false;
+  std::vector<Voter> all;
+  all.reserve(silent.size());
+  for (const uint32_t rank : silent) all.push_back({rank, audience.polled});
+  calls::merge(all, audience.sample);
+  return cut_off(all, moment, earlier(moment.hear_from, calls::kPollEvery)).has_value();
 }
 
 }  // namespace
@@ -150,7 +119,7 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
     stirred_ = moment.now;
     return false;
   }
-  if (moment.due && (players_cut_off(audience, moment) || all_cut_off(audience, moment))) {
+  if (players_cut_off(audience, moment)) {
     http_was_cut_off_ = true;
     stirred_ = moment.now;
     return false;

@@ -258,31 +258,27 @@ TEST(HttpVoters, AreAwaitedThoughOneOfThemStillVotes) {
   EXPECT_GT(contest.length(), 65s);
 }
 
-TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedOnlyIfTheHostsFellSilentWithThem) {
-  for (const Duration hosts_stop : {10s, 38s, 300s}) {
+TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedOnlyIfTheVideoIsMissingToo) {
+  for (const bool hosts_too : {true, false}) {
     HttpContest contest;
     play_until_cut_off(contest, 5, 55s, 3s);
-    contest.cut_hosts_off(hosts_stop, hosts_stop == 38s ? 55s : 1h);
-    EXPECT_EQ(contest.length() > 55s, hosts_stop == 38s) << hosts_stop / 1s;
+    if (hosts_too) contest.cut_hosts_off(38s, 55s);
+    EXPECT_EQ(contest.length() > 55s, hosts_too);
   }
 }
 
-TEST(HttpVoters, WhoFetchNothingAreAwaitedIfAllFellSilentWithTheHosts) {
-  HttpContest contest;
-  contest.vote(1, 5, 37s);
-  contest.cut_hosts_off(38s, 55s);
-  EXPECT_GT(contest.length(), 55s);
-}
-
-TEST(HttpVoters, WhoFetchNothingAreNotHeldByHostsWhoStopWhileOthersAreHeardOrAtZero) {
-  for (const std::string_view story : {"socket", "votes", "polls", "zero"}) {
-    HttpContest contest(story == "socket" ? 1 : 0);
-    contest.vote(1, 12, 30s);
-    contest.cut_hosts_off(story == "zero" ? HttpContest::kZero : 31s, 1h);
-    if (story == "votes") contest.vote(13, 16, 39s);
-    if (story == "polls") contest.poll(2s, 50s);
-    EXPECT_LE(contest.length(), HttpContest::kInTime) << story;
+TEST(HttpVoters, AreNotHeldByHostsWhoStopEarly) {
+  for (const Duration hosts_stop : {15s, 31s, 38s, 39s, 40s}) {
+    HttpContest voting;
+    for (Duration age = 10s; age < hosts_stop + 1s; age += 1s) voting.vote(1, 12, age);
+    voting.cut_hosts_off(hosts_stop, 1h);
+    EXPECT_LE(voting.length(), HttpContest::kInTime) << hosts_stop / 1s;
   }
+  HttpContest leaving;
+  leaving.open_hls(1, 6);
+  leaving.poll(2s, 22s);
+  leaving.cut_hosts_off(20s, 1h);
+  EXPECT_LE(leaving.length(), HttpContest::kInTime);
 }
 
 TEST(HttpVoters, AreNotHeldByAnotherPlayersLastRequest) {

@@ -13,7 +13,10 @@ import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
     const viewers = range(26).map(
       (n) =>
         new Viewer(n < 6 ? cluster.urls : [cluster.urls[1]], token(n, control || n >= 6 ? 3600 : 5), {
-          token: async () => (renewed++, token(n, 3600)),
+          token: async () => {
+            renewed++;
+            return token(n, 3600);
+          },
         }),
     );
     for (const viewer of viewers) viewer.join(id, { focus: 0, size: 0 });
