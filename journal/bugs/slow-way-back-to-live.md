@@ -7,3 +7,11 @@
 - **What remains:** that one has an automatic size and segments of 1 s, and was not traced.
 - **Test:** `ColdResume.ItsBridgesAreAskedForAlongWithItsPicture`, and the first test with `DUELCAST_RESHUFFLE` from 0 to 99.
 - **Cost:** edges may ask several relays for one bridge, and a resumed run may fetch a bridge that it does not need. Not measured.
+
+## After a short gap, in a lag
+
+- **Found by** seed 9600208 of b269d31, which was 204 ms late.
+- **Cause:** the gap was too short for bridges to be asked for at the Join. The picture's head then took 1.2 s, by when the next index was too old, and the bridges took 0.9 s more.
+- **Fix:** a resumed run counts twice the time that it has waited for the head as part of its gap.
+- **Test:** `ColdResume.AfterAShortGapTheyAreAskedForWhileItsPictureIsSlowToCome`.
+- **Cost:** a run that resumes while the mixers are away also subscribes to bridges.

@@ -83,6 +83,19 @@ TEST_F(TwoClocks, APauseThatNeitherClockCountsMisplacesOneMessage) {
   EXPECT_EQ(std::ranges::count_if(at_b.errors_ms, [](int64_t error) { return error > 5; }), 1);
 }
 
+TEST_F(TwoClocks, SuchAPauseMisplacesNoneOfAnIdlePeerThatIsMetAgain) {
+  at_b.clocks.meet(a);
+  at_a.timer.cancel();
+  sim.run_for(100ms);
+  sim.step_wall_clock(a, -1200ms);
+  pause_vm(a, 1200ms);
+  sim.after(0ms, b, [&] { at_b.clocks.meet(a); });
+  sim.after(10ms, a, [&] { at_a.timer.set_soon(); });
+  at_b.errors_ms.clear();
+  sim.run_for(1s);
+  EXPECT_THAT(at_b.errors_ms, testing::AllOf(testing::SizeIs(10), Each(Le(5))));
+}
+
 TEST_F(TwoClocks, TheWaitOfASessionsFirstMomentShowsIfThePeerWasMet) {
   // The session stays, and `a` knows nothing of the other's clock. It reads its answer 1.2 s late.
   const size_t before = at_a.errors_ms.size();

@@ -106,6 +106,25 @@ TEST_P(ColdResume, ItsBridgesAreAskedForAlongWithItsPicture) {
   EXPECT_EQ(first.at(delivery::Fetch::kType), first.at(delivery::Subscribe::kType));
 }
 
+TEST_P(ColdResume, AfterAShortGapTheyAreAskedForWhileItsPictureIsSlowToCome) {
+  viewer->go_offline(true);
+  run_with_votes(1100ms);
+  Time asked = kNever;
+  cluster.sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
+    if (cluster.member(from).role == Role::edge &&
+        wire::Reader(message).get<uint16_t>() == delivery::Fetch::kType)
+      asked = std::min(asked, cluster.now());
+  };
+  constexpr Duration kLag = 400ms;
+  cluster.lag(kLag);
+  viewer->go_offline(false);
+  cluster.run_for(2 * kLag);
+  EXPECT_NE(asked, kNever);
+  cluster.sim().tap = {};
+  cluster.lag(0s);
+  expect_live_after(1100ms);
+}
+
 TEST_P(BackToLive, ALongRoundTripNeedsNoBridges) {
   viewer = &cluster.add_viewer();
   viewer->line().latency = 270ms;

@@ -269,6 +269,32 @@ TEST_P(Starved, AnEdgeWithoutSegmentsGoesQuietAndKeepsItsViewersIfNoOtherIsBette
   EXPECT_THAT(racer.types, testing::ElementsAre(protocol::Ready::kType));
 }
 
+TEST_P(Starved, TheFirstEdgeWithSegmentsAgainDrawsNoViewerBeforeTheOthersHaveAskedAgain) {
+  for (Duration span = 2s; span < 2s + deadline::kAskAgain; span += 60ms) {
+    if (cluster) TearDown();
+    start();
+    const auto part_mixers = [&](bool parted) {
+      for (const NodeId mixer : cluster->with_role(Role::mixer))
+        part(mixer, bit_of(Role::relay) | bit_of(Role::edge), parted);
+      set_outage(Role::mixer, parted);
+    };
+    const NodeId edge = node_id("edge0");
+    part_mixers(true);
+    cluster->run_for(span);
+    Listening racer;
+    const auto session = cluster->edge(edge)->edge.open_viewer(racer, {battle});
+    part_mixers(false);
+    const double sent = metric(edge, "segments_sent_total") + metric(edge, "bridges_sent_total");
+    cluster->await("a segment", [&] {
+      return metric(edge, "segments_sent_total") + metric(edge, "bridges_sent_total") > sent;
+    });
+    cluster->run_for(deadline::kAskAgain + deadline::kHoldAfter);
+    EXPECT_THAT(racer.types, testing::IsEmpty()) << span / 1ms;
+    cluster->run_for(1s);
+    EXPECT_THAT(racer.types, testing::ElementsAre(protocol::Ready::kType));
+  }
+}
+
 TEST_P(Starved, AHealthyFleetSendsNoProbes) {
   start({.edges = 24, .relays = 8, .mixers = 8, .stage_cells = 2, .tally_cells = 2});
   std::set<uint16_t> types;

@@ -90,12 +90,18 @@ bool Upstreams::hears_none() const {
 
 void Upstreams::note_late() {
   segments_.awaited(node_.now());
+  put_off_steady_if_late();
+}
+
+void Upstreams::put_off_steady_if_late() {
   if (dry() || segments_.dry(node_.now(), deadline::kLateUpstream))
     steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
 void Upstreams::note_segment() {
   standbys.earn(1);
+  // A refused stream notes nothing until it asks again, so the outage may have lasted until now.
+  put_off_steady_if_late();
   segments_.came();
   note_one_healthy();
 }

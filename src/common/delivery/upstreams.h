@@ -83,6 +83,7 @@ class Upstreams : public Part {
   };
 
   bool hears_none() const;
+  void put_off_steady_if_late();
   void note_one_healthy();
   void want_ping(NodeId peer);
   void send_pings();
