@@ -33,3 +33,7 @@
 - **Wrong at first:** the gap between pings was counted from the last message, so a stream of notices kept a link from ever asking. `Links.APeerThatAnswersNoneOfAStreamOfNoticesStaysHealthy` showed it.
 - **Test:** `FullLinks.ComeToRestAfterAHiccup`, at 67%. Without the fix no vote is answered in it. `FullLinks.ComeToRestAfterAHiccupThoughNearlyAllWasInUse`, at 85%, is expected to fail. Both judge the queue, since the crowd alone moves the packets by a third.
 - **Cost:** a busy relay's pings rise from 58 to 78 a second in `Growth.*`. A node that fails behind a slow link is called silent later by twice the excess, 4 s at most. Two new signals on links, under version 6.
+
+## What is left
+
+In two fleets that stayed full, the close's calls and marks were 141 and 295 messages a second, against 0 and 40 once the link was free. They are not slowed on a slow link. No fix was tried.

@@ -15,3 +15,8 @@
 - **Fix:** a resumed run counts twice the time that it has waited for the head as part of its gap.
 - **Test:** `ColdResume.AfterAShortGapTheyAreAskedForWhileItsPictureIsSlowToCome`.
 - **Cost:** a run that resumes while the mixers are away also subscribes to bridges.
+
+## Under a lag of over 0.2 s (open, with no test)
+
+- **Showed:** in the simulator, 24 switching viewers under a lag of 220 ms for 5 s. In 4 of 90 reshuffles one was without a picture for 2.2 to 2.3 s. Each of those had had a tap superseded, and its first bridge came 2.4 s after its cut.
+- **Tried in vain:** fetching bridges once a missing picture is 1.05 s old, and fetching them beyond the head while sending the newest picture in place of its bridge.

@@ -29,6 +29,34 @@ TEST_F(HardPaths, ADelayThatFallsAtOnceKeepsTheBitrateCap) {
   EXPECT_KNOWN_BUG(expect_every_promise(), "bitrate");
 }
 
+TEST_F(HardPaths, AViewerWithoutReportsKeepsTheBitrateCapBehindAProxy) {
+  SimViewer& viewer = cluster.add_viewer();
+  viewer.line().latency = 40ms;
+  viewer.line().proxied = true;
+  viewer.line().reports = false;
+  viewer.join(cluster.create(), {});
+  for (int round = 0; round < 20; ++round) {
+    cluster.run_for(cluster.sim().between(3s, 4s));
+    viewer.line().offline = true;
+    cluster.run_for(450ms);
+    viewer.line().offline = false;
+  }
+  EXPECT_KNOWN_BUG(expect_every_promise(), "bitrate");
+}
+
+TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 1000;
+  SimViewer& viewer = cluster.join(cluster.create(spec));
+  Duration longest_wait{};
+  viewer.after_answer = [&](const client::Cast& cast, VoteAnswer /*answer*/) {
+    longest_wait = std::max(longest_wait, cluster.now() - cast.first_sent);
+  };
+  for (int vote = 0; vote < 300; ++vote, cluster.run_for(100ms)) viewer.vote(0);
+  expect_every_promise();
+  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait, 1500ms), "longest_wait");
+}
+
 TEST_F(HardPaths, ABacklogOfVotesOnTwoConnectionsCostsNoPicture) {
   BattleSpec spec = thin_battle();
   spec.media.segment_ms = 1000;

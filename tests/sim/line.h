@@ -85,9 +85,7 @@ class Line final : public client::Transport {
   Line(Machines& machines, client::Client& client, Open open);
 
   void connect(client::Slot slot, client::EdgeNumber edge) override;
-  void send(client::Slot slot, std::string_view message) override {
-    pipes_.at(slot)->to_edge(Pipe::Signal::message, message);
-  }
+  void send(client::Slot slot, std::string_view message) override;
   void disconnect(client::Slot slot) override;
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override;
 
@@ -102,6 +100,10 @@ class Line final : public client::Transport {
   bool offline = false;
   // Arrivals wait in the receive buffer.
   bool stalled = false;
+  // A proxy acknowledges the edge's bytes at once.
+  bool proxied = false;
+  // If not, the edge sees a viewer that sends no reports.
+  bool reports = true;
   // One way. Each packet takes up to a quarter longer.
   Duration latency = 5ms;
   // Towards the client. 0 is no limit.
