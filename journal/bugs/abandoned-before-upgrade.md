@@ -16,6 +16,6 @@ Cause, by reading: earlier releases counted terms up by one, so both histories u
 
 **Tests:** `LogBeforeTheUpgrade/Abandoned.*` renumbers both histories' terms. Its two stories without snapshots fail without the fix. With the real 0.5.0 before the upgrade, three runs of three lost gift lists before the fix, and none of three after.
 
-**Cost:** restoring one member from a backup of an earlier release copies its logs and its whole store. The doubt about the store is kept in memory, so a crash in the second between the two copies leaves a store that only its marks judge.
+**Cost:** restoring one member from a backup of an earlier release copies its logs and its whole store.
 
-An untested lead nearby: `Rewind::look` proposes `BeginEra` and `SkipResults` separately, so sequences might be reused if only the first commits.
+**A wrong guess nearby:** that a crash might commit `BeginEra` without `SkipResults`. `Term` puts all steps of one turn in one entry.

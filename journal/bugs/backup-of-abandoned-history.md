@@ -19,8 +19,7 @@ A cell can go back only through an election by all, so each one begins something
 
 **A failed attempt:** at first a candidate withdrew whenever a majority named admissions that it did not count. Seed 836 of the random restarts then had no leader for good, as those members did not count each other either.
 
-**What this left open** has fixes of its own: [wrong clocks](clock-once-ahead-revives-backup.md) and [a restore before the upgrade](abandoned-before-upgrade.md). Results that were abandoned under format 5 have no era, so a store that is restored without its log shows only if it has more of them than the cell.
-`Rewound.AStoreThatWasAbandonedUnderFormat5IsCopiedAnew` is expected to fail.
+**What this left open** has fixes of its own: [wrong clocks](clock-once-ahead-revives-backup.md) and [a restore before the upgrade](abandoned-before-upgrade.md). Results that were abandoned under format 5 have no era, so [stores are compared](killed-between-log-and-store.md) too.
 
 **Tests:** `Log/Abandoned.*`, `Rewound/AbandonedStore.*`, `Rewound.ABattleThatClosesAgainListsTheGiftsOfItsSecondFinal` and `tests/bugs/storage/backup-of-abandoned-history.py`.
 

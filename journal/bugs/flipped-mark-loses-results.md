@@ -7,7 +7,9 @@
 - **Test:** `DamagedStores.AMarkThatIsTooHighLosesNoLaterResult`, `FiveResults.AChangedMarkIsDamage`.
 - **Cost:** the store has format 5. An older file is changed when it is opened, which reads one index and needs a little free disk.
 - **A mark that had flipped before the upgrade** was still believed, and ended running battles as `lost`. A mark without its row now shows that the log went back only if a majority has reached it. Otherwise its store is copied anew.
-  `DamagedStores.AMarkThatFlippedBeforeTheUpgradeEndsNoBattle` shows it.
-- **Left:** one that flipped to a sequence which the log has settled, on a member that was behind. A sound old file whose newest result was dropped looks the same.
-  `DamagedStores.AMarkThatFlippedToASettledSequenceBeforeTheUpgradeSkipsNoResult` is expected to fail. It writes the mark as the upgrade would leave it.
-  Dropping the file's newer columns did not show the bug: that gives era 0, which has no results in a cell founded with format 6, so the store was set aside as abandoned.
+  `DamagedStores.AMarkThatFlippedBeforeTheUpgradeEndsNoBattle` shows it. At first that test dropped the file's newer columns. That gives era 0, which has no results in a cell founded with format 6, so the store was set aside
+  for another reason. It now writes the mark as the upgrade would leave it, and fails without the rule.
+- **One that flipped to a sequence which the log had settled,** on a member that was behind, left a gap that was never copied. A sound file whose results were dropped looks the same, but only by itself.
+  Marks now tell their floor, and a store asks each member with a lower floor for what it keeps down there. It adds what it lacks and is not due to be dropped, before it is ready.
+  `DamagedStores.AMarkThatFlippedToASettledSequenceBeforeTheUpgradeSkipsNoResult` and `DamagedStores.AGapIsFilledWithItsGiftsBeforeItsMemberIsReady` fail without that. It costs a few small pages at a start.
+- **Rejected:** setting such a store aside. Members drop a result at slightly different times, so all three could accuse each other.

@@ -30,11 +30,12 @@ Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& lead
       store_(node, store),
       ledgers_(node, store_, replica, leaders, shards_, [this] { return cell_clocks().back(); }),
       searches_(node, store_, *this),
+      comparison_(node, store_, *this),
       writing_(shards_.size()),
       ask_at_(shards_.size()),
       timer_(node, [this] { tick(); }) {
   try {
-    marks_[node.id()] = store.marks();
+    take_up(store.marks());
     state_ = State::open;
   } catch (const Refusal&) {
     throw;
@@ -42,7 +43,8 @@ Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& lead
     spdlog::warn("starts without its results: {}", error.what());
   }
   store_.speaks_for = [this](const LogId& shard) {
-    return shard.log < shards_.size() && replica_.caught_up(shard.log) && !abandoned();
+    return shard.log < shards_.size() && replica_.caught_up(shard.log) && !abandoned() &&
+           !own_mark(shard).unchecked;
   };
   node.on<StoredMarks>([this](NodeId from, StoredMarks message) {
     marks_[from] = std::move(message.marks);
@@ -60,10 +62,14 @@ uint64_t Archive::stored_by_majority(const LogId& shard) const {
   return marks[(marks.size() - 1) / 2];
 }
 
-bool Archive::has_heard_the_stores() const {
+bool Archive::has_heard_the_stores(const LogId& shard) const {
+  const auto undecided = [&](NodeId member) {
+    const ResultsMark mark = mark_of(member, shard);
+    return sound(member) && mark.unchecked && judge(shard, mark) == Eras::Verdict::ahead;
+  };
   const size_t sound_ones =
       std::ranges::count_if(store_.members(), [this](NodeId member) { return sound(member); });
-  return sound_ones > store_.members().size() / 2 &&
+  return sound_ones > store_.members().size() / 2 && std::ranges::none_of(store_.members(), undecided) &&
          std::ranges::all_of(store_.peers(), [this](NodeId peer) { return news_.contains(peer); });
 }
 
@@ -78,13 +84,14 @@ std::optional<ResultsMark> Archive::mark_to_go_on_from(const LogId& shard) const
   std::ranges::sort(ahead, std::greater(),
                     [](const ResultsMark& mark) { return std::pair(mark.sequence, mark.era); });
   for (size_t higher = 0; higher < ahead.size(); ++higher) {
-    if (ahead[higher].proved || higher >= store_.members().size() / 2) return ahead[higher];
+    if (ahead[higher].proved() || higher >= store_.members().size() / 2) return ahead[higher];
   }
   return std::nullopt;
 }
 
 bool Archive::complete(LogNumber log) const {
-  return sound() && stored(replica_.id(log)) >= shards_[log]->books().retired;
+  const ResultsMark mark = own_mark(replica_.id(log));
+  return sound() && !mark.unchecked && mark.sequence >= shards_[log]->books().retired;
 }
 
 void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
@@ -111,7 +118,7 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
   const bool in_memory = shards_[battle.id.shard.log]->find(battle.id) != nullptr;
   if (awaits_ledger(battle) || (in_memory && !ledgers_.secure(battle)))
     return reply(Error{Code::unavailable, "the battle's gifts are still being stored"});
-  if (store_.hangs() || abandoned()) return reply(store_unreadable());
+  if (store_.hangs() || abandoned() || own_mark(battle.id.shard).unchecked) return reply(store_unreadable());
   if (store_.busy()) return reply(store_busy());
   const bool many = query.is_long();
   auto read = [id = battle.id, in_memory,
@@ -132,8 +139,6 @@ void Archive::catch_up(LogNumber log) {
   const LogId shard = replica_.id(log);
   const uint64_t mark = stored(shard);
   if (state_ != State::open || !store_.speaks_for(shard) || writing_[log]) return;
-  // A store is ahead of the leader only if the log has gone back.
-  if (mark >= state.books().settled && !replica_.leads(log)) return;
   if (mark >= state.books().retired && mark < state.books().settled) {
     // One wrong clock must not drop a result early. So its age counts from the latest clock, and up to the
     // time that a majority has reached.
@@ -147,16 +152,35 @@ void Archive::catch_up(LogNumber log) {
     return write(std::move(page));
   }
   if (node_.now() < std::max(ask_at_[log], awaited_until_)) return;
-  std::vector<NodeId> ahead = store_.peers();
+  // A store is ahead of the leader only if the log has gone back.
+  std::vector<NodeId> ahead;
+  if (mark < state.books().settled || replica_.leads(log)) ahead = store_.peers();
   std::erase_if(ahead, [&](NodeId peer) {
     const ResultsMark theirs = mark_of(peer, shard);
     return theirs.sequence <= mark || !may_copy(shard, theirs);
   });
-  if (ahead.empty()) return;
-  ask_at_[log] = node_.now() + kTick;
-  awaited_ = ahead[node_.world().random() % ahead.size()];
+  if (!ahead.empty()) return ask(ahead[node_.world().random() % ahead.size()], {shard, mark});
+  if (const auto lacking = gap(shard)) ask(lacking->first, lacking->second);
+}
+
+std::optional<std::pair<NodeId, AskResults>> Archive::gap(const LogId& shard) const {
+  const uint64_t floor = own_mark(shard).floor;
+  if (floor == 0) return std::nullopt;
+  for (const NodeId peer : store_.peers()) {
+    const auto sent = sent_below_floor_.find({peer, shard});
+    const AskResults rest{
+        shard, std::max(mark_of(peer, shard).floor, sent != sent_below_floor_.end() ? sent->second : 0),
+        std::min(floor, vouched_by(peer, shard))};
+    if (rest.after < rest.up_to) return std::pair(peer, rest);
+  }
+  return std::nullopt;
+}
+
+void Archive::ask(NodeId peer, const AskResults& results) {
+  ask_at_[results.shard.log] = node_.now() + kTick;
+  awaited_ = peer;
   awaited_until_ = node_.now() + kAwaitPage;
-  node_.send(awaited_, AskResults{shard, mark});
+  node_.send(peer, results);
 }
 
 std::optional<WallMs> Archive::due_to_drop() const {
@@ -171,7 +195,10 @@ std::optional<WallMs> Archive::due_to_drop() const {
 std::string Archive::waiting_for() const {
   if (!sound()) return "its result store: " + trouble();
   for (size_t log = 0; log < shards_.size(); ++log) {
-    if (!complete(log)) return "the stored results of shard " + std::to_string(log) + " from another member";
+    const LogId shard = replica_.id(log);
+    if (own_mark(shard).unchecked) return why_unchecked(shard);
+    if (!complete(log) || (!filled_ && gap(shard)))
+      return "the stored results of shard " + std::to_string(log) + " from another member";
   }
   return ledgers_.caught_up() ? "" : "the gifts of recent finals from another member";
 }
@@ -179,6 +206,7 @@ std::string Archive::waiting_for() const {
 void Archive::on_peer_health(NodeId peer) {
   if (peer == awaited_) awaited_until_ = {};
   tell_marks(peer);
+  if (std::ranges::count(store_.peers(), peer) > 0) compare();
 }
 
 void Archive::on_peer_reset(NodeId peer) {
@@ -189,6 +217,7 @@ void Archive::on_peer_reset(NodeId peer) {
 void Archive::tick() {
   timer_.set_in(kTick);
   open();
+  compare();
   for (const NodeId peer : store_.peers()) tell_marks(peer);
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
   prune();
@@ -235,10 +264,38 @@ void Archive::open() {
       [this, replace](std::optional<std::map<LogId, ResultsMark>> marks) {
         state_ = marks ? State::open : State::closed;
         if (!marks) return;
-        if (replace) abandoned_with_a_log_ = false;
+        if (replace) given_up_ = false;
         store_.forget_damage();
-        marks_[node_.id()] = std::move(*marks);
+        take_up(std::move(*marks));
       });
+}
+
+void Archive::take_up(std::map<LogId, ResultsMark> marks) {
+  for (auto& [shard, mark] : marks) mark.unchecked = mark.proved();
+  marks_[node_.id()] = std::move(marks);
+  sent_below_floor_.clear();
+}
+
+void Archive::compare() {
+  for (size_t log = 0; log < shards_.size() && !abandoned(); ++log) {
+    if (own_mark(replica_.id(log)).unchecked) comparison_.ask(replica_.id(log));
+  }
+}
+
+void Archive::on_compared(const LogId& shard, bool outvoted) {
+  if (!own_mark(shard).unchecked) return;
+  if (outvoted) return abandon();
+  marks_[node_.id()][shard].unchecked = false;
+  for (const NodeId peer : store_.peers()) tell_marks(peer);
+  catch_up(shard.log);
+}
+
+std::string Archive::why_unchecked(const LogId& shard) const {
+  const std::vector<NodeId> rivals = comparison_.rivals(shard);
+  const std::string results = "its stored results of shard " + std::to_string(shard.log);
+  if (rivals.empty()) return "the other members to check " + results;
+  return "a majority to judge " + results + ", which differ from those of " +
+         node_.fleet().find(rivals.front())->name + ": if one of the two was restored, rename its folder";
 }
 
 Eras::Verdict Archive::judge(const LogId& shard, const ResultsMark& mark) const {
@@ -248,18 +305,22 @@ Eras::Verdict Archive::judge(const LogId& shard, const ResultsMark& mark) const 
 
 // The others hear of it before this member's vote, so no new leader goes on from these results.
 void Archive::abandon() {
-  if (std::exchange(abandoned_with_a_log_, true)) return;
+  if (std::exchange(given_up_, true)) return;
   for (const NodeId peer : store_.peers()) tell_marks(peer);
 }
 
-// Until a log has caught up, it may be of the store's history.
 bool Archive::abandoned() const {
-  if (abandoned_with_a_log_) return true;
+  if (given_up_) return true;
   for (size_t log = 0; log < shards_.size(); ++log) {
-    const LogId shard = replica_.id(log);
-    if (replica_.caught_up(log) && judge(shard, own_mark(shard)) == Eras::Verdict::abandoned) return true;
+    if (abandoned(replica_.id(log), own_mark(replica_.id(log))) == true) return true;
   }
   return false;
+}
+
+// Until a log has caught up, it may be of the store's history.
+std::optional<bool> Archive::abandoned(const LogId& shard, const ResultsMark& mark) const {
+  if (!replica_.caught_up(shard.log)) return std::nullopt;
+  return judge(shard, mark) == Eras::Verdict::abandoned;
 }
 
 bool Archive::sound(NodeId member) const {
@@ -274,10 +335,11 @@ std::string Archive::trouble() const {
 
 uint64_t Archive::vouched_by(NodeId member, const LogId& shard) const {
   const ResultsMark mark = mark_of(member, shard);
-  return sound(member) && judge(shard, mark) == Eras::Verdict::in_line ? mark.sequence : 0;
+  return sound(member) && !mark.unchecked && judge(shard, mark) == Eras::Verdict::in_line ? mark.sequence : 0;
 }
 
 bool Archive::may_copy(const LogId& shard, const ResultsMark& mark) const {
+  if (mark.unchecked) return false;
   return judge(shard, mark) == Eras::Verdict::in_line ||
          (replica_.leads(shard.log) && mark == mark_to_go_on_from(shard));
 }
@@ -356,27 +418,38 @@ void Archive::take(NodeId from, ResultPage page) {
   if (from == awaited_) awaited_until_ = {};
   if (!store_.speaks_for(page.shard)) return;
   ask_at_[page.shard.log] = node_.now() + kTick;
-  if (may_copy(page.shard, mark_of(from, page.shard))) write(std::move(page));
+  const auto lacking = gap(page.shard);
+  if (lacking && lacking->first == from && lacking->second.after == page.after &&
+      page.mark <= lacking->second.up_to) {
+    fill_in(from, std::move(page));
+  } else if (may_copy(page.shard, mark_of(from, page.shard))) {
+    write(std::move(page));
+  }
   for (size_t log = 0; log < shards_.size(); ++log) catch_up(log);
 }
 
-void Archive::write(ResultPage page) {
-  const LogNumber log = page.shard.log;
-  if (state_ != State::open || writing_[log] || page.after != stored(page.shard)) return;
+void Archive::cut_at_first_lacking_ledger(ResultPage& page) {
   for (StoredResult& result : page.results) {
     if (result.gifts || ledgers_.secure(result.battle)) continue;
     // The log decides that for a battle in memory.
-    if (ledgers_.denied(result.battle.id) && shards_[log]->find(result.battle.id) == nullptr) {
+    if (ledgers_.denied(result.battle.id) && shards_[page.shard.log]->find(result.battle.id) == nullptr) {
       result.battle.ledger = Ledger::missing;
     } else {
       page.mark = std::min(page.mark, result.sequence - 1);
     }
   }
-  if (page.mark <= page.after) return;
   std::erase_if(page.results, [&](const StoredResult& result) { return result.sequence > page.mark; });
+}
+
+void Archive::write(ResultPage page) {
+  const LogNumber log = page.shard.log;
+  if (state_ != State::open || writing_[log] || page.after != stored(page.shard)) return;
+  cut_at_first_lacking_ledger(page);
+  if (page.mark <= page.after) return;
   writing_[log] = true;
   const LogId shard = page.shard;
-  const ResultsMark mark{page.mark, page.era};
+  const uint64_t last_gap = page.last_gap();
+  const ResultsMark mark{page.mark, page.era, last_gap > page.after ? last_gap : own_mark(shard).floor};
   store_.write([page = std::move(page), dropped = dropped_before()](
                    ResultStore& store) { store.add(page.shard, page.results, page.mark, dropped, page.era); },
                [this, shard, mark](bool written) {
@@ -388,15 +461,38 @@ void Archive::write(ResultPage page) {
                });
 }
 
+void Archive::fill_in(NodeId from, ResultPage page) {
+  const LogId shard = page.shard;
+  const WallMs dropped = dropped_before();
+  if (state_ != State::open || writing_[shard.log]) return;
+  std::erase_if(page.results, [&](const StoredResult& result) { return result.kept_from < dropped; });
+  cut_at_first_lacking_ledger(page);
+  if (page.mark <= page.after) return;
+  const auto done = [this, from, shard, up_to = page.mark](bool written) {
+    writing_[shard.log] = false;
+    if (!written || state_ != State::open) return;
+    sent_below_floor_[{from, shard}] = up_to;
+    ask_at_[shard.log] = {};
+    catch_up(shard.log);
+  };
+  if (page.results.empty()) return done(true);
+  writing_[shard.log] = true;
+  store_.write([shard, results = std::move(page.results),
+                dropped](ResultStore& store) { store.fill_in(shard, results, dropped); },
+               done);
+}
+
 void Archive::send_page(NodeId to, const AskResults& ask) {
   const ResultPage none{ask.shard, ask.after, ask.after};
   if (stored(ask.shard) <= ask.after || store_.busy()) return node_.send(to, none);
   store_.run(
-      [ask](ResultStore& store) { return store.page(ask.shard, ask.after, kPageResults, kPageBytes); },
+      [ask](ResultStore& store) {
+        return store.page(ask.shard, ask.after, kPageResults, kPageBytes, ask.up_to);
+      },
       [this, to, ask, none, mark = own_mark(ask.shard)](std::optional<std::vector<StoredResult>> results) {
         if (!results) return node_.send(to, none);
         const uint64_t last =
-            std::min(mark.sequence, results->empty() ? UINT64_MAX : results->back().sequence);
+            std::min(mark.sequence, results->empty() ? ask.up_to : results->back().sequence);
         node_.send(to, ResultPage{ask.shard, ask.after, last, std::move(*results), mark.era});
       });
 }

@@ -1,15 +1,15 @@
 #pragma once
 
 #include "runtime/node/cell_settings.h"
+#include "stage/comparison.h"
 #include "stage/ledgers.h"
-#include "stage/searches.h"
 
 namespace duelcast::stage {
 
 // Keeps a node's result store complete. It stores each shard's results in sequence, each after its ledger:
 // from memory while the shard has them, and otherwise from a peer's store. A store that cannot be opened
 // counts as empty. One that is damaged, or of an abandoned history, is set aside and copied anew.
-class Archive : public Part, Searches::Marks {
+class Archive : public Part, Searches::Marks, Comparison::Judge {
  public:
   // `shards` is by log number.
   Archive(Node& node, ResultStore& store, Replica& replica, Leaders& leaders, const CellSettings& settings,
@@ -18,8 +18,9 @@ class Archive : public Part, Searches::Marks {
   // The sequence up to which this node, and a majority of the cell, have stored the shard's results.
   uint64_t stored(const LogId& shard) const { return own_mark(shard).sequence; }
   uint64_t stored_by_majority(const LogId& shard) const;
-  // Every member in reach has told its marks, and a majority's stores are sound.
-  bool has_heard_the_stores() const;
+  // Every member in reach has told its marks, a majority's stores are sound, and none that is ahead of the
+  // shard's log is unchecked.
+  bool has_heard_the_stores(const LogId& shard) const;
   // Empty unless the stores show that the shard's log has gone back.
   std::optional<ResultsMark> mark_to_go_on_from(const LogId& shard) const;
   // Whether this member's store is sound, and has every result that the shard has retired.
@@ -55,11 +56,16 @@ class Archive : public Part, Searches::Marks {
   ResultsMark own_mark(const LogId& shard) const override { return mark_of(node_.id(), shard); }
   bool sound() const override { return state_ == State::open && !store_.damaged() && !abandoned(); }
   Eras::Verdict judge(const LogId& shard, const ResultsMark& mark) const override;
+  bool abandoned() const override;
+  std::optional<bool> abandoned(const LogId& shard, const ResultsMark& mark) const override;
+  void on_compared(const LogId& shard, bool outvoted) override;
 
   void tick();
   void tell_marks(NodeId peer);
   void open();
-  bool abandoned() const;
+  void take_up(std::map<LogId, ResultsMark> marks);
+  void compare();
+  std::string why_unchecked(const LogId& shard) const;
   bool sound(NodeId member) const;
   std::string trouble() const;
   // The member's mark, or 0 unless its store is sound and in line with the log.
@@ -71,8 +77,13 @@ class Archive : public Part, Searches::Marks {
   void prune();
   ResultStore::Serials battles_to_spare() const;
   void scrub();
+  // A member that may keep results at or below this store's floor, and what to ask it for.
+  std::optional<std::pair<NodeId, AskResults>> gap(const LogId& shard) const;
+  void ask(NodeId peer, const AskResults& results);
   void take(NodeId from, ResultPage page);
+  void cut_at_first_lacking_ledger(ResultPage& page);
   void write(ResultPage page);
+  void fill_in(NodeId from, ResultPage page);
   void send_page(NodeId to, const AskResults& ask);
   // The members' wall clocks in rising order, with 0 for one that is not known.
   std::vector<WallMs> cell_clocks() const;
@@ -87,13 +98,16 @@ class Archive : public Part, Searches::Marks {
   StoreWorker store_;
   Ledgers ledgers_;
   Searches searches_;
+  Comparison comparison_;
   enum class State : uint8_t { closed, opening, open } state_ = State::closed;
   std::map<NodeId, std::map<LogId, ResultsMark>> marks_;
   // As the other members last told them.
   std::map<NodeId, StoreNews> news_;
   // It has been whole since it was opened. Being a moment behind later is no reason to hand over.
   bool filled_ = false;
-  bool abandoned_with_a_log_ = false;
+  bool given_up_ = false;
+  // Up to which sequence each member has sent what it keeps below this store's floor.
+  std::map<std::pair<NodeId, LogId>, uint64_t> sent_below_floor_;
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;

@@ -14,9 +14,14 @@ using Era = uint64_t;
 struct ResultsMark {
   uint64_t sequence = 0;
   Era era = 0;
-  // The store has that last result too. One that was upgraded may have taken a flipped bit for its mark.
-  bool proved = true;
+  // It may lack results up to this one: they were dropped, or an earlier release took a flipped bit for its
+  // mark. Later drops need not show here.
+  uint64_t floor = 0;
+  // It has yet to pass its Comparison, and nothing is taken from it until then.
+  bool unchecked = false;
 
+  // The store has that last result too.
+  bool proved() const { return sequence > floor; }
   bool operator==(const ResultsMark&) const = default;
 };
 

@@ -39,6 +39,13 @@ void write_mark(sqlite::Database& file, const LogId& shard, const StoreMark& mar
       .step();
 }
 
+void write_lowered(sqlite::Database& file, const LogId& shard, StoreMark mark) {
+  Query row(file, "SELECT sequence FROM results WHERE shard = ? AND sequence <= ? ORDER BY sequence DESC",
+            shard, mark.floor);
+  while (row.step() && row.number(0) == mark.floor) --mark.floor;
+  write_mark(file, shard, mark);
+}
+
 void add_floors(sqlite::Database& file) {
   std::map<LogId, uint64_t> marks;
   for (Query row(file, "SELECT shard, sequence FROM marks"); row.step();) {
@@ -46,13 +53,7 @@ void add_floors(sqlite::Database& file) {
   }
   file.execute(
       "DELETE FROM marks; ALTER TABLE marks ADD COLUMN floor INT; ALTER TABLE marks ADD COLUMN checksum INT");
-  for (const auto& [shard, sequence] : marks) {
-    StoreMark mark{sequence, sequence};
-    Query row(file, "SELECT sequence FROM results WHERE shard = ? AND sequence <= ? ORDER BY sequence DESC",
-              shard, sequence);
-    while (row.step() && row.number(0) == mark.floor) --mark.floor;
-    write_mark(file, shard, mark);
-  }
+  for (const auto& [shard, sequence] : marks) write_lowered(file, shard, {sequence, sequence});
 }
 
 }  // namespace duelcast::stage

@@ -23,6 +23,8 @@ std::map<LogId, StoreMark> read_marks(sqlite::Database& file);
 void prove_result(sqlite::Database& file, const LogId& shard, const StoreMark& mark, uint64_t sequence);
 
 void write_mark(sqlite::Database& file, const LogId& shard, const StoreMark& mark);
+// Writes the mark, with its floor brought down to the last gap in the rows.
+void write_lowered(sqlite::Database& file, const LogId& shard, StoreMark mark);
 // For a file from before format 5. Each floor is the shard's last gap.
 void add_floors(sqlite::Database& file);
 

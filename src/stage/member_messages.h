@@ -27,6 +27,7 @@ struct AskResults {
   static constexpr uint16_t kType = 231;
   LogId shard;
   uint64_t after = 0;
+  uint64_t up_to = UINT64_MAX;
 };
 // All the kept results above `after`, up to `mark`.
 struct ResultPage {
@@ -36,6 +37,13 @@ struct ResultPage {
   uint64_t mark = 0;
   std::vector<StoredResult> results;
   Era era = 0;
+
+  // The highest sequence up to `mark` that it has no result for.
+  uint64_t last_gap() const {
+    uint64_t gap = mark;
+    for (auto result = results.rbegin(); result != results.rend() && result->sequence == gap; ++result) --gap;
+    return gap;
+  }
 };
 // From a member whose own copy is damaged.
 struct AskRow {
@@ -65,6 +73,21 @@ struct ResultSought {
   ResultsMark mark;
   // The store was read, and is not known to be damaged.
   bool sound = false;
+};
+// See Comparison.
+struct AskIdentity {
+  static constexpr uint16_t kType = 238;
+  LogId shard;
+  uint64_t sequence = 0;
+};
+struct IdentityTold {
+  static constexpr uint16_t kType = 239;
+  LogId shard;
+  ResultsMark mark;
+  // The one that was asked for, or the sender's last if that is earlier.
+  uint64_t sequence = 0;
+  // See ResultStore::identity.
+  uint64_t identity = 0;
 };
 
 struct CopyChunk {

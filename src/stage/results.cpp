@@ -131,7 +131,7 @@ std::map<LogId, ResultsMark> ResultStore::marks() const {
   std::map<LogId, ResultsMark> marks;
   for (const auto& [shard, mark] : stage::read_marks(database())) {
     stage::prove_result(database(), shard, mark, mark.sequence);
-    marks[shard] = {mark.sequence, mark.era, mark.sequence > mark.floor};
+    marks[shard] = {mark.sequence, mark.era, mark.floor};
   }
   return marks;
 }
@@ -157,6 +157,12 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
     if (mark > own.sequence) std::tie(own.sequence, own.era) = std::pair(mark, era);
     stage::write_mark(database(), shard, own);
   });
+}
+
+void ResultStore::fill_in(const LogId& shard, std::vector<StoredResult> results, WallMs dropped_before) {
+  std::erase_if(results, [this](const StoredResult& result) { return find(result.battle.id).has_value(); });
+  add(shard, results, 0, dropped_before);
+  change([&] { stage::write_lowered(database(), shard, stage::read_marks(database())[shard]); });
 }
 
 void ResultStore::insert(const StoredResult& result) {
@@ -203,13 +209,24 @@ std::optional<StoredResult> ResultStore::find(const BattleId& id) const {
   return checked_result(query);
 }
 
+// These fields are the same in every format.
+uint64_t ResultStore::identity(const LogId& shard, uint64_t sequence) const {
+  Query row(database(),
+            "SELECT id, battle, checksum, sequence, kept_from FROM results WHERE shard = ? AND sequence = ?",
+            shard, sequence);
+  if (!row.step()) return 0;
+  const Battle battle = checked_result(row).battle;
+  return hash64(wire::encode(battle.id, battle.ballot.poll.serial, battle.closed_ms)) | 1U;
+}
+
 void ResultStore::prove(const LogId& shard, uint64_t sequence) const {
   stage::prove_result(database(), shard, stage::read_marks(database())[shard], sequence);
 }
 
 std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, size_t limit,
-                                            size_t most_bytes) const {
-  const StoreMark mark = stage::read_marks(database())[shard];
+                                            size_t most_bytes, uint64_t up_to) const {
+  StoreMark mark = stage::read_marks(database())[shard];
+  mark.sequence = std::min(mark.sequence, up_to);
   Query query(database(),
               "SELECT id, battle, checksum, sequence, kept_from FROM results "
               "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence",

@@ -68,12 +68,16 @@ class ResultStore {
   // place of an earlier battle's with its ID only if that is kept from before `dropped_before`.
   void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
            WallMs dropped_before = 0, Era era = 0);
+  // Adds those that it lacks, which are at or below the shard's floor.
+  void fill_in(const LogId& shard, std::vector<StoredResult> results, WallMs dropped_before);
   std::optional<StoredResult> find(const BattleId& id) const;
+  // Tells the result with that sequence from that of another history. 0 if the store has none.
+  uint64_t identity(const LogId& shard, uint64_t sequence) const;
   // Throws if the shard's mark covers that result, and the store cannot find it.
   void prove(const LogId& shard, uint64_t sequence) const;
   // It leaves out no result that is still kept. It stops early once they and their gifts take `most_bytes`.
   std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit,
-                                 size_t most_bytes = SIZE_MAX) const;
+                                 size_t most_bytes = SIZE_MAX, uint64_t up_to = UINT64_MAX) const;
 
   // The ledgers are kept from that time, until their results bring their own. One with another serial that is
   // kept from before `dropped_before` belongs to an earlier battle with that ID.

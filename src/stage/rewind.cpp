@@ -16,7 +16,7 @@ Rewind::Rewind(Term& term) : term_(term), timer_(term.node, [this] { look(); }) 
 void Rewind::look() {
   if (!term_.state.books().eras.in_doubt) return;
   Archive& archive = term_.services.archive;
-  if (!archive.has_heard_the_stores()) return timer_.set_in(kLookEvery);
+  if (!archive.has_heard_the_stores(term_.shard)) return timer_.set_in(kLookEvery);
   const std::optional<ResultsMark> mark = archive.mark_to_go_on_from(term_.shard);
   if (!mark || !term_.went_back()) {
     // The log may have lost no result, but the era in which its last was stored.
@@ -33,6 +33,7 @@ void Rewind::look() {
             "the log of shard {} has gone back: it goes on after its stored results, and "
             "battles without a final end as lost",
             term_.shard.log);
+        // The steps of one turn are one entry, so no crash leaves only some of them.
         term_.propose(step::BeginEra{mark->era});
         term_.propose(step::SkipResults{mark->sequence, std::move(*stored), term_.notifies()});
         begin_era();

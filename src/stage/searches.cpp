@@ -45,7 +45,8 @@ void Searches::take(NodeId from, ResultSought sought) {
   const auto found = searches_.find(sought.request);
   if (found == searches_.end() || found->second.awaited.erase(from) == 0) return;
   Search& search = found->second;
-  if (marks_.judge(search.shard, sought.mark) == Eras::Verdict::abandoned) sought = {sought.request};
+  if (sought.mark.unchecked || marks_.judge(search.shard, sought.mark) == Eras::Verdict::abandoned)
+    sought = {sought.request};
   if (sought.result && sought.result->kept_from < search.dropped_before) {
     search.due = std::make_shared<const Battle>(sought.result->battle);
   } else if (sought.result) {

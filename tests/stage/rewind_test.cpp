@@ -231,7 +231,7 @@ TEST_F(Rewound, AStoreThatWasAbandonedUnderFormat5IsCopiedAnew) {
   const BattleId abandoned = finish(start(100));
   const std::vector<StoredResult> late = stores[odd].page(shard_, 0, 9);
   restore(members_.size());
-  finish(start(7));
+  const BattleId present = finish(start(7));
 
   sim.crash(odd);
   const Era era = stores[odd].marks().at(shard_).era;
@@ -239,7 +239,64 @@ TEST_F(Rewound, AStoreThatWasAbandonedUnderFormat5IsCopiedAnew) {
   stores[odd].add(shard_, late, late.size(), 0, era);
   start_stage(odd);
   sim.run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(run(abandoned, command::Read{})) << "it is served", "it is served");
+  EXPECT_FALSE(run(abandoned, command::Read{})) << "it is served";
+  EXPECT_FALSE(stores[odd].find(abandoned));
+  expect_on_every_member(present);
+}
+
+// The odd store has fewer results of the two histories, as many, or more.
+class StoreOfTheSameEra : public Rewound, public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  // Gives the battle that only the odd store has.
+  BattleId forge_odd_store(int results) {
+    std::vector<StoredResult> others(results, stores[odd_].page(shard_, 0, 1).at(0));
+    for (uint64_t number = 1; number <= others.size(); ++number)
+      others[number - 1].sequence = others[number - 1].battle.id.nonce = number;
+    for (StoredResult& other : others) other.battle.ledger = Ledger::missing;
+    const Era era = stores[odd_].marks().at(shard_).era;
+    stores[odd_] = ResultStore();
+    stores[odd_].add(shard_, others, others.size(), 0, era);
+    return {shard_, 1};
+  }
+
+  const NodeId odd_ = members_[shard_.log % members_.size()];
+  const std::array<BattleId, 2> ended_{finish(start(7)), finish(start(7))};
+};
+
+TEST_P(StoreOfTheSameEra, NeverAnswersAndIsCopiedAnew) {
+  const auto [results, all_restart] = GetParam();
+  const BattleId voting = start(5);
+  const std::vector<NodeId> stopped = all_restart ? members_ : std::vector{odd_};
+  for (const NodeId id : stopped) sim.crash(id);
+  const BattleId abandoned = forge_odd_store(results);
+  for (const NodeId id : stopped) start_stage(id);
+  for (const Time end = sim.now() + 5s; sim.now() < end; sim.run_for(10ms))
+    ASSERT_FALSE(run(abandoned, command::Read{}));
+  expect_final(finish(voting), 5);
+  for (const BattleId& id : {ended_[0], ended_[1], voting}) expect_on_every_member(id);
+  EXPECT_FALSE(stores[odd_].find(abandoned));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rewound, StoreOfTheSameEra,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
+
+using StoresThatTie = StoreOfTheSameEra;
+
+TEST_F(StoresThatTie, WaitAndSayWhy) {
+  const NodeId empty = members_[(shard_.log + 1) % members_.size()];
+  for (const NodeId id : members_) sim.crash(id);
+  const BattleId abandoned = forge_odd_store(2);
+  stores[empty] = ResultStore();
+  for (const NodeId id : members_) start_stage(id);
+  sim.run_for(10s);
+  EXPECT_EQ(refusal(abandoned, command::Read{}).code, Code::unavailable);
+  EXPECT_THAT(sim.node(odd_).parts(), testing::Contains(testing::Property(
+                                          &Part::waiting_for, testing::HasSubstr("rename its folder"))));
+  sim.crash(odd_);
+  stores[odd_] = ResultStore();
+  start_stage(odd_);
+  sim.run_for(10s);
+  for (const BattleId& id : ended_) expect_on_every_member(id);
 }
 
 TEST_F(Rewound, ABattleThatClosesAgainListsTheGiftsOfItsSecondFinal) {

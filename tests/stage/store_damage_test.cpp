@@ -4,8 +4,8 @@
 
 #include "base/files.h"
 #include "common/battles/rules.h"
+#include "stage/marks.h"
 #include "stage/rig.h"
-#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::test {
@@ -278,10 +278,8 @@ TEST_F(DamagedStores, AMarkThatFlippedBeforeTheUpgradeEndsNoBattle) {
   const BattleId voting = must({id.shard, 1}, command::Create{small_spec()}).id;
   for (const NodeId member : members) sim.crash(member);
   stores[members[0]] = ResultStore(path(members[0]));
-  sqlite::Database(path(members[0]))
-      .execute(
-          "UPDATE marks SET sequence = sequence + 64; ALTER TABLE marks DROP COLUMN floor; "
-          "ALTER TABLE marks DROP COLUMN checksum");
+  // As the upgrade leaves it: a sound mark without rows, in the log's era.
+  stores[members[0]].add(id.shard, {}, 65, 0, stores[members[0]].marks().at(id.shard).era);
   for (const NodeId member : members) start_stage(member);
   sim.run_for(5s);
   must(voting, command::End{});
@@ -303,8 +301,30 @@ TEST_F(DamagedStores, AMarkThatFlippedToASettledSequenceBeforeTheUpgradeSkipsNoR
     stores[behind].add(id.shard, {}, 3, 0, stores[behind].marks().at(id.shard).era);
   });
   sim.run_for(20s);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(stores[behind].find({id.shard, 2})) << "it is never copied",
-                   "it is never copied");
+  for (const uint64_t nonce : {1, 2}) EXPECT_TRUE(stores[behind].find({id.shard, nonce}));
+  EXPECT_EQ(stores[behind].marks().at(id.shard).floor, 0U);
+}
+
+// The earlier release went on after the flip, so the gap is in the middle. The runbook then replaces the two
+// other disks in turn.
+TEST_F(DamagedStores, AGapIsFilledWithItsGiftsBeforeItsMemberIsReady) {
+  must({id.shard, 1}, command::Create{small_spec()});
+  must({id.shard, 1}, command::End{});
+  sim.run_for(10s);
+  for (const NodeId member : members) {
+    restart(member, [&] {
+      if (member != members[0]) return void(remove_all(path(member).parent_path()));
+      const Era era = stores[member].marks().at(id.shard).era;
+      sqlite::Database file(path(member));
+      file.execute("DELETE FROM results WHERE sequence = 1; DELETE FROM gifts; DELETE FROM ledgers");
+      stage::write_mark(file, id.shard, {2, 1, era});
+    });
+    wait_for([&] {
+      return std::ranges::all_of(sim.node(member).parts(), &std::string::empty, &Part::waiting_for);
+    });
+    EXPECT_EQ(stores[member].list_gifts(id, {}, 2000).gifts.size(), 1200U);
+    EXPECT_TRUE(stores[member].find(id));
+  }
 }
 
 TEST_F(DamagedStores, TheScrubMendsALaterPageOfGiftsThatNobodyReads) {
