@@ -4,6 +4,7 @@
 - **Showed:** in the simulator, with the stage restored and its clocks an hour behind, a new battle's votes were answered `expired`, and it ended `exact` with 0.
 - **Cause:** only the clock kept a new serial above those that the lanes had forgotten.
 - **Fix:** a leader that learns from a lane's holdings of serials that it has not given out commits `SkipSerials`. A lane also shows holdings without battles, to a shard that watches it and for 10 s after a stage member has come in reach.
-- **What remains:** a battle that is created before a lane has been heard, within about 2 s, takes no votes. It ends `lost`. `Rewound.ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost` is expected to fail.
-- **Tests:** `Rewound.NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo` and `Rewound.ABattleThatGetsAForgottenSerialBeforeTheLanesAreHeardIsNotExact`.
-- **Cost:** a few small messages after a stage member's start.
+- **That left a window:** a battle that was created before a lane had been heard, within about 2 s, took no votes and ended `lost`. Now each member asks the lanes after an election by all, other than the founding.
+  A battle is created only on lanes that have answered, and above their serials. Followers ask too, so a later leader needs no tally.
+- **Tests:** `Rewound.NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo`, `Rewound.ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost` and `Rewound.OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem`.
+- **Cost:** a few small messages after a stage member's start. After a whole cell's restart, creation is `unavailable` until the battle's lanes have answered. So it is on a member that replays such a restart from its log.

@@ -44,6 +44,12 @@ CountReporter::CountReporter(Node& node, Headroom& headroom, const std::vector<s
   node.on<tally::Watch>([this](NodeId from, tally::Watch message) { watch(from, std::move(message)); });
   node.on<tally::Recount>([this](NodeId from, const tally::Recount& message) { recount(from, message); });
   node.on<tally::Confirm>([this](NodeId from, const tally::Confirm& message) { confirm(from, message); });
+  node.on<tally::AskSerials>([this](NodeId from, const tally::AskSerials& ask) {
+    const Lane* lane = find(ask.lane);
+    const Member* asker = node_.fleet().find(from);
+    if (lane != nullptr && asker != nullptr && lane->caught_up())
+      node_.send(from, tally::SerialsTold{ask.request, ask.lane, lane->state().unused_serial(asker->cell)});
+  });
   holdings_timer_.set_in(kShowHoldings);
   node.metrics().gauge("tally_watching_stages", "Stage nodes that lead a shard with a battle in this cell.",
                        [this] { return watchers_.size(); });

@@ -403,6 +403,17 @@ std::vector<tally::Holdings> LaneState::holdings(const LogId& lane) const {
   return all;
 }
 
+uint64_t LaneState::unused_serial(CellNumber stage) const {
+  uint64_t unused = 0;
+  for (const auto& [poll, box] : boxes_) {
+    if (poll.shard.cell == stage) unused = std::max(unused, poll.serial + 1);
+  }
+  for (const auto& [shard, serial] : marks_) {
+    if (shard.cell == stage) unused = std::max(unused, serial);
+  }
+  return unused;
+}
+
 std::optional<std::vector<Bytes>> LaneState::sealed_records(const Poll& poll) {
   if (status_of(poll) != Status::sealed) return std::nullopt;
   finish_restoring();

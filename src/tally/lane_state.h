@@ -61,6 +61,8 @@ class LaneState {
   void take_changes(const Visit& visit);
   void report_shard(const LogId& shard, const Visit& visit) const;
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
+  // Above every serial of that stage cell that it holds or has forgotten.
+  uint64_t unused_serial(CellNumber stage) const;
 
   // Whether the battle takes or has taken votes, and is not sealed yet.
   bool open(const Poll& poll) const { return status_of(poll) == Status::open; }

@@ -1,6 +1,5 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "stage/rig.h"
-#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -40,26 +39,6 @@ class Rewound : public StageTest {
     }
     for (const NodeId id : members_) start_stage(id);
     sim.run_for(3s);
-  }
-  // The clocks go back with the logs.
-  BattleId play_before_the_lanes_are_heard() {
-    const auto part = [&](bool parted) {
-      for (const NodeId tally : sim.fleet().with_role(Role::tally)) {
-        for (const NodeId id : members_) sim.block(tally, id, parted);
-      }
-    };
-    back_up();
-    finish(start(100));
-    for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
-    sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-      if (wire::decode<uint16_t>(message) == tally::Holdings::kType) part(true);
-    };
-    restore(members_.size());
-    const BattleId id = must({shard_, 1}, command::Create{small_spec()}).id;
-    sim.tap = nullptr;
-    part(false);
-    sim.run_for(5s);
-    return finish(id);
   }
   void expect_final(const BattleId& id, uint64_t gift) {
     const Battle battle = must(id, command::Read{});
@@ -177,13 +156,38 @@ TEST_F(Rewound, NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo) {
   expect_final(finish(start(7)), 7);
 }
 
-TEST_F(Rewound, ABattleThatGetsAForgottenSerialBeforeTheLanesAreHeardIsNotExact) {
-  EXPECT_EQ(must(play_before_the_lanes_are_heard(), command::Read{}).outcome, Outcome::lost);
+// The clocks go back with the logs, and the tally is cut off just as it is about to tell of its serials.
+TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
+  const auto part = [&](bool parted) {
+    for (const NodeId tally : sim.fleet().with_role(Role::tally)) {
+      for (const NodeId id : members_) sim.block(tally, id, parted);
+    }
+  };
+  back_up();
+  finish(start(100));
+  for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
+  sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+    const auto type = wire::decode<uint16_t>(message);
+    if (type == tally::Holdings::kType || type == tally::AskSerials::kType) part(true);
+  };
+  restore(members_.size());
+  const BattleId id{shard_, 1};
+  sim.after(1s, [&] {
+    sim.tap = nullptr;
+    part(false);
+  });
+  for (int attempt = 0; attempt < 500 && !run(id, command::Create{small_spec()}); ++attempt) sim.run_for(10ms);
+  vote(id, 1, 1, 7);
+  expect_final(finish(id), 7);
 }
 
-TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
-  const Battle battle = must(play_before_the_lanes_are_heard(), command::Read{});
-  EXPECT_KNOWN_BUG(EXPECT_EQ(battle.outcome, Outcome::exact), "outcome");
+TEST_F(Rewound, OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem) {
+  back_up();
+  restore();
+  for (const NodeId tally : sim.fleet().with_role(Role::tally)) sim.pause(tally, true);
+  kill_leader({shard_, 1});
+  sim.run_for(2s);
+  EXPECT_TRUE(run({shard_, 1}, command::Create{small_spec()}));
 }
 
 // All members go back. Later one is restored from a backup of the time that was given up.

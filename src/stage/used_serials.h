@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+
+#include "stage/lane_choice.h"
+
+namespace duelcast {
+
+// What the lanes know of this cell's serials. A log that has gone back with its clocks would give them out
+// again, and a lane takes no votes under one that it has forgotten. One for each stage node.
+class UsedSerials {
+ public:
+  UsedSerials(Node& node, Leaders& leaders, const LaneChoice& choice);
+
+  // A log may have gone back, so from now on each lane must have told.
+  void doubt();
+  // The first serial that is new to all these lanes, or nothing until they have told.
+  std::optional<uint64_t> first_unused(std::span<const LogId> lanes);
+
+ private:
+  void ask();
+
+  Node& node_;
+  Leaders& leaders_;
+  const LaneChoice& choice_;
+  // Empty without a doubt. It names the question that answers must quote.
+  std::optional<uint64_t> request_;
+  // Those that a battle has needed, besides the choice's own.
+  std::set<CellNumber> further_cells_;
+  std::map<LogId, uint64_t> unused_;
+  Timer timer_{node_, [this] { ask(); }};
+};
+
+}  // namespace duelcast
