@@ -12,4 +12,5 @@ RFC 8216 wants a new segment in every playlist, within one and a half target dur
 A later attempt added the next index as `EXT-X-GAP` every 1.5 s, which keeps the RFC, the sequence numbers and each address's bytes. But a stage goes on with the next index after a stall, and a line that was given out cannot change.
 So the gaps hide live picture: after a stall of 30 s in the simulator, the first playable segment came 14 s after the stage's return. That is half the stall with 500 ms segments, and twice the stall with 1 s, without a fresh bar or countdown. It was undone.
 The other ways each break a promise too. A filler with a number of its own ends "sequence = index", and edges would disagree behind one cache. An unmarked line for an uncut index cannot be fetched, which the RFC also forbids.
-While only the mixers are stalled, gaps for indexes that are already cut would hide nothing. That needs the edge to ask the stage for its newest index, and was not built.
+While only the mixers are stalled, indexes that are already cut could be listed as gaps, which hides no later picture. That was not built, as it still loses picture: the RFC wants the first line after 1.5 s,
+a player holds 3 s, and the segment can be mixed for 15 s. So a stall that players now ride out unseen would leave a hole for good. Marking only indexes that have left those 15 s would lose nothing, but comes too late for the RFC.

@@ -13,12 +13,15 @@ namespace {
 
 constexpr Duration kPostEvery = 1s;
 constexpr Duration kClockKept = 5 * kPostEvery;
+// Few posts get through to an edge whose links keep failing.
+constexpr Duration kFootingKept = 10 * kPostEvery;
 
 struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
   // Empty if the edge takes no clients.
   std::optional<uint16_t> permille;
   WallMs wall_ms = 0;
+  bool firm = false;
 };
 
 struct Knock {
@@ -33,6 +36,7 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     if (std::ranges::count(peers_, from) == 0) return;
     posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
     take_clock(from, post.wall_ms);
+    firm_[from] = post.permille && post.firm ? node_.now() : kLongAgo;
   });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
   node.on<Knock>([](NodeId, Knock) {});
@@ -117,8 +121,11 @@ void EdgeLoads::knock() {
 
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
+  const Hearing::Footing footing = node_.hearing().footing(node_.now());
+  absl::erase_if(firm_, [this](const auto& entry) { return entry.second <= node_.now() - kFootingKept; });
+  worse_off_ = footing == Hearing::Footing::shaky && !firm_.empty();
   const double load = posts_[node_.id()] = own_();
-  PostLoad post{.wall_ms = node_.world().wall_ms()};
+  PostLoad post{.wall_ms = node_.world().wall_ms(), .firm = footing == Hearing::Footing::firm};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
   for (const NodeId peer : peers_) {
     if (node_.healthy(peer)) node_.send(peer, post);

@@ -20,6 +20,8 @@ class EdgeLoads : public Part {
   double mean() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
+  // This edge's links to most machines keep failing, and those of another that is open do not.
+  bool worse_off() const { return worse_off_; }
   // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
   // so that an edge whose clock is ahead does not refuse them all. If they are few, a stage cell's count too.
   WallMs token_clock() const;
@@ -39,6 +41,9 @@ class EdgeLoads : public Part {
   absl::btree_map<NodeId, double> posts_;
   // By machine: what its wall clock read, and when.
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
+  // When each last posted, if it then was open and its links held.
+  absl::btree_map<NodeId, Time> firm_;
+  bool worse_off_ = false;
   Timer post_;
 };
 

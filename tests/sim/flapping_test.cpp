@@ -60,6 +60,65 @@ TEST_P(Flapping, AViewerLeavesAFrozenEdgeAsQuicklyAsEver) {
 INSTANTIATE_TEST_SUITE_P(Edges, Flapping,
                          testing::Combine(testing::Values(3, 7), testing::Values(600, 1300)));
 
+// Links that lose many packets are silent and heard by turns.
+class FailingLinks : public testing::Test {
+ protected:
+  FailingLinks() {
+    spdlog::set_level(spdlog::level::critical);
+    for (client::EdgeNumber edge = 0; edge < 3; ++edge) cluster.join(battle, {}, edge);
+    cluster.run_for(3s);
+  }
+
+  void flap(NodeId id) {
+    for (int turn = 0; turn < 5; ++turn) {
+      cluster.sim().isolate(id, true);
+      cluster.run_for(700ms);
+      cluster.sim().isolate(id, false);
+      cluster.run_for(800ms);
+    }
+  }
+
+  bool gives_way(const std::string& edge) {
+    return std::ranges::any_of(cluster.sim().node(node_id(edge)).parts(), [](const Part* part) {
+      return part->waiting_for().ends_with("to stop failing");
+    });
+  }
+
+  Cluster cluster{{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
+  BattleId battle = cluster.create();
+};
+
+TEST_F(FailingLinks, MakeTheirEdgeGiveWayUntilTheyHold) {
+  flap(node_id("edge0"));
+  cluster.run_for(1s);
+  EXPECT_TRUE(gives_way("edge0"));
+  EXPECT_FALSE(gives_way("edge1"));
+  cluster.run_for(10s);
+  EXPECT_FALSE(gives_way("edge0"));
+}
+
+TEST_F(FailingLinks, MakeNoEdgeGiveWayIfAllHaveThem) {
+  for (int turn = 0; turn < 8; ++turn) {
+    cluster.blackout();
+    cluster.run_for(700ms);
+    cluster.blackout(false);
+    for (int look = 0; look < 12; ++look) {
+      cluster.run_for(100ms);
+      for (const char* edge : {"edge0", "edge1", "edge2"}) ASSERT_FALSE(gives_way(edge)) << edge << turn;
+    }
+  }
+}
+
+TEST_F(FailingLinks, KeepWorkFromTheirMixerUntilTheyHaveHeldForAMinute) {
+  const NodeId mixer = cluster.busiest(Role::mixer, battle);
+  const auto renditions = [&] { return cluster.sim().node(mixer).metrics().value("renditions"); };
+  flap(mixer);
+  cluster.run_for(20s);
+  EXPECT_EQ(renditions(), 0);
+  cluster.run_for(50s);
+  EXPECT_GT(renditions(), 0);
+}
+
 // So many ms are added to each packet's way, for 1.5 s in every 4 s.
 class RepeatedLags : public testing::TestWithParam<int> {};
 

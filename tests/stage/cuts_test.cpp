@@ -1,5 +1,6 @@
 // What a mixer gets from the stage: cuts without chunks, their ages, and from which member.
 #include "contracts/model/deadlines.h"
+#include "runtime/log/messages.h"
 #include "stage/rig.h"
 
 namespace duelcast::test {
@@ -173,6 +174,37 @@ TEST_F(Cuts, TheFirstOfASessionShowsHowLongItHasWaited) {
   sim.pause(mixer, false);
   sim.run_for(1s);
   EXPECT_LT(flattered(mixers[1]->live[id].at(0)), deadline::kUnseenWait + 20ms);
+}
+
+TEST_F(Cuts, AFollowersFirstOfASessionShowsHowLongItHasWaited) {
+  const BattleId id = create();
+  const NodeId first = leader(id);
+  const NodeId follower = followers(id)[0];
+  const NodeId mixer = mixers[1]->node.id();
+  part(mixer, first);
+  part(mixer, followers(id)[1]);
+  mixers[1]->source.follow(id);
+  sim.run_for(3s);
+  const size_t before = cuts(id).size();
+  wait_for([&] { return cuts(id).size() > before; });
+  const Index awaited = newest(id).header.index + 1;
+  bool sent = false;
+  sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
+    if (from != first || to != follower || wire::decode<uint16_t>(message) != raft::Append::kType) return;
+    if (!wire::decode<raft::Append>(message.slice(2)).entries.empty() && !std::exchange(sent, true))
+      sim.after(0us, [&] { sim.pause(follower, true); });
+  };
+  sim.run_for(100ms);
+  sim.break_session(first, follower);
+  wait_for([&] { return sent; });
+  sim.run_for(1200ms);
+  sim.tap = nullptr;
+  sim.pause(follower, false);
+  sim.run_for(1s);
+  const auto& live = mixers[1]->live[id];
+  const auto seen = std::ranges::find(live, awaited, [](const auto& each) { return each.cut->header.index; });
+  ASSERT_NE(seen, live.end());
+  EXPECT_LT(flattered(*seen), deadline::kUnseenWait + 20ms);
 }
 
 TEST_F(Cuts, OneThatIsCalledOldAfterAQuickRestartIsOldEnoughForABridge) {

@@ -69,6 +69,7 @@ Time Node::run_timers() {
 }
 
 void Node::peer_health_changed(NodeId peer) {
+  if (healthy(peer)) hearing_.note_return(now(), peer);
   complain_about_cell_of(*this, peer);
   for (Part* part : parts_) part->on_peer_health(peer);
 }

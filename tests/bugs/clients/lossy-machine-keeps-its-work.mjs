@@ -1,22 +1,27 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
-// KNOWN BUG: of their pictures
 // One machine's links to the other nodes lose 45% of their packets. From 8 s on, viewers may miss 1.5% of the picture, as with
-// any minority's fault. CONTROL=1: they lose every packet.
+// any minority's fault. So may those who join later, as a machine that keeps its work gets new work too.
+// CONTROL=1: they lose every packet.
 import { Cluster, client, control, main, run, sleep } from "./lab.mjs";
 
 const WATCHED_S = 20;
+// The longest that a join may take.
+const JOIN_MS = 2000;
 
 await main(async () => {
   const cluster = await Cluster.up();
   const { Viewer } = await client();
-  const pictures = [];
-  for (let number = 0; number < 12; number++) {
-    const id = await cluster.create();
-    const segment = ({ bridge }) => bridge || pictures[number]++;
-    const viewer = await Viewer.connect(cluster.edges, cluster.token({ role: "viewer", battle: id }), id, { segment });
-    viewer.join(id, { focus: 0, size: 0 });
-    pictures.push(0);
-  }
+  const watch = (id) => {
+    const seen = { pictures: 0, since: Date.now() };
+    const segment = ({ bridge }) => bridge || seen.pictures++;
+    Viewer.connect(cluster.edges, cluster.token({ role: "viewer", battle: id }), id, { segment }).then((viewer) =>
+      viewer.join(id, { focus: 0, size: 0 }),
+    );
+    return seen;
+  };
+  const battles = [];
+  for (let number = 0; number < 12 + WATCHED_S; number++) battles.push(await cluster.create());
+  const early = battles.splice(0, 12).map(watch);
   await sleep(2000);
   const sick = ["edge0", "mixer0", "stage0", "tally0"];
   const [own, rest] = [true, false].map((wanted) => {
@@ -26,10 +31,24 @@ await main(async () => {
   const rules = `ip saddr ${own} ip daddr ${rest} ${drop}; ip saddr ${rest} ip daddr ${own} ${drop};`;
   await run("nft", [`table ip sick { chain input { type filter hook input priority 0; ${rules} }; }`]);
   await sleep(8000);
-  pictures.fill(0);
-  await sleep(WATCHED_S * 1000);
-  // The ends of the span may cut off one.
-  const missed = pictures.reduce((sum, count) => sum + Math.max(2 * WATCHED_S - 1 - count, 0), 0);
-  const share = missed / (2 * WATCHED_S * pictures.length);
-  return [share <= 0.015, `viewers missed ${(100 * share).toFixed(1)}% of their pictures`];
+  const count = (seen) => Object.assign(seen, { pictures: 0, since: Date.now() });
+  early.forEach(count);
+  const late = [];
+  for (const id of battles) {
+    const seen = watch(id);
+    setTimeout(() => late.push(count(seen)), JOIN_MS);
+    await sleep(1000);
+  }
+  const shares = [early, late].map((viewers) => {
+    let [due, missed] = [0, 0];
+    for (const { pictures, since } of viewers) {
+      const cuts = Math.floor((Date.now() - since) / 500);
+      due += cuts;
+      // The ends of the span may cut off one.
+      missed += Math.max(cuts - 1 - pictures, 0);
+    }
+    return missed / due;
+  });
+  const [first, later] = shares.map((share) => (100 * share).toFixed(1));
+  return [Math.max(...shares) <= 0.015, `viewers missed ${first}% of their pictures, and newcomers ${later}%`];
 });
