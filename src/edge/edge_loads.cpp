@@ -74,6 +74,17 @@ double EdgeLoads::mean() const {
   return sum / std::max(open, 1);
 }
 
+bool EdgeLoads::another_is_open() const {
+  return std::ranges::any_of(peers_, [this](NodeId peer) { return posts_.contains(peer) && of(peer) != kClosed; });
+}
+
+bool EdgeLoads::alone() const {
+  const Homes& homes = node_.fleet().homes();
+  const auto afar = [&](NodeId peer) { return homes.machine_of(peer) != homes.machine_of(node_.id()); };
+  return std::ranges::any_of(peers_, afar) &&
+         std::ranges::none_of(peers_, [&](NodeId peer) { return afar(peer) && node_.healthy(peer); });
+}
+
 bool EdgeLoads::others_closed() const {
   const auto heard = [this](NodeId peer) { return node_.healthy(peer); };
   return std::ranges::any_of(peers_, heard) &&

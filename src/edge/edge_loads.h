@@ -18,6 +18,10 @@ class EdgeLoads : public Part {
   double of(NodeId edge) const;
   // Of those that take clients.
   double mean() const;
+  // Another edge is heard, and takes clients.
+  bool another_is_open() const;
+  // There are edges on other machines, and none is heard.
+  bool alone() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
   // This edge's links to most machines keep failing, and those of another that is open do not.

@@ -186,6 +186,18 @@ TEST_F(Hls, InAStallThePlaylistGainsASegmentEveryOneAndAHalfTargetDurations) {
   EXPECT_KNOWN_BUG(EXPECT_NE(last(), before) << "no new segment", "no new segment");
 }
 
+TEST_F(Hls, AnEdgeThatIsCutOffRepeatsNoPlaylist) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  call("GET", playlist, "");
+  sim.isolate(node_id("edge0"), true);
+  sim.run_for(1s);
+  for (int second = 0; second < 20; ++second, sim.run_for(1s))
+    ASSERT_EQ(call("GET", playlist, "").result_int(), 503) << second;
+  sim.isolate(node_id("edge0"), false);
+  sim.run_for(5s);
+  EXPECT_EQ(call("GET", playlist, "").result_int(), 200);
+}
+
 TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
   call("GET", playlist, "");

@@ -105,11 +105,12 @@ void playlist(const Call& call) {
       const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
       extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
     });
-    const auto answer = [=, &playlists](const Result<Edge::Fetched>& fetched) {
+    const auto answer = [=, &edge, &playlists](const Result<Edge::Fetched>& fetched) {
+      const bool stalled = !fetched && is_transient(fetched.error().code);
+      if (stalled && edge.cut_off(battle->id))
+        return reply(Error{Code::unavailable, "this edge is cut off from the battle: use another"});
       // Players give up at an error, and wait while a playlist stands still.
-      const Playlist* last = !fetched && is_transient(fetched.error().code)
-                                 ? playlists.repeat(rendition, battle->spec.media)
-                                 : nullptr;
+      const Playlist* last = stalled ? playlists.repeat(rendition, battle->spec.media) : nullptr;
       if (last != nullptr) return respond(media_playlist(*battle, *last, kKind));
       reply(fetched);
     };
