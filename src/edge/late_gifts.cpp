@@ -6,6 +6,8 @@ namespace duelcast {
 namespace {
 
 VoteAnswer answer_from(const Result<StageClient::Gifts>& read, const Vote& vote) {
+  // A battle that is voting has taken the ID of the one that this edge knows.
+  if (!read && read.error().code == Code::conflict) return {Verdict::retry};
   if (!read) return {is_transient(read.error().code) ? Verdict::retry : Verdict::expired};
   const auto gift = read->page.seek(vote.id);
   if (gift == read->page.gifts.end() || gift->id != vote.id) return {Verdict::closed};

@@ -1,5 +1,7 @@
 #include "demo/opening.h"
 
+#include <span>
+
 namespace duelcast::tools {
 namespace {
 
@@ -33,6 +35,17 @@ Opening::Opening(const std::string& path, const std::string& key, const std::ato
   cover_ = (video.disposition & AV_DISPOSITION_ATTACHED_PIC) != 0;
   sound_stream_ = av_find_best_stream(&format, AVMEDIA_TYPE_AUDIO, -1, video_stream_, &codec, 0);
   if (sound_stream_ >= 0) sound_decoder_ = open_stream(*format.streams[sound_stream_], codec, path);
+  for (const AVStream* stream : std::span(format.streams, format.nb_streams)) {
+    codec = avcodec_find_decoder(stream->codecpar->codec_id);
+    if (sound_stream_ >= 0 || codec == nullptr || codec->type != AVMEDIA_TYPE_AUDIO) continue;
+    try {
+      late_sound_decoder_ = open_stream(*stream, codec, path);
+      sound_stream_ = stream->index;
+    } catch (const Refusal&) {
+      // Its codec cannot start without a rate, so the picture goes on alone.
+      continue;
+    }
+  }
   if (!decode_frame()) throw Refusal(Code::malformed, path + " has no picture that can be decoded");
   fitter_ = std::make_shared<FrameFitter>(format, video, *frames_[0]);
 
@@ -51,6 +64,7 @@ bool Opening::read_packet() {
   if (packet->stream_index == video_stream_) {
     video_packets_.push_back(std::move(packet));
   } else if (packet->stream_index == sound_stream_) {
+    if (late_sound_decoder_) sound_decoder_ = std::move(late_sound_decoder_);
     if (sound_packets_.size() == kMostSoundPackets) sound_packets_.pop_front();
     sound_packets_.push_back(std::move(packet));
   }

@@ -42,6 +42,8 @@ class Opening {
   int sound_stream_ = -1;
   av::Ptr<AVCodecContext> video_decoder_;
   av::Ptr<AVCodecContext> sound_decoder_;
+  // For a track that had no packet yet at the opening. No frame waits for it until it has.
+  av::Ptr<AVCodecContext> late_sound_decoder_;
   std::shared_ptr<FrameFitter> fitter_;
   bool live_ = false;
   // The video is one attached picture, such as a song's cover.

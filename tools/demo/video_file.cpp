@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <regex>
 
 namespace duelcast::tools {
 namespace {
@@ -21,7 +22,7 @@ constexpr Duration kLongestWait = 750ms;
 VideoFile::VideoFile(std::string path, std::string key) : path_(std::move(path)), key_(std::move(key)) {
   // swscale would warn about every frame of some formats.
   av_log_set_level(AV_LOG_ERROR);
-  const bool listens = path_.find("://") != std::string::npos && path_.find("listen") != std::string::npos;
+  const bool listens = std::regex_search(path_, std::regex("://.*[?&](mode=listener|listen(=[12])?)(&|$)"));
   while (!current_) {
     const auto began = std::chrono::steady_clock::now();
     try {
