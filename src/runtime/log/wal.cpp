@@ -114,7 +114,8 @@ void Wal::start_file(Batch& batch) {
   files_.push_back({files_.empty() ? 1 : files_.back().number + 1});
   mark_bytes_ = 0;
   batch.records.push_back({head_});
-  for (LogNumber log = 0; log < head_.logs; ++log) batch.records.push_back({BallotHead{log, ballots_[log]}});
+  for (LogNumber log = 0; log < head_.logs; ++log)
+    batch.records.emplace_back().head = BallotHead{log, ballots_[log]};
 }
 
 void Wal::run_batch() {
