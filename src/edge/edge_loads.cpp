@@ -75,7 +75,8 @@ double EdgeLoads::mean() const {
 }
 
 bool EdgeLoads::another_is_open() const {
-  return std::ranges::any_of(peers_, [this](NodeId peer) { return posts_.contains(peer) && of(peer) != kClosed; });
+  return std::ranges::any_of(peers_,
+                             [this](NodeId peer) { return posts_.contains(peer) && of(peer) != kClosed; });
 }
 
 bool EdgeLoads::alone() const {

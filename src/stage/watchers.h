@@ -48,7 +48,8 @@ class Watchers : public Observer {
 
   // Finds out what became of a battle that is not in memory.
   void resolve(const BattleId& id);
-  // Gives the subscribers their last word, about a battle that is finished or, if null, unknown.
+  // Tells the subscribers of a battle that is finished or, if null, unknown. A finished one's watchers stay,
+  // since its ID can be a new battle's once its result is dropped.
   void dismiss(const BattleId& id, const Battle* battle);
   void recount(const BattleId& id, Subscribers& subscribers);
   void update(const BattleId& id, const std::function<void(Subscribers&)>& change);

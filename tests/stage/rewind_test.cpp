@@ -176,7 +176,8 @@ TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
     sim.tap = nullptr;
     part(false);
   });
-  for (int attempt = 0; attempt < 500 && !run(id, command::Create{small_spec()}); ++attempt) sim.run_for(10ms);
+  for (int attempt = 0; attempt < 500 && !run(id, command::Create{small_spec()}); ++attempt)
+    sim.run_for(10ms);
   vote(id, 1, 1, 7);
   expect_final(finish(id), 7);
 }

@@ -43,10 +43,8 @@ Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
 const Battle* Battles::find(const BattleId& id) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return nullptr;
-  Entry& entry = *found->second;
-  // Nothing tells of an ended battle's drop, so use must not keep its copy for ever.
-  if (!entry.battle || entry.battle->phase != Phase::ended) entry.last_used = node_.now();
-  return entry.battle.get();
+  found->second->last_used = node_.now();
+  return found->second->battle.get();
 }
 
 void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply) {

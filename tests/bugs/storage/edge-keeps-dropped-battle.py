@@ -2,7 +2,7 @@
 """An edge that is still asked about a battle when its result is dropped takes a new battle under that ID for the old one."""
 
 import os
-from rig import CONTROL, main, need, wait
+from rig import CONTROL, Bulk, main, need, wait
 
 
 def case(fleet):
@@ -15,6 +15,9 @@ def case(fleet):
     def gift():
         return fleet.api("POST", f"battles/{battle}/votes", {"id": os.urandom(16).hex(), "host": "a", "points": 5})[1]
 
+    def free_vote():
+        return Bulk(fleet).cast(battle, [(os.urandom(16), 0, 0)])[0][0]
+
     # With CONTROL nobody asks the edge about the old battle.
     if not CONTROL:
         gift()
@@ -23,7 +26,11 @@ def case(fleet):
     fleet.wrong_clock(stage, 2 * 86400)  # Two days pass.
     stage.start()
     need(lambda: fleet.api("GET", f"battles/{battle}")[0] == 404, "the result is dropped", 18)
+    if not CONTROL:
+        free_vote()
     fleet.insist("PUT", f"battles/{battle}", fleet.spec(reference="second"))
+    if (verdict := free_vote()) != 0:
+        return False, f"a free vote for the new battle got the verdict {verdict}"
     verdict = wait(lambda: (answer := gift().get("verdict", "retry")) != "retry" and answer, 30, 0.5)
     return verdict == "counted", f"the first lasting answer to a gift for the new battle was {verdict}"
 

@@ -25,7 +25,10 @@ def case(fleet):
     status = fleet.api("POST", f"battles/{battle}/take-down")[0]
     cuts = fleet.insist("POST", f"battles/{battle}/take-down")["newest_index"] - first
     took = time.monotonic() - began
-    return took < 1, f"the take-down was first answered {status}, and took {took:.1f} s, in which {cuts} more segments were cut"
+    return (
+        took < 1,
+        f"the take-down was first answered {status}, and took {took:.1f} s, in which {cuts} more segments were cut",
+    )
 
 
 main(case)
