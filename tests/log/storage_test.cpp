@@ -4,6 +4,7 @@
 #include "runtime/log/inspect.h"
 #include "runtime/log/messages.h"
 #include "runtime/log/records.h"
+#include "runtime/log/recovery.h"
 
 namespace duelcast::test {
 namespace {
@@ -239,7 +240,14 @@ TEST(Formats, AFolderOfAnotherVersionOrShapeIsRefusedWithTheReason) {
   future.append("wal-000000000001",
                 std::array{Bytes(wire::encode(checksum, uint32_t{3}, uint32_t{0}) + head)});
   EXPECT_THAT([&] { rig.restart_with(only, future); },
-              ThrowsMessage<Refusal>(HasSubstr("storage version 3")));
+              ThrowsMessage<Refusal>(HasSubstr("storage version 4")));
+}
+
+TEST(Formats, ReleasesThatKnowNoVacantSeatsRefuseTheFolder) {
+  constexpr uint16_t kLatestTheyRead = 2;
+  Rig rig({.members = 1});
+  ASSERT_TRUE(rig.commit("first"));
+  EXPECT_GT(raft::recover(rig.disks[rig.leader()]).head.version, kLatestTheyRead);
 }
 
 TEST(Formats, InspectingListsTheEntries) {

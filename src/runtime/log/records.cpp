@@ -62,7 +62,7 @@ uint16_t version_of(const std::string& name, std::string_view first_head) {
   const auto [type, version] = wire::decode<std::pair<uint8_t, uint16_t>>(first_head);
   // A file that accepts a loss has only a mark.
   if (type != 0) return kStorageVersion;
-  if (version == kStorageVersion || version == frozen::log1::kVersion) return version;
+  if (version >= frozen::log1::kVersion && version <= kStorageVersion) return version;
   throw Refusal(Code::unsupported,
                 fmt::format("{} has storage version {}, and this build reads up to version {}", name, version,
                             kStorageVersion));
@@ -99,7 +99,7 @@ FileRecords parse(const std::string& name, const Bytes& file) {
     if (offset == 0) version = version_of(name, framed->head);
     parsed.end = offset += framed->size();
     parsed.records.push_back(
-        version == kStorageVersion
+        version != frozen::log1::kVersion
             ? Record{wire::decode<decltype(Record::head)>(framed->head), std::move(framed->body)}
             : thaw(wire::decode<frozen::log1::Head>(framed->head), std::move(framed->body)));
   }
