@@ -4,5 +4,6 @@
 - **Showed:** 10 to 15 s after the faults, over 1.3 times as many links were open as in the same seed without faults.
 - **Cause:** the check. The two runs are different histories. In 9502152 a viewer had moved to the one edge that uses the relays, which takes 28 link ends of 125. In the others, links were still lingering, and were within the limit 4 to 8 s later.
 - **Fix:** once all battles are over, a seed must within a minute have no more open links than a fleet that was never used. So one link that stays open now fails it, where 30% more did not. Links that stay in use still count by their packets.
+- **The old check is back beside it,** since [a review](../fault-checks.md#a-review-of-the-tests-that-changed-after-050) found that the new one sees no links that stay up while a battle runs. So such seeds still fail.
 - **Test:** `Seeds.KeepEveryPromiseAndRecover`.
 - **Cost:** a seed plays about 45 s more of an idle fleet.

@@ -31,16 +31,13 @@ Level Level::measure(Machines& machines, Duration span) {
   return level;
 }
 
-std::string Level::packets_risen_from(const Level& before) const {
-  if (static_cast<double>(packets_per_s.total()) <=
-      kMostRise * static_cast<double>(before.packets_per_s.total()))
-    return "";
-  return fmt::format("packets stay up: a second has {}, and had {}\n", describe(packets_per_s),
-                     describe(before.packets_per_s));
-}
-
 std::string Level::risen_from(const Level& before) const {
-  std::string lines = packets_risen_from(before);
+  std::string lines;
+  if (static_cast<double>(packets_per_s.total()) >
+      kMostRise * static_cast<double>(before.packets_per_s.total())) {
+    lines += fmt::format("packets stay up: a second has {}, and had {}\n", describe(packets_per_s),
+                         describe(before.packets_per_s));
+  }
   if (open_links > kMostRise * before.open_links) {
     lines += fmt::format("open links stay up: {:.0f}, from {:.0f}\n", open_links, before.open_links);
   }

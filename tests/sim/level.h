@@ -12,7 +12,6 @@ struct Level {
 
   // One line for each figure that is over 1.3 times what it was.
   std::string risen_from(const Level& before) const;
-  std::string packets_risen_from(const Level& before) const;
 
   PacketCounts packets_per_s;
   double busiest_machine_packets_per_s = 0;

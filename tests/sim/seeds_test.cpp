@@ -172,7 +172,7 @@ Ending play(uint64_t seed) {
     if (const auto& [excess, example] = findings.way_back; excess > 0us) {
       ending.problems += fmt::format("back to live {} ms late: {}\n", excess / 1ms, example);
     }
-    ending.problems += level.packets_risen_from(usual_level(seed, age)) + links_left_open(*cluster, seed);
+    ending.problems += level.risen_from(usual_level(seed, age)) + links_left_open(*cluster, seed);
   } catch (const std::exception& error) {
     ending.problems += std::string(error.what()) + '\n';
     if (cluster) ending.scores = check::judge(cluster->recorder().record()).scores;
