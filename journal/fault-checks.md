@@ -343,3 +343,27 @@ These failures at `dc251d0` are open:
 | `bitrate`, probably the auditor's mistake | 419448274 |
 
 Of the changed checks, `unknown_host` after a removal and an edge's lasting failure are justified. A late gift's `closed` contradicts "not in the final" where its ID counted as a free vote. The growth test's mean of three seeds is weaker, and passes a failing seed.
+
+## A review of the tests that changed after 0.5.0
+
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or check since `283b043`.
+
+| Eased | Now | What the strict form showed |
+|---|---|---|
+| The seeds no longer compared open links while battles ran. The new check, after the last battle, is stricter on leaks but cannot see that | Both are checked | Nothing in 864 plays, under six reshuffles and none. [About 1 seed in 2,000](bugs/links-stay-up-by-chance.md) had failed it |
+| `FullLinks.ComeToRest*` took the shortest queue of five looks | The longest | Nothing, under three reshuffles and none |
+| The rewrite of `HttpVoters.*` kept its limits, but lost two stories: voters who share one HLS address, and viewers who leave at zero long after the hosts | Both are back | Both fail, so they are known issues |
+
+| Accepted | Why |
+|---|---|
+| `SecondConnection.Carries*` gives a backlog 5.3 s at ten votes a second, not 5 s. That is looser, and its lower rates are stricter | With 5 s, 2 seeds of about 300 fail, by answers of 0.52 and 0.72 s. The bitrate cap, which the same test demands, sets that time, and the bar allows 1.5 s |
+| `LostEdge.AFew*` compares two runs | It also bounds the close at 0.55 s late, within the promise's 1 s |
+| `ACapInTheGrace*` got a larger load | The first did not reach the cap, which the test demands |
+| A test without free descriptors is skipped under sanitizers | UBSan itself needs one. The plain build runs it |
+| The test of a flipped mark writes the mark as the upgrade leaves it | The old file was set aside for another reason, so the rule was never reached |
+| A restored stage's first battle must end `exact`, and the test that it ends `lost` is gone | Stricter. It now has a vote, and may wait for its creation |
+| The lossy machine's case has 32 battles, and judges newcomers too | Stricter. The 1.5% is the same |
+| The witness blames the next edge for a tap after a move | It follows `switch`, and doctored records show both verdicts |
+| Fixtures since 0.5.0 open under a set clock | Their age decided the outcome. A new test opens them a week later |
+| The log's rig lets a member start from an abandoned snapshot | Only in stories that abandon one, and only as its first state |
+| The cases behind nginx, the status of a clean restart, and the models of the close and the roll | Each has its old story and more |

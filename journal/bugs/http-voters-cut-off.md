@@ -18,6 +18,8 @@ In each row, every node sees the same in both runs, so one of them gets the wron
 |---|---|---|---|
 | Four HLS viewers vote, and are cut off | They vote and leave, since a player has no goodbye | waits | `HttpVoters.WhoVoteAndAllLeaveDelayNothing` |
 | Voters who fetch nothing are cut off | They stop tapping | does not wait, or no such battle would ever be `exact` | `tests/bugs/record/http-voters-cut-off.mjs` |
+| Voters who share one HLS address are cut off | A spectator stops watching as they stop tapping | does not wait | `HttpVoters.WhoShareOneAddressAreAwaited` |
+| HLS viewers are cut off at zero, with no host on air | They leave | waits | `HttpVoters.WhoLeaveAtZeroLongAfterTheHostsDelayNothing` |
 | All players but one are cut off | A cache asks for them all | does not wait | `tests/bugs/record/one-player-hides-outage.mjs` |
 
 The last twin differs in the past rate of requests, unless the cache has just been put in. An edge that dialled its own public address could tell the second pair apart when the fault is in the proxy. That was not built.

@@ -6,6 +6,6 @@
 - **Fix:** every store is compared with the others when it is opened, by what its results are: the ID, serial and close time at the newest sequence that both have. Nothing is read, copied or added until then.
   It passes if a majority has its newest result, or nobody in reach has another. It is copied anew if a majority has another. In between it waits, and says so.
 - **Rejected:** a marker file for the doubt, which leaves a store that comes without its log. And asking the log, which forgets retired results.
-- **Not covered:** a store that an earlier release had already continued with the present results. It differs only in its middle.
+- **Not covered:** a store that an earlier release had already continued with the present results. It differs only in its middle. It keeps the abandoned result and lacks the present one, so `ContinuedStore.IsCopiedAnew` is expected to fail.
 - **Tests:** `Rewound/StoreOfTheSameEra.*`, `StoresThatTie.WaitAndSayWhy` and `Rewound.AStoreThatWasAbandonedUnderFormat5IsCopiedAnew`. All fail without the fix.
 - **Cost:** one round trip and two row reads for each shard and peer, at each start.

@@ -39,17 +39,17 @@ double rise_after_hiccup(uint64_t seed, double use) {
   });
 }
 
-// Gives the longest of the machines' queues, at its shortest in the next 5 s.
+// Gives the longest queue that any machine has in the next 5 s.
 Duration queue_after_hiccup(uint64_t seed, double use) {
   return after_hiccup(seed, use, [](Cluster& cluster, auto& crowd, double /*steady*/) {
-    Duration shortest = Duration::max();
+    Duration longest{};
     for (int look = 0; look < 5; ++look, cluster.run_for(1s)) {
       const auto& machines = cluster.sim().network().machines();
-      shortest = std::min(
-          shortest, std::ranges::max(machines, {}, &SimNetwork::Machine::free_at).free_at - cluster.now());
+      longest = std::max(
+          longest, std::ranges::max(machines, {}, &SimNetwork::Machine::free_at).free_at - cluster.now());
     }
-    if (shortest < kAtRest) crowd.demand_progress();
-    return shortest;
+    if (longest < kAtRest) crowd.demand_progress();
+    return longest;
   });
 }
 

@@ -310,6 +310,24 @@ TEST(HttpVoters, WhoVoteAndAllLeaveDelayNothing) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(contest.final()->outcome, Outcome::exact), "outcome");
 }
 
+TEST(HttpVoters, WhoLeaveAtZeroLongAfterTheHostsDelayNothing) {
+  HttpContest contest;
+  play_until_cut_off(contest, 5, 55s, 3s);
+  contest.cut_hosts_off(10s, 1h);
+  const Duration length = contest.length();
+  EXPECT_KNOWN_BUG(EXPECT_LE(length, HttpContest::kInTime), "length");
+}
+
+// Their back end has opened HLS for them, so nothing ties the playlist's requests to their tokens.
+TEST(HttpVoters, WhoShareOneAddressAreAwaited) {
+  HttpContest contest;
+  contest.vote(1, 5, 37s);
+  contest.poll(2s, 38s);
+  contest.poll(55s, 70s);
+  const Duration length = contest.length();
+  EXPECT_KNOWN_BUG(EXPECT_GT(length, 55s), "length");
+}
+
 TEST(Voters, WhoDoNotWatchAtAnEdgeHaveTheTimeToMoveWhenItPauses) {
   for (const bool over_http : {true, false}) {
     Contest contest(1, 0s, kSmallCluster, 20s, 0);
@@ -743,6 +761,13 @@ TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
 TEST(Voters, AMinorityThatIsCutOffIsAwaited) {
   Contest contest(1, 0s, kSixEdges, 10s, 12);
   cut_off(contest, Viewers(contest.viewers).last(3), 9s, 19s);
+  EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
+}
+
+TEST(Voters, OneWhoComesBackLongAfterTheRestIsAwaited) {
+  Contest contest(1, 0s, kSixEdges, 10s, 12);
+  cut_off(contest, Viewers(contest.viewers).first(11), 9s, 17s);
+  cut_off(contest, Viewers(contest.viewers).last(1), 9s, 25s);
   EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
 }
 

@@ -1,5 +1,6 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "stage/rig.h"
+#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -284,6 +285,19 @@ TEST_P(StoreOfTheSameEra, NeverAnswersAndIsCopiedAnew) {
 
 INSTANTIATE_TEST_SUITE_P(Rewound, StoreOfTheSameEra,
                          testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
+
+// An earlier release has added the present results behind an abandoned one.
+using ContinuedStore = StoreOfTheSameEra;
+
+TEST_F(ContinuedStore, IsCopiedAnew) {
+  sim.crash(odd_);
+  const StoredResult newest = stores[odd_].page(shard_, 1, 1).at(0);
+  const BattleId abandoned = forge_odd_store(1);
+  stores[odd_].add(shard_, {&newest, 1}, newest.sequence, 0, stores[odd_].marks().at(shard_).era);
+  start_stage(odd_);
+  sim.run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(stores[odd_].find(abandoned)) << "it is kept", "it is kept");
+}
 
 using StoresThatTie = StoreOfTheSameEra;
 
