@@ -171,10 +171,12 @@ void Transit::charge(const Sent& sent, Duration excess, Pacer& pacer) const {
 }
 
 // After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch, so
-// they wait here. A bridge empties the buffer anyway.
+// they wait here. A bridge takes no time to play and empties the buffer, so only pictures behind the last count.
 void Transit::keep_back(const Sent& sent, Duration stall, Pacer& pacer) const {
-  if (sent_.back().picture)
-    pacer.space_from(sent.at + stall, static_cast<uint8_t>(sent_.back().count - sent.count));
+  const Sent* first = &sent_.back();
+  if (!first->picture) return;
+  while (first != &sent && (first - 1)->picture) --first;
+  pacer.space_from(sent.at + stall, static_cast<uint8_t>(sent_.back().count - first->count));
 }
 
 void Transit::learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer) {

@@ -306,6 +306,21 @@ TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
   EXPECT_LT(pacer.picture_time(17'000), start + 2500ms);
 }
 
+TEST(Transit, BridgesThatStallAheadOfAPictureDoNotHoldTheNextOneBack) {
+  const Time start(1h);
+  Pacer pacer(start - 1s, 30);
+  pacer.set_rendition({}, 0);
+  Transit transit;
+  for (int i = 0; i < 3; ++i) transit.sent_segment(start, 1000, false, 0us, 0);
+  pacer.sent_segment(start, 17'000, true);
+  transit.sent_segment(start, 17'000, true, 0us, 0);
+  const Flight flight{.resends = 1, .waited = 600ms};
+  Steering steering;
+  steering.look(start + 600ms, flight);
+  transit.look(start + 600ms, flight, steering, pacer);
+  EXPECT_LT(pacer.picture_time(17'000), start + 600ms + kPeriod);
+}
+
 TEST_P(AnyPath, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {
   Path path(100ms, GetParam());
   path.delay_of = [](size_t index) { return 50ms * static_cast<int64_t>(index); };

@@ -167,6 +167,48 @@ TEST_F(Delivery, FullMixersAreAskedLessAndLess) {
   EXPECT_THAT(viewer.switches, testing::Each(Code::overloaded));
 }
 
+// A lag leaves a cut's age in doubt at each hop, so its picture seems older than its bridge.
+TEST_F(Delivery, ARunThatHasBridgedInALagDoesNotWaitForEachBridgeToBeOldEnough) {
+  start({.edges = 12, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1}, thin_battle(2));
+  const auto people = crowd(24);
+  cluster->lag(130ms);
+  cluster->run_for(3s);
+  for (int i = 0; i < 12; ++i) {
+    SimViewer& viewer = *people[i];
+    viewer.go_offline(true);
+    cluster->run_for(3s + i * 40ms);
+    viewer.go_offline(false);
+    while (viewer.last_picture < cluster->now() - 1s) {
+      const size_t had = viewer.segments.size();
+      const bool bridging = viewer.segments.back().layout.is_bridge();
+      cluster->await(
+          "a segment", [&] { return viewer.segments.size() > had; }, bridging ? 150ms : 2s);
+    }
+  }
+  cluster->lag(0s);
+}
+
+TEST_F(Delivery, AnEdgeThatHearsItsUpstreamsLateIsNotStarvedByAColdJoin) {
+  start({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1}, thin_battle(3));
+  // Hosts would starve it too.
+  for (const char* host : {"host0", "host1", "host2"}) cluster->host(battle, host).go_offline(true);
+  crowd(1);
+  cluster->lag(150ms);
+  cluster->run_for(5s);
+  Node& edge = cluster->sim().node(node_id("edge0"));
+  for (Seat seat = 0; seat < 3; ++seat) {
+    SimViewer& viewer = cluster->add_viewer();
+    viewer.join(battle, {seat_focus(seat), 0});
+    bool starved = false;
+    cluster->await("a picture", [&] {
+      starved |= edge.metrics().value("starved") > 0 && !edge.hearing().deaf();
+      return !viewer.segments.empty();
+    });
+    EXPECT_FALSE(starved) << seat;
+  }
+  cluster->lag(0s);
+}
+
 TEST_F(Delivery, FieldCaseOneViewerStopsReading) {
   BattleSpec spec = thin_battle(2);
   spec.media.rung_bits_per_s = {100'000, 150'000, 200'000, 400'000};

@@ -140,7 +140,7 @@ TEST_P(WideBattle, SpillsToOtherMixersBeforeOneSendsMoreThanItsBitrate) {
   shape.settings.mixer_mbit_per_s = 1;
   start(shape);
   BattleSpec spec = thin_battle(4);
-  spec.media.rung_bits_per_s.fill(50'000);
+  spec.media.rung_bits_per_s.fill(65'000);
   const BattleId other = cluster->create(spec);
   for (Focus focus = 0; focus < 4; ++focus) {
     for (Size size = 0; size < kRungs; ++size) {

@@ -162,6 +162,23 @@ TEST_F(Story, AWaitForASwitchTurnsNoPictureIntoABridge) {
   }
 }
 
+TEST_F(Story, AResumedRunBeginsWithNoPictureThatLeavesTheNextTooOld) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 1000;
+  const BattleId battle = create(spec);
+  for (Duration age = 1400ms; age < deadline::kOldestPicture; age += 3ms) {
+    SimViewer& viewer = join(battle);
+    viewer.go_offline(true);
+    const WallMs next_cut = viewer.segments.back().header.cut_ms + spec.media.segment_ms;
+    run_for(age + 1ms * static_cast<int64_t>(next_cut - sim().wall_ms()));
+    const size_t first = viewer.segments.size();
+    viewer.go_offline(false);
+    run_for(2s);
+    EXPECT_FALSE(viewer.segments.at(first + 1).layout.is_bridge()) << age / 1ms;
+    viewer.close();
+  }
+}
+
 TEST_F(Story, ResentVotesDoNotCrowdOutTheAnswersAtTheLowestRung) {
   BattleSpec spec = thin_battle();
   spec.media.segment_ms = 1000;

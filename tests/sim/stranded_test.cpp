@@ -1,4 +1,5 @@
 // Edges that serve other battles, or this one's pictures, but lack a way to the rest.
+#include "contracts/messages/delivery.h"
 #include "sim/delivery.h"
 
 namespace duelcast::test {
@@ -45,6 +46,34 @@ TEST_F(Stranded, AnEdgeWithNoWayToTheNewsLetsItsViewersGo) {
   cluster->run_for(3s);
   EXPECT_EQ(held_after_the_end(people), 0);
   part({node_id("edge0")}, cluster->with_role(Role::stage), false);
+}
+
+TEST_F(Stranded, ARelayThatReachesAMixerAgainRepeatsNoRefusal) {
+  start({.edges = 12, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1}, thin_battle(2));
+  const NodeId relay = node_id("relay0");
+  const NodeId mixer = node_id("mixer0");
+  crowd(12);
+  int refusals = 0;
+  cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
+    if (from == relay && wire::Reader(message).get<uint16_t>() == delivery::Refuse::kType) ++refusals;
+  };
+  for (Duration span = 2s; span < 2s + deadline::kAskAgain; span += 50ms) {
+    part({mixer}, cluster->with_role(Role::edge));
+    part({mixer}, {relay});
+    cluster->set_outage(check::Fault::Kind::role, true);
+    cluster->run_for(span);
+    EXPECT_GT(refusals, 0);
+    part({mixer}, {relay}, false);
+    cluster->await("the link", [&] { return cluster->sim().node(relay).healthy(mixer); });
+    cluster->set_outage(check::Fault::Kind::role, false);
+    refusals = 0;
+    SimViewer& viewer = cluster->join(battle, {}, 11);
+    EXPECT_EQ(refusals, 0) << span / 1ms;
+    viewer.close();
+    part({mixer}, cluster->with_role(Role::edge), false);
+    cluster->run_for(12s);
+  }
+  cluster->sim().tap = {};
 }
 
 TEST_F(Stranded, FarEdgesTurnToTheMixersSoonIfNoRelayReachesOne) {

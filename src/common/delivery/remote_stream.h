@@ -38,6 +38,7 @@ class RemoteStream : public Stream {
     choices_ = static_cast<const RemoteStream&>(other).choices_;
   }
   void on_rest_changed() override { tell_interest(); }
+  Time source_returned() const override { return upstreams_.last_return(); }
   void tell_interest();
 
   bool is_relay(NodeId id) const;

@@ -85,7 +85,7 @@ bool Upstreams::dry() const {
 bool Upstreams::hears_none() const {
   const Time heard =
       std::max(node_.hearing().last_heard(Role::relay), node_.hearing().last_heard(Role::mixer));
-  return node_.now() > heard + deadline::kLateUpstream;
+  return node_.now() > heard + deadline::kLateUpstream + 2 * node_.hearing().most_slowness(node_.now());
 }
 
 void Upstreams::note_late() {
@@ -114,7 +114,10 @@ void Upstreams::note_one_healthy() {
 void Upstreams::on_peer_health(NodeId peer) {
   const Member* member = node_.fleet().find(peer);
   if (member == nullptr || (member->role != Role::relay && member->role != Role::mixer)) return;
-  if (node_.healthy(peer)) return note_one_healthy();
+  if (node_.healthy(peer)) {
+    last_return_ = node_.now();
+    return note_one_healthy();
+  }
   // Its next segments will be late, though none is yet.
   if (hears_none()) steady_from_ = node_.now() + kUpstreamPatience / 2;
 }

@@ -51,6 +51,8 @@ class Upstreams : public Part {
   void note_late();
   void note_segment();
   void note_none_healthy() { none_healthy_ = true; }
+  // When a relay or a mixer last became healthy.
+  Time last_return() const { return last_return_; }
   // A relay has reached no mixer, which suggests that others may not either.
   void note_stranded_relay() { relay_stranded_ = node_.now(); }
   bool doubts_relays() const { return node_.now() < relay_stranded_ + 4 * deadline::kSettle; }
@@ -94,6 +96,7 @@ class Upstreams : public Part {
   Supply segments_;
   bool none_healthy_ = false;
   Time steady_from_;
+  Time last_return_ = kLongAgo;
   Time relay_stranded_ = kLongAgo;
   Time full_since_;
   Time last_full_;
