@@ -171,7 +171,8 @@ void Transit::charge(const Sent& sent, Duration excess, Pacer& pacer) const {
 }
 
 // After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch, so
-// they wait here. A bridge takes no time to play and empties the buffer, so only pictures behind the last count.
+// they wait here. A bridge takes no time to play and empties the buffer, so only pictures behind the last
+// count.
 void Transit::keep_back(const Sent& sent, Duration stall, Pacer& pacer) const {
   const Sent* first = &sent_.back();
   if (!first->picture) return;

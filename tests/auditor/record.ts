@@ -160,7 +160,7 @@ const PULSE_MS = 10;
 const LEAST_STALL_MS = 40;
 
 export class Recorder {
-  /** The pulse before the last. The sockets were read after it, so whatever is read now came later. */
+  /** The last pulse after which the sockets have all been read, so whatever is read now came later. */
   #lastDrained = now();
   #file;
   #pulse;
@@ -170,8 +170,10 @@ export class Recorder {
     let last = now();
     this.#pulse = setInterval(() => {
       if (now() - last > LEAST_STALL_MS) this.add("stall", { from: last, loadAverage: loadavg()[0] });
-      this.#lastDrained = last;
       last = now();
+      const pulse = last;
+      // While timers are overdue, Node runs one pulse after another and reads nothing in between.
+      setImmediate(() => (this.#lastDrained = pulse));
     }, PULSE_MS);
   }
 
