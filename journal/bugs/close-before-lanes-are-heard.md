@@ -1,9 +1,14 @@
-# A close just after a restore gave old counts
+# A close after a restore gave old counts, and a take-down waited for the tally
 
-- **Found by** a model-made reading of the code, and then shown in the simulator.
-- **Showed:** the stage went back to before 50 of 80 votes, and the platform closed the battle at once. The final was `exact` with 30.
-- **Cause:** a close needs no tally, since the shard has every acknowledged count. After a restore it does not.
-- **Fix:** after a whole cell's restart, `close`, `end` and `take-down` wait up to 5 s for the battle's lanes. Waiting for good would break the promise that a close needs no tally, and a restore looks like any restart. So that part is open.
-- **Test:** `Restored.ACloseWaitsForTheLanes*`. `Restored.ACloseInALongOutage*` is expected to fail.
-- **Cost:** those calls can be `unavailable` for 5 s after such a restart.
-- **Why it stays open:** the stage's disks after a restore are those of a cell that lost power at the backup's time, and with the tally away nothing else is asked. That cell must give its final at once. Running edges may have seen later indexes, which would tell the two apart, but asking them was not built.
+- **Found by** a model-made reading of the code, and then by model-made tests of the core and of the operator's tools, on real processes.
+- **Showed:** the stage went back to before 50 of 80 votes, and a `close` gave `exact` with 30. A timed battle from an old backup closed at once as `forced`, with the other winner, if the tally started 2 s after the stage.
+- **Cause:** a close needs no tally, since the shard has every acknowledged count. After a restore it does not, and its disks look like those of a cell that lost power.
+- **A failed attempt:** the leader held `close`, `end` and `take-down` for up to 5 s. That left longer outages, the timed close, and the next leader, which took the cuts of the first for proof. It also kept a battle on air for 4.5 s after its take-down.
+- **Fix:** the doubt is in the log. After an election by all, `DoubtCounts` makes each voting battle's lanes unheard, and `HearLane` ends that. Only a member that leads the lane or follows its leader can be heard, since one that is cut off may be behind.
+  - `close` and `end` are `unavailable` meanwhile.
+  - A take-down and a forced close commit at once. Their lanes count on, and their final waits. If a count rises then, `closed_ms` moves, as nobody knows when those votes were sent.
+  - An edge sends no vote to the lanes between a close and its final. Without that, a vote that was sent after a take-down beat the stage to the returning tally, and counted.
+- **Rejected:** leaving out what the lanes have beyond the stage, which loses acknowledged votes after a restore. Calling such a battle `lost`, which would hit most loaded battles after a power loss. And asking running edges, which can show that a log went back but never that it did not.
+- **What remains:** an edge that has not heard of such a take-down can still get a later vote counted, before the new `closed_ms`. A battle that was `exact` can close again as `forced` with the same points, or the reverse, since lanes do not keep the outcome.
+- **Tests:** `Restored.*`, `tests/bugs/storage/restore-without-tally.py` and `take-down-waits-for-tally.py`.
+- **Cost:** if a whole stage cell restarts while a tally cell has no majority, its battles there get no final until that is back or founded anew. Votes that arrive in the commit between any close and its final wait for it. Format 6 has two more steps.

@@ -33,8 +33,8 @@ struct BattleState {
   bool capped = false;
   // See step::CloseVoting.
   bool forced = false;
-  // The lanes that have not reported since the battle ran in format 1. The final waits for them, since one
-  // that format 1 has sealed counts whole.
+  // The lanes that the final waits for: see step::DoubtCounts. Otherwise those that have not reported since
+  // the battle ran in format 1, as one that format 1 has sealed counts whole.
   std::vector<LogId> unheard;
   // How many battles its shard had created before it.
   uint64_t rank = 0;

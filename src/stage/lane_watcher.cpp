@@ -137,12 +137,6 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
     });
   }
   take_room(counts);
-  for (const auto& [lane, poll] : counts.expired) {
-    if (Listener* shard = listener_of(poll.shard)) shard->on_expired(lane, poll.serial);
-  }
-  for (const tally::Pair& pair : counts.audited) {
-    if (Listener* shard = listener_of(pair.shard)) shard->on_audited(pair.lane);
-  }
   for (const auto& [lane, leader] : counts.following) {
     if (recent && !node_.healthy(leader)) vouched_[lane] = node_.now();
   }

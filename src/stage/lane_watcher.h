@@ -21,8 +21,6 @@ class LaneWatcher : public Part {
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
     virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
     virtual void on_vacancy(const tally::Vacancy& /*vacancy*/) {}
-    virtual void on_expired(const LogId& /*lane*/, uint64_t /*serial*/) {}
-    virtual void on_audited(const LogId& /*lane*/) {}
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
     virtual void on_barred(const LogId& /*lane*/, const Bar& /*bar*/) {}

@@ -5,12 +5,6 @@
 #include <algorithm>
 
 namespace duelcast::stage {
-namespace {
-
-// A tally that starts with the stage has spoken by then. A close by a call needs none.
-constexpr Duration kLanesReturn = 5s;
-
-}  // namespace
 
 Time expiry_of(const Staged& staged, const CellSettings& settings) {
   if (awaits_ledger(staged.battle)) return kNever;
@@ -28,6 +22,8 @@ Scorer::Scorer(Term& term)
       lost_(term.node.metrics().counter("stage_finals_lost_total",
                                         "Finals withheld because a tally cell lost counted votes")) {
   term_.services.lanes.watch(term_.shard, *this);
+  doubts_ = term_.state.books().eras.in_doubt && !term_.state.battles().empty();
+  if (doubts_) term_.propose(step::DoubtCounts{});
 }
 
 Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
@@ -35,28 +31,10 @@ Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
 bool Scorer::stale(const Battle& battle) const { return !term_.services.lanes.fresh(battle.ballot); }
 
 void Scorer::when_informed(const Ask& ask, std::function<void()> then) {
-  const command::Command& asked = ask.command;
-  if (std::holds_alternative<command::Close>(asked) || std::holds_alternative<command::End>(asked) ||
-      std::holds_alternative<command::TakeDown>(asked))
-    return when_current(ask.battle, std::move(then));
-  if (!std::holds_alternative<command::Create>(asked) || term_.state.find(ask.battle) != nullptr)
+  if (!std::holds_alternative<command::Create>(ask.command) || term_.state.find(ask.battle) != nullptr)
     return then();
   LaneChoice& choice = term_.services.choice;
   choice.confirm({choice.own_cells().begin(), choice.own_cells().end()}, term_.guard(std::move(then)));
-}
-
-bool Scorer::may_be_behind(const BattleId& id) const {
-  const Staged* staged = term_.state.find(id);
-  const auto heard = [this](const LogId& lane) { return heard_.contains(lane); };
-  return staged != nullptr && staged->battle.phase == Phase::voting &&
-         term_.node.now() < began_ + kLanesReturn && battles_.at(staged->serial()).from_disk &&
-         !std::ranges::all_of(staged->battle.ballot.lanes, heard);
-}
-
-void Scorer::when_current(const BattleId& id, std::function<void()> then) {
-  if (!may_be_behind(id)) return then();
-  closes_.emplace_back(id, std::move(then));
-  review_closes_.set_by(term_.node.now() + Term::kTick);
 }
 
 std::string Scorer::blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const {
@@ -80,61 +58,45 @@ void Scorer::count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher:
 void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) {
   const LogId& lane = group.reach.pair.lane;
   Bytes reports = group.reports;
-  // A lane that leaves a battle out of all its counts has been heard too.
-  if (inherited_ && group.reach.after == 0) {
-    const auto unheard = [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; };
-    reports = Bytes(std::string(reports.view()) + blank_reports(lane, LaneReport::State::open, unheard));
-  }
+  if (group.obeyed) reports = Bytes(std::string(reports.view()) + unsaid_reports(group));
   LaneOrders due{.bar = bars_.due_in(lane), .spill = spills_.due_in(lane)};
-  if (group.reach.after == 0) due.audit = doubts(lane, group.reports);
-  if (group.reach.after == 0 && due.audit.empty()) heard_.insert(lane);
   if (!due.empty()) {
     committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
-      orders.audit.insert(orders.audit.end(), due.audit.begin(), due.audit.end());
       orders.bar = due.bar;
       orders.spill = due.spill;
       committed(std::move(orders));
     };
   }
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
-  if (group.reach.after == 0) close_sealed(lane, group.reports);
+  if (group.obeyed && doubts_) term_.propose_later(step::HearLane{lane});
+  if (group.reach.after == 0) close_sealed(group.reports);
+}
+
+// A battle is lost if the lane has obeyed orders for it that the shard has forgotten. And a lane that leaves
+// a battle out of all its counts has been heard too.
+std::string Scorer::unsaid_reports(const tally::Counts::Group& whole) const {
+  const LogId& lane = whole.reach.pair.lane;
+  const auto of_format1 = [&](const Staged& staged) {
+    return std::ranges::count(staged.unheard, lane) > 0 && !term_.state.doubts(staged);
+  };
+  const auto forgot = [&](const Staged& staged) {
+    if (!term_.state.counts_on(staged)) return false;
+    const tally::Obeyed::Item obeyed = whole.obeyed->of(staged.serial());
+    return obeyed.expired || (obeyed.barred & ~bar_of(staged.battle).hosts) != 0 ||
+           obeyed.shut_rounds > staged.round_of(lane);
+  };
+  return blank_reports(lane, LaneReport::State::lost, forgot) +
+         blank_reports(lane, LaneReport::State::open, of_format1);
 }
 
 // Such a battle is voting only because the shard's log went back. Its lanes answer `closed` already.
-void Scorer::close_sealed(const LogId& lane, const Bytes& reports) {
-  counted_.insert(lane);
+void Scorer::close_sealed(const Bytes& reports) {
   for_each_report(reports, [this](const LaneReport& report) {
-    if (report.state == LaneReport::State::sealed) sealed_.insert(report.serial);
+    const Staged* staged =
+        report.state == LaneReport::State::sealed ? term_.state.find(report.serial) : nullptr;
+    if (staged != nullptr && staged->battle.phase == Phase::voting)
+      term_.propose_later(step::CloseVoting{report.serial});
   });
-  std::erase_if(sealed_, [this](uint64_t serial) {
-    const Staged* staged = term_.state.find(serial);
-    if (staged == nullptr || staged->battle.phase != Phase::voting) return true;
-    const bool counted = std::ranges::all_of(staged->battle.ballot.lanes,
-                                             [this](const LogId& each) { return counted_.contains(each); });
-    if (counted) term_.propose_later(step::CloseVoting{serial});
-    return counted;
-  });
-}
-
-// A lane leaves out a battle that has no votes there, but also one that has expired. That one is voting only
-// because the shard's log went back, and its counts may be old.
-std::vector<Standing> Scorer::doubts(const LogId& lane, const Bytes& reports) const {
-  absl::flat_hash_set<uint64_t> reported;
-  for_each_report(reports, [&](const LaneReport& report) { reported.insert(report.serial); });
-  std::vector<Standing> audits;
-  for (const auto& [serial, staged] : term_.state.battles()) {
-    if (serial > last_inherited_) break;
-    const Ballot& ballot = staged.battle.ballot;
-    if (staged.battle.phase == Phase::voting && !reported.contains(serial) &&
-        std::ranges::count(ballot.lanes, lane) > 0)
-      audits.push_back({ballot.poll});
-  }
-  return audits;
-}
-
-void Scorer::on_expired(const LogId& lane, uint64_t serial) {
-  count(lane, Bytes(wire::encode(LaneReport{serial, LaneReport::State::lost})), Term::kTick,
-        [](const LaneOrders& /*none*/) {});
 }
 
 void Scorer::on_lost(const LogId& lane) {
@@ -187,16 +149,14 @@ LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
 void Scorer::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   const auto [found, added] = battles_.try_emplace(staged.serial());
-  auto& [lanes, finalizing, from_disk] = found->second;
-  if (added)
-    from_disk = staged.serial() <= last_inherited_ && staged.cut_proposed <= began_ - deadline::kCutsKept;
+  auto& [lanes, finalizing] = found->second;
   for (const LogId& lane : std::span(battle.ballot.lanes).subspan(lanes))
     term_.services.means.want(term_.shard.log, lane.cell);
   term_.services.lanes.add(battle.ballot, !added || battle.newest == 0,
                            std::exchange(lanes, battle.ballot.lanes.size()));
   bars_.on_change(battle);
   spills_.on_change(staged);
-  inherited_ |= !staged.unheard.empty();
+  doubts_ |= term_.state.doubts(staged);
 
   if (battle.outcome == Outcome::pending) {
     if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;

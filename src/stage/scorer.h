@@ -19,8 +19,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   ~Scorer() override;
 
   bool stale(const Battle& battle) const;
-  // Calls back, mostly at once, when the tally has said what the command depends on: which cells work, or
-  // what a battle has counted.
+  // Calls back, mostly at once, when it is known which tally cells work, if the command depends on that.
   void when_informed(const Ask& ask, std::function<void()> then);
   Bars& bars() { return bars_; }
   Spills& spills() { return spills_; }
@@ -29,8 +28,6 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
-  void on_expired(const LogId& lane, uint64_t serial) override;
-  void on_audited(const LogId& lane) override { heard_.insert(lane); }
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 
@@ -39,20 +36,17 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void on_retire(const Staged& staged) override;
 
  private:
-  // The whole cell has just restarted, perhaps from a backup, and a lane has yet to say what it has counted.
-  bool may_be_behind(const BattleId& id) const;
-  void when_current(const BattleId& id, std::function<void()> then);
   // A report without points for each battle of the lane that is `chosen`.
   std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
   void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
-  std::vector<Standing> doubts(const LogId& lane, const Bytes& reports) const;
-  void close_sealed(const LogId& lane, const Bytes& reports);
+  std::string unsaid_reports(const tally::Counts::Group& whole) const;
+  void close_sealed(const Bytes& reports);
   LaneOrders abandon(const tally::Holdings& holdings) const;
 
   Term& term_;
   Time began_ = term_.node.now();
-  // Battles up to this one are from earlier terms.
-  uint64_t last_inherited_ = term_.state.books().last_serial;
+  // This term begins with battles whose counts are in doubt.
+  bool doubts_ = false;
   Bars bars_{term_};
   Spills spills_{term_, bars_};
   struct Scored {
@@ -60,23 +54,9 @@ class Scorer : public Observer, public LaneWatcher::Listener {
     size_t lanes = 0;
     // Its final is proposed and not yet applied.
     bool finalizing = false;
-    // No member that kept running has told this one of it.
-    bool from_disk = false;
   };
   // Each battle in memory, by serial.
   absl::flat_hash_map<uint64_t, Scored> battles_;
-  // Some battle had unheard lanes when this term began.
-  bool inherited_ = false;
-  // The lanes that have given all their counts in this term, and the voting battles that one has sealed.
-  std::set<LogId> counted_;
-  std::set<uint64_t> sealed_;
-  // The lanes whose whole word has been proposed in this term.
-  std::set<LogId> heard_;
-  std::vector<std::pair<BattleId, std::function<void()>>> closes_;
-  Timer review_closes_{term_.node, [this] {
-                         for (auto& [id, then] : std::exchange(closes_, {}))
-                           when_current(id, std::move(then));
-                       }};
   // One for each Count step that is not applied yet.
   std::deque<LaneWatcher::Committed> committed_;
   uint64_t& lost_;

@@ -39,6 +39,7 @@ class ShardState::Applier {
     Result<const Battle*> result;
     try {
       Staged* staged = look_up(shard_.by_id_, step.battle);
+      if (staged != nullptr) check_heard(*staged, step.command);
       if (staged != nullptr) run(*staged, step.command);
       result = staged != nullptr ? &staged->battle : &create(step).battle;
     } catch (const Refusal& refusal) {
@@ -195,7 +196,7 @@ class ShardState::Applier {
       forget(*staged);
     }
     for (auto& [serial, staged] : shard_.battles_) {
-      staged.lost |= staged.battle.phase == Phase::voting;
+      staged.lost |= shard_.counts_on(staged);
       if (std::exchange(staged.sequence, 0) != 0) changed(staged);
     }
   }
@@ -205,7 +206,22 @@ class ShardState::Applier {
   void operator()(const step::SkipSerials& step) {
     books_.last_serial = std::max(books_.last_serial + 1, step.next) - 1;
     for (auto& [serial, staged] : shard_.battles_)
-      staged.lost |= serial < step.forgotten_below && staged.battle.phase == Phase::voting;
+      staged.lost |= serial < step.forgotten_below && shard_.counts_on(staged);
+  }
+
+  void operator()(const step::DoubtCounts& /*step*/) {
+    std::vector<uint64_t> doubted;
+    for (auto& [serial, staged] : shard_.battles_) {
+      if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
+      if (shard_.counts_on(staged)) doubted.push_back(serial);
+    }
+    books_.doubted = std::move(doubted);
+  }
+
+  void operator()(const step::HearLane& step) {
+    for (auto& [serial, staged] : shard_.battles_) {
+      if (shard_.doubts(staged)) hear(staged, step.lane);
+    }
   }
 
  private:
@@ -242,7 +258,7 @@ class ShardState::Applier {
   void take(Staged& staged, const LogId& lane, std::vector<Points>& maxima, const LaneReport& report,
             LaneOrders& orders) {
     // A lane that format 1 left open may have taken votes since the close. Format 2 still counted those.
-    if (format_ >= 3 && staged.battle.phase != Phase::voting && report.state == LaneReport::State::open) {
+    if (format_ >= 3 && !shard_.counts_on(staged) && report.state == LaneReport::State::open) {
       decline(&staged, lane, report.serial, orders);
       return hear(staged, lane);
     }
@@ -253,8 +269,13 @@ class ShardState::Applier {
     const bool behind = position_of(report.points) < position;
     if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
     if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
+    // The log has gone back, and forgotten that host.
+    if (format_ >= 6 && report.points.size() > staged.battle.hosts.size()) staged.lost = true;
     if (report.state == LaneReport::State::full) staged.capped = true;
-    hear(staged, lane);
+    if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
+    // Nobody knows when these votes were sent, and none in a final may be later than its close.
+    if (rose && staged.battle.phase != Phase::voting)
+      staged.battle.closed_ms = std::max(staged.battle.closed_ms, wall_ms_);
   }
 
   void hear(Staged& staged, const LogId& lane) {
@@ -290,6 +311,19 @@ class ShardState::Applier {
     changed(staged);
     tell(&Observer::on_cut, staged);
     return staged;
+  }
+
+  // A close must freeze the counts at once, and the lanes may have votes under a new host's number. A
+  // take-down and a forced close cannot wait, so their finals do.
+  void check_heard(const Staged& staged, const command::Command& command) const {
+    const bool closes =
+        staged.battle.phase == Phase::voting &&
+        (std::holds_alternative<command::Close>(command) || std::holds_alternative<command::End>(command));
+    const auto* seat = std::get_if<command::SeatHost>(&command);
+    const bool enrols = seat != nullptr && staged.battle.phase != Phase::ended &&
+                        find_host(staged.battle, seat->host.id) == nullptr;
+    if ((closes || enrols) && shard_.doubts(staged))
+      throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the battle's tally");
   }
 
   void run(Staged& staged, const command::Command& command) {

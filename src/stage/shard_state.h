@@ -58,6 +58,8 @@ struct ShardBooks {
   WallMs dropped_before = 0;
   uint64_t created = 0;
   Eras eras{};
+  // The battles that have had step::DoubtCounts, in rising order.
+  std::vector<uint64_t> doubted{};
 };
 
 // The state that one shard's log drives.
@@ -80,6 +82,14 @@ class ShardState {
 
   const Staged* find(const BattleId& id) const;
   const Staged* find(uint64_t serial) const;
+  // It has had step::DoubtCounts, and has yet to hear a lane.
+  bool doubts(const Staged& staged) const {
+    return !staged.unheard.empty() && std::ranges::binary_search(books_.doubted, staged.serial());
+  }
+  // Whether votes can still join its final.
+  bool counts_on(const Staged& staged) const {
+    return staged.battle.phase == Phase::voting || doubts(staged);
+  }
   // Null unless that result is settled and not retired.
   const Staged* find_result(uint64_t sequence) const;
   const std::map<uint64_t, Staged>& battles() const { return battles_; }

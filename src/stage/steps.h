@@ -141,12 +141,20 @@ struct SkipSerials {
   uint64_t next = 0;
   uint64_t forgotten_below = 0;
 };
+// The log may have gone back, and so lack acknowledged votes of its voting battles. Each of their lanes
+// counts on, even after a close, until it has been heard. The final waits for that.
+struct DoubtCounts {};
+// The log has all that the lane had counted when this leader began.
+struct HearLane {
+  LogId lane;
+};
 
 }  // namespace step
 
-using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
-                          step::SkipResults, step::BeginEra, step::SkipSerials>;
+using Step =
+    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
+                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane>;
 
 }  // namespace duelcast::stage

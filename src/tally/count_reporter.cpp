@@ -28,6 +28,7 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
     lane.state().report_shard(
         pair.shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
     counts.groups.push_back({{pair, 0, lane.applied()}, Bytes(std::move(reports))});
+    if (lane.current()) counts.groups.back().obeyed = lane.state().obeyed(pair.shard);
   }
 }
 
@@ -109,7 +110,8 @@ void CountReporter::recount(NodeId from, const tally::Recount& recount) {
       counts.lost.push_back(id);
       continue;
     }
-    if (std::exchange(watcher.recounted[id.log], lane->applied()) != lane->applied()) {
+    const std::pair reach(lane->applied(), lane->current());
+    if (std::exchange(watcher.recounted[id.log], reach) != reach) {
       add_all(counts, *lane, watcher.pairs);
       if (lane->follows()) add_outgrown(counts, watcher, *lane);
     }
@@ -121,17 +123,11 @@ void CountReporter::recount(NodeId from, const tally::Recount& recount) {
 }
 
 void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
-  tally::Counts counts;
   for (const tally::Confirm::Item& item : confirm.items) {
     Lane* lane = find(item.reach.pair.lane);
     if (lane == nullptr) continue;
-    for (const Standing& audit : item.orders.audit) {
-      if (lane->state().expired(audit.poll)) counts.expired.emplace_back(lane->id(), audit.poll);
-    }
-    if (!item.orders.audit.empty()) counts.audited.push_back(item.reach.pair);
     lane->leads() ? lane->take(item) : lane->pass_on(from, pack(tally::Confirm{{item}}));
   }
-  if (!counts.audited.empty()) node_.send(from, counts);
 }
 
 void CountReporter::add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const {

@@ -32,8 +32,8 @@ class CountReporter : public Part {
     // Sorted.
     std::vector<tally::Pair> pairs;
     Time last_sent{};
-    // By lane: how far its last recount reached.
-    std::map<LogNumber, LogIndex> recounted;
+    // By lane: how far its last recount reached, and whether this member was current then.
+    std::map<LogNumber, std::pair<LogIndex, bool>> recounted;
   };
 
   // Null unless this node holds that lane, in that epoch.

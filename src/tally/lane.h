@@ -36,6 +36,7 @@ class Lane : public Machine {
   bool caught_up() const;
   // It is current, under another member.
   bool follows() const;
+  bool current() const { return leads_ || follows(); }
   LogIndex applied() const;
   // It leads, and no proposal is stuck.
   bool committing() const;

@@ -389,6 +389,17 @@ void LaneState::report_shard(const LogId& shard, const Visit& visit) const {
   }
 }
 
+tally::Obeyed LaneState::obeyed(const LogId& shard) const {
+  tally::Obeyed obeyed{forgotten_below(shard)};
+  for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
+    const auto& [poll, box] = *at;
+    const bool expired = box.status == Status::expired;
+    if (expired || box.barred != 0 || box.shut)
+      obeyed.items.push_back({poll.serial, expired, box.barred, round_of(poll)});
+  }
+  return obeyed;
+}
+
 std::vector<tally::Holdings> LaneState::holdings(const LogId& lane) const {
   std::vector<tally::Holdings> all;
   for (const auto& [poll, box] : boxes_) {

@@ -60,13 +60,13 @@ class LaneState {
   void track_changes(bool tracking);
   void take_changes(const Visit& visit);
   void report_shard(const LogId& shard, const Visit& visit) const;
+  tally::Obeyed obeyed(const LogId& shard) const;
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
   // Above every serial of that stage cell that it holds or has forgotten.
   uint64_t unused_serial(CellNumber stage) const;
 
   // Whether the battle takes or has taken votes, and is not sealed yet.
   bool open(const Poll& poll) const { return status_of(poll) == Status::open; }
-  bool expired(const Poll& poll) const { return status_of(poll) == Status::expired; }
   // The ID records in a battle's final, which never change. Empty unless it is sealed.
   std::optional<std::vector<Bytes>> sealed_records(const Poll& poll);
 

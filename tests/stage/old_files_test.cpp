@@ -1,7 +1,7 @@
 // A fleet file or a data folder from earlier decides nothing for good.
 #include "stage/rig.h"
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
+#include "tally/tally.h"
 
 namespace duelcast::test {
 namespace {
@@ -86,41 +86,186 @@ TEST_F(OldFiles, ABattleThatOldFoldersReopenAfterItsIdsHaveExpiredIsNotExact) {
 
 class Restored : public OldFiles {
  protected:
-  // The stage goes back to before 50 of 80 votes, which may have expired. The platform closes the battle at
-  // once, and the tally is back a while later.
-  Battle final_with_tally_after(Duration outage, bool expired) {
-    const BattleId id = create();
-    vote(id, 0, 30);
-    const SimDisks old = disks;
-    vote(id, 0, 50);
-    if (expired) final_of(id);
-    mixers[0]->source.unfollow(id);
-    sim.run_for(expired ? 30s : 0s);
-    const auto pause_tally = [this](bool paused) {
-      for (const NodeId member : sim.fleet().with_role(Role::tally)) sim.pause(member, paused);
-    };
-    pause_tally(true);
+  void pause_tally(bool paused) {
+    for (const NodeId member : tallies_) sim.pause(member, paused);
+  }
+  // The stage goes back to `old_`.
+  void restore() {
+    mixers[0]->source.unfollow(id_);
     restart_stage([&](NodeId member) {
-      disks[member] = old.at(member);
+      disks[member] = old_.at(member);
       stores.erase(member);
     });
-    sim.after(outage, [=] { pause_tally(false); });
-    while (!run(id, command::Close{})) sim.run_for(10ms);
-    sim.run_for(outage + 2s);
-    return must(id, command::Read{});
+    wait_for([&] { return settled(sim, kStageCell); });
   }
+  void back_up_before_50_of_80_votes() {
+    vote(id_, 0, 30);
+    old_ = disks;
+    vote(id_, 0, 50);
+  }
+  void expect_no_close_for(Duration span) {
+    for (const Time end = sim.now() + span; sim.now() < end; sim.run_for(10ms)) {
+      ASSERT_EQ(refusal(id_, command::Close{}).code, Code::unavailable);
+      ASSERT_EQ(refusal(id_, command::End{}).code, Code::unavailable);
+    }
+  }
+  Battle final_once_the_tally_is_back() {
+    EXPECT_EQ(must(id_, command::Read{}).outcome, Outcome::pending);
+    pause_tally(false);
+    sim.run_for(3s);
+    return final_of(id_);
+  }
+  static void expect_exact(const Battle& final, uint64_t votes) {
+    EXPECT_EQ(final.outcome, Outcome::exact);
+    EXPECT_THAT(final.points, ElementsAre(Points{votes, 0}, Points{}));
+  }
+
+  const std::vector<NodeId> tallies_ = sim.fleet().find_cell(kTallyCell)->members;
+  const BattleId id_ = create();
+  SimDisks old_;
 };
 
-TEST_F(Restored, ACloseWaitsForTheLanesOfABattleThatMayHaveBeenReopened) {
-  EXPECT_EQ(final_with_tally_after(3s, false).points.at(0).total(), 80);
-  EXPECT_EQ(final_with_tally_after(3s, true).outcome, Outcome::lost);
+TEST_F(Restored, ACloseInALongOutageOfTheTallyGivesNoOldCountAsExact) {
+  back_up_before_50_of_80_votes();
+  pause_tally(true);
+  restore();
+  expect_no_close_for(15s);
+  expect_exact(final_once_the_tally_is_back(), 80);
 }
 
-// It looks like any restart of the stage, after which a close needs no tally.
-TEST_F(Restored, ACloseInALongOutageOfTheTallyGivesNoOldCountAsExact) {
-  const Battle final = final_with_tally_after(15s, false);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(final.outcome != Outcome::exact || final.points.at(0).total() == 80),
-                   "outcome");
+TEST_F(Restored, ATakeDownWaitsForNoTallyButItsFinalDoes) {
+  back_up_before_50_of_80_votes();
+  pause_tally(true);
+  restore();
+  const Time began = sim.now();
+  EXPECT_EQ(must(id_, command::TakeDown{}).phase, Phase::ended);
+  EXPECT_LT(sim.now() - began, 1s);
+  sim.run_for(15s);
+  const WallMs back = sim.wall_ms();
+  const Battle final = final_once_the_tally_is_back();
+  expect_exact(final, 80);
+  EXPECT_GE(final.closed_ms, back);
+}
+
+TEST_F(Restored, ATakeDownKeepsItsTimeIfTheLanesHaveNoMore) {
+  vote(id_, 0, 30);
+  old_ = disks;
+  pause_tally(true);
+  restore();
+  const WallMs closed_ms = must(id_, command::TakeDown{}).closed_ms;
+  sim.run_for(7s);
+  const Battle final = final_once_the_tally_is_back();
+  expect_exact(final, 30);
+  EXPECT_EQ(final.closed_ms, closed_ms);
+}
+
+TEST_F(Restored, AForcedCloseHasEveryAcknowledgedVote) {
+  back_up_before_50_of_80_votes();
+  pause_tally(true);
+  restore();
+  sim.run_for(1ms * small_spec().voting_ms + 71s);
+  EXPECT_EQ(must(id_, command::Read{}).phase, Phase::counting);
+  const Battle final = final_once_the_tally_is_back();
+  EXPECT_EQ(final.outcome, Outcome::forced);
+  EXPECT_THAT(final.points, ElementsAre(Points{80, 0}, Points{}));
+}
+
+TEST_F(Restored, ABattleThatIsTakenDownAfterItsIdsHaveExpiredIsLost) {
+  back_up_before_50_of_80_votes();
+  final_of(id_);
+  sim.run_for(30s);
+  pause_tally(true);
+  restore();
+  must(id_, command::TakeDown{});
+  EXPECT_EQ(final_once_the_tally_is_back().outcome, Outcome::lost);
+}
+
+TEST_F(Restored, TheVotesOfAForgottenGuestGoToNoOther) {
+  vote(id_, 0, 30);
+  old_ = disks;
+  must(id_, command::SeatHost{{"carl"}});
+  vote(id_, 2, 1, 1000);
+  pause_tally(true);
+  restore();
+  EXPECT_EQ(refusal(id_, command::SeatHost{{"dora"}}).code, Code::unavailable);
+  pause_tally(false);
+  sim.run_for(3s);
+  must(id_, command::SeatHost{{"dora"}});
+  EXPECT_EQ(final_of(id_).outcome, Outcome::lost);
+}
+
+// With whether the backup has it.
+class RestoredRemoval : public Restored, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredRemoval, LosesTheBattleOnlyIfItIsForgotten) {
+  vote(id_, 0, 30);
+  old_ = disks;
+  for (int attempt = 0; attempt < 100 && !run(id_, command::UnseatHost{"host1", true}); ++attempt)
+    sim.run_for(10ms);
+  if (GetParam()) old_ = disks;
+  restore();
+  sim.run_for(2s);
+  EXPECT_EQ(final_of(id_).outcome, GetParam() ? Outcome::exact : Outcome::lost);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restored, RestoredRemoval, testing::Bool());
+
+TEST_F(Restored, LaterLeadersWaitForTheLanesToo) {
+  back_up_before_50_of_80_votes();
+  pause_tally(true);
+  restore();
+  sim.run_for(2s);
+  kill_leader(id_);
+  sim.run_for(2s);
+  expect_no_close_for(1s);
+  expect_exact(final_once_the_tally_is_back(), 80);
+}
+
+TEST_F(Restored, AMemberOfTheTallyThatIsCutOffDoesNotSpeakForItsLanes) {
+  vote(id_, 0, 30);
+  old_ = disks;
+  for (const NodeId other : std::span(tallies_).subspan(1)) {
+    sim.block(tallies_[0], other, true);
+    sim.block(other, tallies_[0], true);
+  }
+  sim.run_for(3s);
+  vote(id_, 0, 50);
+  pause_tally(true);
+  sim.pause(tallies_[0], false);
+  restore();
+  expect_no_close_for(3s);
+  expect_exact(final_once_the_tally_is_back(), 80);
+}
+
+TEST_F(Restored, TheLanesAreHeardThroughTheirFollowers) {
+  back_up_before_50_of_80_votes();
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.block(member, tallies_[0], true);
+    sim.block(tallies_[0], member, true);
+  }
+  restore();
+  sim.run_for(2s);
+  expect_exact(final_of(id_), 80);
+}
+
+TEST_F(Restored, OnceTheLanesAreHeardAnyLeaderGivesTheFinalWithoutThem) {
+  back_up_before_50_of_80_votes();
+  restore();
+  sim.run_for(2s);
+  pause_tally(true);
+  kill_leader(id_);
+  sim.run_for(2s);
+  expect_exact(final_of(id_), 80);
+}
+
+TEST_F(Restored, ABattleWhoseTallyIsFoundedAnewMeanwhileIsLost) {
+  back_up_before_50_of_80_votes();
+  for (const NodeId member : tallies_) sim.crash(member);
+  restore();
+  for (const NodeId member : tallies_) disks.erase(member);
+  boot_cell<Tally>(sim, kTallyCell, disks);
+  sim.run_for(3s);
+  EXPECT_EQ(final_of(id_).outcome, Outcome::lost);
 }
 
 TEST_F(OldFiles, ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt) {

@@ -1,4 +1,5 @@
 // Every member's log goes back, and the lanes and result stores do not.
+#include "runtime/log/preference.h"
 #include "stage/rig.h"
 #include "support/known_bug.h"
 #include "tally/tally.h"
@@ -52,6 +53,7 @@ class Rewound : public StageTest {
 
   const LogId shard_ = mint().shard;
   const std::vector<NodeId> members_ = sim.fleet().find_cell(kStageCell)->members;
+  const NodeId preferred_ = raft::preference_for(*sim.fleet().find_cell(kStageCell), shard_.log).front();
   std::map<NodeId, SimDisk> old_logs_;
   std::map<NodeId, ResultStore> old_stores_;
 };
@@ -250,8 +252,8 @@ TEST_F(Rewound, AStoreThatWasAbandonedUnderFormat5IsCopiedAnew) {
   expect_on_every_member(present);
 }
 
-// The odd store has fewer results of the two histories, as many, or more.
-class StoreOfTheSameEra : public Rewound, public testing::WithParamInterface<std::tuple<int, bool>> {
+// The odd store has fewer results of the two histories, as many, or more. It may be the leader's.
+class StoreOfTheSameEra : public Rewound, public testing::WithParamInterface<std::tuple<int, bool, bool>> {
  protected:
   // Gives the battle that only the odd store has.
   BattleId forge_odd_store(int results) {
@@ -265,12 +267,13 @@ class StoreOfTheSameEra : public Rewound, public testing::WithParamInterface<std
     return {shard_, 1};
   }
 
-  const NodeId odd_ = members_[shard_.log % members_.size()];
+  NodeId odd_ = members_[shard_.log % members_.size()];
   const std::array<BattleId, 2> ended_{finish(start(7)), finish(start(7))};
 };
 
 TEST_P(StoreOfTheSameEra, NeverAnswersAndIsCopiedAnew) {
-  const auto [results, all_restart] = GetParam();
+  const auto [results, all_restart, of_the_leader] = GetParam();
+  if (of_the_leader) odd_ = preferred_;
   const BattleId voting = start(5);
   const std::vector<NodeId> stopped = all_restart ? members_ : std::vector{odd_};
   for (const NodeId id : stopped) sim.crash(id);
@@ -284,7 +287,22 @@ TEST_P(StoreOfTheSameEra, NeverAnswersAndIsCopiedAnew) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rewound, StoreOfTheSameEra,
-                         testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
+                         testing::Combine(testing::Values(1, 2, 3), testing::Bool(), testing::Bool()));
+
+using StoreThatIsOutvoted = StoreOfTheSameEra;
+
+TEST_F(StoreThatIsOutvoted, GivesNoResultsToALogThatHasGoneBack) {
+  const BattleId id = start(5);
+  back_up();
+  vote(id, 1, 1, 100);
+  finish(id);
+  for (const NodeId member : members_) sim.crash(member);
+  odd_ = preferred_;
+  forge_odd_store(4);
+  restore();
+  sim.run_for(5s);
+  expect_final(id, 105);
+}
 
 // An earlier release has added the present results behind an abandoned one.
 using ContinuedStore = StoreOfTheSameEra;

@@ -172,6 +172,7 @@ void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint
     }
     entry->enrolled.resize((*battle)->hosts.size(), node_.now());
     entry->battle = *battle;
+    changed_(**battle);
     if (listener_ != nullptr) listener_->on_watched((*battle)->id, battle);
   }
   if (answered_question != 0) entry->asking = false;

@@ -54,6 +54,9 @@ class Battles : private BattleSource::Listener {
   // It is told what the stage says of tokens.
   void hear_overdrawn(Overdrawn overdrawn) { overdrawn_ = std::move(overdrawn); }
 
+  // It is told of each newer copy, before those who wait for one.
+  void hear_changes(std::function<void(const Battle&)> changed) { changed_ = std::move(changed); }
+
   // Counts viewers who hold no copy here. They must be taken off again.
   void add_viewers(const BattleId& id, int64_t more);
   // Those who hold a copy and those who were added.
@@ -100,6 +103,7 @@ class Battles : private BattleSource::Listener {
   Node& node_;
   Listener* listener_;
   Overdrawn overdrawn_ = [](const stage::Overdrawn& /*news*/) {};
+  std::function<void(const Battle&)> changed_ = [](const Battle& /*copy*/) {};
   BattleSource source_;
   absl::flat_hash_map<BattleId, EntryPtr> entries_;
   absl::flat_hash_map<BattleId, int64_t> added_;

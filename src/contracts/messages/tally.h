@@ -96,6 +96,24 @@ struct Vacancy {
   // The lane has logged a cap, and waits to hear that all have.
   bool waits = false;
 };
+// What a lane has done on a shard's orders. A log that has gone back may not know of them.
+struct Obeyed {
+  struct Item {
+    uint64_t serial = 0;
+    bool expired = false;
+    // See Bar and Spill.
+    uint32_t barred = 0;
+    uint32_t shut_rounds = 0;
+  };
+  uint64_t forgotten_below = 0;
+  // In rising order, without those that have had no such order.
+  std::vector<Item> items;
+
+  Item of(uint64_t serial) const {
+    const auto found = std::ranges::lower_bound(items, serial, {}, &Item::serial);
+    return found != items.end() && found->serial == serial ? *found : Item{serial, serial < forgotten_below};
+  }
+};
 struct Counts {
   static constexpr uint16_t kType = 312;
   // A watcher hears from a tally node at least this often.
@@ -104,6 +122,8 @@ struct Counts {
     Reach reach;
     // Of each battle that has changed in that stretch. See for_each_report.
     Bytes reports;
+    // Only with all the counts of a member that leads the lane or follows its leader.
+    std::optional<Obeyed> obeyed{};
   };
   // Many votes wait for these counts to be confirmed.
   bool urgent = false;
@@ -116,10 +136,6 @@ struct Counts {
   std::vector<std::pair<LogId, NodeId>> following;
   std::vector<Outgrown> outgrown;
   std::vector<Vacancy> vacancies;
-  // Battles of an audit that have expired in that lane.
-  std::vector<std::pair<LogId, Poll>> expired;
-  // Those whose audit that answers.
-  std::vector<Pair> audited;
 };
 // The shards have committed these counts, except as the orders say.
 struct Confirm {

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-"""After a plain restart of a stage cell, `close` and `take-down` wait 5 s for a tally that is not back yet."""
-
-# KNOWN BUG: the take-down was first answered (503|200), and took [2-9]
+"""After a plain restart of a stage cell, `take-down` must not wait for a tally that is not back yet."""
 import time
 from rig import CONTROL, main, need
 
