@@ -367,3 +367,5 @@ This review is model-made, by a model that wrote none of the changes. It read ev
 | Fixtures since 0.5.0 open under a set clock | Their age decided the outcome. A new test opens them a week later |
 | The log's rig lets a member start from an abandoned snapshot | Only in stories that abandon one, and only as its first state |
 | The cases behind nginx, the status of a clean restart, and the models of the close and the roll | Each has its old story and more |
+| The wide battle's spill to other mixers has rungs of 65 kbit/s, not 50 | A heavier load under the same limit. With 50, it was at times less than one mixer takes, which the test rules out |
+| The auditor dates a late read by the last pulse after which it read its sockets | That is the earliest possible arrival. The old date could be too late after a stall, and was a pulse too early otherwise |
