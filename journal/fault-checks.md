@@ -369,3 +369,4 @@ This review is model-made, by a model that wrote none of the changes. It read ev
 | The cases behind nginx, the status of a clean restart, and the models of the close and the roll | Each has its old story and more |
 | The wide battle's spill to other mixers has rungs of 65 kbit/s, not 50 | A heavier load under the same limit. With 50, it was at times less than one mixer takes, which the test rules out |
 | The auditor dates a late read by the last pulse after which it read its sockets | That is the earliest possible arrival. The old date could be too late after a stall, and was a pulse too early otherwise |
+| `Restored.*` was rewritten for a close that waits for the tally however long | Stricter. It had dropped the `close` after the IDs have expired, which is back and passes |

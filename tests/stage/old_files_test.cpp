@@ -170,6 +170,16 @@ TEST_F(Restored, AForcedCloseHasEveryAcknowledgedVote) {
   EXPECT_THAT(final.points, ElementsAre(Points{80, 0}, Points{}));
 }
 
+TEST_F(Restored, ABattleThatIsClosedAfterItsIdsHaveExpiredIsLost) {
+  back_up_before_50_of_80_votes();
+  final_of(id_);
+  sim.run_for(30s);
+  pause_tally(true);
+  restore();
+  expect_no_close_for(3s);
+  EXPECT_EQ(final_once_the_tally_is_back().outcome, Outcome::lost);
+}
+
 TEST_F(Restored, ABattleThatIsTakenDownAfterItsIdsHaveExpiredIsLost) {
   back_up_before_50_of_80_votes();
   final_of(id_);
