@@ -26,19 +26,24 @@ void Voters::Voter::listen() {
   }
 }
 
-std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer,
-                                        bool resumed) {
+std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, Viewer& viewer) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting || !grant.votes_in(*battle)) return std::nullopt;
-  const Seat seat{id, calls::rank_of(grant, *battle)};
+  const uint32_t rank = calls::rank_of(grant, *battle);
   Crowd& crowd = crowds_[id];
-  Voter& voter = crowd.voters[seat.rank];
-  if (resumed && voter.heard == kLongAgo) voter.resumed = node_.now();
+  Voter& voter = crowd.voters[rank];
   voter.sockets.push_back(&viewer);
   // No earlier ping has reached this socket.
   voter.pinged = voter.said_goodbye = crowd.next_round = kLongAgo;
   if (!tick_.pending()) tick_.set_in(kTick);
-  return seat;
+  return Seat{id, rank, voter.heard == kLongAgo};
+}
+
+void Voters::resume(const Seat& seat) {
+  const auto crowd = crowds_.find(seat.battle);
+  if (crowd == crowds_.end()) return;
+  if (const auto found = crowd->second.voters.find(seat.rank); found != crowd->second.voters.end())
+    found->second.resumed = node_.now();
 }
 
 void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
@@ -52,14 +57,16 @@ void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
   voter.said_goodbye = left ? node_.now() : kLongAgo;
   // One that has answered no ping here may be missed at the edge that it came from.
   const bool matters =
-      left && (voter.pinged != kLongAgo || crowd->second.voters.size() <= calls::kSampledVoters);
+      left && (voter.resumed || voter.pinged != kLongAgo || crowd->second.voters.size() <= calls::kSampledVoters);
   if (voter.sockets.empty() && voter.heard == kLongAgo && !matters) crowd->second.voters.erase(found);
 }
 
-void Voters::go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit) {
+uint32_t Voters::go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit) {
   const Time now = node_.now();
   size_t sampled = 0;
-  size_t goodbyes = 0;
+  uint32_t last_rank = UINT32_MAX;
+  // Other edges wait for those who resumed, so the rest must not crowd them out.
+  std::array<size_t, 2> goodbyes{};
   for (auto at = crowd.voters.begin(); at != crowd.voters.end() && sampled < calls::kSampledVoters;) {
     Voter& voter = at->second;
     voter.listen();
@@ -73,12 +80,13 @@ void Voters::go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visi
     if (!crowd.called) crowd.newest = std::max(crowd.newest, voter.last_sign());
     const bool known = voter.last_sign() != kLongAgo;
     const bool forgotten = known && (voter.last_sign() < crowd.newest - calls::kVoterRemembered ||
-                                     (voter.left() && ++goodbyes > calls::kSampledVoters));
-    if (!forgotten && !voter.left()) ++sampled;
+                                     (voter.left() && ++goodbyes[voter.resumed ? 1 : 0] > calls::kSampledVoters));
+    if (!forgotten && !voter.left() && ++sampled == calls::kSampledVoters) last_rank = at->first;
     if (known && !forgotten) visit(at->first, voter);
     at = forgotten && voter.sockets.empty() ? crowd.voters.erase(at) : std::next(at);
   }
   crowd.next_round = now + calls::kPingEvery / 5;
+  return last_rank;
 }
 
 std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
@@ -131,7 +139,7 @@ void Voters::tick() {
         if (voter.resumed) heard.voters.back().resumed_ms = calls::age_ms(*voter.resumed, now);
         if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
       };
-      go_round(at->first, crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
+      heard.last_rank = go_round(at->first, crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
       tell(crowd, heard);
       const bool deserted = std::ranges::all_of(crowd.voters, [](const auto& entry) {
         return entry.second.sockets.empty() && entry.second.left();

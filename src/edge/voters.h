@@ -18,6 +18,8 @@ class Voters {
   struct Seat {
     BattleId battle;
     uint32_t rank = 0;
+    // Its voter had never been heard here, and its socket has not joined yet.
+    bool newcomer = false;
   };
 
   Voters(Node& node, Battles& battles) : node_(node), battles_(battles) {}
@@ -25,7 +27,9 @@ class Voters {
   // See calls::Mark::life.
   void set_life(uint64_t life) { life_ = life; }
   // Nothing unless the battle is here and voting, and the grant may vote in it.
-  std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer, bool resumed);
+  std::optional<Seat> add(const BattleId& id, const Grant& grant, Viewer& viewer);
+  // Its socket has resumed the battle, so it may be missed at another edge.
+  void resume(const Seat& seat);
   // A voter who has not `left` is expected back, at some edge.
   void remove(const Seat& seat, Viewer& viewer, bool left);
   bool follows(const BattleId& id) const { return crowds_.contains(id); }
@@ -70,7 +74,8 @@ class Voters {
   using Visit = absl::FunctionRef<void(uint32_t rank, const Voter&)>;
 
   // Pings the sampled voters whose last ping was before that time, and visits those that have answered any.
-  void go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit);
+  // Gives Heard::last_rank.
+  uint32_t go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit);
   void tell(Crowd& crowd, const stage::Heard& heard);
   void tick();
 

@@ -59,9 +59,8 @@ void Census::take(NodeId from, const Recall& recall) {
   const Time now = node_.now();
   Copies reply;
   for (const Stranded& voter : stranded(recall.battle, now)) {
-    if (!voter.moved)
-      reply.items.emplace_back(Missed{recall.battle, voter.rank, calls::age_ms(voter.heard, now), voter.edge,
-                                      voter.life, voter.was_answering, voter.traceable});
+    reply.items.emplace_back(Missed{recall.battle, voter.rank, calls::age_ms(voter.heard, now), voter.edge,
+                                      voter.life, voter.was_answering, voter.traceable, voter.moved, voter.last_rank});
   }
   const OverHttp& http = over_http(recall.battle);
   Polled polled{.battle = recall.battle, .players = {http.players.begin(), http.players.end()}};
@@ -80,12 +79,15 @@ void Census::send_copies() {
 
 void Census::keep(Entry& entry, const Missed& missed) const {
   if (entry.words.contains({missed.edge, missed.life})) return;
-  entry.stranded.try_emplace(missed.rank, Stranded{.rank = missed.rank,
+  const Stranded told{.rank = missed.rank,
                                                    .heard = node_.now() - 1ms * missed.age_ms,
                                                    .edge = missed.edge,
                                                    .life = missed.life,
                                                    .was_answering = missed.was_answering,
-                                                   .traceable = missed.traceable});
+                                                   .traceable = missed.traceable,
+ .last_rank = missed.last_rank};
+  Stranded& known = entry.stranded.try_emplace(missed.rank, told).first->second;
+  if (known.edge == missed.edge && known.life == missed.life) known.moved |= missed.moved;
 }
 
 void Census::keep(Entry& entry, const Polled& polled) const {
@@ -107,7 +109,7 @@ void Census::keep(Entry& entry, const Polled& polled) const {
 void Census::keep(Entry& entry, const Heard& heard) const {
   const Time now = node_.now();
   entry.lapse(now);
-  if (entry.words.insert_or_assign({heard.edge, heard.life}, Word{now, heard.voters}).second)
+  if (entry.words.insert_or_assign({heard.edge, heard.life}, Word{now, heard.voters, heard.last_rank}).second)
     entry.note(heard.edge, heard.life, now);
   entry.next_lapse = std::min(entry.next_lapse, now + kLapse);
   for (const Heard::Voter& voter : heard.voters) {
@@ -199,7 +201,7 @@ void Census::Entry::lapse(Time now) {
                               .edge = source.first,
                               .life = source.second,
                               .was_answering = 1ms * voter.age_ms < calls::kTogether,
-                              .traceable = voter.traceable};
+                              .traceable = voter.traceable, .last_rank = word.last_rank};
     }
     return true;
   });

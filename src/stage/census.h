@@ -37,6 +37,8 @@ class Census {
     bool moved = false;
     // When its edge was first heard in a new life, in which it holds none of its votes.
     Time edge_back = kNever;
+    // Of its edge's sample. See Heard.
+    uint32_t last_rank = UINT32_MAX;
   };
   using News = std::variant<Heard, Polled>;
   using IsVoting = std::function<bool(const BattleId&)>;
@@ -61,7 +63,7 @@ class Census {
   struct Recall {
     BattleId battle;
   };
-  // As Stranded, for one that has not moved.
+  // As Stranded.
   struct Missed {
     BattleId battle;
     uint32_t rank = 0;
@@ -70,11 +72,14 @@ class Census {
     uint64_t life = 0;
     bool was_answering = false;
     bool traceable = false;
+    bool moved = false;
+    uint32_t last_rank = UINT32_MAX;
   };
   using Copies = Batch<242 | kNotice, Heard, Polled, Missed, Recall>;
   struct Word {
     Time said;
     std::vector<Heard::Voter> voters;
+    uint32_t last_rank = UINT32_MAX;
   };
   struct Entry {
     // By edge and life.
