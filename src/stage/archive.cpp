@@ -49,6 +49,7 @@ Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& lead
   node.on<StoredMarks>([this](NodeId from, StoredMarks message) {
     marks_[from] = std::move(message.marks);
     news_[from] = message.news;
+    time_.take(from, std::move(message.clock));
   });
   node.on<AskResults>([this](NodeId from, const AskResults& ask) { send_page(from, ask); });
   node.on<ResultPage>([this](NodeId from, ResultPage page) { take(from, std::move(page)); });
@@ -212,10 +213,12 @@ void Archive::on_peer_health(NodeId peer) {
 void Archive::on_peer_reset(NodeId peer) {
   if (peer == awaited_) awaited_until_ = {};
   news_.erase(peer);
+  time_.forget(peer);
 }
 
 void Archive::tick() {
   timer_.set_in(kTick);
+  time_.look();
   open();
   compare();
   for (const NodeId peer : store_.peers()) tell_marks(peer);
@@ -230,7 +233,7 @@ void Archive::tell_marks(NodeId peer) {
   if (std::ranges::count(store_.peers(), peer) == 0) return;
   const StoreNews news{node_.world().wall_ms(), oldest_, sound(), ledgers_.has_all(),
                        news_.contains(peer) && !sound(peer)};
-  node_.send(peer, StoredMarks{marks_[node_.id()], news});
+  node_.send(peer, StoredMarks{marks_[node_.id()], news, time_.news()});
 }
 
 // Only a leader reads the lanes' gifts and lists the stored ones.
@@ -506,16 +509,6 @@ std::vector<WallMs> Archive::cell_clocks() const {
 }
 
 // The others' readings are up to a tick old, so the latest is the best.
-std::optional<WallMs> Archive::agreed_time() const {
-  constexpr WallMs kNearly = 4 * kTick / 1ms;
-  const std::vector<WallMs> clocks = cell_clocks();
-  const size_t others = clocks.size() / 2;
-  for (size_t last = clocks.size(); last-- > others;) {
-    if (clocks[last] != 0 && clocks[last] - clocks[last - others] <= kNearly) return clocks[last];
-  }
-  return std::nullopt;
-}
-
 WallMs Archive::too_old_before() const {
   const auto limits = settings_.agreed();
   const WallMs now = reached_time();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/node/cell_settings.h"
+#include "stage/cell_time.h"
 #include "stage/comparison.h"
 #include "stage/ledgers.h"
 
@@ -39,8 +40,7 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   // The time before which results are due to go, if some member has one that the first shard's log has not
   // dropped yet.
   std::optional<WallMs> due_to_drop() const;
-  // Empty unless most members' wall clocks are known, and nearly the same.
-  std::optional<WallMs> agreed_time() const;
+  const CellTime& time() const { return time_; }
   // The latest time that most members' wall clocks have reached, or 0.
   WallMs reached_time() const { return cell_clocks()[store_.members().size() / 2]; }
 
@@ -103,6 +103,7 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   std::map<NodeId, std::map<LogId, ResultsMark>> marks_;
   // As the other members last told them.
   std::map<NodeId, StoreNews> news_;
+  CellTime time_{node_};
   // It has been whole since it was opened. Being a moment behind later is no reason to hand over.
   bool filled_ = false;
   bool given_up_ = false;

@@ -18,10 +18,24 @@ struct StoreNews {
   // The sender has heard that the receiver's store is not sound. So its own news are not older than that.
   bool stands_in = false;
 };
+// A time on which the sender has seen most members' wall clocks agree. See CellTime.
+struct Agreement {
+  // What it would read now.
+  WallMs now_ms = 0;
+  uint64_t began_ms_ago = 0;
+  // Since the clocks first agreed on another.
+  std::optional<uint64_t> ended_ms_ago{};
+};
+struct ClockNews {
+  WallMs wall_ms = 0;
+  // The oldest first.
+  std::vector<Agreement> agreements;
+};
 struct StoredMarks {
   static constexpr uint16_t kType = 230;
   std::map<LogId, ResultsMark> marks;
   StoreNews news;
+  ClockNews clock;
 };
 struct AskResults {
   static constexpr uint16_t kType = 231;

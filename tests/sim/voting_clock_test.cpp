@@ -72,6 +72,39 @@ TEST(VotingClock, OneClockThatIsAheadAfterARestartUsesUpNoTimeForWaiting) {
   }
 }
 
+// One member keeps running, and misses the last cuts. The other two restart. Gives the time from the creation to
+// the close.
+Duration close_after_steps(size_t running, std::initializer_list<size_t> stepped, std::chrono::milliseconds step, Duration outage) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength));
+  const Time created = cluster.now();
+  const std::vector<NodeId> members = cluster.with_role(Role::stage);
+  cluster.run_for(3s);
+  cluster.cut(members[running]);
+  cluster.run_for(3s);
+  for (const size_t next : {1, 2}) cluster.crash(members[(running + next) % 3]);
+  cluster.cut(members[running], false);
+  for (const size_t next : stepped) cluster.sim().step_wall_clock(members[(running + next) % 3], step);
+  cluster.run_for(outage);
+  for (const size_t next : {1, 2}) cluster.restart(members[(running + next) % 3]);
+  cluster.await("a leader", [&] { return cluster.stage_leader(battle) != NodeId::none; });
+  do cluster.run_for(500ms);
+  while (read(cluster, battle)->phase == Phase::voting);
+  return cluster.now() - created;
+}
+
+TEST(VotingClock, TakesNoStepOfMostClocksForAGapWhileAMemberKeepsRunning) {
+  for (size_t running = 0; running < 3; ++running) {
+    for (const std::chrono::milliseconds step : {-3600s, 100s, 3600s}) {
+      SCOPED_TRACE(testing::Message() << "member " << running << " runs, with steps of " << step / 1s << " s");
+      const Duration usual = close_after_steps(running, {}, 0s, 2s);
+      for (const Duration length : {close_after_steps(running, {0, 1}, step, 2s), close_after_steps(running, {1, 2}, step, 2s)})
+        EXPECT_NEAR(to_seconds(length), to_seconds(usual), 1);
+      EXPECT_LE(close_after_steps(running, {0, 1, 2}, step, 200s), 209s);
+    }
+  }
+}
+
 TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {
   Cluster cluster;
   cluster.run_for(1s);

@@ -11,7 +11,7 @@ import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
     let renewed = 0;
     const viewers = range(26).map(
       (n) =>
-        new Viewer(n < 6 ? cluster.urls : [cluster.urls[1]], token(n, n >= 6 ? 3600 : 5), {
+        new Viewer(cluster.urls.slice(n < 6 ? 0 : 1, 2), token(n, n >= 6 ? 3600 : 5), {
           token: async () => {
             renewed++;
             return token(n, 3600);
