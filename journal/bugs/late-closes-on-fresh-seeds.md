@@ -13,4 +13,4 @@
 
 The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Cutting faster afterwards would, but that changes the pace of delivery, and was not tried.
 
-Seed 9604604 closed minutes early, as `forced`. Two of the stage's three clocks had stepped an hour on, and two members had restarted. The likely cause is that a leader then dates a gap by most members' clocks, but it was not traced.
+Seed 9604604 closed minutes early, which was [another bug](most-clocks-step-and-close-early.md).

@@ -56,8 +56,8 @@ void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
   voter.sockets.erase(std::ranges::remove(voter.sockets, &viewer).begin(), voter.sockets.end());
   voter.said_goodbye = left ? node_.now() : kLongAgo;
   // One that has answered no ping here may be missed at the edge that it came from.
-  const bool matters =
-      left && (voter.resumed || voter.pinged != kLongAgo || crowd->second.voters.size() <= calls::kSampledVoters);
+  const bool matters = left && (voter.resumed || voter.pinged != kLongAgo ||
+                                crowd->second.voters.size() <= calls::kSampledVoters);
   if (voter.sockets.empty() && voter.heard == kLongAgo && !matters) crowd->second.voters.erase(found);
 }
 
@@ -79,8 +79,9 @@ uint32_t Voters::go_round(const BattleId& id, Crowd& crowd, Time pinged_before, 
     }
     if (!crowd.called) crowd.newest = std::max(crowd.newest, voter.last_sign());
     const bool known = voter.last_sign() != kLongAgo;
-    const bool forgotten = known && (voter.last_sign() < crowd.newest - calls::kVoterRemembered ||
-                                     (voter.left() && ++goodbyes[voter.resumed ? 1 : 0] > calls::kSampledVoters));
+    const bool forgotten =
+        known && (voter.last_sign() < crowd.newest - calls::kVoterRemembered ||
+                  (voter.left() && ++goodbyes[voter.resumed ? 1 : 0] > calls::kSampledVoters));
     if (!forgotten && !voter.left() && ++sampled == calls::kSampledVoters) last_rank = at->first;
     if (known && !forgotten) visit(at->first, voter);
     at = forgotten && voter.sockets.empty() ? crowd.voters.erase(at) : std::next(at);
@@ -139,7 +140,8 @@ void Voters::tick() {
         if (voter.resumed) heard.voters.back().resumed_ms = calls::age_ms(*voter.resumed, now);
         if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
       };
-      heard.last_rank = go_round(at->first, crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
+      heard.last_rank =
+          go_round(at->first, crowd, now - (in_doubt ? calls::kClosingPingEvery : calls::kPingEvery), count);
       tell(crowd, heard);
       const bool deserted = std::ranges::all_of(crowd.voters, [](const auto& entry) {
         return entry.second.sockets.empty() && entry.second.left();

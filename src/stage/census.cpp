@@ -60,7 +60,8 @@ void Census::take(NodeId from, const Recall& recall) {
   Copies reply;
   for (const Stranded& voter : stranded(recall.battle, now)) {
     reply.items.emplace_back(Missed{recall.battle, voter.rank, calls::age_ms(voter.heard, now), voter.edge,
-                                      voter.life, voter.was_answering, voter.traceable, voter.moved, voter.last_rank});
+                                    voter.life, voter.was_answering, voter.traceable, voter.moved,
+                                    voter.last_rank});
   }
   const OverHttp& http = over_http(recall.battle);
   Polled polled{.battle = recall.battle, .players = {http.players.begin(), http.players.end()}};
@@ -80,12 +81,12 @@ void Census::send_copies() {
 void Census::keep(Entry& entry, const Missed& missed) const {
   if (entry.words.contains({missed.edge, missed.life})) return;
   const Stranded told{.rank = missed.rank,
-                                                   .heard = node_.now() - 1ms * missed.age_ms,
-                                                   .edge = missed.edge,
-                                                   .life = missed.life,
-                                                   .was_answering = missed.was_answering,
-                                                   .traceable = missed.traceable,
- .last_rank = missed.last_rank};
+                      .heard = node_.now() - 1ms * missed.age_ms,
+                      .edge = missed.edge,
+                      .life = missed.life,
+                      .was_answering = missed.was_answering,
+                      .traceable = missed.traceable,
+                      .last_rank = missed.last_rank};
   Stranded& known = entry.stranded.try_emplace(missed.rank, told).first->second;
   if (known.edge == missed.edge && known.life == missed.life) known.moved |= missed.moved;
 }
@@ -201,7 +202,8 @@ void Census::Entry::lapse(Time now) {
                               .edge = source.first,
                               .life = source.second,
                               .was_answering = 1ms * voter.age_ms < calls::kTogether,
-                              .traceable = voter.traceable, .last_rank = word.last_rank};
+                              .traceable = voter.traceable,
+                              .last_rank = word.last_rank};
     }
     return true;
   });

@@ -72,9 +72,10 @@ TEST(VotingClock, OneClockThatIsAheadAfterARestartUsesUpNoTimeForWaiting) {
   }
 }
 
-// One member keeps running, and misses the last cuts. The other two restart. Gives the time from the creation to
-// the close.
-Duration close_after_steps(size_t running, std::initializer_list<size_t> stepped, std::chrono::milliseconds step, Duration outage) {
+// One member keeps running, and misses the last cuts. The other two restart. Gives the time from the creation
+// to the close.
+Duration close_after_steps(size_t running, std::initializer_list<size_t> stepped,
+                           std::chrono::milliseconds step, Duration outage) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, kLength));
   const Time created = cluster.now();
@@ -96,9 +97,11 @@ Duration close_after_steps(size_t running, std::initializer_list<size_t> stepped
 TEST(VotingClock, TakesNoStepOfMostClocksForAGapWhileAMemberKeepsRunning) {
   for (size_t running = 0; running < 3; ++running) {
     for (const std::chrono::milliseconds step : {-3600s, 100s, 3600s}) {
-      SCOPED_TRACE(testing::Message() << "member " << running << " runs, with steps of " << step / 1s << " s");
+      SCOPED_TRACE(testing::Message()
+                   << "member " << running << " runs, with steps of " << step / 1s << " s");
       const Duration usual = close_after_steps(running, {}, 0s, 2s);
-      for (const Duration length : {close_after_steps(running, {0, 1}, step, 2s), close_after_steps(running, {1, 2}, step, 2s)})
+      for (const Duration length :
+           {close_after_steps(running, {0, 1}, step, 2s), close_after_steps(running, {1, 2}, step, 2s)})
         EXPECT_NEAR(to_seconds(length), to_seconds(usual), 1);
       EXPECT_LE(close_after_steps(running, {0, 1, 2}, step, 200s), 209s);
     }

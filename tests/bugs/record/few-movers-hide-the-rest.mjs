@@ -17,7 +17,8 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     }
     await Promise.all(viewers.map((viewer) => viewer.vote(id, 0)));
     await sleep(zero - 2000 - now());
-    if (!viewers.every((viewer) => viewer.served && viewer.edge === cluster.urls[0])) throw new Error("not all at edge0");
+    if (!viewers.every((viewer) => viewer.served && viewer.edge === cluster.urls[0]))
+      throw new Error("not all at edge0");
     const edge = cluster.all("edge")[0];
     await cluster.stop([edge]);
     for (const n of range(process.env.FRESH ? count : 0).filter(moves)) {
@@ -30,10 +31,14 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(12000);
     cluster.start(edge);
     const refused = (await Promise.all(votes)).filter(({ verdict }) => verdict === "closed").length;
-    const final = await until(async () => {
-      const read = await call("GET", `battles/${id}`);
-      return read.outcome !== "pending" && read;
-    }, 100000, 500);
+    const final = await until(
+      async () => {
+        const read = await call("GET", `battles/${id}`);
+        return read.outcome !== "pending" && read;
+      },
+      100000,
+      500,
+    );
     return [
       refused === 0 || final.outcome !== "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome}`,

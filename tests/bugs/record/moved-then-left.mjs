@@ -23,20 +23,35 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
       viewers.push(viewer);
       if (n % 50 === 49) await sleep(150);
     }
-    const vote = async () => (await Promise.all(viewers.map((viewer) => viewer.vote(id, 0)))).filter((a) => /counted/.test(a.verdict)).length;
+    const vote = async () =>
+      (await Promise.all(viewers.map((viewer) => viewer.vote(id, 0)))).filter((a) => /counted/.test(a.verdict)).length;
     let saved = await vote();
     await sleep(zero - 25000 - now());
     if (!control) await cluster.stop([cluster.all("edge")[0]], process.env.SIG ?? "SIGKILL");
     await sleep(8000);
     saved += await vote();
     const served = viewers.filter((viewer) => viewer.served).length;
-    console.log(`${served} of ${viewers.length} are served, and ${saved} votes saved, ${(zero - now()) / 1000} s before zero`, cluster.urls.map((url) => viewers.filter((v) => v.edge === url).length));
+    console.log(
+      `${served} of ${viewers.length} are served, and ${saved} votes saved, ${(zero - now()) / 1000} s before zero`,
+      cluster.urls.map((url) => viewers.filter((v) => v.edge === url).length),
+    );
     await sleep(zero - env("LEAVE_S", 0) * 1000 - now());
-    for (const [n, viewer] of viewers.entries()) if (n % stay) { viewer.leave(); viewer.close(); }
-    const final = await until(async () => {
-      const read = await call("GET", `battles/${id}`);
-      return read.outcome !== "pending" && read;
-    }, 100000, 500);
-    return [final.outcome === "exact", `${final.outcome}, ${(final.closed_ms - zero) / 1000} s after zero, with ${final.hosts[0].points} of ${saved} votes`];
+    for (const [n, viewer] of viewers.entries())
+      if (n % stay) {
+        viewer.leave();
+        viewer.close();
+      }
+    const final = await until(
+      async () => {
+        const read = await call("GET", `battles/${id}`);
+        return read.outcome !== "pending" && read;
+      },
+      100000,
+      500,
+    );
+    return [
+      final.outcome === "exact",
+      `${final.outcome}, ${(final.closed_ms - zero) / 1000} s after zero, with ${final.hosts[0].points} of ${saved} votes`,
+    ];
   }),
 );

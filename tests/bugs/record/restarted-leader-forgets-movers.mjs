@@ -14,7 +14,8 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await cluster.stop([cluster.all("edge")[0]]);
     for (const viewer of viewers.splice(0, 5)) viewer.close();
     await sleep(5000);
-    const stages = cluster.all("stage"), leader = await cluster.busiest(stages, id);
+    const stages = cluster.all("stage"),
+      leader = await cluster.busiest(stages, id);
     if (!control) {
       await cluster.stop([leader], process.env.SIG ?? "SIGTERM");
       cluster.start(leader);
@@ -22,10 +23,14 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(zero - 2000 - now());
     const votes = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1)));
     const last = await cluster.busiest(stages, id);
-    const final = await until(async () => {
-      const read = await call("GET", `battles/${id}`);
-      return read.outcome !== "pending" && read;
-    }, 100000, 500);
+    const final = await until(
+      async () => {
+        const read = await call("GET", `battles/${id}`);
+        return read.outcome !== "pending" && read;
+      },
+      100000,
+      500,
+    );
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 12,
