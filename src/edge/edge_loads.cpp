@@ -79,11 +79,15 @@ bool EdgeLoads::another_is_open() const {
                              [this](NodeId peer) { return posts_.contains(peer) && of(peer) != kClosed; });
 }
 
-bool EdgeLoads::alone() const {
+bool EdgeLoads::outnumbered() const {
   const Homes& homes = node_.fleet().homes();
-  const auto afar = [&](NodeId peer) { return homes.machine_of(peer) != homes.machine_of(node_.id()); };
-  return std::ranges::any_of(peers_, afar) &&
-         std::ranges::none_of(peers_, [&](NodeId peer) { return afar(peer) && node_.healthy(peer); });
+  std::set<MachineNumber> all{homes.machine_of(node_.id())};
+  std::set<MachineNumber> heard = all;
+  for (const NodeId peer : peers_) {
+    all.insert(homes.machine_of(peer));
+    if (node_.healthy(peer)) heard.insert(homes.machine_of(peer));
+  }
+  return 2 * heard.size() <= all.size();
 }
 
 bool EdgeLoads::others_closed() const {

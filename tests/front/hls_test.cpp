@@ -190,7 +190,7 @@ TEST_F(Hls, AnEdgeThatIsCutOffRepeatsNoPlaylist) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
   call("GET", playlist, "");
   sim.isolate(node_id("edge0"), true);
-  sim.run_for(1s);
+  sim.run_for(2s);
   for (int second = 0; second < 20; ++second, sim.run_for(1s))
     ASSERT_EQ(call("GET", playlist, "").result_int(), 503) << second;
   sim.isolate(node_id("edge0"), false);

@@ -94,6 +94,7 @@ void LinkSet::check() {
   const Time now = node_.now();
   const Duration late = now - check_due_;
   const Duration stalled = late > Link::kCheckPeriod ? late : 0us;
+  node_.hearing().note_stall(now, stalled);
   Time next = kNever;
   // NOLINTNEXTLINE(modernize-loop-convert): the deque can grow meanwhile.
   for (size_t i = 0; i < links_.size(); ++i) next = std::min(next, links_[i].check(now, stalled));
