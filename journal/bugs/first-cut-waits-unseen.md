@@ -10,3 +10,4 @@
 A log's followers had the same gap. One that was paused while a leader's first entries came dated them by their arrival, and a mixer that read from it got cuts that looked 1.2 s too young.
 A follower now asks for the clock when it hears a leader, before it answers. `Cuts.AFollowersFirstOfASessionShowsHowLongItHasWaited` fails without that.
 If the leader is held up for over 0.6 s just then, its first entries look too old by the rest, until the next answer a round trip later.
+At first it asked again whenever the leader had sent no moment for 0.5 s, so an idle cell sent a quarter more messages. `Leadership.AnIdleCellSendsOnePulseATickOnEachLinkAndWritesNothing` caught that, and it now asks once in a session.

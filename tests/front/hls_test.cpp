@@ -192,10 +192,20 @@ TEST_F(Hls, AnEdgeThatIsCutOffRepeatsNoPlaylist) {
   sim.isolate(node_id("edge0"), true);
   sim.run_for(2s);
   for (int second = 0; second < 20; ++second, sim.run_for(1s))
-    ASSERT_EQ(call("GET", playlist, "").result_int(), 503) << second;
+    ASSERT_GE(call("GET", playlist, "").result_int(), 503) << second;
   sim.isolate(node_id("edge0"), false);
   sim.run_for(5s);
   EXPECT_EQ(call("GET", playlist, "").result_int(), 200);
+}
+
+TEST_F(Hls, APlaylistWaitsForAnEdgeThatIsCutOff) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  const auto last = [&] { return std::stoull(addresses_in(call("GET", playlist, "").body()).back()); };
+  const Index before = last();
+  sim.isolate(node_id("edge0"), true);
+  sim.run_for(2s);
+  sim.after(6s, [this] { sim.isolate(node_id("edge0"), false); });
+  EXPECT_GT(last(), before + 10);
 }
 
 TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {

@@ -4,6 +4,7 @@
 
 #include "common/media/h264/geometry.h"
 #include "contracts/model/segment.h"
+#include "edge/api/proxy_pass.h"
 #include "edge/api/segments.h"
 
 namespace duelcast::front {
@@ -14,6 +15,8 @@ constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
 constexpr const char* kImmutable = "public, max-age=60, immutable";
 // Proxies and players give up on a playlist that takes much longer.
 constexpr Duration kRepeatAfter = 1s;
+// How long a playlist waits at an edge that is cut off, which soon forgets the battle.
+constexpr Duration kLongestCut = Battles::kKeep;
 
 Rendition signed_rendition(const Call& call) {
   const BattleId id = call.battle_id();
@@ -92,7 +95,8 @@ void entry(const Call& call) {
 
 template <TrackKind kKind>
 void playlist(const Call& call) {
-  with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond](
+  const bool proxied = ProxyPass::of(call.request).has_value();
+  with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond, proxied](
                            const BattlePtr& battle, const Rendition& rendition) {
     edge.note_poll(battle->id);
     const auto extend = [=, &playlists](Index newest, bool ended, Index kept_from) {
@@ -107,9 +111,11 @@ void playlist(const Call& call) {
     });
     const auto answer = [=, &edge, &playlists](const Result<Edge::Fetched>& fetched) {
       const bool stalled = !fetched && is_transient(fetched.error().code);
-      if (stalled && edge.cut_off(battle->id))
+      // Players give up at an error. They wait for an answer, and while a playlist stands still.
+      if (stalled && edge.cut_off(battle->id)) {
+        if (!proxied) return edge.fetch(rendition, std::nullopt, reply, kLongestCut);
         return reply(Error{Code::unavailable, "this edge is cut off from the battle: use another"});
-      // Players give up at an error, and wait while a playlist stands still.
+      }
       const Playlist* last = stalled ? playlists.repeat(rendition, battle->spec.media) : nullptr;
       if (last != nullptr) return respond(media_playlist(*battle, *last, kKind));
       reply(fetched);
