@@ -73,12 +73,17 @@ TEST(FullLinks, ComeToRestAfterAHiccup) {
 }
 
 TEST(FullLinks, CarryNoMorePacketsAfterAHiccup) {
-  EXPECT_KNOWN_BUG(EXPECT_LE(rise_after_hiccup(1, 0.85), 1.1), "rise_after_hiccup");
+  const auto expect_no_rise = [] {
+    for (uint64_t seed = 1; seed <= 16; ++seed) ASSERT_LE(rise_after_hiccup(seed, 0.85), 1.1) << seed;
+  };
+  EXPECT_KNOWN_BUG(expect_no_rise(), "rise_after_hiccup");
 }
 
 TEST(FullLinks, ComeToRestAfterAHiccupThoughNearlyAllWasInUse) {
   const auto expect_rest = [] {
-    for (uint64_t seed = 1; seed <= 16; ++seed) ASSERT_LT(queue_after_hiccup(seed, 0.85), kAtRest) << seed;
+    // A link that fills again holds up the progress that is demanded, which throws.
+    for (uint64_t seed = 1; seed <= 16; ++seed)
+      ASSERT_NO_THROW(ASSERT_LT(queue_after_hiccup(seed, 0.85), kAtRest) << seed);
   };
   EXPECT_KNOWN_BUG(expect_rest(), "queue_after_hiccup");
 }

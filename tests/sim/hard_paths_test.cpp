@@ -44,6 +44,58 @@ TEST_F(HardPaths, AViewerWithoutReportsKeepsTheBitrateCapBehindAProxy) {
   EXPECT_KNOWN_BUG(expect_every_promise(), "bitrate");
 }
 
+TEST_F(HardPaths, ARoundTripOf600MsKeepsThePromisesOnAHighRungWithLongSegments) {
+  BattleSpec spec = thin_battle();
+  spec.media.rung_bits_per_s = Media().rung_bits_per_s;
+  spec.media.segment_ms = 1000;
+  const BattleId battle = cluster.create(spec);
+  std::vector<SimViewer*> viewers(5);
+  for (SimViewer*& viewer : viewers) {
+    viewer = &cluster.add_viewer();
+    viewer->line().latency = 270ms;
+    viewer->line().bits_per_s = spec.media.rung_bits_per_s[3] * 3 / 2;
+    viewer->join(battle, {seat_focus(0), 3});
+    cluster.run_for(1200ms);
+  }
+  for (int tap = 0; tap < 100; ++tap, cluster.run_for(cluster.sim().between(400ms, 600ms)))
+    viewers[tap % viewers.size()]->switch_to({seat_focus(tap % 2), 3});
+  EXPECT_KNOWN_BUG(expect_every_promise(), "no fault had touched it");
+}
+
+TEST_F(HardPaths, ALagOfAThirdOfASecondLeavesNoViewerLongWithoutAPicture) {
+  const BattleId battle = cluster.create(thin_battle(6));
+  std::vector<SimViewer*> viewers(12);
+  for (size_t i = 0; i < viewers.size(); ++i) viewers[i] = &cluster.join(battle, {}, i % 3);
+  cluster.lag(333ms);
+  for (int tap = 0; tap < 40; ++tap, cluster.run_for(250ms))
+    viewers[tap % viewers.size()]->switch_to({seat_focus(cluster.draw(6)), 0});
+  cluster.lag(0s);
+  cluster.run_for(5s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(cluster.finish().way_back.example, ""), "had no live picture");
+}
+
+// The tap waits behind a vote that TCP has yet to resend, and no mixer can serve it.
+TEST_F(HardPaths, ATapJustAfterAnOutageIsRefusedByItsEdgeInTime) {
+  const BattleId battle = cluster.create(thin_battle(2, 1000s));
+  int late = 0;
+  for (Duration dark = 650ms; dark < 1050ms; dark += 10ms) {
+    SimViewer& viewer = cluster.join(battle);
+    cluster.run_for(cluster.sim().between(2s, 3s));
+    cluster.blackout();
+    viewer.vote(0);
+    for (const NodeId mixer : cluster.with_role(Role::mixer)) cluster.pause(mixer);
+    cluster.run_for(dark);
+    cluster.blackout(false);
+    viewer.switch_to({seat_focus(1), 0});
+    cluster.run_for(deadline::kTapAtClient - 10ms);
+    late += viewer.switches.empty() ? 1 : 0;
+    for (const NodeId mixer : cluster.with_role(Role::mixer)) cluster.pause(mixer, false);
+    cluster.run_for(10s);
+    viewer.close();
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
+}
+
 TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {
   BattleSpec spec = thin_battle();
   spec.media.segment_ms = 1000;

@@ -76,6 +76,29 @@ TEST_F(Stranded, ARelayThatReachesAMixerAgainRepeatsNoRefusal) {
   cluster->sim().tap = {};
 }
 
+TEST_F(Stranded, BridgesTakeTheWayToWhichTheirPictureHasMoved) {
+  start({.edges = 1, .relays = 0, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, thin_battle(2));
+  // The other keeps the picture's stream.
+  SimViewer& viewer = *crowd(2).front();
+  // It stays healthy, and the best choice.
+  const std::vector<NodeId> first{cluster->busiest(Role::mixer, battle)};
+  part(first, cluster->with_role(Role::stage));
+  cluster->run_for(6s);
+  std::vector<NodeId> asked;
+  cluster->sim().tap = [&](NodeId /*from*/, NodeId to, const Bytes& message) {
+    wire::Reader reader(message);
+    if (reader.get<uint16_t>() == delivery::Subscribe::kType && reader.get<Rendition>().layout.is_bridge())
+      asked.push_back(to);
+  };
+  viewer.go_offline(true);
+  cluster->run_for(4s);
+  viewer.go_offline(false);
+  cluster->run_for(2s);
+  cluster->sim().tap = {};
+  part(first, cluster->with_role(Role::stage), false);
+  EXPECT_NE(asked.at(0), first.front());
+}
+
 TEST_F(Stranded, FarEdgesTurnToTheMixersSoonIfNoRelayReachesOne) {
   start({.edges = 40, .relays = 20, .mixers = 40, .stage_cells = 1, .tally_cells = 1, .machines = 20},
         thin_battle(2));

@@ -34,9 +34,7 @@ class RemoteStream : public Stream {
   void start(Demand demand) override;
   void stop() override;
   void fetch(Index index) override;
-  void take_way_of(const Stream& other) override {
-    choices_ = static_cast<const RemoteStream&>(other).choices_;
-  }
+  void take_way_of(const Stream& other) override;
   void on_rest_changed() override { tell_interest(); }
   Time source_returned() const override { return upstreams_.last_return(); }
   void tell_interest();
