@@ -37,3 +37,6 @@
 ## What is left
 
 In two fleets that stayed full, the close's calls and marks were 141 and 295 messages a second, against 0 and 40 once the link was free. They are not slowed on a slow link. No fix was tried.
+
+At 67%, 4 of 128 seeds still have a long queue after 20 s, so `FullLinks.ComeToRestAfterAHiccup` fails in some reshuffles. In one, a stage's `Recount` and what it brings were a sixth of the link. Spacing those by the
+round trip left 1 of 128 at 67%, but 5 of 64 at 72%, where there had been 4. That proves no gain, and it was not kept.

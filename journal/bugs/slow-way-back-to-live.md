@@ -16,7 +16,17 @@
 - **Test:** `ColdResume.AfterAShortGapTheyAreAskedForWhileItsPictureIsSlowToCome`.
 - **Cost:** a run that resumes while the mixers are away also subscribes to bridges.
 
-## Under a lag of over 0.2 s (open, with no test)
+## Bridges by another way than their picture
 
+- **Found by** a lag of 220 ms on real processes, with 4,000 viewers.
+- **Showed:** a gap of 4.2 s, of which 1.5 s went to a relay that then refused the bridges.
+- **Cause:** a bridge stream copied the picture's choices, and only when it was new. The picture had left the first of those.
+- **Fix:** whenever a bridge stream starts, its picture's upstream is its first choice.
+- **Test:** `Stranded.BridgesTakeTheWayToWhichTheirPictureHasMoved`.
+
+## Under a lag of over 0.2 s (open)
+
+- **Test:** `HardPaths.ALagOfAThirdOfASecond*`, which is expected to fail. No picture comes for all its 10 s. At 250 ms, 5 of 8 reshuffles had a gap of 3 to 6 s.
+- **On real processes,** at 220 ms, the lag's first cut reached its mixer 1.45 s old and its edge 0.6 s later. Its bridge took 0.9 s more to fetch.
 - **Showed:** in the simulator, 24 switching viewers under a lag of 220 ms for 5 s. In 4 of 90 reshuffles one was without a picture for 2.2 to 2.3 s. Each of those had had a tap superseded, and its first bridge came 2.4 s after its cut.
 - **Tried in vain:** fetching bridges once a missing picture is 1.05 s old, and fetching them beyond the head while sending the newest picture in place of its bridge.

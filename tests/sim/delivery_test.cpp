@@ -209,6 +209,20 @@ TEST_F(Delivery, AnEdgeThatHearsItsUpstreamsLateIsNotStarvedByAColdJoin) {
   cluster->lag(0s);
 }
 
+TEST_F(Delivery, ACrowdsSegmentsAreSpreadOutAgainAfterMissedCuts) {
+  start({.edges = 1, .relays = 0, .mixers = 1, .stage_cells = 1, .tally_cells = 1}, thin_battle(2));
+  const auto people = crowd(300);
+  for (const bool paused : {true, false}) {
+    cluster->set_outage(check::Fault::Kind::role, paused);
+    for (const NodeId member : cluster->with_role(Role::stage)) cluster->pause(member, paused);
+    cluster->run_for(paused ? 3s : 30s);
+  }
+  double most = 0;
+  for (int look = 0; look < 50; ++look)
+    most = std::max(most, growth(Role::edge, "segments_sent_total", [&] { cluster->run_for(20ms); }));
+  EXPECT_LT(most, 0.5 * static_cast<double>(people.size()));
+}
+
 TEST_F(Delivery, FieldCaseOneViewerStopsReading) {
   BattleSpec spec = thin_battle(2);
   spec.media.rung_bits_per_s = {100'000, 150'000, 200'000, 400'000};
