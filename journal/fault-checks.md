@@ -352,7 +352,7 @@ This review is model-made, by a model that wrote none of the changes. It read ev
 |---|---|---|
 | The seeds no longer compared open links while battles ran. The new check, after the last battle, is stricter on leaks but cannot see that | Both are checked | Nothing in 864 plays, under six reshuffles and none. [About 1 seed in 2,000](bugs/links-stay-up-by-chance.md) had failed it |
 | `Growth.Links*` judges two states by the mean of three plays. It also lets the votes' links close first, which is accepted, as both fleets then play the same story | The means still decide. The worst plays are compared too, as a known bug | Only a third stall made mixers' links grow, from 39 to 70, which the means all but hid. With that fixed, a relay's pings in an election were 1.52 times as many in one run of three, and 1.49 by the means. That is not traced |
-| `Hls.AnEdgeThatIsCutOff*` begins 2 s after the cut, not 1 s | Still eased | With 1 s it fails: the edge answers 200 for about 1.5 s. That is within the 2 s that a take-down's playlist is promised |
+| `Hls.AnEdgeThatIsCutOff*` begins 1.6 s after the cut, not 1 s, and takes a 504 after the wait for a 503 | Still eased | The form with 1 s never passed: the edge answers 200 for about 1.5 s. That is within the 2 s that a take-down's playlist is promised |
 | `FullLinks.ComeToRest*` took the shortest queue of five looks | The longest | Nothing, under three reshuffles and none |
 | The rewrite of `HttpVoters.*` kept its limits, but lost two stories: voters who share one HLS address, and viewers who leave at zero long after the hosts | Both are back | Both fail, so they are known issues |
 

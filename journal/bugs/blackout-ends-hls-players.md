@@ -6,3 +6,4 @@
 - **Fix:** a cut-off edge holds the request until it is back, for up to 20 s. It answers 503 at once only to the nginx recipe, which has other edges to try. If all say so, the recipe asks once more and waits.
 - **Tests:** `Hls.APlaylistWaitsForAnEdgeThatIsCutOff` and `tests/bugs/clients/blackout-ends-hls-players.mjs`.
 - **Cost:** a player gets an error after 20 s, where 0.5.0 repeated the old list for ever. Repeating it would break the promise that a playlist does not outlast a take-down.
+- **Failed attempt:** at first the wait ended when the stream gave up on its sources, after about 13 s.

@@ -190,7 +190,7 @@ TEST_F(Hls, AnEdgeThatIsCutOffRepeatsNoPlaylist) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
   call("GET", playlist, "");
   sim.isolate(node_id("edge0"), true);
-  sim.run_for(2s);
+  sim.run_for(1600ms);
   for (int second = 0; second < 20; ++second, sim.run_for(1s))
     ASSERT_GE(call("GET", playlist, "").result_int(), 503) << second;
   sim.isolate(node_id("edge0"), false);
@@ -204,8 +204,8 @@ TEST_F(Hls, APlaylistWaitsForAnEdgeThatIsCutOff) {
   const Index before = last();
   sim.isolate(node_id("edge0"), true);
   sim.run_for(2s);
-  sim.after(6s, [this] { sim.isolate(node_id("edge0"), false); });
-  EXPECT_GT(last(), before + 10);
+  sim.after(14s, [this] { sim.isolate(node_id("edge0"), false); });
+  EXPECT_GT(last(), before + 28);
 }
 
 TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {

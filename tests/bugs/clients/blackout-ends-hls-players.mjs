@@ -1,11 +1,11 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
-// ffmpeg plays HLS as the manual prints it, from an edge and through the nginx recipe. The network between the nodes is down for 6 s.
+// ffmpeg plays HLS as the manual prints it, from an edge and through the nginx recipe. The network between the nodes is down for 14 s.
 // Both must play on. CONTROL=1 pauses the stage for as long instead. DARK_S sets the time.
 import { Cluster, control, main, run, sleep, start } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
 
 main(async () => {
-  const darkS = Number(process.env.DARK_S ?? 6);
+  const darkS = Number(process.env.DARK_S ?? 14);
   const cluster = await Cluster.up({ url: ({ name }) => `${PROXY}/${name}` });
   await startRecipe(cluster);
   const battle = await cluster.create({ sizes: ["portrait0"], media: { codec: "h264", fps: 10 } });
