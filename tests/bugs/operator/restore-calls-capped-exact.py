@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Every machine is backed up in turn and restored. A battle was capped and closed between the stage's backup and the tally's.
+
+CONTROL=1: it is capped before the first backup.
+"""
+import shutil, time
+from machines import CONTROL, main, points
+
+
+def case(fleet):
+    machines = fleet.plan(2, 1)
+    fleet.set(tally_vote_ids=20000)
+    fleet.up()
+    battle = fleet.battle()
+    order = sorted(machines, key=lambda machine: not machine.nodes("stage"))
+    for machine in order:
+        if machine is order[0 if CONTROL else 1]:
+            fleet.bulk_gifts(battle, 13000, 1000)
+            while fleet.gift(battle)[1] != "full":
+                pass
+        if machine is order[1]:
+            first = fleet.final(battle)
+        machine.stop()
+        shutil.copytree(machine.data, machine.data + ".backup")
+        machine.start()
+        fleet.settle()
+    fleet.stop(number=9)
+    for machine in machines:
+        shutil.rmtree(machine.data)
+        shutil.copytree(machine.data + ".backup", machine.data)
+        machine.start()
+    fleet.settle()
+    time.sleep(3)
+    final = fleet.final(battle)
+    return (
+        final["outcome"] != "exact",
+        f"{first['outcome']} {points(first)} comes back as {final['outcome']} {points(final)}",
+    )
+
+
+main(case)
