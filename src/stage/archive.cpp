@@ -96,7 +96,9 @@ bool Archive::complete(LogNumber log) const {
 }
 
 void Archive::find(const BattleId& id, Reply<BattlePtr> reply) {
-  searches_.find(id, shards_.at(id.shard.log)->books().retired, dropped_before(), std::move(reply));
+  // The first shard's log may be behind on this member.
+  const WallMs due_before = std::max(dropped_before(), too_old_before());
+  searches_.find(id, shards_.at(id.shard.log)->books().retired, due_before, std::move(reply));
 }
 
 void Archive::stored_among(std::vector<BattleId> ids,
@@ -122,10 +124,13 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
   if (store_.hangs() || abandoned() || own_mark(battle.id.shard).unchecked) return reply(store_unreadable());
   if (store_.busy()) return reply(store_busy());
   const bool many = query.is_long();
-  auto read = [id = battle.id, in_memory,
+  auto read = [id = battle.id, serial = battle.ballot.poll.serial, in_memory,
                query = std::move(query)](ResultStore& store) -> std::optional<GiftPage> {
     // Another member may have given the result, and this one be half way through its ledger.
-    if (!in_memory && !store.find(id)) return std::nullopt;
+    if (!in_memory) {
+      const std::optional<StoredResult> own = store.find(id);
+      if (!own || own->battle.ballot.poll.serial != serial) return std::nullopt;
+    }
     if (query.ids.empty()) return store.list_gifts(id, query.from, std::min(query.limit, GiftQuery::kMost));
     return GiftPage{.gifts = store.find_gifts(id, query.ids)};
   };
@@ -432,6 +437,11 @@ void Archive::take(NodeId from, ResultPage page) {
 }
 
 void Archive::cut_at_first_lacking_ledger(ResultPage& page) {
+  // The sender has yet to drop these, and their gifts would take the place of a later battle's.
+  std::erase_if(page.results, [&](const StoredResult& result) {
+    const Staged* staged = shards_[page.shard.log]->find(result.battle.id);
+    return staged != nullptr && staged->serial() > result.battle.ballot.poll.serial;
+  });
   for (StoredResult& result : page.results) {
     if (result.gifts || ledgers_.secure(result.battle)) continue;
     // The log decides that for a battle in memory.

@@ -43,6 +43,11 @@ Ledgers::Ledgers(Node& node, StoreWorker& store, const Replica& replica, Leaders
 bool Ledgers::secure(const Battle& battle) {
   if (battle.ledger != Ledger::stored && !awaits_ledger(battle)) return true;
   if (!store_.speaks_for(battle.id.shard)) return false;
+  if (const auto known = entries_.find(battle.id); known != entries_.end()) {
+    // Of two battles with one ID, the earlier has been dropped.
+    if (battle.ballot.poll.serial < known->second.serial) return false;
+    if (battle.ballot.poll.serial > known->second.serial) entries_.erase(known);
+  }
   const auto [found, added] = entries_.try_emplace(battle.id);
   found->second.wanted = node_.now();
   if (!added) return found->second.held;

@@ -143,7 +143,8 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
     std::set<uint64_t> added;
     for (const StoredResult& result : results) {
       if (const auto earlier = other_with_id(result)) {
-        if (earlier->kept_from >= dropped_before) continue;
+        const bool of_later_battle = result.battle.ballot.poll.serial > earlier->battle.ballot.poll.serial;
+        if (!of_later_battle && earlier->kept_from >= dropped_before) continue;
         own.floor = std::max(own.floor, earlier->sequence);
       }
       drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, dropped_before,
@@ -275,16 +276,15 @@ bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dro
   return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before, closed_ms);
 }
 
-// Its result is due to be dropped, or it never had one, as a log that went back has forgotten its battle
-// or its close.
+// A lower serial tells by itself, since this member may not have heard of the drop. Otherwise its result is
+// due to be dropped, or it never had one, as a log that went back has forgotten its battle or its close.
 // Format 4 stored no serial. Those of later battles are wall times, and its own were far smaller.
 bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
                                      WallMs closed_ms) const {
   return Query(database(),
-               "SELECT 1 FROM ledgers WHERE battle = ?1 AND (serial != ?2 AND kept_from < ?3 OR "
-               "serial IS NULL AND kept_from < min(?2, ?3) OR "
-               "(serial < ?2 OR ?4 != 0 AND closed_ms != ?4) AND "
-               "NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
+               "SELECT 1 FROM ledgers WHERE battle = ?1 AND (coalesce(serial, kept_from) < ?2 OR "
+               "serial != ?2 AND kept_from < ?3 OR "
+               "?4 != 0 AND closed_ms != ?4 AND NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
                battle, serial, dropped_before, closed_ms)
       .step();
 }

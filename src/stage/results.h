@@ -65,7 +65,7 @@ class ResultStore {
   // Throws Refusal for the file of a later release.
   std::map<LogId, ResultsMark> marks() const;
   // Adds the results and raises the shard's mark to at least that, in one durable step. A result takes the
-  // place of an earlier battle's with its ID only if that is kept from before `dropped_before`.
+  // place of another with its ID only if that has a lower serial, or is kept from before `dropped_before`.
   void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
            WallMs dropped_before = 0, Era era = 0);
   // Adds those that it lacks, which are at or below the shard's floor.
@@ -79,8 +79,8 @@ class ResultStore {
   std::vector<StoredResult> page(const LogId& shard, uint64_t after, size_t limit,
                                  size_t most_bytes = SIZE_MAX, uint64_t up_to = UINT64_MAX) const;
 
-  // The ledgers are kept from that time, until their results bring their own. One with another serial that is
-  // kept from before `dropped_before` belongs to an earlier battle with that ID.
+  // The ledgers are kept from that time, until their results bring their own. One with a lower serial belongs
+  // to an earlier battle with that ID, as does one with another that is kept from before `dropped_before`.
   void add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before);
   // Puts another member's copy in the place of a damaged page.
   void mend_gifts(const BattleId& battle, const GiftPage& page);

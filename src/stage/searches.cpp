@@ -18,11 +18,11 @@ Searches::Searches(Node& node, StoreWorker& store, const Marks& marks)
   node.on<ResultSought>([this](NodeId from, ResultSought sought) { take(from, std::move(sought)); });
 }
 
-void Searches::find(const BattleId& id, uint64_t up_to, WallMs dropped_before, Reply<BattlePtr> reply) {
+void Searches::find(const BattleId& id, uint64_t up_to, WallMs due_before, Reply<BattlePtr> reply) {
   if (searches_.size() >= kMostSearches) return reply(store_busy());
   const AskResult ask{++last_request_, id};
   Search& search = searches_[ask.request] = {
-      id.shard, up_to, dropped_before, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
+      id.shard, up_to, due_before, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
   timer_.set_by(search.deadline);
   for (const NodeId peer : store_.peers()) {
     search.awaited.insert(peer);
@@ -47,8 +47,11 @@ void Searches::take(NodeId from, ResultSought sought) {
   Search& search = found->second;
   if (sought.mark.unchecked || marks_.judge(search.shard, sought.mark) == Eras::Verdict::abandoned)
     sought = {sought.request};
-  if (sought.result && sought.result->kept_from < search.dropped_before) {
-    search.due = std::make_shared<const Battle>(sought.result->battle);
+  const size_t half = store_.members().size() / 2;
+  const bool complete = sought.sound && sought.mark.sequence >= search.up_to;
+  if (sought.result && sought.result->kept_from < search.due_before) {
+    if (complete && ++search.keepers > half)
+      return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
   } else if (sought.result) {
     if (search.missed_here) {
       store_.run(
@@ -59,10 +62,9 @@ void Searches::take(NodeId from, ResultSought sought) {
           [](std::optional<bool> /*sound*/) {});
     }
     return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
-  }
-  if (sought.sound && sought.mark.sequence >= search.up_to) {
-    search.missed_here |= from == node_.id() && !sought.result;
-    if (++search.misses > store_.members().size() / 2) return finish(sought.request, search.due);
+  } else if (complete) {
+    search.missed_here |= from == node_.id();
+    if (++search.misses > half) return finish(sought.request, BattlePtr());
   }
   if (search.awaited.empty()) finish(sought.request, unproved());
 }

@@ -23,20 +23,20 @@ class Searches {
   Searches(Node& node, StoreWorker& store, const Marks& marks);
 
   // Gives null if the battle is not among its shard's results up to that sequence. A result that is due to be
-  // dropped is given only once a majority has no later battle with its ID.
-  void find(const BattleId& id, uint64_t up_to, WallMs dropped_before, Reply<BattlePtr> reply);
+  // dropped is given only if a majority still has it, so it neither comes back nor hides a later battle.
+  void find(const BattleId& id, uint64_t up_to, WallMs due_before, Reply<BattlePtr> reply);
 
  private:
   struct Search {
     LogId shard;
     uint64_t up_to = 0;
-    WallMs dropped_before = 0;
+    WallMs due_before = 0;
     Reply<BattlePtr> reply;
     Time deadline;
     std::set<NodeId> awaited;
     size_t misses = 0;
+    size_t keepers = 0;
     bool missed_here = false;
-    BattlePtr due{};
   };
 
   void look_up(const AskResult& ask, const std::function<void(ResultSought)>& answer);

@@ -239,6 +239,69 @@ TEST_F(GiftLedgers, ABacklogOfLongSearchesIsAnsweredAndHoldsUpNoNewBattle) {
   wait_for([&] { return answered == 200; }, 20s);
 }
 
+// A member is away while results are dropped and their IDs are used again. Then it hears every log but the
+// first, which has the drop.
+class ReusedIds : public GiftLedgers {
+ protected:
+  void SetUp() override {
+    while (battles.size() < 12) battles.push_back(start(2));
+    for (const BattleId& id : battles) must(id, command::End{});
+    wait_until_forgotten();
+    first_leader = leader_of(sim, kStageCell, 0);
+    away = members[(std::ranges::find(members, first_leader) - members.begin() + 2) % 3];
+    sim.run_for(15s);
+    for (const NodeId member : members) cut(member, true);
+    sim.run_for(215s);
+    sent.clear();
+  }
+  void cut(NodeId member, bool blocked) {
+    if (member == away) return;
+    sim.block(away, member, blocked);
+    sim.block(member, away, blocked);
+  }
+  void play_again(uint32_t result_ms) {
+    BattleSpec spec = small_spec();
+    spec.result_ms = result_ms;
+    for (const BattleId& id : battles) {
+      must(id, command::Create{spec});
+      send(id, 4);
+      must(id, command::Close{});
+    }
+  }
+  void come_back_and_expect_new_lists() {
+    for (const NodeId member : members) cut(member, member == first_leader);
+    sim.run_for(10s);
+    for (const BattleId& id : battles) expect_listed(id);
+    cut(first_leader, false);
+    sim.run_for(10s);
+    for (const BattleId& id : battles) EXPECT_TRUE(stores[away].list_gifts(id, {}, 10).gifts == sent[id]);
+  }
+
+  std::vector<BattleId> battles;
+  NodeId first_leader = NodeId::none;
+  NodeId away = NodeId::none;
+};
+
+TEST_F(ReusedIds, AMemberThatMissedTheDropListsTheNewGifts) {
+  play_again(100'000);
+  come_back_and_expect_new_lists();
+}
+
+TEST_F(ReusedIds, AMemberThatMissedTheDropStoresTheNewResults) {
+  play_again(0);
+  sim.run_for(15s);
+  come_back_and_expect_new_lists();
+  for (const BattleId& id : battles)
+    EXPECT_EQ(stores[away].find(id).value().battle.closed_ms, must(id, command::Read{}).closed_ms);
+}
+
+TEST_F(ReusedIds, AMemberThatMissedTheDropBringsNoResultBack) {
+  sim.work_time = [this](NodeId id, Workers /*workers*/) { return id == away ? 100us : 5000us; };
+  for (const NodeId member : members) cut(member, member == first_leader);
+  sim.run_for(10s);
+  for (const BattleId& id : battles) EXPECT_FALSE(run(id, command::Read{}));
+}
+
 // A battle stays in memory for a minute after its final.
 class RecentLedgers : public GiftLedgers {
  protected:

@@ -239,6 +239,7 @@ TEST(Store, ALedgerOfFormat4PassesForItsOwnBattleButNotForALaterOneWithItsId) {
   const ResultStore store(folder / "results");
   EXPECT_TRUE(store.has_ledger(id, 7, 2000));
   EXPECT_FALSE(store.has_ledger(id, 3000, 2000));
+  EXPECT_FALSE(store.has_ledger(id, 3000, 0));
 }
 
 TEST(Snapshot, HoldsOnlyTheDigestsOfTheWindow) {
