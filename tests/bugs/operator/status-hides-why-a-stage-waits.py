@@ -54,7 +54,8 @@ def damage(fleet):
     fleet.up()
     play(fleet, not CONTROL)
     folder = f"{machines[0].data}/stage0"
-    running = [fleet.battle() for _ in range(100)]
+    for _ in range(100):
+        fleet.battle()
     need(lambda: glob.glob(f"{folder}/snap*"), "a snapshot", 100)
     time.sleep(3)
     fleet.stop(number=9)

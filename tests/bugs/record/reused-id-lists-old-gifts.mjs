@@ -68,12 +68,15 @@ main({ machines: 3, size: 3, stages: 1, tallies: 1, settings }, async ({ cluster
     if (round > Number(process.env.READ_S ?? 25)) all.push(true);
     await Promise.all(
       ids.map(async (id, n) => {
-        const ask = (path, more) => request(`${cluster.urls[0]}/v1/battles/${id}/${path}`, { token: cluster.key, ...more });
+        const ask = (path, more) =>
+          request(`${cluster.urls[0]}/v1/battles/${id}/${path}`, { token: cluster.key, ...more });
         const list = (await ask("gifts")).json,
           verdict = (await ask("votes", { method: "POST", body: gifts[n] })).json?.verdict;
-        const note = (what) => wrong.set(what, (wrong.get(what) ?? new Set()).add(id)) && process.env.V && console.log(round, id, what);
+        const note = (what) =>
+          wrong.set(what, (wrong.get(what) ?? new Set()).add(id)) && process.env.V && console.log(round, id, what);
         if (list?.gifts?.some((gift) => gift.id === old[n].id)) note("listed the dropped battle's gift");
-        else if (list?.gifts ? list.gifts[0]?.id !== gifts[n].id : list?.error === "out_of_window") note("lost its list");
+        else if (list?.gifts ? list.gifts[0]?.id !== gifts[n].id : list?.error === "out_of_window")
+          note("lost its list");
         if (verdict && verdict !== "already_counted") note(`answered ${verdict} to its counted gift`);
         if (all.length && !list?.gifts) note(`still answered ${list?.error} at the end`);
       }),
@@ -81,5 +84,8 @@ main({ machines: 3, size: 3, stages: 1, tallies: 1, settings }, async ({ cluster
   }
   const ready = await cluster.admin(away, "/readyz");
   const seen = [...wrong].map(([what, some]) => `${some.size} ${what}`).join(", ");
-  return [!seen && ready.status === 200, `of 12 new battles, ${seen || "all had their gifts"}. ${away.name}: ${String(ready.data).trim()}`];
+  return [
+    !seen && ready.status === 200,
+    `of 12 new battles, ${seen || "all had their gifts"}. ${away.name}: ${String(ready.data).trim()}`,
+  ];
 });
