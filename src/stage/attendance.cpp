@@ -1,6 +1,7 @@
 #include "stage/attendance.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "contracts/model/deadlines.h"
@@ -76,16 +77,24 @@ bool players_cut_off(const Attendance::Audience& audience, const Attendance::Mom
   if (!moment.fed && audience.polled >= earlier(moment.zero, calls::kTogether))
     silent.insert(players.begin(), players.end());
   size_t voted_since = 0;
+  std::set<uint32_t> idle(players.begin(), players.end());
+  for (const Voter& voter : audience.sample) idle.erase(voter.rank);
+  size_t unknown = 0;
   for (const Voter& voter : audience.http_voters) {
+    if (voter.heard < earlier(audience.polled, calls::kVotedLately)) continue;
+    idle.erase(voter.rank);
     const bool beyond_sample = players.size() == calls::kSampledVoters && voter.rank > players.back();
     if (earlier(voter.heard, calls::kPollEvery) > audience.polled) {
       ++voted_since;
       silent.erase(voter.rank);
-    } else if (voter.heard >= earlier(audience.polled, calls::kVotedLately) &&
-               (beyond_sample || std::ranges::binary_search(players, voter.rank))) {
+    } else if (beyond_sample || std::ranges::binary_search(players, voter.rank)) {
       silent.insert(voter.rank);
+    } else {
+      ++unknown;
     }
   }
+  // A player outlasts its token. So each that seems idle stands for one who has voted under an unknown one.
+  for (const uint32_t rank : idle | std::views::take(unknown)) silent.insert(rank);
   if (silent.size() < calls::kFewVoters || voted_since >= calls::kFewVoters) return false;
   std::vector<Voter> all;
   all.reserve(silent.size());
