@@ -6,3 +6,13 @@
 - **Fix:** a leader whose process is younger than the battle asks the other members for those at its first call.
 - **Test:** `LostEdge.ItsVotersAreMissedByALeaderThatHasRestartedSince`.
 - **Cost:** one question and answer for each member, at the close of such a battle. It is asked once, so it does not help if all members have restarted since, or the answers are lost.
+
+## After a rolling restart
+
+- **Found by** a model-made test of this release's fixes.
+- **Showed:** edges and stage members were restarted one by one, and 18 HLS viewers were later cut off across zero. All 18 timely votes were `closed`, under `exact`.
+- **Cause:** only a leader asked, and only at zero. By then no member knew who had opened HLS.
+- **Fix:** every member that is younger than a battle also asks when it first hears of that battle's voters.
+- **Test:** `tests/bugs/record/players-forgotten-by-restarts.mjs`.
+- **Cost:** one more question and answer for each member and battle after a restart.
+- **Open:** the census is still only in memory. If all members and the players' edges stop at once, those players are forgotten (`players-forgotten-by-a-full-stop.mjs`, expected to fail). By reading, so are a lost edge's voters in a rolling restart during which no edge tells of the battle.

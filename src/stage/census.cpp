@@ -27,13 +27,17 @@ void put_among_lowest(absl::btree_map<uint32_t, Time>& times, uint32_t rank, Tim
 }  // namespace
 
 void Census::keep(const auto& news) {
-  if (is_voting_(news.battle)) keep(entries_[news.battle], news);
+  if (const auto age = age_of_(news.battle)) {
+    // By the close, the other members may have restarted too.
+    if (!entries_.contains(news.battle)) recall(news.battle, *age);
+    keep(entries_[news.battle], news);
+  }
   if (!sweep_.pending()) sweep_.set_in(kSweepEvery);
 }
 
 void Census::take(NodeId /*from*/, const auto& copy) { keep(copy); }
 
-Census::Census(Node& node, IsVoting is_voting) : node_(node), is_voting_(std::move(is_voting)) {
+Census::Census(Node& node, AgeOf age_of) : node_(node), age_of_(std::move(age_of)) {
   node.on<Copies>([this](NodeId from, const Copies& copies) {
     for (const auto& item : copies.items) std::visit([&](const auto& each) { take(from, each); }, item);
   });
@@ -210,7 +214,7 @@ void Census::Entry::lapse(Time now) {
 }
 
 void Census::sweep() {
-  absl::erase_if(entries_, [this](const auto& entry) { return !is_voting_(entry.first); });
+  absl::erase_if(entries_, [this](const auto& entry) { return !age_of_(entry.first); });
   for (Entry& entry : std::views::values(entries_)) {
     entry.lapse(node_.now());
     const Time oldest = entry.newest - kKept;

@@ -41,9 +41,10 @@ class Census {
     uint32_t last_rank = UINT32_MAX;
   };
   using News = std::variant<Heard, Polled>;
-  using IsVoting = std::function<bool(const BattleId&)>;
+  // Empty unless the battle is voting.
+  using AgeOf = std::function<std::optional<Duration>(const BattleId&)>;
 
-  Census(Node& node, IsVoting is_voting);
+  Census(Node& node, AgeOf age_of);
 
   // Also tells the other members.
   void take(const News& news);
@@ -107,7 +108,7 @@ class Census {
   void sweep();
 
   Node& node_;
-  IsVoting is_voting_;
+  AgeOf age_of_;
   Time began_ = node_.now();
   absl::btree_map<BattleId, Entry> entries_;
   Copies copies_;
