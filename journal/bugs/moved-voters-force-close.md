@@ -15,3 +15,11 @@
 - **Test:** `tests/bugs/record/renewed-on-the-move.mjs` and `room-voters-moved.mjs`, `LostEdge.AMinorityThatNoOtherEdge*` and `LostEdge.ItsVotersAreAwaitedThoughOthers*`.
 - **Cost:** such a minority that finds no other door for 4.5 s is left behind. A viewer who resumes after over a minute away, or renews while moving between two live edges, hides one who is missed. With over 64 voters the two counts are samples, so they can differ by chance.
 - **Open:** if those who only vote are most of the battle's, the close still waits (`LostEdge.AMajorityThatHasMoved*`, expected to fail). By reading, so it does if they renew a `jti` token. A client that sent its last vote again on each new socket would cure the first, which was not built.
+
+## When their edge lives
+
+- **Found by** a model-made test of this release's fixes. A planned drain made about half of the closes `forced`, when viewers renewed a token with a `jti` to move.
+- **Cause:** strangers stood only for a lost edge's voters. A live edge went on reporting the old ranks as silent, and they were half of the sample.
+- **Fix:** the strangers who are left over stand for voters whose sockets have ended, and who were last heard before they came. Each such return keeps a wait going, as any other does.
+- **Test:** `tests/bugs/record/renewed-beside-a-live-edge.mjs`.
+- **Cost:** a stranger who is no renewal hides one such voter. One whose old socket still seems open is two voters yet.

@@ -108,6 +108,10 @@ bool players_cut_off(const Attendance::Audience& audience, const Attendance::Mom
 bool Attendance::heard(Audience audience, const Moment& moment) {
   std::vector<Voter>& sample = audience.sample;
   const bool whole = calls::is_whole(sample);
+  for (const uint32_t rank : audience.renewed) {
+    std::erase_if(sample, [rank](const Voter& voter) { return voter.rank == rank; });
+    if (awaited_.erase(rank) > 0) stirred_ = moment.now;
+  }
   Stamp newest = 0;
   for (const Voter& voter : sample) newest = std::max(newest, voter.heard);
   const Stamp oldest = earlier(std::min(newest, moment.zero), calls::kVoterRemembered);

@@ -47,6 +47,8 @@ class Attendance {
     // The ranks that have opened HLS, in order, and when anybody last asked for a playlist.
     std::vector<uint32_t> players{};
     calls::Stamp polled = 0;
+    // The ranks in the sample whose voters are back under other tokens.
+    std::vector<uint32_t> renewed{};
   };
 
   // Says whether the close need not wait for anyone.

@@ -251,6 +251,17 @@ TEST(HttpVoters, AreAwaitedWhileNoPlayerAsksForAPlaylist) {
   EXPECT_EQ(gone.final()->outcome, Outcome::forced);
 }
 
+TEST(HttpVoters, AreAwaitedThoughTheyHaveRenewedTheirTokens) {
+  for (const uint64_t players : {3, 5, 70}) {
+    HttpContest contest;
+    contest.open_hls(1, players);
+    contest.vote(101, 102 + players, 37s);
+    contest.poll(2s, 38s);
+    contest.poll(55s, 70s);
+    EXPECT_EQ(contest.length() > 55s, players >= 4) << players;
+  }
+}
+
 TEST(HttpVoters, AreAwaitedThoughOneOfThemStillVotes) {
   HttpContest contest;
   play_until_cut_off(contest, 8, 65s);
