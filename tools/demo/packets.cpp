@@ -15,10 +15,11 @@ constexpr Duration kLongestRest = 2s;
 }  // namespace
 
 Packets::Packets(const std::string& path, const std::string& key, const std::atomic<bool>& closing)
-    : closing_(closing) {
+    : closing_(closing), began_(arrival_stamp()) {
   AVFormatContext* format = av::own(avformat_alloc_context()).release();
   format->interrupt_callback = {[](void* self) {
-                                  const auto& packets = *static_cast<Packets*>(self);
+                                  auto& packets = *static_cast<Packets*>(self);
+                                  packets.past_probe_ = true;
                                   return packets.closing_ || packets.ended_ ? 1 : 0;
                                 },
                                 this};
@@ -38,6 +39,7 @@ Packets::Packets(const std::string& path, const std::string& key, const std::ato
 void Packets::keep_reading(const AVStream& video) {
   video_ = video.index;
   time_base_ = video.time_base;
+  past_probe_ = false;
   reader_ = std::jthread([this] { pump(); });
 }
 
@@ -58,7 +60,7 @@ void Packets::pump() {
       bytes_ = 0;
     }
     bytes_ += more ? packet->size : 0;
-    if (more) packet->pos = arrival_stamp();
+    if (more) packet->pos = past_probe_ ? arrival_stamp() : began_;
     last_arrival_ = Clock::now();
     queue_.push_back(std::move(packet));
     arrived_.notify_one();

@@ -29,7 +29,8 @@ class Packets {
   // Not after `keep_reading`.
   AVFormatContext& format() { return *format_; }
   // From now on a thread takes packets as they arrive, so that a backlog lies here and can be measured. Each
-  // one's `pos` is then the `arrival_stamp` at which it came.
+  // one's `pos` is then the `arrival_stamp` at which it came, or that of the opening's start if the probe
+  // read it.
   void keep_reading(const AVStream& video);
   // Null at the end. While it waits for that thread, `interrupted` makes it throw WaitInterrupted.
   av::Ptr<AVPacket> next(const std::atomic<bool>& interrupted);
@@ -46,7 +47,11 @@ class Packets {
   void pump();
 
   const std::atomic<bool>& closing_;
+  int64_t began_;
   std::atomic<bool> ended_ = false;
+  // FFmpeg gives out what its probe has read before it reads on, and calls the interrupt callback at each
+  // read.
+  std::atomic<bool> past_probe_ = false;
   av::Ptr<AVFormatContext> format_;
   int video_ = 0;
   AVRational time_base_{};
