@@ -49,7 +49,7 @@ void Gateway::send(client::HttpRequest request, Reply<boost::json::value> reply)
 
 void Gateway::attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline,
                       size_t tries) {
-  const client::EdgeNumber edge = (*edges_)[failures_ % edges_->size()];
+  const client::EdgeNumber edge = (*edges_)[(failures_ + passed_over_) % edges_->size()];
   const size_t round = tries / std::max<size_t>(edges_->size(), 3);
   client::HttpRequest timed = request;
   timed.timeout = std::min(request.timeout, kFirstTimeout * static_cast<int64_t>(1 + 3 * round));

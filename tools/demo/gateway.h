@@ -37,6 +37,8 @@ class Gateway {
   void send(client::HttpRequest request, Reply<boost::json::value> reply);
   // The same, running the loop meanwhile. Throws Refusal.
   boost::json::value call(client::HttpRequest request);
+  // Later calls begin at the next edge. One that is cut off answers from its old copy without an error.
+  void pass_over_edge() { ++passed_over_; }
   // Where the battle's clients should connect.
   client::Edges find_edges(const BattleId& battle, const std::string& token);
   // The edges of an answer to /edges, and behind them some that were given. Later calls may use any of them.
@@ -56,6 +58,7 @@ class Gateway {
   client::Edges edges_;
   std::vector<client::EdgeNumber> spares_;
   size_t failures_ = 0;
+  size_t passed_over_ = 0;
   bool interrupted_ = false;
 };
 

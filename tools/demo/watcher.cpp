@@ -104,14 +104,18 @@ void Watcher::read_tiles(const Segment& segment) {
   }
 }
 
-// An edge's copy may be behind the segment, and the next one then asks again.
+// An edge's copy may be behind the segment, and the next one then asks another edge.
 void Watcher::read_names() {
   reading_names_ = true;
-  gateway_.send({.target = battle_path(viewer_.battle()), .bearer = socket_.token()},
-                [this, battle = viewer_.battle()](Result<boost::json::value> json) {
-                  reading_names_ = false;
-                  if (json && battle == viewer_.battle()) take_names(battle_from_json(*json));
-                });
+  gateway_.send(
+      {.target = battle_path(viewer_.battle()), .bearer = socket_.token()},
+      [this, battle = viewer_.battle(), wanted = view_.header.version](Result<boost::json::value> json) {
+        reading_names_ = false;
+        if (!json || battle != viewer_.battle()) return;
+        const Battle copy = battle_from_json(*json);
+        if (copy.version < wanted) gateway_.pass_over_edge();
+        if (copy.version >= names_version_) take_names(copy);
+      });
 }
 
 void Watcher::take_names(const Battle& battle) {
@@ -176,8 +180,10 @@ void Watcher::look_up_next() {
           if (battle.next && !passed_.contains(*battle.next)) return go_to(*battle.next);
           const Code code = battle.taken_down ? Code::taken_down : Code::ended;
           end_ = {code, fmt::format("the run is over: {}", name_of(code))};
-        } else if (battle.id != viewer_.battle() &&
-                   (token == socket_.token() || voted_for_.empty() || client::steady_now() >= votes_due_)) {
+        } else if (battle.id == viewer_.battle()) {
+          // The run has ended, so this copy is old.
+          gateway_.pass_over_edge();
+        } else if (token == socket_.token() || voted_for_.empty() || client::steady_now() >= votes_due_) {
           return join_next(battle, token);
         }
         if (!end_) look_up_alarm_.set(client::steady_now() + kAskAgain);
