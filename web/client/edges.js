@@ -2,6 +2,7 @@
 import { claimsOf } from "./claims.js";
 import { Dialer, Refusal } from "./dialer.js";
 import { CODES, isTransient } from "./messages.js";
+import { probeAside, Scout } from "./scout.js";
 
 const FIRST_PAUSE_MS = 250;
 const LONGEST_PAUSE_MS = 2000;
@@ -33,6 +34,14 @@ export class Edges {
   onToken = () => {};
   /** @type {string[]} */
   #spares = [];
+  /** A request of `get` was given up with no answer, and none has been answered since. */
+  #hung = false;
+  /**
+   * Attempts that wait for a sign that the network is back.
+   * @type {Set<(sign?: unknown) => void>}
+   */
+  #held = new Set();
+  #scout = new Scout(() => this.#release());
   #given;
   #token;
   #renew;
@@ -137,6 +146,7 @@ export class Edges {
       const finish = (/** @type {Response | Refusal} */ outcome) => {
         this.#cancellations.delete(cancel);
         dialer.stop();
+        this.#release();
         outcome instanceof Refusal ? reject(outcome) : resolve(outcome);
       };
       const cancel = () => finish(new Refusal({ error: "ended", message: "the viewer was closed" }));
@@ -144,13 +154,62 @@ export class Edges {
       const dialer = new Dialer({
         edges: () => this.urls,
         trySpare: (signal) => this.trySpare(signal),
-        attempt: (edge, signal) => this.ask(edge, path, signal),
+        attempt: (edge, signal, renewTurn) => this.#attempt(edge, path, signal, renewTurn),
         won: finish,
         refused: finish,
       });
       this.#cancellations.add(cancel);
       dialer.start(this.current);
     });
+  }
+
+  /**
+   * Once a request has hung, the next ones wait for a sign of life, or they would take all of the origin's slots.
+   * @param {string} edge
+   * @param {string} path
+   * @param {AbortSignal} signal
+   * @param {() => void} renewTurn
+   */
+  async #attempt(edge, path, signal, renewTurn) {
+    if (this.#hung) {
+      await this.#signOfLife(edge, signal);
+      signal.throwIfAborted();
+      renewTurn();
+    }
+    signal.addEventListener("abort", () => {
+      this.#hung = true;
+    });
+    return this.ask(edge, path, signal);
+  }
+
+  /**
+   * Waits until a probe of that edge has ended, or something else has got through.
+   * @param {string} edge
+   * @param {AbortSignal} signal
+   */
+  async #signOfLife(edge, signal) {
+    let go = (/** @type {unknown} */ _sign) => {};
+    await new Promise((resolve) => {
+      go = resolve;
+      this.#held.add(go);
+      probeAside(edge, signal).then(go, go);
+    });
+    this.#held.delete(go);
+    if (signal.aborted && this.#hung) this.#scout.send(() => this.socketUrl(edge, "watch"));
+  }
+
+  #release() {
+    this.#hung = false;
+    this.#scout.stop();
+    for (const go of this.#held) go();
+  }
+
+  /**
+   * @param {string} edge
+   * @param {string} path Below /v1/.
+   */
+  async socketUrl(edge, path) {
+    return `${edge.replace(/^http/, "ws")}/v1/${path}?token=${await this.token()}`;
   }
 
   /**

@@ -4,6 +4,17 @@
 // TCP repeats its SYN after 1, 3 and 7 s.
 const LIFE_MS = 8000;
 
+/** @type {(edge: string, signal: AbortSignal, credentials?: RequestCredentials) => Promise<unknown>} */
+export const probe = (edge, signal, credentials = "same-origin") =>
+  fetch(`${edge}/v1/`, { signal, credentials, mode: "no-cors", cache: "no-store" });
+
+/**
+ * A browser has separate slots for requests with and without cookies. This takes those that the app does not need.
+ * @type {(edge: string, signal: AbortSignal) => Promise<unknown>}
+ */
+export const probeAside = (edge, signal) =>
+  probe(edge, signal, new URL(edge).origin === globalThis.location?.origin ? "omit" : "include");
+
 export class Scout {
   /** @type {AbortController | undefined} */
   #trip;
