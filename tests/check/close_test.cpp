@@ -315,6 +315,26 @@ TEST_F(TimedClose, AWatchersFailureIsASpellForItsFirstMomentsFromASecondBeforeZe
   EXPECT_EQ(excess(), 10s);
 }
 
+TEST_F(TimedClose, AnEdgeThatHasOnlyHadADuplicateVoteHoldsVotes) {
+  check::Witness elsewhere(recorder_);
+  elsewhere.on_vote_answered(now_, {.battle = kBattle, .duplicate = true}, {Verdict::already_counted});
+  now_ = zero_ + 1s;
+  fail_edge(0, 30s);
+  close_late_by(20s);
+  EXPECT_EQ(excess(), 12500ms);
+}
+
+TEST_F(TimedClose, AnEdgeHoldsAViewerFromItsJoinOnAConnectionThatWorks) {
+  const BattleId next{kBattle.shard, kBattle.nonce + 1};
+  play(1);
+  witness_.on_join(now_, next, kGrid, {now_});
+  EXPECT_TRUE(recorder_.record().battles[next].close.edges.contains(0));
+  const BattleId later{kBattle.shard, kBattle.nonce + 2};
+  witness_.on_connection_lost(now_, {Code::timeout});
+  witness_.on_join(now_, later, kGrid, {now_});
+  EXPECT_TRUE(recorder_.record().battles[later].close.edges.empty());
+}
+
 TEST_F(TimedClose, AFailedEdgesViewerHasNoWayUntilItHearsAnEdgeAgain) {
   play(1, kGrid, 0ms);
   fail_edge(0, 500ms);

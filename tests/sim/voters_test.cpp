@@ -678,6 +678,23 @@ TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
   EXPECT_KNOWN_BUG(EXPECT_LE(closed, kClose + 3s), "closed");
 }
 
+// Its only viewer has left, and its marks have said so. The next leader inherits it, but not that.
+TEST(Witnesses, AnEdgeWithNoStakeThatFailsWithTheLeaderDelaysNoClose) {
+  const auto close_after = [](bool leader_too) {
+    Contest contest(1, 0s, kSixEdges, 10s, 1);
+    Cluster& cluster = contest.cluster;
+    cluster.join(contest.battle, {}, 5).close();
+    contest.run_to(12s);
+    const NodeId leader = cluster.stage_leader(contest.battle);
+    cluster.crash(node_id("edge5"), Crash::power);
+    if (leader_too) cluster.crash(leader);
+    return contest.judge();
+  };
+  EXPECT_LE(close_after(false), 16s);
+  const Duration closed = close_after(true);
+  EXPECT_KNOWN_BUG(EXPECT_LE(closed, 16s), "closed");
+}
+
 // Each commit takes just over a period, so every other cut is missed.
 Duration close_after_lag(Duration from) {
   Contest contest(1, 0s, kSixEdges, 10s);

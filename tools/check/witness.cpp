@@ -112,7 +112,8 @@ bool Witness::blackout_excuses(const client::Tap& tap, Time now) const {
          tap.at <= blackout->limit + kStragglerExtra;
 }
 
-void Witness::on_join(Time /*now*/, const BattleId& battle, Layout layout, client::Intent intent) {
+void Witness::on_join(Time now, const BattleId& battle, Layout layout, client::Intent intent) {
+  if (connection_.served && connection_.lost == kNever) recorder_.use_edge(battle, connection_.edge, now);
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
   layout_ = layout;
@@ -441,6 +442,8 @@ Time Witness::link_failure_after(Time from) const {
 }
 
 void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
+  // A duplicate, or a vote that was sent again elsewhere, has passed no `on_vote` there.
+  if (cast.battle != battle_) recorder_.use_edge(cast.battle, connection_.edge, now);
   recorder_.vote_answered(now, cast, answer, standing(cast));
 }
 
