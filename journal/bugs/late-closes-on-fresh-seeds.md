@@ -9,7 +9,8 @@
 | 9400466, 9401157, 9604017 | A vote that was read before the deadline takes just under a second, which is no spell, and its mark needs a further trip. They closed 1.02 to 1.24 s late. In the first, a late pong added 0.2 s | Open (`SlowVotes.*`, expected to fail). Closing sooner would lose a read vote |
 | 9400420 | A paused edge had a stake, and the check gave it no spell | No longer shows on this seed |
 | 9400987 | Four viewers of five went offline, so the close waited by its rule | No longer shows on this seed |
-| 9602264 | A loss 1.5 s before the close was due, for which the check gave no spell | The loss is not traced |
+| 9602264 | An edge with no stake was paused together with the leader. The next leader inherits who watches, but not who has a stake, so it took the silence for a loss | Open (`Witnesses.AnEdgeWithNoStake*`, expected to fail). Leaving such edges out would lose a vote that one reads during the election, and recording the stakes needs a new format |
+| 12001601, 12002340, at commit 43b01f4 | A failed edge had had only a duplicate vote of the battle, or a Join with no segment yet. The close rightly waited, and the check gave no spell | The check now counts both as held, as its definition says (`TimedClose.AnEdgeThatHasOnly*`, `TimedClose.AnEdgeHoldsAViewer*`). Both seeds then pass |
 
 The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Cutting faster afterwards would, but that changes the pace of delivery, and was not tried.
 

@@ -6,3 +6,9 @@
 - **Fix:** an edge says where its sample ends, and unknown tokens count only within every sample. A restarted leader is told of the movers too.
 - **Test:** `few-movers-hide-the-rest.mjs`, `restarted-leader-takes-movers-for-strangers.mjs` and `restarted-leader-forgets-movers.mjs` in `tests/bugs/record/`.
 - **Cost:** four bytes in each notice.
+
+## Movers of another edge
+
+- **Showed:** 12 viewers moved from an edge that was stopped 16 s before zero. The 8 of an edge that died later were then not awaited, and lost their timely votes.
+- **Cause and fix:** the silent and the movers were counted over all lost edges. Now they are also counted for each.
+- **Test:** `LostEdge.ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother` and `earlier-movers-hide-a-lost-edge.mjs`.

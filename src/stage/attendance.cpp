@@ -1,6 +1,7 @@
 #include "stage/attendance.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -46,21 +47,28 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
                               const Attendance::Moment& moment) {
   if (!moment.due || sample.empty()) return std::nullopt;
   Stamp began = moment.hear_from;
-  size_t silent = 0;
-  size_t moved = 0;
+  struct Count {
+    size_t silent = 0;
+    size_t moved = 0;
+  };
+  // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
+  std::map<NodeId, Count> counts;
   bool unreached = false;
   for (const Attendance::Displaced& each : displaced) {
     if (each.rank > sample.back().rank) break;
     const Voter& voter = *std::ranges::lower_bound(sample, each.rank, {}, &Voter::rank);
-    if (each.moved || voter.rank != each.rank || voter.left || voter.heard >= moment.hear_from) {
-      ++moved;
-      continue;
+    const bool moved = each.moved || voter.rank != each.rank || voter.left || voter.heard >= moment.hear_from;
+    for (const NodeId edge : {each.edge, NodeId::none}) {
+      counts[edge].moved += moved ? 1 : 0;
+      counts[edge].silent += !moved && each.traceable ? 1 : 0;
     }
-    silent += each.traceable ? 1 : 0;
+    if (moved) continue;
     began = std::min(began, voter.heard);
     unreached |= each.edge_unreached;
   }
-  if (silent >= calls::kFewVoters && silent > moved) return began;
+  for (const auto& [edge, count] : counts) {
+    if (count.silent >= calls::kFewVoters && count.silent > count.moved) return began;
+  }
   Attendance::Moment with_sign = moment;
   with_sign.deaf = true;
   return unreached ? cut_off(sample, with_sign, moment.hear_from) : std::nullopt;
@@ -120,6 +128,12 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
 
   Stamp silent_before = earlier(moment.now, calls::kClosingPingEvery + calls::kPongWait);
   if (silent_before < moment.first_call) silent_before = earlier(silent_before, calls::kPingEvery);
+  if (inherited_ > earlier(moment.zero, calls::kTogether)) {
+    for (const Voter& voter : sample) {
+      if (!voter.left && voter.heard < std::min(inherited_, silent_before))
+        awaited_.emplace(voter.rank, voter.heard);
+    }
+  }
   note_returns(sample, moment, silent_before);
   const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
   std::optional<Stamp> began = cut_off(sample, moment, before);

@@ -37,6 +37,7 @@ class Attendance {
     bool edge_unreached = false;
     // Another edge would report it if it had come there.
     bool traceable = false;
+    NodeId edge = NodeId::none;
   };
 
   struct Audience {
@@ -53,6 +54,9 @@ class Attendance {
 
   // Says whether the close need not wait for anyone.
   bool heard(Audience audience, const Moment& moment);
+  calls::Stamp stirred() const { return stirred_; }
+  // The last leader may have been waiting then, for those who have been silent since.
+  void inherit(calls::Stamp waiting) { inherited_ = waiting; }
 
  private:
   void note_returns(std::span<const calls::Voter> sample, const Moment& moment, calls::Stamp silent_before);
@@ -61,6 +65,7 @@ class Attendance {
   absl::btree_map<uint32_t, calls::Stamp> awaited_;
   // When they were last cut off, or one last came back.
   calls::Stamp stirred_ = 0;
+  calls::Stamp inherited_ = 0;
   bool http_was_cut_off_ = false;
 };
 

@@ -17,7 +17,7 @@ using LanePoints = std::vector<std::vector<Points>>;
 // What a battle's next leader needs to go on with its close.
 struct Roll {
   std::vector<NodeId> watchers;
-  // The battle's age at its last loss, or 0.
+  // The battle's age at its last loss or wait for voters, or 0.
   uint64_t lost_ms = 0;
   // When its age was 0, by the wall clocks of most members. 0 if they never agreed.
   WallMs born_ms = 0;

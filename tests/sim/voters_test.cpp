@@ -72,6 +72,20 @@ TEST(Voters, WhoComeBackSlowlyAreAllAwaited) {
   EXPECT_LE(contest.judge(), 28s);
 }
 
+TEST(Voters, WhoComeBackSlowlyAreAwaitedByTheNextLeaderToo) {
+  for (const Duration when : {16500ms, 17300ms, 18000ms, 21000ms}) {
+    SCOPED_TRACE(fmt::format("the leader is killed at {} ms", when / 1ms));
+    Contest contest(1, 0s, kSixEdges, 10s, 12);
+    const Viewers all = contest.viewers;
+    cut_off(contest, all.first(9), 9s, 17s);
+    for (int late = 0; late < 3; ++late) cut_off(contest, all.subspan(9 + late, 1), 9s, 20s + late * 3s);
+    contest.run_to(when);
+    contest.cluster.crash(contest.cluster.stage_leader(contest.battle));
+    contest.run_to(26s);
+    EXPECT_LE(contest.judge(), 26s + deadline::kQuietAfterLoss);
+  }
+}
+
 TEST(Voters, ALoneOneIsAwaitedOnlyIfItsEdgeHearsNobody) {
   for (const bool all : {false, true}) {
     Contest contest(1, 0s, kSmallCluster, 10s, 1);
@@ -595,6 +609,22 @@ TEST(LostEdge, ItsVotersAreAwaitedThoughTheyAreAMinority) {
   contest.cluster.crash(node_id("edge2"), Crash::power);
   contest.run_to(35s);
   EXPECT_LE(contest.judge(), 40s);
+}
+
+TEST(LostEdge, ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother) {
+  Contest contest(1, 0s, kSmallCluster, 30s, 15);
+  std::vector<SimViewer*> movers = join(contest.cluster, contest.battle, 6, 0);
+  std::ranges::copy(Viewers(contest.viewers).first(5), std::back_inserter(movers));
+  for (SimViewer* viewer : movers)
+    viewer->use_edges(
+        {contest.cluster.member(node_id("edge0")).url, contest.cluster.member(node_id("edge1")).url});
+  cut_off(contest, Viewers(contest.viewers).last(5), 27s, 45s);
+  contest.run_to(18s);
+  contest.cluster.crash(node_id("edge0"));
+  contest.run_to(27s);
+  contest.cluster.crash(node_id("edge2"), Crash::power);
+  contest.run_to(45s);
+  EXPECT_GT(contest.judge(), 45s);
 }
 
 TEST(LostEdge, AFewOfItsVotersWhoNeverReturnDelayNothing) {
