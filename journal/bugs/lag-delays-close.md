@@ -6,3 +6,8 @@
 - **Fix:** the edge still sheds packets at the first sign, but tells the close only a second later, and only if the resends have not proved needless. The receiver's duplicate acknowledgements prove that. The loss keeps its first date, and a jam in the last second holds up no timely vote.
 - **Test:** `tests/bugs/record/lag-delays-close.py` closed 2.85 s late before, and 0.03 s after. The simulator's TCP resends nothing needlessly, so it could not show this. `Jams.CountForTheClose*` shows that a real loss still counts.
 - **Cost:** a busy edge reads each link's counters twice more a second.
+
+## Still open at a lag of 220 ms
+
+With 4,000 viewers and a lag of 220 ms that began just after one battle's zero, that battle closed 1.3 to 4 s late in five runs of five. In a traced run no cut was missed and no vote held the close. An edge reported a loss, dated 0.4 s into the lag and told 1.4 s later, and then a full door.
+That fits a jam whose resends were not proved needless within the second, which was not confirmed. No fix was tried, and it has no test of its own.
