@@ -372,3 +372,23 @@ This review is model-made, by a model that wrote none of the changes. It read ev
 | The wide battle's spill to other mixers has rungs of 65 kbit/s, not 50 | A heavier load under the same limit. With 50, it was at times less than one mixer takes, which the test rules out |
 | The auditor dates a late read by the last pulse after which it read its sockets | That is the earliest possible arrival. The old date could be too late after a stall, and was a pulse too early otherwise |
 | `Restored.*` was rewritten for a close that waits for the tally however long | Stricter. It had dropped the `close` after the IDs have expired, which is back and passes |
+
+## The closing check of 0.6.0
+
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or check from `42c8a4f` to `0a7e9f9`. The verdicts come from reading, except for the two copies. Changes that only add a test or an assertion are left out.
+
+| Change | Verdict |
+|---|---|
+| `Hls.AnEdgeThatIsCutOff*` begins at 1.6 s, not 2 s, and takes any status from 503 up | Not as strict. The start is stricter, and a 504 after the wait follows the documented design. But nothing in it bounds that wait, and it should name its statuses |
+| `FullLinks.*ThoughNearlyAllWasInUse` counts an exception as its known failure | Not as strict. The mark's text is in the statement, so any exception matches, even "a vote in an open battle was refused". It should take only a wait that ran out while a link is full. `ComeToRestAfterAHiccup` still fails on any exception |
+| `FullLinks.CarryNoMore*` plays 16 seeds, not one | Stricter as a demand. As a known bug, it cannot tell one failing seed from 16 |
+| `Growth.Links*` compares the worst plays too | As strict, since the means still decide. The mark matches any figure that grows in a worst play, not only the relay's pings |
+| The witness gives a spell to an edge that answered a vote of another battle, or had a Join on a connection that worked | Looser, and accepted. The promise names an edge that held the battle's viewers or votes. The spell's length is the same, and a doctored record shows that a Join on a lost connection earns none |
+| `Hls.APlaylistWaits*` has a cut that is 8 s longer | Stricter |
+| The copies `operator/idle-cell-has-a-battle.py` and `api/list-page-cut-off.py` | As strict. The first allows a create to be refused, and the second follows the cursors. Both fail at `f842f38` and hold now |
+
+At `f853e86`, 129 of the 135 scripts of the bugs known at `f842f38` held at their first run. Two show the late gift's known issue, and those copies stand for two. The other two could not be run, and then held alone.
+One of those, for a file without the webhook, assumes that the first leader is the preferred one. That was untrue in one start of eight, as at `f842f38`.
+
+Ten recorded loads under faults lost no acknowledged vote and counted none twice. Besides the late gift, two runs each had one gap of 0.78 s before a segment or Hold, on an overloaded machine. Neither recurred on its seed, and neither was traced.
+In one run a post to `feeds_url` came just after the check looked for it, after the receiver had refused two.
