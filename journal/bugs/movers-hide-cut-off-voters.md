@@ -12,3 +12,5 @@
 - **Showed:** 12 viewers moved from an edge that was stopped 16 s before zero. The 8 of an edge that died later were then not awaited, and lost their timely votes.
 - **Cause and fix:** the silent and the movers were counted over all lost edges. Now they are also counted for each.
 - **Test:** `LostEdge.ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother` and `earlier-movers-hide-a-lost-edge.mjs`.
+
+Counting for each edge does not always help: [that case is still open](earlier-movers-hide-a-lost-edge.md).
