@@ -7,4 +7,4 @@
 - **Test:** `tests/bugs/record/sound-edge-gives-way.mjs`.
 - **Cost:** a lossy edge keeps its viewers while all edges near it stall too.
 
-**Still open in part.** On a busy machine the case later failed once in the same way, with the sound edge unready for 6.5 s. That is not traced, and the case is marked as a known bug.
+**Still open in part.** On a busy machine the case later failed twice in the same way, with the sound edge unready for about 7 s. That is not traced, and the case is marked as a known bug.
