@@ -379,7 +379,7 @@ This review is model-made, by a model that wrote none of the changes. It read ev
 
 | Change | Verdict |
 |---|---|
-| `Hls.AnEdgeThatIsCutOff*` begins at 1.6 s, not 2 s, and takes any status from 503 up | Not as strict. The start is stricter, and a 504 after the wait follows the documented design. But nothing in it bounds that wait, and it should name its statuses |
+| `Hls.AnEdgeThatIsCutOff*` begins at 1.6 s, not 2 s, and takes any status from 503 up | Not as strict. The start is stricter, and a 504 after the wait follows the documented design. But nothing in it bounds that wait, and it should name its statuses. It has since been replaced by two tests that begin at the cut and after 1 s, and do both |
 | `FullLinks.*ThoughNearlyAllWasInUse` counts an exception as its known failure | Not as strict. The mark's text is in the statement, so any exception matches, even "a vote in an open battle was refused". It should take only a wait that ran out while a link is full. `ComeToRestAfterAHiccup` still fails on any exception |
 | `FullLinks.CarryNoMore*` plays 16 seeds, not one | Stricter as a demand. As a known bug, it cannot tell one failing seed from 16 |
 | `Growth.Links*` compares the worst plays too | As strict, since the means still decide. The mark matches any figure that grows in a worst play, not only the relay's pings |

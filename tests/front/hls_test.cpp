@@ -186,16 +186,44 @@ TEST_F(Hls, InAStallThePlaylistGainsASegmentEveryOneAndAHalfTargetDurations) {
   EXPECT_KNOWN_BUG(EXPECT_NE(last(), before) << "no new segment", "no new segment");
 }
 
+// A take-down's playlist fails within 2 s, so no edge that cannot hear of one may answer for longer.
 TEST_F(Hls, AnEdgeThatIsCutOffRepeatsNoPlaylist) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
   call("GET", playlist, "");
   sim.isolate(node_id("edge0"), true);
-  sim.run_for(1600ms);
-  for (int second = 0; second < 20; ++second, sim.run_for(1s))
-    ASSERT_GE(call("GET", playlist, "").result_int(), 503) << second;
+  const Time cut = sim.now();
+  loop.tick = [this] { sim.run_for(20ms); };
+  for (; sim.now() < cut + 60s; sim.run_for(100ms)) {
+    const Time asked = sim.now();
+    const unsigned status = call("GET", playlist, "").result_int();
+    if (status == 200) {
+      ASSERT_LT(sim.now() - cut, 2s);
+    } else {
+      // The wait runs out, or the edge has forgotten the battle.
+      ASSERT_THAT(status, testing::AnyOf(503, 504));
+      ASSERT_LT(sim.now() - asked, 21500ms);
+    }
+  }
   sim.isolate(node_id("edge0"), false);
   sim.run_for(5s);
   EXPECT_EQ(call("GET", playlist, "").result_int(), 200);
+}
+
+TEST_F(Hls, AnEdgeThatIsCutOffSendsTheProxyToAnotherBeforeItGivesUp) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  call("GET", playlist, "");
+  sim.isolate(node_id("edge0"), true);
+  const Time cut = sim.now();
+  for (sim.run_for(1s); sim.now() < cut + 21s; sim.run_for(100ms)) {
+    const Time asked = sim.now();
+    const unsigned status =
+        client->call("GET " + playlist + " HTTP/1.1\r\nHost: test\r\nDuelcast-Proxy: 0.000 0100\r\n\r\n")
+            .result_int();
+    if (status != 200 || sim.now() - cut >= 2s) {
+      ASSERT_EQ(status, 503) << (asked - cut) / 1ms;
+    }
+    ASSERT_LT(sim.now() - asked, 2s) << (asked - cut) / 1ms;
+  }
 }
 
 TEST_F(Hls, APlaylistWaitsForAnEdgeThatIsCutOff) {

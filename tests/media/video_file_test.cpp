@@ -341,6 +341,15 @@ TEST_F(FedStream, NothingThatCameBeforeItWentOnAirIsGiven) {
   EXPECT_EQ(next_corners(), "....");
 }
 
+// The demuxer gives them out only when the next ones come.
+TEST_F(FedStream, TheLastFramesBeforeASendersPauseAreNotGivenLater) {
+  EXPECT_EQ(next_corners(), "####");
+  std::this_thread::sleep_for(1s);
+  stream->go_on_air();
+  send(piece("black"));
+  EXPECT_EQ(next_corners(), "....");
+}
+
 TEST_F(FedStream, ASenderThatRestsKeepsItsPicture) {
   // Two frames a second at most, so a take's twelve would need over 5 s.
   const std::jthread trickle([this, rest = piece("white")](const std::stop_token& stop) {

@@ -1,5 +1,6 @@
 #include "demo/packets.h"
 
+#include <array>
 #include <filesystem>
 
 namespace duelcast::tools {
@@ -49,6 +50,9 @@ av::Ptr<AVPacket> Packets::read() {
 }
 
 void Packets::pump() {
+  // A frame can begin to arrive as early as the last but one comes out: the demuxer and its parser each hold
+  // one back until the next begins.
+  std::array<int64_t, 2> came_out = {began_, began_};
   for (bool more = true; more;) {
     av::Ptr<AVPacket> packet = ended_ ? nullptr : read();
     more = packet != nullptr;
@@ -60,7 +64,10 @@ void Packets::pump() {
       bytes_ = 0;
     }
     bytes_ += more ? packet->size : 0;
-    if (more) packet->pos = past_probe_ ? arrival_stamp() : began_;
+    if (more && packet->stream_index == video_) {
+      packet->pos = came_out[0];
+      came_out = {came_out[1], past_probe_ ? arrival_stamp() : began_};
+    }
     last_arrival_ = Clock::now();
     queue_.push_back(std::move(packet));
     arrived_.notify_one();
