@@ -17,7 +17,7 @@ tally::EntryHead read_head(uint8_t format, wire::Reader& reader) {
   if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
   if (format == 3) return frozen::thaw(reader.get<frozen::format3::LaneHead>());
   if (format == 4) return frozen::thaw(reader.get<frozen::format4::LaneHead>());
-  invariant(format == tally::kFormat, "this release can read the lane's log");
+  invariant(format >= 5 && format <= tally::kFormat, "this release can read the lane's log");
   return reader.get<tally::EntryHead>();
 }
 

@@ -9,7 +9,8 @@
 
 namespace duelcast::tally {
 
-inline constexpr uint8_t kFormat = 5;
+// Format 5 lacks only later values, so today's types read it.
+inline constexpr uint8_t kFormat = 6;
 
 // The position of a seal in format 1, where the stage took whatever the lane then had.
 inline constexpr uint64_t kWhereItStands = UINT64_MAX;
