@@ -4,5 +4,5 @@
 - **Showed:** the program of 0.5.0 started on a tally node of `tests/fixtures/0.6.0`, with no word. Only a stage was refused, for its result store.
 - **Cause:** the log's files had gained lineages and vacant seats, but kept version 2. An old program reads past both. No loss was shown.
 - **Fix:** they have version 3. Version 2 is still read.
-- **Test:** `Formats.ReleasesThatKnowNoVacantSeatsRefuseTheFolder`.
+- **Test:** `Formats.EarlierReleasesRefuseTheFolder`.
 - **Cost:** a tally too needs its backup to go back to 0.5.0, as the manual already said.
