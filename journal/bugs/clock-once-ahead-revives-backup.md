@@ -16,4 +16,4 @@ Cause: `Log::term_by_the_clock` makes the wrong time a lasting term, so the aban
 
 **Cost:** 6 bytes in each log's snapshots for each restart of a whole cell.
 
-**The first fix brought a bug.** It let any majority win. A model-made test of it restored two members from the abandoned time with right clocks, and the one live folder was wiped, with three published finals (2 of 2). That story and one odd member whose clocks have since caught up leave the same disks. So a log now gives way only while its term is ahead of the members' middle clock. Otherwise the cell waits, and `status` names the folder (`Log/TwoAbandoned.*`, seen to fail).
+**The first fix brought a bug.** It let any majority win. A model-made test of it restored two members from the abandoned time with right clocks, and the one live folder was wiped, with three published finals (2 of 2). That story and one odd member whose clocks have since caught up leave the same disks. So a log then gave way only while its term was ahead of the members' middle clock. [That still lost data](slow-clocks-wipe-live-folder.md), so now the cell always waits, and `status` names the folder (`Log/TwoAbandoned.*`, seen to fail).

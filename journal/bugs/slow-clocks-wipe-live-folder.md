@@ -1,8 +1,13 @@
 # Restored machines with slow clocks made the current member drop its logs
 
-**Open,** and without a test in the project, since its script needs the program of 0.5.0.
-
 - **Found by** a model-made test of the operator's tools.
 - **Showed:** two members of three are restored from before the upgrade, with clocks 10 minutes behind. The third drops its logs and sets its store aside, `status` exits 0, and three published finals are unknown. With right clocks the cell waits for the operator.
-- **Cause:** a folder of another history gives way if its term is ahead of the members' middle clock, which here is that of the restored two.
-- **A likely fix:** `Log::ahead_of_the_clocks` should need the member's own clock to agree.
+  Backups of an abandoned time do the same, without any upgrade.
+- **Cause:** a folder of another history than most gave way if its term was ahead of the members' middle clock, which here is that of the restored two.
+- **Fix:** that rule is gone. Such a cell always waits, and `status` names the latest folder.
+- **Rejected:** asking the member's own clock too, or every clock. Three clocks that are behind now, beside two abandoned folders, look just like right clocks beside one abandoned folder from [a time when they were ahead](clock-once-ahead-revives-backup.md).
+  A rule that goes on by itself in the second story wipes the live folder in the first.
+- **Tests:** `Log/TwoAbandoned.*` with two and three slow clocks, and `tests/bugs/storage/slow-clocks-wipe-live-folder.py`. All were seen to fail without the fix.
+- **Cost:** the second story now needs the operator to rename one folder, as it already did once the clocks had caught up. Its tests take that step, and then check all that they did before:
+  `LogWithTheClocks/Abandoned.*`, `Rewound/AbandonedStore.*` where the clocks go back and all restart, and `clock-once-ahead-revives-backup.py`.
+- **Not changed:** if no majority of the disks has either history, as with one live, one abandoned and one empty, the later terms win. The guarantees say so.

@@ -19,6 +19,8 @@ struct Story {
   bool old_release = false;
   // It was upgraded in the abandoned time too.
   bool rolled_back = false;
+  // For TwoAbandoned. The live member's is the third.
+  size_t slow_clocks = 0;
 };
 
 // Gives a history the terms 1, 2 and so on, as releases up to 0.5.0 did.
@@ -70,6 +72,12 @@ class Abandoned : public testing::TestWithParam<Story> {
     ASSERT_TRUE(rig_.converges());
     rig_.sim.run_for(1s);
   }
+  void expect_wait_for_a_choice(const SimDisks& disks, NodeId latest) {
+    for (const NodeId id : rig_.members) rig_.sim.crash(id);
+    for (const NodeId id : rig_.members) rig_.restart_with(id, disks.at(id));
+    ASSERT_TRUE(rig_.stays_leaderless());
+    EXPECT_THAT(rig_.replica(latest).waiting_for(), testing::HasSubstr("is of another history than most"));
+  }
   void play();
 
   Rig rig_{{.snapshot_bytes = GetParam().snapshots ? 256 : Settings().log_snapshot_bytes}};
@@ -97,7 +105,12 @@ void Abandoned::play() {
   const NodeId odd = rig_.by_role().back();
   SimDisks mixed = rig_.disks;
   mixed[odd] = late.at(odd);
-  story.all_restart ? restart_all(mixed) : rig_.restart_with(odd, mixed[odd]);
+  if (story.all_restart && story.clocks_go_back) {
+    expect_wait_for_a_choice(mixed, odd);
+    rig_.restart_with(odd, SimDisk());
+  } else {
+    story.all_restart ? restart_all(mixed) : rig_.restart_with(odd, mixed[odd]);
+  }
   ASSERT_TRUE(rig_.converges());
   rig_.sim.run_for(3s);
   commit("last", 1);
@@ -114,7 +127,8 @@ INSTANTIATE_TEST_SUITE_P(Log, Abandoned,
                                          Story{90, 3, true, 2, true}, Story{5, 3, false, 9, false, true},
                                          Story{90, 3, true, 2, false, true}));
 
-// The abandoned log has the later terms, and no running member knows better.
+// The abandoned log has the later terms, and no running member knows better. These are the disks and clocks
+// of TwoAbandoned, so the operator chooses.
 INSTANTIATE_TEST_SUITE_P(LogWithTheClocks, Abandoned,
                          testing::Values(Story{5, 3, false, 9, true, true}, Story{90, 1, true, 2, true, true},
                                          Story{30, 3, true, 90, true, true}));
@@ -131,7 +145,13 @@ INSTANTIATE_TEST_SUITE_P(LogAfterARollBack, Abandoned,
                                          Story{5, 1, false, 9, true, false, true, true}));
 
 // Nothing tells this from one odd member whose clocks were once ahead.
-using TwoAbandoned = Abandoned;
+class TwoAbandoned : public Abandoned {
+ protected:
+  void set_clocks() {
+    for (const NodeId id : std::span(rig_.members).last(GetParam().slow_clocks))
+      rig_.sim.step_wall_clock(id, -10min);
+  }
+};
 
 TEST_P(TwoAbandoned, MakeTheCellWaitAndWipeNoFolder) {
   const SimDisks early = rig_.disks;
@@ -147,10 +167,8 @@ TEST_P(TwoAbandoned, MakeTheCellWaitAndWipeNoFolder) {
 
   const NodeId live = rig_.members[0];
   mixed[live] = rig_.disks[live];
-  for (const NodeId id : rig_.members) rig_.sim.crash(id);
-  for (const NodeId id : rig_.members) rig_.restart_with(id, mixed[id]);
-  ASSERT_TRUE(rig_.stays_leaderless());
-  EXPECT_THAT(rig_.replica(live).waiting_for(), testing::HasSubstr("is of another history than most"));
+  set_clocks();
+  ASSERT_NO_FATAL_FAILURE(expect_wait_for_a_choice(mixed, live));
   rig_.restart_with(rig_.members[1], SimDisk());
   commit("last", 1);
   EXPECT_TRUE(rig_.recorder(rig_.members[2]).has("present4" + std::string(50, '.')));
@@ -163,13 +181,13 @@ TEST_P(TwoAbandoned, FromBeforeTheUpgradeMakeItWaitToo) {
   restart_all(mixed);
   const NodeId upgraded = rig_.members[0];
   mixed[upgraded] = rig_.disks[upgraded];
-  for (const NodeId id : rig_.members) rig_.sim.crash(id);
-  for (const NodeId id : rig_.members) rig_.restart_with(id, mixed[id]);
-  ASSERT_TRUE(rig_.stays_leaderless());
-  EXPECT_THAT(rig_.replica(upgraded).waiting_for(), testing::HasSubstr("is of another history than most"));
+  set_clocks();
+  ASSERT_NO_FATAL_FAILURE(expect_wait_for_a_choice(mixed, upgraded));
 }
 
-INSTANTIATE_TEST_SUITE_P(Log, TwoAbandoned, testing::Values(Story{}, Story{.snapshots = true}));
+INSTANTIATE_TEST_SUITE_P(Log, TwoAbandoned,
+                         testing::Values(Story{}, Story{.snapshots = true}, Story{.slow_clocks = 2},
+                                         Story{.slow_clocks = 3}));
 
 }  // namespace
 }  // namespace duelcast::test

@@ -219,6 +219,15 @@ TEST_P(AbandonedStore, IsCopiedAnewAndSpoilsNoBattle) {
   stores[odd] = late_store.copy();
   for (const NodeId id : stopped) start_stage(id);
   sim.run_for(10s);
+  if (all_restart && clocks_go_back) {
+    // It has the latest terms, so the operator chooses.
+    EXPECT_THAT(replica_of(sim, odd).waiting_for(), testing::HasSubstr("is of another history than most"));
+    sim.crash(odd);
+    disks[odd] = SimDisk();
+    stores[odd] = ResultStore();
+    start_stage(odd);
+    sim.run_for(10s);
+  }
   expect_final(finish(voting), 5);
   expect_on_every_member(voting);
   for (const BattleId& id : abandoned) EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);

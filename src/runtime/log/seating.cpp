@@ -101,6 +101,7 @@ bool Log::outnumbered() const {
 }
 
 // The same after a restart of all: this log has the latest terms, but a majority has another lineage.
+// Either side may be the restored one, and any clock may be or have been wrong, so the operator must choose.
 bool Log::of_another_history() const {
   const size_t strangers = std::ranges::count_if(standings_, [this](const Standing& theirs) {
     if (theirs.last.index == 0 || theirs.last >= entries_.last()) return false;

@@ -1,56 +1,74 @@
-"""A cell goes back to an early backup, and then one member to a backup of the time that was given up."""
+"""A cell goes back to an early backup, and then some members to a backup of the time that was given up."""
 import collections, os, shutil, time
-from rig import CONTROL, sh
+from rig import CONTROL, need, sh
 
 
-def story(fleet, ahead_s=0, all_restart=False):
+def play(fleet, count):
+    battles = [fleet.battle() for _ in range(count)]
+    for battle in battles:
+        fleet.gifts(battle, 1)
+    time.sleep(1)
+    for battle in battles:
+        fleet.final(battle)
+    fleet.await_retired()
+    return battles
+
+
+def back_up(fleet, nodes, name):
+    for node in nodes:
+        node.stop()
+        sh("cp", "-a", node.folder, f"{node.data}.{name}")
+        node.start()
+        fleet.settle()
+
+
+def restore(nodes, name, restarted=()):
+    for node in restarted:
+        node.stop()
+    for node in nodes:
+        node.stop()
+        shutil.rmtree(node.folder)
+        sh("cp", "-a", f"{node.data}.{name}", node.folder)
+    for node in restarted or nodes:
+        node.start()
+
+
+def choose(fleet, latest, unwanted):
+    """Follows the runbook if the cell waits and names the latest folder."""
+    named = f"the folder of {latest.name} is of another history"
+    need(lambda: (status := fleet.status())[0] == 0 or named in status[1], "the cell is ready, or says why not")
+    if named in fleet.status()[1]:
+        for node in unwanted:
+            node.stop()
+        for node in unwanted:
+            node.new_disk()
+
+
+def story(fleet, last_restore, ahead_s=None):
+    """With `ahead_s`, the abandoned time begins with a restart of all, on clocks that are ahead by so much."""
     fleet.plan(size=3, cut_window_s=3, keep_vote_ids_s=1)
     fleet.up()
     members = fleet.stages + fleet.tallies
-
-    def play(count):
-        battles = [fleet.battle() for _ in range(count)]
-        for battle in battles:
-            fleet.gifts(battle, 1)
-        time.sleep(1)
-        for battle in battles:
-            fleet.final(battle)
-        fleet.await_retired()
-        return battles
-
-    def back_up(nodes, name):
-        for node in nodes:
-            node.stop()
-            sh("cp", "-a", node.folder, f"{node.data}.{name}")
-            node.start()
-            fleet.settle()
-
-    def restore(nodes, name, restarted=()):
-        for node in restarted:
-            node.stop()
-        for node in nodes:
-            node.stop()
-            shutil.rmtree(node.folder)
-            sh("cp", "-a", f"{node.data}.{name}", node.folder)
-        for node in restarted or nodes:
-            node.start()
-        fleet.settle()
-
-    back_up(members, "early")
-    if ahead_s:
+    back_up(fleet, members, "early")
+    if ahead_s is not None:
         for node in members:
             fleet.wrong_clock(node, ahead_s)
         restore([], "", members)
-    play(int(os.environ.get("BEFORE", 6)))
-    back_up(fleet.stages, "late")
+        fleet.settle()
+    play(fleet, int(os.environ.get("BEFORE", 6)))
+    back_up(fleet, fleet.stages, "late")
     for node in members:
         node.env = {}
     restore(members, "early")
-    ended = play(int(os.environ.get("AFTER", 3)))
+    fleet.settle()
+    ended = play(fleet, int(os.environ.get("AFTER", 3)))
     voting = fleet.battle()
     fleet.gifts(voting, 1)
-    restore([fleet.stages[int(os.environ.get("ONE", 1))]], "early" if CONTROL else "late", fleet.stages * all_restart)
+    last_restore(fleet)
+    fleet.settle()
     time.sleep(5)
+    if (status := fleet.api("GET", f"battles/{voting}")[0]) == 404:
+        return False, f"the running battle is answered {status}, and status exits {fleet.status()[0]}"
     final = fleet.final(voting)
     seen = collections.Counter(
         (fleet.api("GET", f"battles/{b}")[0], fleet.api("GET", f"battles/{b}/gifts")[0]) for b in ended
@@ -59,3 +77,9 @@ def story(fleet, ahead_s=0, all_restart=False):
         final["outcome"] == "exact" and set(seen) == {(200, 200)},
         f"the running battle ends {final['outcome']}, ended ones and their lists give {dict(seen)}, and status exits {fleet.status()[0]}",
     )
+
+
+def restore_one(fleet, restarted=()):
+    odd = fleet.stages[int(os.environ.get("ONE", 1))]
+    restore([odd], "early" if CONTROL else "late", restarted)
+    return odd

@@ -1,6 +1,12 @@
 #!/usr/bin/env python3
 """As backup-of-abandoned-history.py, but the clocks were an hour ahead in the abandoned time, and the whole cell restarts with that backup."""
-from abandoned import story
+from abandoned import choose, restore_one, story
 from rig import main
 
-main(lambda fleet: story(fleet, ahead_s=3600, all_restart=True))
+
+def last_restore(fleet):
+    odd = restore_one(fleet, fleet.stages)
+    choose(fleet, odd, [odd])
+
+
+main(lambda fleet: story(fleet, last_restore, ahead_s=3600))
