@@ -12,6 +12,36 @@ constexpr size_t kMostQueuedBytes = 128 << 20;
 constexpr Duration kLongestSilence = 10s;
 // As long as a tile holds a silent host's last frame.
 constexpr Duration kLongestRest = 2s;
+// Encoders send a keyframe sooner, unless their screen stands still, which can pass for a loss.
+constexpr Duration kLongestGroup = 10s;
+
+// When the oldest thing that a frame may show can have arrived.
+class FrameAges {
+ public:
+  explicit FrameAges(int64_t began) : came_out_{began, began}, stamp_(began) {}
+
+  int64_t stamp(const AVPacket& packet, int64_t now) {
+    const bool timed = packet.dts != AV_NOPTS_VALUE && last_dts_ != AV_NOPTS_VALUE;
+    const int64_t step = timed ? packet.dts - last_dts_ : 0;
+    // What follows a loss is drawn over the last whole picture, until a keyframe.
+    if (last_step_ > 0 && step > 2 * last_step_) broken_ = true;
+    if ((packet.flags & AV_PKT_FLAG_KEY) != 0) broken_ = false;
+    if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) broken_ = true;
+    // The demuxer and its parser each hold a frame back until the next begins.
+    stamp_ = broken_ ? std::max(stamp_, came_out_[0] - kLongestGroup.count()) : came_out_[0];
+    came_out_ = {came_out_[1], now};
+    last_dts_ = packet.dts;
+    last_step_ = step;
+    return stamp_;
+  }
+
+ private:
+  std::array<int64_t, 2> came_out_;
+  int64_t stamp_;
+  int64_t last_dts_ = AV_NOPTS_VALUE;
+  int64_t last_step_ = 0;
+  bool broken_ = false;
+};
 
 }  // namespace
 
@@ -50,9 +80,7 @@ av::Ptr<AVPacket> Packets::read() {
 }
 
 void Packets::pump() {
-  // A frame can begin to arrive as early as the last but one comes out: the demuxer and its parser each hold
-  // one back until the next begins.
-  std::array<int64_t, 2> came_out = {began_, began_};
+  FrameAges ages(began_);
   for (bool more = true; more;) {
     av::Ptr<AVPacket> packet = ended_ ? nullptr : read();
     more = packet != nullptr;
@@ -64,10 +92,8 @@ void Packets::pump() {
       bytes_ = 0;
     }
     bytes_ += more ? packet->size : 0;
-    if (more && packet->stream_index == video_) {
-      packet->pos = came_out[0];
-      came_out = {came_out[1], past_probe_ ? arrival_stamp() : began_};
-    }
+    if (more && packet->stream_index == video_)
+      packet->pos = ages.stamp(*packet, past_probe_ ? arrival_stamp() : began_);
     last_arrival_ = Clock::now();
     queue_.push_back(std::move(packet));
     arrived_.notify_one();

@@ -29,7 +29,7 @@ class Packets {
   // Not after `keep_reading`.
   AVFormatContext& format() { return *format_; }
   // From now on a thread takes packets as they arrive, so that a backlog lies here and can be measured. Each
-  // video packet's `pos` is then an `arrival_stamp` that is no later than its first byte.
+  // video packet's `pos` is then an `arrival_stamp` that is no later than anything that it shows.
   void keep_reading(const AVStream& video);
   // Null at the end. While it waits for that thread, `interrupted` makes it throw WaitInterrupted.
   av::Ptr<AVPacket> next(const std::atomic<bool>& interrupted);

@@ -19,7 +19,7 @@ export class Countdown {
   /** Of that, what may have been only a step of the wall clock. */
   #doubtfulMs = 0;
   /**
-   * The first picture since then.
+   * The first picture since then, and since the last bridge.
    * @type {{at: number, cutMs: number} | undefined}
    */
   #firstPicture;
@@ -63,11 +63,13 @@ export class Countdown {
    * @param {import("./messages.js").Segment} segment
    */
   #steppedMs({ bridge, cutMs }) {
+    // A bridge follows an outage as well as a sleep, and so shows neither.
+    this.#firstPicture = bridge ? undefined : (this.#firstPicture ?? { at: performance.now(), cutMs });
+    const first = this.#firstPicture;
+    if (!first || Math.min(performance.now() - first.at, cutMs - first.cutMs) <= LIVE_AFTER_MS) return 0;
     const stepMs = this.#doubtfulMs;
-    this.#firstPicture ??= { at: performance.now(), cutMs };
-    const live = Math.min(performance.now() - this.#firstPicture.at, cutMs - this.#firstPicture.cutMs) > LIVE_AFTER_MS;
-    if (bridge || live) this.#doubtfulMs = 0;
-    return live && !bridge ? stepMs : 0;
+    this.#doubtfulMs = 0;
+    return stepMs;
   }
 
   /** performance.now() stops while a phone sleeps, and Date.now() can be set back. This does neither. */
