@@ -14,6 +14,7 @@ class Announcer : public Observer {
   explicit Announcer(Term& term);
 
   void on_change(const Staged& staged) override;
+  void on_unnotified(uint64_t serial) override { add(serial); }
   void on_given_up(const BattleId& battle) override;
 
  private:

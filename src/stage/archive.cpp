@@ -114,6 +114,11 @@ void Archive::stored_among(std::vector<BattleId> ids,
       std::move(done));
 }
 
+void Archive::stored_between(const LogId& shard, uint64_t after, uint64_t up_to,
+                             std::function<void(std::optional<std::vector<FinalName>>)> done) {
+  store_.run([=](ResultStore& store) { return store.names(shard, after, up_to); }, std::move(done));
+}
+
 void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply) {
   if (battle.outcome == Outcome::lost || (has_gifts(battle) && battle.ledger == Ledger::missing))
     return reply(Error{Code::out_of_window, "the battle's gifts were lost, or counted before 0.4.0"});

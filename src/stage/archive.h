@@ -30,6 +30,9 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   void find(const BattleId& id, Reply<BattlePtr> reply);
   // Those of the battles that this member's own store has, or nothing if it cannot tell.
   void stored_among(std::vector<BattleId> ids, std::function<void(std::optional<std::vector<Battle>>)> done);
+  // The same for the shard's results with those sequences.
+  void stored_between(const LogId& shard, uint64_t after, uint64_t up_to,
+                      std::function<void(std::optional<std::vector<FinalName>>)> done);
   // For a battle that has a final.
   void read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> reply);
   Ledgers& ledgers() { return ledgers_; }

@@ -220,6 +220,23 @@ uint64_t ResultStore::identity(const LogId& shard, uint64_t sequence) const {
   return hash64(wire::encode(battle.id, battle.ballot.poll.serial, battle.closed_ms)) | 1U;
 }
 
+std::vector<FinalName> ResultStore::names(const LogId& shard, uint64_t after, uint64_t up_to) const {
+  std::vector<FinalName> names;
+  for (Query row(database(),
+                 "SELECT id, battle, checksum, sequence, kept_from FROM results "
+                 "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence",
+                 shard, after, up_to);
+       row.step();) {
+    try {
+      const Battle battle = checked_result(row).battle;
+      names.push_back({battle.id, battle.ballot.poll.serial});
+    } catch (const DamagedRow& damage) {
+      names.push_back({damage.row.battle});
+    }
+  }
+  return names;
+}
+
 void ResultStore::prove(const LogId& shard, uint64_t sequence) const {
   stage::prove_result(database(), shard, stage::read_marks(database())[shard], sequence);
 }

@@ -9,6 +9,7 @@
 
 #include "contracts/model/gift.h"
 #include "stage/eras.h"
+#include "stage/final_name.h"
 #include "stage/sqlite.h"
 
 namespace duelcast {
@@ -73,6 +74,7 @@ class ResultStore {
   std::optional<StoredResult> find(const BattleId& id) const;
   // Tells the result with that sequence from that of another history. 0 if the store has none.
   uint64_t identity(const LogId& shard, uint64_t sequence) const;
+  std::vector<FinalName> names(const LogId& shard, uint64_t after, uint64_t up_to) const;
   // Throws if the shard's mark covers that result, and the store cannot find it.
   void prove(const LogId& shard, uint64_t sequence) const;
   // It leaves out no result that is still kept. It stops early once they and their gifts take `most_bytes`.

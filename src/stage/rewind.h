@@ -12,9 +12,12 @@ class Rewind {
 
  private:
   void look();
+  void name_finals(const ResultsMark& mark, uint64_t after);
+  void skip_to(const ResultsMark& mark);
   void begin_era();
 
   Term& term_;
+  step::PostAgain again_;
   Timer timer_;
 };
 

@@ -130,9 +130,7 @@ class ShardState::Applier {
     staged->finalize();
     staged->final_at = now_;
     if (step.notify) books_.unnotified.emplace(step.serial, staged->battle.id);
-    if (books_.unnotified.size() > kMaxUnnotified) {
-      tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
-    }
+    limit_unnotified();
     changed(*staged);
   }
 
@@ -201,6 +199,20 @@ class ShardState::Applier {
     }
   }
 
+  // A final waits under its serial, or under a new one if that is unknown or another battle's by now.
+  void operator()(const step::PostAgain& step) {
+    for (const FinalName& name : step.finals) books_.last_serial = std::max(books_.last_serial, name.serial);
+    for (auto [id, serial] : step.finals) {
+      const Staged* staged = find(serial);
+      if (staged != nullptr && staged->battle.id == id) continue;
+      if (serial == 0 || staged != nullptr || books_.unnotified.contains(serial))
+        serial = ++books_.last_serial;
+      books_.unnotified.emplace(serial, id);
+      tell(&Observer::on_unnotified, serial);
+      limit_unnotified();
+    }
+  }
+
   void operator()(const step::BeginEra& step) { books_.eras.begin(step.era, books_.settled); }
 
   void operator()(const step::SkipSerials& step) {
@@ -230,6 +242,11 @@ class ShardState::Applier {
     shard_.by_id_.erase(staged.battle.id);
     shard_.by_serial_.erase(staged.serial());
     shard_.battles_.erase(staged.serial());
+  }
+
+  void limit_unnotified() {
+    if (books_.unnotified.size() > kMaxUnnotified)
+      tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
   }
 
   void tell(auto event, const auto&... arguments) {

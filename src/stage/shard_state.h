@@ -38,6 +38,8 @@ class Observer {
   // expire lack their shard, which the state does not know.
   virtual void on_counted(const LaneOrders& /*orders*/) {}
   virtual void on_cut(const Staged& /*staged*/) {}
+  // A final that is only in the stores is to be announced.
+  virtual void on_unnotified(uint64_t /*serial*/) {}
   // Too many finals wait for the platform, so this one will never be announced.
   virtual void on_given_up(const BattleId& /*battle*/) {}
   virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}

@@ -3,6 +3,7 @@
 
 #include "contracts/messages/commands.h"
 #include "stage/eras.h"
+#include "stage/final_name.h"
 #include "stage/timeline.h"
 
 namespace duelcast::stage {
@@ -131,6 +132,11 @@ struct SkipResults {
   std::vector<Battle> stored;
   bool notify = false;
 };
+// Before SkipResults: those results, of whose battles the log may know nothing. Nobody knows whether the
+// platform has taken them.
+struct PostAgain {
+  std::vector<FinalName> finals;
+};
 // See Eras.
 struct BeginEra {
   Era era = 0;
@@ -155,6 +161,6 @@ using Step =
     std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
                  step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
                  step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
-                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane>;
+                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain>;
 
 }  // namespace duelcast::stage

@@ -216,6 +216,20 @@ TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
   EXPECT_THAT(given_up.battles, ElementsAre(1, 2));
 }
 
+TEST(Webhooks, AForgottenFinalSharesItsNumberWithNoOtherBattle) {
+  using namespace stage;
+  const auto id = [](uint64_t nonce) { return BattleId{{1, 1, 0}, nonce}; };
+  const auto create = [&](uint64_t nonce) {
+    return Step(step::RunCommand{.battle = id(nonce), .command = command::Create{small_spec()}, .window = 4});
+  };
+  const Step again = step::PostAgain{{{id(1), 1}, {id(2), 0}, {id(3), 1}, {id(4), 2}}};
+  ShardState state;
+  state.apply(Bytes(wire::encode(kFormat, WallMs{1}, create(1), again, create(5))), {}, {});
+  EXPECT_THAT(state.books().unnotified,
+              ElementsAre(testing::Pair(2, id(4)), testing::Pair(3, id(2)), testing::Pair(4, id(3))));
+  EXPECT_EQ(state.find(id(5))->serial(), 5U);
+}
+
 TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
   const TempFolder folder;
   const BattleId id{{1, 2, 3}, 4};

@@ -98,6 +98,26 @@ TEST_F(Rewound, AReopenedBattleKeepsItsPublishedFinalAndIsPostedAgain) {
   }
 }
 
+TEST_F(Rewound, StoredFinalsOfBattlesThatTheLogHasForgottenArePosted) {
+  for (const size_t old_stores : {0, 2}) {
+    finish(start(5));
+    back_up();
+    webhook = [](auto& /*battle*/, auto done) { done(false); };
+    const std::array forgotten = {finish(start(7)), finish(start(8))};
+    std::map<BattleId, uint64_t> posted;
+    for (const NodeId id : members_) sim.crash(id);
+    webhook = [&](const Battle& battle, auto done) {
+      posted[battle.id] = battle.points.at(1).gift;
+      done(true);
+    };
+    restore(old_stores);
+    sim.run_for(5s);
+    EXPECT_EQ(posted, (std::map<BattleId, uint64_t>{{forgotten[0], 7}, {forgotten[1], 8}}));
+    EXPECT_EQ(sim.node(leader(forgotten[0])).metrics().value("stage_webhooks_waiting"), 0);
+    webhook = [](auto& /*battle*/, auto done) { done(true); };
+  }
+}
+
 TEST_F(Rewound, AReopenedBattleThatItsLanesHaveSealedClosesAgainWithAllItsVotes) {
   const BattleId id = start(5);
   back_up();

@@ -113,6 +113,12 @@ TEST_F(FiveResults, AChangedAgeIsNotCopied) {
   EXPECT_THROW(after("UPDATE results SET kept_from = 0").page(shard, 0, 10), DamagedRow);
 }
 
+TEST_F(FiveResults, ADamagedOneIsStillNamed) {
+  const auto names = after("UPDATE results SET kept_from = 0 WHERE sequence = 3").names(shard, 1, 4);
+  ASSERT_EQ(names.size(), 3U);
+  EXPECT_EQ(names[1].battle, results[2].battle.id);
+}
+
 TEST_F(FiveResults, DroppingOutOfOrderLeavesNoGapInACopy) {
   ResultStore store;
   results[0].kept_from = 9;

@@ -3,7 +3,6 @@
 
 CONTROL=1: the battles were created before the lost part.
 """
-# KNOWN BUG: 0 were posted, and 0 wait
 import glob, os, time
 from machines import CONTROL, Receiver, main, need, wait
 
