@@ -99,17 +99,23 @@ bool EdgeLoads::others_closed() const {
 WallMs EdgeLoads::token_clock() const {
   const WallMs own = node_.world().wall_ms();
   std::vector<WallMs> clocks{own};
-  for (const auto& [read, when] : std::views::values(clocks_)) {
-    if (node_.now() < when + kClockKept) clocks.push_back(read + (node_.now() - when) / 1ms);
+  const auto add = [&](const std::pair<WallMs, Time>& reading) {
+    clocks.push_back(reading.first + (node_.now() - reading.second) / 1ms);
+  };
+  for (const auto& reading : std::views::values(clocks_)) {
+    if (node_.now() < reading.second + kClockKept) add(reading);
   }
+  if (clocks.size() == 2) add(agreed_);
   std::ranges::sort(clocks);
   return std::min(own, clocks[clocks.size() / 2]);
 }
 
 void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
   const Homes& homes = node_.fleet().homes();
-  if (node_.fleet().find(from) != nullptr && homes.machine_of(from) != homes.machine_of(node_.id()))
-    clocks_[homes.machine_of(from)] = {wall_ms, node_.now()};
+  if (node_.fleet().find(from) == nullptr || homes.machine_of(from) == homes.machine_of(node_.id())) return;
+  clocks_[homes.machine_of(from)] = {wall_ms, node_.now()};
+  const WallMs own = node_.world().wall_ms();
+  if (1ms * (std::max(own, wall_ms) - std::min(own, wall_ms)) < kClockKept) agreed_ = {own, node_.now()};
 }
 
 // It takes two other machines to outvote this one.
