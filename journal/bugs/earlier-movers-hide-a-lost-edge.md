@@ -1,9 +1,11 @@
-# Voters who moved off one edge hide those cut off at the next
-
-**Still open.**
+# Voters who moved off one edge hid those cut off at the next
 
 - **Found by** a model-made test of the fixes for the close.
-- **Shows:** twelve voters move off a stopped edge, and eight are cut off when another dies before zero. Their timely votes are answered `closed`, and the final is `exact`.
-- **Attempt:** silent and moved voters are counted for each lost edge. The case held with that alone. Together with the other fixes of 0.6.0 for the close, it failed in six runs of seven.
-- **Cause:** not traced. The first suspect is the rule that lets unknown tokens stand for voters whose sockets have ended.
-- **Test:** `tests/bugs/record/earlier-movers-hide-a-lost-edge.mjs` is expected to fail.
+- **Showed:** twelve voters moved off a stopped edge, and eight were cut off when another died before zero. In most runs their timely votes were answered `closed`, and the final was `exact`.
+- **Failed attempt:** counting silent and moved voters for each lost edge. The case held only by luck.
+- **Cause:** in the failing run that we traced, the twelve had gone to the edge that died next. So that edge had twenty voters, of whom twelve moved again, and the close awaited a lost edge's voters only if most were silent. Unknown tokens, the first suspect, played no part.
+- **Fix:** four silent voters of lost edges are enough, as in `spec/close.pml`. That some know another door says nothing of the rest. Where renewed tokens are matched between two samples, the silent must also outnumber the movers, or what chance explains.
+- **Test:** `LostEdge.ItsVotersAreAwaitedThoughMoreOfThemHaveMoved` and `tests/bugs/record/earlier-movers-hide-a-lost-edge.mjs`.
+- **Cost:** four who [leave as their edge dies](lost-edge-leavers.md) force the close if it stays away, now also beside more who move. In a large battle that is a sixteenth of its voters.
+
+Two tests had asked for an `exact` result with four gone of nine, and five of forty: `LostEdge.AFewOfItsVotersWhoNeverReturnDelayNothing` and `restarted-leader-forgets-movers.mjs`. No node can tell their stories from this bug, and [the order of promises](../hearing-the-voters.md#the-order-of-promises) puts the wait first. So both now have three who leave.

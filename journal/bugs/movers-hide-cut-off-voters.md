@@ -13,4 +13,4 @@
 - **Cause and fix:** the silent and the movers were counted over all lost edges. Now they are also counted for each.
 - **Test:** `LostEdge.ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother` and `earlier-movers-hide-a-lost-edge.mjs`.
 
-Counting for each edge does not always help: [that case is still open](earlier-movers-hide-a-lost-edge.md).
+Counting for each edge [was not enough](earlier-movers-hide-a-lost-edge.md).

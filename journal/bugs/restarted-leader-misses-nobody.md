@@ -15,4 +15,13 @@
 - **Fix:** every member that is younger than a battle also asks when it first hears of that battle's voters.
 - **Test:** `tests/bugs/record/players-forgotten-by-restarts.mjs`.
 - **Cost:** one more question and answer for each member and battle after a restart.
-- **Open:** the census is still only in memory. If all members and the players' edges stop at once, those players are forgotten (`players-forgotten-by-a-full-stop.mjs`, expected to fail). By reading, so are a lost edge's voters in a rolling restart during which no edge tells of the battle.
+- **Open:** the census is still only in memory. By reading, a lost edge's voters are forgotten in a rolling restart during which no edge tells of the battle.
+
+## After a full stop
+
+- **Found by** a model-made test of the fix above.
+- **Showed:** all edges and stage members stopped at once, and 18 HLS viewers were later cut off across zero. Their timely votes were `closed`, under `exact`.
+- **Cause:** nobody remembered who had opened HLS, and the close took that for nobody having done so.
+- **Fix:** a leader that is younger than the battle counts all who have voted lately over HTTP as players.
+- **Test:** `HttpVoters.AreAwaitedThoughNoNodeRemembersThatTheyOpenedHls` and `tests/bugs/record/players-forgotten-by-a-full-stop.mjs`.
+- **Cost:** in such a battle the result is `forced` if the last request for a playlist comes within 15 s of four last votes over HTTP, whoever made it.

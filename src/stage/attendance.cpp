@@ -1,6 +1,7 @@
 #include "stage/attendance.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <ranges>
 #include <set>
@@ -42,7 +43,7 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
 }
 
 // The same for the voters of lost edges, once they have had the time to move. No client can bring that about,
-// so they need not be most of the battle's.
+// so they need not be most of the battle's, nor of their edge's: others may know doors that they do not.
 std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Attendance::Displaced> displaced,
                               const Attendance::Moment& moment) {
   if (!moment.due || sample.empty()) return std::nullopt;
@@ -50,6 +51,7 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
   struct Count {
     size_t silent = 0;
     size_t moved = 0;
+    size_t guessed = 0;
   };
   // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
   std::map<NodeId, Count> counts;
@@ -60,6 +62,7 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
     const bool moved = each.moved || voter.rank != each.rank || voter.left || voter.heard >= moment.hear_from;
     for (const NodeId edge : {each.edge, NodeId::none}) {
       counts[edge].moved += moved ? 1 : 0;
+      counts[edge].guessed += each.guessed ? 1 : 0;
       counts[edge].silent += !moved && each.traceable ? 1 : 0;
     }
     if (moved) continue;
@@ -67,7 +70,9 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
     unreached |= each.edge_unreached;
   }
   for (const auto& [edge, count] : counts) {
-    if (count.silent >= calls::kFewVoters && count.silent > count.moved) return began;
+    // Two samples of the same renewals rarely differ by more.
+    const auto by_chance = static_cast<size_t>(3 * std::sqrt(count.guessed));
+    if (count.silent >= calls::kFewVoters + (count.silent > count.moved ? 0 : by_chance)) return began;
   }
   Attendance::Moment with_sign = moment;
   with_sign.deaf = true;
@@ -95,7 +100,8 @@ bool players_cut_off(const Attendance::Audience& audience, const Attendance::Mom
     if (earlier(voter.heard, calls::kPollEvery) > audience.polled) {
       ++voted_since;
       silent.erase(voter.rank);
-    } else if (beyond_sample || std::ranges::binary_search(players, voter.rank)) {
+    } else if (audience.players_in_doubt || beyond_sample ||
+               std::ranges::binary_search(players, voter.rank)) {
       silent.insert(voter.rank);
     } else {
       ++unknown;

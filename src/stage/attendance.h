@@ -8,7 +8,7 @@ namespace duelcast::stage {
 
 // Whether a closing battle's voters are being heard, by a sample of them.
 //
-// Voters who fall silent one by one have gone. When most fall silent together, or most of a lost edge's are
+// Voters who fall silent one by one have gone. When most fall silent together, or some of a lost edge's are
 // heard nowhere else, they may be *cut off*, and the close waits for them. It then waits for the rest too,
 // for as long as some keep coming back.
 class Attendance {
@@ -38,6 +38,8 @@ class Attendance {
     // Another edge would report it if it had come there.
     bool traceable = false;
     NodeId edge = NodeId::none;
+    // It counts as moved by a stranger who was drawn from a sample.
+    bool guessed = false;
   };
 
   struct Audience {
@@ -50,6 +52,8 @@ class Attendance {
     calls::Stamp polled = 0;
     // The ranks in the sample whose voters are back under other tokens.
     std::vector<uint32_t> renewed{};
+    // A restart may have wiped out some of the players.
+    bool players_in_doubt = false;
   };
 
   // Says whether the close need not wait for anyone.

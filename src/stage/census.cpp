@@ -26,6 +26,10 @@ void put_among_lowest(absl::btree_map<uint32_t, Time>& times, uint32_t rank, Tim
 
 }  // namespace
 
+bool Census::Return::sufficed(Time now) const {
+  return std::min(now, to + deadline::kWatcherLost) >= from + deadline::kQuietAfterLoss;
+}
+
 void Census::keep(const auto& news) {
   if (const auto age = age_of_(news.battle)) {
     // By the close, the other members may have restarted too.
@@ -54,7 +58,7 @@ void Census::take(const News& news) {
 }
 
 void Census::recall(const BattleId& id, Duration age) {
-  if (began_ + age < node_.now()) return;
+  if (!younger_than(age)) return;
   copies_.items.emplace_back(Recall{id});
   send_copies_.set_soon();
 }
@@ -114,8 +118,8 @@ void Census::keep(Entry& entry, const Polled& polled) const {
 void Census::keep(Entry& entry, const Heard& heard) const {
   const Time now = node_.now();
   entry.lapse(now);
-  if (entry.words.insert_or_assign({heard.edge, heard.life}, Word{now, heard.voters, heard.last_rank}).second)
-    entry.note(heard.edge, heard.life, now);
+  entry.words.insert_or_assign({heard.edge, heard.life}, Word{now, heard.voters, heard.last_rank});
+  entry.note(heard.edge, heard.life, now);
   entry.next_lapse = std::min(entry.next_lapse, now + kLapse);
   for (const Heard::Voter& voter : heard.voters) {
     const Time sign = heard_at(voter, now);
@@ -183,8 +187,13 @@ const OverHttp& Census::over_http(const BattleId& id) const {
 void Census::Entry::note(NodeId edge, uint64_t life, Time now) {
   absl::erase_if(stranded, [&](auto& entry) {
     Stranded& voter = entry.second;
-    if (voter.edge == edge) voter.edge_back = std::min(voter.edge_back, now);
-    return voter.edge == edge && voter.life == life;
+    if (voter.edge != edge) return false;
+    std::optional<Return>& back = voter.edge_back;
+    if (!back || !back->sufficed(now)) {
+      const bool unbroken = back && back->life == life && now < back->to + kLapse;
+      back = Return{life, unbroken ? back->from : now, now};
+    }
+    return voter.life == life;
   });
 }
 

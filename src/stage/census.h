@@ -23,6 +23,15 @@ struct OverHttp {
 // voter.
 class Census {
  public:
+  // A time through which a lost edge has been heard again, in one life.
+  struct Return {
+    uint64_t life = 0;
+    Time from;
+    Time to;
+
+    // Its voters have had the time to come back to it.
+    bool sufficed(Time now) const;
+  };
   struct Stranded {
     uint32_t rank = 0;
     // See calls::Voter.
@@ -35,10 +44,12 @@ class Census {
     bool traceable = false;
     // Another edge has heard it since.
     bool moved = false;
-    // When its edge was first heard in a new life, in which it holds none of its votes.
-    Time edge_back = kNever;
+    // Its edge has been heard in a new life, in which it holds none of its votes.
+    std::optional<Return> edge_back{};
     // Of its edge's sample. See Heard.
     uint32_t last_rank = UINT32_MAX;
+    // A stranger stands for it. Only the close sets this.
+    bool renewed = false;
   };
   using News = std::variant<Heard, Polled>;
   // Empty unless the battle is voting.
@@ -48,6 +59,7 @@ class Census {
 
   // Also tells the other members.
   void take(const News& news);
+  bool younger_than(Duration age) const { return began_ + age >= node_.now(); }
   // If this process is younger than the battle, it asks the other members for what no edge would tell again.
   void recall(const BattleId& id, Duration age);
   // The edge answers the battle's calls, so its marks have its voters.

@@ -1,6 +1,7 @@
 // The timed close waits for a battle's own voters when they are cut off, and for nobody else.
 #include <fmt/format.h>
 
+#include "common/votes/voter_sample.h"
 #include "contracts/placement/homes.h"
 #include "sim/contest.h"
 #include "support/known_bug.h"
@@ -217,6 +218,14 @@ class HttpContest {
       contest_.cluster.sim().after(wait_for(until), [&host] { host.go_offline(false); });
     }
   }
+  void restart_edges_and_stages(Duration age) {
+    Cluster& cluster = contest_.cluster;
+    contest_.run_to(age);
+    std::vector<NodeId> nodes = cluster.with_role(Role::edge);
+    std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
+    for (const NodeId id : nodes) cluster.crash(id);
+    for (const NodeId id : nodes) cluster.restart(id);
+  }
   BattlePtr final() { return await_final(contest_.cluster, contest_.battle); }
   // Expects an exact result.
   Duration length() {
@@ -273,6 +282,18 @@ TEST(HttpVoters, AreAwaitedThoughTheyHaveRenewedTheirTokens) {
     contest.poll(2s, 38s);
     contest.poll(55s, 70s);
     EXPECT_EQ(contest.length() > 55s, players >= 4) << players;
+  }
+}
+
+TEST(HttpVoters, AreAwaitedThoughNoNodeRemembersThatTheyOpenedHls) {
+  for (const bool cut : {true, false}) {
+    HttpContest contest;
+    contest.open_hls(1, 5);
+    contest.restart_edges_and_stages(10s);
+    contest.vote(1, 5, 37s);
+    contest.poll(20s, 38s);
+    contest.poll(cut ? 65s : 38s, 80s);
+    EXPECT_EQ(contest.length() > 65s, cut);
   }
 }
 
@@ -627,10 +648,39 @@ TEST(LostEdge, ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother) {
   EXPECT_GT(contest.judge(), 45s);
 }
 
+TEST(LostEdge, ItsVotersAreAwaitedThoughMoreOfThemHaveMoved) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 15);
+  join(contest.cluster, contest.battle, 12, 2);
+  cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
+  contest.run_to(17s);
+  contest.cluster.crash(node_id("edge2"), Crash::power);
+  contest.run_to(35s);
+  EXPECT_GT(contest.judge(), 35s);
+}
+
+TEST(LostEdge, ItsVotersAreAwaitedThoughItWasBackForAMoment) {
+  for (const bool restarts : {true, false}) {
+    Contest contest(1, 0s, kSmallCluster, 20s, 15);
+    Cluster& cluster = contest.cluster;
+    const NodeId edge = node_id("edge2");
+    cut_off(contest, Viewers(contest.viewers).last(5), 17s, 45s);
+    contest.run_to(17s);
+    cluster.crash(edge);
+    contest.run_to(26s);
+    cluster.restart(edge);
+    contest.run_to(28s);
+    restarts ? cluster.crash(edge) : cluster.pause(edge);
+    contest.run_to(43s);
+    restarts ? cluster.restart(edge) : cluster.pause(edge, false);
+    contest.run_to(45s);
+    EXPECT_GT(contest.judge(), 45s) << restarts;
+  }
+}
+
 TEST(LostEdge, AFewOfItsVotersWhoNeverReturnDelayNothing) {
   const auto length = [](size_t moving, bool all_return) {
     Contest contest(1, 0s, kSmallCluster, 20s, 2);
-    const auto gone = join(contest.cluster, contest.battle, moving > 0 ? 4 : 3, 2);
+    const auto gone = join(contest.cluster, contest.battle, calls::kFewVoters - 1, 2);
     join(contest.cluster, contest.battle, moving, 2);
     contest.run_to(17s);
     contest.cluster.crash(node_id("edge2"), Crash::power);

@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // Twelve viewers watch at edge2, which is stopped cleanly 16 s before zero, and they go on at edge1. Eight watch at edge0, and
 // find no other door when it is killed 2 s before zero, for 13 s. All tap 1 s before zero. CONTROL=1: the twelve begin at edge1.
-// KNOWN BUG: timely votes were answered closed, and the final is exact
 import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
     const { Viewer } = await client(),

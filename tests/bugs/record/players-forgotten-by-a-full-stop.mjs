@@ -1,6 +1,5 @@
 #!/usr/bin/env node
 // As players-forgotten-by-restarts.mjs, but all edges and stage members stop at once. CONTROL=1 leaves that out.
-// KNOWN BUG: timely votes were answered closed, and the final is exact
 Promise.all([import("./lab.mjs"), import("./http.mjs")]).then(([{ main, now, range, sleep, until }, { overHttp }]) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1, proxy: true }, async (lab) => {
     const { cluster, create, control } = lab;
