@@ -9,6 +9,6 @@
   - A take-down and a forced close commit at once. Their lanes count on, and their final waits. If a count rises then, `closed_ms` moves, as nobody knows when those votes were sent.
   - An edge sends no vote to the lanes between a close and its final. Without that, a vote that was sent after a take-down beat the stage to the returning tally, and counted.
 - **Rejected:** leaving out what the lanes have beyond the stage, which loses acknowledged votes after a restore. Calling such a battle `lost`, which would hit most loaded battles after a power loss. And asking running edges, which can show that a log went back but never that it did not.
-- **What remains:** an edge that has not heard of such a take-down can still get a later vote counted, before the new `closed_ms`. A battle that was `exact` can close again as `forced` with the same points, or the reverse, since lanes do not keep the outcome. `restore-changes-outcome.py` is expected to fail. Putting the outcome in the seal would end that, and was not tried.
+- **What remains:** an edge that has not heard of such a take-down can still get a later vote counted, before the new `closed_ms`. A second close's outcome has [a fix of its own](restore-changes-outcome.md).
 - **Tests:** `Restored.*`, `tests/bugs/storage/restore-without-tally.py` and `take-down-waits-for-tally.py`.
-- **Cost:** if a whole stage cell restarts while a tally cell has no majority, its battles there get no final until that is back or founded anew. `close-waits-for-tally.py` shows that, and is expected to fail. Votes that arrive in the commit between any close and its final wait for it. Format 6 has two more steps.
+- **Cost:** if a whole stage cell restarts while a tally cell has no majority, its battles there get no final until that is back or founded anew. [That wait cannot be ended safely](close-waits-for-tally.md). Votes that arrive in the commit between any close and its final wait for it. Format 6 has two more steps.

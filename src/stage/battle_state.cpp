@@ -136,7 +136,9 @@ uint32_t BattleState::round_of(const LogId& lane) const {
 }
 
 Standing BattleState::standing(size_t lane) const {
-  return {battle.ballot.poll, position_of(maxima[lane]), capped, lane < reigns.size() ? reigns[lane] : 0};
+  uint8_t flags = capped ? Standing::kCapped : 0;
+  if (unheard.empty()) flags |= forced ? Standing::kForced : Standing::kInTime;
+  return {battle.ballot.poll, position_of(maxima[lane]), flags, lane < reigns.size() ? reigns[lane] : 0};
 }
 
 void BattleState::trace(const LogId& id, const LaneReport& report) {
@@ -147,6 +149,12 @@ void BattleState::trace(const LogId& id, const LaneReport& report) {
   lost |= had.contradicts(report.reigns);
   if (reigns.size() <= lane) reigns.resize(lane + 1);
   reigns[lane] = reign_at(report.reigns, position);
+}
+
+void BattleState::take_outcome(LaneReport::State state) {
+  using State = LaneReport::State;
+  capped |= state == State::full || state == State::capped;
+  if (state >= State::exact) forced = state == State::forced;
 }
 
 void BattleState::finalize() {

@@ -69,6 +69,8 @@ struct BattleState {
   Standing standing(size_t lane) const;
   // Before the report raises the lane's maxima. The battle is lost if other votes have taken their place.
   void trace(const LogId& id, const LaneReport& report);
+  // A lane that counts on is sealed only by a close that this log has lost, whose outcome then stands.
+  void take_outcome(LaneReport::State state);
   void finalize();
 
  private:

@@ -92,8 +92,7 @@ std::string Scorer::unsaid_reports(const tally::Counts::Group& whole) const {
 // Such a battle is voting only because the shard's log went back. Its lanes answer `closed` already.
 void Scorer::close_sealed(const Bytes& reports) {
   for_each_report(reports, [this](const LaneReport& report) {
-    const Staged* staged =
-        report.state == LaneReport::State::sealed ? term_.state.find(report.serial) : nullptr;
+    const Staged* staged = report.sealed() ? term_.state.find(report.serial) : nullptr;
     if (staged != nullptr && staged->battle.phase == Phase::voting)
       term_.propose_later(step::CloseVoting{report.serial});
   });

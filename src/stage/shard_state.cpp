@@ -288,7 +288,7 @@ class ShardState::Applier {
     if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
     // The log has gone back, and forgotten that host.
     if (format_ >= 6 && report.points.size() > staged.battle.hosts.size()) staged.lost = true;
-    if (report.state == LaneReport::State::full) staged.capped = true;
+    staged.take_outcome(report.state);
     if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
     // Nobody knows when these votes were sent, and none in a final may be later than its close.
     if (rose && staged.battle.phase != Phase::voting)

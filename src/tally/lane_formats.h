@@ -49,6 +49,7 @@ struct EntryHead {
 struct SavedLane {
   struct Box {
     Poll poll;
+    // From format 6, its upper four bits are the flags of the seal.
     uint8_t status = 0;
     std::vector<Points> points;
     uint64_t pieces = 0;

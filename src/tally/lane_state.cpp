@@ -16,11 +16,17 @@ VoteAnswer repeated(const IdSet::Counted& first, const Vote& vote) {
   return {Verdict::already_counted, first.host, other, other ? first.points : 0};
 }
 
+LaneReport::State sealed_as(uint8_t flags) {
+  if ((flags & Standing::kForced) != 0) return LaneReport::State::forced;
+  if ((flags & Standing::kInTime) == 0) return LaneReport::State::sealed;
+  return (flags & Standing::kCapped) != 0 ? LaneReport::State::capped : LaneReport::State::exact;
+}
+
 }  // namespace
 
 const LaneReport& LaneState::Box::report(LaneReport& report) const {
   report.serial = poll.serial;
-  report.state = status == Status::open ? LaneReport::State::open : LaneReport::State::sealed;
+  report.state = status == Status::open ? LaneReport::State::open : sealed_as(seal);
   if (status == Status::open && full) report.state = LaneReport::State::full;
   if (status == Status::lost) report.state = LaneReport::State::lost;
   report.points.assign(points.begin(), points.end());
@@ -316,7 +322,8 @@ void LaneState::obey(const LaneOrders& orders) {
 void LaneState::seal(Box& box, const Standing& order) {
   const uint64_t position = order.position;
   box.status = Status::sealed;
-  box.full &= order.capped;
+  box.seal = order.flags;
+  box.full &= (order.flags & Standing::kCapped) != 0;
   if (position == tally::kWhereItStands) return;
   uint64_t own = box.position();
   box.ids.drop_newest([&](const IdSet::Counted& newest) {
@@ -446,7 +453,7 @@ std::vector<Bytes> LaneState::snapshot() {
     const size_t before = pieces.size();
     box.ids.share_records(pieces);
     saved.battles.push_back({poll,
-                             static_cast<uint8_t>(box.status),
+                             static_cast<uint8_t>(static_cast<unsigned>(box.status) | box.seal << 4U),
                              {box.points.begin(), box.points.end()},
                              pieces.size() - before,
                              box.full,
@@ -479,7 +486,8 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   size_t next = 1;
   for (const tally::SavedLane::Box& battle : saved.battles) {
     Box& box = *box_for(battle.poll);
-    box.status = Status{battle.status};
+    box.status = static_cast<Status>(battle.status & 15U);
+    box.seal = battle.status >> 4U;
     box.full = battle.full;
     box.barred = battle.barred;
     box.shut = !battle.spills.empty();

@@ -110,6 +110,8 @@ class LaneState {
     IdSet ids;
     Poll poll;
     std::vector<Reign> reigns;
+    // See Standing::flags.
+    uint8_t seal = 0;
   };
   struct PollHash {
     size_t operator()(const Poll& poll) const {

@@ -21,7 +21,7 @@ struct Thaw : ModelThaw<Thaw> {
 
   static Standing of(const format4::Standing& old) {
     Standing standing = of(old.base);
-    standing.capped = old.capped;
+    standing.flags = old.capped ? Standing::kCapped : 0;
     return standing;
   }
   static Bar of(const format4::Bar& old) { return {.poll = of(old.poll), .hosts = old.hosts}; }

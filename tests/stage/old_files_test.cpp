@@ -170,6 +170,34 @@ TEST_F(Restored, AForcedCloseHasEveryAcknowledgedVote) {
   EXPECT_THAT(final.points, ElementsAre(Points{80, 0}, Points{}));
 }
 
+TEST_F(Restored, AnExactFinalStaysExactThoughTheSecondCloseIsForced) {
+  back_up_before_50_of_80_votes();
+  expect_exact(final_of(id_), 80);
+  sim.run_for(1s);
+  pause_tally(true);
+  restore();
+  sim.run_for(1ms * small_spec().voting_ms + 71s);
+  EXPECT_EQ(must(id_, command::Read{}).phase, Phase::counting);
+  expect_exact(final_once_the_tally_is_back(), 80);
+}
+
+TEST_F(Restored, AForcedFinalStaysForcedThoughTheSecondCloseIsInTime) {
+  back_up_before_50_of_80_votes();
+  pause_tally(true);
+  sim.run_for(1ms * small_spec().voting_ms);
+  for (int second = 0; second < 70 && must(id_, command::Read{}).phase == Phase::voting; ++second)
+    sim.run_for(1s);
+  pause_tally(false);
+  sim.run_for(2s);
+  ASSERT_EQ(must(id_, command::Read{}).outcome, Outcome::forced);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.step_wall_clock(member, -1h);
+  restore();
+  sim.run_for(2s);
+  const Battle final = final_of(id_);
+  EXPECT_EQ(final.outcome, Outcome::forced);
+  EXPECT_THAT(final.points, ElementsAre(Points{80, 0}, Points{}));
+}
+
 TEST_F(Restored, ABattleThatIsClosedAfterItsIdsHaveExpiredIsLost) {
   back_up_before_50_of_80_votes();
   final_of(id_);

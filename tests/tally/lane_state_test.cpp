@@ -86,6 +86,23 @@ TEST(LaneState, ASealedBattleStillKnowsItsVotes) {
   EXPECT_THAT(reports(state).at(0).points, ElementsAre(Points{1, 0}));
 }
 
+TEST(LaneState, ASealKeepsItsOutcomeThroughASnapshot) {
+  using State = LaneReport::State;
+  const std::map<uint8_t, State> outcomes{{Standing::kCapped, State::sealed},
+                                          {Standing::kInTime, State::exact},
+                                          {Standing::kInTime | Standing::kCapped, State::capped},
+                                          {Standing::kForced | Standing::kCapped, State::forced}};
+  for (const auto& [flags, outcome] : outcomes) {
+    LaneState state(1);
+    vote(state, kPoll, 1, 0);
+    state.obey({.seal = {{kPoll, 1, flags}}});
+    LaneState copy(2);
+    copy.restore(state.snapshot());
+    EXPECT_EQ(reports(copy).at(0).state, outcome);
+    EXPECT_EQ(vote(copy, kPoll, 2, 0).verdict, Verdict::closed);
+  }
+}
+
 TEST(LaneState, AnIdSentAgainWithOtherPointsSaysWhatItCounted) {
   LaneState state(1);
   vote(state, kPoll, 1, 0, 500);

@@ -31,6 +31,10 @@ struct LaneReport {
     lost,
     // Not sealed, but out of room for the battle's IDs.
     full,
+    // Sealed, by a stage that said what the final is. One whose log has gone back takes that over.
+    exact,
+    capped,
+    forced,
   };
   uint64_t serial = 0;
   State state = State::open;
@@ -38,6 +42,8 @@ struct LaneReport {
   std::vector<Points> points;
   // The newest, in their order.
   std::vector<Reign> reigns{};
+
+  bool sealed() const { return state == State::sealed || state >= State::exact; }
 };
 
 // Reports travel, and lie in the stage's log, encoded one after another. Throws Refusal if they are
@@ -59,10 +65,16 @@ inline uint64_t position_of(std::span<const Points> points) {
 
 // How far a stage has taken a battle's votes from a lane.
 struct Standing {
+  // The final is capped. A lane that has answered `full` then goes on doing so.
+  static constexpr uint8_t kCapped = 1;
+  // Whether the close ran out of time. Neither is set before lane format 6, or while a lane is unheard.
+  static constexpr uint8_t kInTime = 2;
+  static constexpr uint8_t kForced = 4;
+
   Poll poll;
   uint64_t position = 0;
-  // Of a seal: the final is capped. A lane that has answered `full` then goes on doing so.
-  bool capped = false;
+  // Of a seal.
+  uint8_t flags = 0;
   // The Reign that counted its last point, or 0.
   uint32_t reign = 0;
 

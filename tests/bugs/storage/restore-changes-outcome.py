@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
 """A stage is restored from the middle of a timed battle, long after its close and while its tally is away. CONTROL=1 only restarts it."""
-
-# KNOWN BUG: exact with 50 points comes back as forced with 50 points
 import shutil, time
 from rig import CONTROL, main, need, sh
 
