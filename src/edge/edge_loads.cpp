@@ -79,7 +79,7 @@ bool EdgeLoads::another_is_open() const {
                              [this](NodeId peer) { return posts_.contains(peer) && of(peer) != kClosed; });
 }
 
-bool EdgeLoads::outnumbered() const {
+bool EdgeLoads::misses_a_machine() const {
   const Homes& homes = node_.fleet().homes();
   std::set<MachineNumber> all{homes.machine_of(node_.id())};
   std::set<MachineNumber> heard = all;
@@ -87,7 +87,7 @@ bool EdgeLoads::outnumbered() const {
     all.insert(homes.machine_of(peer));
     if (node_.healthy(peer)) heard.insert(homes.machine_of(peer));
   }
-  return 2 * heard.size() <= all.size();
+  return heard.size() < all.size();
 }
 
 bool EdgeLoads::others_closed() const {

@@ -20,8 +20,8 @@ class EdgeLoads : public Part {
   double mean() const;
   // Another edge is heard, and takes clients.
   bool another_is_open() const;
-  // At most half of these machines, its own included, have an edge that is heard.
-  bool outnumbered() const;
+  // One of these machines has no edge that is heard.
+  bool misses_a_machine() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
   // This edge's links to most machines keep failing, and those of another that is open do not.

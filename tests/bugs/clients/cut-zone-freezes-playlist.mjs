@@ -1,37 +1,34 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // The manual's fleet of three zones with two machines each, behind the nginx recipe. One zone loses its links to the other two, while
 // nginx still reaches its edges. The battle goes on, and is then taken down. No playlist may pass for live with an old newest segment,
-// or outlast the take-down. CONTROL=1 cuts off one machine alone.
+// or outlast the take-down. CONTROL=1 leaves one of its machines connected. ADDED gives that zone more machines.
 import fs from "node:fs";
 import os from "node:os";
 import { parse } from "smol-toml";
 import { Cluster, control, main, program, run, sleep } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
 
+const ADDED = Number(process.env.ADDED ?? 0);
+const MACHINES = 6 + ADDED;
+
 main(async () => {
   const cluster = new Cluster();
   cluster.folder = fs.mkdtempSync(`${os.tmpdir()}/duelcast-find-`);
   process.on("exit", () => fs.rmSync(cluster.folder, { recursive: true, force: true, maxRetries: 5 }));
   cluster.fleet = `${cluster.folder}/fleet.toml`;
-  const machines = [..."aabbcc"].map((zone, i) => `${zone}/m${i + 1}=127.3.0.${i + 1}`).join();
   await run("ip", ["link", "set", "lo", "up"]);
-  await run(program, [
-    "fleet",
-    cluster.fleet,
-    "--machines",
-    machines,
-    "--edges",
-    "6",
-    "--mixers",
-    "6",
-    "--proxy",
-    PROXY,
-  ]);
+  const plan = (zones, from, count) => {
+    const machines = [...zones].map((zone, i) => `${zone}/m${from + i}=127.3.0.${from + i}`).join();
+    const options = `--machines ${machines} --edges ${count} --mixers ${count} --proxy ${PROXY}`;
+    return run(program, ["fleet", cluster.fleet, ...options.split(" ")]);
+  };
+  await plan("aabbcc", ADDED + 1, 6);
+  if (ADDED) await plan("a".repeat(ADDED), 1, MACHINES);
   const fleet = parse(fs.readFileSync(cluster.fleet, "utf8"));
   [cluster.key, cluster.nodes] = [fleet.secrets.platform_keys[0], fleet.node];
   cluster.start(cluster.nodes);
   await run(program, ["found", "--fleet", cluster.fleet]);
-  cluster.edges = [`http://127.3.0.6:7000`];
+  cluster.edges = [`http://127.3.0.${MACHINES}:7000`];
   await startRecipe(cluster, { edges: cluster.all("edge") });
   await sleep(3000);
 
@@ -49,8 +46,9 @@ main(async () => {
   };
   await play(4000);
 
-  const cut = control ? "127.3.0.1" : "127.3.0.1-127.3.0.2";
-  const rest = `127.3.0.${control ? 2 : 3}-127.3.0.6`;
+  const last = ADDED + (control ? 1 : 2);
+  const cut = `{ ${[...Array(last).keys()].map((i) => `127.3.0.${i + 1}`)} }`;
+  const rest = `127.3.0.${last + 1}-127.3.0.${MACHINES}`;
   const rules = `ip saddr ${cut} ip daddr ${rest} drop; ip saddr ${rest} ip daddr ${cut} drop;`;
   await run("nft", [`table ip cut { chain input { type filter hook input priority 0; ${rules} }; }`]);
   await play(15_000);

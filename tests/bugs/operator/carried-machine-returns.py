@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""A fleet is moved with --replace --carry-folders, as that command says. The old machines later boot again.
+
+SIZE=3: three machines and cells of three, not one. CONTROL=1: they stay off.
+"""
+import os, shutil
+from machines import CONTROL, Machine, Receiver, main, need, note, points, wait
+
+
+def case(fleet):
+    size = int(os.environ.get("SIZE", 1))
+    olds = fleet.plan(size, size)
+    hook = Receiver()
+    fleet.rewrite(fleet.text() + hook.section)
+    fleet.up()
+    battle = fleet.battle(voting_s=8)
+    fleet.gift(battle, 10, "a")
+    news = [Machine(fleet, 7 + n) for n in range(size)]
+    moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
+    advice = fleet.edit("--carry-folders", *moves)
+    fleet.stop()
+    fleet.machines = news
+    fleet.tell()
+    for old, new in zip(olds, news):
+        shutil.copytree(old.data, new.data, dirs_exist_ok=True)
+        if "Rename the old folders" in str(advice):
+            shutil.move(old.data, f"{old.data}.moved")
+        new.start()
+    fleet.settle()
+    note("a gift on the new machine is", fleet.gift(battle, 500, "b")[1])
+    need(lambda: hook.taken.get(battle), "the final is posted")
+    for old in [] if CONTROL else olds:
+        old.start()
+    wait(lambda: len(hook.taken[battle]) > 1, 30)
+    posts = [(post["outcome"], points(post)) for post in hook.taken[battle]]
+    return all(post == posts[0] for post in posts), f"the webhook got {posts}"
+
+
+main(case)
