@@ -24,7 +24,6 @@ class Fetches::Request : public delivery::Reader {
         owner_(owner),
         number_(number),
         deadline_(owner.node_.now() + wait),
-        patient_(wait > Edge::kFetchWait),
         wake_(owner.node_, [this] { look(); }) {
     wake_.set(deadline_);
   }
@@ -55,8 +54,7 @@ class Fetches::Request : public delivery::Reader {
                                            std::max(segment->kept_from, source->window_from())});
       }
       const Code code = index ? source->refusal(*index) : source->refusal();
-      if (code != Code::ok && !(patient_ && is_transient(code)))
-        return owner_.finish(number_, no_segment(code));
+      if (code != Code::ok) return owner_.finish(number_, no_segment(code));
     }
     if (owner_.node_.now() >= deadline_) return owner_.finish(number_, no_segment(Code::timeout));
     wake_.set(deadline_);
@@ -65,7 +63,6 @@ class Fetches::Request : public delivery::Reader {
   Fetches& owner_;
   uint64_t number_;
   Time deadline_;
-  bool patient_;
   Timer wake_;
 };
 

@@ -99,7 +99,10 @@ void host(const HostOptions& options) {
         // A next battle may be named before it is created, and need not seat this host.
         const bool followed = battle != options.access.battle();
         if (followed && refusal.code() == Code::forbidden && evening.fed != battle) break;
-        if (!followed || (refusal.code() != Code::unknown_battle && !is_transient(refusal.code()))) throw;
+        // A listener's first call waits for its sender, so nobody is there to start it again.
+        const bool unattended = followed || !options.listen.empty();
+        if (is_transient(refusal.code()) ? !unattended : !followed || refusal.code() != Code::unknown_battle)
+          throw;
         gateway->run_until([] { return false; }, kAskAgain);
       }
     }

@@ -15,8 +15,8 @@ constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
 constexpr const char* kImmutable = "public, max-age=60, immutable";
 // Proxies and players give up on a playlist that takes much longer.
 constexpr Duration kRepeatAfter = 1s;
-// How long a playlist waits at an edge that is cut off, which soon forgets the battle.
-constexpr Duration kLongestCut = Battles::kKeep;
+// How long a playlist waits if it can be neither extended nor repeated.
+constexpr Duration kLongestOutage = 20s;
 
 Rendition signed_rendition(const Call& call) {
   const BattleId id = call.battle_id();
@@ -24,6 +24,10 @@ Rendition signed_rendition(const Call& call) {
     throw Refusal(Code::forbidden, "the signature does not open this battle");
   }
   return {id, parse_layout(call.arguments[2])};
+}
+
+Grant signed_grant(const Call& call) {
+  return {.battle = call.battle_id(), .host = host_of_signature(call.arguments[1])};
 }
 
 void require_playable(const Battle& battle, Layout layout) {
@@ -36,7 +40,7 @@ void require_playable(const Battle& battle, Layout layout) {
 template <class Next>
 void with_rendition(const Call& call, Next next) {
   const Rendition rendition = signed_rendition(call);
-  const Grant grant{.battle = rendition.battle, .host = host_of_signature(call.arguments[1])};
+  const Grant grant = signed_grant(call);
   call.edge.battle(
       rendition.battle, &grant, Battles::offering(rendition.layout),
       then<BattlePtr>(call.respond, [rendition, next = std::move(next)](const BattlePtr& battle) {
@@ -93,35 +97,74 @@ void entry(const Call& call) {
       Battles::offering(layout));
 }
 
+// A request for a media playlist. Players give up at an error, but wait for an answer, and while a playlist
+// stands still. So through an outage it is repeated if that is safe, or else tried again.
+struct PlaylistCall {
+  void look_up() const {
+    edge.battle(rendition.battle, &grant, Battles::offering(rendition.layout),
+                [*this](const Result<BattlePtr>& battle) {
+                  if (!battle) return fail(battle.error());
+                  then<BattlePtr>(respond, [this](const BattlePtr& found) { serve(found); })(battle);
+                });
+  }
+
+  void serve(const BattlePtr& battle) const {
+    require_playable(*battle, rendition.layout);
+    if (!again) edge.note_poll(battle->id);
+    if (battle->phase == Phase::ended && battle->newest) {
+      return unless_withdrawn(edge, *battle, rendition.layout, respond, [*this, battle](Index kept_from) {
+        extend(*battle, *battle->newest, true, kept_from);
+      });
+    }
+    const auto answer = [*this, battle](const Result<Edge::Fetched>& fetched) {
+      if (!fetched) return stand_still(*battle, fetched.error());
+      then<Edge::Fetched>(respond, [&](const Edge::Fetched& newest) {
+        const CutHeader header = wire::decode<Segment>(newest.segment.slice(1)).header;
+        extend(*battle, header.index, header.has(CutHeader::kLast), newest.kept_from);
+      })(fetched);
+    };
+    const bool cold = !again && !playlists.knows(rendition) && !edge.cut_off(battle->id);
+    edge.fetch(rendition, std::nullopt, answer, cold ? Edge::kFetchWait : kRepeatAfter);
+  }
+
+  void extend(const Battle& battle, Index newest, bool ended, Index kept_from) const {
+    respond(media_playlist(battle, playlists.extend(rendition, battle, newest, ended, kept_from), kind));
+  }
+
+  void stand_still(const Battle& battle, const Error& error) const {
+    if (!is_transient(error.code)) return fail(error);
+    if (edge.cut_off(battle.id))
+      return fail({Code::unavailable, "this edge is cut off from the battle: use another"});
+    const Playlist* last = playlists.repeat(rendition, battle.spec.media);
+    last != nullptr ? respond(media_playlist(battle, *last, kind)) : fail(error);
+  }
+
+  void fail(const Error& error) const {
+    const bool outage = error.code == Code::unavailable || error.code == Code::timeout;
+    if (!outage || node.now() >= wait_until) return respond(HttpResponse::error(error));
+    PlaylistCall next = *this;
+    next.again = true;
+    playlists.try_again([next] { next.look_up(); });
+  }
+
+  Edge& edge;
+  Node& node;
+  Playlists& playlists;
+  Respond respond;
+  Rendition rendition;
+  Grant grant;
+  TrackKind kind;
+  Time wait_until;
+  bool again = false;
+};
+
 template <TrackKind kKind>
 void playlist(const Call& call) {
-  const bool proxied = ProxyPass::of(call.request).has_value();
-  with_rendition(call, [&edge = call.edge, &playlists = call.playlists, respond = call.respond, proxied](
-                           const BattlePtr& battle, const Rendition& rendition) {
-    edge.note_poll(battle->id);
-    const auto extend = [=, &playlists](Index newest, bool ended, Index kept_from) {
-      respond(media_playlist(*battle, playlists.extend(rendition, *battle, newest, ended, kept_from), kKind));
-    };
-    if (battle->phase == Phase::ended && battle->newest)
-      return unless_withdrawn(edge, *battle, rendition.layout, respond,
-                              [=](Index kept_from) { extend(*battle->newest, true, kept_from); });
-    const auto reply = then<Edge::Fetched>(respond, [=](const Edge::Fetched& fetched) {
-      const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
-      extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
-    });
-    const auto answer = [=, &edge, &playlists](const Result<Edge::Fetched>& fetched) {
-      const bool stalled = !fetched && is_transient(fetched.error().code);
-      // Players give up at an error. They wait for an answer, and while a playlist stands still.
-      if (stalled && edge.cut_off(battle->id)) {
-        if (!proxied) return edge.fetch(rendition, std::nullopt, reply, kLongestCut);
-        return reply(Error{Code::unavailable, "this edge is cut off from the battle: use another"});
-      }
-      const Playlist* last = stalled ? playlists.repeat(rendition, battle->spec.media) : nullptr;
-      if (last != nullptr) return respond(media_playlist(*battle, *last, kKind));
-      reply(fetched);
-    };
-    edge.fetch(rendition, std::nullopt, answer, playlists.knows(rendition) ? kRepeatAfter : Edge::kFetchWait);
-  });
+  // The recipe has other edges to ask first.
+  const Time wait_until = call.node.now() + (ProxyPass::of(call.request) ? 0s : kLongestOutage);
+  PlaylistCall{call.edge,          call.node, call.playlists, call.respond, signed_rendition(call),
+               signed_grant(call), kKind,     wait_until}
+      .look_up();
 }
 
 void signed_init(const Call& call) {

@@ -39,6 +39,17 @@ std::string Playlist::text(const Battle& battle, TrackKind kind) const {
   return text;
 }
 
+Playlists::Playlists(Node& node)
+    : node_(node), retry_(node, [this] {
+        for (const auto& request : std::exchange(waiting_, {})) request();
+      }) {}
+
+void Playlists::try_again(std::function<void()> request) {
+  constexpr Duration kRetryAfter = 100ms;
+  waiting_.push_back(std::move(request));
+  retry_.set_by(node_.now() + kRetryAfter);
+}
+
 const Playlist& Playlists::extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
                                   Index kept_from) {
   const Media& media = battle.spec.media;

@@ -21,7 +21,7 @@ struct Playlist {
 // gains segments at its end and loses them at its start.
 class Playlists {
  public:
-  explicit Playlists(Node& node) : node_(node) {}
+  explicit Playlists(Node& node);
 
   // Indexes before `kept_from` are gone.
   const Playlist& extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
@@ -29,6 +29,8 @@ class Playlists {
   bool knows(const Rendition& rendition) const { return entries_.contains(rendition); }
   // Null if nobody has asked for it lately.
   const Playlist* repeat(const Rendition& rendition, const Media& media);
+  // Calls back shortly, for a request that waits out an outage.
+  void try_again(std::function<void()> request);
 
  private:
   struct Entry {
@@ -45,6 +47,8 @@ class Playlists {
   Node& node_;
   absl::flat_hash_map<Rendition, Entry> entries_;
   Time swept_;
+  std::vector<std::function<void()>> waiting_;
+  Timer retry_;
 };
 
 }  // namespace duelcast::front
