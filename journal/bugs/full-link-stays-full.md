@@ -1,6 +1,6 @@
-# A link that is two thirds used can stay full after a hiccup
+# A link that is nearly full can stay full after a hiccup
 
-**Still open** above two thirds.
+**Still open** from three quarters.
 
 ## The first loop
 
@@ -34,9 +34,30 @@
 - **Test:** `FullLinks.ComeToRestAfterAHiccup`, at 67%. Without the fix no vote is answered in it. `FullLinks.ComeToRestAfterAHiccupThoughNearlyAllWasInUse`, at 85%, is expected to fail. Both judge the queue, since the crowd alone moves the packets by a third.
 - **Cost:** a busy relay's pings rise from 58 to 78 a second in `Growth.*`. A node that fails behind a slow link is called silent later by twice the excess, 4 s at most. Two new signals on links, under version 6.
 
+## The third loop
+
+- **Found by** `FullLinks.ComeToRestAfterAHiccup` under `DUELCAST_RESHUFFLE`: 3 of 128 seeds at 67% had a long queue after 20 s.
+- **Cause:** work at a fixed rate that slowness itself brings about.
+  - A lane whose commits take over 0.5 s is silent, so its stage asked every member for a recount ten times a second, and confirmed each. That was 250 of one machine's 880 packets a second.
+  - Slow closes overlap, and each called every 50 ms after each new deadline, with detours. That was up to 400 of 850.
+  - Pings are 40% of a calm link's packets, and gave way only from a round trip of 190 ms.
+- **Fix:** while a lane's leader is in reach, recounts are twice the slowness apart. A close's eager calls grow 50 ms further apart for each 150 ms of it. The gap between pings grows by it.
+- **Measured:** the seeds of 64 with a long queue at 82%. Each row adds to those above.
+
+| Change | Seeds |
+|---|---|
+| None | 28 |
+| Recounts | 22 |
+| Pings | 14 |
+| Eager calls | 4 |
+
+- Now none of 256 seeds fail at 67%, and 2 of 96 at 75%.
+- **Tried in vain:** leaving the witnesses out of eager calls left 22 of 22. Spacing eager calls three times as steeply left the same 4.
+- **Test:** `FullLinks.Get*`, one for each rule.
+- **Cost:** from a round trip of 250 ms, a close that waits for a last vote can be 50 ms later, and from 700 ms on 200 ms later.
+
 ## What is left
 
-In two fleets that stayed full, the close's calls and marks were 141 and 295 messages a second, against 0 and 40 once the link was free. They are not slowed on a slow link. No fix was tried.
+The use is measured over 5 s, and a machine that later leads a battle can need half as much again. So the fleets that stay full at 75% may have no room even without a hiccup. They were not traced.
 
-At 67%, 4 of 128 seeds still have a long queue after 20 s, so `FullLinks.ComeToRestAfterAHiccup` fails in some reshuffles. In one, a stage's `Recount` and what it brings were a sixth of the link. Spacing those by the
-round trip left 1 of 128 at 67%, but 5 of 64 at 72%, where there had been 4. That proves no gain, and it was not kept.
+`FullLinks.*ThoughNearlyAllWasInUse` takes a wait that runs out for the known bug only if a link has filled again meanwhile. Any other exception fails it.

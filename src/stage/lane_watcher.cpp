@@ -180,13 +180,21 @@ void LaneWatcher::recount_silent_lanes() {
   for (const auto& [cell, dealings] : cells_) {
     absl::btree_set<LogId> silent;
     for (const auto& [pair, use] : dealings.pairs) {
-      if (!heard_within(pair, World::kLinkSilence)) silent.insert(pair.lane);
+      if (!heard_within(pair, World::kLinkSilence) && recount_due(pair.lane)) silent.insert(pair.lane);
     }
+    for (const LogId& lane : silent) recounted_[lane] = node_.now();
     if (silent.empty()) continue;
     for (const NodeId member : dealings.told) {
       if (node_.healthy(member)) node_.send(member, tally::Recount{{silent.begin(), silent.end()}});
     }
   }
+}
+
+// A leader that is in reach is silent while its commits are slow, and recounts would keep a full link full.
+bool LaneWatcher::recount_due(const LogId& lane) {
+  const auto last = recounted_.find(lane);
+  if (last == recounted_.end() || leaders_.leader(lane) == NodeId::none) return true;
+  return node_.now() >= last->second + 2 * node_.hearing().most_slowness(node_.now());
 }
 
 // What this node reads just after a pause of its own may be as old as the pause.
@@ -203,6 +211,7 @@ void LaneWatcher::tick() {
   const auto old = [this](const auto& entry) { return node_.now() - entry.second >= kRemembered; };
   absl::erase_if(heard_, old);
   absl::erase_if(vouched_, old);
+  absl::erase_if(recounted_, old);
   absl::erase_if(refused_,
                  [this](const auto& entry) { return node_.now() - entry.second.second >= kFreshFor; });
   tick_timer_.set_in(kWatchTick);

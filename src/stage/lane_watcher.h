@@ -79,6 +79,7 @@ class LaneWatcher : public Part {
   void announce(const Dealings& dealings);
   void flush();
   void recount_silent_lanes();
+  bool recount_due(const LogId& lane);
   bool catching_up();
   void tick();
 
@@ -89,6 +90,7 @@ class LaneWatcher : public Part {
   absl::btree_map<LogId, Time> heard_;
   // The same through a follower.
   absl::btree_map<LogId, Time> vouched_;
+  absl::btree_map<LogId, Time> recounted_;
   // When a battle was first and last said to be refused votes, without a gap.
   absl::btree_map<Poll, std::pair<Time, Time>> refused_;
   // Emptied at the end of each turn of the loop.

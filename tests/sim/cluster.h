@@ -15,6 +15,11 @@ inline constexpr Shape kSmallCluster{
 // Hosts "host0", "host1" and so on, in rooms of the same names, on thin media.
 BattleSpec thin_battle(size_t hosts = 2, Duration voting = 300s, Duration result = 1s);
 
+// What was awaited did not come in time.
+struct NoProgress : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 class Cluster : public Machines {
  public:
   using Created = std::function<void(const BattleId&)>;
@@ -50,7 +55,7 @@ class Cluster : public Machines {
   SimHost& host(const BattleId& battle, const std::string& id) { return *feeds_.at({battle, id}); }
 
   void run_for(Duration span) { sim().run_for(span); }
-  // Throws std::runtime_error, naming `what`, if the condition stays false.
+  // Throws NoProgress, naming `what`, if the condition stays false.
   void await(const std::string& what, const std::function<bool()>& condition, Duration limit = kPatience);
 
   // The usual patience, unless the bitrate cap alone needs longer for this viewer's open votes.

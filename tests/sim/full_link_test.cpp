@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "runtime/node/hearing.h"
+#include "contracts/messages/calls.h"
+#include "contracts/messages/tally.h"
+#include "runtime/node/link_use.h"
 #include "sim/crowd.h"
 #include "sim/level.h"
 #include "support/known_bug.h"
@@ -39,18 +41,89 @@ double rise_after_hiccup(uint64_t seed, double use) {
   });
 }
 
-// Gives the longest queue that any machine has in the next 5 s.
+Duration longest_queue(Cluster& cluster) {
+  const auto& machines = cluster.sim().network().machines();
+  return std::ranges::max(machines, {}, &SimNetwork::Machine::free_at).free_at - cluster.now();
+}
+
+// Gives the longest queue that any machine has in the next 5 s. If that is short, progress is demanded. A
+// wait for it that runs out gives the queue instead, but only if a link has filled again meanwhile.
 Duration queue_after_hiccup(uint64_t seed, double use) {
   return after_hiccup(seed, use, [](Cluster& cluster, auto& crowd, double /*steady*/) {
     Duration longest{};
-    for (int look = 0; look < 5; ++look, cluster.run_for(1s)) {
-      const auto& machines = cluster.sim().network().machines();
-      longest = std::max(
-          longest, std::ranges::max(machines, {}, &SimNetwork::Machine::free_at).free_at - cluster.now());
+    for (int look = 0; look < 5; ++look, cluster.run_for(1s))
+      longest = std::max(longest, longest_queue(cluster));
+    if (longest >= kAtRest) return longest;
+    Duration later{};
+    std::function<void()> look = [&] {
+      later = std::max(later, longest_queue(cluster));
+      cluster.sim().after(1s, look);
+    };
+    look();
+    try {
+      crowd.demand_progress();
+    } catch (const NoProgress&) {
+      if (later < kAtRest) throw;
+      return later;
     }
-    if (longest < kAtRest) crowd.demand_progress();
     return longest;
   });
+}
+
+// Step by step, so that no link falls silent.
+void slow_down(Cluster& cluster, Duration lag) {
+  for (Duration step = 50ms; step <= lag; step += 50ms) {
+    cluster.lag(step);
+    cluster.run_for(1s);
+  }
+}
+
+// When a stage sent messages of this type to the node that got the most, while `play` ran.
+std::vector<Time> sent_by_stage(Cluster& cluster, uint16_t type, auto play) {
+  std::map<NodeId, std::vector<Time>> sent;
+  cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
+    if (cluster.member(from).role == Role::stage && wire::Reader(message).get<uint16_t>() == type)
+      sent[to].push_back(cluster.now());
+  };
+  play();
+  cluster.sim().tap = {};
+  std::vector<Time> most;
+  for (const auto& [to, times] : sent) {
+    if (times.size() > most.size()) most = times;
+  }
+  return most;
+}
+
+TEST(FullLinks, GetFewerPingsAsSoonAsTheyAreSlow) {
+  const Time now{1h};
+  LinkUse use;
+  use.busy(now);
+  EXPECT_TRUE(use.ping_due(now, 100ms, 0ms, false, 0ms));
+  EXPECT_FALSE(use.ping_due(now, 100ms, 0ms, false, 50ms));
+  EXPECT_TRUE(use.ping_due(now, 150ms, 0ms, false, 50ms));
+}
+
+TEST(FullLinks, GetAboutOneRecountInARoundTrip) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle());
+  slow_down(cluster, 300ms);
+  const std::vector<Time> recounts = sent_by_stage(cluster, tally::Recount::kType, [&] {
+    for (int gift = 0; gift < 120; ++gift, cluster.run_for(50ms)) cluster.gift(battle, 0, 1);
+  });
+  EXPECT_GT(recounts.size(), 0U);
+  EXPECT_LE(recounts.size(), 10U);
+}
+
+TEST(FullLinks, GetFewCallsOfACloseAtATime) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 8s));
+  cluster.join(battle, {});
+  slow_down(cluster, 200ms);
+  const std::vector<Time> sent = sent_by_stage(cluster, calls::Calls::kType, [&] { cluster.run_for(15s); });
+  ASSERT_GT(sent.size(), 4U);
+  for (size_t i = 4; i < sent.size(); ++i) EXPECT_GE(sent[i] - sent[i - 4], 300ms);
 }
 
 TEST(FullLinks, StrainANodeForAsLongAsItsFalseAlarmsGoOn) {
@@ -81,9 +154,7 @@ TEST(FullLinks, CarryNoMorePacketsAfterAHiccup) {
 
 TEST(FullLinks, ComeToRestAfterAHiccupThoughNearlyAllWasInUse) {
   const auto expect_rest = [] {
-    // A link that fills again holds up the progress that is demanded, which throws.
-    for (uint64_t seed = 1; seed <= 16; ++seed)
-      ASSERT_NO_THROW(ASSERT_LT(queue_after_hiccup(seed, 0.85), kAtRest) << seed);
+    for (uint64_t seed = 1; seed <= 16; ++seed) ASSERT_LT(queue_after_hiccup(seed, 0.85), kAtRest) << seed;
   };
   EXPECT_KNOWN_BUG(expect_rest(), "queue_after_hiccup");
 }

@@ -26,8 +26,7 @@ class LinkUse {
     if (silence >= Hearing::kSilence + slowness || (pinged_ && !is_busy(now)))
       return quiet >= std::max<Duration>(990ms, slowness);
     // A peer that is slow to answer a stream of notices says nothing unless it is asked.
-    return quiet >= std::max<Duration>(in_doubt ? 190ms : 90ms, slowness) ||
-           (!pinged_ && silence >= 190ms + slowness);
+    return quiet >= (in_doubt ? 190ms : 90ms) + slowness || (!pinged_ && silence >= 190ms + slowness);
   }
   static Duration dial_after(Duration down, bool in_doubt) {
     return std::clamp<Duration>(down / 10, in_doubt ? 990ms : 190ms, 2s);
