@@ -30,6 +30,8 @@ class Race {
 
   // Whether it has lasted for longer than any upstream is waited for.
   bool long_lasting() const { return node_.now() >= since_ + deadline::kUpstreamPatience; }
+  // Its first pings have had no time to be answered.
+  bool just_begun() const { return node_.now() < since_ + deadline::kLook; }
   bool promised() const;
   // Puts those last that were no better for the stream that has just won a race against the same upstream.
   void order(std::vector<NodeId>& candidates) const;
