@@ -236,6 +236,21 @@ TEST_F(Hls, APlaylistWaitsForAnEdgeThatIsCutOff) {
   EXPECT_GT(last(), before + 28);
 }
 
+// It hears its peers again before it hears of what it has missed, which may be a take-down.
+TEST_F(Hls, AnEdgeThatWasCutOffRepeatsNoPlaylistOfBefore) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  const auto last = [&] { return std::stoull(addresses_in(call("GET", playlist, "").body()).back()); };
+  loop.tick = [this] { sim.run_for(20ms); };
+  const Index before = last();
+  const NodeId stage = node_id("stage0");
+  sim.isolate(node_id("edge0"), true);
+  sim.run_for(4s);
+  sim.crash(stage);
+  sim.after(2s, [this] { sim.isolate(node_id("edge0"), false); });
+  sim.after(6s, [this, stage] { sim.start<Stage>(stage, disks[stage], results); });
+  EXPECT_GT(last(), before + 4);
+}
+
 TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
   call("GET", playlist, "");

@@ -133,8 +133,10 @@ struct PlaylistCall {
 
   void stand_still(const Battle& battle, const Error& error) const {
     if (!is_transient(error.code)) return fail(error);
-    if (edge.cut_off(battle.id))
+    if (edge.cut_off(battle.id)) {
+      playlists.distrust(rendition);
       return fail({Code::unavailable, "this edge is cut off from the battle: use another"});
+    }
     const Playlist* last = playlists.repeat(rendition, battle.spec.media);
     last != nullptr ? respond(media_playlist(battle, *last, kind)) : fail(error);
   }

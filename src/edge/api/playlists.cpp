@@ -57,6 +57,7 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Battle& batt
   const auto [entry, fresh] = entries_.try_emplace(rendition);
   entry->second.asked = node_.now();
   entry->second.window = battle.window();
+  entry->second.distrusted = false;
   Playlist& playlist = entry->second.playlist;
   const Index unlisted = fresh ? 0 : playlist.newest + 1;
   if (newest >= unlisted) entry->second.changed = node_.now();
@@ -75,10 +76,14 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Battle& batt
   return playlist;
 }
 
+void Playlists::distrust(const Rendition& rendition) {
+  if (const auto entry = entries_.find(rendition); entry != entries_.end()) entry->second.distrusted = true;
+}
+
 const Playlist* Playlists::repeat(const Rendition& rendition, const Media& media) {
   forget_idle();
   const auto entry = entries_.find(rendition);
-  if (entry == entries_.end()) return nullptr;
+  if (entry == entries_.end() || entry->second.distrusted) return nullptr;
   entry->second.asked = node_.now();
   keep_moving(entry->second, media);
   return &entry->second.playlist;

@@ -27,7 +27,9 @@ class Playlists {
   const Playlist& extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
                          Index kept_from);
   bool knows(const Rendition& rendition) const { return entries_.contains(rendition); }
-  // Null if nobody has asked for it lately.
+  // It is not repeated until it has been extended again, since its battle may have been taken down unheard.
+  void distrust(const Rendition& rendition);
+  // Null if nobody has asked for it lately, or it is distrusted.
   const Playlist* repeat(const Rendition& rendition, const Media& media);
   // Calls back shortly, for a request that waits out an outage.
   void try_again(std::function<void()> request);
@@ -39,6 +41,7 @@ class Playlists {
     Time changed;
     // Its battle's.
     Duration window{};
+    bool distrusted = false;
   };
 
   void keep_moving(Entry& entry, const Media& media);
