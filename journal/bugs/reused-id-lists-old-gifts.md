@@ -6,4 +6,4 @@
 - **Fix:** a ledger or result with a lower serial is an earlier battle's, whatever its age. A result that is due, by the log or by the members' clocks, is given only if a majority still has it.
 - **Test:** `ReusedIds.*`, `tests/bugs/record/reused-id-lists-old-gifts.mjs`.
 - **Cost:** a result that is due is `unavailable` while no majority agrees on whether it is gone.
-- **Left, by reading:** a damaged page of gifts is asked for by the battle's ID alone, so a member that has yet to drop the earlier battle could send that one's page.
+- [Mending](mended-with-a-dropped-battle.md) had the same mistake.

@@ -66,7 +66,7 @@ struct AskRow {
 };
 struct RowSent {
   static constexpr uint16_t kType = 234;
-  BattleId battle;
+  StoredRow row;
   std::optional<StoredResult> result;
   std::optional<GiftPage> gifts;
 };

@@ -280,11 +280,31 @@ void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from,
   });
 }
 
-void ResultStore::mend_gifts(const BattleId& battle, const GiftPage& page) {
+// Whatever this store has dropped, or never had, is at or below its floor.
+void ResultStore::mend(const StoredResult& result) {
+  const BattleId& id = result.battle.id;
+  if (result.sequence > stage::read_marks(database())[id.shard].floor ||
+      Query(database(), "SELECT 1 FROM results WHERE id = ? AND sequence = ?", id, result.sequence).step())
+    add(id.shard, {&result, 1}, 0);
+}
+
+void ResultStore::mend_gifts(const StoredRow& row, const GiftPage& page) {
   change([&] {
-    if (Query(database(), "SELECT 1 FROM ledgers WHERE battle = ?", battle).step())
-      insert_gifts(battle, {&page, 1});
+    if (Query(database(), "SELECT 1 FROM ledgers WHERE battle = ? AND coalesce(serial, 0) = ?", row.battle,
+              row.serial)
+            .step())
+      insert_gifts(row.battle, {&page, 1});
   });
+}
+
+// See has_earlier_ledger.
+std::optional<GiftPage> ResultStore::page_for(const StoredRow& row) const {
+  const bool other = Query(database(),
+                           "SELECT 1 FROM ledgers WHERE battle = ?1 AND "
+                           "(coalesce(serial, kept_from) < ?2 OR ?3 != 0 AND closed_ms != ?3)",
+                           row.battle, row.serial, row.closed_ms)
+                         .step();
+  return other ? std::nullopt : page_at(row.battle, *row.gift);
 }
 
 // The last page is written last.
@@ -330,10 +350,15 @@ std::optional<GiftPage> ResultStore::page_at(const BattleId& battle, const VoteI
   return page.covers(id) ? std::optional(std::move(page)) : std::nullopt;
 }
 
+StoredRow ResultStore::gift_row(const BattleId& battle, const VoteId& id) const {
+  Query ledger(database(), "SELECT serial, closed_ms FROM ledgers WHERE battle = ?", battle);
+  return ledger.step() ? StoredRow{battle, id, ledger.number(0), ledger.number(1)} : StoredRow{battle, id};
+}
+
 GiftPage ResultStore::whole_page_at(const BattleId& battle, const VoteId& id) const {
   if (auto page = page_at(battle, id)) return std::move(*page);
   throw DamagedRow(absl::StrCat("the gifts of ", to_string(battle), " in ", path_, " are damaged"),
-                   {battle, id});
+                   gift_row(battle, id));
 }
 
 GiftPage ResultStore::list_gifts(const BattleId& battle, const VoteId& from, size_t limit) const {

@@ -28,6 +28,9 @@ struct StoredResult {
 struct StoredRow {
   BattleId battle;
   std::optional<VoteId> gift;
+  // Of that ledger's battle, since an ID can be used again. 0 if an earlier format stored none.
+  uint64_t serial = 0;
+  WallMs closed_ms = 0;
 };
 
 // The next pages of a ledger.
@@ -84,8 +87,11 @@ class ResultStore {
   // The ledgers are kept from that time, until their results bring their own. One with a lower serial belongs
   // to an earlier battle with that ID, as does one with another that is kept from before `dropped_before`.
   void add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before);
-  // Puts another member's copy in the place of a damaged page.
-  void mend_gifts(const BattleId& battle, const GiftPage& page);
+  // These put another member's copy in the place of a damaged row, unless it is a dropped battle's.
+  void mend(const StoredResult& result);
+  void mend_gifts(const StoredRow& row, const GiftPage& page);
+  // This store's copy of another member's page.
+  std::optional<GiftPage> page_for(const StoredRow& row) const;
   bool has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms = 0) const;
   // The stored page that covers the ID.
   std::optional<GiftPage> page_at(const BattleId& battle, const VoteId& id) const;
@@ -118,6 +124,7 @@ class ResultStore {
   void insert_gifts(const BattleId& battle, std::span<const GiftPage> pages);
   BattleId key_of(std::string_view column) const;
   StoredResult checked_result(sqlite::Query& row) const;
+  StoredRow gift_row(const BattleId& battle, const VoteId& id) const;
   GiftPage whole_page_at(const BattleId& battle, const VoteId& id) const;
   void give_space_back();
 

@@ -15,9 +15,9 @@ constexpr Duration kSlowFor = 10s;
 constexpr Duration kLongJobWaits = 2s;
 
 RowSent read_row(const ResultStore& store, const StoredRow& row) {
-  if (row.gift) return {row.battle, std::nullopt, store.page_at(row.battle, *row.gift)};
+  if (row.gift) return {row, std::nullopt, store.page_for(row)};
   try {
-    return {row.battle, store.find(row.battle)};
+    return {row, store.find(row.battle)};
   } catch (const DamagedRow&) {
     // Asking back would never end if every copy is damaged.
     return {};
@@ -43,8 +43,8 @@ StoreWorker::StoreWorker(Node& node, ResultStore& store)
     if (busy()) return;
     run(
         [sent = std::move(sent)](ResultStore& own) {
-          if (sent.result) own.add(sent.battle.shard, {&*sent.result, 1}, 0);
-          if (sent.gifts) own.mend_gifts(sent.battle, *sent.gifts);
+          if (sent.result) own.mend(*sent.result);
+          if (sent.gifts) own.mend_gifts(sent.row, *sent.gifts);
           return true;
         },
         [](std::optional<bool> /*mended*/) {});
