@@ -13,6 +13,7 @@ constexpr size_t kPageResults = 2000;
 constexpr size_t kPageBytes = 1 << 20;
 constexpr Duration kAwaitPage = 5s;
 constexpr Duration kPruneEvery = 5s;
+constexpr WallMs kSpareForMs = 1h / 1ms;
 // 100 results a second, which is over ten times what a full cell adds.
 constexpr Duration kScrubEvery = 5s;
 constexpr size_t kScrubRows = 500;
@@ -31,6 +32,7 @@ Archive::Archive(Node& node, ResultStore& store, Replica& replica, Leaders& lead
       ledgers_(node, store_, replica, leaders, shards_, [this] { return cell_clocks().back(); }),
       searches_(node, store_, *this),
       comparison_(node, store_, *this),
+      recheck_(node, store_, [this] { abandon(); }),
       writing_(shards_.size()),
       ask_at_(shards_.size()),
       timer_(node, [this] { tick(); }) {
@@ -129,12 +131,13 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
   if (store_.hangs() || abandoned() || own_mark(battle.id.shard).unchecked) return reply(store_unreadable());
   if (store_.busy()) return reply(store_busy());
   const bool many = query.is_long();
-  auto read = [id = battle.id, serial = battle.ballot.poll.serial, in_memory,
+  auto read = [id = battle.id, serial = battle.ballot.poll.serial, closed_ms = battle.closed_ms, in_memory,
                query = std::move(query)](ResultStore& store) -> std::optional<GiftPage> {
     // Another member may have given the result, and this one be half way through its ledger.
     if (!in_memory) {
       const std::optional<StoredResult> own = store.find(id);
-      if (!own || own->battle.ballot.poll.serial != serial) return std::nullopt;
+      if (!own || own->battle.ballot.poll.serial != serial || own->battle.closed_ms != closed_ms)
+        return std::nullopt;
     }
     if (query.ids.empty()) return store.list_gifts(id, query.from, std::min(query.limit, GiftQuery::kMost));
     return GiftPage{.gifts = store.find_gifts(id, query.ids)};
@@ -285,6 +288,7 @@ void Archive::open() {
 
 void Archive::take_up(std::map<LogId, ResultsMark> marks) {
   for (auto& [shard, mark] : marks) mark.unchecked = mark.proved();
+  recheck_.start(marks);
   marks_[node_.id()] = std::move(marks);
   sent_below_floor_.clear();
 }
@@ -369,8 +373,24 @@ bool Archive::peers_have_all() const {
   return true;
 }
 
+// A store that misses this drops the result, and gets it back from the others after its next start.
+void Archive::renew() {
+  auto finals = std::exchange(taken_late_, {});
+  for (std::span rest(finals); !rest.empty() && !store_.hangs();) {
+    const auto some = rest.first(std::min(rest.size(), kPruneRows));
+    rest = rest.subspan(some.size());
+    store_.run(
+        [some = std::vector(some.begin(), some.end())](ResultStore& store) {
+          store.keep_from(some);
+          return true;
+        },
+        [](std::optional<bool> /*written*/) {});
+  }
+}
+
 // The files and clocks must still agree, or a decision by clocks that were all far ahead would last.
 void Archive::prune() {
+  renew();
   const WallMs dropped = dropped_before();
   if (state_ != State::open || prune_at_ == kNever || (node_.now() < prune_at_ && dropped == pruned_before_))
     return;
@@ -382,8 +402,8 @@ void Archive::prune() {
   const bool due = oldest_ < before;
   store_.run(
       [before, due, rows = prune_rows_, spared = due ? battles_to_spare() : ResultStore::Serials(),
-       now = cell_clocks().back()](ResultStore& store) {
-        if (due) store.prune(before, rows, spared, now);
+       from = spared_from(before)](ResultStore& store) {
+        if (due) store.prune(before, rows, spared, from);
         return store.oldest();
       },
       [this, before](std::optional<WallMs> oldest) {
@@ -394,6 +414,15 @@ void Archive::prune() {
         prune_at_ = node_.now() + (more || smaller ? 0s : kPruneEvery);
         if (more) prune();
       });
+}
+
+// A shard may be behind on this member, and the others have dropped what it spares. So that is looked at
+// again soon, and at the very next drop if a shard has no leader here.
+WallMs Archive::spared_from(WallMs before) const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    if (!replica_.current(log)) return before;
+  }
+  return std::min(cell_clocks().back(), before + kSpareForMs);
 }
 
 // Those in memory, and those that the platform has yet to take.

@@ -4,6 +4,7 @@
 #include "stage/cell_time.h"
 #include "stage/comparison.h"
 #include "stage/ledgers.h"
+#include "stage/recheck.h"
 
 namespace duelcast::stage {
 
@@ -40,6 +41,8 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   void abandon();
   // Stores what the shard has settled, unless that is under way.
   void catch_up(LogNumber log);
+  // For a result that the platform has taken late. Some members may just have spared it, so all keep it.
+  void keep_from(const FinalName& name, WallMs time) { taken_late_.emplace_back(name, time); }
   // The time before which results are due to go, if some member has one that the first shard's log has not
   // dropped yet.
   std::optional<WallMs> due_to_drop() const;
@@ -59,6 +62,9 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   ResultsMark own_mark(const LogId& shard) const override { return mark_of(node_.id(), shard); }
   bool sound() const override { return state_ == State::open && !store_.damaged() && !abandoned(); }
   Eras::Verdict judge(const LogId& shard, const ResultsMark& mark) const override;
+  bool rechecked(const StoredResult& result) const override {
+    return recheck_.passed(result.battle.id.shard, result.sequence);
+  }
   bool abandoned() const override;
   std::optional<bool> abandoned(const LogId& shard, const ResultsMark& mark) const override;
   void on_compared(const LogId& shard, bool outvoted) override;
@@ -77,7 +83,9 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   bool logs_caught_up() const;
   bool peers_have_all() const;
   std::string unfitness() const;
+  void renew();
   void prune();
+  WallMs spared_from(WallMs before) const;
   ResultStore::Serials battles_to_spare() const;
   void scrub();
   // A member that may keep results at or below this store's floor, and what to ask it for.
@@ -102,6 +110,7 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   Ledgers ledgers_;
   Searches searches_;
   Comparison comparison_;
+  Recheck recheck_;
   enum class State : uint8_t { closed, opening, open } state_ = State::closed;
   std::map<NodeId, std::map<LogId, ResultsMark>> marks_;
   // As the other members last told them.
@@ -118,6 +127,7 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   // The member that was last asked for a page.
   NodeId awaited_ = NodeId::none;
   Time awaited_until_;
+  std::vector<std::pair<FinalName, WallMs>> taken_late_;
   WallMs oldest_ = UINT64_MAX;
   WallMs pruned_before_ = 0;
   size_t prune_rows_ = kPruneRows;

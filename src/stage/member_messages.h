@@ -87,6 +87,8 @@ struct ResultSought {
   ResultsMark mark;
   // The store was read, and is not known to be damaged.
   bool sound = false;
+  // The result has passed the store's Recheck.
+  bool rechecked = false;
 };
 // See Comparison.
 struct AskIdentity {
@@ -102,6 +104,17 @@ struct IdentityTold {
   uint64_t sequence = 0;
   // See ResultStore::identity.
   uint64_t identity = 0;
+};
+// See Recheck.
+struct AskStretch {
+  static constexpr uint16_t kType = 270;
+  LogId shard;
+  uint64_t up_to = 0;
+};
+struct StretchTold {
+  static constexpr uint16_t kType = 271;
+  AskStretch stretch;
+  ResultStore::Identities identities;
 };
 
 struct CopyChunk {

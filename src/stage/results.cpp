@@ -88,6 +88,10 @@ void bring_up_to_date(sqlite::Database& file) {
 
 }  // namespace
 
+uint64_t StoredResult::identity() const {
+  return hash64(wire::encode(battle.id, battle.ballot.poll.serial, battle.closed_ms)) | 1U;
+}
+
 sqlite::Database& ResultStore::database() const {
   if (database_) return *database_;
   const std::filesystem::path folder = std::filesystem::path(path_).parent_path();
@@ -181,9 +185,13 @@ void ResultStore::insert(const StoredResult& result) {
 
 // A damaged row is there to be replaced.
 std::optional<StoredResult> ResultStore::other_with_id(const StoredResult& result) const {
+  std::optional<StoredResult> found = unless_damaged(result.battle.id);
+  return found && found->sequence != result.sequence ? found : std::nullopt;
+}
+
+std::optional<StoredResult> ResultStore::unless_damaged(const BattleId& id) const {
   try {
-    std::optional<StoredResult> found = find(result.battle.id);
-    return found && found->sequence != result.sequence ? found : std::nullopt;
+    return find(id);
   } catch (const DamagedRow&) {
     return std::nullopt;
   }
@@ -210,14 +218,21 @@ std::optional<StoredResult> ResultStore::find(const BattleId& id) const {
   return checked_result(query);
 }
 
-// These fields are the same in every format.
 uint64_t ResultStore::identity(const LogId& shard, uint64_t sequence) const {
-  Query row(database(),
-            "SELECT id, battle, checksum, sequence, kept_from FROM results WHERE shard = ? AND sequence = ?",
-            shard, sequence);
-  if (!row.step()) return 0;
-  const Battle battle = checked_result(row).battle;
-  return hash64(wire::encode(battle.id, battle.ballot.poll.serial, battle.closed_ms)) | 1U;
+  return identities(shard, sequence, 1)[sequence];
+}
+
+ResultStore::Identities ResultStore::identities(const LogId& shard, uint64_t up_to, size_t limit) const {
+  Identities identities;
+  for (Query row(database(),
+                 "SELECT id, battle, checksum, sequence, kept_from FROM results "
+                 "WHERE shard = ? AND sequence <= ? ORDER BY sequence DESC LIMIT ?",
+                 shard, up_to, limit);
+       row.step();) {
+    const StoredResult result = checked_result(row);
+    identities[result.sequence] = result.identity();
+  }
+  return identities;
 }
 
 std::vector<FinalName> ResultStore::names(const LogId& shard, uint64_t after, uint64_t up_to) const {
@@ -390,6 +405,17 @@ void ResultStore::prune(WallMs before, size_t limit, const Serials& spared, Wall
     database().execute("PRAGMA incremental_vacuum");
   });
   if (oldest() >= before) give_space_back();
+}
+
+void ResultStore::keep_from(std::span<const std::pair<FinalName, WallMs>> finals) {
+  change([&] {
+    for (const auto& [name, time] : finals) {
+      std::optional<StoredResult> result = unless_damaged(name.battle);
+      if (!result || result->battle.ballot.poll.serial != name.serial || result->kept_from >= time) continue;
+      result->kept_from = time;
+      insert(*result);
+    }
+  });
 }
 
 // Gives how many were due. The index has no checksum, so each row must agree with it.

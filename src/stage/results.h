@@ -22,6 +22,11 @@ struct StoredResult {
   WallMs kept_from = 0;
   // On its way to another member: its ledger, if that is a single page.
   std::optional<GiftPage> gifts;
+
+  // Some member may keep it from this early: one that stored it sooner, or did not spare it.
+  WallMs earliest() const { return std::min(kept_from, std::max(battle.changed_ms, battle.closed_ms)); }
+  // Tells it from a result of another history. These fields are the same in every format.
+  uint64_t identity() const;
 };
 
 // A result, or the page of its ledger that covers an ID.
@@ -59,6 +64,8 @@ class ResultStore {
   static constexpr size_t kGiftsInPage = 512;
 
   using Serials = absl::flat_hash_map<BattleId, uint64_t>;
+  // By sequence.
+  using Identities = std::map<uint64_t, uint64_t>;
 
   // The first call that can opens the file, and creates it and its folder if need be. The default keeps
   // everything in memory.
@@ -75,8 +82,10 @@ class ResultStore {
   // Adds those that it lacks, which are at or below the shard's floor.
   void fill_in(const LogId& shard, std::vector<StoredResult> results, WallMs dropped_before);
   std::optional<StoredResult> find(const BattleId& id) const;
-  // Tells the result with that sequence from that of another history. 0 if the store has none.
+  // Of the result with that sequence, or 0 if the store has none.
   uint64_t identity(const LogId& shard, uint64_t sequence) const;
+  // Of the newest so many results up to that sequence.
+  Identities identities(const LogId& shard, uint64_t up_to, size_t limit) const;
   std::vector<FinalName> names(const LogId& shard, uint64_t after, uint64_t up_to) const;
   // Throws if the shard's mark covers that result, and the store cannot find it.
   void prove(const LogId& shard, uint64_t sequence) const;
@@ -102,6 +111,8 @@ class ResultStore {
   // Drops up to `limit` results or pages that are kept from before that time, and gives their space back.
   // What belongs to a battle in `spared` is kept from `now` instead.
   void prune(WallMs before, size_t limit, const Serials& spared = {}, WallMs now = 0);
+  // Those results are kept from these times, if that is later.
+  void keep_from(std::span<const std::pair<FinalName, WallMs>> finals);
   // When the oldest result or ledger is kept from, or UINT64_MAX.
   WallMs oldest() const;
   // Checks the next so many results and pages of gifts, and that none is missing or lost to an index. It says
@@ -115,6 +126,7 @@ class ResultStore {
   sqlite::Database& database() const;
   void change(const std::function<void()>& statements);
   std::optional<StoredResult> other_with_id(const StoredResult& result) const;
+  std::optional<StoredResult> unless_damaged(const BattleId& id) const;
   bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
                           WallMs closed_ms) const;
   void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms);

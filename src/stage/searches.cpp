@@ -37,7 +37,8 @@ void Searches::look_up(const AskResult& ask, const std::function<void(ResultSoug
              [this, ask, answer, mark = marks_.own_mark(ask.battle.shard),
               sound = marks_.sound()](std::optional<std::optional<StoredResult>> found) {
                if (!found) return answer({ask.request});
-               answer({ask.request, std::move(*found), mark, sound && marks_.sound()});
+               const bool rechecked = *found && marks_.rechecked(**found);
+               answer({ask.request, std::move(*found), mark, sound && marks_.sound(), rechecked});
              });
 }
 
@@ -49,11 +50,9 @@ void Searches::take(NodeId from, ResultSought sought) {
     sought = {sought.request};
   const size_t half = store_.members().size() / 2;
   const bool complete = sought.sound && sought.mark.sequence >= search.up_to;
-  if (sought.result && sought.result->kept_from < search.due_before) {
-    if (complete && ++search.keepers > half)
-      return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
-  } else if (sought.result) {
-    if (search.missed_here) {
+  if (sought.result) {
+    const bool due = sought.result->earliest() < search.due_before;
+    if (search.missed_here && !due) {
       store_.run(
           [shard = sought.result->battle.id.shard, sequence = sought.result->sequence](ResultStore& store) {
             store.prove(shard, sequence);
@@ -61,7 +60,9 @@ void Searches::take(NodeId from, ResultSought sought) {
           },
           [](std::optional<bool> /*sound*/) {});
     }
-    return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
+    const bool most = (complete || !due) && ++search.keepers[sought.result->identity()] > half;
+    if (most || (sought.rechecked && !due))
+      return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
   } else if (complete) {
     search.missed_here |= from == node_.id();
     if (++search.misses > half) return finish(sought.request, BattlePtr());

@@ -7,8 +7,8 @@
 
 namespace duelcast::stage {
 
-// Looks for a result in all members' stores at once. Any one may say that here it is. That it never was takes
-// a majority, since one store can be old or damaged without knowing it.
+// Looks for a result in all members' stores at once. Any one may say that here it is, after its Recheck. That
+// it never was takes a majority, since one store can be old or damaged without knowing it.
 class Searches {
  public:
   class Marks {
@@ -18,6 +18,7 @@ class Searches {
     // This member's store is open, and not known to be damaged.
     virtual bool sound() const = 0;
     virtual Eras::Verdict judge(const LogId& shard, const ResultsMark& mark) const = 0;
+    virtual bool rechecked(const StoredResult& result) const = 0;
   };
 
   Searches(Node& node, StoreWorker& store, const Marks& marks);
@@ -35,7 +36,8 @@ class Searches {
     Time deadline;
     std::set<NodeId> awaited;
     size_t misses = 0;
-    size_t keepers = 0;
+    // By the result's identity.
+    std::map<uint64_t, size_t> keepers{};
     bool missed_here = false;
   };
 

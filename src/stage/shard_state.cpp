@@ -146,7 +146,11 @@ class ShardState::Applier {
     (*this)(step::Finalize{step.serial, step.notify});
   }
 
-  void operator()(const step::Notified& step) { books_.unnotified.erase(step.serial); }
+  void operator()(const step::Notified& step) {
+    const auto taken = books_.unnotified.extract(step.serial);
+    if (taken && find(step.serial) == nullptr)
+      tell(&Observer::on_taken_late, FinalName{taken.mapped(), step.serial}, wall_ms_);
+  }
 
   void operator()(const step::DecideLedger& step) {
     Staged* staged = find(step.serial);

@@ -40,6 +40,8 @@ class Observer {
   virtual void on_cut(const Staged& /*staged*/) {}
   // A final that is only in the stores is to be announced.
   virtual void on_unnotified(uint64_t /*serial*/) {}
+  // The platform has taken such a final, at that time.
+  virtual void on_taken_late(const FinalName& /*name*/, WallMs /*time*/) {}
   // Too many finals wait for the platform, so this one will never be announced.
   virtual void on_given_up(const BattleId& /*battle*/) {}
   virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}

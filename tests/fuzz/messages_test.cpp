@@ -52,7 +52,8 @@ TEST(Fuzz, LogMessages) {
 TEST(Fuzz, StageMessages) {
   using namespace stage;
   fuzz_each<ClientRequests, ClientReplies, CutRequests, CutReplies, FeedRequests, FeedReplies, StoredMarks,
-            AskResults, ResultPage, AskRow, RowSent, LedgersHeld, AskGifts, GiftsSent, Cut>();
+            AskResults, ResultPage, AskRow, RowSent, AskStretch, StretchTold, LedgersHeld, AskGifts,
+            GiftsSent, Cut>();
 }
 
 TEST(Fuzz, TallyMessages) {

@@ -302,6 +302,33 @@ TEST_F(ReusedIds, AMemberThatMissedTheDropBringsNoResultBack) {
   for (const BattleId& id : battles) EXPECT_FALSE(run(id, command::Read{}));
 }
 
+// It hears of the drop from the first shard, while its other shards still have the battles in memory.
+TEST_F(GiftLedgers, AMemberWithStaleShardsBringsNoDroppedResultBack) {
+  std::vector<BattleId> battles(12);
+  for (BattleId& id : battles) id = start(2);
+  const NodeId first_leader = leader_of(sim, kStageCell, 0);
+  const size_t place = std::ranges::find(members, first_leader) - members.begin();
+  const NodeId other = members[(place + 1) % 3];
+  const NodeId away = members[(place + 2) % 3];
+  const auto cut = [&](NodeId member, bool blocked) {
+    sim.block(away, member, blocked);
+    sim.block(member, away, blocked);
+  };
+  for (const BattleId& id : battles) must(id, command::End{});
+  wait_for([&] { return std::ranges::all_of(battles, [&](auto& id) { return !!stores[away].find(id); }); });
+  for (const NodeId member : {first_leader, other}) cut(member, true);
+  sim.run_for(230s);
+  for (const NodeId member : {first_leader, other}) {
+    cut(member, false);
+    sim.run_for(3s);
+  }
+  sim.run_for(20s);
+  sim.crash(other);
+  start_stage(other);
+  sim.run_for(10s);
+  for (const BattleId& id : battles) EXPECT_FALSE(run(id, command::Read{}));
+}
+
 // A battle stays in memory for a minute after its final.
 class RecentLedgers : public GiftLedgers {
  protected:

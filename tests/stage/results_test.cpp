@@ -195,6 +195,19 @@ TEST_F(Results, AResultIsKeptUntilTheWebhookHasTakenIt) {
   EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
+TEST_F(Results, OneThatAMemberStoredLateDoesNotComeBackAfterItsDrop) {
+  const BattleId id = play();
+  const NodeId late = leader(id);
+  StoredResult result = stores[late].find(id).value();
+  result.kept_from += 50'000;
+  stores[late].add(id.shard, {&result, 1}, 0);
+  sim.run_for(75s);
+  for (const bool slow : {true, false}) {
+    sim.work_time = [=](NodeId node, Workers /*workers*/) { return (node == late) == slow ? 50ms : 1ms; };
+    EXPECT_FALSE(run(id, command::Read{})) << slow;
+  }
+}
+
 TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
   using namespace stage;
   struct : Observer {

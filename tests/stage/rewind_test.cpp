@@ -1,7 +1,6 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "runtime/log/preference.h"
 #include "stage/rig.h"
-#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -343,7 +342,69 @@ TEST_F(ContinuedStore, IsCopiedAnew) {
   stores[odd_].add(shard_, {&newest, 1}, newest.sequence, 0, stores[odd_].marks().at(shard_).era);
   start_stage(odd_);
   sim.run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(stores[odd_].find(abandoned)) << "it is kept", "it is kept");
+  EXPECT_FALSE(stores[odd_].find(abandoned));
+  for (const BattleId& id : ended_) expect_on_every_member(id);
+}
+
+// Each store has 5,000 results, and some have an odd battle in the place of one far down.
+class LongStores : public StoreOfTheSameEra {
+ protected:
+  static constexpr uint64_t kResults = 5000;
+  static constexpr uint64_t kOdd = 100;
+
+  BattleId odd_battle(NodeId member) const { return {shard_, kResults + static_cast<uint64_t>(member)}; }
+  void restart_with_odd_ones(const std::vector<NodeId>& odd, std::optional<uint64_t> gap = {}) {
+    webhook = [](auto& /*battle*/, auto /*done*/) {};
+    for (const NodeId member : members_) sim.crash(member);
+    for (const NodeId member : members_) {
+      ResultStore& store = stores[member];
+      std::vector<StoredResult> more;
+      StoredResult result = store.page(shard_, 0, 1).at(0);
+      result.battle.ledger = Ledger::missing;
+      const bool is_odd = std::ranges::count(odd, member) > 0;
+      for (result.sequence = ended_.size() + 1; result.sequence <= kResults; ++result.sequence) {
+        result.battle.id =
+            is_odd && result.sequence == kOdd ? odd_battle(member) : BattleId{shard_, result.sequence};
+        if (!is_odd || result.sequence != gap) more.push_back(result);
+      }
+      store.add(shard_, more, kResults, 0, store.marks().at(shard_).era);
+    }
+    for (const NodeId member : members_) start_stage(member);
+  }
+};
+
+TEST_F(LongStores, AnOddResultIsNeverGivenAndItsStoreIsCopiedAnew) {
+  sim.work_time = [this](NodeId id, Workers /*workers*/) { return id == odd_ ? 100us : 5000us; };
+  restart_with_odd_ones({odd_});
+  for (const Time end = sim.now() + 15s; sim.now() < end; sim.run_for(10ms))
+    ASSERT_FALSE(run(odd_battle(odd_), command::Read{}));
+  EXPECT_FALSE(stores[odd_].find(odd_battle(odd_)));
+  expect_on_every_member({shard_, kOdd});
+}
+
+TEST_F(LongStores, AnOddResultIsFoundBelowAGap) {
+  restart_with_odd_ones({odd_}, 2 * kOdd);
+  sim.run_for(15s);
+  EXPECT_FALSE(stores[odd_].find(odd_battle(odd_)));
+  expect_on_every_member({shard_, kOdd});
+}
+
+TEST_F(LongStores, NoneIsGivenUpOrBelievedIfAllDiffer) {
+  restart_with_odd_ones(members_);
+  sim.run_for(15s);
+  for (const NodeId member : members_) {
+    EXPECT_TRUE(stores[member].find(odd_battle(member)));
+    EXPECT_FALSE(run(odd_battle(member), command::Read{}));
+  }
+  expect_final(ended_[0], 7);
+  expect_on_every_member(finish(start(7)));
+}
+
+TEST_F(LongStores, OnceComparedOneGivesItsResultsAlone) {
+  restart_with_odd_ones({});
+  sim.run_for(15s);
+  sim.work_time = [this](NodeId id, Workers /*workers*/) -> Duration { return id == preferred_ ? 1ms : 5s; };
+  expect_final(ended_[0], 7);
 }
 
 using StoresThatTie = StoreOfTheSameEra;

@@ -183,10 +183,18 @@ TEST_F(FiveResults, NoFileIsMappedIntoMemory) {
 // Each member's store is a file, which has one retired battle with three pages of gifts.
 class DamagedStores : public StageTest {
  protected:
-  DamagedStores() : StageTest({.cut_window = 2s, .keep_vote_ids = 1s}) {
+  explicit DamagedStores(Duration keep_results = Settings().keep_results)
+      : StageTest({.cut_window = 2s, .keep_vote_ids = 1s, .keep_results = keep_results}) {
     for (const NodeId member : members) restart(member, [] {});
     id = create();
-    vote(id, 1, 1200, 3);
+    play(3);
+  }
+  ~DamagedStores() override {
+    for (const NodeId member : members) sim.crash(member);
+  }
+
+  void play(uint32_t each_gift) {
+    vote(id, 1, 1200, each_gift);
     must(id, command::End{});
     // The lead goes back to its first member meanwhile.
     const auto retired = [&] {
@@ -194,10 +202,6 @@ class DamagedStores : public StageTest {
     };
     wait_for(retired, 20s);
   }
-  ~DamagedStores() override {
-    for (const NodeId member : members) sim.crash(member);
-  }
-
   std::filesystem::path path(NodeId member) const {
     return folder / sim.fleet().find(member)->name / "results";
   }
@@ -337,6 +341,76 @@ TEST_F(DamagedStores, TheScrubMendsALaterPageOfGiftsThatNobodyReads) {
   const Gift last = stores[members[0]].list_gifts(id, {}, 2000).gifts.back();
   flip(members[0], [&](const std::string& file) { return file.find(wire::encode(last.id)); });
   wait_for([&] { return stores[members[0]].page_at(id, last.id).has_value(); }, 20s);
+}
+
+// The battle is dropped and its ID used again, while one member can change nothing. The other is out of
+// reach, so only that one answers the leader.
+class DamagedAfterReuse : public DamagedStores {
+ protected:
+  DamagedAfterReuse() : DamagedStores(60s) {
+    sqlite::Database(path(stuck)).execute(R"(
+      CREATE TRIGGER full_results BEFORE DELETE ON results BEGIN SELECT RAISE(ABORT, 'full'); END;
+      CREATE TRIGGER full_gifts BEFORE DELETE ON gifts BEGIN SELECT RAISE(ABORT, 'full'); END)");
+    sim.run_for(80s);
+    must(id, command::Create{small_spec()});
+    play(5);
+    sim.crash(other);
+    sim.run_for(2s);
+  }
+
+  const NodeId stuck = members[(id.shard.log + 1) % members.size()];
+  const NodeId other = members[(id.shard.log + 2) % members.size()];
+};
+
+TEST_F(DamagedAfterReuse, APageIsNotMendedWithTheDroppedBattlesGifts) {
+  const NodeId ailing = leader(id);
+  sqlite::Database(path(ailing)).execute("UPDATE gifts SET checksum = 0");
+  sim.run_for(10s);
+  EXPECT_FALSE(stores[ailing].page_at(id, {}));
+  start_stage(other);
+  wait_for([&] { return stores[ailing].page_at(id, {}).has_value(); }, 20s);
+  EXPECT_EQ(stores[ailing].page_at(id, {})->gifts.at(0).points, 5U);
+}
+
+TEST_F(DamagedAfterReuse, AResultIsNotMendedWithTheDroppedBattles) {
+  const NodeId ailing = leader(id);
+  sqlite::Database(path(ailing)).execute("UPDATE results SET checksum = 0");
+  for (int read = 0; read < 5; ++read, sim.run_for(100ms)) EXPECT_FALSE(run(id, command::Read{}));
+  EXPECT_THROW(stores[ailing].find(id), DamagedRow);
+  start_stage(other);
+  sim.run_for(15s);
+  EXPECT_EQ(stores[ailing].find(id).value().battle.points.at(1).gift, 6000U);
+}
+
+class BrieflyKept : public DamagedStores {
+ protected:
+  BrieflyKept() : DamagedStores(60s) {}
+
+  void on_followers(const char* sql) {
+    for (const NodeId member : members) {
+      if (member != leader(id)) sqlite::Database(path(member)).execute(sql);
+    }
+  }
+};
+
+// The followers' first try at the drop fails, so the webhook takes it after the leader's and before theirs.
+TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
+  std::function<void(bool)> answer;
+  webhook = [&](const Battle& /*battle*/, auto done) { answer = done; };
+  sim.run_for(30s);
+  id = must({id.shard, 1}, command::Create{small_spec()}).id;
+  play(3);
+  const WallMs kept_from = stores[leader(id)].find(id).value().kept_from;
+  on_followers("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
+  wait_for([&] { return stores[leader(id)].find(id).value().kept_from > kept_from; }, 80s);
+  sim.run_for(1s);
+  on_followers("DROP TRIGGER full");
+  answer(true);
+  sim.run_for(20s);
+  for (const NodeId member : members) EXPECT_TRUE(stores[member].find(id));
+  EXPECT_EQ(listed(), 1200U);
+  sim.run_for(60s);
+  for (const NodeId member : members) EXPECT_FALSE(stores[member].find(id));
 }
 
 TEST_F(DamagedStores, FilesThatWereUnreadableForAWhileAreSoundAgainWithoutARestart) {
