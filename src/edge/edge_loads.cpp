@@ -22,6 +22,8 @@ struct PostLoad {
   std::optional<uint16_t> permille;
   WallMs wall_ms = 0;
   bool firm = false;
+  // The sender has of late missed the receiver.
+  bool missed = false;
 };
 
 struct Knock {
@@ -36,7 +38,10 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     if (std::ranges::count(peers_, from) == 0) return;
     posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
     take_clock(from, post.wall_ms);
-    firm_[from] = post.permille && post.firm ? node_.now() : kLongAgo;
+    // Lost packets show at both ends of a link. A stall shows at the far one, and an idle node may miss its
+    // own.
+    const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
+    firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
   });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
   node.on<Knock>([](NodeId, Knock) {});
@@ -145,11 +150,15 @@ void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   const Hearing::Footing footing = node_.hearing().footing(node_.now());
   absl::erase_if(firm_, [this](const auto& entry) { return entry.second <= node_.now() - kFootingKept; });
-  worse_off_ = footing == Hearing::Footing::shaky && !firm_.empty();
+  // A silent edge can be sound only while this one's links go on failing.
+  const bool failing = node_.now() < node_.hearing().last_return() + 2 * World::kLinkReset;
+  const auto is_there = [&](const auto& entry) { return failing || node_.healthy(entry.first); };
+  worse_off_ = footing == Hearing::Footing::shaky && std::ranges::any_of(firm_, is_there);
   const double load = posts_[node_.id()] = own_();
   PostLoad post{.wall_ms = node_.world().wall_ms(), .firm = footing == Hearing::Footing::firm};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
   for (const NodeId peer : peers_) {
+    post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;
     if (node_.healthy(peer)) node_.send(peer, post);
   }
   ask_clocks();

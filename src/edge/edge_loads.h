@@ -48,7 +48,7 @@ class EdgeLoads : public Part {
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
   // What this machine's wall clock read at the start, or when it last agreed with another's, and when.
   std::pair<WallMs, Time> agreed_{node_.world().wall_ms(), node_.now()};
-  // When each last posted, if it then was open and its links held.
+  // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
   bool worse_off_ = false;
   Timer post_;

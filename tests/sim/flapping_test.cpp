@@ -60,6 +60,12 @@ TEST_P(Flapping, AViewerLeavesAFrozenEdgeAsQuicklyAsEver) {
 INSTANTIATE_TEST_SUITE_P(Edges, Flapping,
                          testing::Combine(testing::Values(3, 7), testing::Values(600, 1300)));
 
+bool gives_way(Cluster& cluster, const std::string& edge) {
+  return std::ranges::any_of(cluster.sim().node(node_id(edge)).parts(), [](const Part* part) {
+    return part->waiting_for().ends_with("to stop failing");
+  });
+}
+
 // Links that lose many packets are silent and heard by turns.
 class FailingLinks : public testing::Test {
  protected:
@@ -78,12 +84,6 @@ class FailingLinks : public testing::Test {
     }
   }
 
-  bool gives_way(const std::string& edge) {
-    return std::ranges::any_of(cluster.sim().node(node_id(edge)).parts(), [](const Part* part) {
-      return part->waiting_for().ends_with("to stop failing");
-    });
-  }
-
   Cluster cluster{{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
   BattleId battle = cluster.create();
 };
@@ -91,10 +91,10 @@ class FailingLinks : public testing::Test {
 TEST_F(FailingLinks, MakeTheirEdgeGiveWayUntilTheyHold) {
   flap(node_id("edge0"));
   cluster.run_for(1s);
-  EXPECT_TRUE(gives_way("edge0"));
-  EXPECT_FALSE(gives_way("edge1"));
+  EXPECT_TRUE(gives_way(cluster, "edge0"));
+  EXPECT_FALSE(gives_way(cluster, "edge1"));
   cluster.run_for(10s);
-  EXPECT_FALSE(gives_way("edge0"));
+  EXPECT_FALSE(gives_way(cluster, "edge0"));
 }
 
 TEST_F(FailingLinks, MakeNoEdgeGiveWayIfAllHaveThem) {
@@ -104,8 +104,36 @@ TEST_F(FailingLinks, MakeNoEdgeGiveWayIfAllHaveThem) {
     cluster.blackout(false);
     for (int look = 0; look < 12; ++look) {
       cluster.run_for(100ms);
-      for (const char* edge : {"edge0", "edge1", "edge2"}) ASSERT_FALSE(gives_way(edge)) << edge << turn;
+      for (const char* edge : {"edge0", "edge1", "edge2"})
+        ASSERT_FALSE(gives_way(cluster, edge)) << edge << turn;
     }
+  }
+}
+
+TEST_F(FailingLinks, MakeNoEdgeGiveWayToEdgesThatHaveSinceHung) {
+  for (int round = 0; round < 5 && !gives_way(cluster, "edge0"); ++round) {
+    for (int viewer = 0; viewer < 3; ++viewer) cluster.join(battle, {}, 0);
+    flap(node_id("edge0"));
+    cluster.run_for(1s);
+  }
+  ASSERT_TRUE(gives_way(cluster, "edge0"));
+  for (const char* edge : {"edge1", "edge2"}) cluster.pause(node_id(edge));
+  cluster.run_for(3500ms);
+  EXPECT_FALSE(gives_way(cluster, "edge0"));
+}
+
+// An idle edge cannot tell that it was stopped, unless a timer was due meanwhile.
+TEST(StutteringEdges, MakeNoSoundEdgeGiveWay) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster({.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  for (int turn = 0; turn < 100; ++turn) {
+    // Now and then the stops shift against the edges' posts.
+    const Duration awake = turn % 20 == 19 ? 500ms : 301ms;
+    for (const bool stopped : {true, false}) {
+      for (const char* edge : {"edge1", "edge2"}) cluster.pause(node_id(edge), stopped);
+      cluster.run_for(stopped ? 700ms : awake);
+    }
+    ASSERT_FALSE(gives_way(cluster, "edge0")) << turn;
   }
 }
 

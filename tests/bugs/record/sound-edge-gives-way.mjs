@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // Three machines, with four viewers at each edge. edge1 and edge2 stutter for a while, as by a CPU quota, run for 1.2 s, and hang.
 // Every other node, and every link, is sound. Their viewers should go on at edge0. CONTROL=1 leaves out the stutter.
-// KNOWN BUG: its links to the other machines to stop failing
 import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, control }) => {
     const { Viewer } = await client(),
