@@ -197,13 +197,14 @@ const Spill* LaneState::spill_of(const Poll& poll, uint32_t round) const {
 }
 
 // An order from before a host's removal could send a vote that was refused here to a lane that still takes
-// it.
+// it. So could any order to forward from a lane that is full.
 bool LaneState::needs(const Spill& order) const {
   const Box* box = find(order.poll);
   const Spill* logged = spill_of(order.poll, order.round);
   const bool news =
       logged != nullptr ? order.everywhere && !logged->everywhere : order.round == round_of(order.poll);
-  return news && open(order.poll) && (box == nullptr || (!box->full && (box->barred & ~order.barred) == 0));
+  if (!news || !open(order.poll)) return false;
+  return box == nullptr || ((!box->full || order.to.empty()) && (box->barred & ~order.barred) == 0);
 }
 
 bool LaneState::all_closed(std::string_view batch) const {

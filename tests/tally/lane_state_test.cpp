@@ -197,6 +197,20 @@ TEST(LaneState, AnOldEntryWithoutRoomTakesNoNewIdAndCapsNoBattle) {
   EXPECT_EQ(vote(state, kPoll, 2, 0, 0, tally::kNoShare).verdict, Verdict::closed);
 }
 
+// Before format 4 a lane ran full by itself. The others answer `full` only once all have logged the cap.
+TEST(LaneState, OneThatIsFullByItsShareLogsTheCapButForwardsNothing) {
+  LaneState state(1);
+  vote(state, kPoll, 1, 0, 0, 1);
+  ASSERT_EQ(vote(state, kPoll, 2, 0, 0, 1).verdict, Verdict::full);
+  state.obey({.spill = {{.poll = kPoll, .to = {{9, 102, 0}}}}});
+  EXPECT_EQ(vote(state, kPoll, 2, 0).verdict, Verdict::full);
+  state.obey({.spill = {{.poll = kPoll}}});
+  EXPECT_EQ(state.round_of(kPoll), 1);
+  state.obey({.spill = {{.poll = kPoll, .everywhere = true}}});
+  EXPECT_EQ(vote(state, kPoll, 2, 0).verdict, Verdict::full);
+  EXPECT_EQ(vote(state, kPoll, 1, 0).verdict, Verdict::already_counted);
+}
+
 TEST(LaneState, ABattleBeyondItsShareStaysFullAndStillAnswersItsIds) {
   LaneState state(1);
   EXPECT_EQ(vote(state, kPoll, 1, 0, 0, 1).verdict, Verdict::counted);
