@@ -226,7 +226,7 @@ void Archive::on_peer_health(NodeId peer) {
 void Archive::on_peer_reset(NodeId peer) {
   if (peer == awaited_) awaited_until_ = {};
   news_.erase(peer);
-  time_.forget(peer);
+  time_.lose(peer);
 }
 
 void Archive::tick() {

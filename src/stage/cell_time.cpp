@@ -41,6 +41,14 @@ void CellTime::take(NodeId from, ClockNews news) {
   look();
 }
 
+void CellTime::lose(NodeId peer) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  found->second = {node_.now(), found->second.at(node_.now()), true};
+  for (Agreement& agreement : found->second.news.agreements)
+    agreement.ended_ms_ago = agreement.ended_ms_ago.value_or(0);
+}
+
 void CellTime::look() {
   own_ = {node_.now(), own_.at(node_.now())};
   own_.news.wall_ms = node_.world().wall_ms();
@@ -56,8 +64,9 @@ void CellTime::look() {
 
 std::optional<WallMs> CellTime::agreed() const {
   std::vector<WallMs> clocks{node_.world().wall_ms()};
-  for (const Dated& peer : std::views::values(peers_))
-    clocks.push_back(peer.news.wall_ms + (node_.now() - peer.told) / 1ms);
+  for (const Dated& peer : std::views::values(peers_)) {
+    if (!peer.lost) clocks.push_back(peer.news.wall_ms + (node_.now() - peer.told) / 1ms);
+  }
   std::ranges::sort(clocks);
   const size_t others = members() / 2;
   for (size_t last = clocks.size(); last-- > others;) {

@@ -20,7 +20,8 @@ class CellTime {
   // For the other members.
   ClockNews news();
   void take(NodeId from, ClockNews news);
-  void forget(NodeId peer) { peers_.erase(peer); }
+  // Its clock counts no more, but what it has told of the past stays true.
+  void lose(NodeId peer);
 
   // Empty unless most members' wall clocks are known, and nearly the same.
   std::optional<WallMs> agreed() const;
@@ -34,6 +35,7 @@ class CellTime {
     // As this node's clock read then.
     Time told;
     ClockNews news;
+    bool lost = false;
 
     ClockNews at(Time now) const;
   };

@@ -31,6 +31,26 @@ TEST(VotingClock, CountsAllOfAnOutageAfterWhichNoRunningMemberLeads) {
   }
 }
 
+TEST(VotingClock, CountsAnOutageOfAllThoughOneMemberDiesAgainAtOnce) {
+  for (const bool leads : {true, false}) {
+    SCOPED_TRACE(leads ? "the leader dies" : "a follower dies");
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, kLength));
+    cluster.run_for(3s);
+    const std::vector<NodeId> members = cluster.with_role(Role::stage);
+    for (const NodeId id : members) cluster.crash(id);
+    cluster.run_for(200s);
+    for (const NodeId id : members) cluster.restart(id);
+    const auto status = [&](NodeId id) { return replica_of(cluster.sim(), id).status()[battle.shard.log]; };
+    const auto votes = [&](NodeId id) { return status(id).voter; };
+    ASSERT_TRUE(cluster.sim().run_until([&] { return std::ranges::all_of(members, votes); }));
+    const NodeId leader = status(members[0]).leader;
+    cluster.crash(*std::ranges::find_if(members, [&](NodeId id) { return (id == leader) == leads; }));
+    cluster.run_for(3s);
+    EXPECT_NE(read(cluster, battle)->outcome, Outcome::pending);
+  }
+}
+
 TEST(VotingClock, BelievesNoSingleWallClockAfterARestart) {
   for (const std::chrono::milliseconds error : {-1h, 1h}) {
     for (const bool before : {true, false}) {
