@@ -25,6 +25,12 @@ void Bars::on_barred(const LogId& lane, const Bar& bar) {
   if (found != entries_.end() && found->second.bar.hosts == bar.hosts) found->second.logged.insert(lane);
 }
 
+void Bars::on_obeyed(const LogId& lane, const tally::Obeyed& obeyed) {
+  for (auto& [serial, entry] : entries_) {
+    if ((entry.bar.hosts & ~obeyed.of(serial).barred) != 0) entry.logged.erase(lane);
+  }
+}
+
 std::vector<Bar> Bars::due_in(const LogId& lane) const {
   std::vector<Bar> bars;
   for (const auto& [serial, entry] : entries_) {

@@ -14,6 +14,8 @@ class Bars {
 
   void on_change(const Battle& battle);
   void on_barred(const LogId& lane, const Bar& bar);
+  // A lane that has gone back lacks what it had logged.
+  void on_obeyed(const LogId& lane, const tally::Obeyed& obeyed);
   // Those that the lane may still lack.
   std::vector<Bar> due_in(const LogId& lane) const;
   // Whether every lane has logged the battle's bar, if it has one. The others are sent it again.

@@ -131,10 +131,12 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
     Listener* shard = listener_of(group.reach.pair.shard);
     if (shard == nullptr) continue;
     for_each_report(group.reports, [](const LaneReport& /*checked*/) {});
-    shard->on_reports(group, counts.urgent, [this, from, reach = group.reach](LaneOrders orders) {
-      confirms_[from].items.push_back({reach, std::move(orders)});
-      confirm_timer_.set_soon();
-    });
+    const auto whole = group.obeyed ? std::make_shared<tally::Counts::Group>(group) : nullptr;
+    shard->on_reports(
+        group, counts.urgent, [this, from, shard, whole, reach = group.reach](LaneOrders orders) {
+          confirms_[from].items.push_back({reach, std::move(orders), whole && shard->lacks_no_order(*whole)});
+          confirm_timer_.set_soon();
+        });
   }
   take_room(counts);
   for (const auto& [lane, leader] : counts.following) {

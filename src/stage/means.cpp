@@ -51,6 +51,12 @@ std::optional<std::set<CellNumber>> Means::serving_cells() const {
   return cells;
 }
 
+bool Means::removed(CellNumber cell) const {
+  const auto agrees = [cell](const Report& report) { return has(report.removed, cell); };
+  return board_.has_majority() && agrees(own_) &&
+         std::ranges::all_of(std::views::values(board_.others()), agrees);
+}
+
 void Means::want(LogNumber shard, CellNumber cell) {
   if (shards_[shard].needs.insert_or_assign(cell, node_.now() + kNeedLasts).second) tick_.set_soon();
 }
@@ -105,6 +111,8 @@ void Means::review() {
     }
   }
   own_.missed.assign(missed.begin(), missed.end());
+  own_.removed = own_.missed;
+  std::erase_if(own_.removed, [this](CellNumber cell) { return !node_.fleet().removed(cell); });
   own_.reached = probe_for_others();
   own_.with_webhook = others_with_webhook();
   board_.put_up(own_);

@@ -20,6 +20,8 @@ class Means : public Part {
   // The tally cells that take new work by the file of any member that is heard. Empty unless a majority is
   // heard.
   std::optional<std::set<CellNumber>> serving_cells() const;
+  // Whether the files of all members that are heard, who are a majority, have this needed cell as removed.
+  bool removed(CellNumber cell) const;
 
   // For the next seconds the shard needs this tally cell. Those of its battles are found within one.
   void want(LogNumber shard, CellNumber cell);
@@ -37,6 +39,8 @@ class Means : public Part {
     std::vector<CellNumber> serving;
     // Of those that its shards need.
     std::vector<CellNumber> missed;
+    // Of those, the ones that its file has as removed.
+    std::vector<CellNumber> removed;
     // Of those that others miss. They keep answering this member.
     std::vector<CellNumber> reached;
     // The other members that had the webhook when they were last heard, here or by others.

@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace duelcast::stage {
+namespace {
+
+constexpr Duration kLookAtUnheardEvery = 1s;
+
+}  // namespace
 
 Time expiry_of(const Staged& staged, const CellSettings& settings) {
   if (awaits_ledger(staged.battle)) return kNever;
@@ -23,7 +28,9 @@ Scorer::Scorer(Term& term)
                                         "Finals withheld because a tally cell lost counted votes")) {
   term_.services.lanes.watch(term_.shard, *this);
   doubts_ = term_.state.books().eras.in_doubt && !term_.state.battles().empty();
-  if (doubts_) term_.propose(step::DoubtCounts{});
+  if (!doubts_) return;
+  term_.propose(step::DoubtCounts{});
+  unheard_timer_.set_in(kLookAtUnheardEvery);
 }
 
 Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
@@ -59,6 +66,7 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
   const LogId& lane = group.reach.pair.lane;
   Bytes reports = group.reports;
   if (group.obeyed) reports = Bytes(std::string(reports.view()) + unsaid_reports(group));
+  if (group.obeyed) bars_.on_obeyed(lane, *group.obeyed);
   LaneOrders due{.bar = bars_.due_in(lane), .spill = spills_.due_in(lane)};
   if (!due.empty()) {
     committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
@@ -70,6 +78,23 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
   if (group.obeyed && doubts_) term_.propose_later(step::HearLane{lane});
   if (group.reach.after == 0) close_sealed(group.reports);
+}
+
+bool Scorer::lacks_no_order(const tally::Counts::Group& whole) const {
+  const LogId& lane = whole.reach.pair.lane;
+  std::set<uint64_t> lacking;
+  for (const auto& [serial, staged] : term_.state.battles()) {
+    const Battle& battle = staged.battle;
+    if (battle.phase != Phase::voting || std::ranges::count(battle.ballot.lanes, lane) == 0) continue;
+    const tally::Obeyed::Item obeyed = whole.obeyed->of(serial);
+    const bool lacks =
+        (bar_of(battle).hosts & ~obeyed.barred) != 0 || obeyed.shut_rounds < staged.round_of(lane);
+    if (lacks && !obeyed.expired) lacking.insert(serial);
+  }
+  for_each_report(whole.reports, [&](const LaneReport& report) {
+    if (report.state != LaneReport::State::open) lacking.erase(report.serial);
+  });
+  return lacking.empty();
 }
 
 // A battle is lost if the lane has obeyed orders for it that the shard has forgotten. And a lane that leaves
@@ -98,12 +123,27 @@ void Scorer::close_sealed(const Bytes& reports) {
   });
 }
 
-void Scorer::on_lost(const LogId& lane) {
-  std::string reports = blank_reports(lane, LaneReport::State::lost, [&](const Staged& staged) {
-    return !staged.lost || std::ranges::count(staged.unheard, lane) > 0;
-  });
+void Scorer::lose(const LogId& lane, auto chosen) {
+  std::string reports = blank_reports(lane, LaneReport::State::lost, chosen);
   if (!reports.empty())
     count(lane, Bytes(std::move(reports)), Term::kTick, [](const LaneOrders& /*none*/) {});
+}
+
+void Scorer::on_lost(const LogId& lane) {
+  lose(lane,
+       [&](const Staged& staged) { return !staged.lost || std::ranges::count(staged.unheard, lane) > 0; });
+}
+
+// Such a lane will never say whether it had more votes.
+void Scorer::give_up_removed_lanes() {
+  std::set<LogId> unheard;
+  for (const auto& [serial, staged] : term_.state.battles())
+    unheard.insert(staged.unheard.begin(), staged.unheard.end());
+  for (const LogId& lane : unheard) {
+    if (term_.services.means.removed(lane.cell))
+      lose(lane, [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; });
+  }
+  if (!unheard.empty() || term_.state.books().eras.in_doubt) unheard_timer_.set_in(kLookAtUnheardEvery);
 }
 
 void Scorer::on_counted(const LaneOrders& orders) {
@@ -156,6 +196,7 @@ void Scorer::on_change(const Staged& staged) {
   bars_.on_change(battle);
   spills_.on_change(staged);
   doubts_ |= term_.state.doubts(staged);
+  if (!staged.unheard.empty()) unheard_timer_.set_by(term_.node.now() + kLookAtUnheardEvery);
 
   if (battle.outcome == Outcome::pending) {
     if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;

@@ -25,6 +25,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   Spills& spills() { return spills_; }
 
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
+  bool lacks_no_order(const tally::Counts::Group& whole) const override;
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
@@ -39,6 +40,8 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   // A report without points for each battle of the lane that is `chosen`.
   std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
   void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
+  void lose(const LogId& lane, auto chosen);
+  void give_up_removed_lanes();
   std::string unsaid_reports(const tally::Counts::Group& whole) const;
   void close_sealed(const Bytes& reports);
   LaneOrders abandon(const tally::Holdings& holdings) const;
@@ -60,6 +63,8 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   // One for each Count step that is not applied yet.
   std::deque<LaneWatcher::Committed> committed_;
   uint64_t& lost_;
+  // Runs while a battle may have unheard lanes.
+  Timer unheard_timer_{term_.node, [this] { give_up_removed_lanes(); }};
 };
 
 }  // namespace duelcast::stage

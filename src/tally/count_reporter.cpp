@@ -61,10 +61,12 @@ void CountReporter::wake(size_t votes) {
   round_timer_.set_by(std::max(node_.now(), next_round_));
 }
 
-void CountReporter::report_all(const Lane& lane) {
+void CountReporter::report_all(const Lane& lane, std::optional<LogId> shard) {
   for (const auto& [to, watcher] : watchers_) {
+    std::span<const tally::Pair> pairs = watcher.pairs;
+    if (shard) pairs = std::ranges::equal_range(pairs, tally::Pair{*shard, lane.id()});
     tally::Counts counts{.leading = leading()};
-    add_all(counts, lane, watcher.pairs);
+    add_all(counts, lane, pairs);
     if (!counts.groups.empty()) node_.send(to, counts);
   }
 }

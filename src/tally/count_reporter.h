@@ -21,8 +21,8 @@ class CountReporter : public Part {
 
   // A lane has changes to report, after deciding so many votes.
   void wake(size_t votes);
-  // A lane has a new leader, on this node.
-  void report_all(const Lane& lane);
+  // A lane has a new leader, on this node, or one that waits for that shard's orders.
+  void report_all(const Lane& lane, std::optional<LogId> shard = {});
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { watchers_.erase(peer); }

@@ -62,6 +62,8 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
     shed_ += count;
     return reply(std::vector(count, VoteAnswer{Verdict::retry}));
   }
+  if (briefing_.awaits(shard) && !state_.all_closed(votes.batch.view()))
+    return briefing_.hold(shard, from, votes);
   auto parts = state_.split(votes.batch.view(), {id(), votes.round});
   parts.empty() ? gather(shard, votes.batch, count, votes.round, votes.slow, reply)
                 : forward(shard, std::move(parts), count, votes, reply);
@@ -123,6 +125,21 @@ void Lane::take(const tally::Confirm::Item& item) {
   const bool ordered = state_.sift(item.orders, orders_);
   if (ordered) tally_.gathered(0);
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
+  if (!item.lacks_no_order) return;
+  for (const Briefing::Waiting& batch : briefing_.finish(item.reach.pair.shard))
+    take(batch.from, batch.votes);
+}
+
+// A bar of nobody makes an entry, for which followers recount if the stage cannot hear this member. It also
+// puts the battle among the holdings, so it expires if the shard has retired it and watches no more.
+void Lane::ask_for_orders(const Bytes& batch) {
+  Poll poll;
+  Vote vote;
+  for (BatchReader reader(batch.view()); !reader.done();) {
+    if (reader.read(poll, vote) && state_.open(poll)) orders_.bar.push_back({poll});
+  }
+  tally_.gathered(0);
+  reporter_.report_all(*this, poll.shard);
 }
 
 // The orders go in the first entry.
@@ -190,6 +207,17 @@ void Lane::answer(Proposal& proposal) {
   }
 }
 
+// A snapshot does not say whether it covers an election by all.
+void Lane::restore(std::vector<Bytes> pieces) {
+  state_.restore(pieces);
+  founded_ = true;
+  briefing_.doubt();
+}
+
+void Lane::on_reopened() {
+  if (std::exchange(founded_, true)) briefing_.doubt();
+}
+
 void Lane::on_lead() {
   leads_ = true;
   reign_ = static_cast<uint32_t>(node_.world().random()) | 1U;
@@ -203,6 +231,7 @@ void Lane::on_follow() {
   leads_ = false;
   state_.track_changes(false);
   held_.give_up();
+  briefing_.give_up();
   proposals_.push_back({.senders = std::exchange(senders_, {})});
   for (const Proposal& proposal : std::exchange(proposals_, {})) {
     for (const Sender& sender : proposal.senders) sender.reply({});

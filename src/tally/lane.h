@@ -6,6 +6,7 @@
 
 #include "contracts/messages/tally.h"
 #include "runtime/log/replica.h"
+#include "tally/briefing.h"
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
 #include "tally/split_batch.h"
@@ -48,7 +49,8 @@ class Lane : public Machine {
 
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(); }
-  void restore(std::vector<Bytes> pieces) override { state_.restore(pieces); }
+  void restore(std::vector<Bytes> pieces) override;
+  void on_reopened() override;
   bool keep_restoring() override { return state_.keep_restoring(); }
   size_t state_bytes() const override { return state_.ids() * IdSet::kRecordBytes; }
   void on_lead() override;
@@ -78,6 +80,7 @@ class Lane : public Machine {
   void forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
+  void ask_for_orders(const Bytes& batch);
 
   Node& node_;
   Tally& tally_;
@@ -85,6 +88,8 @@ class Lane : public Machine {
   LogNumber number_;
   LaneState state_;
   HeldAnswers held_;
+  Briefing briefing_{node_, [this](const Bytes& batch) { ask_for_orders(batch); }};
+  bool founded_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;
 

@@ -248,6 +248,53 @@ TEST_P(RestoredRemoval, LosesTheBattleOnlyIfItIsForgotten) {
 
 INSTANTIATE_TEST_SUITE_P(Restored, RestoredRemoval, testing::Bool());
 
+TEST_F(Restored, ALaneThatHasForgottenARemovalTakesNoVoteForHerBeforeItHearsTheStage) {
+  vote(id_, 0, 30);
+  old_ = disks;
+  for (int attempt = 0; attempt < 100 && !run(id_, command::UnseatHost{"host1", true}); ++attempt)
+    sim.run_for(10ms);
+  const Ballot ballot = must(id_, command::Read{}).ballot;
+  mixers[0]->source.unfollow(id_);
+  const auto pause_stage = [&](bool paused) {
+    for (const NodeId member : sim.fleet().with_role(Role::stage)) sim.pause(member, paused);
+  };
+  pause_stage(true);
+  for (const NodeId member : tallies_) sim.crash(member);
+  for (const NodeId member : tallies_) sim.start<Tally>(member, disks[member] = old_.at(member));
+  Verdict verdict = Verdict::retry;
+  const std::vector<Vote> gift{{{1, 1}, 1, 1000}};
+  std::function<void()> cast = [&] {
+    edges[0]->votes.cast(ballot, gift, [&](std::span<const VoteAnswer> answers) {
+      verdict = answers[0].verdict;
+      if (verdict == Verdict::retry) sim.after(100ms, node_id("edge0"), cast);
+    });
+  };
+  cast();
+  sim.run_for(8s);
+  pause_stage(false);
+  wait_for([&] { return verdict != Verdict::retry; });
+  EXPECT_EQ(verdict, Verdict::unknown_host);
+  vote(id_, 0, 50);
+  expect_exact(final_of(id_), 80);
+}
+
+TEST_F(Restored, ABattleWhoseTallyIsRemovedIsLostOnceEveryMembersFileSaysSo) {
+  back_up_before_50_of_80_votes();
+  for (const NodeId member : tallies_) sim.crash(member);
+  restore();
+  const FleetPtr without = edited(sim.fleet(), [](Draft& draft) {
+    std::erase_if(draft.members, [](const Member& member) { return member.role == Role::tally; });
+    std::erase_if(draft.cells, [](const Cell& cell) { return cell.number == kTallyCell; });
+    draft.highest_removed = kTallyCell;
+  });
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    expect_no_close_for(3s);
+    sim.node(member).change_fleet(without);
+  }
+  sim.run_for(3s);
+  EXPECT_EQ(final_of(id_).outcome, Outcome::lost);
+}
+
 TEST_F(Restored, LaterLeadersWaitForTheLanesToo) {
   back_up_before_50_of_80_votes();
   pause_tally(true);

@@ -143,6 +143,8 @@ struct Confirm {
   struct Item {
     Reach reach;
     LaneOrders orders;
+    // The counts came with Obeyed, which had every bar and spill. See Briefing.
+    bool lacks_no_order = false;
   };
   std::vector<Item> items;
 };

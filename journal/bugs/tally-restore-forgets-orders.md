@@ -1,0 +1,11 @@
+# A restored tally cell forgot removals and spills
+
+- **Found by** a model-made test of the operator's tools, which restored a whole tally cell by the runbook.
+- **Showed:** a gift for a removed host was `counted`, and in the `exact` final. A gift that had been counted in a further cell was resent, counted again in the first, and gave an `exact` final with the wrong winner.
+- **Cause:** the stage sees that a lane has gone back only by its counts. A backup that lacks just a bar or a spill has the right counts. The lane then counted votes before the order came again, and the stage's leader did not even repeat a bar that it had seen logged.
+- **Fix:** after an election by all, a lane holds a shard's votes until that shard has confirmed that its whole counts show every bar and spill (`src/tally/briefing.h`). Otherwise the confirmation carries the orders, and the lane reports again. The battle stays `exact`.
+  A member that starts from a snapshot does the same, since the snapshot may cover such an election.
+- **Rejected:** calling the battle `lost` if a lane lacks an order. After a power loss it may rightly lack one that was on its way, so the stage would have to log what each lane has obeyed. The lane could also count a vote and obey again between two reports.
+- **Tests:** `Restored.ALaneThatHasForgottenARemoval*`, `tests/bugs/storage/tally-restore-forgets-removal.py` and `tally-restore-forgets-spill.py`. All were seen to fail without the fix.
+- **Cost:** after such a start, the first votes of each shard at a lane's leader wait for one more commit of the stage, which their answers need anyway. A byte in each confirmation.
+  If the lane lacks the spill of a battle with a removed host, the shard's votes there also wait until that battle's other lanes have confirmed the bar.

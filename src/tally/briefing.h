@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "contracts/messages/tally.h"
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+// A lane's log may have gone back to before a bar or a spill, which its counts do not show. So after an
+// election by all, a shard's votes wait here until that shard has said that the lane lacks no order.
+class Briefing {
+ public:
+  struct Waiting {
+    NodeId from;
+    tally::Votes votes;
+    Time since;
+  };
+  // Shows the shard what the lane has, given one of its batches that wait.
+  using Ask = std::function<void(const Bytes& batch)>;
+
+  Briefing(Node& node, Ask ask) : node_(node), ask_(std::move(ask)) {}
+
+  void doubt() { briefed_.emplace(); }
+  bool awaits(const LogId& shard) const { return briefed_ && !briefed_->contains(shard); }
+  // It is answered `retry` if the shard stays silent.
+  void hold(const LogId& shard, NodeId from, const tally::Votes& votes);
+  // The shard has said so. Gives its votes that have waited.
+  std::deque<Waiting> finish(const LogId& shard);
+  // The lead is lost. The senders are told to ask the next leader.
+  void give_up();
+
+ private:
+  void look();
+
+  Node& node_;
+  Ask ask_;
+  // Empty without a doubt.
+  std::optional<std::set<LogId>> briefed_;
+  std::map<LogId, std::deque<Waiting>> waiting_;
+  Timer timer_{node_, [this] { look(); }};
+};
+
+}  // namespace duelcast
