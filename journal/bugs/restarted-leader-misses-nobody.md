@@ -22,6 +22,6 @@
 - **Found by** a model-made test of the fix above.
 - **Showed:** all edges and stage members stopped at once, and 18 HLS viewers were later cut off across zero. Their timely votes were `closed`, under `exact`.
 - **Cause:** nobody remembered who had opened HLS, and the close took that for nobody having done so.
-- **Fix:** a leader that is younger than the battle counts all who have voted lately over HTTP as players.
-- **Test:** `HttpVoters.AreAwaitedThoughNoNodeRemembersThatTheyOpenedHls` and `tests/bugs/record/players-forgotten-by-a-full-stop.mjs`.
+- **Fix:** a member *remembers* a battle if it is older, or one that remembers has answered it. A leader that does not counts all who have voted lately over HTTP as players.
+- **Test:** `HttpVoters.AreAwaitedThoughNoNodeRemembersThatTheyOpenedHls`, `HttpVoters.AreNotHeldByAnotherPlayerAfterARollingRestart` and `tests/bugs/record/players-forgotten-by-a-full-stop.mjs`.
 - **Cost:** in such a battle the result is `forced` if the last request for a playlist comes within 15 s of four last votes over HTTP, whoever made it.

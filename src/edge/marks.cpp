@@ -33,7 +33,8 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
           .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms),
           .voters = audience_.voters.sample_for(call),
           .deaf = audience_.voters.deaf(),
-          .polled = call.stamp_of(audience_.http.polled(call.battle), now)};
+          .polled = call.stamp_of(audience_.http.polled(call.battle), now),
+          .arrivals = audience_.voters.arrivals_for(call)};
 }
 
 Duration Marks::extend_streak(const BattleId& battle, bool well) {

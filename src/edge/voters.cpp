@@ -7,6 +7,8 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kTick = 500ms;
+// From the last word of an edge until its voters have moved.
+constexpr Duration kMove = calls::kTellEvery + kTick + deadline::kQuietAfterLoss;
 
 }  // namespace
 
@@ -33,6 +35,12 @@ std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, 
   Crowd& crowd = crowds_[id];
   Voter& voter = crowd.voters[rank];
   voter.sockets.push_back(&viewer);
+  voter.rank_expires = grant.subject != 0 ? std::numeric_limits<WallMs>::max() : grant.expires;
+  if (node_.now() > crowd.arrivals_aged + calls::kVoterKept) {
+    crowd.arrivals[1] = std::exchange(crowd.arrivals[0], {});
+    crowd.arrivals_aged = node_.now();
+  }
+  crowd.arrivals[0][rank] = node_.now();
   // No earlier ping has reached this socket.
   voter.pinged = voter.said_goodbye = crowd.next_round = kLongAgo;
   if (!tick_.pending()) tick_.set_in(kTick);
@@ -106,6 +114,19 @@ std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
   return sample;
 }
 
+std::vector<std::pair<uint32_t, calls::Stamp>> Voters::arrivals_for(const calls::Call& call) const {
+  const auto crowd = crowds_.find(call.battle);
+  if (crowd == crowds_.end()) return {};
+  std::vector<std::pair<uint32_t, calls::Stamp>> found;
+  for (const auto& arrivals : crowd->second.arrivals) {
+    for (const uint32_t rank : call.missed) {
+      if (const auto came = arrivals.find(rank); came != arrivals.end())
+        found.emplace_back(rank, call.stamp_of(came->second, node_.now()));
+    }
+  }
+  return found;
+}
+
 bool Voters::any_connected(const BattleId& id) const {
   const auto found = crowds_.find(id);
   return found != crowds_.end() && std::ranges::any_of(found->second.voters, [](const auto& entry) {
@@ -126,6 +147,7 @@ void Voters::tell(Crowd& crowd, const stage::Heard& heard) {
 void Voters::tick() {
   const Time now = node_.now();
   const bool in_doubt = now < missed_ + calls::kClosingPingEvery && now > last_message_ + kTick;
+  const WallMs moved_by = node_.world().wall_ms() + kMove / 1ms;
   // When each was last heard.
   std::vector<Time> silent;
   size_t others = 0;
@@ -137,6 +159,7 @@ void Voters::tick() {
       const auto count = [&](uint32_t rank, const Voter& voter) {
         heard.voters.push_back(
             {rank, calls::age_ms(voter.last_sign(), now), voter.left(), voter.connected(), voter.traceable});
+        heard.voters.back().lasting = voter.rank_expires > moved_by;
         if (voter.resumed) heard.voters.back().resumed_ms = calls::age_ms(*voter.resumed, now);
         if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
       };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "common/battles/battles.h"
@@ -37,6 +38,7 @@ class Voters {
 
   // Pings those who are due.
   std::vector<calls::Voter> sample_for(const calls::Call& call);
+  std::vector<std::pair<uint32_t, calls::Stamp>> arrivals_for(const calls::Call& call) const;
   // Most voters here, of all battles, have fallen silent together.
   bool deaf() const { return deaf_; }
   bool any_connected(const BattleId& id) const;
@@ -53,6 +55,8 @@ class Voters {
     // See stage::Heard::Voter.
     bool traceable = false;
     std::optional<Time> resumed{};
+    // A socket that it opens later has another rank.
+    WallMs rank_expires = 0;
 
     bool left() const;
     bool connected() const { return !sockets.empty() && !left(); }
@@ -63,6 +67,9 @@ class Voters {
   struct Crowd {
     // By rank.
     absl::btree_map<uint32_t, Voter> voters;
+    // When each rank last came, sampled or not. The second map is the older, and is dropped whole.
+    std::array<absl::flat_hash_map<uint32_t, Time>, 2> arrivals;
+    Time arrivals_aged = kLongAgo;
     // The last sign of any of them before the calls began.
     Time newest = kLongAgo;
     bool called = false;

@@ -39,6 +39,7 @@ void CallRelay::answer(Entry& entry) {
   if (entry.callers.empty()) return;
   calls::Mark sum = entry.roll.sum();
   sum.voters = entry.roll.voters();
+  sum.arrivals = entry.roll.arrivals();
   for (const CallPost::Address& caller : std::exchange(entry.callers, {})) post_.send(caller, sum);
 }
 

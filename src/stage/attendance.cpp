@@ -70,6 +70,8 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
     unreached |= each.edge_unreached;
   }
   for (const auto& [edge, count] : counts) {
+    // Some always leave when their picture stops. The share is the same as for traced voters.
+    if (count.silent * calls::kTracedVoters < (count.silent + count.moved) * calls::kFewVoters) continue;
     // Two samples of the same renewals rarely differ by more.
     const auto by_chance = static_cast<size_t>(3 * std::sqrt(count.guessed));
     if (count.silent >= calls::kFewVoters + (count.silent > count.moved ? 0 : by_chance)) return began;
@@ -77,6 +79,14 @@ std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Att
   Attendance::Moment with_sign = moment;
   with_sign.deaf = true;
   return unreached ? cut_off(sample, with_sign, moment.hear_from) : std::nullopt;
+}
+
+// Whether a few of one lost edge's traced voters have got at least that far.
+bool few_of_an_edge(std::span<const Attendance::Displaced> displaced, Attendance::Trace trace) {
+  std::map<NodeId, size_t> counts;
+  return std::ranges::any_of(displaced, [&](const Attendance::Displaced& each) {
+    return each.trace >= trace && ++counts[each.edge] == calls::kFewVoters;
+  });
 }
 
 // HLS viewers answer no pings, so they count as last heard with the last request for a playlist. Anybody can
@@ -141,6 +151,12 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
     }
   }
   note_returns(sample, moment, silent_before);
+  const bool edge_missing = moment.due && few_of_an_edge(audience.displaced, Trace::missing);
+  if (edge_missing || missing_) {
+    const size_t missing = std::ranges::count(audience.displaced, Trace::missing, &Displaced::trace);
+    if (edge_missing || missing < *missing_) stirred_ = moment.now;
+    missing_ = missing;
+  }
   const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
   std::optional<Stamp> began = cut_off(sample, moment, before);
   if (!began) began = stranded(sample, audience.displaced, moment);
@@ -159,6 +175,7 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
   }
   if (moment.now < moment.hear_from || (!moment.due && cut_off(sample, moment, moment.hear_from)))
     return false;
+  if (moment.due && few_of_an_edge(audience.displaced, Trace::asked)) return false;
   // A client may send its open votes only at their next turn, and voters outside the sample may be slower
   // than any in it.
   const Duration quiet = awaited_.empty() && whole && !http_was_cut_off_

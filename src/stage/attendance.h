@@ -8,9 +8,9 @@ namespace duelcast::stage {
 
 // Whether a closing battle's voters are being heard, by a sample of them.
 //
-// Voters who fall silent one by one have gone. When most fall silent together, or some of a lost edge's are
-// heard nowhere else, they may be *cut off*, and the close waits for them. It then waits for the rest too,
-// for as long as some keep coming back.
+// Voters who fall silent one by one have gone. When most fall silent together, or a quarter of a lost edge's
+// are heard nowhere else, they may be *cut off*, and the close waits for them. It then waits for the rest
+// too, for as long as some keep coming back.
 class Attendance {
  public:
   // All times are stamps of the leader's calls.
@@ -29,6 +29,9 @@ class Attendance {
     calls::Stamp last_fed = 0;
   };
 
+  // What the edges say of a voter whom the calls ask for by its rank.
+  enum class Trace : uint8_t { none, asked, missing };
+
   // A voter who was answering at an edge when that was lost.
   struct Displaced {
     uint32_t rank = 0;
@@ -40,6 +43,7 @@ class Attendance {
     NodeId edge = NodeId::none;
     // It counts as moved by a stranger who was drawn from a sample.
     bool guessed = false;
+    Trace trace = Trace::none;
   };
 
   struct Audience {
@@ -71,6 +75,8 @@ class Attendance {
   calls::Stamp stirred_ = 0;
   calls::Stamp inherited_ = 0;
   bool http_was_cut_off_ = false;
+  // How many traced voters are missing, from when an edge's were first awaited.
+  std::optional<size_t> missing_;
 };
 
 }  // namespace duelcast::stage

@@ -13,8 +13,6 @@ static_assert(kCopyEvery + kLapse < deadline::kQuietAfterLoss,
               "a close comes after the lapse of each edge that it lost");
 constexpr size_t kMostGoodbyes = 4 * calls::kSampledVoters;
 constexpr Duration kSweepEvery = 10s;
-// A close judges a voter's age as at zero, however late it comes.
-constexpr Duration kKept = calls::kVoterRemembered + deadline::kGrace + deadline::kLatestClose;
 
 Time heard_at(const Heard::Voter& voter, Time said) { return said - 1ms * voter.age_ms; }
 
@@ -57,6 +55,11 @@ void Census::take(const News& news) {
   send_copies_.set_by(node_.now() + kCopyEvery);
 }
 
+bool Census::remembers(const BattleId& id, Duration age) const {
+  const auto found = entries_.find(id);
+  return !younger_than(age) || (found != entries_.end() && found->second.recalled);
+}
+
 void Census::recall(const BattleId& id, Duration age) {
   if (!younger_than(age)) return;
   copies_.items.emplace_back(Recall{id});
@@ -68,14 +71,16 @@ void Census::take(NodeId from, const Recall& recall) {
   Copies reply;
   for (const Stranded& voter : stranded(recall.battle, now)) {
     reply.items.emplace_back(Missed{recall.battle, voter.rank, calls::age_ms(voter.heard, now), voter.edge,
-                                    voter.life, voter.was_answering, voter.traceable, voter.moved,
-                                    voter.last_rank});
+                                    voter.life, voter.was_answering, voter.traceable, voter.lasting,
+                                    voter.moved, voter.last_rank});
   }
   const OverHttp& http = over_http(recall.battle);
   Polled polled{.battle = recall.battle, .players = {http.players.begin(), http.players.end()}};
   if (http.polled != kLongAgo) polled.age_ms = calls::age_ms(http.polled, now);
   for (const auto& [rank, voted] : http.votes) polled.voters.emplace_back(rank, calls::age_ms(voted, now));
   reply.items.emplace_back(std::move(polled));
+  if (const auto age = age_of_(recall.battle); age && remembers(recall.battle, *age))
+    reply.items.emplace_back(Recalled{recall.battle});
   node_.send(from, reply);
 }
 
@@ -94,6 +99,7 @@ void Census::keep(Entry& entry, const Missed& missed) const {
                       .life = missed.life,
                       .was_answering = missed.was_answering,
                       .traceable = missed.traceable,
+                      .lasting = missed.lasting,
                       .last_rank = missed.last_rank};
   Stranded& known = entry.stranded.try_emplace(missed.rank, told).first->second;
   if (known.edge == missed.edge && known.life == missed.life) known.moved |= missed.moved;
@@ -144,10 +150,13 @@ std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
   const Time oldest = std::min(entry.newest, zero) - calls::kVoterRemembered;
   std::vector<Stranded> voters;
   size_t present = 0;
-  for (const Stranded& voter : std::views::values(entry.stranded)) {
+  absl::btree_map<NodeId, size_t> traced;
+  for (Stranded voter : std::views::values(entry.stranded)) {
     if (voter.heard < oldest) continue;
-    voters.push_back(voter);
-    if (!voter.moved && ++present == calls::kSampledVoters) break;
+    voter.traced = voter.was_answering && voter.traceable && voter.lasting &&
+                   ++traced[voter.edge] <= calls::kTracedVoters;
+    if (voter.traced || present < calls::kSampledVoters) voters.push_back(voter);
+    present += voter.moved ? 0 : 1;
   }
   return voters;
 }
@@ -216,6 +225,7 @@ void Census::Entry::lapse(Time now) {
                               .life = source.second,
                               .was_answering = 1ms * voter.age_ms < calls::kTogether,
                               .traceable = voter.traceable,
+                              .lasting = voter.lasting,
                               .last_rank = word.last_rank};
     }
     return true;
@@ -226,7 +236,7 @@ void Census::sweep() {
   absl::erase_if(entries_, [this](const auto& entry) { return !age_of_(entry.first); });
   for (Entry& entry : std::views::values(entries_)) {
     entry.lapse(node_.now());
-    const Time oldest = entry.newest - kKept;
+    const Time oldest = entry.newest - calls::kVoterKept;
     absl::erase_if(entry.stranded, [&](const auto& each) { return each.second.heard < oldest; });
     absl::erase_if(entry.goodbyes, [&](const auto& each) { return each.second < oldest; });
   }

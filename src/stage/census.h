@@ -42,12 +42,15 @@ class Census {
     bool was_answering = false;
     // See Heard::Voter.
     bool traceable = false;
+    bool lasting = false;
     // Another edge has heard it since.
     bool moved = false;
     // Its edge has been heard in a new life, in which it holds none of its votes.
     std::optional<Return> edge_back{};
     // Of its edge's sample. See Heard.
     uint32_t last_rank = UINT32_MAX;
+    // It is one of those that the close can ask for, to speak for its edge's voters.
+    bool traced = false;
     // A stranger stands for it. Only the close sets this.
     bool renewed = false;
   };
@@ -59,12 +62,13 @@ class Census {
 
   // Also tells the other members.
   void take(const News& news);
-  bool younger_than(Duration age) const { return began_ + age >= node_.now(); }
+  // This process is older than the battle, or has been told of it by one that remembers.
+  bool remembers(const BattleId& id, Duration age) const;
   // If this process is younger than the battle, it asks the other members for what no edge would tell again.
   void recall(const BattleId& id, Duration age);
   // The edge answers the battle's calls, so its marks have its voters.
   void answered(const BattleId& id, NodeId edge, uint64_t life);
-  // By rank, and no more than a sample can use.
+  // By rank: no more than a sample can use, and the traced ones.
   std::vector<Stranded> stranded(const BattleId& id, Time zero);
   // When *strangers* up to that rank came, the newest first. No edge knew them until they resumed.
   std::vector<Time> strangers(const BattleId& id, uint32_t last_rank) const;
@@ -76,6 +80,10 @@ class Census {
   struct Recall {
     BattleId battle;
   };
+  // Ends the answer of a member that remembers.
+  struct Recalled {
+    BattleId battle;
+  };
   // As Stranded.
   struct Missed {
     BattleId battle;
@@ -85,10 +93,11 @@ class Census {
     uint64_t life = 0;
     bool was_answering = false;
     bool traceable = false;
+    bool lasting = false;
     bool moved = false;
     uint32_t last_rank = UINT32_MAX;
   };
-  using Copies = Batch<242 | kNotice, Heard, Polled, Missed, Recall>;
+  using Copies = Batch<242 | kNotice, Heard, Polled, Missed, Recall, Recalled>;
   struct Word {
     Time said;
     std::vector<Heard::Voter> voters;
@@ -105,12 +114,15 @@ class Census {
     Time newest = kLongAgo;
     // No word lapses before this.
     Time next_lapse = kNever;
+    bool recalled = false;
 
     void note(NodeId edge, uint64_t life, Time now);
     void lapse(Time now);
   };
 
+  bool younger_than(Duration age) const { return began_ + age >= node_.now(); }
   void keep(const auto& news);
+  static void keep(Entry& entry, const Recalled& /*recalled*/) { entry.recalled = true; }
   void keep(Entry& entry, const Missed& missed) const;
   void keep(Entry& entry, const Heard& heard) const;
   void keep(Entry& entry, const Polled& polled) const;

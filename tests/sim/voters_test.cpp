@@ -1,7 +1,6 @@
 // The timed close waits for a battle's own voters when they are cut off, and for nobody else.
 #include <fmt/format.h>
 
-#include "common/votes/voter_sample.h"
 #include "contracts/placement/homes.h"
 #include "sim/contest.h"
 #include "support/known_bug.h"
@@ -226,6 +225,15 @@ class HttpContest {
     for (const NodeId id : nodes) cluster.crash(id);
     for (const NodeId id : nodes) cluster.restart(id);
   }
+  void restart_stages_in_turn(Duration age) {
+    contest_.run_to(age);
+    Cluster& cluster = contest_.cluster;
+    for (const NodeId id : cluster.with_role(Role::stage)) {
+      cluster.crash(id);
+      cluster.restart(id);
+      cluster.run_for(4s);
+    }
+  }
   BattlePtr final() { return await_final(contest_.cluster, contest_.battle); }
   // Expects an exact result.
   Duration length() {
@@ -335,6 +343,14 @@ TEST(HttpVoters, AreNotHeldByAnotherPlayersLastRequest) {
     contest.poll(30s, 37s);
     EXPECT_LE(contest.length(), HttpContest::kInTime);
   }
+}
+
+TEST(HttpVoters, AreNotHeldByAnotherPlayerAfterARollingRestart) {
+  HttpContest contest;
+  contest.vote(1, 10, 35s);
+  contest.poll(2s, 37s);
+  contest.restart_stages_in_turn(5s);
+  EXPECT_EQ(contest.final()->outcome, Outcome::exact);
 }
 
 TEST(HttpVoters, DelayNothingIfTheyAreHeardOrFewOrAMinority) {
@@ -648,14 +664,53 @@ TEST(LostEdge, ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother) {
   EXPECT_GT(contest.judge(), 45s);
 }
 
-TEST(LostEdge, ItsVotersAreAwaitedThoughMoreOfThemHaveMoved) {
+// Five of an edge's voters find no other door when it dies, and so many do.
+Duration close_with_movers(size_t movers) {
   Contest contest(1, 0s, kSmallCluster, 20s, 15);
-  join(contest.cluster, contest.battle, 12, 2);
+  join(contest.cluster, contest.battle, movers, 2);
   cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
   contest.run_to(17s);
   contest.cluster.crash(node_id("edge2"), Crash::power);
   contest.run_to(35s);
-  EXPECT_GT(contest.judge(), 35s);
+  return contest.judge();
+}
+
+TEST(LostEdge, ItsVotersAreAwaitedThoughMoreOfThemHaveMoved) { EXPECT_GT(close_with_movers(12), 35s); }
+
+// They look just like the few who leave whenever their picture stops.
+TEST(LostEdge, ItsVotersAreAwaitedThoughTheyAreUnderAQuarter) {
+  EXPECT_KNOWN_BUG(close_with_movers(35), "timely_lost");
+}
+
+TEST(LostEdge, ItsVotersAreAwaitedHoweverManyWatchElsewhere) {
+  for (const bool leader_too : {false, true}) {
+    Contest contest(1, 0s, kSmallCluster, 20s, 15);
+    Cluster& cluster = contest.cluster;
+    join(cluster, contest.battle, 500, 0);
+    cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
+    contest.run_to(17s);
+    if (leader_too) cluster.crash(cluster.stage_leader(contest.battle), Crash::power);
+    cluster.crash(node_id("edge2"), Crash::power);
+    contest.run_to(35s);
+    EXPECT_GT(contest.judge(), 35s) << leader_too;
+  }
+}
+
+TEST(LostEdge, ItsVotersWhoHaveMovedIntoACrowdDelayNothing) {
+  for (const std::string_view then : {"stay", "leave", "go offline"}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 20s));
+    for (const client::EdgeNumber edge : {0, 1}) join(cluster, battle, 250, edge);
+    const auto movers = join(cluster, battle, 20, 2);
+    cluster.run_for(3s);
+    cluster.crash(node_id("edge2"), Crash::power);
+    cluster.run_for(6s);
+    for (SimViewer* viewer : movers) {
+      if (then == "leave") viewer->close();
+      if (then == "go offline") viewer->go_offline(true);
+    }
+    EXPECT_LE(length_of(*await_final(cluster, battle)), 16s + kOnTime) << then;
+  }
 }
 
 TEST(LostEdge, ItsVotersAreAwaitedThoughItWasBackForAMoment) {
@@ -677,24 +732,37 @@ TEST(LostEdge, ItsVotersAreAwaitedThoughItWasBackForAMoment) {
   }
 }
 
+// When an edge dies, so many of its voters move. Three or four others may never return.
+void lose_an_edge(Contest& contest, size_t moving, bool all_return) {
+  const auto gone = join(contest.cluster, contest.battle, moving > 0 ? 4 : 3, 2);
+  join(contest.cluster, contest.battle, moving, 2);
+  contest.run_to(17s);
+  contest.cluster.crash(node_id("edge2"), Crash::power);
+  for (SimViewer* viewer : gone) {
+    if (!all_return) viewer->close();
+  }
+}
+
 TEST(LostEdge, AFewOfItsVotersWhoNeverReturnDelayNothing) {
   const auto length = [](size_t moving, bool all_return) {
     Contest contest(1, 0s, kSmallCluster, 20s, 2);
-    const auto gone = join(contest.cluster, contest.battle, calls::kFewVoters - 1, 2);
-    join(contest.cluster, contest.battle, moving, 2);
-    contest.run_to(17s);
-    contest.cluster.crash(node_id("edge2"), Crash::power);
-    for (SimViewer* viewer : gone) {
-      if (!all_return) viewer->close();
-    }
+    lose_an_edge(contest, moving, all_return);
     const Duration length = contest.judge();
     EXPECT_LE(length, 20s + deadline::kWatcherLost + deadline::kQuietAfterLoss + deadline::kCallEvery);
     return length;
   };
   // The loss itself delays the close if only the calls find it. Two runs then differ by their messages'
   // delays.
-  for (const size_t moving : {0, 5})
+  for (const size_t moving : {0, 13})
     EXPECT_LE(length(moving, false), std::max<Duration>(16s + kOnTime, length(moving, true) + 100ms));
+}
+
+// They look just like four of nine who find no other door.
+TEST(LostEdge, FourOfNineWhoNeverReturnDelayNothing) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 2);
+  lose_an_edge(contest, 5, false);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(await_final(contest.cluster, contest.battle)->outcome, Outcome::exact),
+                   "outcome");
 }
 
 // Four of fourteen close their pages as their edge dies.

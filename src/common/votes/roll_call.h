@@ -26,10 +26,12 @@ class RollCall {
   void add_stakes(std::vector<NodeId>& nodes) const;
   // Every watcher that is not lost has answered the last call.
   bool complete() const;
-  // Without the voters.
+  // Without the voters and arrivals.
   calls::Mark sum() const;
   // Those of a lost watcher stay in it, as they were last heard.
   std::vector<calls::Voter> voters() const;
+  // The last of each rank.
+  std::vector<std::pair<uint32_t, calls::Stamp>> arrivals() const;
 
  private:
   struct Watcher {

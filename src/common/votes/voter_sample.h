@@ -7,6 +7,7 @@
 #include <span>
 
 #include "contracts/messages/calls.h"
+#include "contracts/model/deadlines.h"
 #include "contracts/model/grant.h"
 
 namespace duelcast::calls {
@@ -15,6 +16,8 @@ namespace duelcast::calls {
 inline constexpr size_t kSampledVoters = 64;
 // Fewer could all be on bad links of their own.
 inline constexpr size_t kFewVoters = 4;
+// The close asks for so many of each lost edge's voters by their ranks.
+inline constexpr size_t kTracedVoters = 16;
 
 // An edge pings a sampled voter this often, and more often once its battle calls.
 inline constexpr Duration kPingEvery = 5s;
@@ -25,6 +28,8 @@ inline constexpr Duration kPongWait = 1500ms;
 inline constexpr Duration kTogether = kPingEvery + kPongWait;
 // A voter who was last heard this long before another, and before zero, has gone for reasons of its own.
 inline constexpr Duration kVoterRemembered = 60s;
+// A close judges a voter's age as at zero, however late it comes.
+inline constexpr Duration kVoterKept = kVoterRemembered + deadline::kGrace + deadline::kLatestClose;
 // An edge tells the stage of its sample at least this often.
 inline constexpr Duration kTellEvery = 2500ms;
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// 40 voters, who only vote, are at edge0, which is killed 30 s before zero. Three close their pages then, and 37 go on at other edges.
+// 40 voters, who only vote, are at edge0, which is killed 30 s before zero. Five close their pages then, and 35 go on at other edges.
 // The battle's stage leader is then restarted cleanly. CONTROL=1 restarts none.
 import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
@@ -12,7 +12,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await Promise.all(viewers.map((viewer) => viewer.vote(id, 0)));
     await sleep(zero - 30000 - now());
     await cluster.stop([cluster.all("edge")[0]]);
-    for (const viewer of viewers.splice(0, 3)) viewer.close();
+    for (const viewer of viewers.splice(0, 5)) viewer.close();
     await sleep(5000);
     const stages = cluster.all("stage"),
       leader = await cluster.busiest(stages, id);
