@@ -8,3 +8,12 @@
 - **Test:** `tests/bugs/record/moved-then-left.mjs` and `renewed-with-an-open-vote.mjs`.
 - **Cost:** about 100 bytes at an edge for each token that resumed and left, at most until the close.
 - **Open, by reading:** those who only vote never resume, so the first story still holds for them.
+
+## After a second edge's loss
+
+- **Found by** a model-made test of the core.
+- **Showed:** the viewers of two failed edges all moved and voted, and nine in ten left at zero. The close came 64 s late, as `forced`.
+- **Cause:** the first edge's movers took the 64 places for goodbyes, so the second's were never reported. Once the crowd had shrunk, the sample reached their ranks.
+- **Fix:** calls [name the voters who are missed](large-audience-hides-a-lost-edge.md), and an edge knows of all that have come to it.
+- **Test:** `LostEdge.ItsVotersWhoHaveMovedAreNotMissedWhenTheCrowdLeaves` and `tests/bugs/record/two-edges-movers-force-close.mjs`.
+- **Cost:** up to 64 more ranks in each call, while any are missed.

@@ -118,8 +118,12 @@ std::vector<std::pair<uint32_t, calls::Stamp>> Voters::arrivals_for(const calls:
   const auto crowd = crowds_.find(call.battle);
   if (crowd == crowds_.end()) return {};
   std::vector<std::pair<uint32_t, calls::Stamp>> found;
-  for (const auto& arrivals : crowd->second.arrivals) {
-    for (const uint32_t rank : call.missed) {
+  for (const uint32_t rank : call.missed) {
+    const auto here = crowd->second.voters.find(rank);
+    if (here != crowd->second.voters.end() && here->second.last_sign() == kLongAgo &&
+        here->second.pinged != kLongAgo)
+      continue;
+    for (const auto& arrivals : crowd->second.arrivals) {
       if (const auto came = arrivals.find(rank); came != arrivals.end())
         found.emplace_back(rank, call.stamp_of(came->second, node_.now()));
     }

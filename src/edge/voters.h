@@ -38,6 +38,7 @@ class Voters {
 
   // Pings those who are due.
   std::vector<calls::Voter> sample_for(const calls::Call& call);
+  // Leaves out those who have yet to answer their first ping, since the sample will have them.
   std::vector<std::pair<uint32_t, calls::Stamp>> arrivals_for(const calls::Call& call) const;
   // Most voters here, of all battles, have fallen silent together.
   bool deaf() const { return deaf_; }

@@ -142,6 +142,15 @@ void Census::answered(const BattleId& id, NodeId edge, uint64_t life) {
     found->second.note(edge, life, node_.now());
 }
 
+void Census::arrived(const BattleId& id, uint32_t rank, Time came) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return;
+  const auto found = entry->second.stranded.find(rank);
+  // Its old socket may have answered a ping while it moved.
+  if (found != entry->second.stranded.end() && came + calls::kPongWait > found->second.heard)
+    found->second.moved = true;
+}
+
 std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return {};

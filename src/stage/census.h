@@ -68,6 +68,8 @@ class Census {
   void recall(const BattleId& id, Duration age);
   // The edge answers the battle's calls, so its marks have its voters.
   void answered(const BattleId& id, NodeId edge, uint64_t life);
+  // The voter came to an edge then.
+  void arrived(const BattleId& id, uint32_t rank, Time came);
   // By rank: no more than a sample can use, and the traced ones.
   std::vector<Stranded> stranded(const BattleId& id, Time zero);
   // When *strangers* up to that rank came, the newest first. No edge knew them until they resumed.

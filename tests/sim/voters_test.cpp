@@ -713,6 +713,22 @@ TEST(LostEdge, ItsVotersWhoHaveMovedIntoACrowdDelayNothing) {
   }
 }
 
+TEST(LostEdge, ItsVotersWhoHaveMovedAreNotMissedWhenTheCrowdLeaves) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 30s));
+  std::vector<SimViewer*> viewers = join(cluster, battle, 400, 1);
+  std::ranges::copy(join(cluster, battle, 40, 2), std::back_inserter(viewers));
+  for (SimViewer* viewer : viewers) viewer->use_edges({cluster.member(node_id("edge0")).url});
+  cluster.run_for(2s);
+  cluster.crash(node_id("edge1"));
+  cluster.restart(node_id("edge1"));
+  cluster.run_for(8s);
+  cluster.crash(node_id("edge2"));
+  cluster.run_for(10s);
+  for (SimViewer* viewer : Viewers(viewers).subspan(20)) viewer->close();
+  EXPECT_LE(length_of(*await_final(cluster, battle)), 26s + kOnTime);
+}
+
 TEST(LostEdge, ItsVotersAreAwaitedThoughItWasBackForAMoment) {
   for (const bool restarts : {true, false}) {
     Contest contest(1, 0s, kSmallCluster, 20s, 15);

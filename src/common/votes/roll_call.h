@@ -30,7 +30,7 @@ class RollCall {
   calls::Mark sum() const;
   // Those of a lost watcher stay in it, as they were last heard.
   std::vector<calls::Voter> voters() const;
-  // The last of each rank.
+  // The last of each rank, without a lost watcher's.
   std::vector<std::pair<uint32_t, calls::Stamp>> arrivals() const;
 
  private:
