@@ -93,16 +93,15 @@ void Census::send_copies() {
 
 void Census::keep(Entry& entry, const Missed& missed) const {
   if (entry.words.contains({missed.edge, missed.life})) return;
-  const Stranded told{.rank = missed.rank,
-                      .heard = node_.now() - 1ms * missed.age_ms,
-                      .edge = missed.edge,
-                      .life = missed.life,
-                      .was_answering = missed.was_answering,
-                      .traceable = missed.traceable,
-                      .lasting = missed.lasting,
-                      .last_rank = missed.last_rank};
-  Stranded& known = entry.stranded.try_emplace(missed.rank, told).first->second;
-  if (known.edge == missed.edge && known.life == missed.life) known.moved |= missed.moved;
+  entry.strand({.rank = missed.rank,
+                .heard = node_.now() - 1ms * missed.age_ms,
+                .edge = missed.edge,
+                .life = missed.life,
+                .was_answering = missed.was_answering,
+                .traceable = missed.traceable,
+                .lasting = missed.lasting,
+                .moved = missed.moved,
+                .last_rank = missed.last_rank});
 }
 
 void Census::keep(Entry& entry, const Polled& polled) const {
@@ -131,9 +130,7 @@ void Census::keep(Entry& entry, const Heard& heard) const {
     const Time sign = heard_at(voter, now);
     entry.newest = std::max(entry.newest, sign);
     if (voter.left) put_among_lowest(entry.goodbyes, voter.rank, sign, kMostGoodbyes);
-    const auto found = entry.stranded.find(voter.rank);
-    if (found != entry.stranded.end() && calls::recency(sign, voter.connected) > found->second.heard)
-      found->second.moved = true;
+    entry.find(voter.rank, calls::recency(sign, voter.connected));
   }
 }
 
@@ -142,13 +139,10 @@ void Census::answered(const BattleId& id, NodeId edge, uint64_t life) {
     found->second.note(edge, life, node_.now());
 }
 
+// Its old socket may have answered a ping while it moved.
 void Census::arrived(const BattleId& id, uint32_t rank, Time came) {
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return;
-  const auto found = entry->second.stranded.find(rank);
-  // Its old socket may have answered a ping while it moved.
-  if (found != entry->second.stranded.end() && came + calls::kPongWait > found->second.heard)
-    found->second.moved = true;
+  if (const auto found = entries_.find(id); found != entries_.end())
+    found->second.find(rank, came + calls::kPongWait);
 }
 
 std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
@@ -202,6 +196,20 @@ const OverHttp& Census::over_http(const BattleId& id) const {
   return found != entries_.end() ? found->second.http : none;
 }
 
+void Census::Entry::strand(Stranded voter) {
+  for (auto [at, end] = stranded.equal_range(voter.rank); at != end; ++at) {
+    Stranded& known = at->second;
+    if (known.edge == voter.edge && known.life == voter.life) return void(known.moved |= voter.moved);
+    (known.heard > voter.heard ? voter : known).moved = true;
+  }
+  stranded.emplace(voter.rank, voter);
+}
+
+void Census::Entry::find(uint32_t rank, Time when) {
+  for (auto [at, end] = stranded.equal_range(rank); at != end; ++at)
+    at->second.moved |= when > at->second.heard;
+}
+
 void Census::Entry::note(NodeId edge, uint64_t life, Time now) {
   absl::erase_if(stranded, [&](auto& entry) {
     Stranded& voter = entry.second;
@@ -225,17 +233,15 @@ void Census::Entry::lapse(Time now) {
       return false;
     }
     for (const Heard::Voter& voter : word.voters) {
-      const auto known = stranded.find(voter.rank);
-      if (voter.left || (known != stranded.end() && known->second.heard > heard_at(voter, word.said)))
-        continue;
-      stranded[voter.rank] = {.rank = voter.rank,
-                              .heard = heard_at(voter, word.said),
-                              .edge = source.first,
-                              .life = source.second,
-                              .was_answering = 1ms * voter.age_ms < calls::kTogether,
-                              .traceable = voter.traceable,
-                              .lasting = voter.lasting,
-                              .last_rank = word.last_rank};
+      if (voter.left) continue;
+      strand({.rank = voter.rank,
+              .heard = heard_at(voter, word.said),
+              .edge = source.first,
+              .life = source.second,
+              .was_answering = 1ms * voter.age_ms < calls::kTogether,
+              .traceable = voter.traceable,
+              .lasting = voter.lasting,
+              .last_rank = word.last_rank});
     }
     return true;
   });

@@ -108,7 +108,8 @@ class Census {
   struct Entry {
     // By edge and life.
     absl::btree_map<std::pair<NodeId, uint64_t>, Word> words;
-    absl::btree_map<uint32_t, Stranded> stranded;
+    // By rank, once for each lapsed word that had it.
+    absl::btree_multimap<uint32_t, Stranded> stranded;
     // By rank, and only the lowest.
     absl::btree_map<uint32_t, Time> goodbyes;
     OverHttp http;
@@ -118,6 +119,9 @@ class Census {
     Time next_lapse = kNever;
     bool recalled = false;
 
+    void strand(Stranded voter);
+    // Another edge had the voter then.
+    void find(uint32_t rank, Time when);
     void note(NodeId edge, uint64_t life, Time now);
     void lapse(Time now);
   };
