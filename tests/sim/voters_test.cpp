@@ -729,19 +729,19 @@ TEST(LostEdge, ItsVotersWhoHaveMovedAreNotMissedWhenTheCrowdLeaves) {
   EXPECT_LE(length_of(*await_final(cluster, battle)), 26s + kOnTime);
 }
 
-TEST(LostEdge, ItsMoversAreRememberedThoughTheStageHearsNoEdgeForAWhile) {
+TEST(LostEdge, ItsMoversHideNobodyAfterTheStageHasHeardNoEdge) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, 40s));
   const auto viewers = join(cluster, battle, 40, 2);
   cluster.run_for(4s);
   cluster.crash(node_id("edge2"), Crash::power);
-  for (SimViewer* viewer : Viewers(viewers).first(5)) viewer->close();
+  for (SimViewer* viewer : Viewers(viewers).first(15)) viewer->line().offline = true;
   cluster.run_for(10s);
   for (const bool paused : {true, false}) {
     for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id, paused);
     cluster.run_for(5s);
   }
-  EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::exact);
+  EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::forced);
 }
 
 TEST(LostEdge, ItsVotersAreAwaitedThoughItWasBackForAMoment) {

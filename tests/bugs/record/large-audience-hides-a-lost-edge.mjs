@@ -6,12 +6,18 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     const { Viewer } = await client(),
       { urls } = cluster,
       [edge] = cluster.all("edge"),
-      { id, created_ms } = await create({ voting_s: 20, result_s: 30, media: { fps: 2, rungs_kbit: [20, 30, 40, 50] } }),
+      { id, created_ms } = await create({
+        voting_s: 20,
+        result_s: 30,
+        media: { fps: 2, rungs_kbit: [20, 30, 40, 50] },
+      }),
       zero = created_ms + 20000,
       few = Number(process.env.FEW ?? 12);
     const viewers = [];
     for (const n of range(few + (control ? 40 : 1000))) {
-      viewers.push(new Viewer([urls[n < few ? 0 : 1]], cluster.token({ role: "viewer", battle: id, sub: `v${n}` }), {}));
+      viewers.push(
+        new Viewer([urls[n < few ? 0 : 1]], cluster.token({ role: "viewer", battle: id, sub: `v${n}` }), {}),
+      );
       viewers[n].join(id, { focus: 0, size: 0 });
       await sleep(2);
     }
@@ -19,14 +25,21 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     const others = cluster.nodes.filter((node) => node !== edge),
       heal = await cluster.fail(process.env.KIND ?? "kill", [edge], { others });
     await sleep(zero - 1000 - now());
-    const votes = viewers.slice(0, few).filter((viewer) => viewer.countdown.leftMs > 0).map((viewer) => viewer.vote(id, 1));
+    const votes = viewers
+      .slice(0, few)
+      .filter((viewer) => viewer.countdown.leftMs > 0)
+      .map((viewer) => viewer.vote(id, 1));
     await sleep(12000);
     await heal();
     const refused = (await Promise.all(votes)).filter(({ verdict }) => verdict === "closed").length;
-    const final = await until(async () => {
-      const read = await call("GET", `battles/${id}`);
-      return read.outcome !== "pending" && read;
-    }, 100000, 500);
+    const final = await until(
+      async () => {
+        const read = await call("GET", `battles/${id}`);
+        return read.outcome !== "pending" && read;
+      },
+      100000,
+      500,
+    );
     return [
       refused === 0 || final.outcome !== "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome}`,

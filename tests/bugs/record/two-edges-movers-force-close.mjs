@@ -6,7 +6,11 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     const { Viewer } = await client(),
       { urls } = cluster,
       edges = cluster.all("edge"),
-      { id, created_ms } = await create({ voting_s: 32, result_s: 30, media: { fps: 2, rungs_kbit: [20, 30, 40, 50] } }),
+      { id, created_ms } = await create({
+        voting_s: 32,
+        result_s: 30,
+        media: { fps: 2, rungs_kbit: [20, 30, 40, 50] },
+      }),
       zero = created_ms + 32000,
       viewers = [],
       stay = Number(process.env.STAY ?? 10);
@@ -32,13 +36,18 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     await sleep(zero - 2000 - now());
     const answers = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1))),
       served = viewers.filter((viewer) => viewer.served).length;
-    if (served < 600 || answers.some(({ verdict }) => !/counted/.test(verdict))) throw new Error(`only ${served} have moved`);
+    if (served < 600 || answers.some(({ verdict }) => !/counted/.test(verdict)))
+      throw new Error(`only ${served} have moved`);
     await sleep(zero - now());
     for (const [n, viewer] of viewers.entries()) if (n % stay) viewer.close();
-    const final = await until(async () => {
-      const read = await call("GET", `battles/${id}`);
-      return read.outcome !== "pending" && read;
-    }, 100000, 500);
+    const final = await until(
+      async () => {
+        const read = await call("GET", `battles/${id}`);
+        return read.outcome !== "pending" && read;
+      },
+      100000,
+      500,
+    );
     return [
       final.outcome === "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero as ${final.outcome}, with ${final.hosts[1].points} of 600 votes`,
