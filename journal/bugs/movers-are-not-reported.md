@@ -17,3 +17,5 @@
 - **Fix:** calls [name the voters who are missed](large-audience-hides-a-lost-edge.md), and an edge knows of all that have come to it.
 - **Test:** `LostEdge.ItsVotersWhoHaveMovedAreNotMissedWhenTheCrowdLeaves` and `tests/bugs/record/two-edges-movers-force-close.mjs`.
 - **Cost:** up to 64 more ranks in each call, while any are missed.
+
+The same test had the close `forced` by two clean rolling restarts, one before zero and one after the audience had left. `tests/bugs/record/rolling-restarts-force-close.mjs` holds since this fix.
