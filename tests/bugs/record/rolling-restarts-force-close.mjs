@@ -5,7 +5,11 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
     const { Viewer } = await client(),
       { urls } = cluster,
-      { id, created_ms } = await create({ voting_s: 32, result_s: 30, media: { fps: 2, rungs_kbit: [20, 30, 40, 50] } }),
+      { id, created_ms } = await create({
+        voting_s: 32,
+        result_s: 30,
+        media: { fps: 2, rungs_kbit: [20, 30, 40, 50] },
+      }),
       zero = created_ms + 32000,
       viewers = [],
       stay = Number(process.env.STAY ?? 10);
@@ -17,7 +21,13 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     };
     for (const n of range(600)) {
       const token = cluster.token({ role: "viewer", battle: id, sub: `v${n}` });
-      viewers.push(new Viewer(range(3).map((k) => urls[(n + k) % 3]), token, {}));
+      viewers.push(
+        new Viewer(
+          range(3).map((k) => urls[(n + k) % 3]),
+          token,
+          {},
+        ),
+      );
       viewers[n].join(id, { focus: 0, size: 0 });
       await sleep(2);
     }
@@ -35,15 +45,20 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     await sleep(zero - 2000 - now());
     const answers = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1))),
       served = viewers.filter((viewer) => viewer.served).length;
-    if (served < 600 || answers.some(({ verdict }) => !/counted/.test(verdict))) throw new Error(`only ${served} have moved`);
+    if (served < 600 || answers.some(({ verdict }) => !/counted/.test(verdict)))
+      throw new Error(`only ${served} have moved`);
     await sleep(zero - now());
     for (const [n, viewer] of viewers.entries()) if (Math.floor(n / 3) % stay) viewer.close();
     await sleep(1000);
     if (!process.env.ONCE) await roll(process.env.ROLE);
-    const final = await until(async () => {
-      const read = await call("GET", `battles/${id}`);
-      return read.outcome !== "pending" && read;
-    }, 100000, 500);
+    const final = await until(
+      async () => {
+        const read = await call("GET", `battles/${id}`);
+        return read.outcome !== "pending" && read;
+      },
+      100000,
+      500,
+    );
     return [
       final.outcome === "exact" && final.closed_ms < zero + 40000,
       `closed ${(final.closed_ms - zero) / 1000} s after zero as ${final.outcome}, with ${final.hosts[1].points} of 600 votes`,
