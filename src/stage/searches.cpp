@@ -61,7 +61,8 @@ void Searches::take(NodeId from, ResultSought sought) {
           [](std::optional<bool> /*sound*/) {});
     }
     const bool most = (complete || !due) && ++search.keepers[sought.result->identity()] > half;
-    if (most || (sought.rechecked && !due))
+    // A store that is behind may lack a later battle with that ID.
+    if (most || (sought.rechecked && !due && sought.mark.sequence >= search.up_to))
       return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
   } else if (complete) {
     search.missed_here |= from == node_.id();

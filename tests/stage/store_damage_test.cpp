@@ -382,6 +382,14 @@ TEST_F(DamagedAfterReuse, AResultIsNotMendedWithTheDroppedBattles) {
   EXPECT_EQ(stores[ailing].find(id).value().battle.points.at(1).gift, 6000U);
 }
 
+TEST_F(DamagedAfterReuse, AStoreThatIsBehindDoesNotAnswerAloneWhateverTheClocksSay) {
+  StoredResult dropped = stores[stuck].find(id).value();
+  dropped.kept_from = dropped.battle.changed_ms = sim.wall_ms();
+  stores[stuck].add(id.shard, {&dropped, 1}, 0);
+  sim.work_time = [this](NodeId node, Workers /*workers*/) { return node == stuck ? 100us : 20'000us; };
+  EXPECT_EQ(must(id, command::Read{}).points.at(1).gift, 6000U);
+}
+
 class BrieflyKept : public DamagedStores {
  protected:
   BrieflyKept() : DamagedStores(60s) {}
