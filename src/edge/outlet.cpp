@@ -152,6 +152,12 @@ Time Outlet::follow_up(Time now) {
   return now + gap;
 }
 
+bool Outlet::may_hold(Time now) const {
+  if (pacer_.started()) return true;
+  const size_t bytes = receipts_.frame().size() + protocol::framed(protocol::Hold{}).size();
+  return messages_.empty() && pacer_.urgent_time(bytes) <= now;
+}
+
 void Outlet::hold(Time now) {
   // Under these terms a viewer answers Hold with a report, so neither end can wait for the other.
   if (transit_.awaits_report() && terms_.report_every != 1) {

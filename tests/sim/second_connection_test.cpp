@@ -11,10 +11,10 @@ namespace {
 // The parameter is the viewer's votes a second.
 class SecondConnection : public testing::TestWithParam<int> {
  protected:
-  void start(uint64_t seed) {
+  void start(uint64_t seed, const BattleSpec& spec = thin_battle(), size_t stage_cells = 1) {
     spdlog::set_level(spdlog::level::critical);
-    cluster.emplace(Shape{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, seed);
-    const BattleId battle = cluster->create();
+    cluster.emplace(Shape{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = stage_cells, .tally_cells = 1}, seed);
+    const BattleId battle = cluster->create(spec);
     viewer = &cluster->join(battle);
     viewer->after_answer = [this](const client::Cast& cast, VoteAnswer /*answer*/) {
       longest_wait = std::max(longest_wait, cluster->now() - cast.first_sent);
@@ -33,9 +33,9 @@ class SecondConnection : public testing::TestWithParam<int> {
     }
   }
 
-  void part(NodeId one, NodeId other) {
-    cluster->sim().block(one, other, true);
-    cluster->sim().block(other, one, true);
+  void part(NodeId one, NodeId other, bool apart = true) {
+    cluster->sim().block(one, other, apart);
+    cluster->sim().block(other, one, apart);
   }
 
   void vote_for(Duration span) {
@@ -86,6 +86,41 @@ TEST_P(SecondConnection, MovesThePictureAtOnceHoweverLongItHasCarriedVotes) {
     EXPECT_LT(cluster->now() - moved, 700ms);
     vote_for(12s);
     expect_bitrate_and_votes_kept();
+  }
+}
+
+// With segments of 1 s, it may be sent only about 30 bytes a second before its first.
+TEST_P(SecondConnection, GetsItsFirstSegmentAtOnceThoughHoldsHaveFoundNoRoom) {
+  BattleSpec spec = thin_battle();
+  spec.media.segment_ms = 1000;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    start(seed, spec, 2);
+    // Another stage's battle keeps the edges supplied, and so saying Hold.
+    const CellNumber cell = viewer->client().battle().shard.cell;
+    BattleId other = cluster->create();
+    while (other.shard.cell == cell) other = cluster->create();
+    for (const client::EdgeNumber edge : {1, 2}) cluster->join(other, {}, edge);
+    const auto starve = [&](bool on) {
+      for (const NodeId member : cluster->sim().fleet().find_cell(cell)->members) {
+        for (const NodeId mixer : cluster->with_role(Role::mixer)) part(member, mixer, on);
+      }
+    };
+    vote_for(8s);
+    starve(true);
+    cluster->cut(node_id("edge0"));
+    for (int vote = 0; vote < 40; ++vote) viewer->vote(0);
+    auto vote_and_tap = [&, taps = 0]() mutable {
+      viewer->vote(0);
+      if (++taps % 4 == 0) viewer->switch_to({seat_focus(taps / 4 % 2), 0});
+      cluster->run_for(100ms);
+    };
+    for (const Time end = cluster->now() + 8s; cluster->now() < end;) vote_and_tap();
+    const size_t had = viewer->segments.size();
+    starve(false);
+    const Time fed = cluster->now();
+    while (viewer->segments.size() == had && cluster->now() < fed + 10s) vote_and_tap();
+    EXPECT_LE(cluster->now() - fed, 1s);
+    EXPECT_EQ(viewer->lost_connections, 1);
   }
 }
 
