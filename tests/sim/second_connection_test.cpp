@@ -13,7 +13,8 @@ class SecondConnection : public testing::TestWithParam<int> {
  protected:
   void start(uint64_t seed, const BattleSpec& spec = thin_battle(), size_t stage_cells = 1) {
     spdlog::set_level(spdlog::level::critical);
-    cluster.emplace(Shape{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = stage_cells, .tally_cells = 1}, seed);
+    cluster.emplace(Shape{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = stage_cells, .tally_cells = 1},
+                    seed);
     const BattleId battle = cluster->create(spec);
     viewer = &cluster->join(battle);
     viewer->after_answer = [this](const client::Cast& cast, VoteAnswer /*answer*/) {
