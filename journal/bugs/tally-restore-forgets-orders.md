@@ -7,5 +7,6 @@
   A member that starts from a snapshot does the same, since the snapshot may cover such an election.
 - **Rejected:** calling the battle `lost` if a lane lacks an order. After a power loss it may rightly lack one that was on its way, so the stage would have to log what each lane has obeyed. The lane could also count a vote and obey again between two reports.
 - **Tests:** `Restored.ALaneThatHasForgottenARemoval*`, `tests/bugs/storage/tally-restore-forgets-removal.py` and `tally-restore-forgets-spill.py`. All were seen to fail without the fix.
+  `Restored.RestartedLanesAreBriefedThroughTheirFollowers` shows that a cut link holds no votes for good.
 - **Cost:** after such a start, the first votes of each shard at a lane's leader wait for one more commit of the stage, which their answers need anyway. A byte in each confirmation.
   If the lane lacks the spill of a battle with a removed host, the shard's votes there also wait until that battle's other lanes have confirmed the bar.

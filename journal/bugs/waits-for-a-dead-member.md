@@ -25,6 +25,9 @@ B and C could first commit that A has no seat, after which C would have every en
 
 `Roll.ARunningMajorityGoesOnAfterOneOfItHasCrashed` is expected to fail.
 
+The two waits after clean stops have the same proof. Let B stop cleanly and leave its seat with A, which is now silent. In the other history A handed the seat to B's next process, they committed an entry, and B has since been restored from a backup of that stop.
+B and C again hold the same bytes, whether or not C has restarted too. A second keeper would only hand the seat out twice. `DeathMeanwhile.TheCellGoesOnThoughItsKeeperHasDied` is expected to fail.
+
 ## A seat that changes hands
 
 One entry ousted the successor, and the returning machine stayed out until it had saved that the entry was committed. Letting the mere offer forgive it is `OFFER_FORGIVES` in `spec/roll.pml`, which loses entries.

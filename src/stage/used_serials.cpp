@@ -26,17 +26,15 @@ void UsedSerials::doubt() {
 }
 
 std::optional<uint64_t> UsedSerials::first_unused(std::span<const LogId> lanes) {
-  uint64_t unused = 0;
-  if (!request_) return unused;
   for (const LogId& lane : lanes) {
-    const auto told = unused_.find(lane);
-    if (told == unused_.end()) {
-      further_cells_.insert(lane.cell);
-      timer_.set_soon();
-      return std::nullopt;
-    }
-    unused = std::max(unused, told->second);
+    if (!request_ || unused_.contains(lane)) continue;
+    further_cells_.insert(lane.cell);
+    timer_.set_soon();
+    return std::nullopt;
   }
+  // The battle may spill to any lane, and one that has forgotten its serial makes it lost.
+  uint64_t unused = 0;
+  for (const auto& [lane, told] : unused_) unused = std::max(unused, told);
   return unused;
 }
 

@@ -14,7 +14,7 @@ class UsedSerials {
 
   // A log may have gone back, so from now on each lane must have told.
   void doubt();
-  // The first serial that is new to all these lanes, or nothing until they have told.
+  // The first serial that is new to every lane that has told, or nothing until these have.
   std::optional<uint64_t> first_unused(std::span<const LogId> lanes);
 
  private:

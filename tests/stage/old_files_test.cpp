@@ -278,6 +278,28 @@ TEST_F(Restored, ALaneThatHasForgottenARemovalTakesNoVoteForHerBeforeItHearsTheS
   expect_exact(final_of(id_), 80);
 }
 
+TEST_F(Restored, RestartedLanesAreBriefedThroughTheirFollowers) {
+  vote(id_, 0, 30);
+  for (int attempt = 0; attempt < 100 && !run(id_, command::UnseatHost{"host1", true}); ++attempt)
+    sim.run_for(10ms);
+  for (const NodeId cut : tallies_) {
+    const auto part = [&](bool parted) {
+      for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+        sim.block(member, cut, parted);
+        sim.block(cut, member, parted);
+      }
+    };
+    part(true);
+    for (const NodeId member : tallies_) sim.crash(member);
+    for (const NodeId member : tallies_) sim.start<Tally>(member, disks[member]);
+    sim.run_for(5s);
+    vote(id_, 0, 20);
+    part(false);
+    sim.run_for(3s);
+  }
+  expect_exact(final_of(id_), 90);
+}
+
 TEST_F(Restored, ABattleWhoseTallyIsRemovedIsLostOnceEveryMembersFileSaysSo) {
   back_up_before_50_of_80_votes();
   for (const NodeId member : tallies_) sim.crash(member);

@@ -10,7 +10,7 @@ using testing::ElementsAre;
 
 class Rewound : public StageTest {
  protected:
-  Rewound() : StageTest({.cut_window = 2s, .keep_vote_ids = 3s}) {}
+  explicit Rewound(Settings settings = {.cut_window = 2s, .keep_vote_ids = 3s}) : StageTest(settings) {}
 
   BattleId start(uint32_t gift) {
     const BattleId id{shard_, sim.rng()()};
@@ -31,7 +31,7 @@ class Rewound : public StageTest {
     }
   }
   // So many stores go back too, those of the preferred leaders first.
-  void restore(size_t old_stores = 0) {
+  void restore(size_t old_stores = 0, Duration then = 3s) {
     for (const NodeId id : members_) sim.crash(id);
     for (const NodeId id : members_) disks[id] = old_logs_[id];
     for (size_t turn = 0; turn < old_stores; ++turn) {
@@ -39,7 +39,7 @@ class Rewound : public StageTest {
       stores[id] = old_stores_[id].copy();
     }
     for (const NodeId id : members_) start_stage(id);
-    sim.run_for(3s);
+    sim.run_for(then);
   }
   void expect_final(const BattleId& id, uint64_t gift) {
     const Battle battle = must(id, command::Read{});
@@ -202,6 +202,34 @@ TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
     sim.run_for(10ms);
   vote(id, 1, 1, 7);
   expect_final(finish(id), 7);
+}
+
+class RewoundWithOneLaneEach : public Rewound {
+ protected:
+  RewoundWithOneLaneEach() : Rewound(settings()) {}
+
+  static Settings settings() {
+    Settings settings{.cut_window = 2s, .keep_vote_ids = 3s};
+    settings.lanes_per_battle = 1;
+    return settings;
+  }
+};
+
+// It is created before the other lane shows its holdings, which would make it `lost`.
+TEST_F(RewoundWithOneLaneEach, ANewBattleIsAboveTheSerialsOfLanesThatItDoesNotUse) {
+  for (uint64_t round = 1; round <= 8; ++round) {
+    back_up();
+    finish(start(100));
+    for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
+    sim.run_for(static_cast<int>(round) * 250ms);
+    restore(members_.size(), 0s);
+    const BattleId id{shard_, round};
+    for (int attempt = 0; attempt < 500 && !run(id, command::Create{small_spec()}); ++attempt)
+      sim.run_for(10ms);
+    vote(id, 1, 1, 7);
+    sim.run_for(5s);
+    expect_final(finish(id), 7);
+  }
 }
 
 TEST_F(Rewound, OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem) {
