@@ -10,4 +10,5 @@
 - **Tests:** `Log/TwoAbandoned.*` with two and three slow clocks, and `tests/bugs/storage/slow-clocks-wipe-live-folder.py`. All were seen to fail without the fix.
 - **Cost:** the second story now needs the operator to rename one folder, as it already did once the clocks had caught up. Its tests take that step, and then check all that they did before:
   `LogWithTheClocks/Abandoned.*`, `Rewound/AbandonedStore.*` where the clocks go back and all restart, and `clock-once-ahead-revives-backup.py`.
+  Only one disk is old there, and 0.6.0 went on by itself, so that wait is a known issue. The first of those tests also asks for a leader before that step, which is expected to fail.
 - **Not changed:** if no majority of the disks has either history, as with one live, one abandoned and one empty, the later terms win. The guarantees say so.

@@ -2,6 +2,7 @@
 #include "log/rig.h"
 #include "runtime/log/disk_job.h"
 #include "runtime/log/records.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -107,6 +108,7 @@ void Abandoned::play() {
   mixed[odd] = late.at(odd);
   if (story.all_restart && story.clocks_go_back) {
     expect_wait_for_a_choice(mixed, odd);
+    EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.converges()) << "the cell waits", "the cell waits");
     rig_.restart_with(odd, SimDisk());
   } else {
     story.all_restart ? restart_all(mixed) : rig_.restart_with(odd, mixed[odd]);
