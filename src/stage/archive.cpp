@@ -132,17 +132,22 @@ void Archive::read_gifts(const Battle& battle, GiftQuery query, Reply<GiftPage> 
   if (store_.busy()) return reply(store_busy());
   const bool many = query.is_long();
   auto read = [id = battle.id, serial = battle.ballot.poll.serial, closed_ms = battle.closed_ms, in_memory,
+               dropped = dropped_before(),
                query = std::move(query)](ResultStore& store) -> std::optional<GiftPage> {
-    // Another member may have given the result, and this one be half way through its ledger.
+    // Other members may have given the result. This one may be half way through its ledger, or have dropped
+    // it.
     if (!in_memory) {
       const std::optional<StoredResult> own = store.find(id);
-      if (!own || own->battle.ballot.poll.serial != serial || own->battle.closed_ms != closed_ms)
-        return std::nullopt;
+      const bool whole = own ? own->battle.ballot.poll.serial == serial && own->battle.closed_ms == closed_ms
+                             : store.has_ledger(id, serial, dropped, closed_ms);
+      if (!whole) return std::nullopt;
     }
     if (query.ids.empty()) return store.list_gifts(id, query.from, std::min(query.limit, GiftQuery::kMost));
     return GiftPage{.gifts = store.find_gifts(id, query.ids)};
   };
-  auto done = [reply = std::move(reply)](std::optional<std::optional<GiftPage>> page) {
+  auto done = [this, battle, reply = std::move(reply)](std::optional<std::optional<GiftPage>> page) {
+    // It is copied for the caller's next try.
+    if (page && !*page && shards_[battle.id.shard.log]->find(battle.id) == nullptr) ledgers_.secure(battle);
     reply(page && *page ? Result<GiftPage>(std::move(**page)) : store_unreadable());
   };
   many ? store_.run_long(std::move(read), std::move(done)) : store_.run(std::move(read), std::move(done));
@@ -373,7 +378,7 @@ bool Archive::peers_have_all() const {
   return true;
 }
 
-// A store that misses this drops the result, and gets it back from the others after its next start.
+// A store that misses this drops the result at its first time. The others then give it, and its gifts.
 void Archive::renew() {
   auto finals = std::exchange(taken_late_, {});
   for (std::span rest(finals); !rest.empty() && !store_.hangs();) {

@@ -421,6 +421,14 @@ TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
   for (const NodeId member : members) EXPECT_FALSE(stores[member].find(id));
 }
 
+// As if it had been away when the webhook took the result late, so that only the others keep it longer.
+TEST_F(DamagedStores, ALeaderThatHasDroppedAResultAloneStillListsItsGifts) {
+  sim.run_for(60s);
+  stores[leader(id)].prune(sim.wall_ms(), 100);
+  ASSERT_FALSE(stores[leader(id)].page_at(id, {}));
+  EXPECT_EQ(listed(), 1200U);
+}
+
 TEST_F(DamagedStores, FilesThatWereUnreadableForAWhileAreSoundAgainWithoutARestart) {
   const auto rename_all = [&](const char* from, const char* to) {
     for (const NodeId member : members)
