@@ -6,6 +6,7 @@ import http from "node:http";
 import { chromium } from "playwright-core";
 import { Cluster, control, main, run, sleep } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
+import { blackout } from "./players.mjs";
 
 main(async () => {
   const cluster = await Cluster.up({
@@ -28,11 +29,7 @@ main(async () => {
   await Promise.all(pages.map((page) => page.goto("http://127.0.0.1:8111/")));
   await sleep(5000);
 
-  await run("nft", [
-    "table ip cut { chain input { type filter hook input priority 0; tcp dport 7001 drop; tcp sport 7001 drop; }; }",
-  ]);
-  await sleep(1000 * Number(process.env.DARK_S ?? 14));
-  await run("nft", ["delete table ip cut"]);
+  await blackout(Number(process.env.DARK_S ?? 14));
   await sleep(12_000);
   const each = (look) => Promise.all(pages.map((page) => page.evaluate(look)));
   const times = () => each(() => document.querySelector("video").currentTime);

@@ -1,8 +1,9 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // ffmpeg plays HLS as the manual prints it, from an edge and through the nginx recipe. The network between the nodes is down for 14 s.
 // Both must play on. CONTROL=1 pauses the stage for as long instead. DARK_S sets the time.
-import { Cluster, control, main, run, sleep, start } from "./lab.mjs";
+import { Cluster, control, main, sleep } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
+import { blackout, pauseStage, playThrough } from "./players.mjs";
 
 main(async () => {
   const darkS = Number(process.env.DARK_S ?? 14);
@@ -11,39 +12,6 @@ main(async () => {
   const battle = await cluster.create({ sizes: ["portrait0"], media: { codec: "h264", fps: 10 } });
   const path = `/v1/battles/${battle}/hls/grid.portrait0.m3u8?token=${cluster.token({ role: "viewer", battle })}`;
   await sleep(3000);
-  const players = [cluster.edges[0], PROXY].map((origin) =>
-    start("ffmpeg", [
-      "-nostdin",
-      "-v",
-      "warning",
-      "-i",
-      origin + path,
-      "-c",
-      "copy",
-      "-flush_packets",
-      "1",
-      "-f",
-      "framecrc",
-      "-",
-    ]),
-  );
-  await sleep(6000);
-  if (players.some(({ status }) => status !== undefined)) throw new Error(players[0].text + players[1].text);
-
-  const rules = "tcp dport 7001 drop; tcp sport 7001 drop;";
-  if (control) cluster.signal(cluster.all("stage"), "SIGSTOP");
-  else await run("nft", [`table ip cut { chain input { type filter hook input priority 0; ${rules} }; }`]);
-  await sleep(darkS * 1000);
-  if (control) cluster.signal(cluster.all("stage"), "SIGCONT");
-  else await run("nft", ["delete table ip cut"]);
-  await sleep(6000);
-  const counts = () => players.flatMap(({ text }) => [0, 1].map((track) => text.split(`\n${track},`).length));
-  const before = counts();
-  await sleep(4000);
-  const stopped = counts().filter((count, i) => count === before[i]).length;
-  const errors = new Set(players.flatMap(({ text }) => text.match(/HTTP error \d+/g) ?? []));
-  return [
-    stopped === 0,
-    `${stopped} of 4 tracks had stopped for good, and ${players.filter(({ status }) => status !== undefined).length} of 2 players had exited (${[...errors]})`,
-  ];
+  const urls = [cluster.edges[0], PROXY].map((origin) => origin + path);
+  return playThrough(urls, () => (control ? pauseStage(cluster, darkS) : blackout(darkS)));
 });
