@@ -10,4 +10,7 @@
 ## Still open at a lag of 220 ms
 
 With 4,000 viewers and a lag of 220 ms that began just after one battle's zero, that battle closed 1.3 to 4 s late in five runs of five. In a traced run no cut was missed and no vote held the close. An edge reported a loss, dated 0.4 s into the lag and told 1.4 s later, and then a full door.
-That fits a jam whose resends were not proved needless within the second, which was not confirmed. No fix was tried, and it has no test of its own.
+That fits a jam whose resends were not proved needless within the second, which was not confirmed.
+
+- **Test:** `tests/bugs/record/long-lag-delays-close.py`, which is expected to fail. Its latest close was 1.6, 5.0 and 5.1 s late in three runs, and 0.04 s without the lag.
+- **Not tried:** waiting longer for the proof on a slow link. A full link is slow too, and its jam would then be told too late for the votes that it holds up.

@@ -8,6 +8,15 @@
 - **Test:** `ColdResume.ItsBridgesAreAskedForAlongWithItsPicture`, and the first test with `DUELCAST_RESHUFFLE` from 0 to 99.
 - **Cost:** edges may ask several relays for one bridge, and a resumed run may fetch a bridge that it does not need. Not measured.
 
+## In a lag of 150 ms (open)
+
+`BackToLive.WhileEachBridge*` still fails under 5 of 151 reshuffles, in two ways.
+
+- With segments of 1 s, the first bridge takes 1.3 s from the stage. The edge has then had no segment for a second and says no Hold, so the viewer moves to an edge that has no link open yet.
+- With 500 ms, one picture is over 1.5 s old on arrival. Each bridge is asked for only once its cut is known, and takes longer than it lasts, so each next picture grows too old meanwhile.
+- **Tried in vain:** lengthening the edge's second by twice the links' slowness left 5 of 151. Also fetching bridges beyond the head, and sending the newest picture in place of its bridge, left 6.
+- **Test:** `SeedFinds.AViewerWhoResumesInALag*`, which is expected to fail.
+
 ## After a short gap, in a lag
 
 - **Found by** seed 9600208 of b269d31, which was 204 ms late.

@@ -1,0 +1,103 @@
+// The causes behind random seeds that still fail. Each story is played at many moments, as few of them show
+// it.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "check/pleas.h"
+#include "contracts/placement/placement.h"
+#include "sim/contest.h"
+#include "sim/partition.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+TEST(SeedFinds, ABattleThatBeginsAsAnOutageEndsClosesInTime) {
+  spdlog::set_level(spdlog::level::critical);
+  std::string late;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Cluster cluster(kSmallCluster, seed);
+    cluster.create();
+    Partition partition(cluster);
+    partition.add(cluster.with_role(Role::stage), Role::tally);
+    partition.set(true);
+    cluster.run_for(cluster.sim().between(13s, 20s));
+    partition.set(false);
+    cluster.run_for(5ms);
+    cluster.join(cluster.create(thin_battle(2, kVoting)));
+    cluster.run_for(kClose + 3s);
+    const check::Findings findings = cluster.finish();
+    EXPECT_EQ(findings.scores.examples(), "");
+    late += findings.close_delay.example;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "ms late, where its spells allow 1000 ms");
+}
+
+TEST(SeedFinds, ARelayThatWakesInTheGraceAndMissesAChildDelaysNoClose) {
+  const Shape shape{
+      .edges = 30, .relays = 15, .mixers = 30, .stage_cells = 1, .tally_cells = 1, .machines = 15};
+  std::string late;
+  for (Duration wake = 1550ms; wake < 2300ms; wake += 50ms) {
+    Contest contest(wake / 1ms, 0s, shape);
+    Cluster& cluster = contest.cluster;
+    std::vector<NodeId> paused;
+    contest.run_to(1s);
+    for (const NodeId relay : cluster.with_role(Role::relay)) {
+      const bool has_parents =
+          !delivery::parent_relays(cluster.sim().fleet(), relay, contest.battle, 0).empty();
+      has_parents ? cluster.crash(relay) : cluster.pause(paused.emplace_back(relay));
+    }
+    contest.run_to(kVoting + wake);
+    for (const NodeId relay : paused) cluster.pause(relay, false);
+    contest.judge();
+    late += cluster.finish().close_delay.example;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "ms late, where its spells allow 1000 ms");
+}
+
+TEST(SeedFinds, AViewerWhoVotesAndSwitchesOnAThinRungGetsNoBridgeLongAfterItsHiccup) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  BattleSpec spec = thin_battle(2, 3000s);
+  spec.media.segment_ms = 1000;
+  const BattleId battle = cluster.create(spec);
+  for (Duration dark = 400ms; dark < 1400ms; dark += 20ms) {
+    SimViewer& viewer = cluster.join(battle);
+    cluster.run_for(3s);
+    viewer.go_offline(true);
+    cluster.run_for(dark);
+    viewer.go_offline(false);
+    for (int vote = 0; vote < 200; ++vote, cluster.run_for(200ms)) {
+      viewer.vote(0);
+      if (vote % 10 == 0) viewer.switch_to({seat_focus(vote / 10 % 2), 0});
+    }
+    cluster.await("the answers", [&] { return viewer.client().open_votes() == 0; });
+    viewer.close();
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(cluster.finish().scores.examples(), ""), "was sent a bridge");
+}
+
+TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {
+  spdlog::set_level(spdlog::level::critical);
+  int late = 0;
+  for (uint64_t seed = 1; seed <= 10 && late == 0; ++seed) {
+    Cluster cluster(kSmallCluster, seed);
+    BattleSpec spec = thin_battle(6);
+    spec.media.segment_ms = 1000;
+    spec.media.rung_bits_per_s = Media().rung_bits_per_s;
+    SimViewer& viewer = cluster.join(cluster.create(spec), {seat_focus(1), 1});
+    for (Duration lag = 50ms; lag <= 150ms; lag += 50ms, cluster.run_for(2s)) cluster.lag(lag);
+    for (int round = 0; round < 10; ++round, cluster.run_for(cluster.sim().between(10s, 11s))) {
+      viewer.go_offline(true);
+      cluster.run_for(3s);
+      viewer.go_offline(false);
+      const Time back = cluster.now();
+      cluster.run_for(check::way_back_limit(3s, 2 * viewer.line().latency, false));
+      late += viewer.last_picture < back ? 1 : 0;
+    }
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
+}
+
+}  // namespace
+}  // namespace duelcast::test
