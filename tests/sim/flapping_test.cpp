@@ -75,11 +75,12 @@ class FailingLinks : public testing::Test {
     cluster.run_for(3s);
   }
 
-  void flap(NodeId id) {
+  void flap(NodeId id, const std::function<void()>& after_silence = nullptr) {
     for (int turn = 0; turn < 5; ++turn) {
       cluster.sim().isolate(id, true);
       cluster.run_for(700ms);
       cluster.sim().isolate(id, false);
+      if (after_silence) after_silence();
       cluster.run_for(800ms);
     }
   }
@@ -89,7 +90,9 @@ class FailingLinks : public testing::Test {
 };
 
 TEST_F(FailingLinks, MakeTheirEdgeGiveWayUntilTheyHold) {
-  flap(node_id("edge0"));
+  // Its viewer leaves in the first silence. Without newcomers it would send only a post a second, and those
+  // can all miss the others.
+  flap(node_id("edge0"), [this] { cluster.add_viewer(0).join(battle, {}); });
   cluster.run_for(1s);
   EXPECT_TRUE(gives_way(cluster, "edge0"));
   EXPECT_FALSE(gives_way(cluster, "edge1"));
