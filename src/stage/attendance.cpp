@@ -168,8 +168,8 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
     stirred_ = moment.now;
     return false;
   }
-  if (players_cut_off(audience, moment)) {
-    http_was_cut_off_ = true;
+  if ((moment.due && audience.forgotten) || players_cut_off(audience, moment)) {
+    others_were_cut_off_ = true;
     stirred_ = moment.now;
     return false;
   }
@@ -178,7 +178,7 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
   if (moment.due && few_of_an_edge(audience.displaced, Trace::asked)) return false;
   // A client may send its open votes only at their next turn, and voters outside the sample may be slower
   // than any in it.
-  const Duration quiet = awaited_.empty() && whole && !http_was_cut_off_
+  const Duration quiet = awaited_.empty() && whole && !others_were_cut_off_
                              ? deadline::kVoteRetry + deadline::kTransit
                              : deadline::kQuietAfterLoss;
   return stirred_ <= earlier(moment.now, quiet);

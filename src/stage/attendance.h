@@ -58,6 +58,8 @@ class Attendance {
     std::vector<uint32_t> renewed{};
     // A restart may have wiped out some of the players.
     bool players_in_doubt = false;
+    // It has wiped out most of the sample, and they have not come back.
+    bool forgotten = false;
   };
 
   // Says whether the close need not wait for anyone.
@@ -74,7 +76,8 @@ class Attendance {
   // When they were last cut off, or one last came back.
   calls::Stamp stirred_ = 0;
   calls::Stamp inherited_ = 0;
-  bool http_was_cut_off_ = false;
+  // Voters were awaited who are not in the sample.
+  bool others_were_cut_off_ = false;
   // How many traced voters are missing, from when an edge's were first awaited.
   std::optional<size_t> missing_;
 };

@@ -1,5 +1,7 @@
 #include "stage/census.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <ranges>
 
 #include "contracts/model/deadlines.h"
@@ -181,6 +183,26 @@ std::vector<Time> Census::strangers(const BattleId& id, uint32_t last_rank) cons
   }
   std::ranges::sort(came, std::greater());
   return came;
+}
+
+size_t Census::count_voters(const BattleId& id, bool with_those_gone) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return 0;
+  const Entry& entry = found->second;
+  absl::InlinedVector<uint32_t, calls::kSampledVoters> ranks;
+  const auto fills = [&](uint32_t rank, bool gone) {
+    if ((with_those_gone || !gone) && std::ranges::count(ranks, rank) == 0) ranks.push_back(rank);
+    return ranks.size() == calls::kSampledVoters;
+  };
+  for (const Word& word : std::views::values(entry.words)) {
+    for (const Heard::Voter& voter : word.voters) {
+      if (fills(voter.rank, voter.left)) return ranks.size();
+    }
+  }
+  for (const auto& [rank, voter] : entry.stranded) {
+    if (fills(rank, voter.moved || voter.heard < entry.newest - calls::kVoterRemembered)) break;
+  }
+  return ranks.size();
 }
 
 Time Census::goodbye_of(const BattleId& id, uint32_t rank) const {

@@ -12,6 +12,11 @@ Staged* look_up(const auto& index, const auto& key) {
   return found == index.end() ? nullptr : found->second;
 }
 
+void write(std::string& snapshot, const Staged& staged) {
+  wire::Writer(snapshot).put<BattleState>(staged);
+  wire::Writer(snapshot).put(staged.voters);
+}
+
 uint8_t read_format(wire::Reader& reader) {
   const auto format = reader.get<uint8_t>();
   invariant(format >= 1 && format <= kFormat, "the stage's log is in a format that this build reads");
@@ -115,6 +120,10 @@ class ShardState::Applier {
   void operator()(const step::SpillLanes& step) {
     Staged* staged = find(step.serial);
     if (staged != nullptr && staged->spill(step.outlets)) changed(*staged);
+  }
+
+  void operator()(const step::NoteVoters& step) {
+    if (Staged* staged = find(step.serial)) staged->voters = step.voters;
   }
 
   void operator()(const step::CloseVoting& step) {
@@ -425,7 +434,7 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
 
 std::vector<Bytes> ShardState::snapshot() const {
   std::string piece = wire::encode(kFormat, books_);
-  for (const auto& [serial, staged] : battles_) wire::Writer(piece).put<BattleState>(staged);
+  for (const auto& [serial, staged] : battles_) write(piece, staged);
   return {Bytes(std::move(piece))};
 }
 
@@ -442,7 +451,7 @@ Outline ShardState::outline() {
     left_out.push_back({serial, staged.battle.newest.value_or(0), timeline.last_chunk});
     auto cuts = std::exchange(timeline.cuts, {});
     auto chunks = std::exchange(timeline.chunks, {});
-    wire::Writer(head).put<BattleState>(staged);
+    write(head, staged);
     timeline.cuts = std::move(cuts);
     timeline.chunks = std::move(chunks);
   }
@@ -477,8 +486,10 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
     } else if (format == 3) {
       add(frozen::thaw(reader.get<frozen::format3::BattleState>()), now);
     } else {
-      add(format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
+      Staged& staged = add(
+          format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
+      if (format >= 7) staged.voters = reader.get<uint32_t>();
     }
   }
 }

@@ -18,6 +18,9 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
+  // At least so many were in the sample of its voters. It is replicated, and snapshots have it since
+  // format 7.
+  uint32_t voters = 0;
 };
 
 // Hears what committed steps did. Most are a leader's duties.

@@ -181,6 +181,23 @@ TEST(Voters, WhoHaveMovedAreNotMissedWhereTheyWere) {
   EXPECT_LE(contest.judge(), 16s + kOnTime);
 }
 
+TEST(Voters, AreAwaitedAfterAStopOfAllEdgesAndStageMembers) {
+  for (const bool shut_out : {true, false}) {
+    Contest contest(1, 0s, kSmallCluster, 20s, 6);
+    Cluster& cluster = contest.cluster;
+    if (shut_out) cut_off(contest, contest.viewers, 17s, 45s);
+    contest.run_to(17s);
+    std::vector<NodeId> nodes = cluster.with_role(Role::edge);
+    std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
+    for (const NodeId id : nodes) cluster.crash(id);
+    for (const NodeId id : nodes) cluster.restart(id);
+    contest.run_to(shut_out ? 45s : 20s);
+    const Duration closed = contest.judge();
+    EXPECT_EQ(closed > 45s, shut_out);
+    EXPECT_LE(closed, shut_out ? 52s : 30s);
+  }
+}
+
 // A battle that counts down for 40 s, and whose clients use HTTP at each edge in turn.
 class HttpContest {
  public:
