@@ -10,7 +10,7 @@
 
 Between two machines, the third opinion is the edge's own clock as it ran before any step that the other has not made (`TokenClock.OneOfTwoMachinesFindsThatItIsAhead`).
 
-**Open.** A lone machine that steps ahead looks just like a slow one that is put right. One of two that starts ahead cannot tell that from the other being behind. Taking the earlier time would let expired tokens vote (`TokenClock.ALoneMachineFindsThatItIsAhead`, expected to fail).
+**Open.** A lone machine that steps ahead looks just like a slow one that is put right. One of two that starts ahead cannot tell that from the other being behind. Taking the earlier time would let expired tokens vote (`TokenClock.ALoneMachineFindsThatItIsAhead` and `OneOfTwoMachinesFindsThatItHasStartedAhead`, expected to fail).
 
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 

@@ -23,3 +23,14 @@ In each row, every node sees the same in both runs, so one of them gets the wron
 | All players but one are cut off | A cache asks for them all | does not wait | `tests/bugs/record/one-player-hides-outage.mjs` |
 
 The last twin differs in the past rate of requests, unless the cache has just been put in. An edge that dialled its own public address could tell the second pair apart when the fault is in the proxy. That was not built.
+
+## Other signs that were weighed
+
+None of these was built.
+
+| Sign | Why not |
+|---|---|
+| Steady tapping that stops before zero | A cut in the last second leaves no such gap, and a calm audience that stops early would be `forced` |
+| Other battles' voters fall silent at the edge | They alone could then hold a battle that their tokens do not open |
+| A fall in the rate of playlist requests | Behind a cache, one spectator could raise the rate and stop at zero. Without one, so could viewers who leave |
+| A stable `sub` shows that a voter is no renewed player | A viewer who opens HLS and then signs in changes its rank too, and would lose timely votes |

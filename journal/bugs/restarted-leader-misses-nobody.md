@@ -15,7 +15,8 @@
 - **Fix:** every member that is younger than a battle also asks when it first hears of that battle's voters.
 - **Test:** `tests/bugs/record/players-forgotten-by-restarts.mjs`.
 - **Cost:** one more question and answer for each member and battle after a restart.
-- **Open:** the census is still only in memory. By reading, a lost edge's voters are forgotten in a rolling restart during which no edge tells of the battle.
+
+A rolling restart during which no edge tells of the battle is [as a full stop](voters-forgotten-by-a-full-stop.md).
 
 ## After a full stop
 

@@ -199,6 +199,9 @@ size_t Census::count_voters(const BattleId& id, bool with_those_gone) const {
       if (fills(voter.rank, voter.left)) return ranks.size();
     }
   }
+  for (const uint32_t rank : entry.http.players) {
+    if (fills(rank, entry.http.polled < node_.now() - calls::kVotedLately)) return ranks.size();
+  }
   for (const auto& [rank, voter] : entry.stranded) {
     if (fills(rank, voter.moved || voter.heard < entry.newest - calls::kVoterRemembered)) break;
   }

@@ -74,7 +74,7 @@ class Census {
   std::vector<Stranded> stranded(const BattleId& id, Time zero);
   // When *strangers* up to that rank came, the newest first. No edge knew them until they resumed.
   std::vector<Time> strangers(const BattleId& id, uint32_t last_rank) const;
-  // Up to a sample's size.
+  // With the players while playlists are asked for, and up to a sample's size.
   size_t count_voters(const BattleId& id, bool with_those_gone) const;
   // kLongAgo if none is known.
   Time goodbye_of(const BattleId& id, uint32_t rank) const;

@@ -322,6 +322,13 @@ TEST(HttpVoters, AreAwaitedThoughNoNodeRemembersThatTheyOpenedHls) {
   }
 }
 
+TEST(HttpVoters, AreAwaitedIfNoneIsHeardSinceAStopOfAllEdgesAndStageMembers) {
+  HttpContest contest;
+  play_until_cut_off(contest, 5, 65s);
+  contest.restart_edges_and_stages(39s);
+  EXPECT_GT(contest.length(), 65s);
+}
+
 TEST(HttpVoters, AreAwaitedThoughOneOfThemStillVotes) {
   HttpContest contest;
   play_until_cut_off(contest, 8, 65s);
@@ -623,6 +630,22 @@ TEST(LostEdge, ItsVotersAreMissedByALeaderThatHasRestartedSince) {
   ASSERT_EQ(cluster.stage_leader(contest.battle), leader);
   contest.run_to(50s);
   EXPECT_GT(contest.judge(), 50s);
+}
+
+TEST(LostEdge, ItsVotersAreMissedAfterARollingRestartInWhichNoEdgeTellsOfTheBattle) {
+  Contest contest(1, 0s, {.edges = 1, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 40s, 6);
+  Cluster& cluster = contest.cluster;
+  cut_off(contest, contest.viewers, 10s, 60s);
+  contest.run_to(10s);
+  std::vector<NodeId> nodes = cluster.with_role(Role::edge);
+  std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
+  for (const NodeId id : nodes) {
+    cluster.crash(id);
+    cluster.restart(id);
+    cluster.run_for(4s);
+  }
+  contest.run_to(60s);
+  EXPECT_GT(contest.judge(), 60s);
 }
 
 // Six vote once under a room's token without watching, and their edge dies. So many `others` watch elsewhere.
