@@ -324,8 +324,9 @@ TEST(HttpVoters, AreAwaitedThoughNoNodeRemembersThatTheyOpenedHls) {
 
 TEST(HttpVoters, AreAwaitedIfNoneIsHeardSinceAStopOfAllEdgesAndStageMembers) {
   HttpContest contest;
-  play_until_cut_off(contest, 5, 65s);
+  play_until_cut_off(contest, 5, 1h);
   contest.restart_edges_and_stages(39s);
+  contest.poll(65s, 80s);
   EXPECT_GT(contest.length(), 65s);
 }
 
