@@ -9,4 +9,6 @@
 - **Tests:** `Restored.ALaneThatHasForgottenARemoval*`, `tests/bugs/storage/tally-restore-forgets-removal.py` and `tally-restore-forgets-spill.py`. All were seen to fail without the fix.
   `Restored.RestartedLanesAreBriefedThroughTheirFollowers` shows that a cut link holds no votes for good.
 - **Cost:** after such a start, the first votes of each shard at a lane's leader wait for one more commit of the stage, which their answers need anyway. A byte in each confirmation.
-  If the lane lacks the spill of a battle with a removed host, the shard's votes there also wait until that battle's other lanes have confirmed the bar.
+- **The first fix brought a bug,** found by a model-made test of it, with no restore. A spill is withheld until all its battle's lanes have its bar. With a further cell out, the first lane so held all the shard's votes, and another battle ended `forced` with 1 of 24 timely gifts.
+  A lane now waits only for orders that the stage can give, so never for another cell (`tests/bugs/storage/briefing-waits-for-another-cell.py`, seen to fail).
+- **What remains,** by reading: a vote can still count twice if the restored lane has forgotten the spill of a battle with a removed host, and another lane of that battle is silent at the briefing. Holding only that battle's votes would end it, but batches mix battles. That was not tried.

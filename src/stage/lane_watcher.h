@@ -19,7 +19,7 @@ class LaneWatcher : public Part {
    public:
     virtual ~Listener() = default;
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
-    // Whether a lane's whole counts show every bar and spill of the battles in which it takes votes.
+    // Whether a lane's whole counts show every bar and spill that it can be given now.
     virtual bool lacks_no_order(const tally::Counts::Group& /*whole*/) const { return true; }
     virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
     virtual void on_vacancy(const tally::Vacancy& /*vacancy*/) {}

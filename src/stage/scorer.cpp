@@ -87,9 +87,11 @@ bool Scorer::lacks_no_order(const tally::Counts::Group& whole) const {
     const Battle& battle = staged.battle;
     if (battle.phase != Phase::voting || std::ranges::count(battle.ballot.lanes, lane) == 0) continue;
     const tally::Obeyed::Item obeyed = whole.obeyed->of(serial);
-    const bool lacks =
-        (bar_of(battle).hosts & ~obeyed.barred) != 0 || obeyed.shut_rounds < staged.round_of(lane);
-    if (lacks && !obeyed.expired) lacking.insert(serial);
+    const uint32_t barred = bar_of(battle).hosts;
+    // A spill waits for its battle's bar in every lane, and a silent one must hold up no other battle.
+    const bool spill_due = obeyed.shut_rounds < staged.round_of(lane) && (barred == 0 || !stale(battle));
+    const bool lacks = (barred & ~obeyed.barred) != 0 || spill_due;
+    if (lacks && !obeyed.expired && !staged.lost) lacking.insert(serial);
   }
   for_each_report(whole.reports, [&](const LaneReport& report) {
     if (report.state != LaneReport::State::open) lacking.erase(report.serial);
