@@ -6,4 +6,5 @@
 - **Fix:** calls name the 16 lowest ranks of each lost edge, and every edge says which of them have come to it. Four who have not are awaited. A rank counts as missing only once a call that named it is settled, and until then it holds the close without starting a quiet time.
 - **Not chosen:** letting unknown tokens stand for these voters. In a large battle nearly every resume is unknown, so they would hide any edge. Instead, a voter whose rank ends with an expired token is not among the 16.
 - **Test:** `LostEdge.ItsVotersAreAwaitedHoweverManyWatchElsewhere`, `LostEdge.ItsVotersWhoHaveMovedIntoACrowdDelayNothing` and `tests/bugs/record/large-audience-hides-a-lost-edge.mjs`.
-- **Cost:** links changed. An edge keeps the time of each voter's coming for some minutes. A call grows by 64 bytes for each lost edge until its voters are found. Sixteen are a sample: if a tenth of an edge's voters leave for good and it stays away, 7% of such closes are `forced`, and 0.1% if 3% leave. Clients without a `sub`, or with a `jti`, that swap a valid token in order to move look missing.
+- **Cost:** links changed. An edge keeps the time of each voter's coming for some minutes. A call grows by 64 bytes for each lost edge until its voters are found. Sixteen are a sample: if a tenth of an edge's voters leave for good and it stays away, 7% of such closes are `forced`, and 0.1% if 3% leave.
+- **Open:** clients with a `jti` or without a `sub` that swap a valid token as they move look missing, and force the close if their edge stays away. This fix brought that. `tests/bugs/record/swapped-tokens-force-close.mjs` is expected to fail.
