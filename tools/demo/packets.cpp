@@ -12,19 +12,22 @@ constexpr size_t kMostQueuedBytes = 128 << 20;
 constexpr Duration kLongestSilence = 10s;
 // As long as a tile holds a silent host's last frame.
 constexpr Duration kLongestRest = 2s;
+// A busy camera or encoder leaves out frames for so long, which damages none.
+constexpr Duration kLongestSkip = 400ms;
 // Encoders send a keyframe sooner, unless their screen stands still, which can pass for a loss.
 constexpr Duration kLongestGroup = 10s;
 
 // When the oldest thing that a frame may show can have arrived.
 class FrameAges {
  public:
-  explicit FrameAges(int64_t began) : came_out_{began, began}, stamp_(began) {}
+  FrameAges(int64_t began, AVRational time_base)
+      : time_base_(time_base), came_out_{began, began}, stamp_(began) {}
 
   int64_t stamp(const AVPacket& packet, int64_t now) {
     const bool timed = packet.dts != AV_NOPTS_VALUE && last_dts_ != AV_NOPTS_VALUE;
-    const int64_t step = timed ? packet.dts - last_dts_ : 0;
+    const Duration step = timed ? duration_of(packet.dts - last_dts_, time_base_) : 0us;
     // What follows a loss is drawn over the last whole picture, until a keyframe.
-    if (last_step_ > 0 && step > 2 * last_step_) broken_ = true;
+    if (last_step_ > 0us && step > 2 * last_step_ + kLongestSkip) broken_ = true;
     if ((packet.flags & AV_PKT_FLAG_KEY) != 0) broken_ = false;
     if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) broken_ = true;
     // The demuxer and its parser each hold a frame back until the next begins.
@@ -36,10 +39,11 @@ class FrameAges {
   }
 
  private:
+  AVRational time_base_;
   std::array<int64_t, 2> came_out_;
   int64_t stamp_;
   int64_t last_dts_ = AV_NOPTS_VALUE;
-  int64_t last_step_ = 0;
+  Duration last_step_{};
   bool broken_ = false;
 };
 
@@ -80,7 +84,7 @@ av::Ptr<AVPacket> Packets::read() {
 }
 
 void Packets::pump() {
-  FrameAges ages(began_);
+  FrameAges ages(began_, time_base_);
   for (bool more = true; more;) {
     av::Ptr<AVPacket> packet = ended_ ? nullptr : read();
     more = packet != nullptr;
