@@ -113,12 +113,15 @@ test("a command goes on to another edge if its first dies between two passes", a
   await once(dying, "listening");
   const recipe = oneNameRecipe(cluster)
     .replace(`server ${new URL(cluster.edges[0]).host}`, "#")
-    .replace(new URL(cluster.edges[0]).host, `127.0.0.1:${dying.address().port}`);
+    .replace(`http://${new URL(cluster.edges[0]).host}`, `http://127.0.0.1:${dying.address().port}`);
   const answer = await fetch(`${await startNginx(cluster, { http: recipe })}/edge0/v1/battles/${battle}/hosts/cy`, {
     method: "PUT",
     headers: { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` },
     body: JSON.stringify({ name: "Cy" }),
   });
+  const asked = !dying.listening;
+  dying.close();
+  assert.ok(asked);
   assert.equal((await answer.json()).hosts.at(-1).name, "Cy");
 });
 
