@@ -2,7 +2,7 @@
 import { claimsOf } from "./claims.js";
 import { Dialer, Refusal } from "./dialer.js";
 import { CODES, isTransient } from "./messages.js";
-import { probeAside, Scout } from "./scout.js";
+import { probeAside, Scout, servedThePage } from "./scout.js";
 
 const FIRST_PAUSE_MS = 250;
 const LONGEST_PAUSE_MS = 2000;
@@ -36,6 +36,8 @@ export class Edges {
   #spares = [];
   /** A request of `get` was given up with no answer, and none has been answered since. */
   #hung = false;
+  /** A request on the app's own connections was given up, and none of them has brought an answer since. */
+  #clogged = false;
   /**
    * Attempts that wait for a sign that the network is back.
    * @type {Set<(sign?: unknown) => void>}
@@ -220,7 +222,7 @@ export class Edges {
    */
   async ask(edge, path, signal) {
     const token = await this.token();
-    const response = await fetch(`${edge}/v1/${path}?token=${token}`, { signal });
+    const response = await this.#fetch(`${edge}/v1/${path}?token=${token}`, signal);
     if (response.ok) return new Response(await response.arrayBuffer(), response);
     const body = await response.json();
     // A gateway's errors may look like an edge's.
@@ -229,6 +231,33 @@ export class Edges {
     if (body.error !== "unauthorized" || !this.#renew) throw new Refusal(body);
     if (token === this.#token) this.renew();
     throw new Error("the token is being replaced");
+  }
+
+  /**
+   * With HTTP/2 all requests share a connection, which waits for TCP's back-off after an outage. So a copy then takes
+   * the probes' connection. Only its success counts, since a gateway may demand the cookies that it lacks.
+   * @param {string} url
+   * @param {AbortSignal} signal
+   * @returns {Promise<Response>}
+   */
+  #fetch(url, signal) {
+    return new Promise((resolve, reject) => {
+      fetch(url, { signal }).then(
+        (response) => {
+          this.#clogged = false;
+          resolve(response);
+        },
+        (error) => {
+          this.#clogged ||= signal.aborted;
+          reject(error);
+        },
+      );
+      if (!this.#clogged || !servedThePage(url)) return;
+      fetch(url, { signal, credentials: "omit", cache: "no-store" }).then(
+        (response) => response.ok && resolve(response),
+        () => {},
+      );
+    });
   }
 
   close() {

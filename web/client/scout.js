@@ -8,12 +8,14 @@ const LIFE_MS = 8000;
 export const probe = (edge, signal, credentials = "same-origin") =>
   fetch(`${edge}/v1/`, { signal, credentials, mode: "no-cors", cache: "no-store" });
 
+/** @param {string} edge */
+export const servedThePage = (edge) => new URL(edge).origin === globalThis.location?.origin;
+
 /**
  * A browser has separate slots for requests with and without cookies. This takes those that the app does not need.
  * @type {(edge: string, signal: AbortSignal) => Promise<unknown>}
  */
-export const probeAside = (edge, signal) =>
-  probe(edge, signal, new URL(edge).origin === globalThis.location?.origin ? "omit" : "include");
+export const probeAside = (edge, signal) => probe(edge, signal, servedThePage(edge) ? "omit" : "include");
 
 export class Scout {
   /** @type {AbortController | undefined} */

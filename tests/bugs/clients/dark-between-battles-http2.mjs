@@ -1,53 +1,6 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
-// The page waits for the next battle, behind the nginx recipe with HTTP/2. Its packets are dropped for 8 s, and meanwhile that battle begins.
-// A picture is due within 2 s + t / 10 of the end. CONTROL=1: nginx speaks HTTP/1.1. DARK_S sets t.
-// KNOWN BUG: after 8 s the picture took [0-9.]+ s, and the limit
-import fs from "node:fs";
-import { openPhone } from "../../web/browser.js";
-import { Cluster, control, main, run, sleep, start, until } from "./lab.mjs";
-import { configure, PROXY } from "./nginx.mjs";
+// http2.mjs, on the edge's own player.
+import { darkBetweenBattles } from "./http2.mjs";
+import { main } from "./lab.mjs";
 
-const SITE = PROXY.replace("http", "https");
-main(async () => {
-  const darkS = Number(process.env.DARK_S ?? 8);
-  const cluster = await Cluster.up({ url: ({ name }) => `${SITE}/${name}` });
-  const { folder } = cluster;
-  await run(
-    "openssl",
-    `req -x509 -newkey rsa:2048 -nodes -subj /CN=live -keyout ${folder}/k -out ${folder}/c`.split(" "),
-  );
-  configure(cluster);
-  const conf = `${folder}/nginx.conf`;
-  fs.writeFileSync(
-    conf,
-    fs
-      .readFileSync(conf, "utf8")
-      .replace(
-        /(listen \S+);/,
-        `$1 ssl${control ? "" : " http2"}; ssl_certificate ${folder}/c; ssl_certificate_key ${folder}/k;`,
-      ),
-  );
-  start("nginx", ["-e", "stderr", "-c", conf]);
-  const settings = { sizes: ["portrait0"], media: { codec: "h264", fps: 10 }, result_s: 1 };
-  const [battle, next] = [await cluster.create(settings), await cluster.mint()];
-  const { page } = await openPhone("--ignore-certificate-errors");
-  await page.goto(`${SITE}/player/#battle=${battle}&token=${cluster.token({ role: "viewer", room: "room-1" })}`);
-  const shows = async (name) =>
-    !(await page.textContent("#trouble")) && (await page.textContent("#votes")).includes(name);
-  if (!(await until(() => shows("Bo"), 20_000))) throw new Error("no picture");
-  await sleep(12_000);
-  const end = () => cluster.call("POST", `battles/${battle}/end`, { next });
-  await end();
-  await sleep(4000);
-  await run("nft", [
-    "table ip cut { chain input { type filter hook input priority 0; tcp dport 8000 drop; tcp sport 8000 drop; }; }",
-  ]);
-  const dark = sleep(darkS * 1000);
-  await cluster.create({ ...settings, hosts: [{ id: "ana", room: "room-1" }, { id: "Cy" }] }, next);
-  await dark;
-  await run("nft", ["delete table ip cut"]);
-  const backAt = Date.now();
-  await until(() => shows("Cy"), 80_000);
-  const [tookS, limitS] = [(Date.now() - backAt) / 1000, 2 + darkS / 10];
-  return [tookS <= limitS, `after ${darkS} s the picture took ${tookS.toFixed(1)} s, and the limit is ${limitS} s`];
-});
+main(darkBetweenBattles);
