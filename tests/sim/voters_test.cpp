@@ -181,21 +181,37 @@ TEST(Voters, WhoHaveMovedAreNotMissedWhereTheyWere) {
   EXPECT_LE(contest.judge(), 16s + kOnTime);
 }
 
+void restart_all_edges_and_stages(Cluster& cluster) {
+  std::vector<NodeId> nodes = cluster.with_role(Role::edge);
+  std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
+  for (const NodeId id : nodes) cluster.crash(id);
+  for (const NodeId id : nodes) cluster.restart(id);
+}
+
 TEST(Voters, AreAwaitedAfterAStopOfAllEdgesAndStageMembers) {
   for (const bool shut_out : {true, false}) {
     Contest contest(1, 0s, kSmallCluster, 20s, 6);
     Cluster& cluster = contest.cluster;
     if (shut_out) cut_off(contest, contest.viewers, 17s, 45s);
     contest.run_to(17s);
-    std::vector<NodeId> nodes = cluster.with_role(Role::edge);
-    std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
-    for (const NodeId id : nodes) cluster.crash(id);
-    for (const NodeId id : nodes) cluster.restart(id);
+    restart_all_edges_and_stages(cluster);
     contest.run_to(shut_out ? 45s : 20s);
     const Duration closed = contest.judge();
     EXPECT_EQ(closed > 45s, shut_out);
     EXPECT_LE(closed, shut_out ? 52s : 30s);
   }
+}
+
+// The log knows only that the sample was full.
+TEST(Voters, AreAwaitedAfterSuchAStopThoughAFifthOfALargeAudienceIsBack) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  const auto crowd = join(contest.cluster, contest.battle, 200, 0);
+  cut_off(contest, contest.viewers, 17s, 45s);
+  cut_off(contest, Viewers(crowd).first(160), 17s, 45s);
+  contest.run_to(17s);
+  restart_all_edges_and_stages(contest.cluster);
+  contest.run_to(45s);
+  EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
 }
 
 // A battle that counts down for 40 s, and whose clients use HTTP at each edge in turn.
@@ -237,10 +253,7 @@ class HttpContest {
   void restart_edges_and_stages(Duration age) {
     Cluster& cluster = contest_.cluster;
     contest_.run_to(age);
-    std::vector<NodeId> nodes = cluster.with_role(Role::edge);
-    std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
-    for (const NodeId id : nodes) cluster.crash(id);
-    for (const NodeId id : nodes) cluster.restart(id);
+    restart_all_edges_and_stages(cluster);
   }
   void restart_stages_in_turn(Duration age) {
     contest_.run_to(age);
