@@ -4,6 +4,7 @@
 - **Showed:** hosts at two edges heard nothing for their 0.9 s, though no edge had failed. In both runs a stage member that served battles had been half cut about a second before.
 - **Cause,** by reading: an edge whose questions the stage has left unanswered withholds Hold, so that its hosts try another edge (`HostSession::on_quiet`). Here every edge waits for the same new leader, and none is better off.
 - **Not tried:** an edge cannot tell this from its own cut without asking another member. The host keeps its connection while it tries others, so the cost is a few dials.
+- **No test yet:** in the simulator a host heard something at least every 0.9 s, with the leader cut from each role in turn, or paused. That measure counted all of the host's connections, which may have hidden it.
 
 ## Late joins and a viewer's silence
 
@@ -11,3 +12,4 @@ Of six further runs, on seeds 810004 to 810009, 810007 and 810008 failed, and no
 A node that has been deaf gives a silent peer 1.5 s, so in 810007 a dead mixer was found after 1.4 s.
 
 - **Tried:** racing an upstream that has answered since the deafness and then fallen silent. In the simulator that shortened some waits from 1.45 to 1.05 s and lengthened others, so it was left out.
+- **Test:** `HardPaths.AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed`, which is expected to fail. Its joins take up to 1.7 s, where the service bar allows 1.5.

@@ -8,5 +8,5 @@
 
 ## The other two failures of those runs
 
-- **Seed 910014, `hold`:** an edge had been cut off from the fleet for 1 s. Its peers' resends came too late for their sessions, so it was starved for 0.5 s more, and went quiet as it should. Three viewers moved, and one that was traced had its picture 5 ms later. The check excuses only the fault's own time, and is unchanged.
+- **Seed 910014, `hold`:** an edge had been cut off from the fleet for 1 s. Its peers' resends came too late for their sessions, so it was starved for 0.5 s more, and went quiet as it should. Three viewers moved, and one that was traced had its picture 5 ms later. The check excuses only the fault's own time, and is unchanged. [One cause](starved-after-own-outage.md) is fixed.
 - **Seed 910021, `bitrate`:** the auditor had read no socket for 0.3 s on a busy machine, but took two of its timer's pulses for proof that it had. It now dates a late read by its last look at the sockets.

@@ -96,6 +96,54 @@ TEST_F(HardPaths, ATapJustAfterAnOutageIsRefusedByItsEdgeInTime) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
 }
 
+// Its streams move to a mixer that it began to dial in the outage.
+TEST_F(HardPaths, AnEdgeServesAgainRightAfterItsOwnOutage) {
+  const BattleId battle = cluster.create(thin_battle(2, 1000s));
+  const NodeId edge = node_id("edge0");
+  Duration longest_starved{};
+  for (Duration cut = 800ms; cut < 2s; cut += 50ms) {
+    SimViewer& viewer = cluster.add_viewer();
+    viewer.use_edges({cluster.member(edge).url});
+    viewer.join(battle, {});
+    cluster.run_for(cluster.sim().between(12s, 13s));
+    cluster.sim().isolate(edge, true);
+    cluster.run_for(cut);
+    cluster.sim().isolate(edge, false);
+    const Time repaired = cluster.now();
+    cluster.await("the edge's return",
+                  [&] { return cluster.sim().node(edge).metrics().value("starved") == 0; });
+    longest_starved = std::max(longest_starved, cluster.now() - repaired);
+    viewer.close();
+  }
+  EXPECT_LE(longest_starved / 1ms, 300);
+}
+
+// A node that has been deaf gives a silent peer 1.5 s, which is all the time that a join has.
+TEST_F(HardPaths, AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed) {
+  const BattleId battle = cluster.create(thin_battle(2, 1000s));
+  const NodeId edge = node_id("edge0");
+  Duration longest_wait{};
+  for (Duration cut = 600ms; cut < 2s; cut += 50ms) {
+    SimViewer& earlier = cluster.join(battle);
+    cluster.run_for(cluster.sim().between(12s, 13s));
+    const NodeId mixer = cluster.busiest(Role::mixer, battle);
+    cluster.sim().isolate(edge, true);
+    cluster.run_for(cut);
+    cluster.pause(mixer);
+    cluster.sim().isolate(edge, false);
+    const Time asked = cluster.now();
+    SimViewer& viewer = cluster.add_viewer();
+    viewer.use_edges({cluster.member(edge).url});
+    viewer.join(battle, {seat_focus(1), 0});
+    cluster.await("an answer", [&] { return !viewer.segments.empty() || !viewer.run_ends.empty(); });
+    longest_wait = std::max(longest_wait, cluster.now() - asked);
+    cluster.pause(mixer, false);
+    viewer.close();
+    earlier.close();
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait / 1ms, 1500), "longest_wait");
+}
+
 TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {
   BattleSpec spec = thin_battle();
   spec.media.segment_ms = 1000;
