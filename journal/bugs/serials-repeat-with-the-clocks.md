@@ -7,7 +7,8 @@
 - **That left a window:** a battle that was created before a lane had been heard, within about 2 s, took no votes and ended `lost`. Now each member asks the lanes after an election by all, other than the founding.
   A battle is created only on lanes that have answered, and above their serials. Followers ask too, so a later leader needs no tally.
 - **And another,** found by reading and shown in the simulator: a battle was only above the serials of its own lanes. Another lane's holdings then made it `lost`, as a spill to that lane would have. It is now above those of every lane that has answered (`RewoundWithOneLaneEach.*`, seen to fail).
-- **What remains,** by reading: a lane that had not answered by then can still make it `lost`. Waiting for every lane of the fleet would let one tally cell's outage stop all creation.
+- **What remains,** found by reading and shown in the simulator: a lane that had not answered by then can still make it `lost`. Waiting for every lane of the fleet would let one tally cell's outage stop all creation.
+  `Rewound.ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost` is expected to fail. It passes if the clocks stay, or if no tally cell is paused.
 - **Tests:** `Rewound.NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo`, `Rewound.ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost` and `Rewound.OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem`.
   The second was seen to fail without the question to the lanes, the first without that and `SkipSerials`, and the third if followers do not ask.
 - **Cost:** a few small messages after a stage member's start. After a whole cell's restart, creation is `unavailable` until the battle's lanes have answered. So it is on a member that replays such a restart from its log.

@@ -11,4 +11,5 @@
 - **Cost:** after such a start, the first votes of each shard at a lane's leader wait for one more commit of the stage, which their answers need anyway. A byte in each confirmation.
 - **The first fix brought a bug,** found by a model-made test of it, with no restore. A spill is withheld until all its battle's lanes have its bar. With a further cell out, the first lane so held all the shard's votes, and another battle ended `forced` with 1 of 24 timely gifts.
   A lane now waits only for orders that the stage can give, so never for another cell (`tests/bugs/storage/briefing-waits-for-another-cell.py`, seen to fail).
-- **What remains,** by reading: a vote can still count twice if the restored lane has forgotten the spill of a battle with a removed host, and another lane of that battle is silent at the briefing. Holding only that battle's votes would end it, but batches mix battles. That was not tried.
+- **What remains,** found by reading and shown in the simulator: a vote can still count twice if the restored lane has forgotten the spill of a battle with a removed host, and another lane of that battle is silent at the briefing. Holding only that battle's votes would end it, but batches mix battles. That was not tried.
+  `EarlySpill.AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell` is expected to fail: one vote gives an `exact` final of 2. It passes without the removal, or without the restore.

@@ -5,6 +5,7 @@
 
 #include "contracts/messages/vote_batch.h"
 #include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -271,6 +272,50 @@ TEST_P(Spill, ItsNewLanesRefuseARemovedHostAndTheirGiftsAreListed) {
   });
   cluster.await("the list", [&] { return listed.has_value(); });
   EXPECT_EQ(listed, 20);
+}
+
+// Four viewers are a large audience here, so a battle spills before its first vote.
+class EarlySpill : public VoteRoom {
+ protected:
+  EarlySpill() : VoteRoom(3, 8) {
+    cluster.sim().change_fleet(
+        edited(cluster.sim().fleet(), [](Draft& draft) { draft.settings.edge_viewers = 3; }));
+  }
+
+  void restart_cell(CellNumber cell, DiskState disk) {
+    for (const NodeId id : members_of(cell)) cluster.crash(id);
+    for (const NodeId id : members_of(cell)) cluster.restart(id, disk);
+    cluster.run_for(5s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seed, EarlySpill, testing::Values(1, 2));
+
+// The spill is withheld from the restored lanes until the silent cell has logged the removal.
+TEST_P(EarlySpill, AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell) {
+  Voted& battle = create();
+  const CellNumber first = ballot_of(battle).lanes[0].cell;
+  for (const NodeId id : members_of(first)) cluster.back_up(id);
+  for (const client::EdgeNumber edge : {0, 0, 1, 1}) cluster.join(battle.id, {}, edge);
+  cluster.await("the spill", [&] { return cluster.total(Role::stage, "stage_spills_total") > 0; });
+  // The lanes then have the spill before they take the vote, so the backup lacks no count.
+  restart_cell(first, DiskState::intact);
+  flood({&battle}, 1);
+
+  const std::vector<NodeId> silent = members_of(ballot_of(battle).lanes.back().cell);
+  for (const NodeId id : silent) cluster.pause(id);
+  cluster.begin_command(battle.id, command::UnseatHost{"host1", true});
+  cluster.run_for(3s);
+  restart_cell(first, DiskState::old);
+  ++open;
+  cast(battle, 0);
+  cluster.run_for(3s);
+  for (const NodeId id : silent) cluster.pause(id, false);
+  cluster.await("the answer", [&] { return open == 0; });
+  cluster.run_for(3s);
+
+  const uint64_t points = cluster.end(battle.id).value().at(0);
+  EXPECT_EQ((*cluster.command(battle.id, command::Read{}))->outcome, Outcome::exact);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(points, 1) << "it counts " << points << " times", "it counts 2 times");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "runtime/log/preference.h"
 #include "stage/rig.h"
+#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -230,6 +231,25 @@ TEST_F(RewoundWithOneLaneEach, ANewBattleIsAboveTheSerialsOfLanesThatItDoesNotUs
     sim.run_for(5s);
     expect_final(finish(id), 7);
   }
+}
+
+// The tally cell of the forgotten battle is paused, so the new one goes to another.
+TEST_F(Rewound, ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost) {
+  sim.change_fleet(make_fleet(
+      {.edges = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 2, .settings = sim.fleet().settings()}));
+  boot_cell<Tally>(sim, kTallyCell + 1, disks);
+  back_up();
+  const CellNumber silent = must(finish(start(100)), command::Read{}).ballot.lanes.at(0).cell;
+  const std::vector<NodeId> tallies = sim.fleet().find_cell(silent)->members;
+  for (const NodeId id : tallies) sim.pause(id, true);
+  for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
+  restore(members_.size());
+  const BattleId id = start(7);
+  ASSERT_NE(must(id, command::Read{}).ballot.lanes.at(0).cell, silent);
+  for (const NodeId member : tallies) sim.pause(member, false);
+  sim.run_for(10s);
+  if (must(finish(id), command::Read{}).outcome != Outcome::lost) expect_final(id, 7);
+  EXPECT_KNOWN_BUG(EXPECT_NE(must(id, command::Read{}).outcome, Outcome::lost) << "it is lost", "it is lost");
 }
 
 TEST_F(Rewound, OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem) {

@@ -6,6 +6,7 @@
 #include "common/battles/rules.h"
 #include "stage/marks.h"
 #include "stage/rig.h"
+#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::test {
@@ -419,6 +420,25 @@ TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
   EXPECT_EQ(listed(), 1200U);
   sim.run_for(60s);
   for (const NodeId member : members) EXPECT_FALSE(stores[member].find(id));
+}
+
+// The followers' disks are full as the webhook takes it, so only the leader keeps it longer.
+TEST_F(BrieflyKept, AResultThatMostHaveDroppedDoesNotComeBackWithARestart) {
+  std::function<void(bool)> answer;
+  webhook = [&](const Battle& /*battle*/, auto done) { answer = done; };
+  id = must({id.shard, 1}, command::Create{small_spec()}).id;
+  play(3);
+  sim.run_for(45s);
+  on_followers("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
+  answer(true);
+  sim.run_for(2s);
+  on_followers("DROP TRIGGER full");
+  sim.run_for(28s);
+  ASSERT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+  restart(members[members[0] == leader(id) ? 1 : 0], [] {});
+  sim.run_for(5s);
+  const Result<BattlePtr> read = run(id, command::Read{});
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(read) << "it is back", "it is back");
 }
 
 // As if it had been away when the webhook took the result late, so that only the others keep it longer.
