@@ -196,14 +196,19 @@ size_t Census::count_voters(const BattleId& id, bool with_those_gone) const {
   };
   for (const Word& word : std::views::values(entry.words)) {
     for (const Heard::Voter& voter : word.voters) {
-      if (fills(voter.rank, voter.left)) return ranks.size();
+      // One who dropped out while others were still heard has gone too.
+      const bool dropped =
+          !voter.connected && heard_at(voter, word.said) < entry.newest - deadline::kQuietAfterLoss;
+      if (fills(voter.rank, voter.left || dropped)) return ranks.size();
     }
   }
   for (const uint32_t rank : entry.http.players) {
     if (fills(rank, entry.http.polled < node_.now() - calls::kVotedLately)) return ranks.size();
   }
   for (const auto& [rank, voter] : entry.stranded) {
-    if (fills(rank, voter.moved || voter.heard < entry.newest - calls::kVoterRemembered)) break;
+    if (fills(rank,
+              voter.moved || !voter.was_answering || voter.heard < entry.newest - calls::kVoterRemembered))
+      break;
   }
   return ranks.size();
 }

@@ -251,6 +251,18 @@ TEST_F(Hls, AnEdgeThatWasCutOffRepeatsNoPlaylistOfBefore) {
   EXPECT_GT(last(), before + 4);
 }
 
+// The stage confirms each of them, and ffmpeg exits if it gets no init segment.
+TEST_F(Hls, AHostsRequestsWaitOutAStall) {
+  const std::string folder = signed_folder(token({id_of(battle), "", "ana"}));
+  const NodeId stage = node_id("stage0");
+  loop.tick = [this] { sim.run_for(20ms); };
+  for (const char* name : {"init.mp4", "sound.mp4", "live.m3u8"}) {
+    sim.crash(stage);
+    sim.after(4s, [this, stage] { sim.start<Stage>(stage, disks[stage], results); });
+    ASSERT_EQ(call("GET", folder + name, "").result_int(), 200) << name;
+  }
+}
+
 TEST_F(Hls, AKnownPlaylistIsRepeatedBeforeAProxyGivesUp) {
   const std::string playlist = signed_folder(viewer) + "live.m3u8";
   call("GET", playlist, "");

@@ -63,7 +63,10 @@ struct FrontDoor::Parts : Part {
                          [this] { return files.open_files(); });
   }
 
-  void on_drain() override { server.stop_listening(); }
+  void on_drain() override {
+    server.stop_listening();
+    playlists.drain();
+  }
   bool drained() const override { return !server.owes_responses(); }
 
   front::Keyring keys;

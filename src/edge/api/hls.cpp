@@ -15,7 +15,7 @@ constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
 constexpr const char* kImmutable = "public, max-age=60, immutable";
 // Proxies and players give up on a playlist that takes much longer.
 constexpr Duration kRepeatAfter = 1s;
-// How long a playlist waits if it can be neither extended nor repeated.
+// How long a request waits for an outage's end.
 constexpr Duration kLongestOutage = 20s;
 
 Rendition signed_rendition(const Call& call) {
@@ -26,27 +26,57 @@ Rendition signed_rendition(const Call& call) {
   return {id, parse_layout(call.arguments[2])};
 }
 
-Grant signed_grant(const Call& call) {
-  return {.battle = call.battle_id(), .host = host_of_signature(call.arguments[1])};
-}
-
 void require_playable(const Battle& battle, Layout layout) {
   require_h264(battle);
   if (battle.taken_down) throw Refusal(Code::taken_down, "the battle was taken down");
   if (!offers(battle, layout)) throw Refusal(Code::unknown_layout, "the battle does not offer this layout");
 }
 
+// A request at a signed address. Players give up at an error but wait for an answer, so through an outage it
+// is tried again.
+struct SignedCall {
+  using Serve = std::function<void(const SignedCall&, const BattlePtr&)>;
+
+  void look_up() const {
+    edge.battle(rendition.battle, &grant, Battles::offering(rendition.layout),
+                [*this](const Result<BattlePtr>& found) {
+                  if (!found) return fail(found.error());
+                  then<BattlePtr>(respond, [this](const BattlePtr& battle) {
+                    require_playable(*battle, rendition.layout);
+                    serve(*this, battle);
+                  })(found);
+                });
+  }
+
+  void fail(const Error& error) const {
+    const bool outage = error.code == Code::unavailable || error.code == Code::timeout;
+    if (!outage || node.now() >= wait_until || playlists.draining())
+      return respond(HttpResponse::error(error));
+    SignedCall next = *this;
+    next.again = true;
+    playlists.try_again([next] { next.look_up(); });
+  }
+
+  Edge& edge;
+  Node& node;
+  Playlists& playlists;
+  Respond respond;
+  Rendition rendition;
+  Grant grant;
+  Time wait_until;
+  Serve serve;
+  bool again = false;
+};
+
 // Goes on with the battle, if the address is signed and names something that can be played.
-template <class Next>
-void with_rendition(const Call& call, Next next) {
+void with_rendition(const Call& call, SignedCall::Serve serve) {
   const Rendition rendition = signed_rendition(call);
-  const Grant grant = signed_grant(call);
-  call.edge.battle(
-      rendition.battle, &grant, Battles::offering(rendition.layout),
-      then<BattlePtr>(call.respond, [rendition, next = std::move(next)](const BattlePtr& battle) {
-        require_playable(*battle, rendition.layout);
-        next(battle, rendition);
-      }));
+  const Grant grant{.battle = rendition.battle, .host = host_of_signature(call.arguments[1])};
+  // The recipe has other edges to ask first.
+  const Time wait_until = call.node.now() + (ProxyPass::of(call.request) ? 0s : kLongestOutage);
+  SignedCall{call.edge, call.node, call.playlists, call.respond,
+             rendition, grant,     wait_until,     std::move(serve)}
+      .look_up();
 }
 
 // An ended battle's copy hears of no take-down. Its last bridge is kept for as long as anything of it is.
@@ -97,89 +127,55 @@ void entry(const Call& call) {
       Battles::offering(layout));
 }
 
-// A request for a media playlist. Players give up at an error, but wait for an answer, and while a playlist
-// stands still. So through an outage it is repeated if that is safe, or else tried again.
-struct PlaylistCall {
-  void look_up() const {
-    edge.battle(rendition.battle, &grant, Battles::offering(rendition.layout),
-                [*this](const Result<BattlePtr>& battle) {
-                  if (!battle) return fail(battle.error());
-                  then<BattlePtr>(respond, [this](const BattlePtr& found) { serve(found); })(battle);
-                });
+// Players also wait while a playlist stands still, so in a stall it is repeated if that is safe.
+void stand_still(const SignedCall& call, const Battle& battle, TrackKind kind, const Error& error) {
+  if (!is_transient(error.code)) return call.fail(error);
+  if (call.edge.cut_off(battle.id)) {
+    call.playlists.distrust(call.rendition);
+    return call.fail({Code::unavailable, "this edge is cut off from the battle: use another"});
   }
+  const Playlist* last = call.playlists.repeat(call.rendition, battle.spec.media);
+  last != nullptr ? call.respond(media_playlist(battle, *last, kind)) : call.fail(error);
+}
 
-  void serve(const BattlePtr& battle) const {
-    require_playable(*battle, rendition.layout);
-    if (!again) edge.note_poll(battle->id);
-    if (battle->phase == Phase::ended && battle->newest) {
-      return unless_withdrawn(edge, *battle, rendition.layout, respond, [*this, battle](Index kept_from) {
-        extend(*battle, *battle->newest, true, kept_from);
-      });
-    }
-    const auto answer = [*this, battle](const Result<Edge::Fetched>& fetched) {
-      if (!fetched) return stand_still(*battle, fetched.error());
-      then<Edge::Fetched>(respond, [&](const Edge::Fetched& newest) {
-        const CutHeader header = wire::decode<Segment>(newest.segment.slice(1)).header;
-        extend(*battle, header.index, header.has(CutHeader::kLast), newest.kept_from);
-      })(fetched);
-    };
-    const bool cold = !again && !playlists.knows(rendition) && !edge.cut_off(battle->id);
-    edge.fetch(rendition, std::nullopt, answer, cold ? Edge::kFetchWait : kRepeatAfter);
-  }
-
-  void extend(const Battle& battle, Index newest, bool ended, Index kept_from) const {
-    respond(media_playlist(battle, playlists.extend(rendition, battle, newest, ended, kept_from), kind));
-  }
-
-  void stand_still(const Battle& battle, const Error& error) const {
-    if (!is_transient(error.code)) return fail(error);
-    if (edge.cut_off(battle.id)) {
-      playlists.distrust(rendition);
-      return fail({Code::unavailable, "this edge is cut off from the battle: use another"});
-    }
-    const Playlist* last = playlists.repeat(rendition, battle.spec.media);
-    last != nullptr ? respond(media_playlist(battle, *last, kind)) : fail(error);
-  }
-
-  void fail(const Error& error) const {
-    const bool outage = error.code == Code::unavailable || error.code == Code::timeout;
-    if (!outage || node.now() >= wait_until) return respond(HttpResponse::error(error));
-    PlaylistCall next = *this;
-    next.again = true;
-    playlists.try_again([next] { next.look_up(); });
-  }
-
-  Edge& edge;
-  Node& node;
-  Playlists& playlists;
-  Respond respond;
-  Rendition rendition;
-  Grant grant;
-  TrackKind kind;
-  Time wait_until;
-  bool again = false;
-};
+template <TrackKind kKind>
+void serve_playlist(const SignedCall& call, const BattlePtr& battle) {
+  if (!call.again) call.edge.note_poll(battle->id);
+  const auto extend = [call, battle](Index newest, bool ended, Index kept_from) {
+    call.respond(media_playlist(
+        *battle, call.playlists.extend(call.rendition, *battle, newest, ended, kept_from), kKind));
+  };
+  if (battle->phase == Phase::ended && battle->newest)
+    return unless_withdrawn(call.edge, *battle, call.rendition.layout, call.respond,
+                            [=](Index kept_from) { extend(*battle->newest, true, kept_from); });
+  const auto reply = then<Edge::Fetched>(call.respond, [extend](const Edge::Fetched& fetched) {
+    const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
+    extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
+  });
+  const auto answer = [call, battle, reply](const Result<Edge::Fetched>& fetched) {
+    fetched ? reply(fetched) : stand_still(call, *battle, kKind, fetched.error());
+  };
+  const bool cold = !call.again && !call.playlists.knows(call.rendition) && !call.edge.cut_off(battle->id);
+  call.edge.fetch(call.rendition, std::nullopt, answer, cold ? Edge::kFetchWait : kRepeatAfter);
+}
 
 template <TrackKind kKind>
 void playlist(const Call& call) {
-  // The recipe has other edges to ask first.
-  const Time wait_until = call.node.now() + (ProxyPass::of(call.request) ? 0s : kLongestOutage);
-  PlaylistCall{call.edge,          call.node, call.playlists, call.respond, signed_rendition(call),
-               signed_grant(call), kKind,     wait_until}
-      .look_up();
+  with_rendition(call, serve_playlist<kKind>);
 }
 
 void signed_init(const Call& call) {
-  with_rendition(call, [respond = call.respond](const BattlePtr& battle, const Rendition& rendition) {
-    respond({.content_type = "video/mp4",
-             .body = init_segment(*battle, rendition.layout.size),
-             .cache_control = kImmutable});
+  with_rendition(call, [](const SignedCall& asked, const BattlePtr& battle) {
+    asked.respond({.content_type = "video/mp4",
+                   .body = init_segment(*battle, asked.rendition.layout.size),
+                   .cache_control = kImmutable});
   });
 }
 
 void signed_sound_init(const Call& call) {
-  with_rendition(call, [respond = call.respond](const BattlePtr& battle, const Rendition& /*rendition*/) {
-    respond({.content_type = "audio/mp4", .body = sound_init_segment(*battle), .cache_control = kImmutable});
+  with_rendition(call, [](const SignedCall& asked, const BattlePtr& battle) {
+    asked.respond(
+        {.content_type = "audio/mp4", .body = sound_init_segment(*battle), .cache_control = kImmutable});
   });
 }
 
@@ -195,9 +191,9 @@ void fragment(const Call& call) {
     }
     throw Refusal(Code::not_found, "the segment has no such track");
   };
-  with_rendition(call, [&edge = call.edge, index, reply = then<Edge::Fetched>(call.respond, answer)](
-                           const BattlePtr& /*battle*/, const Rendition& rendition) {
-    edge.fetch(rendition, index, reply);
+  with_rendition(call, [index, reply = then<Edge::Fetched>(call.respond, answer)](
+                           const SignedCall& asked, const BattlePtr& /*battle*/) {
+    asked.edge.fetch(asked.rendition, index, reply);
   });
 }
 

@@ -33,6 +33,9 @@ class Playlists {
   const Playlist* repeat(const Rendition& rendition, const Media& media);
   // Calls back shortly, for a request that waits out an outage.
   void try_again(std::function<void()> request);
+  // The process stops soon, so no request should wait.
+  void drain() { draining_ = true; }
+  bool draining() const { return draining_; }
 
  private:
   struct Entry {
@@ -52,6 +55,7 @@ class Playlists {
   Time swept_;
   std::vector<std::function<void()>> waiting_;
   Timer retry_;
+  bool draining_ = false;
 };
 
 }  // namespace duelcast::front

@@ -5,15 +5,16 @@ import { look } from "./pictures.mjs";
 export const [BREAK, ON_AIR] = [220, 120];
 
 /** It films whatever its `luma` is set to. */
-export function startCamera(url, luma, fps) {
+export function startCamera(url, luma, fps, keyframes = `-g ${fps}`) {
   const options =
     `-v error -probesize 32 -f rawvideo -pix_fmt yuv420p -s 90x160 -r ${fps} -i - -f lavfi -i sine ` +
-    `-c:v libx264 -preset ultrafast -tune zerolatency -g ${fps} -c:a aac -f mpegts`;
+    `-c:v libx264 -preset ultrafast -tune zerolatency ${keyframes} -c:a aac -f mpegts`;
   const sender = Object.assign(start("ffmpeg", [...options.split(" "), url]), { luma });
   sender.stdin.on("error", () => {});
   (async () => {
     for (let frame = 0, began = Date.now(); sender.status === undefined; frame++) {
       await sleep(began + (frame * 1000) / fps - Date.now());
+      sender.frame = frame;
       sender.stdin.write(Buffer.concat([Buffer.alloc(90 * 160, sender.luma), Buffer.alloc(45 * 160, 128)]));
     }
   })();
