@@ -37,11 +37,11 @@ export async function untilTheBreak(send) {
   await until(async () => (await read(battle)).phase === "ended", 10_000);
 
   /** A case's verdict on so many segments of the next battle. */
-  async function judge(segments) {
+  async function judge(segments, spot) {
     let seen = "";
     for (let index = 0; index < segments; index++) {
       await until(async () => (await read(next)).newest_index > index, 5000);
-      for (const value of (await look(cluster, next, index)).lumas)
+      for (const value of (await look(cluster, next, index, spot)).lumas)
         seen += Math.abs(value - BREAK) < 15 ? "B" : Math.abs(value - ON_AIR) < 15 ? "a" : "_";
     }
     if (!seen.includes("a")) throw new Error(`the sender never came on the air: ${seen}`);

@@ -17,5 +17,6 @@ await main(async () => {
   await sleep(1500);
   await createNext();
   setTimeout(() => run("nft", ["delete table ip cut"]), 1500);
-  return judge(24);
+  // The right side is refreshed last.
+  return judge(24, "iw*0.9:ih*0.3");
 });
