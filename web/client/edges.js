@@ -235,7 +235,8 @@ export class Edges {
 
   /**
    * With HTTP/2 all requests share a connection, which waits for TCP's back-off after an outage. So a copy then takes
-   * the probes' connection. Only its success counts, since a gateway may demand the cookies that it lacks.
+   * the probes' connection. Only an edge's success counts, since a gateway may demand the cookies that it lacks,
+   * and answer with a page for signing in.
    * @param {string} url
    * @param {AbortSignal} signal
    * @returns {Promise<Response>}
@@ -253,8 +254,8 @@ export class Edges {
         },
       );
       if (!this.#clogged || !servedThePage(url)) return;
-      fetch(url, { signal, credentials: "omit", cache: "no-store" }).then(
-        (response) => response.ok && resolve(response),
+      fetch(url, { signal, credentials: "omit", cache: "no-store", redirect: "error" }).then(
+        (response) => response.ok && !response.headers.get("Content-Type")?.includes("html") && resolve(response),
         () => {},
       );
     });

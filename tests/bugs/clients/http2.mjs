@@ -7,8 +7,15 @@ import { configure, PROXY } from "./nginx.mjs";
 
 export const SITE = PROXY.replace("http", "https");
 
-/** `siteOf` gives the address that serves the page, if the proxy does not. */
-export async function darkBetweenBattles(siteOf = async () => SITE) {
+const GATE = `set $who $cookie_session; if ($uri = /sign-in) { set $who anybody; }
+  if ($who = "") { return 302 /sign-in; }
+  location = /sign-in { default_type text/html; add_header Set-Cookie session=1; return 200 "<title>Sign in</title>"; }`;
+
+/**
+ * `siteOf` gives the address that serves the page, if the proxy does not. A `gated` proxy sends requests without its
+ * cookie to a sign-in page, so the picture must wait for TCP.
+ */
+export async function darkBetweenBattles(siteOf = async () => SITE, gated = false) {
   const darkS = Number(process.env.DARK_S ?? 8);
   const cluster = await Cluster.up({ url: ({ name }) => `${SITE}/${name}` });
   const { folder } = cluster;
@@ -24,13 +31,14 @@ export async function darkBetweenBattles(siteOf = async () => SITE) {
       .readFileSync(conf, "utf8")
       .replace(
         /(listen \S+);/,
-        `$1 ssl${control ? "" : " http2"}; ssl_certificate ${folder}/c; ssl_certificate_key ${folder}/k;`,
+        `$1 ssl${control ? "" : " http2"}; ssl_certificate ${folder}/c; ssl_certificate_key ${folder}/k; ${gated ? GATE : ""}`,
       ),
   );
   start("nginx", ["-e", "stderr", "-c", conf]);
   const settings = { sizes: ["portrait0"], media: { codec: "h264", fps: 10 }, result_s: 1 };
   const [battle, next] = [await cluster.create(settings), await cluster.mint()];
   const { page } = await openPhone("--ignore-certificate-errors");
+  if (gated) await page.goto(`${SITE}/sign-in`);
   await page.goto(
     `${await siteOf(cluster)}/player/#battle=${battle}&token=${cluster.token({ role: "viewer", room: "room-1" })}`,
   );
@@ -50,6 +58,6 @@ export async function darkBetweenBattles(siteOf = async () => SITE) {
   await run("nft", ["delete table ip cut"]);
   const backAt = Date.now();
   await until(() => shows("Cy"), 80_000);
-  const [tookS, limitS] = [(Date.now() - backAt) / 1000, 2 + darkS / 10];
+  const [tookS, limitS] = [(Date.now() - backAt) / 1000, gated ? 25 : 2 + darkS / 10];
   return [tookS <= limitS, `after ${darkS} s the picture took ${tookS.toFixed(1)} s, and the limit is ${limitS} s`];
 }
