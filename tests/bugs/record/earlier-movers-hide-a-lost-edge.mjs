@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // Twelve viewers watch at edge2, which is stopped cleanly 16 s before zero, and they go on at edge1. Eight watch at edge0, and
 // find no other door when it is killed 2 s before zero, for 13 s. All tap 1 s before zero. CONTROL=1: the twelve begin at edge1.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { urls } = cluster,
       edges = cluster.all("edge"),
@@ -26,14 +26,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(12000);
     cluster.start(edges[0]);
     const refused = (await Promise.all(votes)).filter(({ verdict }) => verdict === "closed").length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       refused === 0 || final.outcome !== "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome}`,

@@ -2,8 +2,8 @@
 // 200 viewers, the battle's whole audience, watch at edge0, which is killed 2 s before zero and is back 13 s later. Three in
 // ten go on at edge1. The others find no other door, tap 1 s before zero, and come back with edge0. No token is renewed.
 // CONTROL=1 has 60 viewers in the same shares, so that edge0's sample holds them all. FRESH=1: the movers join anew and do not resume.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 18, result_s: 30 }),
       zero = created_ms + 18000,
@@ -31,14 +31,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(12000);
     cluster.start(edge);
     const refused = (await Promise.all(votes)).filter(({ verdict }) => verdict === "closed").length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       refused === 0 || final.outcome !== "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome}`,

@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // 20 viewers stay at edge1. Four more at edge0 close their pages just after edge0 is killed (SIG=SIGTERM: stopped), 14 s
 // before zero. It is back 2 s later. CONTROL=1 kills none.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 20, result_s: 30 }),
       zero = created_ms + 20000;
@@ -19,14 +19,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await stopped;
     await sleep(2000);
     if (!control) cluster.start(edge);
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [final.outcome === "exact", `${final.outcome}, ${(final.closed_ms - zero) / 1000} s after zero`];
   }),
 );

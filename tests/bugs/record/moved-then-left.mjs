@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // 60 of 960 viewers are at an edge that is killed (SIG=SIGTERM: stopped) 25 s before zero. All go on at the other edge,
 // and vote there. At zero nine in ten of the audience leave with Leave and a close frame. CONTROL=1 kills no edge.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep, Socket }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const env = (name, value) => Number(process.env[name] ?? value),
       [few, many, stay] = [env("FEW", 60), env("MANY", 900), env("STAY", 10)],
       { Viewer } = await client(),
@@ -41,14 +41,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
         viewer.leave();
         viewer.close();
       }
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       final.outcome === "exact",
       `${final.outcome}, ${(final.closed_ms - zero) / 1000} s after zero, with ${final.hosts[0].points} of ${saved} votes`,

@@ -2,8 +2,8 @@
 // Six battles have 70 viewers each at edge0. Their tokens are signed as examples/backend signs them, with a fresh `jti`, and
 // expire while they watch. 14 s before zero edge0 is marked as draining in the fleet file, and keeps running. All renew, move
 // and vote. CONTROL=1: their tokens have not expired. HOW=reset: no drain, but their connections are reset once.
-import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, newId, now, range, sleep, Socket }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       sockets = [],
       count = Number(process.env.N ?? 70);
@@ -33,14 +33,7 @@ import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until, Socke
       }
       await sleep(zero - 3000 - now());
       const votes = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1))),
-        final = await until(
-          async () => {
-            const read = await call("GET", `battles/${id}`);
-            return read.outcome !== "pending" && read;
-          },
-          100000,
-          500,
-        );
+        final = await finalOf(id);
       return {
         back: votes.filter(({ verdict }) => verdict === "counted").length,
         outcome: final.outcome,

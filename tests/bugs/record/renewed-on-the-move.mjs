@@ -2,8 +2,8 @@
 // 20 viewers watch at edge1 and six at edge0. Their tokens are signed as examples/backend signs them, with a fresh `jti`,
 // and expire while they watch. edge0 is killed 12 s before zero (HOW=term: stopped). All six get a new token from the
 // client's `token` listener, resume at another edge and vote. CONTROL=1: their tokens have not expired.
-import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, newId, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 20, result_s: 30 }),
       zero = created_ms + 20000;
@@ -26,14 +26,7 @@ import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
     await sleep(zero - 5000 - now());
     const votes = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1)));
     const back = votes.filter(({ verdict }) => verdict === "counted").length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 12,

@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // As renewed-on-the-move.mjs, but edge0's machine loses power (no resets), and its six viewers tap just then. Their votes go
 // ahead of their Joins on the racing connection. CONTROL=1: they do not tap until they have moved.
-import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, newId, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 20, result_s: 30 }),
       zero = created_ms + 20000;
@@ -26,14 +26,7 @@ import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
     await sleep(zero - 5000 - now());
     const votes = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1)));
     const back = votes.filter(({ verdict }) => verdict === "counted").length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 12,

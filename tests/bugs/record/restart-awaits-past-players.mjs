@@ -2,8 +2,8 @@
 // 12 viewers watch over WebSockets. 24 others each look in by HLS once, one after another, and never vote. 8 s after the last, the fleet restarts.
 // All 12 come back and vote. CONTROL=1 leaves out the 24.
 // KNOWN BUG: as forced; 12 of 12 votes counted
-import("./lab.mjs").then(({ main, client, now, range, request, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, request, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 30, result_s: 30, media: { codec: "h264", fps: 4 } }),
       zero = created_ms + 30000,
@@ -25,14 +25,7 @@ import("./lab.mjs").then(({ main, client, now, range, request, sleep, until }) =
     const counted = (await Promise.all(viewers.map((viewer) => viewer.vote(id, 1)))).filter(({ verdict }) =>
       /counted/.test(verdict),
     ).length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 25,

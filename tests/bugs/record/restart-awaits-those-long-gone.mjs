@@ -2,7 +2,7 @@
 // 12 viewers watch throughout. 24 others go one by one, a second apart, with a reset and no goodbye. Then nodes restart, and all 12 come back and vote.
 // HOW=fleet restarts every node, HOW=machine only the machine of the stage's leader, HOW=roll each machine in turn. CONTROL=1 leaves out the 24.
 import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1, limitS: 200 }, async ({ cluster, call, create, control }) => {
+  main({ machines: 3, size: 3, stages: 1, tallies: 1, limitS: 200 }, async ({ cluster, create, finalOf, control }) => {
     const how = process.env.HOW ?? "fleet",
       voting = Number(process.env.VOTING ?? (how === "fleet" ? 50 : 90)),
       { Viewer } = await client(),
@@ -52,14 +52,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     const counted = (await Promise.all(stay.map(({ viewer }) => viewer.vote(id, 1)))).filter(({ verdict }) =>
       /counted/.test(verdict),
     ).length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 25,

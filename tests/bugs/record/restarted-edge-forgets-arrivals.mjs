@@ -2,8 +2,8 @@
 // 20 viewers watch at edge0 and 600 at edge1. edge0 dies 25 s before zero and stays away, and its 20 move to edge1, where they vote.
 // Half of them later leave with a close frame. 12 s before zero edge1 restarts cleanly. CONTROL=1 leaves edge1 alone, and STAY=1 lets nobody leave.
 // KNOWN BUG: as forced; 20 moved to edge1
-import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep, Socket }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { urls } = cluster,
       edges = cluster.all("edge"),
@@ -49,14 +49,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     }
     await sleep(zero - 2000 - now());
     const served = viewers.filter((viewer) => viewer.served).length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 20,

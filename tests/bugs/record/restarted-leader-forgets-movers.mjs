@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // 40 voters, who only vote, are at edge0, which is killed 30 s before zero. Five close their pages then, and 35 go on at other edges.
 // The battle's stage leader is then restarted cleanly. CONTROL=1 restarts none.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 38, result_s: 30 }),
       zero = created_ms + 38000;
@@ -23,14 +23,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(zero - 2000 - now());
     const votes = await Promise.all(viewers.map((viewer) => viewer.vote(id, 1)));
     const last = await cluster.busiest(stages, id);
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 12,

@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // 40 viewers watch at edge0, which is killed 14 s before zero and is back 11 s after it. 16 go on at edge1. The other 24 find no
 // other door, and tap 1 s before zero. The battle's stage leader is restarted cleanly in between. CONTROL=1 restarts none.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 22, result_s: 30 }),
       zero = created_ms + 22000,
@@ -31,14 +31,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(12000);
     cluster.start(edge);
     const refused = (await Promise.all(votes)).filter(({ verdict }) => verdict === "closed").length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       refused === 0 || final.outcome !== "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome}`,

@@ -2,7 +2,7 @@
 // 600 viewers are spread over three machines, which are restarted cleanly in turn. All go on, and vote. At zero nine in ten leave,
 // with a close frame. From a second later the machines are restarted in turn again. CONTROL=1 leaves out the first round.
 import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { urls } = cluster,
       { id, created_ms } = await create({
@@ -51,14 +51,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     for (const [n, viewer] of viewers.entries()) if (Math.floor(n / 3) % stay) viewer.close();
     await sleep(1000);
     if (!process.env.ONCE) await roll(process.env.ROLE);
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       final.outcome === "exact" && final.closed_ms < zero + 40000,
       `closed ${(final.closed_ms - zero) / 1000} s after zero as ${final.outcome}, with ${final.hosts[1].points} of 600 votes`,

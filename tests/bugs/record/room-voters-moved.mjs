@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // 20 viewers watch at edge1. Six more only vote, at edge0, with a room's token. edge0 is killed 12 s before zero, and the
 // client takes all six to another edge under the same token. CONTROL=1 gives them tokens for the battle.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep, Socket }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 20, result_s: 30, rooms: ["lobby"] }),
       zero = created_ms + 20000,
@@ -18,14 +18,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
     await cluster.stop([cluster.all("edge")[0]]);
     await sleep(zero - now());
     const back = sockets.filter((socket) => socket.readyState === 1).length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     const after = (final.closed_ms - zero) / 1000;
     return [
       final.outcome === "exact" && after < 12,

@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // Of 600 viewers, 400 are at edge1, which crashes and restarts 20 s before zero, and 80 at edge0, which then dies for good.
 // All go on at edge2, and vote. At zero nine in ten leave, with a close frame. CONTROL=1 leaves edge1 alone.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep, Socket }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { urls } = cluster,
       edges = cluster.all("edge"),
@@ -40,14 +40,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until, Socket }) =>
       throw new Error(`only ${served} have moved`);
     await sleep(zero - now());
     for (const [n, viewer] of viewers.entries()) if (n % stay) viewer.close();
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       final.outcome === "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero as ${final.outcome}, with ${final.hosts[1].points} of 600 votes`,

@@ -1,8 +1,8 @@
 #!/usr/bin/env node
 // 12 viewers watch through a proxy. 2 s before zero all edges and stage members restart at once, and the proxy lets nobody
 // in for 25 s. All tap 1 s before zero. CONTROL=1 restarts nothing.
-import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1, proxy: true }, async ({ cluster, call, create, control }) => {
+import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
+  main({ machines: 3, size: 3, stages: 1, tallies: 1, proxy: true }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),
       { id, created_ms } = await create({ voting_s: 12, result_s: 30 }),
       zero = created_ms + 12000;
@@ -21,14 +21,7 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     await sleep(24000);
     await heal();
     const refused = (await Promise.all(votes)).filter(({ verdict }) => verdict === "closed").length;
-    const final = await until(
-      async () => {
-        const read = await call("GET", `battles/${id}`);
-        return read.outcome !== "pending" && read;
-      },
-      100000,
-      500,
-    );
+    const final = await finalOf(id);
     return [
       refused === 0 || final.outcome !== "exact",
       `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome}`,
