@@ -35,3 +35,31 @@ of ours has 2%. We saw no small change that would reach 1.5, and built none. `vo
 - **Taps on bad links** wait longer, and 32 to 40% are refused, against 17 to 27%. The generator's slow viewers changed too.
 - **`bench/run overload`**, once at `e61b734` on a shared VM with a load average of 8 to 23: `viewers` stalled for 3.1% of the time and broke `gapless` 2,608 times. Release 0.1.0 had
   kept the bar there in one run of two. In `cpu`, a part of the generator ran out of descriptors. Neither cause was traced.
+
+## What 0.7.0's fixes cost
+
+The fixes changed the timed close, the lanes' first votes, links and edges. Release 0.6.0 (`5a2ef0f`) and `30b75a6`, a build shortly before 0.7.0, ran in turn, three times each, on
+a 32-core VM that ran nothing else, the four scenarios side by side. Each had 8 cores and a network namespace of its own, with loopback up:
+
+```sh
+taskset -c CORES build/duelcast load scenarios/X.toml --local --scale S --report FILE
+```
+
+Waits are p99 in seconds, in the order of the runs.
+
+| X, S | Commit | Exit codes | Tap to display | A vote's answer | Close to final |
+|---|---|---|---|---|---|
+| `peak`, 0.002 | `5a2ef0f` | 0, 0, 0 | 0.799, 0.799, 0.799 | 0.088, 0.088, 0.088 | 1.303, 1.303, 1.294 |
+| | `30b75a6` | 0, 0, 0 | 0.799, 0.795, 0.795 | 0.088, 0.088, 0.088 | 1.278, 1.303, 1.294 |
+| `half-cut`, 0.002 | `5a2ef0f` | 0, 0, 0 | 0.799, 0.795, 0.795 | 0.092, 0.091, 0.091 | 1.303, 1.253, 1.270 |
+| | `30b75a6` | 0, 0, 0 | 0.799, 0.799, 0.795 | 0.090, 0.091, 0.092 | 1.335, 1.294, 1.417 |
+| `blackout`, 0.002 | `5a2ef0f` | 0, 0, 0 | 0.799, 0.799, 0.803 | 0.758, 0.737, 0.766 | 1.253, 1.262, 1.245 |
+| | `30b75a6` | **1**, 0, 0 | 0.799, 0.799, 0.799 | 0.762, 0.717, 0.754 | 1.196, 1.221, 1.245 |
+| `zone-loss`, 0.004 | `5a2ef0f` | 0, 0, 0 | 0.799, 0.791, 0.799 | 0.090, 0.091, 0.092 | 1.245, 1.221, 1.303 |
+| | `30b75a6` | 0, 0, 0 | 0.799, 0.795, 0.799 | 0.090, 0.091, 0.091 | 1.262, 1.491, 1.319 |
+
+- **`30b75a6` failed `blackout` in one run of three.** `close_delay_excess_s` was 4.121: a battle closed 5,121 ms late, where 1 s was allowed. We did not trace it, and three runs
+  do not show whether 0.6.0 can do the same.
+- Taps and votes wait as long as they did. Taps that a fault hit in `half-cut` took 1.147, 1.106 and 1.130 s before, and 1.020, 1.073 and 1.090 s after.
+- The final may be later after a fault. Its median rose from 1.270 to 1.335 s in `half-cut`, and from 1.245 to 1.319 s in `zone-loss`. The ranges overlap, and the limit is 3 s.
+- The four together, generators included, used 720, 756 and 813 CPU seconds before, and 775, 780 and 794 after.
