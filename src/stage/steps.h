@@ -9,8 +9,8 @@
 namespace duelcast::stage {
 
 // Of entries and snapshots. Earlier formats are in src/contracts/frozen, and are still read. Format 5 lacks
-// only Host::since, and format 6 only later steps and values, so today's types read both.
-inline constexpr uint8_t kFormat = 7;
+// only Host::since, and formats 6 and 7 only later steps and values, so today's types read them.
+inline constexpr uint8_t kFormat = 8;
 
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;

@@ -240,11 +240,11 @@ TEST(Formats, AFolderOfAnotherVersionOrShapeIsRefusedWithTheReason) {
   future.append("wal-000000000001",
                 std::array{Bytes(wire::encode(checksum, uint32_t{3}, uint32_t{0}) + head)});
   EXPECT_THAT([&] { rig.restart_with(only, future); },
-              ThrowsMessage<Refusal>(HasSubstr("storage version 5")));
+              ThrowsMessage<Refusal>(HasSubstr("storage version 6")));
 }
 
 TEST(Formats, EarlierReleasesRefuseTheFolder) {
-  constexpr uint16_t kLatestTheyRead = 3;
+  constexpr uint16_t kLatestTheyRead = 4;
   Rig rig({.members = 1});
   ASSERT_TRUE(rig.commit("first"));
   EXPECT_GT(raft::recover(rig.disks[rig.leader()]).head.version, kLatestTheyRead);

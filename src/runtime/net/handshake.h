@@ -17,7 +17,7 @@
 
 namespace duelcast::net {
 
-inline constexpr uint16_t kLinkVersion = 7;
+inline constexpr uint16_t kLinkVersion = 8;
 inline constexpr char kWelcome = 'W';
 inline constexpr char kYield = 'Y';
 
