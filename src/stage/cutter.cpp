@@ -66,8 +66,7 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
   if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
   step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
-  if (clock.voting) clock.voting->stamp(cut);
-  term_.propose(cut);
+  term_.propose(clock.voting ? clock.voting->stamped(cut) : cut);
 }
 
 bool Cutter::secure_chunks(const Staged& staged) {

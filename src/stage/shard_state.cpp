@@ -76,19 +76,9 @@ class ShardState::Applier {
     if (Staged* staged = find(step.serial)) staged->timeline.lose(step.chunk);
   }
 
-  void operator()(const step::MakeCut& step) {
-    Staged* staged = find(step.serial);
-    if (staged == nullptr || staged->battle.phase == Phase::ended) return;
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
-    }
-    const uint64_t version = staged->battle.version;
-    cut(*staged, step);
-    staged->cut_at = now_;
-    staged->cut_proposed = proposed_;
-    tell(&Observer::on_cut, *staged);
-    if (staged->battle.version != version) changed(*staged);
-  }
+  void operator()(const step::MakeCut& step) { make_cut(step, wall_ms_); }
+
+  void operator()(const step::MakeDatedCut& step) { make_cut(step.cut, step.cut_ms); }
 
   // In passes, so that the cache misses of thousands of battles overlap.
   void operator()(const step::Count& step) {
@@ -274,11 +264,25 @@ class ShardState::Applier {
     return last = std::max(last + 1, format_ >= 5 ? wall_ms_ : 0);
   }
 
-  void cut(BattleState& state, const step::MakeCut& step) const {
+  void make_cut(const step::MakeCut& step, WallMs cut_ms) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.phase == Phase::ended) return;
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
+    }
+    const uint64_t version = staged->battle.version;
+    cut(*staged, step, cut_ms);
+    staged->cut_at = now_;
+    staged->cut_proposed = proposed_;
+    tell(&Observer::on_cut, *staged);
+    if (staged->battle.version != version) changed(*staged);
+  }
+
+  void cut(BattleState& state, const step::MakeCut& step, WallMs cut_ms) const {
     if (format_ == 1) {
-      state.cut_in_format1(wall_ms_, step.stale);
+      state.cut_in_format1(cut_ms, step.stale);
     } else {
-      state.cut(wall_ms_, format_ == 2 ? state.as_in_format2(step) : step);
+      state.cut(cut_ms, format_ == 2 ? state.as_in_format2(step) : step);
     }
     if (format_ <= 3) state.timeline.cuts.rbegin()->second.date_back(state.battle.spec.media);
   }
@@ -335,7 +339,7 @@ class ShardState::Applier {
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;
-    cut(state, {.stopped = step.clock_stopped});
+    cut(state, {.stopped = step.clock_stopped}, wall_ms_);
     Staged& staged = shard_.add(std::move(state), now_);
     staged.cut_proposed = proposed_;
     changed(staged);

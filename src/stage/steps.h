@@ -75,6 +75,12 @@ struct MakeCut {
   // Only if it has changed.
   std::optional<Roll> roll{};
 };
+// A cut after a gap that its entry's wall time would hide from viewers, since that clock is behind the one of
+// the cut before.
+struct MakeDatedCut {
+  MakeCut cut;
+  WallMs cut_ms = 0;
+};
 // Raises one lane's maxima, in the battles that have not closed.
 struct Count {
   LogId lane;
@@ -166,6 +172,6 @@ using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, ste
                           step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
                           step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
                           step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
-                          step::HearLane, step::PostAgain, step::NoteVoters>;
+                          step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut>;
 
 }  // namespace duelcast::stage

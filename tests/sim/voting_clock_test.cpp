@@ -128,6 +128,43 @@ TEST(VotingClock, TakesNoStepOfMostClocksForAGapWhileAMemberKeepsRunning) {
   }
 }
 
+// The leader's clock is `ahead` of the others' when `down` members fail for 12 s. It stays away if the others
+// can go on without it.
+void expect_true_countdown_after_outage(std::chrono::milliseconds ahead, size_t down) {
+  SCOPED_TRACE(testing::Message() << ahead / 1s << " s ahead, with " << down << " down");
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength));
+  std::vector<NodeId> members = cluster.with_role(Role::stage);
+  std::ranges::partition(members, [&](NodeId id) { return id == cluster.stage_leader(battle); });
+  cluster.sim().step_wall_clock(members[0], ahead);
+  SimViewer& viewer = cluster.add_viewer();
+  viewer.after_segment = [&] {
+    EXPECT_LE(viewer.segments.back().header.cut_ms, cluster.sim().wall_ms() + std::max(ahead, 0ms) / 1ms);
+  };
+  viewer.join(battle, {});
+  cluster.run_for(3s);
+  cluster.crash(members[0]);
+  for (size_t next = 1; next < down; ++next)
+    down == 3 ? cluster.crash(members[next]) : cluster.pause(members[next]);
+  cluster.run_for(12s);
+  cluster.sim().step_wall_clock(members[0], -ahead);
+  for (size_t next = 0; next < down; ++next) {
+    if (down == 3) cluster.restart(members[next]);
+    if (down == 2 && next == 1) cluster.pause(members[next], false);
+  }
+  cluster.run_for(10s);
+  ASSERT_TRUE(viewer.run_ends.empty());
+  const CutHeader& last = viewer.segments.back().header;
+  EXPECT_NEAR(to_seconds(viewer.client().countdown(cluster.now())), 0.5 * last.countdown, 1);
+  EXPECT_NEAR(last.cut_ms, cluster.sim().wall_ms(), 1000);
+}
+
+TEST(VotingClock, ShowsViewersAnOutageThatALeaderWithAnEarlierClockEnds) {
+  for (const std::chrono::milliseconds ahead : {-20s, 0s, 5s, 20s, 3600s}) {
+    for (const size_t down : {2, 3}) expect_true_countdown_after_outage(ahead, down);
+  }
+}
+
 TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {
   Cluster cluster;
   cluster.run_for(1s);

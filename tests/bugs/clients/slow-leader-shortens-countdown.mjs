@@ -1,7 +1,6 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // The stage member that leads a battle has a wall clock that is 20 s ahead. It dies while a second member is paused for 12 s, and one with a
 // right clock takes over. Back at live, a viewer's countdown must be the battle's. CONTROL=1: all clocks are right.
-// KNOWN BUG: countdown ended while its segments had
 import { Cluster, client, control, main, program, sleep, start, until } from "./lab.mjs";
 
 main(async () => {
