@@ -33,11 +33,11 @@ endforeach()
 # With sanitizers these take minutes each, so they start first, and the seeds in parts.
 foreach(test ${long_tests})
   add_test(NAME ${test} COMMAND sim_test --gtest_filter=${test})
-  set_tests_properties(${test} PROPERTIES LABELS sim COST 1000)
+  set_tests_properties(${test} PROPERTIES LABELS "sim;long" COST 1000)
 endforeach()
 foreach(seeds 1-31 32-62 63-93 94-124)
   add_test(NAME ${seeds_test}/${seeds} COMMAND sim_test --gtest_filter=${seeds_test})
-  set_tests_properties(${seeds_test}/${seeds} PROPERTIES LABELS sim ENVIRONMENT DUELCAST_SEEDS=${seeds} COST 1000)
+  set_tests_properties(${seeds_test}/${seeds} PROPERTIES LABELS "sim;long" ENVIRONMENT DUELCAST_SEEDS=${seeds} COST 1000)
 endforeach()
 
 # Running the planted bugs takes minutes, but their patches must not go stale unnoticed.
