@@ -73,6 +73,23 @@ TEST_F(Door, BehindAProxyAGuestsGiftCountsOnlyIfItsConnectionIsNewerThanHerSeati
   EXPECT_EQ(status(1, 120), 200);
 }
 
+TEST_F(Door, BehindAProxyAVoteIsRefusedOnlyIfNoOtherEdgeHasIt) {
+  const std::string battle = create();
+  // As nginx does, if it had sent so much in its attempts by the second pass.
+  const auto status = [&](const std::string& sent) {
+    const std::string gift = fmt::format(R"({{"id": "{}", "host": "cy"}})", to_string(VoteId{1, 1}));
+    const auto pass = [&](const std::string& rest) {
+      std::string request = request_text("POST", battle + "/votes", kKey, gift);
+      request.insert(request.find('\n') + 1, "Duelcast-Proxy: 0.000 050 " + rest + "\r\n");
+      return Peer(loop, door->endpoint()).call(request);
+    };
+    const std::string fence(pass("")["Duelcast-Fence"]);
+    return pass(fence + "\r\nDuelcast-Sent: " + sent).result_int();
+  };
+  for (const char* sent : {"312", "0, 312", ""}) EXPECT_EQ(status(sent), 404) << sent;
+  for (const char* sent : {"312, 312", "312 : 340", "312 : 0"}) EXPECT_EQ(status(sent), 503) << sent;
+}
+
 TEST_F(Door, AnEndThatNamesTheNextBattleTooLateIsRefused) {
   const std::string battle = create();
   const std::string next = fmt::format(R"({{"next": "{}"}})", to_string(id_of(create())));

@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kProxyHeader = "Duelcast-Proxy";
 // "PLACE CONNECTION", where the connection is any text that no other has.
 constexpr std::string_view kOrderHeader = "Duelcast-Order";
+// The bytes that nginx has sent in each of its attempts so far, as in "0, 312 : 340".
+constexpr std::string_view kSentHeader = "Duelcast-Sent";
 // A reading's way to the proxy counts as age, and the next may be quicker.
 constexpr uint64_t kMostTries = 4;
 
@@ -27,6 +29,15 @@ std::vector<uint64_t> numbers_in(std::string_view header) {
   return numbers;
 }
 
+// Each of `passes` ends with one answered attempt. After a last one that sent nothing, the present pass may
+// try several edges.
+bool has_strayed(std::string_view sent, uint64_t passes) {
+  const std::vector<std::string> attempts =
+      absl::StrSplit(std::string(sent), absl::ByAnyChar(" ,:"), absl::SkipEmpty());
+  if (attempts.empty()) return false;
+  return attempts.back() == "0" || attempts.size() - std::ranges::count(attempts, "0") > passes;
+}
+
 }  // namespace
 
 std::optional<ProxyPass> ProxyPass::of(const HttpRequest& request) {
@@ -40,6 +51,7 @@ std::optional<ProxyPass> ProxyPass::of(const HttpRequest& request) {
   const bool unmeasured = header.find(" 00 ") != std::string_view::npos;
   const uint64_t age_us = unmeasured ? UINT64_MAX : (numbers[0] * 1000 + numbers[1] + 1) * 1000 + numbers[2];
   ProxyPass pass{age_us, {numbers[3], numbers[4]}, numbers[5]};
+  pass.strayed = has_strayed(request.header(kSentHeader), pass.tries);
   const std::string_view order = request.header(kOrderHeader);
   if (const size_t space = order.find(' '); space != std::string_view::npos) {
     pass.connection = hash64(order.substr(space), 0);
@@ -56,6 +68,13 @@ HttpResponse ProxyPass::again(const Reading& next) const {
   return HttpResponse::error({Code::unavailable, "the proxy did not follow X-Accel-Redirect"})
       .with_header("X-Accel-Redirect", "@duelcast_fenced")
       .with_header("Duelcast-Fence", fmt::format("{}.{}.{}", next.term, next.us, tries + 1));
+}
+
+HttpResponse ProxyPass::not_taken(HttpResponse refusal) const {
+  if (tries == 0) return again({});
+  if (!strayed) return refusal;
+  return HttpResponse::error(
+      {Code::unavailable, "an edge that did not answer may yet take this call: make it again"});
 }
 
 }  // namespace duelcast::front

@@ -19,6 +19,10 @@ struct ProxyPass {
   // Asks for another pass, or refuses the call if it has had enough.
   HttpResponse again(const Reading& next) const;
 
+  // In place of an answer that the call was not taken. That is true only if nginx has left no copy of it at
+  // an edge that did not answer, which it tells only in a later pass.
+  HttpResponse not_taken(HttpResponse refusal) const;
+
   // The caller sent the call no earlier.
   uint64_t age_us = 0;
   // All zeros in the first pass.
@@ -27,6 +31,8 @@ struct ProxyPass {
   // See stage::Fence.
   uint64_t connection = 0;
   uint64_t place = 0;
+  // In an earlier pass, an edge got the call and did not answer.
+  bool strayed = false;
 };
 
 }  // namespace duelcast::front
