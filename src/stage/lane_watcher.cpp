@@ -134,7 +134,7 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
     const auto whole = group.obeyed ? std::make_shared<tally::Counts::Group>(group) : nullptr;
     shard->on_reports(
         group, counts.urgent, [this, from, shard, whole, reach = group.reach](LaneOrders orders) {
-          confirms_[from].items.push_back({reach, std::move(orders), whole && shard->lacks_no_order(*whole)});
+          confirms_[from].items.push_back({reach, std::move(orders), whole ? shard->unspilled(*whole) : std::nullopt});
           confirm_timer_.set_soon();
         });
   }

@@ -19,8 +19,10 @@ class LaneWatcher : public Part {
    public:
     virtual ~Listener() = default;
     virtual void on_reports(const tally::Counts::Group& group, bool urgent, Committed committed) = 0;
-    // Whether a lane's whole counts show every bar and spill that it can be given now.
-    virtual bool lacks_no_order(const tally::Counts::Group& /*whole*/) const { return true; }
+    // See tally::Confirm::Item.
+    virtual std::optional<std::vector<uint64_t>> unspilled(const tally::Counts::Group& /*whole*/) const {
+      return std::vector<uint64_t>();
+    }
     virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
     virtual void on_vacancy(const tally::Vacancy& /*vacancy*/) {}
     // The lane's cell has been founded anew. It is told again and again.

@@ -58,7 +58,7 @@ std::string Scorer::blank_reports(const LogId& lane, LaneReport::State state, au
 
 void Scorer::count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed) {
   term_.propose_later(step::Count{lane, std::move(reports)}, tick);
-  committed_.push_back(std::move(committed));
+  committed_.emplace_back(lane, std::move(committed));
 }
 
 // Even counts that change nothing go through the log, since a deposed leader may not know their battle.
@@ -71,7 +71,7 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
   if (!due.empty()) {
     committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
       orders.bar = due.bar;
-      orders.spill = due.spill;
+      orders.spill.insert(orders.spill.end(), due.spill.begin(), due.spill.end());
       committed(std::move(orders));
     };
   }
@@ -80,23 +80,27 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
   if (group.reach.after == 0) close_sealed(group.reports);
 }
 
-bool Scorer::lacks_no_order(const tally::Counts::Group& whole) const {
+std::optional<std::vector<uint64_t>> Scorer::unspilled(const tally::Counts::Group& whole) const {
   const LogId& lane = whole.reach.pair.lane;
-  std::set<uint64_t> lacking;
+  std::set<uint64_t> shut;
+  for_each_report(whole.reports, [&](const LaneReport& report) {
+    if (report.state != LaneReport::State::open) shut.insert(report.serial);
+  });
+  std::vector<uint64_t> serials;
   for (const auto& [serial, staged] : term_.state.battles()) {
     const Battle& battle = staged.battle;
-    if (battle.phase != Phase::voting || std::ranges::count(battle.ballot.lanes, lane) == 0) continue;
+    if (std::ranges::count(battle.ballot.lanes, lane) == 0 || staged.lost || shut.contains(serial)) continue;
     const tally::Obeyed::Item obeyed = whole.obeyed->of(serial);
+    if (obeyed.expired) continue;
+    const bool voting = battle.phase == Phase::voting;
     const uint32_t barred = bar_of(battle).hosts;
+    if (voting && (barred & ~obeyed.barred) != 0) return std::nullopt;
+    if (obeyed.shut_rounds >= staged.round_of(lane)) continue;
     // A spill waits for its battle's bar in every lane, and a silent one must hold up no other battle.
-    const bool spill_due = obeyed.shut_rounds < staged.round_of(lane) && (barred == 0 || !stale(battle));
-    const bool lacks = (barred & ~obeyed.barred) != 0 || spill_due;
-    if (lacks && !obeyed.expired && !staged.lost) lacking.insert(serial);
+    if (voting && (barred == 0 || !stale(battle))) return std::nullopt;
+    serials.push_back(serial);
   }
-  for_each_report(whole.reports, [&](const LaneReport& report) {
-    if (report.state != LaneReport::State::open) lacking.erase(report.serial);
-  });
-  return lacking.empty();
+  return serials;
 }
 
 // A battle is lost if the lane has obeyed orders for it that the shard has forgotten. And a lane that leaves
@@ -149,9 +153,12 @@ void Scorer::give_up_removed_lanes() {
 }
 
 void Scorer::on_counted(const LaneOrders& orders) {
+  const auto& [lane, committed] = committed_.front();
   LaneOrders own = orders;
   for (Poll& poll : own.expire) poll.shard = term_.shard;
-  committed_.front()(std::move(own));
+  for (const Standing& seal : own.seal)
+    std::ranges::move(spills_at_seal(*term_.state.find(seal.poll.serial), lane), std::back_inserter(own.spill));
+  committed(std::move(own));
   committed_.pop_front();
 }
 
@@ -205,7 +212,9 @@ void Scorer::on_change(const Staged& staged) {
     term_.propose(step::Finalize{staged.serial(), term_.notifies()});
   } else if (std::exchange(finalizing, false)) {
     for (size_t lane = 0; lane < staged.maxima.size(); ++lane) {
-      term_.services.lanes.seal(battle.ballot.lanes[lane], staged.standing(lane));
+      const LogId& id = battle.ballot.lanes[lane];
+      for (Spill& order : spills_at_seal(staged, id)) term_.services.lanes.spill(id, std::move(order));
+      term_.services.lanes.seal(id, staged.standing(lane));
     }
     if (battle.outcome != Outcome::lost) return;
     ++lost_;

@@ -25,7 +25,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   Spills& spills() { return spills_; }
 
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
-  bool lacks_no_order(const tally::Counts::Group& whole) const override;
+  std::optional<std::vector<uint64_t>> unspilled(const tally::Counts::Group& whole) const override;
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
@@ -60,8 +60,8 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   };
   // Each battle in memory, by serial.
   absl::flat_hash_map<uint64_t, Scored> battles_;
-  // One for each Count step that is not applied yet.
-  std::deque<LaneWatcher::Committed> committed_;
+  // One for each Count step that is not applied yet, with its lane.
+  std::deque<std::pair<LogId, LaneWatcher::Committed>> committed_;
   uint64_t& lost_;
   // Runs while a battle may have unheard lanes.
   Timer unheard_timer_{term_.node, [this] { give_up_removed_lanes(); }};

@@ -18,7 +18,24 @@ std::vector<LogId> own_lanes(const Staged& staged, CellNumber cell) {
   return lanes;
 }
 
+Spill order_for(const Battle& battle, const Outlet& outlet) {
+  return {.poll = battle.ballot.poll,
+          .to = outlet.to,
+          .key = mix64(battle.ballot.key, outlet.from.cell),
+          .round = outlet.round,
+          .to_round = outlet.to_round,
+          .barred = bar_of(battle).hosts};
+}
+
 }  // namespace
+
+std::vector<Spill> spills_at_seal(const Staged& staged, const LogId& lane) {
+  std::vector<Spill> orders;
+  for (const Outlet& outlet : staged.outlets) {
+    if (outlet.from == lane && !outlet.to.empty()) orders.push_back(order_for(staged.battle, outlet));
+  }
+  return orders;
+}
 
 Spills::Spills(Term& term, Bars& bars)
     : term_(term),
@@ -79,19 +96,13 @@ std::vector<Spill> Spills::due_in(const LogId& lane) {
 // A new lane must know of a host's removal before it is sent any vote.
 void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders) {
   if (staged.round_of(lane) == 0 || !bars_.insist(staged.battle)) return;
-  const Ballot& ballot = staged.battle.ballot;
   const auto logged = [&rounds = spilled_.at(staged.serial()).rounds](const Outlet& outlet) {
     return !outlet.to.empty() || rounds[outlet.from] > outlet.round;
   };
   for (const Outlet& outlet : staged.outlets) {
     if (outlet.from != lane) continue;
-    orders.push_back({.poll = ballot.poll,
-                      .to = outlet.to,
-                      .key = mix64(ballot.key, lane.cell),
-                      .round = outlet.round,
-                      .to_round = outlet.to_round,
-                      .barred = bar_of(staged.battle).hosts,
-                      .everywhere = outlet.to.empty() && std::ranges::all_of(staged.outlets, logged)});
+    orders.push_back(order_for(staged.battle, outlet));
+    orders.back().everywhere = outlet.to.empty() && std::ranges::all_of(staged.outlets, logged);
   }
 }
 

@@ -4,6 +4,10 @@
 
 namespace duelcast::stage {
 
+// These go with the lane's seal. If it has forgotten one, it would answer `closed` for votes that have counted
+// further on.
+std::vector<Spill> spills_at_seal(const Staged& staged, const LogId& lane);
+
 // Gives a battle further lanes when it outgrows a tally cell, and caps it once no cell has room.
 //
 // The shard commits the new lanes first. Each old lane then logs one order, after which it takes no new ID of

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "contracts/messages/tally.h"
 #include "runtime/node/node.h"
@@ -10,7 +9,8 @@
 namespace duelcast {
 
 // A lane's log may have gone back to before a bar or a spill, which its counts do not show. So after an
-// election by all, a shard's votes wait here until that shard has said that the lane lacks no order.
+// election by all, a shard's votes wait here until that shard has said that the lane lacks no order. If it
+// lacks only spills that cannot be given yet, just those battles' votes are told to retry.
 class Briefing {
  public:
   struct Waiting {
@@ -27,8 +27,12 @@ class Briefing {
   bool awaits(const LogId& shard) const { return briefed_ && !briefed_->contains(shard); }
   // It is answered `retry` if the shard stays silent.
   void hold(const LogId& shard, NodeId from, const tally::Votes& votes);
-  // The shard has said so. Gives its votes that have waited.
-  std::deque<Waiting> finish(const LogId& shard);
+  // The shard has said so, but for these battles. Gives its votes that have waited.
+  std::deque<Waiting> finish(const LogId& shard, const std::vector<uint64_t>& unspilled);
+  // The serials of those battles.
+  std::span<const uint64_t> unspilled(const LogId& shard) const;
+  // Has the shard asked again soon, as the batch has votes of such a battle.
+  void remind(const LogId& shard, const Bytes& batch);
   // The lead is lost. The senders are told to ask the next leader.
   void give_up();
 
@@ -37,8 +41,9 @@ class Briefing {
 
   Node& node_;
   Ask ask_;
-  // Empty without a doubt.
-  std::optional<std::set<LogId>> briefed_;
+  // Empty without a doubt. Each shard has its `unspilled`.
+  std::optional<std::map<LogId, std::vector<uint64_t>>> briefed_;
+  std::map<LogId, Bytes> reminders_;
   std::map<LogId, std::deque<Waiting>> waiting_;
   Timer timer_{node_, [this] { look(); }};
 };

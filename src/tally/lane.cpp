@@ -64,7 +64,8 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
   }
   if (briefing_.awaits(shard) && !state_.all_closed(votes.batch.view()))
     return briefing_.hold(shard, from, votes);
-  auto parts = state_.split(votes.batch.view(), {id(), votes.round});
+  auto parts = state_.split(votes.batch.view(), {id(), votes.round}, briefing_.unspilled(shard));
+  if (parts.contains(LaneState::kNowhere)) briefing_.remind(shard, votes.batch);
   parts.empty() ? gather(shard, votes.batch, count, votes.round, votes.slow, reply)
                 : forward(shard, std::move(parts), count, votes, reply);
 }
@@ -94,7 +95,7 @@ void Lane::forward(const LogId& shard, std::map<LaneState::Place, LaneState::Par
     const tally::Line line{{shard, lane}, message.spilled, round};
     if (own) {
       gather(shard, part.batch.take(), count, round, true, put);
-    } else if (shared && tally_.forwarder().is_slow(line, SplitBatch::kPatience)) {
+    } else if (place == LaneState::kNowhere || (shared && tally_.forwarder().is_slow(line, SplitBatch::kPatience))) {
       put(std::vector(count, VoteAnswer{Verdict::retry}));
     } else {
       tally_.forwarder().add(line, part.batch.take().view(), count, tally::Start::direct, message.slow, put);
@@ -125,8 +126,8 @@ void Lane::take(const tally::Confirm::Item& item) {
   const bool ordered = state_.sift(item.orders, orders_);
   if (ordered) tally_.gathered(0);
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
-  if (!item.lacks_no_order) return;
-  for (const Briefing::Waiting& batch : briefing_.finish(item.reach.pair.shard))
+  if (!item.unspilled) return;
+  for (const Briefing::Waiting& batch : briefing_.finish(item.reach.pair.shard, *item.unspilled))
     take(batch.from, batch.votes);
 }
 

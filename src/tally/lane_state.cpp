@@ -147,32 +147,40 @@ Bytes LaneState::look_up(std::string_view batch, std::vector<VoteAnswer>& answer
   return others.take();
 }
 
-std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view batch, const Place& own) {
+std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view batch, const Place& own, std::span<const uint64_t> unspilled) {
   Poll poll;
   Vote vote;
   const auto outlet_of = [&](const Poll& named) {
     const Spill* spill = spill_of(named, own.second);
     return spill != nullptr && !spill->to.empty() ? spill : nullptr;
   };
+  const auto leaves = [&](const Poll& named) {
+    return outlet_of(named) != nullptr || (std::ranges::count(unspilled, named.serial) > 0 && open(named));
+  };
   bool any = false;
-  for (BatchReader reader(batch); !spills_.empty() && !any && !reader.done();)
-    any = reader.read(poll, vote) && outlet_of(poll) != nullptr;
+  for (BatchReader reader(batch); !(spills_.empty() && unspilled.empty()) && !any && !reader.done();)
+    any = reader.read(poll, vote) && leaves(poll);
   if (!any) return {};
 
   finish_restoring();
   std::map<Place, Part> parts;
+  bool leaving = false;
   const Spill* spill = nullptr;
-  const IdSet* ids = nullptr;
+  const Box* box = nullptr;
   uint32_t place = 0;
   for (BatchReader reader(batch); !reader.done(); ++place) {
     if (reader.read(poll, vote)) {
+      leaving = leaves(poll);
       spill = outlet_of(poll);
-      ids = spill != nullptr ? &find(poll)->ids : nullptr;
+      box = leaving ? find(poll) : nullptr;
     }
-    const bool stays = spill == nullptr || ids->find(vote.id, ids->prepare(vote.id)).host != kNoHost;
-    Part& part =
-        parts[stays ? own
-                    : Place(spill->to[lane_of(vote.id, spill->key, spill->to.size())], spill->to_round)];
+    Place next = kNowhere;
+    if (!leaving || (box != nullptr && box->ids.find(vote.id, box->ids.prepare(vote.id)).host != kNoHost)) {
+      next = own;
+    } else if (spill != nullptr) {
+      next = {spill->to[lane_of(vote.id, spill->key, spill->to.size())], spill->to_round};
+    }
+    Part& part = parts[next];
     part.batch.add(poll, vote);
     part.places.push_back(place);
   }
@@ -274,7 +282,12 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
        [this](const Poll& mark) { return mark.serial > forgotten_below(mark.shard); });
   keep(orders.bar, open.bar, [this](const Bar& order) { return !obeys(order); });
   keep(orders.abandon, open.abandon, [this](const Poll& poll) { return status_of(poll) < Status::expired; });
-  keep(orders.spill, open.spill, [this](const Spill& order) { return needs(order); });
+  // The battle's later rounds go with the first that it lacks, since a seal may follow.
+  std::optional<Poll> lacking;
+  keep(orders.spill, open.spill, [&](const Spill& order) {
+    if (needs(order)) lacking = order.poll;
+    return lacking == order.poll;
+  });
   return any;
 }
 

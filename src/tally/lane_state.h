@@ -32,6 +32,8 @@ class LaneState {
   // Its sender must send it again.
   static constexpr VoteAnswer kSpilled{Verdict::retry, 0};
 
+  static constexpr Place kNowhere{};
+
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
 
@@ -42,8 +44,8 @@ class LaneState {
   // and gives a batch of those.
   Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
   // The batch by the lanes that must decide its votes, of which `own` is this one. Empty if it decides them
-  // all.
-  std::map<Place, Part> split(std::string_view batch, const Place& own);
+  // all. It may have forgotten a spill of the `unspilled` battles, so it gives their new IDs to kNowhere.
+  std::map<Place, Part> split(std::string_view batch, const Place& own, std::span<const uint64_t> unspilled);
   // Whether every battle of the batch has closed, so that its answers need no stage.
   bool all_closed(std::string_view batch) const;
   // Brings a batch's earlier answers up to date with the orders since. Unless the stage has `confirmed` them,

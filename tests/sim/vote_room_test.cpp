@@ -5,7 +5,6 @@
 
 #include "contracts/messages/vote_batch.h"
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -287,20 +286,27 @@ class EarlySpill : public VoteRoom {
     for (const NodeId id : members_of(cell)) cluster.restart(id, disk);
     cluster.run_for(5s);
   }
+
+  // Its one vote has counted in a further cell. The first cell's backup lacks the spill, but no count.
+  Voted& spilled_after_a_backup() {
+    Voted& battle = create();
+    first = ballot_of(battle).lanes[0].cell;
+    for (const NodeId id : members_of(first)) cluster.back_up(id);
+    for (const client::EdgeNumber edge : {0, 0, 1, 1}) cluster.join(battle.id, {}, edge);
+    cluster.await("the spill", [&] { return cluster.total(Role::stage, "stage_spills_total") > 0; });
+    // The lanes then have the spill before they take the vote.
+    restart_cell(first, DiskState::intact);
+    flood({&battle}, 1);
+    return battle;
+  }
+
+  CellNumber first = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seed, EarlySpill, testing::Values(1, 2));
 
 // The spill is withheld from the restored lanes until the silent cell has logged the removal.
 TEST_P(EarlySpill, AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell) {
-  Voted& battle = create();
-  const CellNumber first = ballot_of(battle).lanes[0].cell;
-  for (const NodeId id : members_of(first)) cluster.back_up(id);
-  for (const client::EdgeNumber edge : {0, 0, 1, 1}) cluster.join(battle.id, {}, edge);
-  cluster.await("the spill", [&] { return cluster.total(Role::stage, "stage_spills_total") > 0; });
-  // The lanes then have the spill before they take the vote, so the backup lacks no count.
-  restart_cell(first, DiskState::intact);
-  flood({&battle}, 1);
-
+  Voted& battle = spilled_after_a_backup();
   const std::vector<NodeId> silent = members_of(ballot_of(battle).lanes.back().cell);
   for (const NodeId id : silent) cluster.pause(id);
   cluster.begin_command(battle.id, command::UnseatHost{"host1", true});
@@ -315,7 +321,16 @@ TEST_P(EarlySpill, AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell)
 
   const uint64_t points = cluster.end(battle.id).value().at(0);
   EXPECT_EQ((*cluster.command(battle.id, command::Read{}))->outcome, Outcome::exact);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(points, 1) << "it counts " << points << " times", "it counts 2 times");
+  EXPECT_EQ(points, 1);
+}
+
+TEST_P(EarlySpill, AResentVoteIsNotCalledClosedIfItsBattleClosedBeforeTheRestore) {
+  Voted& battle = spilled_after_a_backup();
+  EXPECT_EQ(cluster.end(battle.id).value().at(0), 1);
+  restart_cell(first, DiskState::old);
+  battle.verdicts.clear();
+  flood({&battle}, 1);
+  EXPECT_EQ(battle.verdicts.at(0), Verdict::counted);
 }
 
 }  // namespace

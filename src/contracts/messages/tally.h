@@ -143,8 +143,9 @@ struct Confirm {
   struct Item {
     Reach reach;
     LaneOrders orders;
-    // The counts came with Obeyed, which had every bar and spill. See Briefing.
-    bool lacks_no_order = false;
+    // Only if the counts came with Obeyed, which had every bar and spill but the spills of these battles, by
+    // serial. See Briefing.
+    std::optional<std::vector<uint64_t>> unspilled{};
   };
   std::vector<Item> items;
 };
