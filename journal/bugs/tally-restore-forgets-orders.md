@@ -11,5 +11,10 @@
 - **Cost:** after such a start, the first votes of each shard at a lane's leader wait for one more commit of the stage, which their answers need anyway. A byte in each confirmation.
 - **The first fix brought a bug,** found by a model-made test of it, with no restore. A spill is withheld until all its battle's lanes have its bar. With a further cell out, the first lane so held all the shard's votes, and another battle ended `forced` with 1 of 24 timely gifts.
   A lane now waits only for orders that the stage can give, so never for another cell (`tests/bugs/storage/briefing-waits-for-another-cell.py`, seen to fail).
-- **What remains,** found by reading and shown in the simulator: a vote can still count twice if the restored lane has forgotten the spill of a battle with a removed host, and another lane of that battle is silent at the briefing. Holding only that battle's votes would end it, but batches mix battles. That was not tried.
-  `EarlySpill.AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell` is expected to fail: one vote gives an `exact` final of 2. It passes without the removal, or without the restore.
+- **That left a gap,** found by reading and shown in the simulator: a vote still counted twice if the restored lane had forgotten the spill of a battle with a removed host, and another lane of that battle was silent at the briefing. One vote gave an `exact` final of 2.
+  The confirmation now names the battles whose spills the lane still lacks. The lane splits their new IDs off each batch, answers them `retry`, and asks again. Giving the spill at once was rejected: the silent lane could count a vote that had been refused for the removed host.
+  `EarlySpill.AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell` and `LaneState.SetsAsideOnly*` show it. The first was seen to fail.
+- **The same mistake after the close,** found while fixing that: the restored lane was sealed without its spill, and answered `closed` for a vote that a further cell had put in the final. A lane's spills now go with its seal.
+  `EarlySpill.AResentVoteIsNotCalledClosedIfItsBattleClosedBeforeTheRestore` was seen to fail, and `LaneState.TakesAllTheSpillsThatComeWithASeal` covers several rounds.
+- **Cost of these two:** the confirmation has changed, in link version 8. A restart without a loss looks the same, so such a battle's new votes then wait for the silent cell too, as its close does.
+  If a battle closes before a lane has its spill, its late votes need the further cell for their `closed`.

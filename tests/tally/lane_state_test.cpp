@@ -63,6 +63,30 @@ TEST(LaneState, JoinedBatchesKeepTheirBattlesApart) {
   EXPECT_EQ(reports(state, other_shard).size(), 1);
 }
 
+TEST(LaneState, SetsAsideOnlyTheNewIdsOfABattleWhoseSpillItMayHaveForgotten) {
+  LaneState state(1);
+  vote(state, kPoll, 1, 0);
+  BatchWriter writer;
+  writer.add(kPoll, {{1, 0}, 0});
+  writer.add(kPoll, {{2, 0}, 0});
+  writer.add({kShard, 6}, {{2, 0}, 0});
+  writer.add({kShard, 7}, {{2, 0}, 0});
+  const LaneState::Place own{{9, 101, 0}, 0};
+  const auto parts = state.split(writer.take().view(), own, std::vector<uint64_t>{kPoll.serial, 7});
+  EXPECT_THAT(parts.at(own).places, ElementsAre(0, 2));
+  EXPECT_THAT(parts.at(LaneState::kNowhere).places, ElementsAre(1, 3));
+}
+
+TEST(LaneState, TakesAllTheSpillsThatComeWithASeal) {
+  LaneState state(1);
+  LaneOrders needed;
+  state.sift({.seal = {{kPoll}},
+              .spill = {{.poll = kPoll, .to = {{9, 102, 0}}}, {.poll = kPoll, .to = {{9, 103, 0}}, .round = 1}}},
+             needed);
+  state.obey(needed);
+  EXPECT_EQ(state.round_of(kPoll), 2);
+}
+
 TEST(VoteBatch, ADamagedBatchIsRefused) {
   BatchWriter writer;
   writer.add(kPoll, {{1, 1}, 0});
