@@ -132,11 +132,12 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
     if (shard == nullptr) continue;
     for_each_report(group.reports, [](const LaneReport& /*checked*/) {});
     const auto whole = group.obeyed ? std::make_shared<tally::Counts::Group>(group) : nullptr;
-    shard->on_reports(
-        group, counts.urgent, [this, from, shard, whole, reach = group.reach](LaneOrders orders) {
-          confirms_[from].items.push_back({reach, std::move(orders), whole ? shard->unspilled(*whole) : std::nullopt});
-          confirm_timer_.set_soon();
-        });
+    shard->on_reports(group, counts.urgent,
+                      [this, from, shard, whole, reach = group.reach](LaneOrders orders) {
+                        confirms_[from].items.push_back(
+                            {reach, std::move(orders), whole ? shard->unspilled(*whole) : std::nullopt});
+                        confirm_timer_.set_soon();
+                      });
   }
   take_room(counts);
   for (const auto& [lane, leader] : counts.following) {

@@ -157,7 +157,8 @@ void Scorer::on_counted(const LaneOrders& orders) {
   LaneOrders own = orders;
   for (Poll& poll : own.expire) poll.shard = term_.shard;
   for (const Standing& seal : own.seal)
-    std::ranges::move(spills_at_seal(*term_.state.find(seal.poll.serial), lane), std::back_inserter(own.spill));
+    std::ranges::move(spills_at_seal(*term_.state.find(seal.poll.serial), lane),
+                      std::back_inserter(own.spill));
   committed(std::move(own));
   committed_.pop_front();
 }

@@ -4,8 +4,8 @@
 
 namespace duelcast::stage {
 
-// These go with the lane's seal. If it has forgotten one, it would answer `closed` for votes that have counted
-// further on.
+// These go with the lane's seal. If it has forgotten one, it would answer `closed` for votes that have
+// counted further on.
 std::vector<Spill> spills_at_seal(const Staged& staged, const LogId& lane);
 
 // Gives a battle further lanes when it outgrows a tally cell, and caps it once no cell has room.

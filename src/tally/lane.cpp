@@ -95,7 +95,8 @@ void Lane::forward(const LogId& shard, std::map<LaneState::Place, LaneState::Par
     const tally::Line line{{shard, lane}, message.spilled, round};
     if (own) {
       gather(shard, part.batch.take(), count, round, true, put);
-    } else if (place == LaneState::kNowhere || (shared && tally_.forwarder().is_slow(line, SplitBatch::kPatience))) {
+    } else if (place == LaneState::kNowhere ||
+               (shared && tally_.forwarder().is_slow(line, SplitBatch::kPatience))) {
       put(std::vector(count, VoteAnswer{Verdict::retry}));
     } else {
       tally_.forwarder().add(line, part.batch.take().view(), count, tally::Start::direct, message.slow, put);

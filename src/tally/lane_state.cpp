@@ -147,7 +147,8 @@ Bytes LaneState::look_up(std::string_view batch, std::vector<VoteAnswer>& answer
   return others.take();
 }
 
-std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view batch, const Place& own, std::span<const uint64_t> unspilled) {
+std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view batch, const Place& own,
+                                                             std::span<const uint64_t> unspilled) {
   Poll poll;
   Vote vote;
   const auto outlet_of = [&](const Poll& named) {

@@ -80,9 +80,10 @@ TEST(LaneState, SetsAsideOnlyTheNewIdsOfABattleWhoseSpillItMayHaveForgotten) {
 TEST(LaneState, TakesAllTheSpillsThatComeWithASeal) {
   LaneState state(1);
   LaneOrders needed;
-  state.sift({.seal = {{kPoll}},
-              .spill = {{.poll = kPoll, .to = {{9, 102, 0}}}, {.poll = kPoll, .to = {{9, 103, 0}}, .round = 1}}},
-             needed);
+  state.sift(
+      {.seal = {{kPoll}},
+       .spill = {{.poll = kPoll, .to = {{9, 102, 0}}}, {.poll = kPoll, .to = {{9, 103, 0}}, .round = 1}}},
+      needed);
   state.obey(needed);
   EXPECT_EQ(state.round_of(kPoll), 2);
 }
