@@ -1,6 +1,7 @@
 #include "contracts/placement/ways.h"
 
 #include <algorithm>
+#include <set>
 
 #include "contracts/placement/homes.h"
 
@@ -37,24 +38,33 @@ std::vector<NodeId> hubs_of(const Fleet& fleet, NodeId relay, CellNumber cell) {
   return hubs;
 }
 
-// A stretch's edges agree on them, so that a lane's leader hears from one member of each stage cell.
-std::vector<NodeId> stage_members_for(const Fleet& fleet, NodeId edge, CellNumber cell) {
-  const std::vector<CellNumber> near = fleet.homes().cells_near(fleet.homes().machine_of(edge), Role::stage);
+// One cut link has two ends, so only a third machine is sure to lead round it.
+bool spans_three_machines(const Fleet& fleet, std::span<const NodeId> nodes) {
+  std::set<MachineNumber> machines;
+  for (const NodeId node : nodes) machines.insert(fleet.homes().machine_of(node));
+  return machines.size() >= 3;
+}
+
+// A stretch's nodes agree on them, so that a lane's leader hears from one member of each stage cell.
+std::vector<NodeId> stage_members_for(const Fleet& fleet, NodeId from, CellNumber cell,
+                                      std::span<const NodeId> relays = {}) {
+  const std::vector<CellNumber> near = fleet.homes().cells_near(fleet.homes().machine_of(from), Role::stage);
   if (near.empty()) return {};
   std::vector<NodeId> members = fleet.find_cell(near.front())->members;
   std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(cell % members.size()));
-  members.resize(std::min(members.size(), kStageChoices));
+  members.resize(std::min(members.size(), kStageChoices + (spans_three_machines(fleet, relays) ? 0 : 1)));
   return members;
 }
 
 std::vector<NodeId> ways_of_edge(const Fleet& fleet, NodeId edge, CellNumber cell, Start start) {
   std::vector<NodeId> ways = fleet.own_relays(edge);
+  const std::vector<NodeId> members = stage_members_for(fleet, edge, cell, ways);
   if (start == Start::direct) {
     ways.insert(ways.begin(), kLeader);
   } else if (ways.empty() || is_near(fleet, edge, cell)) {
     ways.push_back(kLeader);
   }
-  std::ranges::copy(stage_members_for(fleet, edge, cell), std::back_inserter(ways));
+  std::ranges::copy(members, std::back_inserter(ways));
   return ways;
 }
 
