@@ -19,7 +19,6 @@ FleetPtr shared_machines(size_t count, size_t relays) {
       const std::string name = fmt::format("m{}-cell{}", machine, number);
       members.push_back({.name = name, .role = cell.role, .machine = fmt::format("m{}", machine)});
       members.back().cell = number;
-      cell.members.push_back(node_id(name));
     }
   }
   return std::make_shared<Fleet>(members, cells);
