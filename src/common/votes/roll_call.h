@@ -16,7 +16,9 @@ class RollCall {
   RollCall(Node& node, CallPost& post) : node_(node), post_(post) {}
 
   // Passes a call on. `lost` is when a watcher's session last ended, which counts until its marks say more.
-  void call(const calls::Call& call, std::span<const NodeId> watchers, Time lost);
+  // The `sought` are edges that may have voters although they watch nowhere.
+  void call(const calls::Call& call, std::span<const NodeId> watchers, Time lost,
+            std::span<const NodeId> sought = {});
   void take(const CallPost::Address& from, const calls::Mark& mark);
 
   const calls::Call& last_call() const { return call_; }
@@ -46,6 +48,7 @@ class RollCall {
     NodeId via = NodeId::none;
     bool called = true;
     bool silent = false;
+    bool sought = false;
 
     bool counts() const { return called && !silent; }
   };
