@@ -58,8 +58,8 @@ Waits are p99 in seconds, in the order of the runs.
 | `zone-loss`, 0.004 | `5a2ef0f` | 0, 0, 0 | 0.799, 0.791, 0.799 | 0.090, 0.091, 0.092 | 1.245, 1.221, 1.303 |
 | | `30b75a6` | 0, 0, 0 | 0.799, 0.795, 0.799 | 0.090, 0.091, 0.091 | 1.262, 1.491, 1.319 |
 
-- **`30b75a6` failed `blackout` in one run of three.** `close_delay_excess_s` was 4.121: a battle closed 5,121 ms late, where 1 s was allowed. We did not trace it, and three runs
-  do not show whether 0.6.0 can do the same.
+- **`30b75a6` failed `blackout` in one run of three.** `close_delay_excess_s` was 4.121: a battle closed 5,121 ms late, where 1 s was allowed. Its [likely cause](bugs/slow-call-silences-voters.md) was in 0.6.0 too,
+  and has since been fixed.
 - Taps and votes wait as long as they did. Taps that a fault hit in `half-cut` took 1.147, 1.106 and 1.130 s before, and 1.020, 1.073 and 1.090 s after.
 - The final may be later after a fault. Its median rose from 1.270 to 1.335 s in `half-cut`, and from 1.245 to 1.319 s in `zone-loss`. The ranges overlap, and the limit is 3 s.
 - The four together, generators included, used 720, 756 and 813 CPU seconds before, and 775, 780 and 794 after.

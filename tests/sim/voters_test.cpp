@@ -1,5 +1,6 @@
 // The timed close waits for a battle's own voters when they are cut off, and for nobody else.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "contracts/placement/homes.h"
 #include "sim/contest.h"
@@ -477,6 +478,19 @@ TEST(Voters, WhoWereSentOnAreNotMissedIfTheyOnlyVoteOrHaveLeftSince) {
     cluster.run_for(3s);
     for (SimViewer* viewer : viewers) viewer->close();
     EXPECT_LE(length_of(*await_final(cluster, battle)), 116s + kOnTime) << watching;
+  }
+}
+
+// The call at the deadline is then slower than the one that had them pinged.
+TEST(Voters, AreNotMissedWhenALagBeginsJustBeforeTheClose) {
+  spdlog::set_level(spdlog::level::critical);
+  for (Duration phase = 0ms; phase < deadline::kCallEvery; phase += 50ms) {
+    Cluster cluster;
+    cluster.run_for(phase);
+    const BattleId battle = cluster.create(thin_battle(2, kVoting));
+    cluster.sim().after(kClose - 50ms, [&cluster] { cluster.lag(150ms); });
+    for (client::EdgeNumber edge = 0; edge < 3; ++edge) join(cluster, battle, 25, edge);
+    EXPECT_LE(length_of(*await_final(cluster, battle)) / 1ms, (kClose + 1s) / 1ms) << phase / 1ms;
   }
 }
 
