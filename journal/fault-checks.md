@@ -402,7 +402,7 @@ These reviews are model-made, by models that wrote none of the changes. Changes 
 | Three tests of an old disk after the clocks went back now rename the odd folder, where the cell had to heal by itself | Not as strict. Their checks of the data remain. The old demand is kept as a known bug, and the control is strict again |
 | `LostEdge.AFewOfItsVotersWhoNeverReturnDelayNothing` has 13 movers, not 5 | Not as strict. The old story is kept as a known bug. It is the price of awaiting a quarter of an edge's voters |
 | `restarted-leader-forgets-movers.mjs` had three leavers, not five | Undone. That form passed without the fix that it guards |
-| `FailingLinks.MakeTheirEdgeGiveWay*` has a newcomer after each silence | The same demands on an easier load. [An edge without viewers](bugs/idle-edge-misses-its-silences.md) is no longer tested there |
+| `FailingLinks.MakeTheirEdgeGiveWay*` has a newcomer after each silence | The same demands on an easier load. [An edge without viewers](bugs/idle-edge-misses-its-silences.md) is no longer tested there. The old story is back as a known bug |
 | `bench/run hiccups stage-disk-stall` declares its stall as an outage | Not as strict, and allowed, since the cell has no majority that can commit |
 | `Hls.AnEdgeThatIsCutOffRepeatsNoPlaylist` allows a 200 until 2 s after the cut | That is the promise's limit. Its statuses, wait and span are stricter |
 | `Growth.Links*` judges the worst plays as well as the means | Stricter |

@@ -4,7 +4,8 @@
 - **Showed:** hosts at two edges heard nothing for their 0.9 s, though no edge had failed. In both runs a stage member that served battles had been half cut about a second before.
 - **Cause,** by reading: an edge whose questions the stage has left unanswered withholds Hold, so that its hosts try another edge (`HostSession::on_quiet`). Here every edge waits for the same new leader, and none is better off.
 - **Not tried:** an edge cannot tell this from its own cut without asking another member. The host keeps its connection while it tries others, so the cost is a few dials.
-- **No test yet:** in the simulator a host heard something at least every 0.9 s, with the leader cut from each role in turn, or paused. That measure counted all of the host's connections, which may have hidden it.
+- **Test:** `HostsHold.ComesWhileTheirStageChangesItsLeaderTwice`, which is expected to fail. It takes about a second without an answer. In the simulator one change of leader was never that slow, in 40 plays of each of nine faults.
+  With the leader and then its successor cut from the edges, hosts dialled a second edge in 24 plays of 30. The auditor's runs were not traced, so there a busy machine may have slowed a single change.
 
 ## Late joins and a viewer's silence
 

@@ -5,5 +5,6 @@
 - **Cause:** the check. The two runs are different histories. In 9502152 a viewer had moved to the one edge that uses the relays, which takes 28 link ends of 125. In the others, links were still lingering, and were within the limit 4 to 8 s later.
 - **Fix:** once all battles are over, a seed must within a minute have no more open links than a fleet that was never used. So one link that stays open now fails it, where 30% more did not. Links that stay in use still count by their packets.
 - **The old check is back beside it,** since [a review](../fault-checks.md#a-review-of-the-tests-that-changed-after-050) found that the new one sees no links that stay up while a battle runs. So such seeds still fail.
-- **Test:** `Seeds.KeepEveryPromiseAndRecover`.
+- **Tests:** `Seeds.KeepEveryPromiseAndRecover`, and `SeedFinds.AFaultThatScattersViewers*`, which is expected to fail. There a paused edge's eight viewers scatter, which left 1.17 to 1.65 times as many links open on 12 seeds.
+  Against a run without the fault, whose viewers join at the edges where those ended up, it was 1.00 to 1.09 times. So the links follow the viewers, and the fault leaves nothing behind.
 - **Cost:** a seed plays about 45 s more of an idle fleet.

@@ -4,6 +4,7 @@
 
 #include "sim/cluster.h"
 #include "sim/level.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -67,9 +68,8 @@ bool gives_way(Cluster& cluster, const std::string& edge) {
 }
 
 // Links that lose many packets are silent and heard by turns.
-class FailingLinks : public testing::Test {
- protected:
-  FailingLinks() {
+struct FailingFleet {
+  explicit FailingFleet(uint64_t seed = 1) : cluster(kSmallCluster, seed) {
     spdlog::set_level(spdlog::level::critical);
     for (client::EdgeNumber edge = 0; edge < 3; ++edge) cluster.join(battle, {}, edge);
     cluster.run_for(3s);
@@ -85,13 +85,32 @@ class FailingLinks : public testing::Test {
     }
   }
 
-  Cluster cluster{{.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
+  Cluster cluster;
   BattleId battle = cluster.create();
 };
 
+class FailingLinks : public testing::Test, protected FailingFleet {};
+
+// Its viewer leaves in the first silence. It then sends only a post a second, and those can all miss the
+// others.
+TEST(IdleEdges, GiveWayUntilTheirLinksHold) {
+  spdlog::set_level(spdlog::level::critical);
+  constexpr uint64_t kPlays = 60;
+  uint64_t unaware = 0;
+  for (uint64_t seed = 1; seed <= kPlays; ++seed) {
+    FailingFleet fleet(seed);
+    fleet.flap(node_id("edge0"));
+    fleet.cluster.run_for(1s);
+    unaware += gives_way(fleet.cluster, "edge0") ? 0 : 1;
+    EXPECT_FALSE(gives_way(fleet.cluster, "edge1")) << seed;
+    fleet.cluster.run_for(10s);
+    EXPECT_FALSE(gives_way(fleet.cluster, "edge0")) << seed;
+  }
+  ASSERT_LT(unaware, kPlays / 2);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(unaware, 0), "unaware");
+}
+
 TEST_F(FailingLinks, MakeTheirEdgeGiveWayUntilTheyHold) {
-  // Its viewer leaves in the first silence. Without newcomers it would send only a post a second, and those
-  // can all miss the others.
   flap(node_id("edge0"), [this] { cluster.add_viewer(0).join(battle, {}); });
   cluster.run_for(1s);
   EXPECT_TRUE(gives_way(cluster, "edge0"));

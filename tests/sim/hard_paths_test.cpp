@@ -14,6 +14,19 @@ class HardPaths : public testing::Test {
 
   void expect_every_promise() { EXPECT_EQ(cluster.finish().scores.examples(), ""); }
 
+  // A viewer votes for half a minute. Gives the longest wait for an answer.
+  Duration vote_on_long_segments(BattleSpec spec, Duration gap) {
+    spec.media.segment_ms = 1000;
+    SimViewer& viewer = cluster.join(cluster.create(spec));
+    Duration longest_wait{};
+    viewer.after_answer = [&](const client::Cast& cast, VoteAnswer /*answer*/) {
+      longest_wait = std::max(longest_wait, cluster.now() - cast.first_sent);
+    };
+    for (Duration spent{}; spent < 30s; spent += gap, cluster.run_for(gap)) viewer.vote(0);
+    expect_every_promise();
+    return longest_wait;
+  }
+
   Cluster cluster;
 };
 
@@ -145,16 +158,42 @@ TEST_F(HardPaths, AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed) {
 }
 
 TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {
-  BattleSpec spec = thin_battle();
-  spec.media.segment_ms = 1000;
-  SimViewer& viewer = cluster.join(cluster.create(spec));
-  Duration longest_wait{};
-  viewer.after_answer = [&](const client::Cast& cast, VoteAnswer /*answer*/) {
-    longest_wait = std::max(longest_wait, cluster.now() - cast.first_sent);
-  };
-  for (int vote = 0; vote < 300; ++vote, cluster.run_for(100ms)) viewer.vote(0);
-  expect_every_promise();
+  const Duration longest_wait = vote_on_long_segments(thin_battle(), 100ms);
   EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait, 1500ms), "longest_wait");
+}
+
+TEST_F(HardPaths, ThreeVotesASecondAreAnsweredInTimeOnARungOf3Kbit) {
+  BattleSpec spec = thin_battle();
+  spec.media.fps = 2;
+  spec.media.rung_bits_per_s[0] = 3000;
+  const Duration longest_wait = vote_on_long_segments(spec, 333ms);
+  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait, 1500ms), "longest_wait");
+}
+
+// The path of rough-phones.toml. After a long burst of losses, TCP resends only at its timeout.
+TEST_F(HardPaths, ATapIsShownInTimeThoughItsPictureMeetsABurstOfLosses) {
+  constexpr Duration kRoundTrip = 60ms;
+  constexpr Size kSize = 3 | protocol::kAutoSize;
+  const BattleSpec spec = thin_battle(2, 2000s);
+  SimViewer& viewer = cluster.add_viewer();
+  Line& line = viewer.line();
+  line.latency = kRoundTrip / 2;
+  line.bits_per_s = 3 * spec.media.rung_bits_per_s[3];
+  viewer.join(cluster.create(spec), {kGridFocus, kSize});
+  bool tapped = false;
+  line.on_written = [&](size_t bytes) {
+    if (bytes < spec.media.segment_budget(0) / 2 || !std::exchange(tapped, false)) return;
+    line.offline = true;
+    cluster.sim().after(530ms, [&line] { line.offline = false; });
+  };
+  for (int tap = 0; tap < 150; ++tap) {
+    cluster.run_for(cluster.sim().between(8s, 9s));
+    line.latency = kRoundTrip / 2 + cluster.sim().between(0ms, 25ms);
+    tapped = viewer.switch_to({seat_focus(tap % 2), kSize});
+  }
+  cluster.run_for(3s);
+  const double slowest_s = cluster.finish().timings.all.to_display.maximum();
+  EXPECT_KNOWN_BUG(EXPECT_LE(slowest_s, to_seconds(1200ms + 3 * kRoundTrip)), "slowest_s");
 }
 
 TEST_F(HardPaths, ABacklogOfVotesOnTwoConnectionsCostsNoPicture) {

@@ -1,6 +1,10 @@
 // Hosts that come and go and clocks that step, while a battle runs on the whole cluster.
+#include <spdlog/spdlog.h>
+
 #include "common/media/synthetic/frames.h"
 #include "sim/live_battle.h"
+#include "sim/partition.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -97,6 +101,31 @@ TEST_P(Hosts, EachRolesClockStepsAnHourOnAndBackAndTheBattleClosesOnTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Hosts, story_seeds(), testing::PrintToStringParamName());
+
+// Two members of five lose the edges, each as it leads. A host that hears nothing dials a second edge.
+TEST(HostsHold, ComesWhileTheirStageChangesItsLeaderTwice) {
+  spdlog::set_level(spdlog::level::critical);
+  constexpr size_t kHosts = 3;
+  Shape shape = kSmallCluster;
+  shape.cell_size = 5;
+  double connections = kHosts;
+  for (uint64_t seed = 1; seed <= 12 && connections == kHosts; ++seed) {
+    Cluster cluster(shape, seed);
+    const BattleId battle = cluster.create(thin_battle(kHosts));
+    cluster.run_for(cluster.sim().between(3s, 4s));
+    ASSERT_EQ(cluster.total(Role::edge, "feeds"), kHosts);
+    std::set<NodeId> cut;
+    for (const Time end = cluster.now() + 3s; cluster.now() < end; cluster.run_for(5ms)) {
+      connections = std::max(connections, cluster.total(Role::edge, "feeds"));
+      const NodeId leader = cluster.stage_leader(battle);
+      if (leader == NodeId::none || cut.size() == 2 || !cut.insert(leader).second) continue;
+      Partition partition(cluster);
+      partition.add({leader}, Role::edge);
+      partition.set(true);
+    }
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(connections, kHosts), "connections");
+}
 
 }  // namespace
 }  // namespace duelcast::test

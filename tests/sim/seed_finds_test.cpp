@@ -6,6 +6,7 @@
 #include "check/pleas.h"
 #include "contracts/placement/placement.h"
 #include "sim/contest.h"
+#include "sim/level.h"
 #include "sim/partition.h"
 #include "support/known_bug.h"
 
@@ -97,6 +98,38 @@ TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {
     }
   }
   EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
+}
+
+// Viewers join at `edges` and vote, and the first edge may pause. Leaves in `edges` where they ended up.
+Level level_with_viewers_at(std::vector<client::EdgeNumber>& edges, uint64_t seed, bool pause) {
+  Cluster cluster({.edges = 4, .relays = 3, .mixers = 3, .stage_cells = 1, .tally_cells = 1}, seed);
+  const BattleId battle = cluster.create();
+  std::vector<SimViewer*> viewers(edges.size());
+  for (size_t i = 0; i < edges.size(); ++i)
+    viewers[i] = &cluster.join(battle, {seat_focus(i % 2), static_cast<Size>(i / 2 % kSizes)}, edges[i]);
+  for (const bool paused : {true, false}) {
+    cluster.run_for(3s);
+    if (pause) cluster.pause(node_id("edge0"), paused);
+  }
+  for (int turn = 0; turn < 50; ++turn, cluster.run_for(200ms)) {
+    for (SimViewer* viewer : viewers) viewer->vote(0);
+  }
+  for (size_t i = 0; i < edges.size(); ++i) edges[i] = viewers[i]->client().edge();
+  return Level::measure(cluster, 5s);
+}
+
+// Viewers stay where a fault has sent them. The further links are those that they would need there anyway.
+TEST(SeedFinds, AFaultThatScattersViewersLeavesNoMoreLinksOpen) {
+  spdlog::set_level(spdlog::level::critical);
+  std::string risen;
+  for (uint64_t seed = 1; seed <= 12 && risen.empty(); ++seed) {
+    std::vector<client::EdgeNumber> edges(8, 0);
+    const Level together = level_with_viewers_at(edges, seed, false);
+    const Level scattered = level_with_viewers_at(edges, seed, true);
+    EXPECT_EQ(scattered.risen_from(level_with_viewers_at(edges, seed, false)), "") << seed;
+    if (scattered.open_links > 1.3 * together.open_links) risen = scattered.risen_from(together);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(risen, ""), "open links stay up");
 }
 
 }  // namespace
