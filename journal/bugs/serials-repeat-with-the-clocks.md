@@ -7,8 +7,11 @@
 - **That left a window:** a battle that was created before a lane had been heard, within about 2 s, took no votes and ended `lost`. Now each member asks the lanes after an election by all, other than the founding.
   A battle is created only on lanes that have answered, and above their serials. Followers ask too, so a later leader needs no tally.
 - **And another,** found by reading and shown in the simulator: a battle was only above the serials of its own lanes. Another lane's holdings then made it `lost`, as a spill to that lane would have. It is now above those of every lane that has answered (`RewoundWithOneLaneEach.*`, seen to fail).
-- **What remains,** found by reading and shown in the simulator: a lane that had not answered by then can still make it `lost`. Waiting for every lane of the fleet would let one tally cell's outage stop all creation.
-  `Rewound.ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost` is expected to fail. It passes if the clocks stay, or if no tally cell is paused.
+- **A third,** found by reading and shown in the simulator: a lane that had not answered by then still made it `lost`. Waiting for every lane of the fleet would let one tally cell's outage stop all creation.
+  A lane's holdings now lose only the battles that use it, and those from before the last election by all, which may have ended in the time that was given up. `Rewound.ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost` was seen to fail.
+  With that alone, the battle was still `lost` once it spilled to that lane (`RewoundRoom.*`, seen to fail so). A lane's answer now also says what it has forgotten of each shard, and a battle spills only to a cell that has answered and can take its serial.
+  Such a battle so has fewer cells before it is `capped`. If the whole stage restarts again before the silent lane is heard, the battle cannot be told from a restored one, and ends `lost` as that would.
 - **Tests:** `Rewound.NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo`, `Rewound.ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost` and `Rewound.OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem`.
   The second was seen to fail without the question to the lanes, the first without that and `SkipSerials`, and the third if followers do not ask.
 - **Cost:** a few small messages after a stage member's start. After a whole cell's restart, creation is `unavailable` until the battle's lanes have answered. So it is on a member that replays such a restart from its log.
+  A member's first spill to a cell may wait for that answer, and so for the next report or cut that calls for the spill. The answer has changed, in link version 8.

@@ -170,8 +170,7 @@ LaneOrders Scorer::review(const tally::Holdings& holdings) {
   const uint64_t next = term_.state.books().last_serial + 1;
   const uint64_t oldest = battles.empty() ? next : battles.begin()->first;
   const uint64_t unused = holdings.serials.empty() ? 0 : holdings.serials.back() + 1;
-  if (unused > next || holdings.forgotten_below > oldest)
-    term_.propose(step::SkipSerials{std::max(unused, holdings.forgotten_below), holdings.forgotten_below});
+  if (unused > next || holdings.forgotten_below > oldest) skip_serials(holdings, unused);
   LaneOrders orders;
   if (oldest > holdings.forgotten_below) orders.forget_below.push_back({term_.shard, oldest});
   for (const uint64_t serial : holdings.serials) {
@@ -183,6 +182,19 @@ LaneOrders Scorer::review(const tally::Holdings& holdings) {
     if (expired) orders.expire.push_back({term_.shard, serial});
   }
   return orders;
+}
+
+// A battle from before the log went back may have ended in the time that was given up. A later one has only
+// got a serial of that time, which does no harm in other lanes.
+void Scorer::skip_serials(const tally::Holdings& holdings, uint64_t unused) {
+  const ShardBooks& books = term_.state.books();
+  const uint64_t mark = holdings.forgotten_below;
+  const uint64_t first_later = books.doubted.empty() ? 0 : books.doubted.back() + 1;
+  term_.propose(
+      step::SkipSerials{std::max(unused, mark), books.eras.in_doubt ? mark : std::min(mark, first_later)});
+  lose(holdings.pair.lane, [&](const Staged& staged) {
+    return staged.serial() < mark && !staged.lost && term_.state.counts_on(staged);
+  });
 }
 
 // The cell has been founded anew. Epochs have no order, and the other one may come back with its disks. So no

@@ -144,6 +144,7 @@ void Spills::choose(const Staged& staged, CellNumber from, bool for_rate) {
       continue;
     if (term_.services.choice.works(*cell)) {
       cells.push_back(number);
+      awaits_news |= offer_of(staged, number) == Offer::unused && !term_.services.serials.has_told(number);
     } else {
       awaits_news |= term_.services.leaders.awaits_news(number);
     }
@@ -196,7 +197,8 @@ std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from
   for (const LogId& lane : staged.battle.ballot.lanes) serving.insert(lane.cell);
   std::vector<CellNumber> cells;
   std::ranges::copy_if(serving, std::back_inserter(cells), [&](CellNumber cell) {
-    return cell != from && offer_of(staged, cell) != Offer::none;
+    return cell != from && offer_of(staged, cell) != Offer::none &&
+           !term_.services.serials.has_forgotten(cell, staged.battle.ballot.poll);
   });
   std::ranges::sort(cells, {}, [&](CellNumber number) {
     const Cell* cell = term_.node.fleet().find_cell(number);

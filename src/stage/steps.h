@@ -147,8 +147,8 @@ struct PostAgain {
 struct BeginEra {
   Era era = 0;
 };
-// The log has gone back, and its clocks too: a lane knows battles below `next`, and has forgotten those below
-// `forgotten_below`. It takes no votes of one that has such a serial now.
+// The log has gone back, and its clocks too: a lane knows battles below `next`. Those below `forgotten_below`
+// may have ended in the time that was given up.
 struct SkipSerials {
   uint64_t next = 0;
   uint64_t forgotten_below = 0;

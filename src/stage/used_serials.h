@@ -16,6 +16,10 @@ class UsedSerials {
   void doubt();
   // The first serial that is new to every lane that has told, or nothing until these have.
   std::optional<uint64_t> first_unused(std::span<const LogId> lanes);
+  // Whether all its lanes have told. If not, they are asked.
+  bool has_told(CellNumber cell);
+  // Whether one of them has told that it would take no votes of the battle.
+  bool has_forgotten(CellNumber cell, const Poll& poll) const;
 
  private:
   void ask();
@@ -23,11 +27,14 @@ class UsedSerials {
   Node& node_;
   Leaders& leaders_;
   const LaneChoice& choice_;
-  // Empty without a doubt. It names the question that answers must quote.
-  std::optional<uint64_t> request_;
+  bool doubts_ = false;
+  // It names the question that answers must quote.
+  uint64_t request_ = node_.world().random();
   // Those that a battle has needed, besides the choice's own.
   std::set<CellNumber> further_cells_;
   std::map<LogId, uint64_t> unused_;
+  // By tally cell and shard.
+  std::map<std::pair<CellNumber, LogId>, uint64_t> forgotten_below_;
   Timer timer_{node_, [this] { ask(); }};
 };
 

@@ -48,8 +48,10 @@ CountReporter::CountReporter(Node& node, Headroom& headroom, const std::vector<s
   node.on<tally::AskSerials>([this](NodeId from, const tally::AskSerials& ask) {
     const Lane* lane = find(ask.lane);
     const Member* asker = node_.fleet().find(from);
-    if (lane != nullptr && asker != nullptr && lane->caught_up())
-      node_.send(from, tally::SerialsTold{ask.request, ask.lane, lane->state().unused_serial(asker->cell)});
+    if (lane == nullptr || asker == nullptr || !lane->caught_up()) return;
+    const LaneState& state = lane->state();
+    node_.send(from, tally::SerialsTold{ask.request, ask.lane, state.unused_serial(asker->cell),
+                                        state.marks_of(asker->cell)});
   });
   holdings_timer_.set_in(kShowHoldings);
   node.metrics().gauge("tally_watching_stages", "Stage nodes that lead a shard with a battle in this cell.",

@@ -441,10 +441,16 @@ uint64_t LaneState::unused_serial(CellNumber stage) const {
   for (const auto& [poll, box] : boxes_) {
     if (poll.shard.cell == stage) unused = std::max(unused, poll.serial + 1);
   }
-  for (const auto& [shard, serial] : marks_) {
-    if (shard.cell == stage) unused = std::max(unused, serial);
-  }
+  for (const Poll& mark : marks_of(stage)) unused = std::max(unused, mark.serial);
   return unused;
+}
+
+std::vector<Poll> LaneState::marks_of(CellNumber stage) const {
+  std::vector<Poll> marks;
+  for (const auto& [shard, serial] : marks_) {
+    if (shard.cell == stage) marks.push_back({shard, serial});
+  }
+  return marks;
 }
 
 std::optional<std::vector<Bytes>> LaneState::sealed_records(const Poll& poll) {

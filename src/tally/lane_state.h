@@ -66,6 +66,8 @@ class LaneState {
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
   // Above every serial of that stage cell that it holds or has forgotten.
   uint64_t unused_serial(CellNumber stage) const;
+  // Below these it has forgotten the battles of that cell's shards.
+  std::vector<Poll> marks_of(CellNumber stage) const;
 
   // Whether the battle takes or has taken votes, and is not sealed yet.
   bool open(const Poll& poll) const { return status_of(poll) == Status::open; }

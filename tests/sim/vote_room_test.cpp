@@ -273,6 +273,38 @@ TEST_P(Spill, ItsNewLanesRefuseARemovedHostAndTheirGiftsAreListed) {
   EXPECT_EQ(listed, 20);
 }
 
+class RewoundRoom : public VoteRoom {
+ protected:
+  RewoundRoom() : VoteRoom(3) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seed, RewoundRoom, testing::Values(1, 2));
+
+// The stage goes back with its clocks, while the one tally cell that knows of later serials is silent.
+TEST_P(RewoundRoom, ABattleDoesNotSpillToACellThatHasForgottenItsSerial) {
+  const std::vector<NodeId> stages = cluster.with_role(Role::stage);
+  for (const NodeId id : stages) cluster.back_up(id);
+  Voted& forgotten = create();
+  const std::vector<NodeId> silent = members_of(ballot_of(forgotten).lanes[0].cell);
+  flood({&forgotten}, 20);
+  cluster.end(forgotten.id);
+  cluster.run_for(60s);
+
+  for (const NodeId id : silent) cluster.pause(id);
+  for (const NodeId id : stages) cluster.crash(id);
+  for (const NodeId id : stages) cluster.sim().step_wall_clock(id, -1h);
+  for (const NodeId id : stages) cluster.restart(id, DiskState::old);
+  cluster.run_for(5s);
+  Voted& battle = battles.emplace_back(BattleId{forgotten.id.shard, 1});
+  ASSERT_TRUE(cluster.command(battle.id, command::Create{thin_battle(2, 300s)}));
+  for (const NodeId id : silent) cluster.pause(id, false);
+  cluster.run_for(5s);
+
+  flood({&battle}, 2 * kRoom);
+  EXPECT_EQ(battle.count(Verdict::expired), 0);
+  EXPECT_GT(battle.count(Verdict::counted), kRoom);
+  expect_final(battle, "capped");
+}
+
 // Four viewers are a large audience here, so a battle spills before its first vote.
 class EarlySpill : public VoteRoom {
  protected:

@@ -1,7 +1,6 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "runtime/log/preference.h"
 #include "stage/rig.h"
-#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -248,8 +247,7 @@ TEST_F(Rewound, ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost) {
   ASSERT_NE(must(id, command::Read{}).ballot.lanes.at(0).cell, silent);
   for (const NodeId member : tallies) sim.pause(member, false);
   sim.run_for(10s);
-  if (must(finish(id), command::Read{}).outcome != Outcome::lost) expect_final(id, 7);
-  EXPECT_KNOWN_BUG(EXPECT_NE(must(id, command::Read{}).outcome, Outcome::lost) << "it is lost", "it is lost");
+  expect_final(finish(id), 7);
 }
 
 TEST_F(Rewound, OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem) {

@@ -168,7 +168,7 @@ struct Probe {
 struct Working {
   static constexpr uint16_t kType = 317 | kReply;
 };
-// From a stage node whose logs may have gone back, to a member that is current in the lane.
+// From a stage node, whose logs may have gone back, to a member that is current in the lane.
 struct AskSerials {
   static constexpr uint16_t kType = 318;
   uint64_t request = 0;
@@ -180,6 +180,8 @@ struct SerialsTold {
   LogId lane;
   // The lane has never had this serial or a higher one from the asker's cell.
   uint64_t unused = 0;
+  // For each of that cell's shards: the lane takes no votes under a lower serial.
+  std::vector<Poll> forgotten_below{};
 };
 // Every few seconds from a lane's leader to each shard that it keeps anything of. Orders say what may go.
 struct Holdings {
