@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "contracts/model/battle.h"
 #include "stage/lane_choice.h"
 
 namespace duelcast {
