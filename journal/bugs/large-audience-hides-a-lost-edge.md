@@ -8,3 +8,4 @@
 - **Test:** `LostEdge.ItsVotersAreAwaitedHoweverManyWatchElsewhere`, `LostEdge.ItsVotersWhoHaveMovedIntoACrowdDelayNothing` and `tests/bugs/record/large-audience-hides-a-lost-edge.mjs`.
 - **Cost:** links changed. An edge keeps the time of each voter's coming for some minutes. A call grows by 64 bytes for each lost edge until its voters are found. Sixteen are a sample: if a tenth of an edge's voters leave for good and it stays away, 7% of such closes are `forced`, and 0.1% if 3% leave.
 - **Open:** clients with a `jti` or without a `sub` that swap a valid token as they move look missing, and force the close if their edge stays away. This fix brought that. `tests/bugs/record/swapped-tokens-force-close.mjs` is expected to fail.
+- **Not chosen for that:** tracing such voters by their `sub`. Tokens with a `jti` may share one, so one mover would speak for others who are cut off. Nothing else ties a new token to the old, unless clients were to send both.

@@ -6,4 +6,4 @@
 - **Fix:** the leader keeps the size of the sample in the log, rounded down to a power of two. The next leader does not close until it knows of over half as many, or a playlist is asked for. It stops expecting them if it has had other voters for a minute before zero.
 - **Test:** `Voters.AreAwaitedAfterAStopOf*`, `HttpVoters.AreAwaitedIfNoneIsHeardSince*`, `LostEdge.ItsVotersAreMissedAfterARollingRestart*` and `tests/bugs/record/voters-forgotten-by-a-full-stop.mjs`.
 - **Cost:** a step in the stage's log when a battle's voters double or halve, between 4 and 64, and four bytes for each battle in a snapshot. If most voters give up during such a stop, the result is `forced`.
-- **Open:** the count ends at 64, so in a large battle 33 who are back end the wait (`Voters.AreAwaitedAfterSuchAStopThough*`, expected to fail). So does anybody's request for a playlist. A model-made review found this. Keeping the sampled ranks in the log should cure the first, and was not tried.
+- **Later:** [a few who were back ended the wait](few-return-after-a-full-stop.md).

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTick = 500ms;
 // From the last word of an edge until its voters have moved.
 constexpr Duration kMove = calls::kTellEvery + kTick + deadline::kQuietAfterLoss;
+// A mover can come before the word of its last edge has lapsed.
+constexpr Duration kResumeTold = 4 * calls::kTellEvery;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ std::optional<Voters::Seat> Voters::add(const BattleId& id, const Grant& grant, 
   Crowd& crowd = crowds_[id];
   Voter& voter = crowd.voters[rank];
   voter.sockets.push_back(&viewer);
+  voter.came = std::min(voter.came, node_.now());
   voter.rank_expires = grant.subject != 0 ? std::numeric_limits<WallMs>::max() : grant.expires;
   if (node_.now() > crowd.arrivals_aged + calls::kVoterKept) {
     crowd.arrivals[1] = std::exchange(crowd.arrivals[0], {});
@@ -52,6 +55,9 @@ void Voters::resume(const Seat& seat) {
   if (crowd == crowds_.end()) return;
   if (const auto found = crowd->second.voters.find(seat.rank); found != crowd->second.voters.end())
     found->second.resumed = node_.now();
+  auto& resumes = crowd->second.resumes;
+  resumes[seat.rank] = node_.now();
+  if (resumes.size() > calls::kSampledVoters) resumes.erase(std::prev(resumes.end()));
 }
 
 void Voters::remove(const Seat& seat, Viewer& viewer, bool left) {
@@ -108,7 +114,8 @@ std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
   found->second.called = true;
   std::vector<calls::Voter> sample;
   go_round(call.battle, found->second, pinged_before, [&](uint32_t rank, const Voter& voter) {
-    sample.push_back({rank, call.stamp_of(voter.last_sign(), now), voter.left(), voter.connected()});
+    sample.push_back(
+        {rank, call.stamp_of(voter.last_sign(), now), voter.left(), voter.connected(), voter.stayed_ms()});
     if (voter.silent(now)) missed_ = now;
   });
   return sample;
@@ -138,12 +145,16 @@ bool Voters::any_connected(const BattleId& id) const {
          });
 }
 
-void Voters::tell(Crowd& crowd, const stage::Heard& heard) {
+void Voters::tell(Crowd& crowd, stage::Heard& heard) {
   uint64_t hash = 0;
   for (const stage::Heard::Voter& voter : heard.voters)
     hash = mix64(hash, voter.rank * 2ULL + (voter.left ? 1 : 0));
   if (std::exchange(crowd.told_of, hash) == hash && node_.now() < crowd.told + calls::kTellEvery) return;
   crowd.told = node_.now();
+  absl::erase_if(crowd.resumes, [&](const auto& each) { return each.second < crowd.told - kResumeTold; });
+  for (const auto& [rank, came] : crowd.resumes) {
+    if (rank > heard.last_rank) heard.arrivals.emplace_back(rank, calls::age_ms(came, crowd.told));
+  }
   if (!heard.voters.empty()) battles_.tell(heard);
 }
 
@@ -164,6 +175,7 @@ void Voters::tick() {
         heard.voters.push_back(
             {rank, calls::age_ms(voter.last_sign(), now), voter.left(), voter.connected(), voter.traceable});
         heard.voters.back().lasting = voter.rank_expires > moved_by;
+        heard.voters.back().stayed_ms = voter.stayed_ms();
         if (voter.resumed) heard.voters.back().resumed_ms = calls::age_ms(*voter.resumed, now);
         if (in_doubt) voter.silent(now) ? silent.push_back(voter.heard) : void(++others);
       };

@@ -47,6 +47,7 @@ class Voters {
  private:
   struct Voter {
     absl::InlinedVector<Viewer*, 1> sockets;
+    Time came = kNever;
     // When the newest ping that it has answered was sent. One that has answered none proves nothing.
     Time heard = kLongAgo;
     Time pinged = kLongAgo;
@@ -62,6 +63,7 @@ class Voters {
     bool left() const;
     bool connected() const { return !sockets.empty() && !left(); }
     Time last_sign() const { return left() ? said_goodbye : heard; }
+    uint32_t stayed_ms() const { return calls::age_ms(std::min(came, last_sign()), last_sign()); }
     bool silent(Time now) const;
     void listen();
   };
@@ -71,6 +73,8 @@ class Voters {
     // When each rank last came, sampled or not. The second map is the older, and is dropped whole.
     std::array<absl::flat_hash_map<uint32_t, Time>, 2> arrivals;
     Time arrivals_aged = kLongAgo;
+    // The lowest ranks that have lately resumed. The stage hears of them, since this edge may restart.
+    absl::btree_map<uint32_t, Time> resumes;
     // The last sign of any of them before the calls began.
     Time newest = kLongAgo;
     bool called = false;
@@ -84,7 +88,7 @@ class Voters {
   // Pings the sampled voters whose last ping was before that time, and visits those that have answered any.
   // Gives Heard::last_rank.
   uint32_t go_round(const BattleId& id, Crowd& crowd, Time pinged_before, Visit visit);
-  void tell(Crowd& crowd, const stage::Heard& heard);
+  void tell(Crowd& crowd, stage::Heard& heard);
   void tick();
 
   Node& node_;

@@ -19,25 +19,28 @@ Stamp earlier(Stamp stamp, Duration by) { return stamp - std::min<Stamp>(stamp, 
 // If most voters fell silent together, and have not been heard from `before` on: when that began at most.
 std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Moment& moment, Stamp before) {
   std::optional<Stamp> began;
+  std::vector<Voter> others;
   for (const Voter& last : sample) {
     if (last.left || last.heard >= before) continue;
     const Stamp from = earlier(last.heard, calls::kTogether);
     size_t silent = 0;
-    size_t others = 0;
+    others.clear();
     for (const Voter& voter : sample) {
       if (voter.left) {
         // Only a goodbye from after the silence began shows that the way works.
-        others += earlier(voter.heard, calls::kTogether) > last.heard ? 1 : 0;
+        if (earlier(voter.heard, calls::kTogether) > last.heard) others.push_back(voter);
+      } else if (voter.heard > last.heard) {
+        others.push_back(voter);
       } else if (voter.heard >= from) {
-        ++(voter.heard > last.heard ? others : silent);
+        ++silent;
       }
     }
     // A few may have reasons of their own, so other signs decide.
     const bool with_hosts =
         moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
     const bool telling = silent >= calls::kFewVoters ||
-                         (others == 0 && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts))));
-    if (telling && silent > others) began = std::min(began.value_or(from), from);
+                         (others.empty() && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts))));
+    if (telling && silent > calls::most_at_once(others)) began = std::min(began.value_or(from), from);
   }
   return began;
 }
@@ -156,6 +159,10 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
     const size_t missing = std::ranges::count(audience.displaced, Trace::missing, &Displaced::trace);
     if (edge_missing || missing < *missing_) stirred_ = moment.now;
     missing_ = missing;
+  }
+  if (absent_ ? audience.absent < *absent_ : moment.due && audience.forgotten) {
+    absent_ = audience.absent;
+    stirred_ = moment.now;
   }
   const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
   std::optional<Stamp> began = cut_off(sample, moment, before);

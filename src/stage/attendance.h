@@ -60,6 +60,8 @@ class Attendance {
     bool players_in_doubt = false;
     // It has wiped out most of the sample, and they have not come back.
     bool forgotten = false;
+    // See Turnout::absent.
+    size_t absent = 0;
   };
 
   // Says whether the close need not wait for anyone.
@@ -80,6 +82,8 @@ class Attendance {
   bool others_were_cut_off_ = false;
   // How many traced voters are missing, from when an edge's were first awaited.
   std::optional<size_t> missing_;
+  // The fewest that have been absent, from when forgotten voters were first awaited.
+  std::optional<size_t> absent_;
 };
 
 }  // namespace duelcast::stage

@@ -24,10 +24,38 @@ void put_among_lowest(absl::btree_map<uint32_t, Time>& times, uint32_t rank, Tim
   if (times.size() > most) times.erase(std::prev(times.end()));
 }
 
+// The lowest ranks of several samples, each once.
+template <class Head>
+struct Heads {
+  absl::InlinedVector<Head, calls::kSampledVoters + 1> lowest;
+  // Up to this rank, nobody is left out.
+  uint32_t last_rank = UINT32_MAX;
+
+  void limit(uint32_t rank) { last_rank = std::min(last_rank, rank); }
+  // Says whether a higher rank could still be among them.
+  bool add(Head head) {
+    auto* const at = std::ranges::lower_bound(lowest, head.rank, {}, &Head::rank);
+    if (at == lowest.end() || at->rank != head.rank) lowest.insert(at, head);
+    if (lowest.size() < calls::kSampledVoters) return true;
+    lowest.resize(calls::kSampledVoters);
+    limit(lowest.back().rank);
+    return head.rank < lowest.back().rank;
+  }
+  std::span<const Head> within() const {
+    return {lowest.begin(), std::ranges::upper_bound(lowest, last_rank, {}, &Head::rank)};
+  }
+};
+
 }  // namespace
 
 bool Census::Return::sufficed(Time now) const {
   return std::min(now, to + deadline::kWatcherLost) >= from + deadline::kQuietAfterLoss;
+}
+
+bool Census::Strangers::match(Time heard) {
+  const bool found = matched < came.size() && came[matched] >= heard;
+  matched += found ? 1 : 0;
+  return found;
 }
 
 void Census::keep(const auto& news) {
@@ -134,6 +162,7 @@ void Census::keep(Entry& entry, const Heard& heard) const {
     if (voter.left) put_among_lowest(entry.goodbyes, voter.rank, sign, kMostGoodbyes);
     entry.find(voter.rank, calls::recency(sign, voter.connected));
   }
+  for (const auto& [rank, age_ms] : heard.arrivals) entry.arrive(rank, now - 1ms * age_ms);
 }
 
 void Census::answered(const BattleId& id, NodeId edge, uint64_t life) {
@@ -141,10 +170,8 @@ void Census::answered(const BattleId& id, NodeId edge, uint64_t life) {
     found->second.note(edge, life, node_.now());
 }
 
-// Its old socket may have answered a ping while it moved.
 void Census::arrived(const BattleId& id, uint32_t rank, Time came) {
-  if (const auto found = entries_.find(id); found != entries_.end())
-    found->second.find(rank, came + calls::kPongWait);
+  if (const auto found = entries_.find(id); found != entries_.end()) found->second.arrive(rank, came);
 }
 
 std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
@@ -166,9 +193,9 @@ std::vector<Census::Stranded> Census::stranded(const BattleId& id, Time zero) {
   return voters;
 }
 
-std::vector<Time> Census::strangers(const BattleId& id, uint32_t last_rank) const {
+Census::Strangers Census::strangers(const BattleId& id, uint32_t last_rank) const {
   const auto found = entries_.find(id);
-  if (found == entries_.end()) return {};
+  if (found == entries_.end()) return {last_rank};
   absl::btree_map<uint32_t, Time> first_seen;
   for (const Word& word : std::views::values(found->second.words)) {
     for (const Heard::Voter& voter : word.voters) {
@@ -182,35 +209,64 @@ std::vector<Time> Census::strangers(const BattleId& id, uint32_t last_rank) cons
     if (first != kLongAgo && !found->second.stranded.contains(rank)) came.push_back(first);
   }
   std::ranges::sort(came, std::greater());
-  return came;
+  return {last_rank, std::move(came)};
 }
 
-size_t Census::count_voters(const BattleId& id, bool with_those_gone) const {
+calls::Headcount Census::count_present(const BattleId& id, bool with_players) const {
   const auto found = entries_.find(id);
-  if (found == entries_.end()) return 0;
+  if (found == entries_.end()) return {};
   const Entry& entry = found->second;
-  absl::InlinedVector<uint32_t, calls::kSampledVoters> ranks;
-  const auto fills = [&](uint32_t rank, bool gone) {
-    if ((with_those_gone || !gone) && std::ranges::count(ranks, rank) == 0) ranks.push_back(rank);
-    return ranks.size() == calls::kSampledVoters;
+  struct Head {
+    uint32_t rank = 0;
+    // When it was last heard, if it is stranded.
+    Time missed = kNever;
   };
+  Heads<Head> heads;
   for (const Word& word : std::views::values(entry.words)) {
+    heads.limit(word.last_rank);
     for (const Heard::Voter& voter : word.voters) {
       // One who dropped out while others were still heard has gone too.
       const bool dropped =
           !voter.connected && heard_at(voter, word.said) < entry.newest - deadline::kQuietAfterLoss;
-      if (fills(voter.rank, voter.left || dropped)) return ranks.size();
+      if (!voter.left && !dropped && !heads.add({voter.rank})) break;
     }
   }
-  for (const uint32_t rank : entry.http.players) {
-    if (fills(rank, entry.http.polled < node_.now() - calls::kVotedLately)) return ranks.size();
+  if (with_players && entry.http.polled >= node_.now() - calls::kVotedLately) {
+    for (const uint32_t rank : entry.http.players) heads.add({rank});
   }
   for (const auto& [rank, voter] : entry.stranded) {
-    if (fills(rank,
-              voter.moved || !voter.was_answering || voter.heard < entry.newest - calls::kVoterRemembered))
-      break;
+    if (voter.moved || !voter.was_answering || voter.heard < entry.newest - calls::kVoterRemembered) continue;
+    heads.limit(voter.last_rank);
+    if (!heads.add({rank, voter.heard})) break;
   }
-  return ranks.size();
+  std::vector<Time> missed;
+  for (const Head& head : heads.within()) {
+    if (head.missed != kNever) missed.push_back(head.missed);
+  }
+  // One who has renewed its token as it moved has two ranks.
+  Strangers renewed = missed.empty() ? Strangers() : strangers(id, heads.last_rank);
+  std::ranges::sort(missed, std::greater());
+  for (const Time heard : missed) renewed.match(heard);
+  return {heads.lowest.size() - renewed.matched, heads.within().size() - renewed.matched, heads.last_rank};
+}
+
+calls::Headcount Census::count_peak(const BattleId& id) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return {};
+  Heads<calls::Voter> heads;
+  for (const Word& word : std::views::values(found->second.words)) {
+    heads.limit(word.last_rank);
+    for (const Heard::Voter& voter : word.voters) {
+      const calls::Stamp heard = (heard_at(voter, word.said) - kLongAgo).count();
+      if (!heads.add({voter.rank, heard, voter.left, voter.connected, voter.stayed_ms})) break;
+    }
+  }
+  // Their stays are not known, so they count throughout.
+  for (const auto& [rank, voter] : found->second.stranded) {
+    heads.limit(voter.last_rank);
+    if (!heads.add({.rank = rank, .connected = true})) break;
+  }
+  return {calls::most_at_once(heads.lowest), calls::most_at_once(heads.within()), heads.last_rank};
 }
 
 Time Census::goodbye_of(const BattleId& id, uint32_t rank) const {
@@ -239,6 +295,9 @@ void Census::Entry::find(uint32_t rank, Time when) {
   for (auto [at, end] = stranded.equal_range(rank); at != end; ++at)
     at->second.moved |= when > at->second.heard;
 }
+
+// Its old socket may have answered a ping while it moved.
+void Census::Entry::arrive(uint32_t rank, Time came) { find(rank, came + calls::kPongWait); }
 
 void Census::Entry::note(NodeId edge, uint64_t life, Time now) {
   absl::erase_if(stranded, [&](auto& entry) {

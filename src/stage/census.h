@@ -54,6 +54,15 @@ class Census {
     // A stranger stands for it. Only the close sets this.
     bool renewed = false;
   };
+  // When the *strangers* up to a rank came, the newest first. No edge knew them until they resumed.
+  struct Strangers {
+    uint32_t last_rank = UINT32_MAX;
+    std::vector<Time> came{};
+    size_t matched = 0;
+
+    // Each stands for one voter, and those are asked about newest first.
+    bool match(Time heard);
+  };
   using News = std::variant<Heard, Polled>;
   // Empty unless the battle is voting.
   using AgeOf = std::function<std::optional<Duration>(const BattleId&)>;
@@ -72,10 +81,11 @@ class Census {
   void arrived(const BattleId& id, uint32_t rank, Time came);
   // By rank: no more than a sample can use, and the traced ones.
   std::vector<Stranded> stranded(const BattleId& id, Time zero);
-  // When *strangers* up to that rank came, the newest first. No edge knew them until they resumed.
-  std::vector<Time> strangers(const BattleId& id, uint32_t last_rank) const;
-  // With the players while playlists are asked for, and up to a sample's size.
-  size_t count_voters(const BattleId& id, bool with_those_gone) const;
+  Strangers strangers(const BattleId& id, uint32_t last_rank) const;
+  // Those who have not gone. Players count only while playlists are asked for.
+  calls::Headcount count_present(const BattleId& id, bool with_players) const;
+  // The most that have been there at once, on sockets.
+  calls::Headcount count_peak(const BattleId& id) const;
   // kLongAgo if none is known.
   Time goodbye_of(const BattleId& id, uint32_t rank) const;
   const OverHttp& over_http(const BattleId& id) const;
@@ -124,6 +134,7 @@ class Census {
     void strand(Stranded voter);
     // Another edge had the voter then.
     void find(uint32_t rank, Time when);
+    void arrive(uint32_t rank, Time came);
     void note(NodeId edge, uint64_t life, Time now);
     void lapse(Time now);
   };

@@ -15,6 +15,7 @@ Staged* look_up(const auto& index, const auto& key) {
 void write(std::string& snapshot, const Staged& staged) {
   wire::Writer(snapshot).put<BattleState>(staged);
   wire::Writer(snapshot).put(staged.voters);
+  wire::Writer(snapshot).put(staged.socket_voters);
 }
 
 uint8_t read_format(wire::Reader& reader) {
@@ -114,6 +115,10 @@ class ShardState::Applier {
 
   void operator()(const step::NoteVoters& step) {
     if (Staged* staged = find(step.serial)) staged->voters = step.voters;
+  }
+
+  void operator()(const step::NoteSocketVoters& step) {
+    if (Staged* staged = find(step.serial)) staged->socket_voters = step.voters;
   }
 
   void operator()(const step::CloseVoting& step) {
@@ -494,6 +499,7 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
           format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
       if (format >= 7) staged.voters = reader.get<uint32_t>();
+      if (format >= 8) staged.socket_voters = reader.get<uint32_t>();
     }
   }
 }

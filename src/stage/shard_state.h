@@ -18,9 +18,9 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
-  // At least so many were in the sample of its voters. It is replicated, and snapshots have it since
-  // format 7.
+  // See Turnout. Both are replicated. Snapshots have the first since format 7, and the second since 8.
   uint32_t voters = 0;
+  uint32_t socket_voters = 0;
 };
 
 // Hears what committed steps did. Most are a leader's duties.

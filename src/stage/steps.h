@@ -165,13 +165,19 @@ struct NoteVoters {
   uint64_t serial = 0;
   uint32_t voters = 0;
 };
+// See Staged::socket_voters.
+struct NoteSocketVoters {
+  uint64_t serial = 0;
+  uint32_t voters = 0;
+};
 
 }  // namespace step
 
-using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
-                          step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
-                          step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut>;
+using Step =
+    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
+                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
+                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters>;
 
 }  // namespace duelcast::stage

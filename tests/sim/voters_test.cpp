@@ -135,6 +135,35 @@ TEST(Voters, WhoStayAreAwaitedHoweverManyHavePassedBy) {
   EXPECT_LE(contest.judge(), 34s);
 }
 
+// One at a time joins, and leaves 2 s later.
+void pass_by(Contest& contest, int passers) {
+  for (int passer = 0; passer < passers; ++passer) {
+    SimViewer* viewer = join(contest.cluster, contest.battle, 1, passer % 3).front();
+    contest.cluster.run_for(1s);
+    viewer->close();
+  }
+}
+
+TEST(Voters, WhoAreCutOffAreNotOutnumberedByPassersBy) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  cut_off(contest, contest.viewers, 17s, 55s);
+  contest.run_to(20s);
+  pass_by(contest, 12);
+  contest.run_to(55s);
+  EXPECT_LE(contest.judge(), 60s);
+}
+
+TEST(Voters, WhoFellSilentAreOutnumberedByALaterCrowdThatHasLeft) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 30s));
+  for (SimViewer* viewer : join(cluster, battle, 5, 0)) viewer->line().offline = true;
+  cluster.run_for(10s);
+  const auto crowd = join(cluster, battle, 10, 1);
+  cluster.run_for(10s);
+  for (SimViewer* viewer : crowd) viewer->close();
+  EXPECT_LE(length_of(*await_final(cluster, battle)), 26s + kOnTime);
+}
+
 TEST(Voters, WhoAreBackGetTheTimeForOneResend) {
   Contest contest(1, 0s, kSmallCluster, 10s, 6);
   cut_off(contest, contest.viewers, 9s, 19s);
@@ -203,7 +232,6 @@ TEST(Voters, AreAwaitedAfterAStopOfAllEdgesAndStageMembers) {
   }
 }
 
-// The log knows only that the sample was full.
 TEST(Voters, AreAwaitedAfterSuchAStopThoughAFifthOfALargeAudienceIsBack) {
   Contest contest(1, 0s, kSmallCluster, 20s, 6);
   const auto crowd = join(contest.cluster, contest.battle, 200, 0);
@@ -212,7 +240,80 @@ TEST(Voters, AreAwaitedAfterSuchAStopThoughAFifthOfALargeAudienceIsBack) {
   contest.run_to(17s);
   restart_all_edges_and_stages(contest.cluster);
   contest.run_to(45s);
-  EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
+  contest.judge();
+}
+
+TEST(Voters, AreAwaitedAfterSuchAStopThoughAThirdIsBack) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  const auto crowd = join(contest.cluster, contest.battle, 24, 0);
+  cut_off(contest, contest.viewers, 17s, 45s);
+  cut_off(contest, Viewers(crowd).first(14), 17s, 45s);
+  contest.run_to(17s);
+  restart_all_edges_and_stages(contest.cluster);
+  contest.run_to(45s);
+  contest.judge();
+}
+
+TEST(Voters, AreAwaitedAfterSuchAStopThoughSomebodyAsksForAPlaylist) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  Cluster& cluster = contest.cluster;
+  cut_off(contest, contest.viewers, 17s, 45s);
+  contest.run_to(17s);
+  restart_all_edges_and_stages(cluster);
+  cluster.sim().after(5s, node_id("edge0"), [&] {
+    Edge& edge = cluster.edge(node_id("edge0"))->edge;
+    edge.battle(contest.battle, nullptr, {},
+                [&](const Result<BattlePtr>& /*battle*/) { edge.note_poll(contest.battle); });
+  });
+  contest.run_to(45s);
+  contest.judge();
+}
+
+TEST(Voters, AreAwaitedAfterSuchAStopThoughManyPassBy) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  cut_off(contest, contest.viewers, 17s, 55s);
+  contest.run_to(17s);
+  restart_all_edges_and_stages(contest.cluster);
+  contest.run_to(22s);
+  pass_by(contest, 10);
+  contest.run_to(55s);
+  contest.judge();
+}
+
+TEST(Voters, WhoLeaveAsTheLeaderDiesDelayNothing) {
+  for (const size_t audience : {12, 300}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 20s));
+    const auto crowd = join(cluster, battle, audience, 0);
+    cluster.run_for(8s);
+    cluster.crash(cluster.stage_leader(battle));
+    for (SimViewer* viewer : crowd) viewer->close();
+    cluster.run_for(4s);
+    EXPECT_LE(length_of(*await_final(cluster, battle)), 18s + kOnTime) << audience;
+  }
+}
+
+TEST(Voters, WhoComeBackSlowlyAfterSuchAStopAreAllAwaited) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 12);
+  const Viewers all = contest.viewers;
+  cut_off(contest, all.first(9), 17s, 40s);
+  for (int late = 0; late < 3; ++late) cut_off(contest, all.subspan(9 + late, 1), 17s, 43s + late * 3s);
+  contest.run_to(17s);
+  restart_all_edges_and_stages(contest.cluster);
+  contest.run_to(49s);
+  EXPECT_LE(contest.judge(), 57s);
+}
+
+TEST(Voters, DelayNothingAfterSuchAStopIfMostOfALargeAudienceIsBack) {
+  Contest contest(1, 0s, kSmallCluster, 20s, 6);
+  std::vector<SimViewer*> crowd;
+  for (const client::EdgeNumber edge : {0, 1, 2})
+    std::ranges::copy(join(contest.cluster, contest.battle, 150, edge), std::back_inserter(crowd));
+  cut_off(contest, Viewers(crowd).first(100), 17s, 1h);
+  contest.run_to(17s);
+  restart_all_edges_and_stages(contest.cluster);
+  contest.run_to(20s);
+  EXPECT_LE(contest.judge(), 32s);
 }
 
 // A battle that counts down for 40 s, and whose clients use HTTP at each edge in turn.
@@ -779,6 +880,22 @@ TEST(LostEdge, ItsVotersWhoHaveMovedIntoACrowdDelayNothing) {
     }
     EXPECT_LE(length_of(*await_final(cluster, battle)), 16s + kOnTime) << then;
   }
+}
+
+TEST(LostEdge, ItsVotersWhoHaveMovedIntoACrowdAndLeftAreNotMissedWhenThatEdgeRestarts) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 40s));
+  join(cluster, battle, 500, 1);
+  const auto movers = join(cluster, battle, 20, 2);
+  for (SimViewer* viewer : movers) viewer->use_edges({cluster.member(node_id("edge1")).url});
+  cluster.run_for(3s);
+  cluster.crash(node_id("edge2"));
+  cluster.run_for(7s);
+  for (SimViewer* viewer : Viewers(movers).first(10)) viewer->close();
+  cluster.run_for(6s);
+  cluster.crash(node_id("edge1"));
+  cluster.restart(node_id("edge1"));
+  EXPECT_LE(length_of(*await_final(cluster, battle)), 36s + kOnTime);
 }
 
 TEST(LostEdge, ItsVotersWhoHaveMovedAreNotMissedWhenTheCrowdLeaves) {

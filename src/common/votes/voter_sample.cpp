@@ -1,6 +1,7 @@
 #include "common/votes/voter_sample.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/hash.h"
@@ -37,6 +38,37 @@ void merge(std::vector<Voter>& sample, std::span<const Voter> more) {
     if (++(voter.left ? goodbyes : present) <= kSampledVoters) kept.push_back(voter);
   }
   sample = std::move(kept);
+}
+
+size_t most_at_once(std::span<const Voter> voters) {
+  // Rounding must not let a token meet its successor.
+  constexpr Duration kRounding = 5ms;
+  std::vector<std::pair<Duration, int>> changes;
+  for (const Voter& voter : voters) {
+    const Duration heard(std::min<Stamp>(voter.heard, INT64_MAX / 2));
+    const Duration came = heard - 1ms * voter.stayed_ms;
+    changes.emplace_back(came, 1);
+    if (voter.connected) continue;
+    // A socket that ends without a word has lasted until its next ping at most.
+    changes.emplace_back(voter.left ? std::max(heard - kRounding, came + 1us) : heard + kPingEvery, -1);
+  }
+  std::ranges::sort(changes);
+  int present = 0;
+  int most = 0;
+  for (const auto& [when, change] : changes) most = std::max(most, present += change);
+  return most;
+}
+
+Headcount Headcount::of_connected(std::span<const Voter> sample) {
+  const size_t connected = std::ranges::count(sample, true, &Voter::connected);
+  return {connected, connected, is_whole(sample) ? UINT32_MAX : sample.back().rank};
+}
+
+uint32_t Headcount::cautious() const { return scaled(static_cast<double>(within) - std::sqrt(within)); }
+
+uint32_t Headcount::scaled(double count) const {
+  const double all = count * UINT32_MAX / std::max(last_rank, 1U);
+  return static_cast<uint32_t>(std::clamp<double>(all, static_cast<double>(seen), INT32_MAX));
 }
 
 }  // namespace duelcast::calls

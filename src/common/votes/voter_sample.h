@@ -50,5 +50,23 @@ inline Time recency(Time heard, bool connected) { return heard + (connected ? kP
 // It has room for more, so it leaves nobody out.
 bool is_whole(std::span<const Voter> sample);
 void merge(std::vector<Voter>& sample, std::span<const Voter> more);
+// One who follows another adds nobody, be it a passer-by or a renewed token.
+size_t most_at_once(std::span<const Voter> voters);
+
+// Ranks are spread evenly, so the lowest tell how many voters there are.
+struct Headcount {
+  size_t seen = 0;
+  // So many of them lie up to the rank to which nobody is left out.
+  size_t within = 0;
+  uint32_t last_rank = UINT32_MAX;
+
+  static Headcount of_connected(std::span<const Voter> sample);
+  uint32_t likely() const { return scaled(static_cast<double>(within)); }
+  // Less the sample's standard error.
+  uint32_t cautious() const;
+
+ private:
+  uint32_t scaled(double count) const;
+};
 
 }  // namespace duelcast::calls

@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // 20 viewers watch at edge0 and 600 at edge1. edge0 dies 25 s before zero and stays away, and its 20 move to edge1, where they vote.
 // Half of them later leave with a close frame. 12 s before zero edge1 restarts cleanly. CONTROL=1 leaves edge1 alone, and STAY=1 lets nobody leave.
-// KNOWN BUG: as forced; 20 moved to edge1
 import("./lab.mjs").then(({ main, client, now, range, sleep, Socket }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),

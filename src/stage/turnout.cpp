@@ -1,0 +1,51 @@
+#include "stage/turnout.h"
+
+#include <bit>
+
+namespace duelcast::stage {
+
+void Turnout::note(bool closing, bool waiting) {
+  const Census& census = term_.services.census;
+  const BattleId& id = staged_.battle.id;
+  const bool polled = census.over_http(id).polled != kLongAgo;
+  if (sockets_.forgotten || all_.forgotten) {
+    peak_ = std::max({peak_, census.count_peak(id).likely(), census.count_present(id, false).likely()});
+    const bool gone = peak_ > 0 && !closing && term_.node.now() > began_ + calls::kVoterRemembered;
+    sockets_.forgotten = !gone && misses_most_sockets(0);
+    all_.forgotten = !gone && misses_most_of_all(0, polled);
+  }
+  // Those who are awaited have not gone, however long that takes.
+  const auto changes = [waiting](Count& count, uint32_t voters) {
+    if (count.forgotten || (waiting && voters < count.noted)) return false;
+    return std::exchange(count.noted, voters) != voters;
+  };
+  const uint32_t sockets = present(false);
+  // Small changes are left out, so that the log rarely hears of any.
+  const bool far = std::max(sockets, sockets_.noted) - std::min(sockets, sockets_.noted) > sockets_.noted / 8;
+  if (far && changes(sockets_, sockets)) term_.propose(step::NoteSocketVoters{staged_.serial(), sockets});
+  const uint32_t all = std::bit_floor(polled ? present(true) : sockets);
+  if (changes(all_, all)) term_.propose(step::NoteVoters{staged_.serial(), all});
+}
+
+bool Turnout::misses_most(uint32_t connected, bool polled) const {
+  return misses_most_sockets(connected) || misses_most_of_all(connected, polled);
+}
+
+uint32_t Turnout::absent(uint32_t connected) const {
+  return inherited_ - std::min(inherited_, std::max(peak_, connected));
+}
+
+bool Turnout::misses_most_sockets(uint32_t connected) const {
+  return sockets_.forgotten && absent(connected) > inherited_ / 2 && absent(connected) >= calls::kFewVoters;
+}
+
+bool Turnout::misses_most_of_all(uint32_t connected, bool polled) const {
+  return all_.forgotten && std::max(peak_, connected) <= all_.noted / 2 && !polled;
+}
+
+uint32_t Turnout::present(bool with_players) const {
+  const uint32_t voters = term_.services.census.count_present(staged_.battle.id, with_players).cautious();
+  return voters < calls::kFewVoters ? 0 : voters;
+}
+
+}  // namespace duelcast::stage
