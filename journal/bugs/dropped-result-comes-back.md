@@ -11,5 +11,4 @@
 - **Rejected:** not copying a result whose battle's last change is due. A leader's slow clock would then lose results. And no drop without a leader, since a full disk may need the drop to get one.
 - **Tests:** `Results.OneThatAMemberStoredLateDoesNotComeBackAfterItsDrop`, `GiftLedgers.AMemberWithStaleShardsBringsNoDroppedResultBack` and `BrieflyKept.AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll`. Each fails without its part of the fix.
 - **Cost:** a result that the webhook takes late is written again, and kept longer by that delay. One that waits past its time is written each hour. One that a slow clock has stamped needs a majority of stores early.
-- **What remains,** found by reading and shown in the simulator: if two of three members fail to store a late take, they drop the result at its first time, and it reads 404. One of them restarts and copies it from the third, and it reads 200 again. No fix was tried.
-  `BrieflyKept.AResultThatMostHaveDroppedDoesNotComeBackWithARestart` is expected to fail. It passes without the restart.
+- **A fourth way** has [its own fix](restart-brings-a-result-back.md), and a fifth is open.

@@ -11,4 +11,6 @@
 - **Cost:** the second story now needs the operator to rename one folder, as it already did once the clocks had caught up. Its tests take that step, and then check all that they did before:
   `LogWithTheClocks/Abandoned.*`, `Rewound/AbandonedStore.*` where the clocks go back and all restart, and `clock-once-ahead-revives-backup.py`.
   Only one disk is old there, and 0.6.0 went on by itself, so that wait is a known issue. The first of those tests also asks for a leader before that step, which is expected to fail.
+- **Looked at again for 0.8.0,** by reading only. Both stories leave two folders of one history and one of another, with the later terms. A restored member never saw the time that it gave up, and a whole restart leaves no process that remembers.
+  A restore need not show in a file's times either, as with a disk snapshot. So no rule was found that goes on safely, and the wait stays.
 - **Not changed:** if no majority of the disks has either history, as with one live, one abandoned and one empty, the later terms win. The guarantees say so.

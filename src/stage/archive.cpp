@@ -222,6 +222,16 @@ std::string Archive::waiting_for() const {
   return ledgers_.caught_up() ? "" : "the gifts of recent finals from another member";
 }
 
+std::string Archive::fault() const {
+  for (size_t log = 0; log < shards_.size(); ++log) {
+    const LogId shard = replica_.id(log);
+    for (const NodeId peer : store_.peers()) {
+      if (recheck_.tied_with(shard, peer)) return "it waits for " + dispute(shard, peer);
+    }
+  }
+  return "";
+}
+
 void Archive::on_peer_health(NodeId peer) {
   if (peer == awaited_) awaited_until_ = {};
   tell_marks(peer);
@@ -294,8 +304,10 @@ void Archive::open() {
 void Archive::take_up(std::map<LogId, ResultsMark> marks) {
   for (auto& [shard, mark] : marks) mark.unchecked = mark.proved();
   recheck_.start(marks);
+  opened_empty_ = marks.empty();
   marks_[node_.id()] = std::move(marks);
   sent_below_floor_.clear();
+  due_offers_.clear();
 }
 
 void Archive::compare() {
@@ -314,10 +326,14 @@ void Archive::on_compared(const LogId& shard, bool outvoted) {
 
 std::string Archive::why_unchecked(const LogId& shard) const {
   const std::vector<NodeId> rivals = comparison_.rivals(shard);
-  const std::string results = "its stored results of shard " + std::to_string(shard.log);
-  if (rivals.empty()) return "the other members to check " + results;
-  return "a majority to judge " + results + ", which differ from those of " +
-         node_.fleet().find(rivals.front())->name + ": if one of the two was restored, rename its folder";
+  if (!rivals.empty()) return dispute(shard, rivals.front());
+  return "the other members to check its stored results of shard " + std::to_string(shard.log);
+}
+
+std::string Archive::dispute(const LogId& shard, NodeId rival) const {
+  return "a majority to judge its stored results of shard " + std::to_string(shard.log) +
+         ", which differ from those of " + node_.fleet().find(rival)->name +
+         ": if one of the two was restored, rename its folder";
 }
 
 Eras::Verdict Archive::judge(const LogId& shard, const ResultsMark& mark) const {
@@ -378,19 +394,22 @@ bool Archive::peers_have_all() const {
   return true;
 }
 
-// A store that misses this drops the result at its first time. The others then give it, and its gifts.
+// It is tried until it is stored. A member that restarts first may drop the result at its first time. The
+// others then give it, and its gifts.
 void Archive::renew() {
-  auto finals = std::exchange(taken_late_, {});
-  for (std::span rest(finals); !rest.empty() && !store_.hangs();) {
-    const auto some = rest.first(std::min(rest.size(), kPruneRows));
-    rest = rest.subspan(some.size());
-    store_.run(
-        [some = std::vector(some.begin(), some.end())](ResultStore& store) {
-          store.keep_from(some);
-          return true;
-        },
-        [](std::optional<bool> /*written*/) {});
-  }
+  if (taken_late_.empty() || std::exchange(renewing_, true)) return;
+  const auto count = std::min<ptrdiff_t>(std::ssize(taken_late_), kPruneRows);
+  store_.run(
+      [some = std::vector(taken_late_.begin(), taken_late_.begin() + count)](ResultStore& store) {
+        store.keep_from(some);
+        return true;
+      },
+      [this, count](std::optional<bool> written) {
+        renewing_ = false;
+        if (!written) return;
+        taken_late_.erase(taken_late_.begin(), taken_late_.begin() + count);
+        renew();
+      });
 }
 
 // The files and clocks must still agree, or a decision by clocks that were all far ahead would last.
@@ -430,9 +449,12 @@ WallMs Archive::spared_from(WallMs before) const {
   return std::min(cell_clocks().back(), before + kSpareForMs);
 }
 
-// Those in memory, and those that the platform has yet to take.
+// Those in memory, those that the platform has yet to take, and those whose new time is not stored yet.
 ResultStore::Serials Archive::battles_to_spare() const {
   ResultStore::Serials battles;
+  for (const auto& [name, time] : taken_late_) {
+    if (time >= dropped_before()) battles[name.battle] = name.serial;
+  }
   for (const ShardState* shard : shards_) {
     for (const auto& [serial, id] : shard->books().unnotified) battles[id] = serial;
     for (const auto& [serial, staged] : shard->battles()) battles[staged.battle.id] = serial;
@@ -513,11 +535,23 @@ void Archive::write(ResultPage page) {
                });
 }
 
+// This store may have dropped a result that is due. Its copy must not make a majority of the few who keep it
+// longer, since the battle has been called unknown meanwhile.
+bool Archive::take_offer(NodeId from, const StoredResult& result) {
+  const WallMs dropped = dropped_before();
+  if (result.kept_from < dropped) return false;
+  if (result.earliest() >= dropped || opened_empty_) return true;
+  auto& offers = due_offers_[{result.battle.id.shard, result.sequence}];
+  offers[from] = result.kept_from;
+  std::erase_if(offers, [&](const auto& offer) { return offer.second < dropped; });
+  return offers.size() > store_.members().size() / 2;
+}
+
 void Archive::fill_in(NodeId from, ResultPage page) {
   const LogId shard = page.shard;
   const WallMs dropped = dropped_before();
   if (state_ != State::open || writing_[shard.log]) return;
-  std::erase_if(page.results, [&](const StoredResult& result) { return result.kept_from < dropped; });
+  std::erase_if(page.results, [&](const StoredResult& result) { return !take_offer(from, result); });
   cut_at_first_lacking_ledger(page);
   if (page.mark <= page.after) return;
   const auto done = [this, from, shard, up_to = page.mark](bool written) {
@@ -534,6 +568,12 @@ void Archive::fill_in(NodeId from, ResultPage page) {
                done);
 }
 
+// Only a release without eras can have put the present results behind abandoned ones, and a copy would be a
+// second vote for those.
+bool Archive::may_pass_on(const StoredResult& result) const {
+  return rechecked(result) || !shards_[result.battle.id.shard.log]->books().eras.began_after(result.sequence);
+}
+
 void Archive::send_page(NodeId to, const AskResults& ask) {
   const ResultPage none{ask.shard, ask.after, ask.after};
   if (stored(ask.shard) <= ask.after || store_.busy()) return node_.send(to, none);
@@ -542,7 +582,7 @@ void Archive::send_page(NodeId to, const AskResults& ask) {
         return store.page(ask.shard, ask.after, kPageResults, kPageBytes, ask.up_to);
       },
       [this, to, ask, none, mark = own_mark(ask.shard)](std::optional<std::vector<StoredResult>> results) {
-        if (!results) return node_.send(to, none);
+        if (!results || (!results->empty() && !may_pass_on(results->front()))) return node_.send(to, none);
         const uint64_t last =
             std::min(mark.sequence, results->empty() ? ask.up_to : results->back().sequence);
         node_.send(to, ResultPage{ask.shard, ask.after, last, std::move(*results), mark.era});

@@ -51,6 +51,7 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   WallMs reached_time() const { return cell_clocks()[store_.members().size() / 2]; }
 
   std::string waiting_for() const override;
+  std::string fault() const override;
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
 
@@ -75,6 +76,7 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   void take_up(std::map<LogId, ResultsMark> marks);
   void compare();
   std::string why_unchecked(const LogId& shard) const;
+  std::string dispute(const LogId& shard, NodeId rival) const;
   bool sound(NodeId member) const;
   std::string trouble() const;
   // The member's mark, or 0 unless its store is sound and in line with the log.
@@ -94,7 +96,10 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   void take(NodeId from, ResultPage page);
   void cut_at_first_lacking_ledger(ResultPage& page);
   void write(ResultPage page);
+  // Whether a result that a member has sent from below this store's floor is to be added.
+  bool take_offer(NodeId from, const StoredResult& result);
   void fill_in(NodeId from, ResultPage page);
+  bool may_pass_on(const StoredResult& result) const;
   void send_page(NodeId to, const AskResults& ask);
   // The members' wall clocks in rising order, with 0 for one that is not known.
   std::vector<WallMs> cell_clocks() const;
@@ -121,13 +126,17 @@ class Archive : public Part, Searches::Marks, Comparison::Judge {
   bool given_up_ = false;
   // Up to which sequence each member has sent what it keeps below this store's floor.
   std::map<std::pair<NodeId, LogId>, uint64_t> sent_below_floor_;
+  // By sequence, who has sent a result from there that is due to be dropped, and from when they keep it.
+  std::map<std::pair<LogId, uint64_t>, std::map<NodeId, WallMs>> due_offers_;
+  bool opened_empty_ = false;
   // By log number.
   std::vector<bool> writing_;
   std::vector<Time> ask_at_;
   // The member that was last asked for a page.
   NodeId awaited_ = NodeId::none;
   Time awaited_until_;
-  std::vector<std::pair<FinalName, WallMs>> taken_late_;
+  std::deque<std::pair<FinalName, WallMs>> taken_late_;
+  bool renewing_ = false;
   WallMs oldest_ = UINT64_MAX;
   WallMs pruned_before_ = 0;
   size_t prune_rows_ = kPruneRows;

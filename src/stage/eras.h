@@ -47,6 +47,9 @@ struct Eras {
     return in_doubt && mark.era > present ? Verdict::ahead : Verdict::abandoned;
   }
 
+  // A release without eras may have stored that result.
+  bool began_after(uint64_t sequence) const { return !past.contains(0) || sequence <= past.at(0); }
+
   void begin(Era era, uint64_t settled) {
     if (era != present) past[present] = settled;
     present = era;

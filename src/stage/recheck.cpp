@@ -27,6 +27,18 @@ bool Recheck::passed(const LogId& shard, uint64_t sequence) const {
   return rest == rests_.end() || sequence > rest->second.up_to;
 }
 
+bool Recheck::tied_with(const LogId& shard, NodeId member) const {
+  const auto rest = rests_.find(shard);
+  if (rest == rests_.end()) return false;
+  const auto& told = rest->second.told;
+  if (!told.contains(node_.id()) || !told.contains(member)) return false;
+  return std::ranges::any_of(told.at(node_.id()), [&](const auto& own) {
+    const auto other = told.at(member).find(own.first);
+    return other != told.at(member).end() && other->second != own.second &&
+           judge(rest->second, own.first, own.second) == Verdict::undecided;
+  });
+}
+
 // A stretch that is undecided is asked about again.
 void Recheck::step() {
   if (rests_.empty()) return;

@@ -17,6 +17,8 @@ class Recheck {
 
   void start(const std::map<LogId, ResultsMark>& marks);
   bool passed(const LogId& shard, uint64_t sequence) const;
+  // The pass cannot go on, as that member has another result in the place of one of this store's.
+  bool tied_with(const LogId& shard, NodeId member) const;
 
  private:
   struct Rest {

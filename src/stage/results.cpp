@@ -297,10 +297,19 @@ void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from,
 
 // Whatever this store has dropped, or never had, is at or below its floor.
 void ResultStore::mend(const StoredResult& result) {
-  const BattleId& id = result.battle.id;
-  if (result.sequence > stage::read_marks(database())[id.shard].floor ||
-      Query(database(), "SELECT 1 FROM results WHERE id = ? AND sequence = ?", id, result.sequence).step())
-    add(id.shard, {&result, 1}, 0);
+  const LogId& shard = result.battle.id.shard;
+  if (result.sequence > stage::read_marks(database())[shard].floor || has_row_of(result))
+    add(shard, {&result, 1}, 0);
+}
+
+// If the row's sequence is what is damaged, its checksum tells.
+bool ResultStore::has_row_of(const StoredResult& result) const {
+  Query row(database(), "SELECT sequence, battle, kept_from, checksum FROM results WHERE id = ?",
+            result.battle.id);
+  if (!row.step()) return false;
+  return row.number(0) == result.sequence ||
+         (has_todays_layout(row.bytes(1)) &&
+          checksum_of_result(row.bytes(1), result.sequence, row.number(2)) == row.number(3));
 }
 
 void ResultStore::mend_gifts(const StoredRow& row, const GiftPage& page) {

@@ -127,6 +127,7 @@ class ResultStore {
   void change(const std::function<void()>& statements);
   std::optional<StoredResult> other_with_id(const StoredResult& result) const;
   std::optional<StoredResult> unless_damaged(const BattleId& id) const;
+  bool has_row_of(const StoredResult& result) const;
   bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
                           WallMs closed_ms) const;
   void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms);

@@ -1,6 +1,7 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "runtime/log/preference.h"
 #include "stage/rig.h"
+#include "stage/steps.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -451,6 +452,60 @@ TEST_F(LongStores, OnceComparedOneGivesItsResultsAlone) {
   sim.run_for(15s);
   sim.work_time = [this](NodeId id, Workers /*workers*/) -> Duration { return id == preferred_ ? 1ms : 5s; };
   expect_final(ended_[0], 7);
+}
+
+// The log says that all those results are from before 0.6.0. Then all restart, one with an empty store.
+class LongStoresOfEarlierReleases : public LongStores {
+ protected:
+  LongStoresOfEarlierReleases() {
+    restart_with_odd_ones({});
+    sim.run_for(5s);
+    for (Part* part : sim.node(leader(ended_[0])).parts()) {
+      auto* replica = dynamic_cast<Replica*>(part);
+      if (replica == nullptr) continue;
+      const stage::Step next = stage::step::BeginEra{replica->status()[shard_.log].term + 1};
+      replica->propose(shard_.log, Bytes(wire::encode(stage::kFormat, sim.wall_ms(),
+                                                      stage::Step(stage::step::BeginEra{0}), next)));
+    }
+    sim.run_for(1s);
+    for (const NodeId member : members_) sim.crash(member);
+    stores[empty_] = ResultStore();
+  }
+
+  const NodeId empty_ = members_[(shard_.log + 1) % members_.size()];
+  const NodeId sound_ = members_[(shard_.log + 2) % members_.size()];
+};
+
+TEST_F(LongStoresOfEarlierReleases, AreCopiedOnceTheyAreCompared) {
+  for (const NodeId member : members_) start_stage(member);
+  sim.run_for(15s);
+  EXPECT_EQ(stores[empty_].page(shard_, 0, kResults).size(), kResults);
+}
+
+TEST_F(LongStoresOfEarlierReleases, AreNotCopiedWhileTwoDifferAndSayWhy) {
+  std::vector<StoredResult> results = stores[odd_].page(shard_, 0, kResults);
+  results[kOdd - 1].battle.id = odd_battle(odd_);
+  const Era era = stores[odd_].marks().at(shard_).era;
+  stores[odd_] = ResultStore();
+  stores[odd_].add(shard_, results, kResults, 0, era);
+  for (const NodeId member : members_) start_stage(member);
+  for (int disk = 0; disk < 6; ++disk) {
+    sim.crash(empty_);
+    stores[empty_] = ResultStore();
+    start_stage(empty_);
+    sim.run_for(15s);
+    ASSERT_FALSE(run(odd_battle(odd_), command::Read{})) << "it is served";
+    ASSERT_TRUE(stores[sound_].find({shard_, kOdd}));
+    ASSERT_EQ(stores[empty_].identity(shard_, kOdd), 0U) << "it has guessed";
+  }
+  EXPECT_THAT(sim.node(odd_).parts(),
+              testing::Contains(testing::Property(&Part::fault, testing::HasSubstr("rename its folder"))));
+  sim.crash(odd_);
+  stores[odd_] = ResultStore();
+  start_stage(odd_);
+  sim.run_for(15s);
+  expect_on_every_member({shard_, kOdd});
+  EXPECT_THAT(sim.node(sound_).parts(), testing::Each(testing::Property(&Part::fault, "")));
 }
 
 using StoresThatTie = StoreOfTheSameEra;

@@ -131,6 +131,30 @@ TEST_F(FiveResults, DroppingOutOfOrderLeavesNoGapInACopy) {
   EXPECT_NO_THROW(copy.scrub(10));
 }
 
+// The first has outlived the second, so it is below the floor.
+TEST_F(FiveResults, OneWithAChangedSequenceIsMendedOnEitherSideOfTheFloor) {
+  results[0].kept_from = 9;
+  ResultStore(path).add(shard, {results.data(), 1}, 0);
+  ResultStore(path).prune(3, 10);
+  for (const auto& [from, to] : {std::pair(4, 0), {1, 0}, {1, 65}}) {
+    const StoredResult& sound = results[from - 1];
+    ResultStore store = after(fmt::format("UPDATE results SET sequence = {} WHERE sequence = {}", to, from));
+    EXPECT_THROW(store.find(sound.battle.id), DamagedRow);
+    store.mend(sound);
+    EXPECT_NO_THROW(store.scrub(10)) << from << " to " << to;
+  }
+}
+
+TEST_F(FiveResults, OneBelowTheFloorIsNotMendedWithADroppedBattleOfItsId) {
+  results[1].kept_from = 9;
+  ResultStore(path).add(shard, {&results[1], 1}, 0);
+  ResultStore store = after("UPDATE results SET checksum = 0 WHERE sequence = 2");
+  store.prune(4, 10);
+  results[1].sequence = 1;
+  store.mend(results[1]);
+  EXPECT_THROW(store.find(results[1].battle.id), DamagedRow);
+}
+
 TEST_F(FiveResults, AFileOfFormat4IsProvedFromItsLastGapOn) {
   ResultStore store = after(
       "DELETE FROM results WHERE sequence = 2; ALTER TABLE marks DROP COLUMN floor; "
@@ -422,20 +446,70 @@ TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
   for (const NodeId member : members) EXPECT_FALSE(stores[member].find(id));
 }
 
-// The followers' disks are full as the webhook takes it, so only the leader keeps it longer.
-TEST_F(BrieflyKept, AResultThatMostHaveDroppedDoesNotComeBackWithARestart) {
+// The followers' disks are full as the webhook takes it, for a moment or until after its first time is up.
+TEST_F(BrieflyKept, AResultThatIsTakenLateIsKeptByThoseWhoCouldNotStoreThatAtOnce) {
   std::function<void(bool)> answer;
   webhook = [&](const Battle& /*battle*/, auto done) { answer = done; };
-  id = must({id.shard, 1}, command::Create{small_spec()}).id;
-  play(3);
-  sim.run_for(45s);
-  on_followers("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
-  answer(true);
-  sim.run_for(2s);
-  on_followers("DROP TRIGGER full");
-  sim.run_for(28s);
+  for (const Duration full_for : {2s, 28s}) {
+    id = must({id.shard, id.nonce + 1}, command::Create{small_spec()}).id;
+    play(3);
+    sim.run_for(45s);
+    on_followers("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
+    answer(true);
+    sim.run_for(full_for);
+    on_followers("DROP TRIGGER full");
+    sim.run_for(40s - full_for);
+    for (const NodeId member : members) EXPECT_TRUE(stores[member].find(id));
+    EXPECT_EQ(listed(), 1200U);
+    sim.run_for(45s);
+    for (const NodeId member : members) EXPECT_FALSE(stores[member].find(id));
+  }
+}
+
+// As if the others had missed that the webhook took the result late, or this one had stored it late.
+class KeptLongerByOne : public BrieflyKept {
+ protected:
+  KeptLongerByOne() {
+    sim.run_for(45s);
+    keep_longer(members[0]);
+  }
+  void keep_longer(NodeId member) {
+    const std::pair late(FinalName{id, stores[member].find(id).value().battle.ballot.poll.serial},
+                         sim.wall_ms());
+    stores[member].keep_from({&late, 1});
+  }
+};
+
+TEST_F(KeptLongerByOne, AResultThatMostHaveDroppedDoesNotComeBackWithARestart) {
+  sim.run_for(30s);
   ASSERT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
-  restart(members[members[0] == leader(id) ? 1 : 0], [] {});
+  restart(members[1], [] {});
+  sim.run_for(5s);
+  ASSERT_TRUE(stores[members[0]].find(id));
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
+TEST_F(KeptLongerByOne, AResultThatMostStillKeepIsCopiedBack) {
+  keep_longer(members[2]);
+  sim.run_for(30s);
+  ASSERT_FALSE(stores[members[1]].find(id));
+  restart(members[1], [] {});
+  wait_for([&] { return stores[members[1]].find(id).has_value(); });
+}
+
+// To the new disk, this looks just like the next test.
+TEST_F(KeptLongerByOne, AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks) {
+  keep_longer(members[1]);
+  sim.run_for(30s);
+  restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
+  sim.run_for(5s);
+  EXPECT_EQ(listed(), 1200U);
+}
+
+TEST_F(KeptLongerByOne, AResultThatMostHaveDroppedDoesNotComeBackWithANewDisk) {
+  sim.run_for(30s);
+  ASSERT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+  restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
   sim.run_for(5s);
   const Result<BattlePtr> read = run(id, command::Read{});
   EXPECT_KNOWN_BUG(EXPECT_FALSE(read) << "it is back", "it is back");
