@@ -5,9 +5,9 @@
 namespace duelcast {
 namespace {
 
-VoteAnswer answer_from(const Result<StageClient::Gifts>& read, const Vote& vote) {
-  // A battle that is voting has taken the ID of the one that this edge knows.
-  if (!read && read.error().code == Code::conflict) return {Verdict::retry};
+VoteAnswer answer_from(const Result<StageClient::Gifts>& read, const Vote& vote, bool current) {
+  // The battle is voting. Its lane has lost it, or it has taken the ID of the one that this edge knows.
+  if (!read && read.error().code == Code::conflict) return {current ? Verdict::expired : Verdict::retry};
   if (!read) return {is_transient(read.error().code) ? Verdict::retry : Verdict::expired};
   const auto gift = read->page.seek(vote.id);
   if (gift == read->page.gifts.end() || gift->id != vote.id) return {Verdict::closed};
@@ -30,9 +30,9 @@ void LateGifts::note(const BattleId& battle, std::span<const Vote> votes) {
   }
 }
 
-LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered) && {
+LateGifts::Answered LateGifts::before(StageClient& stage, bool current, Answered answered) && {
   if (gifts_.empty()) return answered;
-  return [&stage, gifts = std::move(gifts_),
+  return [&stage, current, gifts = std::move(gifts_),
           answered = std::move(answered)](std::span<const VoteAnswer> answers) {
     std::map<BattleId, std::vector<std::vector<Noted>>> late;
     for (const Noted& gift : gifts) {
@@ -48,10 +48,12 @@ LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered) && 
         stage::GiftQuery query;
         for (const Noted& gift : some) query.ids.push_back(gift.vote.id);
         ++lookup->open_reads;
-        stage.read_gifts(battle, std::move(query), [lookup, some = std::move(some)](const auto& read) {
-          for (const Noted& gift : some) lookup->answers[gift.place] = answer_from(read, gift.vote);
-          if (--lookup->open_reads == 0) lookup->answered(lookup->answers);
-        });
+        stage.read_gifts(battle, std::move(query),
+                         [lookup, current, some = std::move(some)](const auto& read) {
+                           for (const Noted& gift : some)
+                             lookup->answers[gift.place] = answer_from(read, gift.vote, current);
+                           if (--lookup->open_reads == 0) lookup->answered(lookup->answers);
+                         });
       }
     }
   };

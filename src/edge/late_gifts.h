@@ -14,7 +14,8 @@ class LateGifts {
   void note(const BattleId& battle, std::span<const Vote> votes);
   size_t votes() const { return votes_; }
   // What takes the lanes' answers in place of `answered`. Without gifts, that is `answered` itself.
-  Answered before(StageClient& stage, Answered answered) &&;
+  // `current` says that no battle of the cast can have been dropped.
+  Answered before(StageClient& stage, bool current, Answered answered) &&;
 
  private:
   struct Noted {

@@ -76,15 +76,17 @@ class HttpClient::Pool {
       limit.async_wait([connection](net::ErrorCode cancelled) {
         if (!cancelled) connection->close();
       });
+      bool reached = false;
       try {
         if (fresh)
           co_await connection->open(endpoints, address_.tls ? &network_.tls() : nullptr, address_.host);
+        reached = true;
         Response response = co_await connection->exchange(call.request, WebSocket::kMaxMessageBytes);
         // If the limit has just passed, the connection is about to be closed.
         if (response.keep_alive() && limit.cancel() == 1) idle_.push_back(connection);
         co_return result_of(std::move(response));
       } catch (const boost::system::system_error& failure) {
-        if (fresh) network_.pass_over(address_, turn);
+        if (fresh) network_.pass_over(address_, turn, reached);
         if (steady_now() >= call.deadline) break;
         error = {Code::unavailable, fmt::format("{}: {}", address_.url, failure.code().message())};
         if (!address_.unresolved.empty()) error.message = address_.unresolved;

@@ -70,7 +70,8 @@ class Network {
   const Address& address(EdgeNumber edge) const { return addresses_[edge]; }
   Address& address(EdgeNumber edge) { return addresses_[edge]; }
   // An attempt has come to nothing. The name is looked up again meanwhile, as its edge may have moved.
-  void pass_over(Address& address, uint32_t failed_turn);
+  // If the attempt has `reached` nobody, the other paths under its name pass over that address too.
+  void pass_over(Address& address, uint32_t failed_turn, bool reached);
   // Says that the edge is on this machine.
   void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
   // While this is on, clients pass over the other machines' edges that an edge sends them to.

@@ -67,6 +67,12 @@ std::optional<size_t> PolledSocket::read(std::span<char> into) {
   return size;
 }
 
+bool PolledSocket::connected() const {
+  boost::asio::ip::tcp::endpoint peer;
+  socklen_t size = peer.capacity();
+  return getpeername(descriptor_, peer.data(), &size) == 0;
+}
+
 uint16_t PolledSocket::local_port() const {
   boost::asio::ip::tcp::endpoint local;
   socklen_t size = local.capacity();

@@ -30,6 +30,7 @@ class PolledSocket {
   // Both give 0 if they would block, and nothing once the connection is gone.
   std::optional<size_t> read(std::span<char> into);
   std::optional<size_t> write(std::string_view bytes);
+  bool connected() const;
   uint16_t local_port() const;
   // How many of the connection's bytes the reads so far stand for. With TLS, it needs a `source`.
   uint64_t bytes_read() const;

@@ -1,0 +1,9 @@
+# One dead proxy cost the commands a turn for every edge
+
+- **Found by** a model-made test of the clients and connectors.
+- **Showed:** two proxies share a name, as the manual advises, and one's machine dies. With eight edges `watch` was dark for 7 to 9 s, and `vote` took 9.7 s, which outlasts the grace.
+- **Cause:** each edge's URL kept its own order of the name's addresses, so each tried the dead one first.
+- **Fix:** an address at which no connection came about is passed over by all URLs that were about to use it. Both now take under 1.5 s, with 8 and with 16 edges.
+- **Test:** `tests/bugs/clients/dead-proxy-holds-commands.mjs`.
+- **Cost:** none seen.
+- **Not taken:** one order for all, moved on by any failure. If a zone takes a proxy and an edge with it, the client could then alternate between the dead edge and the dead proxy for ever.
