@@ -23,6 +23,6 @@ The strict promise allows only `already_counted` for an ID in the final and `clo
 is smaller than 13 bytes each. If each of the peak's 8 million viewers votes once a minute, 30 days have 350 billion IDs: 4.5 TB for each replica at that bound, and 1.4 TB for the filter that is wrong once in a billion.
 The lanes would also hold a finale's IDs for the 3 minutes of copying, where they now hold them for 2, and so have room for fewer finales.
 
-A second look worked these figures out again, and they hold.
+Two later looks worked these figures out again, and they hold.
 
 The back end is not misled about money: the gift's points are not in the final, and it is refunded.

@@ -15,7 +15,7 @@
   The confirmation now names the battles whose spills the lane still lacks. The lane splits their new IDs off each batch, answers them `retry`, and asks again. Giving the spill at once was rejected: the silent lane could count a vote that had been refused for the removed host.
   `EarlySpill.AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell` and `LaneState.SetsAsideOnly*` show it. The first was seen to fail.
 - **The same mistake after the close,** found while fixing that: the restored lane was sealed without its spill, and answered `closed` for a vote that a further cell had put in the final. A lane's spills now go with its seal.
-  It also showed on real processes, with `tally-restore-forgets-spill.py` changed to close before the restore.
+  A model-made test of the operator's tools found it too, on real processes, where the platform would have refunded a gift that had counted: `tests/bugs/storage/restored-tally-refunds-counted-gift.py`.
   `EarlySpill.AResentVoteIsNotCalledClosedIfItsBattleClosedBeforeTheRestore` was seen to fail, and `LaneState.TakesAllTheSpillsThatComeWithASeal` covers several rounds.
 - **Cost of these two:** the confirmation has changed, in link version 8. A restart without a loss looks the same, so such a battle's new votes then wait for the silent cell too, as its close does.
   If a battle closes before a lane has its spill, its late votes need the further cell for their `closed`.

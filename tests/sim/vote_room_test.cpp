@@ -5,6 +5,7 @@
 
 #include "contracts/messages/vote_batch.h"
 #include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -175,6 +176,33 @@ TEST_P(Spill, AHotBattleSpreadsThoughNoLeaderOfItsLanesReachesItsShards) {
   flood({&hot}, 8000);
   EXPECT_GT(ballot_of(hot).added, 0);
   expect_final(hot, "exact");
+}
+
+// The first cell's leader reaches only edges and its own cell, and the others there speak for it.
+TEST_P(Spill, TheClockStopsWhileALaneHasNoWayToForward) {
+  Voted& hot = create();
+  const CellNumber cell = ballot_of(hot).lanes[0].cell;
+  const NodeId cut = members_of(cell)[0];
+  cluster.sim().change_fleet(edited(cluster.sim().fleet(), [&](Draft& draft) {
+    for (Member& member : draft.members) member.draining = member.cell == cell && member.id() != cut;
+  }));
+  cluster.run_for(3s);
+  flood({&hot}, 4000);
+  ASSERT_GT(ballot_of(hot).added, 0);
+  for (const Role role : {Role::stage, Role::relay, Role::tally}) {
+    for (const NodeId id : cluster.with_role(role)) {
+      if (cluster.sim().fleet().find(id)->cell == cell) continue;
+      cluster.sim().block(id, cut, true);
+      cluster.sim().block(cut, id, true);
+    }
+  }
+  for (uint64_t id = kRoom; id < kRoom + 50; ++id, cluster.run_for(100ms)) {
+    ++open;
+    cast(hot, id);
+  }
+  ASSERT_EQ(open, 50);
+  const bool stopped = (*cluster.command(hot.id, command::Read{}))->on_air.clock_stopped;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(stopped) << "the clock runs", "the clock runs");
 }
 
 TEST_P(Spill, NoneGoesToACellThatHasJustLostPower) {
