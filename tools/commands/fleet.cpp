@@ -139,13 +139,13 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
             "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
             fmt::join(cells, " and of cell ")));
   }
-  return notes +
-         fmt::format(
-             "Before you copy the file, stop the members that move, and carry their folders to the "
-             "new machines. Rename the old folders, or those members would post other results if they "
-             "ever started again. "
-             "Without the folders, the data of cell {} is LOST.\n",
-             fmt::join(cells, " and of cell "));
+  return notes + fmt::format(
+                     "Before you copy the file, stop the members that move, and carry their folders to the "
+                     "new machines. Delete the old machines' fleet files. Rename the old folders too, or "
+                     "those members "
+                     "could post other results if they ever started again. "
+                     "Without the folders, the data of cell {} is LOST.\n",
+                     fmt::join(cells, " and of cell "));
 }
 
 std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {

@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Two machines of three are moved with --carry-folders, as that command says. They boot again before the third has the new file.
+
+CONTROL=1: they boot after it has.
+"""
+import os, shutil, time
+from machines import CONTROL, Machine, Receiver, main, need, note, points, wait
+
+
+def case(fleet):
+    *olds, stays = fleet.plan(3, 3)
+    hook = Receiver()
+    fleet.rewrite(fleet.text() + hook.section)
+    fleet.up()
+    battle = fleet.battle(voting_s=20)
+    fleet.gift(battle, 10, "a")
+    news = [Machine(fleet, 7), Machine(fleet, 8)]
+    moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
+    advice = fleet.edit("--carry-folders", *moves)
+    fleet.stop(olds)
+    for old, new in zip(olds, news):
+        shutil.copytree(old.data, new.data, dirs_exist_ok=True)
+        shutil.move(old.data, f"{old.data}.moved")
+        if "Delete the old machines' fleet files" in advice:
+            os.remove(old.file)
+    if CONTROL:
+        stays.tell()
+        time.sleep(2)
+    for old in olds:
+        old.start()
+    time.sleep(5)
+    fleet.machines = [*news, stays]
+    fleet.tell()
+    for new in news:
+        new.start()
+    fleet.settle()
+    note("status exits 0, and a gift on the new fleet is", fleet.gift(battle, 500, "b")[1])
+    need(lambda: hook.taken.get(battle), "the final is posted", 100)
+    wait(
+        lambda: len(hook.taken[battle]) > 1,
+        80 if any(old.process.poll() is None for old in olds) and not CONTROL else 5,
+    )
+    posts = [(post["outcome"], points(post)) for post in hook.taken[battle]]
+    return all(post[1] == [10, 500] for post in posts), f"[10, 500] were acknowledged, and the webhook got {posts}"
+
+
+main(case)
