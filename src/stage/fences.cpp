@@ -40,12 +40,4 @@ uint64_t Fences::latest(const BattleId& id, const command::Command& command) con
   return slot ? slots_[*slot].latest : 0;
 }
 
-bool can_undo(const command::Command& command) {
-  if (const auto* end = std::get_if<command::End>(&command)) return end->next.has_value();
-  return !std::holds_alternative<command::Create>(command) &&
-         !std::holds_alternative<command::Read>(command) &&
-         !std::holds_alternative<command::Close>(command) &&
-         !std::holds_alternative<command::TakeDown>(command);
-}
-
 }  // namespace duelcast::stage

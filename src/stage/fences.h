@@ -36,7 +36,4 @@ class Fences {
   std::array<Slot, CommandTimes::kSlots> slots_;
 };
 
-// Whether another command can have the opposite effect.
-bool can_undo(const command::Command& command);
-
 }  // namespace duelcast::stage

@@ -229,6 +229,14 @@ bool amend(Battle& battle, const command::Command& command, WallMs now) {
   return changed;
 }
 
+bool can_undo(const command::Command& command) {
+  if (const auto* end = std::get_if<command::End>(&command)) return end->next.has_value();
+  return !std::holds_alternative<command::Create>(command) &&
+         !std::holds_alternative<command::Read>(command) &&
+         !std::holds_alternative<command::Close>(command) &&
+         !std::holds_alternative<command::TakeDown>(command);
+}
+
 const Host* find_host(const Battle& battle, std::string_view id) {
   const auto found = std::ranges::find_if(battle.hosts, [&](const Host& host) { return host.spec.id == id; });
   return found == battle.hosts.end() ? nullptr : &*found;

@@ -18,6 +18,9 @@ Battle new_battle(const BattleId& id, const BattleSpec& spec, WallMs now);
 // Runs a command on an existing battle, and says whether that changed it. A refusal changes nothing.
 bool amend(Battle& battle, const command::Command& command, WallMs now);
 
+// Whether another command can have the opposite effect.
+bool can_undo(const command::Command& command);
+
 inline Error no_such_battle() { return {Code::unknown_battle, "no battle has this ID"}; }
 
 // Null if the battle never had that host.

@@ -70,11 +70,14 @@ HttpResponse ProxyPass::again(const Reading& next) const {
       .with_header("Duelcast-Fence", fmt::format("{}.{}.{}", next.term, next.us, tries + 1));
 }
 
-HttpResponse ProxyPass::not_taken(HttpResponse refusal) const {
-  if (tries == 0) return again({});
-  if (!strayed) return refusal;
-  return HttpResponse::error(
-      {Code::unavailable, "an edge that did not answer may yet take this call: make it again"});
+Respond ProxyPass::minding_copies(Respond respond) const {
+  return [pass = *this, respond = std::move(respond)](HttpResponse response) {
+    if (response.status != 403 && response.status != 404) return respond(std::move(response));
+    if (pass.tries == 0) return respond(pass.again({}));
+    if (!pass.strayed) return respond(std::move(response));
+    respond(HttpResponse::error(
+        {Code::unavailable, "an edge that did not answer may yet take this call: make it again"}));
+  };
 }
 
 }  // namespace duelcast::front

@@ -19,9 +19,9 @@ struct ProxyPass {
   // Asks for another pass, or refuses the call if it has had enough.
   HttpResponse again(const Reading& next) const;
 
-  // In place of an answer that the call was not taken. That is true only if nginx has left no copy of it at
-  // an edge that did not answer, which it tells only in a later pass.
-  HttpResponse not_taken(HttpResponse refusal) const;
+  // For a call that no fence holds back. Its 403 or 404 is true only if nginx has left no copy of it at an
+  // edge that did not answer, which nginx tells only in a later pass.
+  Respond minding_copies(Respond respond) const;
 
   // The caller sent the call no earlier.
   uint64_t age_us = 0;

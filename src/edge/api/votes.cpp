@@ -36,15 +36,6 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vo
   return HttpResponse::json(std::move(body));
 }
 
-// Behind nginx, a copy of the vote may wait at another edge until its battle, host or room is known.
-Respond minding_copies(const Respond& respond, const std::optional<ProxyPass>& pass) {
-  if (!pass) return respond;
-  return [respond, pass = *pass](HttpResponse response) {
-    const bool refused = response.status == 403 || response.status == 404;
-    respond(refused ? pass.not_taken(std::move(response)) : std::move(response));
-  };
-}
-
 void cast(const Call& call) {
   if (call.claims && call.claims->grant.only_watches)
     throw Refusal(Code::forbidden, "a spectator's token may only watch");
@@ -60,7 +51,7 @@ void cast(const Call& call) {
     return call.respond(response_to({Verdict::rate_limited}, {}));
   const std::string id = reader.at("host").text();
   const std::optional<ProxyPass> pass = ProxyPass::of(call.request);
-  const Respond respond = minding_copies(call.respond, pass);
+  const Respond respond = pass ? pass->minding_copies(call.respond) : call.respond;
   const auto send = [&edge = call.edge, respond, vote, id, claims = call.claims, probe = call.request.probe,
                      pass](const BattlePtr& battle) {
     const Host* host = stage::find_host(*battle, id);
