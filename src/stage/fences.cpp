@@ -1,5 +1,7 @@
 #include "stage/fences.h"
 
+#include "common/battles/rules.h"
+
 namespace duelcast::stage {
 namespace {
 
