@@ -15,6 +15,9 @@
 - With segments of 1 s, the first bridge takes 1.3 s from the stage. The edge has then had no segment for a second and says no Hold, so the viewer moves to an edge that has no link open yet.
 - With 500 ms, one picture is over 1.5 s old on arrival. Each bridge is asked for only once its cut is known, and takes longer than it lasts, so each next picture grows too old meanwhile.
 - **Tried in vain:** lengthening the edge's second by twice the links' slowness left 5 of 151. Also fetching bridges beyond the head, and sending the newest picture in place of its bridge, left 6.
+- **Traced since,** for segments of 1 s: the edge was starved 0.1 s after the Join. A bridge stream notes that it is late, but neither its heads nor its old bridges count as a segment that came. The picture that would have cleared that was unsubscribed by the resume.
+- **Tried, and left out:** a bridge stream that notes no lateness, or one whose new heads count. Either took the misses from 15 to 7 in 300 reshuffles of all six cases, and left those with 500 ms.
+  Both change when an edge counts as starved, and neither was run against the other tests. Counting a bridge that follows a young head changed nothing.
 - **Test:** `SeedFinds.AViewerWhoResumesInALag*`, which is expected to fail.
 
 ## After a short gap, in a lag
