@@ -12,3 +12,7 @@ A battle could also go on counting in a draining cell while it was capped in ano
 **Test.** `VoteRoom.NoLaneTakesANewIdOnceAnotherHasAnsweredFull`.
 
 **Cost.** At the cap, new votes and the others in their batches wait for two more commits. Answering `retry` meanwhile was tried first, but each would have counted as a loss for a close that is due. A field in the lanes' format 5.
+
+**A second way,** found by a model-made test of the operator's tools: the second order waited only for the lanes that were capped. A quiet lane of an earlier cell had yet to learn of its spill, and took one more batch after the last cell's `full`.
+It now waits for those lanes too, and they are sent their spills. So `full` waits while such a lane is silent, as the clock does.
+`TwoRooms.NoLaneTakesANewIdOnceAFurtherCellHasAnsweredFull` was seen to fail, and `tests/bugs/operator/quiet-lane-counts-after-full.py` is the finder's case.

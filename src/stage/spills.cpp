@@ -71,7 +71,9 @@ void Spills::on_vacancy(const tally::Vacancy& vacancy) {
   round = std::max(round, vacancy.round);
   if (!vacancy.waits) return;
   const Staged& staged = *term_.state.find(vacancy.serial);
-  for (const LogId& each : own_lanes(staged, lane.cell)) send_due(staged, each);
+  for (const LogId& each : staged.battle.ballot.lanes) {
+    if (each.cell == lane.cell || found->second.rounds[each] < staged.round_of(each)) send_due(staged, each);
+  }
 }
 
 // Orders also go with confirmations, but a lane may have nothing to confirm.
@@ -96,8 +98,9 @@ std::vector<Spill> Spills::due_in(const LogId& lane) {
 // A new lane must know of a host's removal before it is sent any vote.
 void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders) {
   if (staged.round_of(lane) == 0 || !bars_.insist(staged.battle)) return;
-  const auto logged = [&rounds = spilled_.at(staged.serial()).rounds](const Outlet& outlet) {
-    return !outlet.to.empty() || rounds[outlet.from] > outlet.round;
+  // A lane that is full or lost logs no order to forward.
+  const auto logged = [&, &rounds = spilled_.at(staged.serial()).rounds](const Outlet& outlet) {
+    return rounds[outlet.from] > outlet.round || (!outlet.to.empty() && (staged.capped || staged.lost));
   };
   for (const Outlet& outlet : staged.outlets) {
     if (outlet.from != lane) continue;

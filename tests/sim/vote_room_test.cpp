@@ -333,6 +333,33 @@ TEST_P(RewoundRoom, ABattleDoesNotSpillToACellThatHasForgottenItsSerial) {
   expect_final(battle, "capped");
 }
 
+class TwoRooms : public VoteRoom {
+ protected:
+  TwoRooms() : VoteRoom(2) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seed, TwoRooms, testing::Values(1, 2));
+
+// The first cell's other lanes have no report with which to learn of the spill.
+TEST_P(TwoRooms, NoLaneTakesANewIdOnceAFurtherCellHasAnsweredFull) {
+  Voted& battle = create();
+  const Ballot ballot = ballot_of(battle);
+  uint64_t id = 0;
+  while (battle.count(Verdict::full) == 0) {
+    for (; open < 200; ++id) {
+      if (lane_of({id, 1}, ballot.key, ballot.lanes.size()) != 0) continue;
+      ++open;
+      cast(battle, id);
+    }
+    cluster.await("the answers", [&] { return open == 0; });
+  }
+  ASSERT_GT(ballot_of(battle).added, 0);
+  const uint64_t counted = battle.count(Verdict::counted);
+  for (; open < 20; ++id, ++open) cast(battle, id);
+  cluster.await("the answers", [&] { return open == 0; });
+  EXPECT_EQ(battle.count(Verdict::counted), counted);
+  expect_final(battle, "capped");
+}
+
 // Four viewers are a large audience here, so a battle spills before its first vote.
 class EarlySpill : public VoteRoom {
  protected:
