@@ -7,4 +7,3 @@
 - **Failed attempt:** with only that, 0.9 s of the break still showed after the outage. The frames that follow a loss are drawn over the last whole picture. They now keep that picture's time until a keyframe. A loss is a packet that FFmpeg calls corrupt, or a step in the timestamps that is 0.4 s over twice the last one, since FFmpeg misses some. Without those 0.4 s, a model-made test of this fix found that a camera which skips two frames a second began each battle 9 s late (`srt-skipped-frames-delay-air.mjs`).
 - **Tests:** `FedStream.TheLastFramesBeforeASendersPauseAreNotGivenLater` and `tests/bugs/clients/srt-last-frames-air-the-break.mjs`. Both failed before the fix.
 - **Cost:** a format that holds nothing back loses its first two frames of a battle. A sender that loses packets or pauses just before a battle is seen and heard from its next keyframe, at most 10 s late. One whose keyframes are further apart than that can still show remains of the break after a loss.
-- **Open:** FFmpeg calls a recovery point a keyframe, so a sender with intra refresh still shows remains of the break after a loss (`srt-intra-refresh-airs-the-break.mjs`, expected to fail). A model-made test of this fix found that. Telling the two apart by the unit's type was not tried.

@@ -350,6 +350,40 @@ TEST_F(FedStream, TheLastFramesBeforeASendersPauseAreNotGivenLater) {
   EXPECT_EQ(next_corners(), "....");
 }
 
+// Its camera turns from white to black at frame 36.
+class LossyStream : public FedStream, public testing::WithParamInterface<std::string> {
+ protected:
+  void air_after_frame_30(int seconds, int resumed_at) {
+    made("whole.ts", "-f lavfi -i \"color=white:s=320x64:r=12:d=" + std::to_string(seconds) +
+                         ",drawbox=c=black:t=fill:enable='gte(n,36)'\" -c:v libx264 -threads 1 -g 24 "
+                         "-sc_threshold 0 " + GetParam());
+    const auto without = [&](const std::string& frames) {
+      return read_whole_file(
+          made("part.ts", "-i whole.ts -c copy -bsf:v \"noise=drop='" + frames + "'\" -output_ts_offset 19"));
+    };
+    send(without("gte(n,30)"));
+    for (int count = 0; count < 10; ++count) ASSERT_EQ(next_corners(), "####");
+    std::this_thread::sleep_for(500ms);
+    stream->go_on_air();
+    send(without("lt(n," + std::to_string(resumed_at) + ")"));
+    std::this_thread::sleep_for(500ms);
+  }
+};
+
+TEST_P(LossyStream, NothingThatIsDrawnOverThePictureBeforeALossIsGiven) {
+  air_after_frame_30(14, 55);
+  EXPECT_EQ(next_corners(), "....");
+}
+
+TEST_P(LossyStream, NorOverTheOneBeforeADroppedBacklog) {
+  air_after_frame_30(28, 30);
+  EXPECT_EQ(next_corners(), "....");
+}
+
+INSTANTIATE_TEST_SUITE_P(Encoders, LossyStream,
+                         testing::Values("-bf 0", "-bf 0 -intra-refresh 1", "-bf 2 -b_strategy 0 -intra-refresh 1",
+                                         "-bf 4 -b_strategy 0 -x264-params open-gop=1"));
+
 TEST_F(FedStream, ASenderThatRestsKeepsItsPicture) {
   // Two frames a second at most, so a take's twelve would need over 5 s.
   const std::jthread trickle([this, rest = piece("white")](const std::stop_token& stop) {

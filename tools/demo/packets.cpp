@@ -20,31 +20,37 @@ constexpr Duration kLongestGroup = 10s;
 // When the oldest thing that a frame may show can have arrived.
 class FrameAges {
  public:
-  FrameAges(int64_t began, AVRational time_base)
-      : time_base_(time_base), came_out_{began, began}, stamp_(began) {}
+  FrameAges(int64_t began, AVRational time_base, Recovery recovery)
+      : time_base_(time_base), recovery_(recovery), came_out_{began, began}, last_whole_(began) {}
 
   int64_t stamp(const AVPacket& packet, int64_t now) {
     const bool timed = packet.dts != AV_NOPTS_VALUE && last_dts_ != AV_NOPTS_VALUE;
     const Duration step = timed ? duration_of(packet.dts - last_dts_, time_base_) : 0us;
-    // What follows a loss is drawn over the last whole picture, until a keyframe.
-    if (last_step_ > 0us && step > 2 * last_step_ + kLongestSkip) broken_ = true;
-    if ((packet.flags & AV_PKT_FLAG_KEY) != 0) broken_ = false;
-    if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) broken_ = true;
+    // What follows a loss is drawn over the last whole picture, until all of that is replaced.
+    const bool damaged = recovery_.damaged(packet, std::exchange(dropped_, false) || (last_step_ > 0us && step > 2 * last_step_ + kLongestSkip));
     // The demuxer and its parser each hold a frame back until the next begins.
-    stamp_ = broken_ ? std::max(stamp_, came_out_[0] - kLongestGroup.count()) : came_out_[0];
+    const int64_t stamp = damaged ? std::max(last_whole_, came_out_[0] - kLongestGroup.count()) : came_out_[0];
+    if (!recovery_.recovering()) last_whole_ = stamp;
     came_out_ = {came_out_[1], now};
     last_dts_ = packet.dts;
     last_step_ = step;
-    return stamp_;
+    return stamp;
+  }
+
+  // The decoder never gets the last packets, so its picture may be of any age.
+  void note_drop() {
+    dropped_ = true;
+    last_whole_ = 0;
   }
 
  private:
   AVRational time_base_;
+  Recovery recovery_;
   std::array<int64_t, 2> came_out_;
-  int64_t stamp_;
+  int64_t last_whole_;
   int64_t last_dts_ = AV_NOPTS_VALUE;
   Duration last_step_{};
-  bool broken_ = false;
+  bool dropped_ = false;
 };
 
 }  // namespace
@@ -75,7 +81,7 @@ void Packets::keep_reading(const AVStream& video) {
   video_ = video.index;
   time_base_ = video.time_base;
   past_probe_ = false;
-  reader_ = std::jthread([this] { pump(); });
+  reader_ = std::jthread([this, recovery = Recovery(*video.codecpar)] { pump(recovery); });
 }
 
 av::Ptr<AVPacket> Packets::read() {
@@ -83,8 +89,8 @@ av::Ptr<AVPacket> Packets::read() {
   return av_read_frame(format_.get(), packet.get()) >= 0 ? std::move(packet) : nullptr;
 }
 
-void Packets::pump() {
-  FrameAges ages(began_, time_base_);
+void Packets::pump(const Recovery& recovery) {
+  FrameAges ages(began_, time_base_, recovery);
   for (bool more = true; more;) {
     av::Ptr<AVPacket> packet = ended_ ? nullptr : read();
     more = packet != nullptr;
@@ -94,6 +100,7 @@ void Packets::pump() {
     if (restarts || bytes_ > kMostQueuedBytes) {
       queue_.clear();
       bytes_ = 0;
+      ages.note_drop();
     }
     bytes_ += more ? packet->size : 0;
     if (more && packet->stream_index == video_)

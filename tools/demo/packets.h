@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "common/media/h264/ffmpeg.h"
+#include "demo/recovery.h"
 
 namespace duelcast::tools {
 
@@ -43,7 +44,7 @@ class Packets {
 
  private:
   av::Ptr<AVPacket> read();
-  void pump();
+  void pump(const Recovery& recovery);
 
   const std::atomic<bool>& closing_;
   int64_t began_;

@@ -1,7 +1,6 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // As srt-last-frames-air-the-break.mjs, but the sender refreshes its picture column by column, and sends no keyframes.
 // CONTROL=1: it sends keyframes.
-// KNOWN BUG: s of the break were shown
 import { BREAK, ON_AIR, startCamera, untilTheBreak } from "./breaks.mjs";
 import { control, main, run, sleep, until } from "./lab.mjs";
 

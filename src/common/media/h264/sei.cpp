@@ -1,10 +1,14 @@
 #include "common/media/h264/sei.h"
 
+#include <bit>
+#include <cstdint>
+
 namespace duelcast::h264 {
 namespace {
 
 constexpr size_t kBufferingType = 0;
 constexpr size_t kTimingType = 1;
+constexpr size_t kRecoveryType = 6;
 // The standard's longest.
 constexpr size_t kMaxTimingBytes = 40;
 
@@ -55,6 +59,23 @@ std::optional<std::string> timing_unit(std::string_view unit) {
     rest.remove_prefix(size);
   }
   return timing;
+}
+
+std::optional<size_t> recovery_count(std::string_view unit) {
+  const std::string plain = unescaped(unit.substr(1));
+  for (std::string_view rest = plain; !rest.empty();) {
+    const size_t type = take_number(rest);
+    const size_t size = take_number(rest);
+    if (size > rest.size()) break;
+    if (type == kRecoveryType) {
+      // The message begins with the count, which is below 2^16, in Exp-Golomb code.
+      uint64_t bits = 0;
+      for (size_t at = 0; at < 8; ++at) bits = bits << 8 | (at < size ? static_cast<uint8_t>(rest[at]) : 0);
+      if (const int zeros = std::countl_zero(bits); zeros <= 16) return (bits >> (63 - 2 * zeros)) - 1;
+    }
+    rest.remove_prefix(size);
+  }
+  return std::nullopt;
 }
 
 }  // namespace duelcast::h264
