@@ -5,4 +5,4 @@
 - **Cause:** the edge heard its peers again, and so no longer counted as cut off, but had yet to hear what it had missed.
 - **Fix:** a list that was asked for in a cut is not repeated until it has been extended.
 - **Test:** `Hls.AnEdgeThatWasCutOffRepeatsNoPlaylistOfBefore`, in which the stage is away as the cut heals. It fails without the fix. A first form, which only varied the cut's length, passed without it.
-- **Cost:** such a list waits through a stall that follows the cut. One that nobody asked for in the cut can still be repeated in that moment.
+- **Cost:** such a list waits through a stall that follows the cut. [One that nobody asked for](healed-edge-repeats-idle-playlist.md) was fixed later.

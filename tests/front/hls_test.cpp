@@ -86,6 +86,11 @@ TEST_F(Hls, AllViewersShareOneSetOfCacheableAddresses) {
   EXPECT_EQ(call("GET", battle + "/init/portrait0.mp4", viewer).body(), init);
 }
 
+TEST_F(Hls, ANewBattlesFirstPlaylistHasThreeSegments) {
+  loop.tick = [this] { sim.run_for(20ms); };
+  EXPECT_EQ(addresses_in(call("GET", signed_folder(viewer) + "live.m3u8", "").body()).size(), 3);
+}
+
 TEST_F(Hls, ThePlaylistEndsWithTheBattle) {
   const std::string folder = signed_folder(viewer);
   ok("POST", battle + "/end");
@@ -248,6 +253,21 @@ TEST_F(Hls, AnEdgeThatWasCutOffRepeatsNoPlaylistOfBefore) {
   sim.crash(stage);
   sim.after(2s, [this] { sim.isolate(node_id("edge0"), false); });
   sim.after(6s, [this, stage] { sim.start<Stage>(stage, disks[stage], results); });
+  EXPECT_GT(last(), before + 4);
+}
+
+TEST_F(Hls, NorOneThatNobodyAskedForInTheCut) {
+  const std::string playlist = signed_folder(viewer) + "live.m3u8";
+  const auto last = [&] { return std::stoull(addresses_in(call("GET", playlist, "").body()).back()); };
+  loop.tick = [this] { sim.run_for(20ms); };
+  const Index before = last();
+  const NodeId stage = node_id("stage0");
+  sim.isolate(node_id("edge0"), true);
+  sim.run_for(4s);
+  sim.crash(stage);
+  sim.isolate(node_id("edge0"), false);
+  sim.run_for(2s);
+  sim.after(4s, [this, stage] { sim.start<Stage>(stage, disks[stage], results); });
   EXPECT_GT(last(), before + 4);
 }
 

@@ -27,7 +27,7 @@ struct FrontDoor::Parts : Part {
       : Part(node),
         keys(node, edge, std::move(options.keys)),
         limits(node),
-        playlists(node),
+        playlists(node, [&edge](const BattleId& id) { return edge.cut_off(id); }),
         spare_time(node,
                    [this, &node] {
                      const Time start = node.now();

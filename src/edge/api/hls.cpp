@@ -17,6 +17,8 @@ constexpr const char* kImmutable = "public, max-age=60, immutable";
 constexpr Duration kRepeatAfter = 1s;
 // How long a request waits for an outage's end.
 constexpr Duration kLongestOutage = 20s;
+// Chromium's own player fails on a live playlist of under three segments, so a new battle's waits for this one.
+constexpr Index kFirstListed = 2;
 
 Rendition signed_rendition(const Call& call) {
   const BattleId id = call.battle_id();
@@ -66,6 +68,7 @@ struct SignedCall {
   Time wait_until;
   Serve serve;
   bool again = false;
+  bool awaited_start = false;
 };
 
 // Goes on with the battle, if the address is signed and names something that can be played.
@@ -138,6 +141,12 @@ void stand_still(const SignedCall& call, const Battle& battle, TrackKind kind, c
   last != nullptr ? call.respond(media_playlist(battle, *last, kind)) : call.fail(error);
 }
 
+// Whether or not the segment comes, the request then starts over.
+void await_start(SignedCall call) {
+  call.again = call.awaited_start = true;
+  call.edge.fetch(call.rendition, kFirstListed, [call](const Result<Edge::Fetched>& /*fetched*/) { call.look_up(); });
+}
+
 template <TrackKind kKind>
 void serve_playlist(const SignedCall& call, const BattlePtr& battle) {
   if (!call.again) call.edge.note_poll(battle->id);
@@ -148,8 +157,10 @@ void serve_playlist(const SignedCall& call, const BattlePtr& battle) {
   if (battle->phase == Phase::ended && battle->newest)
     return unless_withdrawn(call.edge, *battle, call.rendition.layout, call.respond,
                             [=](Index kept_from) { extend(*battle->newest, true, kept_from); });
-  const auto reply = then<Edge::Fetched>(call.respond, [extend](const Edge::Fetched& fetched) {
+  const auto reply = then<Edge::Fetched>(call.respond, [call, extend](const Edge::Fetched& fetched) {
     const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
+    if (header.index < kFirstListed && !header.has(CutHeader::kLast) && !call.awaited_start)
+      return await_start(call);
     extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
   });
   const auto answer = [call, battle, reply](const Result<Edge::Fetched>& fetched) {

@@ -10,6 +10,7 @@ namespace {
 // RFC 8216 wants three target durations in a live playlist, and a change within one and a half.
 constexpr Duration kShortestList = 3s;
 constexpr Duration kLongestStill = 1500ms;
+constexpr Duration kWatchEvery = 250ms;
 
 Index fewest_segments(const Media& media) {
   return (kShortestList + media.segment() - 1us) / media.segment();
@@ -39,10 +40,16 @@ std::string Playlist::text(const Battle& battle, TrackKind kind) const {
   return text;
 }
 
-Playlists::Playlists(Node& node)
+Playlists::Playlists(Node& node, std::function<bool(const BattleId&)> cut_off)
     : node_(node), retry_(node, [this] {
         for (const auto& request : std::exchange(waiting_, {})) request();
-      }) {}
+      }), cut_off_(std::move(cut_off)), watch_(node, [this] { watch_for_cuts(); }) {}
+
+void Playlists::watch_for_cuts() {
+  forget_idle();
+  for (auto& [rendition, entry] : entries_) entry.distrusted = entry.distrusted || cut_off_(rendition.battle);
+  if (!entries_.empty()) watch_.set_in(kWatchEvery);
+}
 
 void Playlists::try_again(std::function<void()> request) {
   constexpr Duration kRetryAfter = 100ms;
@@ -58,6 +65,7 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Battle& batt
   entry->second.asked = node_.now();
   entry->second.window = battle.window();
   entry->second.distrusted = false;
+  watch_.set_by(node_.now() + kWatchEvery);
   Playlist& playlist = entry->second.playlist;
   const Index unlisted = fresh ? 0 : playlist.newest + 1;
   if (newest >= unlisted) entry->second.changed = node_.now();

@@ -21,7 +21,8 @@ struct Playlist {
 // gains segments at its end and loses them at its start.
 class Playlists {
  public:
-  explicit Playlists(Node& node);
+  // `cut_off` is asked all the time, since a list that nobody asks for can miss a take-down too.
+  Playlists(Node& node, std::function<bool(const BattleId&)> cut_off);
 
   // Indexes before `kept_from` are gone.
   const Playlist& extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
@@ -49,12 +50,15 @@ class Playlists {
 
   void keep_moving(Entry& entry, const Media& media);
   void forget_idle();
+  void watch_for_cuts();
 
   Node& node_;
   absl::flat_hash_map<Rendition, Entry> entries_;
   Time swept_;
   std::vector<std::function<void()>> waiting_;
   Timer retry_;
+  std::function<bool(const BattleId&)> cut_off_;
+  Timer watch_;
   bool draining_ = false;
 };
 
