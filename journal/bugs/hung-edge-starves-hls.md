@@ -7,4 +7,4 @@
 - **Test:** `tests/bugs/clients/hung-edge-starves-hls.mjs`. Both players now get all frames.
 - **Cost:** one request in 10 s still waits 2 s. A stall that times out at only some edges moves their HLS requests to the others for 10 s.
 - **Not tried:** `least_conn`. It avoids an edge only while a request waits there, which does nothing for a lone player.
-- **Seen once, not traced:** with a hung edge, another viewer's requests that got 503 brought a player down to 71% of its frames. They probably mark every edge as failed, and the backups include the hung one.
+- **Open:** [another battle's failures bring the hung edge back](failing-battle-brings-back-hung-edge.md).
