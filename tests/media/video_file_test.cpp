@@ -356,7 +356,8 @@ class LossyStream : public FedStream, public testing::WithParamInterface<std::st
   void air_after_frame_30(int seconds, int resumed_at) {
     made("whole.ts", "-f lavfi -i \"color=white:s=320x64:r=12:d=" + std::to_string(seconds) +
                          ",drawbox=c=black:t=fill:enable='gte(n,36)'\" -c:v libx264 -threads 1 -g 24 "
-                         "-sc_threshold 0 " + GetParam());
+                         "-sc_threshold 0 " +
+                         GetParam());
     const auto without = [&](const std::string& frames) {
       return read_whole_file(
           made("part.ts", "-i whole.ts -c copy -bsf:v \"noise=drop='" + frames + "'\" -output_ts_offset 19"));
@@ -381,7 +382,8 @@ TEST_P(LossyStream, NorOverTheOneBeforeADroppedBacklog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Encoders, LossyStream,
-                         testing::Values("-bf 0", "-bf 0 -intra-refresh 1", "-bf 2 -b_strategy 0 -intra-refresh 1",
+                         testing::Values("-bf 0", "-bf 0 -intra-refresh 1",
+                                         "-bf 2 -b_strategy 0 -intra-refresh 1",
                                          "-bf 4 -b_strategy 0 -x264-params open-gop=1"));
 
 TEST_F(FedStream, ASenderThatRestsKeepsItsPicture) {

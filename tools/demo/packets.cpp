@@ -27,9 +27,11 @@ class FrameAges {
     const bool timed = packet.dts != AV_NOPTS_VALUE && last_dts_ != AV_NOPTS_VALUE;
     const Duration step = timed ? duration_of(packet.dts - last_dts_, time_base_) : 0us;
     // What follows a loss is drawn over the last whole picture, until all of that is replaced.
-    const bool damaged = recovery_.damaged(packet, std::exchange(dropped_, false) || (last_step_ > 0us && step > 2 * last_step_ + kLongestSkip));
+    const bool damaged = recovery_.damaged(
+        packet, std::exchange(dropped_, false) || (last_step_ > 0us && step > 2 * last_step_ + kLongestSkip));
     // The demuxer and its parser each hold a frame back until the next begins.
-    const int64_t stamp = damaged ? std::max(last_whole_, came_out_[0] - kLongestGroup.count()) : came_out_[0];
+    const int64_t stamp =
+        damaged ? std::max(last_whole_, came_out_[0] - kLongestGroup.count()) : came_out_[0];
     if (!recovery_.recovering()) last_whole_ = stamp;
     came_out_ = {came_out_[1], now};
     last_dts_ = packet.dts;

@@ -13,7 +13,8 @@ constexpr int kIdrUnit = 5;
 constexpr int kSeiUnit = 6;
 
 struct Headers {
-  // FFmpeg calls a recovery point a keyframe, though its picture is whole only so many reference frames later.
+  // FFmpeg calls a recovery point a keyframe, though its picture is whole only so many reference frames
+  // later.
   size_t refresh_frames = 0;
   bool reference = true;
 };
@@ -35,7 +36,8 @@ Headers headers_of(const AVPacket& packet, size_t prefix_bytes) {
     const int type = unit.empty() ? 0 : unit[0] & 0x1f;
     if (type == kIdrUnit) return {};
     if (type == kSliceUnit) return {headers.refresh_frames, (unit[0] & 0x60) != 0};
-    if (type == kSeiUnit) headers.refresh_frames = h264::recovery_count(unit).value_or(headers.refresh_frames);
+    if (type == kSeiUnit)
+      headers.refresh_frames = h264::recovery_count(unit).value_or(headers.refresh_frames);
   }
   return headers;
 }

@@ -17,7 +17,8 @@ constexpr const char* kImmutable = "public, max-age=60, immutable";
 constexpr Duration kRepeatAfter = 1s;
 // How long a request waits for an outage's end.
 constexpr Duration kLongestOutage = 20s;
-// Chromium's own player fails on a live playlist of under three segments, so a new battle's waits for this one.
+// Chromium's own player fails on a live playlist of under three segments, so a new battle's waits for this
+// one.
 constexpr Index kFirstListed = 2;
 
 Rendition signed_rendition(const Call& call) {
@@ -144,7 +145,8 @@ void stand_still(const SignedCall& call, const Battle& battle, TrackKind kind, c
 // Whether or not the segment comes, the request then starts over.
 void await_start(SignedCall call) {
   call.again = call.awaited_start = true;
-  call.edge.fetch(call.rendition, kFirstListed, [call](const Result<Edge::Fetched>& /*fetched*/) { call.look_up(); });
+  call.edge.fetch(call.rendition, kFirstListed,
+                  [call](const Result<Edge::Fetched>& /*fetched*/) { call.look_up(); });
 }
 
 template <TrackKind kKind>

@@ -41,9 +41,13 @@ std::string Playlist::text(const Battle& battle, TrackKind kind) const {
 }
 
 Playlists::Playlists(Node& node, std::function<bool(const BattleId&)> cut_off)
-    : node_(node), retry_(node, [this] {
-        for (const auto& request : std::exchange(waiting_, {})) request();
-      }), cut_off_(std::move(cut_off)), watch_(node, [this] { watch_for_cuts(); }) {}
+    : node_(node),
+      retry_(node,
+             [this] {
+               for (const auto& request : std::exchange(waiting_, {})) request();
+             }),
+      cut_off_(std::move(cut_off)),
+      watch_(node, [this] { watch_for_cuts(); }) {}
 
 void Playlists::watch_for_cuts() {
   forget_idle();

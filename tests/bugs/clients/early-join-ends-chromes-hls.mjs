@@ -10,7 +10,8 @@ main(async () => {
   const { page } = await openPhone("--autoplay-policy=no-user-gesture-required");
   await page.goto(`${edge}/player/`);
   const video = page.locator("video");
-  if (!(await video.evaluate((it) => it.canPlayType("application/vnd.apple.mpegurl")))) throw new Error("this Chromium has no HLS");
+  if (!(await video.evaluate((it) => it.canPlayType("application/vnd.apple.mpegurl"))))
+    throw new Error("this Chromium has no HLS");
   const media = { codec: "h264", fps: 10, segment_ms: Number(process.env.SEGMENT_MS ?? 500) };
   const battle = await cluster.create({ sizes: ["portrait0"], media });
   if (control) await sleep(3000);

@@ -15,7 +15,9 @@ await main(async () => {
     return live;
   };
   await sleep(2000);
-  const lists = await Promise.all(battles.flatMap((id) => ["grid", "seat0", "seat1"].map((layout) => open(id, layout))));
+  const lists = await Promise.all(
+    battles.flatMap((id) => ["grid", "seat0", "seat1"].map((layout) => open(id, layout))),
+  );
 
   const rules = `ip daddr ${address} tcp dport != 7000 drop; ip saddr ${address} tcp sport != 7000 drop;`;
   await run("nft", [`table ip cut { chain input { type filter hook input priority 0; ${control ? "" : rules} }; }`]);

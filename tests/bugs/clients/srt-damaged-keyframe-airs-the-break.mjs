@@ -9,7 +9,10 @@ const [WIDTH, HEIGHT, FPS, GROUP] = [360, 640, 30, 240];
 const grain = Array.from({ length: WIDTH * HEIGHT }, () => Math.floor(Math.random() * 21) - 10);
 // The top quarter, a wall, stays the same.
 const picture = (luma) =>
-  Buffer.concat([Buffer.from(grain.map((value, at) => (at < grain.length / 4 ? ON_AIR : luma) + value)), Buffer.alloc((WIDTH * HEIGHT) / 2, 128)]);
+  Buffer.concat([
+    Buffer.from(grain.map((value, at) => (at < grain.length / 4 ? ON_AIR : luma) + value)),
+    Buffer.alloc((WIDTH * HEIGHT) / 2, 128),
+  ]);
 const [show, pause] = [picture(ON_AIR), picture(BREAK)];
 
 /** It films the break from `breakFrom` to before `breakTo`. */

@@ -1,5 +1,5 @@
-// Of a chunk's SEI only the timing matters, which may say that a frame is interlaced. Cameras' own messages are often
-// malformed, and the decoder would take that for damage.
+// Of a chunk's SEI only the timing matters, which may say that a frame is interlaced. Cameras' own messages
+// are often malformed, and the decoder would take that for damage.
 #pragma once
 
 #include <optional>
