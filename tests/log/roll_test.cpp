@@ -201,6 +201,13 @@ TEST_F(CleanRestart, ARunningMajorityGoesOnAfterEachOfItHasRestarted) {
   expect_recovery("after a restart");
 }
 
+TEST_F(CleanRestart, ARunningMajorityGoesOnAfterAllOfItHasStoppedAtOnce) {
+  lose(c_);
+  for (const NodeId id : {b_, a_}) rig_.stop(id);
+  for (const NodeId id : {b_, a_}) rig_.start(id);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
+}
+
 TEST_F(CleanRestart, AnotherDiskThanTheOneThatWasLeftHasNoVote) {
   lose(c_);
   const SimDisk old = rig_.disks[b_];

@@ -316,6 +316,25 @@ TEST(Voters, DelayNothingAfterSuchAStopIfMostOfALargeAudienceIsBack) {
   EXPECT_LE(contest.judge(), 32s);
 }
 
+// Nobody hears their goodbyes, so they look just like an audience that is kept out.
+TEST(Voters, WhoLeaveInSuchAStopForceNoClose) {
+  const auto outcome = [](bool in_the_stop) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 40s));
+    const auto viewers = join(cluster, battle, 6, 0);
+    for (const bool stop : {false, true}) {
+      cluster.run_for(15s);
+      if (stop) restart_all_edges_and_stages(cluster);
+      if (stop != in_the_stop) continue;
+      for (SimViewer* viewer : viewers) viewer->close();
+    }
+    cluster.run_for(5s);
+    return await_final(cluster, battle)->outcome;
+  };
+  EXPECT_EQ(outcome(false), Outcome::exact);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(outcome(true), Outcome::exact), "Outcome::exact");
+}
+
 // A battle that counts down for 40 s, and whose clients use HTTP at each edge in turn.
 class HttpContest {
  public:
@@ -459,6 +478,13 @@ TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedOnlyIfTheVideoIsMissingToo) {
     if (hosts_too) contest.cut_hosts_off(38s, 55s);
     EXPECT_EQ(contest.length() > 55s, hosts_too);
   }
+}
+
+TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedThoughAHostIsOnAir) {
+  HttpContest contest;
+  play_until_cut_off(contest, 5, 55s, 3s);
+  const Duration length = contest.length();
+  EXPECT_KNOWN_BUG(EXPECT_GT(length, 55s), "length");
 }
 
 TEST(HttpVoters, AreNotHeldByHostsWhoStopEarly) {
