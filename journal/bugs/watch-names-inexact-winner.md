@@ -3,6 +3,7 @@
 - **Found by** a model-made test of the commands.
 - **Showed:** "Votes missing. Winner: Bo", where the player said that Bo is ahead and the panel showed no crown.
 - **Cause:** the status line, which bridges show too, only put a warning before its usual words.
-- **Fix:** it says "Votes missing. Ahead: Bo".
-- **Test:** a line of the scoreboard's test of the status, in `tests/media/drawing_test.cpp`.
-- **Cost:** none.
+- **Fix:** `watch` says "Votes missing. Ahead: Bo".
+- **Test:** `View.AnInexactResultHasNoWinner`.
+- **Cost:** bridges and the plain panel keep the old words.
+- **Failed attempt:** changing the shared line changed the bytes of existing battles' bridges at an upgrade, as a model-made test of this fix found. That needs a new codec version.

@@ -217,8 +217,9 @@ TEST(Scoreboard, TheStatusFollowsTheBattle) {
             "0:04 (clock stopped)");
   EXPECT_EQ(status({.phase = Phase::counting}), "Counting");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {5, 9, 8}}), "Winner: host 1");
+  // Bridges show these words, so others need a new codec version.
   EXPECT_EQ(status({.phase = Phase::result, .flags = CutHeader::kInexact, .counts = {5, 9}}),
-            "Votes missing. Ahead: host 1");
+            "Votes missing. Winner: host 1");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {9, 9, 8}}), "Result: a tie");
   EXPECT_EQ(status({.phase = Phase::result, .flags = CutHeader::kLost, .counts = {1, 2}}),
             "No result: votes were lost");

@@ -41,6 +41,13 @@ TEST(View, AnOldCopyNamesNoWinnerWhoMayHaveBeenRemoved) {
   EXPECT_THAT(describe_view(view), testing::Not(testing::HasSubstr("Winner")));
 }
 
+TEST(View, AnInexactResultHasNoWinner) {
+  View view = three_hosts({kGridFocus, 1});
+  view.header.phase = Phase::result;
+  view.header.flags |= CutHeader::kInexact;
+  EXPECT_THAT(describe_view(view), testing::HasSubstr("Votes missing. Ahead: Bo"));
+}
+
 TEST(View, TheBigTileStandsAboveTheSmallOnes) {
   EXPECT_THAT(uncoloured(draw_view(three_hosts({seat_focus(1), 1}), 36, 12)),
               testing::ElementsAre("0:10   seat1.portrait1, segment 9   ",    //

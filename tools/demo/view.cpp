@@ -28,6 +28,10 @@ std::string status_of(const View& view) {
     if (view.header.counts[host] == lead.first && std::ranges::count(view.header.seating, host) == 0)
       return clock_text(view.media, view.header);
   }
+  // A picture keeps the words of its codec version, so only the terminal has these.
+  if (view.header.phase >= Phase::result && view.header.has(CutHeader::kInexact) &&
+      !view.header.has(CutHeader::kLost) && lead.leader)
+    return "Votes missing. Ahead: " + view.name_of(*lead.leader);
   return status_text(view.media, view.header, lead, [&](HostNumber host) { return view.name_of(host); });
 }
 

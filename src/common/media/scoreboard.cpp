@@ -13,10 +13,8 @@ constexpr uint64_t kDoublings = 30;
 std::string result_text(const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host) {
   if (header.has(CutHeader::kLost)) return "No result: votes were lost";
-  const bool exact = !header.has(CutHeader::kInexact);
-  const std::string doubt = exact ? "" : "Votes missing. ";
-  if (!lead.leader) return doubt + "Result: a tie";
-  return doubt + (exact ? "Winner: " : "Ahead: ") + name_of_host(*lead.leader);
+  const std::string doubt = header.has(CutHeader::kInexact) ? "Votes missing. " : "";
+  return doubt + (lead.leader ? "Winner: " + name_of_host(*lead.leader) : "Result: a tie");
 }
 
 }  // namespace
