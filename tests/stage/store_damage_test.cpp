@@ -466,6 +466,27 @@ TEST_F(BrieflyKept, AResultThatIsTakenLateIsKeptByThoseWhoCouldNotStoreThatAtOnc
   }
 }
 
+TEST_F(BrieflyKept, AResultThatIsTakenLateIsKeptByAMemberThatWasDownThen) {
+  std::function<void(bool)> answer;
+  webhook = [&, late = BattleId{id.shard, id.nonce + 1}](const Battle& battle, auto done) {
+    battle.id == late ? void(answer = done) : done(true);
+  };
+  id = must({id.shard, id.nonce + 1}, command::Create{small_spec()}).id;
+  play(3);
+  sim.run_for(35s);
+  const NodeId away = members[members[0] == leader(id) ? 1 : 0];
+  restart(away, [&] {
+    answer(true);
+    // Their cuts push that entry out of the log.
+    for (uint64_t more = 1; more <= 5; ++more)
+      must({id.shard, id.nonce + more}, command::Create{small_spec()});
+    sim.run_for(10s);
+  });
+  sim.run_for(35s);
+  EXPECT_EQ(listed(), 1200U);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(stores[away].find(id)) << "it has dropped it", "it has dropped it");
+}
+
 // As if the others had missed that the webhook took the result late, or this one had stored it late.
 class KeptLongerByOne : public BrieflyKept {
  protected:
