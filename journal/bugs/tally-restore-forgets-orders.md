@@ -19,3 +19,4 @@
   `EarlySpill.AResentVoteIsNotCalledClosedIfItsBattleClosedBeforeTheRestore` was seen to fail, and `LaneState.TakesAllTheSpillsThatComeWithASeal` covers several rounds.
 - **Cost of these two:** the confirmation has changed, in link version 8. A restart without a loss looks the same, so such a battle's new votes then wait for the silent cell too, as its close does.
   If a battle closes before a lane has its spill, its late votes need the further cell for their `closed`.
+  At first they did so even if no further lane had a vote, which a model-made test of the fix found. Such a seal now goes alone (`EarlySpill.ALateVoteNeedsNoFurtherCell*`).

@@ -27,9 +27,21 @@ Spill order_for(const Battle& battle, const Outlet& outlet) {
           .barred = bar_of(battle).hosts};
 }
 
+// Whether the final may have a vote that was forwarded.
+bool counts_further_on(const Staged& staged) {
+  const auto counts = [&](const LogId& lane) {
+    const size_t place = staged.battle.ballot.position_of(lane);
+    return place >= staged.maxima.size() || position_of(staged.maxima[place]) > 0;
+  };
+  return !staged.unheard.empty() || std::ranges::any_of(staged.outlets, [&](const Outlet& outlet) {
+    return std::ranges::any_of(outlet.to, counts);
+  });
+}
+
 }  // namespace
 
 std::vector<Spill> spills_at_seal(const Staged& staged, const LogId& lane) {
+  if (!counts_further_on(staged)) return {};
   std::vector<Spill> orders;
   for (const Outlet& outlet : staged.outlets) {
     if (outlet.from == lane && !outlet.to.empty()) orders.push_back(order_for(staged.battle, outlet));
@@ -163,6 +175,7 @@ void Spills::choose(const Staged& staged, CellNumber from, bool for_rate) {
     step.outlets.push_back({.from = lane, .round = staged.round_of(lane)});
   for (const CellNumber cell : cells) {
     const std::vector<LogId> lanes = lanes_in(staged, cell, step.outlets.size());
+    if (lanes.empty()) return;
     for (size_t i = 0; i < step.outlets.size(); ++i) {
       step.outlets[i].to.push_back(lanes[i % lanes.size()]);
       step.outlets[i].to_round = staged.round_of(lanes.front());
@@ -211,8 +224,11 @@ std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from
 }
 
 std::vector<LogId> Spills::lanes_in(const Staged& staged, CellNumber cell, size_t count) {
-  const std::vector<LogId> own = own_lanes(staged, cell);
-  return own.empty() ? term_.services.choice.lanes_in(*term_.node.fleet().find_cell(cell), count) : own;
+  std::vector<LogId> lanes = own_lanes(staged, cell);
+  if (!lanes.empty()) return lanes;
+  lanes = term_.services.choice.lanes_in(*term_.node.fleet().find_cell(cell), count);
+  std::erase_if(lanes, [this](const LogId& lane) { return !term_.services.serials.has_told(lane); });
+  return lanes;
 }
 
 }  // namespace duelcast::stage

@@ -53,6 +53,7 @@ class Spills {
   Offer offer_of(const Staged& staged, CellNumber cell) const;
   std::vector<CellNumber> cells_left(const Staged& staged, CellNumber from,
                                      std::set<CellNumber> serving) const;
+  // Empty if the lanes that it has drawn are all silent. The next call draws again.
   std::vector<LogId> lanes_in(const Staged& staged, CellNumber cell, size_t count);
 
   Term& term_;

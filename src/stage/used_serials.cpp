@@ -49,7 +49,8 @@ std::optional<uint64_t> UsedSerials::first_unused(std::span<const LogId> lanes) 
 // Even without a doubt, as this member may have started from a snapshot that covers one.
 bool UsedSerials::has_told(CellNumber cell) {
   for (LogNumber log = 0; log < leaders_.logs(cell); ++log) {
-    if (unused_.contains({leaders_.epoch(cell), cell, log})) continue;
+    const LogId lane{leaders_.epoch(cell), cell, log};
+    if (has_told(lane) || leaders_.reader(lane) == NodeId::none) continue;
     further_cells_.insert(cell);
     timer_.set_soon();
     return false;

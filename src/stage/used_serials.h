@@ -17,7 +17,8 @@ class UsedSerials {
   void doubt();
   // The first serial that is new to every lane that has told, or nothing until these have.
   std::optional<uint64_t> first_unused(std::span<const LogId> lanes);
-  // Whether all its lanes have told. If not, they are asked.
+  bool has_told(const LogId& lane) const { return unused_.contains(lane); }
+  // Whether all its lanes that can be asked have told. If not, they are asked.
   bool has_told(CellNumber cell);
   // Whether one of them has told that it would take no votes of the battle.
   bool has_forgotten(CellNumber cell, const Poll& poll) const;

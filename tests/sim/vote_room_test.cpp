@@ -411,6 +411,18 @@ TEST_P(EarlySpill, AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell)
   EXPECT_EQ(points, 1);
 }
 
+TEST_P(EarlySpill, ALateVoteNeedsNoFurtherCellIfNoneWasForwarded) {
+  Voted& battle = create();
+  for (const client::EdgeNumber edge : {0, 0, 1, 1}) cluster.join(battle.id, {}, edge);
+  cluster.await("the spill", [&] { return cluster.total(Role::stage, "stage_spills_total") > 0; });
+  cluster.run_for(1s);
+  for (const NodeId id : members_of(ballot_of(battle).lanes.back().cell)) cluster.pause(id);
+  cluster.end(battle.id);
+  for (; open < 20; ++open) cast(battle, open);
+  cluster.run_for(3s);
+  EXPECT_EQ(battle.count(Verdict::closed), 20);
+}
+
 TEST_P(EarlySpill, AResentVoteIsNotCalledClosedIfItsBattleClosedBeforeTheRestore) {
   Voted& battle = spilled_after_a_backup();
   EXPECT_EQ(cluster.end(battle.id).value().at(0), 1);
