@@ -9,4 +9,5 @@
 - **Cause:** FFmpeg calls a recovery point a keyframe. Its parser holds a frame back, so the mark of a damaged frame lands on the one before. An open group's first frames come after its keyframe, and refer to the group before. A dropped backlog did not count as a loss.
 - **Fix:** `Recovery` in `tools/demo` says which frames may be damaged. It waits out a recovery point's count of reference frames, lets a corrupt mark count for the next packet too, and distrusts frames that are shown before the first whole one. A drop is a loss.
 - **Tests:** `Encoders/LossyStream.*`, `srt-intra-refresh-airs-the-break.mjs` and `srt-damaged-keyframe-airs-the-break.mjs`. The unit tests fail without the fix, except with plain keyframes.
-- **Cost:** after a loss just before a battle, such a sender is on the air up to one refresh later, and any sender one keyframe later if the frame before a keyframe was damaged. The limit of 10 s stands, so a picture that takes longer to heal can still show remains.
+- **Cost:** after a loss just before a battle, such a sender is on the air up to one refresh later, and any sender one keyframe later if the frame before a keyframe was damaged. Each loss starts a refresh anew: with 150 ms lost every 2 s, such a sender was on the air after 11.5 s, where 0.7.0 took 1.5 s.
+- **Still open,** as a model-made test of this fix showed: the wait ends after 10 s, so a picture that takes longer to heal shows remains. `srt-slow-refresh-airs-the-break.mjs` is expected to fail. Without that limit, a still screen that passes for a loss would stay off the air.

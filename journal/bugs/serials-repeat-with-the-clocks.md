@@ -12,7 +12,7 @@
   With that alone, the battle was still `lost` once it spilled to that lane (`RewoundRoom.*`, seen to fail so). A lane's answer now also says what it has forgotten of each shard, and a battle spills only to a cell that has answered and can take its serial.
   The first version waited for all the cell's lanes, so one without a leader held up every spill to it, and no other cell was tried. A model-made test of the fix found that.
   A spill now awaits only the lanes that can be asked, and goes only to those that have answered (`tests/bugs/operator/spill-awaits-unused-lane.py`).
-  Such a battle so has fewer cells before it is `capped`. If the whole stage restarts again before the silent lane is heard, the battle cannot be told from a restored one, and ends `lost` as that would.
+  Such a battle so has fewer cells before it is `capped`. By reading, if the whole stage restarts again before the silent lane is heard, the battle cannot be told from a restored one, and ends `lost` as that would. That story did not show it in three simulated runs.
 - **Tests:** `Rewound.NewBattlesCountTheirVotesThoughTheClocksHaveGoneBackToo`, `Rewound.ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost` and `Rewound.OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem`.
   The second was seen to fail without the question to the lanes, the first without that and `SkipSerials`, and the third if followers do not ask.
 - **Cost:** a few small messages after a stage member's start. After a whole cell's restart, creation is `unavailable` until the battle's lanes have answered. So it is on a member that replays such a restart from its log.
