@@ -7,6 +7,6 @@
 - **Not chosen:** keeping the sampled ranks in the log. A renewed token has another rank, so an audience that is back could have looked missing.
 - **Also fixed:** a voter who had renewed its token as it left a lost edge counted twice for a minute. Sixteen such voters, all back after the stop, got `forced`. Strangers now stand for the missed in the count, as at the close.
 - **Test:** `Voters.*AfterSuchAStop*`, `tests/bugs/record/few-return-after-a-full-stop.mjs` and `renewed-before-a-full-stop.mjs`.
-- **Cost:** the stage's format changed: a step when the count moves by an eighth, and four bytes for each battle in a snapshot. If over half give up during such a stop, the result is `forced`, where it took a half to three quarters, and never happened with 33 back. The noted size is less one standard error, so in a large battle the wait ends at about 44%.
+- **Cost:** the stage's format changed: a step when the count moves by an eighth, and twelve bytes for each battle in a snapshot. If over half give up during such a stop, the result is `forced`, where it took a half to three quarters, and never happened with 33 back. The noted size is less one standard error, so in a large battle the wait ends at about 44%.
 - **Left:** any player's request still speaks for all HLS players, as it does with no restart. The README lists that.
 - **Read and left as it is:** `players_in_doubt` stays set after such a stop, which is true: a player never shows its token again. `Census::arrived` dates a move 1.5 s late, since the old socket may answer a ping meanwhile. That errs only for a voter who came to the lost edge within 1.5 s of another, and was not heard there again.

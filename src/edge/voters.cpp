@@ -158,7 +158,8 @@ void Voters::tell(Crowd& crowd, stage::Heard& heard) {
   if (!heard.voters.empty()) battles_.tell(heard);
 }
 
-// A battle stays watched while it has voters who have not left, so that its close hears of them.
+// A battle stays watched while it has voters, so that its close hears of them, and a restarted stage of their
+// goodbyes.
 void Voters::tick() {
   const Time now = node_.now();
   const bool in_doubt = now < missed_ + calls::kClosingPingEvery && now > last_message_ + kTick;
@@ -185,9 +186,9 @@ void Voters::tick() {
       const bool deserted = std::ranges::all_of(crowd.voters, [](const auto& entry) {
         return entry.second.sockets.empty() && entry.second.left();
       });
-      const Battle* battle = deserted ? nullptr : battles_.find(at->first);
-      over = battle == nullptr || battle->phase != Phase::voting;
-      if (deserted) over = now > crowd.newest + calls::kVoterRemembered;
+      const Battle* battle = battles_.find(at->first);
+      over = battle == nullptr || battle->phase != Phase::voting ||
+             (deserted && now > crowd.newest + calls::kVoterRemembered);
     }
     at = over ? crowds_.erase(at) : std::next(at);
   }

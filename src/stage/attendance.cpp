@@ -40,7 +40,8 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
         moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
     const bool telling = silent >= calls::kFewVoters ||
                          (others.empty() && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts))));
-    if (telling && silent > calls::most_at_once(others)) began = std::min(began.value_or(from), from);
+    if (telling && (silent > others.size() || silent > calls::most_at_once(others)))
+      began = std::min(began.value_or(from), from);
   }
   return began;
 }
@@ -131,6 +132,10 @@ bool players_cut_off(const Attendance::Audience& audience, const Attendance::Mom
 }
 
 }  // namespace
+
+bool Attendance::most_fell_silent(std::span<const Voter> sample, Stamp before) {
+  return cut_off(sample, {.fed = true}, before).has_value();
+}
 
 bool Attendance::heard(Audience audience, const Moment& moment) {
   std::vector<Voter>& sample = audience.sample;

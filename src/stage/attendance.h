@@ -64,6 +64,8 @@ class Attendance {
     size_t absent = 0;
   };
 
+  // At least a few, and together. They have not been heard from `before` on.
+  static bool most_fell_silent(std::span<const calls::Voter> sample, calls::Stamp before);
   // Says whether the close need not wait for anyone.
   bool heard(Audience audience, const Moment& moment);
   calls::Stamp stirred() const { return stirred_; }

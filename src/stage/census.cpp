@@ -18,6 +18,12 @@ constexpr Duration kSweepEvery = 10s;
 
 Time heard_at(const Heard::Voter& voter, Time said) { return said - 1ms * voter.age_ms; }
 
+bool answers(const Heard::Voter& voter) { return 1ms * voter.age_ms < calls::kTogether; }
+
+calls::Voter as_marked(const Heard::Voter& voter, Time heard) {
+  return {voter.rank, calls::stamp_of(heard), voter.left, voter.connected, voter.stayed_ms};
+}
+
 void put_among_lowest(absl::btree_map<uint32_t, Time>& times, uint32_t rank, Time time, size_t most) {
   Time& known = times.try_emplace(rank, time).first->second;
   known = std::max(known, time);
@@ -250,15 +256,15 @@ calls::Headcount Census::count_present(const BattleId& id, bool with_players) co
   return {heads.lowest.size() - renewed.matched, heads.within().size() - renewed.matched, heads.last_rank};
 }
 
-calls::Headcount Census::count_peak(const BattleId& id) const {
+calls::Headcount Census::count_peak(const BattleId& id, Time since) const {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return {};
   Heads<calls::Voter> heads;
   for (const Word& word : std::views::values(found->second.words)) {
     heads.limit(word.last_rank);
     for (const Heard::Voter& voter : word.voters) {
-      const calls::Stamp heard = (heard_at(voter, word.said) - kLongAgo).count();
-      if (!heads.add({voter.rank, heard, voter.left, voter.connected, voter.stayed_ms})) break;
+      const Time heard = heard_at(voter, word.said);
+      if ((voter.connected || heard >= since) && !heads.add(as_marked(voter, heard))) break;
     }
   }
   // Their stays are not known, so they count throughout.
@@ -267,6 +273,24 @@ calls::Headcount Census::count_peak(const BattleId& id) const {
     if (!heads.add({.rank = rank, .connected = true})) break;
   }
   return {calls::most_at_once(heads.lowest), calls::most_at_once(heads.within()), heads.last_rank};
+}
+
+std::vector<calls::Voter> Census::sample(const BattleId& id) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return {};
+  const Entry& entry = found->second;
+  std::vector<calls::Voter> all;
+  for (const Word& word : std::views::values(entry.words)) {
+    for (const Heard::Voter& voter : word.voters)
+      all.push_back(
+          as_marked(voter, voter.connected && answers(voter) ? node_.now() : heard_at(voter, word.said)));
+  }
+  for (const auto& [rank, voter] : entry.stranded) {
+    if (!voter.moved && voter.heard >= entry.newest - calls::kVoterRemembered)
+      all.push_back({rank, calls::stamp_of(voter.heard)});
+  }
+  calls::merge(all, {});
+  return all;
 }
 
 Time Census::goodbye_of(const BattleId& id, uint32_t rank) const {
@@ -327,7 +351,7 @@ void Census::Entry::lapse(Time now) {
               .heard = heard_at(voter, word.said),
               .edge = source.first,
               .life = source.second,
-              .was_answering = 1ms * voter.age_ms < calls::kTogether,
+              .was_answering = answers(voter),
               .traceable = voter.traceable,
               .lasting = voter.lasting,
               .last_rank = word.last_rank});

@@ -84,8 +84,10 @@ class Census {
   Strangers strangers(const BattleId& id, uint32_t last_rank) const;
   // Those who have not gone. Players count only while playlists are asked for.
   calls::Headcount count_present(const BattleId& id, bool with_players) const;
-  // The most that have been there at once, on sockets.
-  calls::Headcount count_peak(const BattleId& id) const;
+  // The most that have been there at once, on sockets, without those who had gone before `since`.
+  calls::Headcount count_peak(const BattleId& id, Time since) const;
+  // As the marks would give it, with the stranded. Those who were answering count as heard now.
+  std::vector<calls::Voter> sample(const BattleId& id) const;
   // kLongAgo if none is known.
   Time goodbye_of(const BattleId& id, uint32_t rank) const;
   const OverHttp& over_http(const BattleId& id) const;

@@ -16,6 +16,7 @@ void write(std::string& snapshot, const Staged& staged) {
   wire::Writer(snapshot).put<BattleState>(staged);
   wire::Writer(snapshot).put(staged.voters);
   wire::Writer(snapshot).put(staged.socket_voters);
+  wire::Writer(snapshot).put(staged.counted_ms);
 }
 
 uint8_t read_format(wire::Reader& reader) {
@@ -118,7 +119,10 @@ class ShardState::Applier {
   }
 
   void operator()(const step::NoteSocketVoters& step) {
-    if (Staged* staged = find(step.serial)) staged->socket_voters = step.voters;
+    Staged* staged = find(step.serial);
+    if (staged == nullptr) return;
+    staged->socket_voters = step.voters;
+    staged->counted_ms = step.counted_ms;
   }
 
   void operator()(const step::CloseVoting& step) {
@@ -499,7 +503,9 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
           format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
       if (format >= 7) staged.voters = reader.get<uint32_t>();
-      if (format >= 8) staged.socket_voters = reader.get<uint32_t>();
+      if (format < 8) continue;
+      staged.socket_voters = reader.get<uint32_t>();
+      staged.counted_ms = reader.get<uint64_t>();
     }
   }
 }

@@ -18,9 +18,11 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
-  // See Turnout. Both are replicated. Snapshots have the first since format 7, and the second since 8.
+  // See Turnout. All are replicated. Snapshots have the first since format 7, and the others since 8.
   uint32_t voters = 0;
   uint32_t socket_voters = 0;
+  // The age at which that count was last kept up, or 0 if at the newest cut.
+  uint64_t counted_ms = 0;
 };
 
 // Hears what committed steps did. Most are a leader's duties.

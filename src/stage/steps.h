@@ -169,6 +169,7 @@ struct NoteVoters {
 struct NoteSocketVoters {
   uint64_t serial = 0;
   uint32_t voters = 0;
+  uint64_t counted_ms = 0;
 };
 
 }  // namespace step

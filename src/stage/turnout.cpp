@@ -2,27 +2,45 @@
 
 #include <bit>
 
-namespace duelcast::stage {
+#include "stage/attendance.h"
 
-void Turnout::note(bool closing, bool waiting) {
+namespace duelcast::stage {
+namespace {
+
+// One who has gone is out of the log's count within this time.
+constexpr Duration kNotedGone = 2 * calls::kTogether + calls::kTellEvery;
+
+}  // namespace
+
+void Turnout::note(Time created, bool closing, bool waiting) {
   const Census& census = term_.services.census;
   const BattleId& id = staged_.battle.id;
   const bool polled = census.over_http(id).polled != kLongAgo;
+  const bool wiped = !census.remembers(id, staged_.age());
   if (sockets_.forgotten || all_.forgotten) {
-    peak_ = std::max({peak_, census.count_peak(id).likely(), census.count_present(id, false).likely()});
+    // Edges also tell of goodbyes that the last leader had taken off its count.
+    const Time since = wiped ? created + 1ms * static_cast<int64_t>(inherited_ms_) - kNotedGone : kLongAgo;
+    peak_ =
+        std::max({peak_, census.count_peak(id, since).likely(), census.count_present(id, false).likely()});
     const bool gone = peak_ > 0 && !closing && term_.node.now() > began_ + calls::kVoterRemembered;
     sockets_.forgotten = !gone && misses_most_sockets(0);
     all_.forgotten = !gone && misses_most_of_all(0, polled);
   }
-  // Those who are awaited have not gone, however long that takes.
-  const auto changes = [waiting](Count& count, uint32_t voters) {
-    if (count.forgotten || (waiting && voters < count.noted)) return false;
+  // Those who are awaited have not gone, however long that takes, nor have those who would be at zero.
+  const auto awaited = [&] {
+    return waiting || Attendance::most_fell_silent(census.sample(id), calls::stamp_of(term_.node.now()));
+  };
+  const auto changes = [&](Count& count, uint32_t voters) {
+    if (count.forgotten || (voters < count.noted && awaited())) return false;
     return std::exchange(count.noted, voters) != voters;
   };
   const uint32_t sockets = present(false);
   // Small changes are left out, so that the log rarely hears of any.
   const bool far = std::max(sockets, sockets_.noted) - std::min(sockets, sockets_.noted) > sockets_.noted / 8;
-  if (far && changes(sockets_, sockets)) term_.propose(step::NoteSocketVoters{staged_.serial(), sockets});
+  const bool changed = far && changes(sockets_, sockets);
+  const uint64_t counted_ms = wiped && sockets_.forgotten ? inherited_ms_ : 0;
+  if (std::exchange(counted_ms_, counted_ms) != counted_ms || changed)
+    term_.propose(step::NoteSocketVoters{staged_.serial(), sockets_.noted, counted_ms});
   const uint32_t all = std::bit_floor(polled ? present(true) : sockets);
   if (changes(all_, all)) term_.propose(step::NoteVoters{staged_.serial(), all});
 }

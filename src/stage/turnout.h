@@ -14,7 +14,7 @@ class Turnout {
   Turnout(Term& term, const Staged& staged) : term_(term), staged_(staged) {}
 
   // `closing`: the calls have begun. `waiting`: the close waits for voters.
-  void note(bool closing, bool waiting);
+  void note(Time created, bool closing, bool waiting);
   // Both take how many voters the marks show connected. `polled`: they show a request for a playlist in this
   // term.
   bool misses_most(uint32_t connected, bool polled) const;
@@ -37,6 +37,10 @@ class Turnout {
   Term& term_;
   const Staged& staged_;
   Time began_ = term_.node.now();
+  // As last proposed.
+  uint64_t counted_ms_ = staged_.counted_ms;
+  // The battle's age when the inherited count was last kept up.
+  uint64_t inherited_ms_ = counted_ms_ != 0 ? counted_ms_ : staged_.age_ms;
   uint32_t inherited_ = staged_.socket_voters;
   // The most that this leader has known of at once, while most were forgotten.
   uint32_t peak_ = 0;

@@ -211,6 +211,12 @@ TEST(Voters, WhoHaveMovedAreNotMissedWhereTheyWere) {
   EXPECT_LE(contest.judge(), 16s + kOnTime);
 }
 
+void restart_all(Cluster& cluster, Role role, Duration down = 0s) {
+  for (const NodeId id : cluster.with_role(role)) cluster.crash(id);
+  cluster.run_for(down);
+  for (const NodeId id : cluster.with_role(role)) cluster.restart(id);
+}
+
 void restart_all_edges_and_stages(Cluster& cluster) {
   std::vector<NodeId> nodes = cluster.with_role(Role::edge);
   std::ranges::copy(cluster.with_role(Role::stage), std::back_inserter(nodes));
@@ -278,6 +284,54 @@ TEST(Voters, AreAwaitedAfterSuchAStopThoughManyPassBy) {
   pass_by(contest, 10);
   contest.run_to(55s);
   contest.judge();
+}
+
+TEST(Voters, WhoWereCutOffLongBeforeTheEdgesAndThenTheStageRestartAreAwaited) {
+  for (const size_t heard : {0, 3}) {
+    Contest contest(1, 0s, kSmallCluster, 40s, 8);
+    join(contest.cluster, contest.battle, heard, 0);
+    cut_off(contest, contest.viewers, 12s, 65s);
+    contest.run_to(23s);
+    restart_all(contest.cluster, Role::edge);
+    contest.run_to(33s);
+    restart_all(contest.cluster, Role::stage);
+    contest.run_to(65s);
+    EXPECT_GT(contest.judge(), 65s) << heard;
+  }
+}
+
+TEST(Voters, WhoLeaveInALongOutageOfTheStageDelayNothing) {
+  for (const bool handover : {false, true}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 20s));
+    for (SimViewer* viewer : join(cluster, battle, 12, 0))
+      cluster.sim().after(8s, [viewer] { viewer->close(); });
+    cluster.run_for(6s);
+    restart_all(cluster, Role::stage, 27s);
+    // The first leader goes before it has heard of the goodbyes.
+    cluster.pause(node_id("edge0"), handover);
+    cluster.run_for(4s);
+    if (handover) cluster.drain(cluster.stage_leader(battle));
+    cluster.run_for(1s);
+    cluster.pause(node_id("edge0"), false);
+    EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::exact) << handover;
+  }
+}
+
+TEST(Voters, WhoLeftLongBeforeTheStageRestartedSpeakForNobody) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 40s));
+  join(cluster, battle, 1, 0);
+  const auto early = join(cluster, battle, 20, 0);
+  const auto stayers = join(cluster, battle, 12, 1);
+  cluster.run_for(3s);
+  for (SimViewer* viewer : early) viewer->close();
+  cluster.run_for(25s);
+  for (SimViewer* viewer : stayers) viewer->line().offline = true;
+  cluster.crash(node_id("edge1"));
+  restart_all(cluster, Role::stage);
+  cluster.run_for(5s);
+  EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::forced);
 }
 
 TEST(Voters, WhoLeaveAsTheLeaderDiesDelayNothing) {

@@ -41,6 +41,7 @@ inline constexpr Duration kPollEvery = 2500ms;
 uint32_t rank_of(const Grant& grant, const Battle& battle);
 void add_to_lowest(absl::btree_set<uint32_t>& ranks, uint32_t rank);
 
+inline Stamp stamp_of(Time time) { return (time - kLongAgo).count(); }
 inline uint32_t age_ms(Time then, Time now) { return static_cast<uint32_t>((now - then) / 1ms); }
 
 // Of two words about one voter, the higher holds. A voter says goodbye to one edge while another has yet to
