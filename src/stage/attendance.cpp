@@ -16,14 +16,22 @@ using calls::Voter;
 
 Stamp earlier(Stamp stamp, Duration by) { return stamp - std::min<Stamp>(stamp, by.count()); }
 
+// Passers-by add up on both sides, or on neither.
+bool outnumber(std::span<const Voter> silent, std::span<const Voter> others) {
+  if (silent.size() > others.size()) return true;
+  const size_t at_once = calls::most_at_once(silent, 0s);
+  return at_once >= calls::kFewVoters && at_once > calls::most_at_once(others);
+}
+
 // If most voters fell silent together, and have not been heard from `before` on: when that began at most.
 std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Moment& moment, Stamp before) {
   std::optional<Stamp> began;
+  std::vector<Voter> silent;
   std::vector<Voter> others;
   for (const Voter& last : sample) {
     if (last.left || last.heard >= before) continue;
     const Stamp from = earlier(last.heard, calls::kTogether);
-    size_t silent = 0;
+    silent.clear();
     others.clear();
     for (const Voter& voter : sample) {
       if (voter.left) {
@@ -32,16 +40,15 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
       } else if (voter.heard > last.heard) {
         others.push_back(voter);
       } else if (voter.heard >= from) {
-        ++silent;
+        silent.push_back(voter);
       }
     }
     // A few may have reasons of their own, so other signs decide.
     const bool with_hosts =
         moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
-    const bool telling = silent >= calls::kFewVoters ||
-                         (others.empty() && (moment.deaf || (!moment.fed && (silent > 1 || with_hosts))));
-    if (telling && (silent > others.size() || silent > calls::most_at_once(others)))
-      began = std::min(began.value_or(from), from);
+    const bool telling = silent.size() >= calls::kFewVoters ||
+                         (others.empty() && (moment.deaf || (!moment.fed && (silent.size() > 1 || with_hosts))));
+    if (telling && outnumber(silent, others)) began = std::min(began.value_or(from), from);
   }
   return began;
 }
@@ -165,10 +172,12 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
     if (edge_missing || missing < *missing_) stirred_ = moment.now;
     missing_ = missing;
   }
-  if (absent_ ? audience.absent < *absent_ : moment.due && audience.forgotten) {
-    absent_ = audience.absent;
-    stirred_ = moment.now;
+  if (absent_.value_or(0) > 0) {
+    for (const Voter& voter : sample) {
+      if (voter.resumed) stirred_ = std::max(stirred_, earlier(voter.heard, 1ms * voter.stayed_ms));
+    }
   }
+  if (absent_ || (moment.due && audience.forgotten)) absent_ = audience.absent;
   const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
   std::optional<Stamp> began = cut_off(sample, moment, before);
   if (!began) began = stranded(sample, audience.displaced, moment);

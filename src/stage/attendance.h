@@ -84,7 +84,7 @@ class Attendance {
   bool others_were_cut_off_ = false;
   // How many traced voters are missing, from when an edge's were first awaited.
   std::optional<size_t> missing_;
-  // The fewest that have been absent, from when forgotten voters were first awaited.
+  // How many were last absent, from when forgotten voters were first awaited.
   std::optional<size_t> absent_;
 };
 

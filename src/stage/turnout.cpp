@@ -1,6 +1,7 @@
 #include "stage/turnout.h"
 
 #include <bit>
+#include <utility>
 
 #include "stage/attendance.h"
 
@@ -9,6 +10,11 @@ namespace {
 
 // One who has gone is out of the log's count within this time.
 constexpr Duration kNotedGone = 2 * calls::kTogether + calls::kTellEvery;
+
+bool few_voted_lately(const OverHttp& http) {
+  const auto lately = [&](const auto& vote) { return vote.second + calls::kVotedLately >= http.polled; };
+  return http.polled != kLongAgo && std::cmp_greater_equal(std::ranges::count_if(http.votes, lately), calls::kFewVoters);
+}
 
 }  // namespace
 
@@ -41,7 +47,9 @@ void Turnout::note(Time created, bool closing, bool waiting) {
   const uint64_t counted_ms = wiped && sockets_.forgotten ? inherited_ms_ : 0;
   if (std::exchange(counted_ms_, counted_ms) != counted_ms || changed)
     term_.propose(step::NoteSocketVoters{staged_.serial(), sockets_.noted, counted_ms});
-  const uint32_t all = std::bit_floor(polled ? present(true) : sockets);
+  uint32_t all = std::bit_floor(polled ? present(true) : sockets);
+  // The players may be those of the whole battle, nearly all gone.
+  if (!few_voted_lately(census.over_http(id))) all = std::min<uint32_t>(all, calls::kSampledVoters);
   if (changes(all_, all)) term_.propose(step::NoteVoters{staged_.serial(), all});
 }
 

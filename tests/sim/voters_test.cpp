@@ -518,6 +518,18 @@ TEST(HttpVoters, AreAwaitedIfNoneIsHeardSinceAStopOfAllEdgesAndStageMembers) {
   EXPECT_GT(contest.length(), 65s);
 }
 
+TEST(HttpVoters, AreAwaitedAfterSuchAStopBesideManyOnSocketsOnlyIfTheyHaveVoted) {
+  for (const bool voted : {true, false}) {
+    HttpContest contest(40);
+    contest.open_hls(1, 400, 4s);
+    if (voted) contest.vote(1, 400, 35s);
+    contest.poll(4s, 38s);
+    contest.restart_edges_and_stages(39s);
+    contest.poll(65s, 80s);
+    EXPECT_EQ(contest.length() > 65s, voted);
+  }
+}
+
 TEST(HttpVoters, AreAwaitedThoughOneOfThemStillVotes) {
   HttpContest contest;
   play_until_cut_off(contest, 8, 65s);

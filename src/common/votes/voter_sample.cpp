@@ -40,7 +40,7 @@ void merge(std::vector<Voter>& sample, std::span<const Voter> more) {
   sample = std::move(kept);
 }
 
-size_t most_at_once(std::span<const Voter> voters) {
+size_t most_at_once(std::span<const Voter> voters, Duration linger) {
   // Rounding must not let a token meet its successor.
   constexpr Duration kRounding = 5ms;
   std::vector<std::pair<Duration, int>> changes;
@@ -49,8 +49,7 @@ size_t most_at_once(std::span<const Voter> voters) {
     const Duration came = heard - 1ms * voter.stayed_ms;
     changes.emplace_back(came, 1);
     if (voter.connected) continue;
-    // A socket that ends without a word has lasted until its next ping at most.
-    changes.emplace_back(voter.left ? std::max(heard - kRounding, came + 1us) : heard + kPingEvery, -1);
+    changes.emplace_back(std::max(voter.left ? heard - kRounding : heard + linger, came + 1us), -1);
   }
   std::ranges::sort(changes);
   int present = 0;

@@ -52,7 +52,8 @@ inline Time recency(Time heard, bool connected) { return heard + (connected ? kP
 bool is_whole(std::span<const Voter> sample);
 void merge(std::vector<Voter>& sample, std::span<const Voter> more);
 // One who follows another adds nobody, be it a passer-by or a renewed token.
-size_t most_at_once(std::span<const Voter> voters);
+// A socket that ended without a word counts for `linger` beyond its last pong.
+size_t most_at_once(std::span<const Voter> voters, Duration linger = kPingEvery);
 
 // Ranks are spread evenly, so the lowest tell how many voters there are.
 struct Headcount {
