@@ -114,8 +114,8 @@ std::vector<calls::Voter> Voters::sample_for(const calls::Call& call) {
   found->second.called = true;
   std::vector<calls::Voter> sample;
   go_round(call.battle, found->second, pinged_before, [&](uint32_t rank, const Voter& voter) {
-    sample.push_back(
-        {rank, call.stamp_of(voter.last_sign(), now), voter.left(), voter.connected(), voter.stayed_ms(), voter.resumed.has_value()});
+    sample.push_back({rank, call.stamp_of(voter.last_sign(), now), voter.left(), voter.connected(),
+                      voter.stayed_ms(), voter.resumed.has_value()});
     if (voter.silent(now)) missed_ = now;
   });
   return sample;

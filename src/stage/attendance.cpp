@@ -46,8 +46,9 @@ std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Mo
     // A few may have reasons of their own, so other signs decide.
     const bool with_hosts =
         moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
-    const bool telling = silent.size() >= calls::kFewVoters ||
-                         (others.empty() && (moment.deaf || (!moment.fed && (silent.size() > 1 || with_hosts))));
+    const bool telling =
+        silent.size() >= calls::kFewVoters ||
+        (others.empty() && (moment.deaf || (!moment.fed && (silent.size() > 1 || with_hosts))));
     if (telling && outnumber(silent, others)) began = std::min(began.value_or(from), from);
   }
   return began;

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "contracts/messages/lane_report.h"
+#include "contracts/model/deadlines.h"
 #include "runtime/log/replica.h"
 #include "stage/battle_state.h"
 
@@ -23,6 +24,9 @@ struct Staged : BattleState {
   uint32_t socket_voters = 0;
   // The age at which that count was last kept up, or 0 if at the newest cut.
   uint64_t counted_ms = 0;
+
+  // Whether a member that has kept running told this one when the newest cut was made.
+  bool is_dated(Time now) const { return cut_proposed > now - deadline::kCutsKept; }
 };
 
 // Hears what committed steps did. Most are a leader's duties.

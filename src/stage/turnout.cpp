@@ -13,7 +13,8 @@ constexpr Duration kNotedGone = 2 * calls::kTogether + calls::kTellEvery;
 
 bool few_voted_lately(const OverHttp& http) {
   const auto lately = [&](const auto& vote) { return vote.second + calls::kVotedLately >= http.polled; };
-  return http.polled != kLongAgo && std::cmp_greater_equal(std::ranges::count_if(http.votes, lately), calls::kFewVoters);
+  return http.polled != kLongAgo &&
+         std::cmp_greater_equal(std::ranges::count_if(http.votes, lately), calls::kFewVoters);
 }
 
 }  // namespace
@@ -22,14 +23,15 @@ void Turnout::note(Time created, bool closing, bool waiting) {
   const Census& census = term_.services.census;
   const BattleId& id = staged_.battle.id;
   const bool polled = census.over_http(id).polled != kLongAgo;
-  const bool wiped = !census.remembers(id, staged_.age());
+  const bool wiped = restarted_ || !census.remembers(id, staged_.age());
   if (sockets_.forgotten || all_.forgotten) {
     // Edges also tell of goodbyes that the last leader had taken off its count.
     const Time since = wiped ? created + 1ms * static_cast<int64_t>(inherited_ms_) - kNotedGone : kLongAgo;
     peak_ =
         std::max({peak_, census.count_peak(id, since).likely(), census.count_present(id, false).likely()});
     const bool gone = peak_ > 0 && !closing && term_.node.now() > began_ + calls::kVoterRemembered;
-    sockets_.forgotten = !gone && misses_most_sockets(0);
+    // A census that has lasted knows better who is missed. The count may be from before a crowd left.
+    sockets_.forgotten = wiped && !gone && misses_most_sockets(0);
     all_.forgotten = !gone && misses_most_of_all(0, polled);
   }
   // Those who are awaited have not gone, however long that takes, nor have those who would be at zero.
@@ -44,7 +46,7 @@ void Turnout::note(Time created, bool closing, bool waiting) {
   // Small changes are left out, so that the log rarely hears of any.
   const bool far = std::max(sockets, sockets_.noted) - std::min(sockets, sockets_.noted) > sockets_.noted / 8;
   const bool changed = far && changes(sockets_, sockets);
-  const uint64_t counted_ms = wiped && sockets_.forgotten ? inherited_ms_ : 0;
+  const uint64_t counted_ms = restarted_ && sockets_.forgotten ? inherited_ms_ : 0;
   if (std::exchange(counted_ms_, counted_ms) != counted_ms || changed)
     term_.propose(step::NoteSocketVoters{staged_.serial(), sockets_.noted, counted_ms});
   uint32_t all = std::bit_floor(polled ? present(true) : sockets);

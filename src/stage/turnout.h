@@ -41,6 +41,8 @@ class Turnout {
   uint64_t counted_ms_ = staged_.counted_ms;
   // The battle's age when the inherited count was last kept up.
   uint64_t inherited_ms_ = counted_ms_ != 0 ? counted_ms_ : staged_.age_ms;
+  // The whole cell has restarted since then.
+  bool restarted_ = counted_ms_ != 0 || !staged_.is_dated(began_);
   uint32_t inherited_ = staged_.socket_voters;
   // The most that this leader has known of at once, while most were forgotten.
   uint32_t peak_ = 0;

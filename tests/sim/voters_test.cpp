@@ -334,6 +334,30 @@ TEST(Voters, WhoLeftLongBeforeTheStageRestartedSpeakForNobody) {
   EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::forced);
 }
 
+TEST(Voters, WhoLeftWhileOthersWereAwaitedAreNotMissedByTheNextLeader) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 10s));
+  const auto crowd = join(cluster, battle, 300, 0);
+  join(cluster, battle, 60, 1);
+  const auto stranded = join(cluster, battle, 12, 2);
+  cluster.run_for(5s);
+  for (SimViewer* viewer : stranded) viewer->line().offline = true;
+  cluster.crash(node_id("edge2"));
+  cluster.run_for(12s);
+  for (SimViewer* viewer : crowd) viewer->close();
+  cluster.run_for(4s);
+  cluster.crash(node_id("edge0"));
+  cluster.restart(node_id("edge0"));
+  cluster.run_for(7s);
+  cluster.crash(cluster.stage_leader(battle));
+  cluster.run_for(3s);
+  cluster.restart(node_id("edge2"));
+  for (SimViewer* viewer : stranded) viewer->go_offline(false);
+  const BattlePtr final = await_final(cluster, battle);
+  EXPECT_EQ(final->outcome, Outcome::exact);
+  EXPECT_GT(length_of(*final), 34s);
+}
+
 TEST(Voters, WhoLeaveAsTheLeaderDiesDelayNothing) {
   for (const size_t audience : {12, 300}) {
     Cluster cluster;

@@ -30,6 +30,9 @@ import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
     if (!control) setInterval(() => watch(n++), EVERY);
     const final = await finalOf(id),
       wait = (final.closed_ms - back) / 1000;
-    return [final.outcome === "exact" && wait < 12, `closed ${wait} s after the last node was back (${(final.closed_ms - zero) / 1000} s after zero), as ${final.outcome}`];
+    return [
+      final.outcome === "exact" && wait < 12,
+      `closed ${wait} s after the last node was back (${(final.closed_ms - zero) / 1000} s after zero), as ${final.outcome}`,
+    ];
   }),
 );

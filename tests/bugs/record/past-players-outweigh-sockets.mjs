@@ -22,8 +22,13 @@ import("./lab.mjs").then(({ main, client, now, range, request, sleep }) =>
     await cluster.stop(nodes);
     for (const node of nodes) cluster.start(node);
     await sleep(zero - 2000 - now());
-    const counted = (await Promise.all(viewers.map((v) => v.vote(id, 1)))).filter((v) => /counted/.test(v.verdict)).length;
+    const counted = (await Promise.all(viewers.map((v) => v.vote(id, 1)))).filter((v) =>
+      /counted/.test(v.verdict),
+    ).length;
     const final = await finalOf(id);
-    return [final.outcome === "exact", `closed ${(final.closed_ms - zero) / 1000} s after zero, as ${final.outcome}; ${counted} of 100 votes counted`];
+    return [
+      final.outcome === "exact",
+      `closed ${(final.closed_ms - zero) / 1000} s after zero, as ${final.outcome}; ${counted} of 100 votes counted`,
+    ];
   }),
 );
