@@ -12,6 +12,8 @@ const JWT = /^[\w-]+\.[\w-]+\.[\w-]+$/;
 
 /** @param {string[]} urls */
 const tidy = (urls) => [...new Set(urls.map((url) => url.replace(/\/+$/, "")))];
+/** @param {Response} response A gateway may answer with a page for signing in. An edge's API gives no pages. */
+const isPage = (response) => response.headers.get("Content-Type")?.includes("html");
 
 export class Edges {
   /** @type {Promise<unknown> | undefined} */
@@ -223,7 +225,11 @@ export class Edges {
   async ask(edge, path, signal) {
     const token = await this.token();
     const response = await this.#fetch(`${edge}/v1/${path}?token=${token}`, signal);
-    if (response.ok) return new Response(await response.arrayBuffer(), response);
+    if (response.ok) {
+      const bytes = await response.arrayBuffer();
+      if (isPage(response)) throw new Error("no edge answered");
+      return new Response(bytes, response);
+    }
     const body = await response.json();
     // A gateway's errors may look like an edge's.
     const busy = response.status >= 500 || response.status === 429;
@@ -235,8 +241,7 @@ export class Edges {
 
   /**
    * With HTTP/2 all requests share a connection, which waits for TCP's back-off after an outage. So a copy then takes
-   * the probes' connection. Only an edge's success counts, since a gateway may demand the cookies that it lacks,
-   * and answer with a page for signing in.
+   * the probes' connection. Only an edge's success counts, since a gateway may demand the cookies that it lacks.
    * @param {string} url
    * @param {AbortSignal} signal
    * @returns {Promise<Response>}
@@ -255,7 +260,7 @@ export class Edges {
       );
       if (!this.#clogged || !servedThePage(url)) return;
       fetch(url, { signal, credentials: "omit", cache: "no-store", redirect: "error" }).then(
-        (response) => response.ok && !response.headers.get("Content-Type")?.includes("html") && resolve(response),
+        (response) => response.ok && !isPage(response) && resolve(response),
         () => {},
       );
     });
