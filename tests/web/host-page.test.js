@@ -70,6 +70,19 @@ test("an early link opens, a host of any name is told that she is hidden, and sh
   await sees("Zoë wins with 7");
 });
 
+for (const file of ["client/camera.js", "player.css"]) {
+  test(`the page loads again if ${file} was lost`, async () => {
+    await page.route(`**/player/${file}`, (route) => route.abort(), { times: 1 });
+    await page.addInitScript(() => {
+      sessionStorage.loads = Number(sessionStorage.loads ?? 0) + 1;
+    });
+    await page.goto(`${cluster.edges[0]}/host/#battle=${await create()}&token=${token()}`, { waitUntil: "commit" });
+    await page.waitForFunction(() => sessionStorage.loads === "2" && document.readyState === "complete");
+    await page.tap("#live");
+    await sees("You are live");
+  });
+}
+
 test("she stays on the air through a rotation of keys", async () => {
   const key = { id: "old", secret: "o".repeat(64) };
   await cluster.edit(({ secrets }) => secrets.token_keys.push(key));
