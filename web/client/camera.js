@@ -12,6 +12,9 @@ const PACKET = 960;
 const LEAD_IN = 9600;
 const LEAD_OUT = 2160;
 const LEAST_BITS_PER_S = 150_000;
+// The pixels are cut to fit in steps of √2, so a chunk that fills less than this has room for a step back.
+const ROOM_TO_GROW = 0.65;
+const LEAST_FIT = 1 / 128;
 
 const TAP = `registerProcessor("tap", class extends AudioWorkletProcessor {
   block = new Float32Array(384);
@@ -33,6 +36,9 @@ function bytesOf(encoded) {
   return bytes;
 }
 
+/** @param {number} share It is rounded, so that the encoder is seldom disturbed. */
+const inSteps = (share) => 2 ** (Math.round(2 * Math.log2(share)) / 2);
+
 export class Camera {
   #context = new AudioContext({ sampleRate: RATE });
   #video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
@@ -52,6 +58,9 @@ export class Camera {
   #nextChunk = 0;
   /** Of the allowed bitrate, as the uplink bears it. */
   #share = 0.5;
+  /** Of the pixels, as the encoder can fit them into a chunk, and the first chunk that is filmed so. */
+  #fit = 1;
+  #fitFrom = 0;
   #settings = "";
   #pictures;
   #sounds;
@@ -90,7 +99,21 @@ export class Camera {
     this.#share = late ? Math.max(this.#share * 0.7, 0.05) : Math.min(this.#share * 1.05, 1);
   }
 
+  /**
+   * An encoder overshoots any bitrate that is too low for the picture's detail, and only fewer pixels help.
+   * @param {number} fullness The size of the chunk just given, over the largest that an edge takes.
+   */
+  fit(fullness) {
+    if (this.#nextChunk <= this.#fitFrom) return;
+    if (fullness < ROOM_TO_GROW) this.#fit = Math.min(this.#fit * 1.02, 1);
+    if (fullness <= 1) return;
+    this.#fit = Math.max((this.#fit * ROOM_TO_GROW) / fullness, LEAST_FIT);
+    this.#fitFrom = this.#filming + 1;
+  }
+
   close() {
+    // An encoder that was replaced may still give frames.
+    this.#give = () => {};
     this.#video.srcObject = null;
     for (const part of [this.#context, this.#pictures, this.#sounds]) if (part.state !== "closed") part.close();
   }
@@ -162,12 +185,11 @@ export class Camera {
     if (this.#pictures.state === "closed") this.#pictures = this.#newPictureEncoder();
     const { shortSide = 720, longSide = 1280, bitsPerS = this.media.topBitsPerS } = this.#limit ?? {};
     const sides = [this.#video.videoWidth || 16, this.#video.videoHeight || 16];
-    // In steps, so that the encoder is seldom disturbed.
-    const share = 2 ** (Math.round(2 * Math.log2(this.#share)) / 2);
+    const share = inSteps(this.#share);
     const bitrate = Math.round(Math.max(bitsPerS * share, Math.min(LEAST_BITS_PER_S, bitsPerS)));
     // An encoder cannot fit a large moving picture into few bits, so below half the bitrate the pixels go down with it.
-    const scale =
-      Math.min(1, shortSide / Math.min(...sides), longSide / Math.max(...sides)) * Math.min(1, Math.sqrt(2 * share));
+    const pixels = Math.min(1, 2 * share) * inSteps(this.#fit);
+    const scale = Math.min(1, shortSide / Math.min(...sides), longSide / Math.max(...sides)) * Math.sqrt(pixels);
     const [width, height] = sides.map((side) => Math.max(16, 2 * Math.round((side * scale) / 2)));
     if (this.#settings === `${[width, height, bitrate]}`) return;
     // Chromium's encoder goes on listing the SPS of every size that it has had, which edges refuse.

@@ -19,6 +19,8 @@ const STALE_CHOICE_MS = 5000;
 const clocks = () => [performance.now(), Date.now()];
 
 export class Feed {
+  /** Of a chunk's tracks, in the battle that last started. */
+  maxChunkBytes = Infinity;
   /**
    * When each chunk was sent that this connection has not answered yet.
    * @type {Map<number, number>}
@@ -98,10 +100,14 @@ export class Feed {
     this.#sendWaiting();
   }
 
+  dropWaiting() {
+    this.#waiting = undefined;
+  }
+
   close() {
     this.#connection.close();
     this.#started = false;
-    this.#waiting = undefined;
+    this.dropWaiting();
   }
 
   #waitedS() {
@@ -121,6 +127,7 @@ export class Feed {
     if (message.type === "feedStarted") {
       [this.#started, this.#since] = [true, message.since];
       [this.#roundTripMs, this.#segmentMs] = [performance.now() - this.#askedAt, message.media.segmentMs];
+      this.maxChunkBytes = message.maxChunkBytes;
       this.#unanswered.clear();
       this.#connection.succeed();
       this.#listener.started(message.media);

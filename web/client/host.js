@@ -133,6 +133,7 @@ export class Host {
   #film(media) {
     if (JSON.stringify(media) !== JSON.stringify(this.#camera?.media)) {
       this.#camera?.close();
+      this.#feed.dropWaiting();
       const failed = (/** @type {Error} */ error) => this.#listener.answered?.("bad_chunk", error.message);
       this.#camera = new Camera(this.#stream, media, (chunk) => this.#send(chunk), failed);
     }
@@ -142,6 +143,10 @@ export class Host {
   /** @param {import("./messages.js").Chunk} chunk */
   #send(chunk) {
     if (this.#feed.feeding) this.#camera?.adapt(this.#feed.heldUp > 0);
-    if (this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(encodeTracks(chunk));
+    const tracks = encodeTracks(chunk);
+    const fullness = tracks.length / this.#feed.maxChunkBytes;
+    this.#camera?.fit(fullness);
+    if (fullness > 1) this.#listener.answered?.("too_large", "it has too much detail, and is being made smaller");
+    else if (this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(tracks);
   }
 }
