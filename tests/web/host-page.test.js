@@ -83,6 +83,19 @@ for (const file of ["client/camera.js", "player.css"]) {
   });
 }
 
+test("a page whose stylesheet stays away loads once, and goes on the air", async () => {
+  await page.route("**/player/player.css", (route) => route.fulfill({ status: 404 }));
+  await page.addInitScript(() => {
+    sessionStorage.loads = Number(sessionStorage.loads ?? 0) + 1;
+  });
+  const askedAgain = page.waitForResponse((response) => response.request().resourceType() === "fetch");
+  await page.goto(`${cluster.edges[0]}/host/#battle=${await create()}&token=${token()}`);
+  await askedAgain;
+  await page.tap("#live");
+  await sees("You are live");
+  assert.equal(await page.evaluate(() => sessionStorage.loads), "1");
+});
+
 test("she stays on the air through a rotation of keys", async () => {
   const key = { id: "old", secret: "o".repeat(64) };
   await cluster.edit(({ secrets }) => secrets.token_keys.push(key));

@@ -141,9 +141,8 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
   }
   return notes + fmt::format(
                      "Before you copy the file, stop the members that move, and carry their folders to the "
-                     "new machines. Delete the old machines' fleet files. Rename the old folders too, or "
-                     "those members "
-                     "could post other results if they ever started again. "
+                     "new machines. Rename the old machines' fleet files. Rename the old folders too, or "
+                     "those members could post other results if they ever started again. "
                      "Without the folders, the data of cell {} is LOST.\n",
                      fmt::join(cells, " and of cell "));
 }

@@ -21,8 +21,8 @@ def case(fleet):
     for old, new in zip(olds, news):
         shutil.copytree(old.data, new.data, dirs_exist_ok=True)
         shutil.move(old.data, f"{old.data}.moved")
-        if "Delete the old machines' fleet files" in advice:
-            os.remove(old.file)
+        if "Rename the old machines' fleet files" in advice:
+            os.rename(old.file, f"{old.file}.moved")
     if CONTROL:
         stays.tell()
         time.sleep(2)
