@@ -173,12 +173,7 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
     if (edge_missing || missing < *missing_) stirred_ = moment.now;
     missing_ = missing;
   }
-  if (absent_.value_or(0) > 0) {
-    for (const Voter& voter : sample) {
-      if (voter.resumed) stirred_ = std::max(stirred_, earlier(voter.heard, 1ms * voter.stayed_ms));
-    }
-  }
-  if (absent_ || (moment.due && audience.forgotten)) absent_ = audience.absent;
+  note_absent(audience, moment);
   const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
   std::optional<Stamp> began = cut_off(sample, moment, before);
   if (!began) began = stranded(sample, audience.displaced, moment);
@@ -204,6 +199,19 @@ bool Attendance::heard(Audience audience, const Moment& moment) {
                              ? deadline::kVoteRetry + deadline::kTransit
                              : deadline::kQuietAfterLoss;
   return stirred_ <= earlier(moment.now, quiet);
+}
+
+// One who returns both resumes and adds to the audience. A newcomer only adds, and a reconnect only resumes.
+void Attendance::note_absent(const Audience& audience, const Moment& moment) {
+  for (const Voter& voter : audience.sample) {
+    if (voter.resumed && resumers_.insert(voter.rank).second)
+      resumed_ = std::max(resumed_, earlier(voter.heard, 1ms * voter.stayed_ms));
+  }
+  if (absent_ ? audience.absent < *absent_ : moment.due && audience.forgotten) {
+    absent_ = audience.absent;
+    grown_ = moment.now;
+  }
+  stirred_ = std::max(stirred_, std::min(resumed_, grown_));
 }
 
 void Attendance::note_returns(std::span<const Voter> sample, const Moment& moment, Stamp silent_before) {

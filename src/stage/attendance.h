@@ -73,6 +73,7 @@ class Attendance {
   void inherit(calls::Stamp waiting) { inherited_ = waiting; }
 
  private:
+  void note_absent(const Audience& audience, const Moment& moment);
   void note_returns(std::span<const calls::Voter> sample, const Moment& moment, calls::Stamp silent_before);
 
   // By rank: when each was last heard.
@@ -84,8 +85,12 @@ class Attendance {
   bool others_were_cut_off_ = false;
   // How many traced voters are missing, from when an edge's were first awaited.
   std::optional<size_t> missing_;
-  // How many were last absent, from when forgotten voters were first awaited.
+  // The fewest that have been absent since forgotten voters were first awaited, and when that last fell.
   std::optional<size_t> absent_;
+  calls::Stamp grown_ = 0;
+  // The ranks that have resumed, and when the last of them first did.
+  absl::btree_set<uint32_t> resumers_;
+  calls::Stamp resumed_ = 0;
 };
 
 }  // namespace duelcast::stage
