@@ -1,6 +1,7 @@
 // A battle's clock through long outages of its stage, and outages of the tally that the stage did not see
 // begin.
 #include "sim/contest.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -179,6 +180,28 @@ TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {
   for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id, false);
   cluster.run_for(2s);
   EXPECT_FALSE(read(cluster, battle)->on_air.clock_stopped);
+}
+
+TEST(VotingClock, StopsASecondIntoATallyOutageThoughTheStageChangesItsLeader) {
+  Duration longest = 0s;
+  for (const Duration after : {500ms, 700ms, 900ms}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, kLength));
+    SimViewer& viewer = cluster.add_viewer();
+    viewer.join(battle, {});
+    cluster.run_for(3s);
+    const WallMs failed = cluster.sim().wall_ms();
+    for (const NodeId id : cluster.with_role(Role::tally)) cluster.pause(id);
+    cluster.run_for(after);
+    cluster.crash(cluster.stage_leader(battle));
+    cluster.run_for(6s);
+    for (const Segment& segment : viewer.segments) {
+      if (!segment.header.has(CutHeader::kClockStopped))
+        longest = std::max<Duration>(longest, 1ms * static_cast<int64_t>(segment.header.cut_ms - failed));
+    }
+    ASSERT_TRUE(viewer.segments.back().header.has(CutHeader::kClockStopped));
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LE(longest, 1200ms) << "it ran on", "it ran on");
 }
 
 TEST(VotingClock, TakesNoHeartbeatFromBeforeTheStagesPauseForNew) {
