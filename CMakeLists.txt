@@ -45,6 +45,8 @@ function(library folder)
   add_dependencies(duelcast_${name} includes)
   compile_by_folder(duelcast_${name})
 endfunction()
+function(closed_folder)
+endfunction()
 include(cmake/libraries.cmake)
 target_compile_definitions(duelcast_base PUBLIC DUELCAST_VERSION="${PROJECT_VERSION}")
 

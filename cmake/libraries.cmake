@@ -12,13 +12,17 @@ library(src/mixer common)
 library(src/stage common)
 library(src/tally common)
 
+# What a shard replicates includes nothing else of the stage.
+closed_folder(src/stage/state)
+
 library(src/fleet common)
+library(src/ingest common)
 
 # No node runs these, and they use no role's code.
 library(tools/client runtime)
 library(tools/check client common)
 library(tools/load check fleet)
-library(tools/demo client common)
+library(tools/demo client ingest)
 
 library(src/app edge relay mixer stage tally fleet)
 library(tools/commands app load demo)

@@ -22,7 +22,7 @@ function(compile_by_folder target)
     cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE path)
     cmake_path(GET path PARENT_PATH folder)
     # The folders of these libraries are too small to pay for a file each.
-    string(REGEX REPLACE "^(src/(contracts|common|edge)|tools/client)/.*" "\\1" folder ${folder})
+    string(REGEX REPLACE "^(src/(contracts|common)|tools/client)/.*" "\\1" folder ${folder})
     string(MAKE_C_IDENTIFIER ${folder} group)
     names_defined_in(${source} names)
     list(JOIN names "|" any_name)

@@ -11,7 +11,7 @@ cut's age to choose between picture and bridge. A cut's wall time cannot tell it
 |---|---|
 | A longer window | Not built. A snapshot on disk leaves out the window, and is saved only when that has passed. The log would hold eight times as many chunks |
 | Keep the cuts in the battle's state, without chunks | Not built. A kept cut takes about 200 bytes in memory, and an ended battle would reach the result store two minutes late |
-| A reel of encoded cuts beside the state, on every member | Chosen, in `src/stage/reel.h`. It outlives the battle's state, and is a piece of its own in the snapshot, so older snapshots open as they are |
+| A reel of encoded cuts beside the state, on every member | Chosen, in `src/stage/state/reel.h`. It outlives the battle's state, and is a piece of its own in the snapshot, so older snapshots open as they are |
 
 By its encoding, a cut takes 28 to 50 bytes. That makes at most 13 kB for a battle of 500 ms segments, or 0.3 to 0.5 GB for each copy of 40,000 battles.
 The window of one top-rung feed alone takes 4.7 MB. In the simulator, the snapshot of one battle of two hosts had 4,330 bytes after 90 s.

@@ -20,7 +20,7 @@ void require(bool done, const std::string& task) {
   if (!done) throw std::system_error(errno, std::generic_category(), "cannot " + task);
 }
 
-void enter(const front::Descriptor& network) {
+void enter(const Descriptor& network) {
   require(setns(network.get(), CLONE_NEWNET) == 0, "enter a network namespace");
 }
 
@@ -51,9 +51,9 @@ ClientSockets::ClientSockets(const FleetFile& fleet) {
     names.insert(node.machine);
     if (node.member.role == Role::edge) ports_.insert(node.client_port);
   }
-  const front::Descriptor home(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC));
+  const Descriptor home(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC));
   for (const std::string& name : names) {
-    enter(front::Descriptor(open(("/run/netns/" + name).c_str(), O_RDONLY | O_CLOEXEC)));
+    enter(Descriptor(open(("/run/netns/" + name).c_str(), O_RDONLY | O_CLOEXEC)));
     machines_.emplace_back(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   }
   enter(home);
@@ -61,11 +61,11 @@ ClientSockets::ClientSockets(const FleetFile& fleet) {
 
 Received ClientSockets::read() const {
   Received received;
-  for (const front::Descriptor& machine : machines_) read(machine, received);
+  for (const Descriptor& machine : machines_) read(machine, received);
   return received;
 }
 
-void ClientSockets::read(const front::Descriptor& machine, Received& received) const {
+void ClientSockets::read(const Descriptor& machine, Received& received) const {
   struct Request {
     nlmsghdr header{sizeof(Request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST | NLM_F_DUMP};
     inet_diag_req_v2 wanted{AF_INET, IPPROTO_TCP, 1U << (INET_DIAG_INFO - 1U), 0, kEstablished};

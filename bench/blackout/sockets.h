@@ -20,10 +20,10 @@ class ClientSockets {
   Received read() const;
 
  private:
-  void read(const front::Descriptor& machine, Received& received) const;
+  void read(const Descriptor& machine, Received& received) const;
 
   std::set<uint16_t> ports_;
-  std::vector<front::Descriptor> machines_;
+  std::vector<Descriptor> machines_;
 };
 
 }  // namespace duelcast::bench

@@ -145,7 +145,7 @@ class Crowd::Thread {
                            .endpoint = service_.endpoint,
                            .tls = !service_.certificate.empty()};
   TlsContext tls_ = client_tls(service_.certificate);
-  front::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::deque<Viewer> viewers_;
   std::multimap<Time, Viewer*> ticks_;
   std::vector<char> buffer_ = std::vector<char>(256 * 1024);

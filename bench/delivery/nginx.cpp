@@ -14,7 +14,7 @@
 namespace duelcast::bench {
 namespace {
 
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
 
 // Below this, nginx is faster when it reads a file and writes it together with the header.
 constexpr size_t kSendfileFrom = 16 * 1024;
@@ -62,7 +62,7 @@ class Pulling : public Talk {
     boost::system::error_code error;
     // On loopback a header comes whole.
     parser_.value().put(boost::asio::buffer(bytes.data(), bytes.size()), error);
-    if (error || parser_->get().result() != http::status::ok)
+    if (error || parser_->get().result() != beast::http::status::ok)
       throw std::runtime_error("nginx refused a request");
     if (!parser_->is_done()) return;
     const std::string body = std::move(parser_->get().body());
@@ -86,7 +86,7 @@ class Pulling : public Talk {
   Index index_ = 0;
   size_t due_ = 0;
   bool listed_ = false;
-  std::optional<http::response_parser<http::string_body>> parser_;
+  std::optional<beast::http::response_parser<beast::http::string_body>> parser_;
 };
 
 }  // namespace

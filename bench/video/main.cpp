@@ -12,8 +12,8 @@
 #include "common/media/tracks.h"
 #include "common/report.h"
 #include "contracts/model/segment.h"
-#include "demo/video_file.h"
 #include "ffmpeg.h"
+#include "ingest/video_file.h"
 
 namespace duelcast::bench {
 namespace {

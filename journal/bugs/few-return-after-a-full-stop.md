@@ -3,7 +3,7 @@
 - **Found by** a model-made review of [the first fix](voters-forgotten-by-a-full-stop.md).
 - **Showed:** all edges and stage members restarted before zero, and four fifths of 206 voters stayed cut off. Their timely votes missed an `exact` result. So did those of any audience, once anybody had asked for a playlist.
 - **Cause:** the log's one count ended at 64, was rounded down to a power of two, and had the HLS players in it, for whom a playlist's request must stand.
-- **Fix:** ranks are spread evenly, so the sample's last rank gives the audience's size to about an eighth. The log keeps that, and a second count for sockets alone, which no playlist answers (`src/stage/turnout.h`). Once half are back, each further voter who resumes and adds to the audience starts the quiet time again, until there are as many as before.
+- **Fix:** ranks are spread evenly, so the sample's last rank gives the audience's size to about an eighth. The log keeps that, and a second count for sockets alone, which no playlist answers (`src/stage/close/turnout.h`). Once half are back, each further voter who resumes and adds to the audience starts the quiet time again, until there are as many as before.
 - **First tried:** letting any new voter start the quiet time again, and counting all players without a bound. A model-made test forced closes with a trickle of newcomers (`newcomers-force-close.mjs`), and with 400 past players (`past-players-outweigh-sockets.mjs`). So the count with the players still ends at 64, unless four have voted over HTTP lately.
 - **Also tried:** holding every new leader to the count of sockets. `rolling-restarts-force-close.mjs` then failed once on a busy machine. By reading, the count stood still during a wait while the crowd left, and restarts wiped out the goodbyes. It now binds only a leader whose census has been wiped out (`Voters.WhoLeftWhileOthersWereAwaited*`).
 - **Not chosen:** keeping the sampled ranks in the log. A renewed token has another rank, so an audience that is back could have looked missing.

@@ -6,7 +6,7 @@
 
 **Cause.** Commands were safe to repeat, but had no order. The kernel keeps a request for a paused process, and the edge's deadline began only when it read it.
 
-**Fix.** Fences (`stage/fences.h`, and "A command's way" in the architecture). They also cover a command that a link holds up after the edge has sent it, a resend to a new leader, and a create's `next`.
+**Fix.** Fences (`stage/commands/fences.h`, and "A command's way" in the architecture). They also cover a command that a link holds up after the edge has sent it, a resend to a new leader, and a create's `next`.
 
 **Test.** `Door.ACallWhoseCallerHasHungUpUndoesNothing` and `Fenced.*`, and `tests/bugs/api/call-behind-a-cut.py`.
 

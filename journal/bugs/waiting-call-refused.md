@@ -4,7 +4,7 @@
 - **Showed:** an edge was paused, and `unblank` got 503 after 6 to 8 s.
 - **Cause:** nginx's log showed fences of two terms. The preferred leader had got its log back while the call waited at the paused edge, and a new leader refused every fence that was dated back to before its term.
   Each of the four further passes also picked an edge at random, and so could wait for the paused one again.
-- **Fix:** every member notes when each thing's last command reached it (`stage/command_times.h`), and a new leader starts from those times. The answer to a dated command waits for 25 ms, as naps put up to 15 ms of error into those times
+- **Fix:** every member notes when each thing's last command reached it (`stage/commands/command_times.h`), and a new leader starts from those times. The answer to a dated command waits for 25 ms, as naps put up to 15 ms of error into those times
   and a caller's next connection can come 10 ms after its last fence. The recipe sends further passes to the edge that has just answered, and to any edge only if that one fails.
 - **Test:** `tests/bugs/api/waiting-call-behind-nginx.py`, and `Fenced.ANewLeaderServes*`.
 - **Cost:** 25 ms for each such command through nginx, 8 KB for each shard on each member, and 8 bytes for each entry in memory.

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace duelcast::front {
+namespace duelcast {
 
 // Owns a file descriptor.
 class Descriptor {
@@ -26,4 +26,4 @@ class Descriptor {
   int number_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "stage/announcer.h"
-#include "stage/cutter.h"
-#include "stage/feed_announcer.h"
-#include "stage/janitor.h"
-#include "stage/rewind.h"
-#include "stage/watchers.h"
+#include "stage/commands/announcer.h"
+#include "stage/commands/feed_announcer.h"
+#include "stage/commands/watchers.h"
+#include "stage/cuts/cutter.h"
+#include "stage/results/janitor.h"
+#include "stage/results/rewind.h"
 
 namespace duelcast::stage {
 

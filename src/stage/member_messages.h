@@ -2,8 +2,8 @@
 #pragma once
 
 #include "contracts/messages/stage.h"
-#include "stage/digest.h"
-#include "stage/results.h"
+#include "stage/results/results.h"
+#include "stage/state/digest.h"
 
 namespace duelcast::stage {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/log/replica.h"
-#include "stage/results.h"
+#include "stage/results/results.h"
 
 namespace duelcast {
 

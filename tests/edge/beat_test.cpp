@@ -1,4 +1,4 @@
-#include "edge/beat.h"
+#include "edge/sending/beat.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "edge/jams.h"
+#include "edge/load/jams.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "edge/outlet.h"
+#include "edge/sending/outlet.h"
 
 #include <gtest/gtest.h>
 

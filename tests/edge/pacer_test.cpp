@@ -1,4 +1,4 @@
-#include "edge/pacer.h"
+#include "edge/sending/pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "edge/transit.h"
+#include "edge/sending/transit.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 
 #include "check/meter.h"
 #include "client/reporter.h"
-#include "edge/outlet.h"
+#include "edge/sending/outlet.h"
 
 namespace duelcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "edge/vote_allowance.h"
+#include "edge/votes/vote_allowance.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include "common/media/synthetic/frames.h"
 #include "contracts/protocol/messages.h"
 #include "edge/api/call.h"
-#include "edge/vote_allowance.h"
+#include "edge/votes/vote_allowance.h"
 #include "front/door.h"
 
 namespace duelcast::test {
@@ -211,12 +211,12 @@ TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
   const std::map<std::string, std::string> credentials = {
       {"platformKey", kKey}, {"viewerToken", token({id})}, {"hostToken", token({id, "", "ana"})}};
   const std::vector<std::string> strangers = {token({id_of(create())}), token({.room = "elsewhere"})};
-  EXPECT_EQ(api.operations().size(), front::routes().size());
+  EXPECT_EQ(api.operations().size(), api::routes().size());
 
   for (const auto& [method, path, callers, description] : api.operations()) {
     SCOPED_TRACE(fmt::format("{} {}", method, path));
-    EXPECT_EQ(std::ranges::count_if(front::routes(),
-                                    [&, &method = method, &path = path](const front::Route& route) {
+    EXPECT_EQ(std::ranges::count_if(api::routes(),
+                                    [&, &method = method, &path = path](const api::Route& route) {
                                       return route.path == path && to_string(route.method) == method;
                                     }),
               1);

@@ -8,7 +8,7 @@
 
 #include "edge/api/front_door.h"
 #include "front/openapi.h"
-#include "stage/results.h"
+#include "stage/results/results.h"
 #include "support/cells.h"
 
 namespace duelcast::test {

@@ -55,7 +55,7 @@ class FarClients : public testing::Test {
   }
 
   Loop loop;
-  front::Descriptor tun;
+  Descriptor tun;
   std::deque<std::pair<int, std::string>> on_the_way;
   int now = 0;
   bool dark = false;

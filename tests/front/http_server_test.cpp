@@ -255,7 +255,7 @@ TEST(Tls, HandshakesWaitForSpareTimeAndThoseThatWaitTooLongAreRefused) {
   Peer late(loop, server.endpoint(), true);
   loop.until([&] { return late.offer("GET") == 0 && wanted; });
   EXPECT_EQ(running.call(request_text("GET", "/")).body(), "ok");
-  std::this_thread::sleep_for(front::Lobby::kLongestWait + 100ms);
+  std::this_thread::sleep_for(http::Lobby::kLongestWait + 100ms);
   loop.tick = spare_time;
   EXPECT_EQ(late.rest(), "");
   EXPECT_EQ(metrics.value("client_handshakes_refused_total"), 1);

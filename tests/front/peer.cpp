@@ -11,7 +11,7 @@
 namespace duelcast::test {
 
 using boost::asio::ip::tcp;
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
 
 void Loop::turn() {
   io.restart();
@@ -86,13 +86,13 @@ void Peer::send(std::string_view bytes) {
 void Peer::stop_sending() { ::shutdown(static_cast<int>(BIO_get_fd(stream_.get(), nullptr)), SHUT_WR); }
 
 Response Peer::response(bool to_head) {
-  http::response_parser<http::string_body> parser;
+  beast::http::response_parser<beast::http::string_body> parser;
   parser.body_limit(1U << 30U);
   parser.skip(to_head);
   while (!parser.is_done()) {
-    boost::system::error_code error = http::error::need_more;
+    boost::system::error_code error = beast::http::error::need_more;
     if (!input_.empty()) input_.erase(0, parser.put(boost::asio::buffer(input_), error));
-    if (error == http::error::need_more) {
+    if (error == beast::http::error::need_more) {
       read_more();
     } else if (error) {
       throw boost::system::system_error(error);

@@ -80,7 +80,7 @@ class Sockets : public testing::TestWithParam<bool> {
 
   Loop loop;
   Metrics metrics;
-  front::FrameFiles files;
+  http::FrameFiles files;
   std::vector<Socket*> sockets;
   Socket::Ending ending{};
   bool draining = false;
@@ -248,7 +248,7 @@ TEST_P(Sockets, AReaderPastTheQueuesBoundIsDropped) {
 
 TEST_P(Sockets, EveryViewerOfAPopularFrameGetsTheSameBytes) {
   std::vector<Peer> peers;
-  peers.reserve(2 * front::FrameFiles::kSendsFirst);
+  peers.reserve(2 * http::FrameFiles::kSendsFirst);
   while (peers.size() < peers.capacity()) peers.push_back(connect());
   // The larger does not fit in a socket, so its start comes from the file and its end from the queue.
   for (const size_t size : {62'500, 1'000'000}) {
@@ -265,14 +265,13 @@ TEST_P(Sockets, EveryViewerOfAPopularFrameGetsTheSameBytes) {
 }
 
 TEST(FrameFiles, NeverHoldMoreThanTheirShareOfDescriptors) {
-  front::FrameFiles files;
-  const Bytes bytes(std::string(front::FrameFiles::kMinBytes, 'x'));
-  const std::vector<SharedFrame> frames(2 * front::FrameFiles::kMaxFiles, {bytes});
+  http::FrameFiles files;
+  const Bytes bytes(std::string(http::FrameFiles::kMinBytes, 'x'));
+  const std::vector<SharedFrame> frames(2 * http::FrameFiles::kMaxFiles, {bytes});
   for (const SharedFrame& frame : frames) {
-    for (size_t send = 1; send < front::FrameFiles::kSendsFirst; ++send) ASSERT_FALSE(files.file_for(frame));
+    for (size_t send = 1; send < http::FrameFiles::kSendsFirst; ++send) ASSERT_FALSE(files.file_for(frame));
     files.file_for(frame);
-    ASSERT_THAT(files.open_files(),
-                testing::AllOf(testing::Ge(1), testing::Le(front::FrameFiles::kMaxFiles)));
+    ASSERT_THAT(files.open_files(), testing::AllOf(testing::Ge(1), testing::Le(http::FrameFiles::kMaxFiles)));
   }
 }
 

@@ -5,7 +5,7 @@
 #include "contracts/messages/vote_batch.h"
 #include "runtime/log/inspect.h"
 #include "runtime/log/records.h"
-#include "stage/shard_state.h"
+#include "stage/state/shard_state.h"
 #include "support/fuzzer.h"
 #include "support/sim_disk.h"
 #include "tally/lane_state.h"

@@ -1,4 +1,4 @@
-#include "demo/video_file.h"
+#include "ingest/video_file.h"
 
 #include <sys/wait.h>
 

@@ -1,9 +1,9 @@
 // The nodes of a simulated fleet, with the real logic of their roles, their disks and what can befall them.
 #pragma once
 
-#include "edge/allowance.h"
 #include "edge/edge.h"
-#include "stage/results.h"
+#include "edge/load/allowance.h"
+#include "stage/results/results.h"
 #include "support/cells.h"
 #include "support/holders.h"
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "contracts/frozen/format4.h"
-#include "stage/shard_state.h"
+#include "stage/state/shard_state.h"
 
 namespace duelcast::stage {
 namespace {

@@ -5,7 +5,7 @@
 #include "contracts/messages/stage.h"
 #include "stage/member_messages.h"
 #include "stage/rig.h"
-#include "stage/shard_state.h"
+#include "stage/state/shard_state.h"
 
 namespace duelcast::test {
 namespace {

@@ -1,7 +1,7 @@
 // Every member's log goes back, and the lanes and result stores do not.
 #include "runtime/log/preference.h"
 #include "stage/rig.h"
-#include "stage/steps.h"
+#include "stage/state/steps.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {

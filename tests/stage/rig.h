@@ -5,8 +5,8 @@
 
 #include "common/battles/stage_client.h"
 #include "contracts/protocol/messages.h"
-#include "edge/feed_forwarder.h"
-#include "edge/vote_router.h"
+#include "edge/hosts/feed_forwarder.h"
+#include "edge/votes/vote_router.h"
 #include "mixer/cut_source.h"
 #include "stage/stage.h"
 #include "support/cells.h"

@@ -4,7 +4,7 @@
 
 #include "base/files.h"
 #include "common/battles/rules.h"
-#include "stage/marks.h"
+#include "stage/results/marks.h"
 #include "stage/rig.h"
 #include "support/known_bug.h"
 #include "support/system.h"

@@ -8,7 +8,7 @@
 
 #include "base/files.h"
 #include "base/wire.h"
-#include "stage/results.h"
+#include "stage/results/results.h"
 #include "system/fleet.h"
 
 namespace duelcast::test {

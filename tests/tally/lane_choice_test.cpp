@@ -1,4 +1,4 @@
-#include "stage/lane_choice.h"
+#include "stage/lanes/lane_choice.h"
 
 #include <gmock/gmock.h>
 

@@ -5,8 +5,8 @@
 #include <gmock/gmock.h>
 
 #include "common/votes/vote_merger.h"
-#include "edge/vote_router.h"
-#include "stage/lane_watcher.h"
+#include "edge/votes/vote_router.h"
+#include "stage/lanes/lane_watcher.h"
 #include "support/cells.h"
 #include "tally/tally.h"
 

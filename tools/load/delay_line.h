@@ -23,7 +23,7 @@ class DelayLine {
   void carry(Duration delay);
 
  private:
-  front::Descriptor device_;
+  Descriptor device_;
   std::atomic<uint64_t> carried_ = 0;
   std::string buffer_;
   std::deque<std::pair<Time, std::string>> held_;

@@ -67,10 +67,10 @@ std::string interface_towards(const std::string& address) {
 }
 
 // It has no offloads unless it asks, so the kernel cuts each packet to size before it is read.
-front::Descriptor open_tun(const std::string& name, int packet_bytes) {
-  front::Descriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+Descriptor open_tun(const std::string& name, int packet_bytes) {
+  Descriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   require(static_cast<bool>(device), "open /dev/net/tun");
-  const auto set = [&](const front::Descriptor& through, unsigned long command, ifreq request) {
+  const auto set = [&](const Descriptor& through, unsigned long command, ifreq request) {
     name.copy(request.ifr_name, IFNAMSIZ - 1);
     require(ioctl(through.get(), command, &request) == 0, "make the tun device " + name);
   };
@@ -78,7 +78,7 @@ front::Descriptor open_tun(const std::string& name, int packet_bytes) {
   for (const char* setting : {"route_localnet", "accept_local"})
     write_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/{}", name, setting), "1");
   write_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", name), "2");
-  const front::Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const udp::endpoint address(boost::asio::ip::make_address(kTunAddress), 0);
   set(control, SIOCSIFADDR, {.ifr_ifru = {.ifru_addr = *address.data()}});
   set(control, SIOCSIFMTU, {.ifr_ifru = {.ifru_mtu = packet_bytes}});

@@ -13,7 +13,7 @@ std::string interface_towards(const std::string& address);
 
 // A tun device that is up, and goes with its descriptor. A packet that is written to it arrives as if from a
 // network, whatever its source.
-front::Descriptor open_tun(const std::string& name, int packet_bytes);
+Descriptor open_tun(const std::string& name, int packet_bytes);
 
 // Each takes its own language, and is looked for on the PATH and in /usr/sbin.
 void run_nft(const std::string& script);

@@ -40,7 +40,7 @@ class PhoneNetwork {
 
   const Scenario::Viewers& path_;
   uint32_t first_address_;
-  front::Descriptor device_;
+  Descriptor device_;
   // Guards the slots and their links.
   std::mutex mutex_;
   std::vector<Slot> slots_;

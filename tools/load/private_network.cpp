@@ -38,10 +38,10 @@ PrivateNetwork::PrivateNetwork() {
   write_setting("/proc/sys/net/ipv4/conf/all/rp_filter", "0");
 }
 
-front::Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int packet_bytes) {
+Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int packet_bytes) {
   if (!in_private_network) throw std::logic_error("packets are diverted only in a private network");
   const std::string name = fmt::format("phones{}", number);
-  front::Descriptor device = open_tun(name, packet_bytes);
+  Descriptor device = open_tun(name, packet_bytes);
   // `iif lo` matches what sockets send, and not what is written back.
   run_ip(
       fmt::format("route add local {1} dev lo\nroute add default dev {0} table {2}\n"

@@ -10,7 +10,7 @@
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/request_body.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 using boost::beast::http::verb;
@@ -160,4 +160,4 @@ void dispatch(Call call) {
   route.handle(call);
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

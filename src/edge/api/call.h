@@ -10,7 +10,7 @@
 #include "runtime/http/frame_files.h"
 #include "runtime/http/http_server.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // Valid until the handler returns. What waits for the edge keeps `edge`, `node` and `playlists`, and copies
 // the rest.
@@ -30,7 +30,7 @@ struct Call {
   Edge& edge;
   Node& node;
   Keyring& keyring;
-  FrameFiles& files;
+  http::FrameFiles& files;
   TokenLimits& limits;
   Playlists& playlists;
   const HttpRequest& request;
@@ -87,4 +87,4 @@ void dispatch(Call call);
 // The web player's file for a path that starts with /player.
 HttpResponse player_file(const HttpRequest& request);
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

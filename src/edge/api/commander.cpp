@@ -3,7 +3,7 @@
 #include "common/battles/rules.h"
 #include "contracts/protocol/battle_json.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 Commander::Commander(const Call& call)
     : stage_(call.edge.stage()),
@@ -26,4 +26,4 @@ void Commander::run(command::Command command) const {
              });
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

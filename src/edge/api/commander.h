@@ -2,7 +2,7 @@
 
 #include "edge/api/proxy_pass.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // Runs a call's command and responds with the battle, unless it could undo what its caller asked after giving
 // it up. See "A command's way" in docs/architecture.md. It may outlive the call.
@@ -21,4 +21,4 @@ class Commander {
   std::optional<ProxyPass> pass_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

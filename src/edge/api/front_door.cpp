@@ -36,7 +36,7 @@ struct FrontDoor::Parts : Part {
                    }),
         server(io, for_clients(std::move(options.http), node.metrics(), spare_time, edge),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
-                 front::dispatch({edge, node, keys, files, limits, playlists, request, respond});
+                 api::dispatch({edge, node, keys, files, limits, playlists, request, respond});
                }),
         count(node,
               [this, &edge] {
@@ -69,10 +69,10 @@ struct FrontDoor::Parts : Part {
   }
   bool drained() const override { return !server.owes_responses(); }
 
-  front::Keyring keys;
-  front::FrameFiles files;
-  front::TokenLimits limits;
-  front::Playlists playlists;
+  api::Keyring keys;
+  http::FrameFiles files;
+  api::TokenLimits limits;
+  api::Playlists playlists;
   // Since the last count.
   Duration shaking{};
   uint64_t turned_away = 0;

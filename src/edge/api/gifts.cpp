@@ -1,7 +1,7 @@
 // The gifts in a battle's final.
 #include "edge/api/call.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 namespace json = boost::json;
@@ -57,4 +57,4 @@ std::span<const Route> gift_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

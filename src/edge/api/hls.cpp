@@ -7,7 +7,7 @@
 #include "edge/api/proxy_pass.h"
 #include "edge/api/segments.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
@@ -227,4 +227,4 @@ std::span<const Route> hls_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

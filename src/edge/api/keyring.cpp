@@ -3,7 +3,7 @@
 #include "contracts/protocol/frame.h"
 #include "edge/api/wrapped_session.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 class Keyring::Tied final : public WrappedSession {
  public:
@@ -55,4 +55,4 @@ Claims Keyring::check(std::string_view token) const {
 
 Grant Keyring::check_viewer(std::string_view token) const { return check(token).as_viewer(); }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

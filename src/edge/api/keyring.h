@@ -7,7 +7,7 @@
 #include "runtime/http/session.h"
 #include "runtime/node/node.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // The keys in force. One that is taken away ends what its open sockets may change: a host's and the
 // platform's are closed, and a viewer's goes on watching while its votes wait for a new token.
@@ -35,4 +35,4 @@ class Keyring final : public TokenChecker {
   std::set<Tied*> tied_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

@@ -3,7 +3,7 @@
 
 #include "edge/api/call.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 using namespace std::string_view_literals;
@@ -46,4 +46,4 @@ HttpResponse player_file(const HttpRequest& request) {
           .headers = "Referrer-Policy: no-referrer\r\n"};
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

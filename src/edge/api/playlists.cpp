@@ -4,7 +4,7 @@
 
 #include "common/media/sound/mix.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 // RFC 8216 wants three target durations in a live playlist, and a change within one and a half.
@@ -118,4 +118,4 @@ void Playlists::forget_idle() {
   absl::erase_if(entries_, [&](const auto& entry) { return entry.second.asked < now - entry.second.window; });
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

@@ -5,7 +5,7 @@
 #include "contracts/model/battle.h"
 #include "runtime/node/node.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // What an HLS media playlist names.
 struct Playlist {
@@ -62,4 +62,4 @@ class Playlists {
   bool draining_ = false;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

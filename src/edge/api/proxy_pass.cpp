@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 // "SECONDS.MILLISECONDS 0ROUND_TRIP_US", and " TERM.US.TRY" when it brings a reading back.
@@ -80,4 +80,4 @@ Respond ProxyPass::minding_copies(Respond respond) const {
   };
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

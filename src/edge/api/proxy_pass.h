@@ -2,7 +2,7 @@
 
 #include "edge/api/call.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // A call's pass through nginx, which would answer a probe by itself. In its place nginx takes a reading from
 // the edge and sends the call again, with that reading and the age of the caller's connection at that moment.
@@ -35,4 +35,4 @@ struct ProxyPass {
   bool strayed = false;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

@@ -6,7 +6,7 @@
 #include "common/media/codec.h"
 #include "common/media/h264/cmaf.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 // A shared cache would give these to clients that show no token.
@@ -87,4 +87,4 @@ std::span<const Route> segment_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

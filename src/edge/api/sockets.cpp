@@ -2,23 +2,23 @@
 #include "edge/api/call.h"
 #include "runtime/http/web_socket.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
-void upgrade(const Call& call, Pings pings, OpenSession open_session) {
+void upgrade(const Call& call, http::Pings pings, http::OpenSession open_session) {
   call.respond(upgrade_to_web_socket(call.request, call.files, std::move(open_session), pings));
 }
 
 void watch(const Call& call) {
   const Grant grant = call.claims->as_viewer();
-  upgrade(call, Pings::no,
+  upgrade(call, http::Pings::no,
           [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant](Socket& socket) {
             return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant, &keys));
           });
 }
 
 void feed(const Call& call) {
-  upgrade(call, Pings::yes,
+  upgrade(call, http::Pings::yes,
           [&edge = call.edge, &limits = call.limits, &keys = call.keyring,
            grant = call.claims->grant](Socket& socket) {
             return limits.count_socket(grant.token, socket,
@@ -27,7 +27,7 @@ void feed(const Call& call) {
 }
 
 void bulk(const Call& call) {
-  upgrade(call, Pings::yes,
+  upgrade(call, http::Pings::yes,
           [&edge = call.edge, &keys = call.keyring, key = fingerprint(call.credential())](Socket& socket) {
             return keys.tie(key, socket, edge.open_bulk(socket));
           });
@@ -45,4 +45,4 @@ std::span<const Route> socket_routes() {
   return kRoutes;
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

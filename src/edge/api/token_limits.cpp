@@ -3,7 +3,7 @@
 #include "contracts/protocol/frame.h"
 #include "edge/api/wrapped_session.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 class TokenLimits::Counted final : public WrappedSession {
  public:
@@ -41,4 +41,4 @@ std::unique_ptr<Session> TokenLimits::count_socket(uint64_t token, Socket& socke
   return std::make_unique<Counted>(*this, token, socket, std::move(session));
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

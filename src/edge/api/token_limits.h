@@ -5,7 +5,7 @@
 #include "runtime/http/session.h"
 #include "runtime/node/node.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // Holds each token to a few WebSockets. Its votes are limited by the edge's VoteAllowance.
 class TokenLimits {
@@ -25,4 +25,4 @@ class TokenLimits {
   uint64_t& superseded_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

@@ -4,7 +4,7 @@
 #include "contracts/protocol/json_reader.h"
 #include "edge/api/proxy_pass.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 namespace {
 
 HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vote = {}) {
@@ -94,4 +94,4 @@ std::span<const Route> vote_routes() {
   return {&kRoute, 1};
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

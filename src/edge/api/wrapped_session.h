@@ -2,7 +2,7 @@
 
 #include "runtime/http/session.h"
 
-namespace duelcast::front {
+namespace duelcast::api {
 
 // Passes every call on. What must last as long as a socket's session derives from it.
 class WrappedSession : public Session {
@@ -17,4 +17,4 @@ class WrappedSession : public Session {
   std::unique_ptr<Session> session_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::api

@@ -10,7 +10,7 @@
 #include "base/descriptor.h"
 #include "runtime/http/session.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // A non-blocking byte stream to a client, plain or TLS. Writes give the bytes taken, which is 0 if they would
 // block, or kEnded.
@@ -61,4 +61,4 @@ class Channel {
   std::unique_ptr<Tls> tls_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

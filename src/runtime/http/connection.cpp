@@ -1,6 +1,6 @@
 #include "runtime/http/connection.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 namespace {
 
 constexpr Duration kFlushTime = 10s;
@@ -145,4 +145,4 @@ void Connection::update_watch() {
   if (!poller_.watch(*this, channel_.descriptor(), events)) drop();
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

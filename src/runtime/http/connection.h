@@ -6,7 +6,7 @@
 #include "runtime/http/channel.h"
 #include "runtime/http/poller.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // What HTTP and WebSocket connections share: writing at once, a queue only while the socket is full, and a
 // close that loses nothing. No protected method destroys the connection, and only `read` calls a virtual one.
@@ -86,4 +86,4 @@ class Connection : public Pollable {
   bool paused_ = false;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace duelcast::front {
+namespace duelcast::http {
 namespace {
 
 // Viewers in step get a frame within one segment duration, and caches keep it far longer.
@@ -38,4 +38,4 @@ void FrameFiles::make_file(const std::shared_ptr<Copy>& copy, std::string_view b
   entries_.push_back({now, copy});
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -6,7 +6,7 @@
 #include "base/descriptor.h"
 #include "runtime/http/session.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // Puts large frames that many sockets send into memory files. The kernel then shares their pages among the
 // sockets, instead of copying the frame for each.
@@ -39,4 +39,4 @@ class FrameFiles {
   std::deque<Entry> entries_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -6,10 +6,10 @@
 
 #include <boost/url/parse.hpp>
 
-namespace duelcast::front {
+namespace duelcast::http {
 namespace {
 
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
 
 constexpr size_t kMaxHeaderBytes = 16 * 1024;
 // More pipelined requests than this wait for other clients' turns.
@@ -21,7 +21,7 @@ constexpr std::string_view kOpening = "HTTP/1.1 ";
 constexpr Duration kLookAgain = 2s;
 
 std::string head_of(const HttpResponse& response, bool keep_alive, std::string_view shared_headers) {
-  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+  const std::string_view reason = beast::http::obsolete_reason(beast::http::int_to_status(response.status));
   std::string head = fmt::format("{}{} {}\r\n{}", kOpening, response.status, reason, response.headers);
   if (!response.upgrade) {
     const auto out = std::back_inserter(head);
@@ -36,9 +36,9 @@ std::string head_of(const HttpResponse& response, bool keep_alive, std::string_v
 
 // With any other coding, the body's end is unknown, and the body could pass for another request.
 bool coding_is_known(const HttpRequest::Message& message) {
-  const size_t codings = message.count(http::field::transfer_encoding);
+  const size_t codings = message.count(beast::http::field::transfer_encoding);
   return codings == 0 || (codings == 1 && message.version() == 11 &&
-                          boost::beast::iequals(message[http::field::transfer_encoding], "chunked"));
+                          boost::beast::iequals(message[beast::http::field::transfer_encoding], "chunked"));
 }
 
 // Proxies may send the scheme and the host too.
@@ -170,18 +170,18 @@ bool HttpConnection::parse() {
   }
   input_.erase(0, input_.size() - rest.size());
   if (parser_->is_header_done() && !coding_is_known(parser_->get()))
-    error = http::error::bad_transfer_encoding;
+    error = beast::http::error::bad_transfer_encoding;
   if (parser_->is_done() && !error) return true;
 
-  if (error == http::error::body_limit) {
+  if (error == beast::http::error::body_limit) {
     refuse({Code::too_large, fmt::format("a body may have at most {} bytes", options_.max_body_bytes)});
-  } else if (error == http::error::header_limit ||
-             (error == http::error::need_more && input_.size() > kMaxHeaderBytes)) {
+  } else if (error == beast::http::error::header_limit ||
+             (error == beast::http::error::need_more && input_.size() > kMaxHeaderBytes)) {
     refuse({Code::too_large, fmt::format("the headers may have at most {} bytes", kMaxHeaderBytes)});
-  } else if (error && error != http::error::need_more) {
+  } else if (error && error != beast::http::error::need_more) {
     refuse({Code::malformed, "the request is not valid HTTP/1.1: " + error.message()});
   } else if (!had_header && parser_->is_header_done() &&
-             boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+             boost::beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) {
     write("HTTP/1.1 100 Continue\r\n\r\n");
   }
   return false;
@@ -191,8 +191,8 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
   poller_.set_deadline(*this, options_.idle_time);
   // One that makes progress goes to the back of those who may be turned away.
   hold(0);
-  exchange_ = std::make_shared<Exchange>(
-      Exchange{*this, lobby_.request_mark(), message.keep_alive(), message.method() == http::verb::head});
+  exchange_ = std::make_shared<Exchange>(Exchange{*this, lobby_.request_mark(), message.keep_alive(),
+                                                  message.method() == beast::http::verb::head});
   const Respond respond = [weak = std::weak_ptr(exchange_)](HttpResponse response) {
     if (const auto exchange = weak.lock()) exchange->connection.respond(std::move(response));
   };
@@ -255,4 +255,4 @@ void HttpConnection::refuse(const Error& error) {
   finish();
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

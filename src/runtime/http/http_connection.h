@@ -6,7 +6,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/http/lobby.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // Reads requests, and has one answered at a time.
 class HttpConnection final : public Connection, private Lobby::Guest {
@@ -63,4 +63,4 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   bool goes_first_ = false;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

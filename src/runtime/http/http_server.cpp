@@ -13,7 +13,7 @@ namespace duelcast {
 namespace {
 
 using boost::asio::ip::tcp;
-using namespace front;
+using namespace http;
 
 // Past the limit, this many connections at once are kept long enough to be told so. The rest are just closed.
 constexpr size_t kMaxRefusing = 64;

@@ -14,10 +14,10 @@
 
 namespace duelcast {
 
-namespace front {
+namespace http {
 class Channel;
 class Poller;
-}  // namespace front
+}  // namespace http
 class Metrics;
 
 // Valid until the handler returns.
@@ -58,7 +58,7 @@ struct HttpResponse {
   bool closes = false;
   // With status 101: takes over the connection, and the bytes that came after the request. It sends the
   // response's head itself, so that its first message can share the packet.
-  std::function<void(std::string head, front::Poller&, front::Channel, std::string early)> upgrade;
+  std::function<void(std::string head, http::Poller&, http::Channel, std::string early)> upgrade;
 };
 
 // Call it once, at once or later. It does nothing if the connection or the server has gone.

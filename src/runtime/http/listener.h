@@ -8,7 +8,7 @@
 #include "runtime/http/poller.h"
 #include "runtime/http/syn_gate.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // Accepts clients. It takes turns with the handshakes and requests, so a rush waits in the kernel, where it
 // costs this process nothing.
@@ -47,4 +47,4 @@ class Listener final : public Pollable, private Lobby::Guest {
   std::function<void(Descriptor)> accepted_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -4,7 +4,7 @@
 
 #include "runtime/http/poller.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 bool Lobby::Guest::try_turn() {
   if (lobby_.spent_ >= Poller::kTurn) return false;
@@ -79,4 +79,4 @@ void Lobby::turn_away(Guest& guest) {
   guest.turn_away();
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

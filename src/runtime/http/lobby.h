@@ -8,7 +8,7 @@
 #include "base/time.h"
 #include "runtime/node/metrics.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // What one server's HTTP connections share. Anybody can open one, so the lobby bounds the time and the memory
 // that they take together, and sends away those that have waited longest.
@@ -94,4 +94,4 @@ class Lobby {
   List<&Guest::holding_> holding_;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -4,7 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
-namespace duelcast::front {
+namespace duelcast::http {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -123,4 +123,4 @@ void Poller::settle() {
   unsettled_.splice(unsettled_.begin(), batch);
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -12,7 +12,7 @@
 #include "base/time.h"
 #include "runtime/node/metrics.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // Owned by its poller, which makes every call below from the event loop.
 class Pollable {
@@ -106,4 +106,4 @@ class Poller {
   std::shared_ptr<Poller*> self_ = std::make_shared<Poller*>(this);
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

@@ -5,7 +5,7 @@
 
 #include <array>
 
-namespace duelcast::front {
+namespace duelcast::http {
 namespace {
 
 Descriptor tcp_socket(const boost::asio::ip::tcp::endpoint& endpoint) {
@@ -58,4 +58,4 @@ uint32_t SynGate::ignored() const {
   return counts[SK_MEMINFO_DROPS];
 }
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

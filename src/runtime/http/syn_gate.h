@@ -4,7 +4,7 @@
 
 #include "base/descriptor.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // Has the kernel ignore a listener's SYNs beyond a ration, for as long as it lives.
 //
@@ -35,4 +35,4 @@ class SynGate {
   size_t accepted_ = 0;
 };
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

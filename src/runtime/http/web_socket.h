@@ -4,7 +4,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/http/session.h"
 
-namespace duelcast::front {
+namespace duelcast::http {
 
 // May throw Refusal, which the client gets as a Goodbye.
 using OpenSession = std::function<std::unique_ptr<Session>(Socket&)>;
@@ -17,4 +17,4 @@ enum class Pings : uint8_t { no, yes };
 HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session,
                                    Pings pings = Pings::no);
 
-}  // namespace duelcast::front
+}  // namespace duelcast::http

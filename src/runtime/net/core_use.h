@@ -23,7 +23,7 @@ class CoreUse {
  private:
   Duration runnable() const;
 
-  front::Descriptor schedstat_;
+  Descriptor schedstat_;
   size_t cores_;
   Time looked_at_;
   Duration was_runnable_;

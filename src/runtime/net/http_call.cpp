@@ -18,7 +18,7 @@ namespace duelcast {
 namespace {
 
 namespace asio = boost::asio;
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
 
 constexpr size_t kCallsAtOnce = 256;
 constexpr size_t kMostAnswerBytes = 8 << 20;
@@ -136,11 +136,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   net::Request make_request() const {
     const std::string target = (url_.encoded_path().empty() ? "/" : "") + std::string(url_.encoded_target());
-    net::Request request(call_.body ? http::verb::post : http::verb::get, target, 11);
-    request.set(http::field::host, std::string(url_.encoded_host_and_port()));
-    request.set(http::field::user_agent, "duelcast/" DUELCAST_VERSION);
+    net::Request request(call_.body ? beast::http::verb::post : beast::http::verb::get, target, 11);
+    request.set(beast::http::field::host, std::string(url_.encoded_host_and_port()));
+    request.set(beast::http::field::user_agent, "duelcast/" DUELCAST_VERSION);
     if (url_.has_userinfo()) {
-      request.set(http::field::authorization,
+      request.set(beast::http::field::authorization,
                   "Basic " + absl::Base64Escape(url_.user() + ":" + url_.password()));
     }
     request.keep_alive(false);

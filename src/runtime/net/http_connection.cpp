@@ -16,16 +16,16 @@ asio::awaitable<void> HttpConnection::open(const std::vector<Endpoint>& endpoint
 }
 
 asio::awaitable<Response> HttpConnection::exchange(const Request& request, size_t most_body_bytes) {
-  namespace http = boost::beast::http;
+  namespace beast = boost::beast;
   // Beast reads only as much as the buffer has room for, which is 512 bytes unless it is given more.
   buffer_.reserve(32 << 10);
-  co_await http::async_write(stream_, request, asio::use_awaitable);
+  co_await beast::http::async_write(stream_, request, asio::use_awaitable);
   for (;;) {
-    http::response_parser<http::string_body> parser;
+    beast::http::response_parser<beast::http::string_body> parser;
     parser.header_limit(64 << 10);
     parser.body_limit(most_body_bytes == 0 ? UINT64_MAX : most_body_bytes);
     parser.skip(most_body_bytes == 0);
-    co_await http::async_read(stream_, buffer_, parser, asio::use_awaitable);
+    co_await beast::http::async_read(stream_, buffer_, parser, asio::use_awaitable);
     if (parser.get().result_int() >= 200) co_return parser.release();
   }
 }

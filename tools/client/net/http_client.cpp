@@ -13,7 +13,7 @@ namespace duelcast::client {
 namespace {
 
 namespace asio = boost::asio;
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
 
 using net::HttpConnection;
 using net::Request;
@@ -120,9 +120,9 @@ void HttpClient::send(EdgeNumber edge, HttpRequest request, Reply<HttpAnswer> re
   Request message;
   message.method_string(request.method);
   message.target(address.prefix + request.target);
-  message.set(http::field::host, address.authority);
-  if (!request.bearer.empty()) message.set(http::field::authorization, "Bearer " + request.bearer);
-  if (!request.body.empty()) message.set(http::field::content_type, "application/json");
+  message.set(beast::http::field::host, address.authority);
+  if (!request.bearer.empty()) message.set(beast::http::field::authorization, "Bearer " + request.bearer);
+  if (!request.body.empty()) message.set(beast::http::field::content_type, "application/json");
   message.body() = std::move(request.body);
   message.prepare_payload();
 

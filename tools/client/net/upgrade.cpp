@@ -13,7 +13,7 @@
 namespace duelcast::client {
 namespace {
 
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
 
 template <class Array>
 std::string base64(const Array& bytes) {
@@ -31,7 +31,7 @@ std::string accept_for(const std::string& key) {
 }  // namespace
 
 struct Upgrade::Answer {
-  http::response_parser<http::string_body> parser;
+  beast::http::response_parser<beast::http::string_body> parser;
   // The parser takes a header only whole.
   std::string unparsed;
 };
@@ -59,16 +59,16 @@ std::optional<Error> Upgrade::read(std::span<char>& input) {
                             // comment.
   unparsed.erase(0, parser.put(boost::asio::buffer(unparsed), error));
 #endif
-  if (error && error != http::error::need_more) {
+  if (error && error != beast::http::error::need_more) {
     return Error{Code::unavailable, "the answer is not HTTP: " + error.message()};
   }
   if (!parser.is_done()) return std::nullopt;
 
   input = input.last(unparsed.size());
   const auto& answer = parser.get();
-  if (answer.result() != http::status::switching_protocols)
+  if (answer.result() != beast::http::status::switching_protocols)
     return http_error(answer.result_int(), answer.body());
-  if (answer[http::field::sec_websocket_accept] == accept_for(key_)) return Error{};
+  if (answer[beast::http::field::sec_websocket_accept] == accept_for(key_)) return Error{};
   return Error{Code::unavailable, "the WebSocket handshake has a wrong Sec-WebSocket-Accept"};
 }
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "common/votes/call_post.h"
+#include "edge/viewers/audience.h"
+
+namespace duelcast {
+
+// Answers the calls of battles that are about to close.
+class Marks {
+ public:
+  explicit Marks(Audience& audience);
+
+  // The door has ignored or refused a client.
+  void turned_away() { turned_away_ = node_.now(); }
+
+ private:
+  // One battle's marks that said `well`.
+  struct Streak {
+    Time from;
+    Time to = kLongAgo;
+  };
+
+  calls::Mark mark_for(const calls::Call& call);
+  Duration extend_streak(const BattleId& battle, bool well);
+
+  Audience& audience_;
+  Node& node_;
+  Time turned_away_ = kLongAgo;
+  absl::flat_hash_map<BattleId, Streak> streaks_;
+  Time swept_ = kLongAgo;
+  CallPost post_;
+};
+
+}  // namespace duelcast

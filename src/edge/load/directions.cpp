@@ -1,0 +1,154 @@
+#include "edge/load/directions.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace duelcast {
+namespace {
+
+// An edge above this load and its neighbours' mean is crowded. What is left is for a dead machine's viewers.
+constexpr double kCrowded = 0.8;
+constexpr size_t kChoices = Homes::kNamedEdges;
+constexpr size_t kSpares = 8;
+// The count that an edge hears may trail its own by about this factor.
+constexpr double kOverPart = 1.1;
+
+}  // namespace
+
+Directions::Directions(Node& node, std::function<double()> own_load)
+    : node_(node), loads_(node, std::move(own_load)) {}
+
+Directions::Viewers Directions::viewers_of(Battles& battles, const BattleId& battle) {
+  const Battle* copy = battles.find(battle);
+  return {.everywhere = battles.viewers(battle),
+          .here = battles.viewers_here(battle),
+          .bits_per_s = copy != nullptr ? copy->spec.media.rung_bits_per_s.back() : 0};
+}
+
+size_t Directions::width_for(Viewers viewers) const {
+  return edges_for_audience(viewers.everywhere, viewers.bits_per_s, node_.settings());
+}
+
+std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) const {
+  const size_t edges = node_.fleet().with_role(Role::edge).size();
+  const size_t width = width_for(viewers);
+  std::vector<NodeId> wide = node_.fleet().homes().ranked(battle, Role::edge, width);
+  while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
+
+  // A client asks an edge that is near it, so it stays here if this edge is among the battle's and has not
+  // much more than its part. An edge that everybody asks would otherwise fill first.
+  const double part = static_cast<double>(viewers.everywhere) / static_cast<double>(wide.size());
+  const bool stays = std::ranges::count(wide, node_.id()) > 0 && viewers.here <= kOverPart * part &&
+                     loads_.of(node_.id()) <= crowded_above();
+  if (!stays && wide.size() > 1) std::erase(wide, node_.id());
+  const auto draw = [&] { return node_.world().random() % wide.size(); };
+  // A growing battle's first edges have had all its earlier viewers, so its later ones are favoured until
+  // they have caught up.
+  const bool even = width >= 2 * edges;
+  const NodeId edge = stays ? node_.id() : wide[even ? draw() : std::max(draw(), draw())];
+  const uint64_t key = key_for(battle, viewers);
+  std::vector<NodeId> choices = starting_at(edge, key);
+  choices.resize(std::min(choices.size(), kChoices));
+  scatter_fallbacks(choices, wide);
+  return urls_of(filled_up(std::move(choices), key));
+}
+
+// A machine's share of a finale would flood its few neighbours. A battle that reaches beyond them is on its
+// other edges already, so its viewers fall back on any of those that are in another zone.
+void Directions::scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber first = homes.machine_of(choices.front());
+  if (wide.size() <= (1 + Homes::kNeighbours) * homes.machines()[first].with_role(Role::edge).size()) return;
+  const std::string& zone = node_.fleet().find(choices.front())->zone;
+  for (size_t place = 1; place < choices.size(); ++place) {
+    const NodeId drawn = wide[node_.world().random() % wide.size()];
+    const bool same_zone = !zone.empty() && node_.fleet().find(drawn)->zone == zone;
+    if (homes.machine_of(drawn) != first && !same_zone && std::ranges::count(choices, drawn) == 0 &&
+        loads_.of(drawn) <= crowded_above())
+      choices[place] = drawn;
+  }
+}
+
+std::vector<std::string> Directions::for_host(const BattleId& battle) const {
+  const NodeId home = node_.fleet().homes().ranked(battle, Role::edge, 1).front();
+  return urls_of(filled_up(starting_at(home, battle.nonce), battle.nonce));
+}
+
+std::vector<std::string> Directions::spares(std::span<const std::string> named) const {
+  const std::span<const NodeId> all = node_.fleet().with_role(Role::edge);
+  const size_t looks = std::min(all.size(), kChoices + kSpares);
+  const size_t start = node_.world().random() % all.size();
+  std::vector<std::string> urls;
+  for (size_t look = 0; look < looks && urls.size() < kSpares; ++look) {
+    const std::string& url = node_.fleet().find(all[(start + look * all.size() / looks) % all.size()])->url;
+    if (std::ranges::count(named, url) + std::ranges::count(urls, url) == 0) urls.push_back(url);
+  }
+  return urls;
+}
+
+std::vector<std::string> Directions::away_from_here(const BattleId& battle, Viewers viewers) const {
+  return urls_of(fallbacks(node_.id(), key_for(battle, viewers)));
+}
+
+MachineNumber Directions::home_after(const BattleId& battle) const {
+  const Homes& homes = node_.fleet().homes();
+  return homes.machine_of(starting_at(homes.ranked(battle, Role::edge, 1).front(), battle.nonce).front());
+}
+
+double Directions::crowded_above() const { return std::max(kCrowded, loads_.mean()); }
+
+// A battle's viewers share its fallbacks, unless they are too many for those. Then each has its own.
+uint64_t Directions::key_for(const BattleId& battle, Viewers viewers) const {
+  return width_for(viewers) > 1 + Homes::kNeighbours ? node_.world().random() : battle.nonce;
+}
+
+// Those with room come first. Edges on the same machine are the last resort, as they fail with it.
+std::vector<NodeId> Directions::fallbacks(NodeId edge, uint64_t key) const {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber machine = homes.machine_of(edge);
+  std::vector<NodeId> edges = homes.apart(machine, Role::edge, key, 1 + Homes::kNeighbours);
+  std::erase_if(edges, [&](NodeId other) {
+    return other == edge || node_.fleet().find(other)->draining || !std::isfinite(loads_.of(other));
+  });
+  std::ranges::stable_sort(edges, {}, [&, most = crowded_above()](NodeId other) {
+    return std::pair(homes.machine_of(other) == machine, loads_.of(other) > most);
+  });
+  return edges;
+}
+
+// A crowded edge's place is taken by another on its machine, or else by a fallback.
+std::vector<NodeId> Directions::starting_at(NodeId edge, uint64_t key) const {
+  const auto has_room = [&, most = crowded_above()](NodeId other) { return loads_.of(other) <= most; };
+  if (!has_room(edge)) {
+    const Homes& homes = node_.fleet().homes();
+    const MachineNumber machine = homes.machine_of(edge);
+    std::vector<NodeId> others =
+        homes.near(machine, Role::edge, key, homes.machines()[machine].with_role(Role::edge).size());
+    std::ranges::copy(fallbacks(edge, key), std::back_inserter(others));
+    if (const auto other = std::ranges::find_if(others, has_room); other != others.end()) edge = *other;
+  }
+  std::vector<NodeId> edges = fallbacks(edge, key);
+  edges.insert(edges.begin(), edge);
+  return edges;
+}
+
+// A client keeps its list for a whole battle, and an edge that is down or draining now may be all that is
+// left later. So those take the places that are still free.
+std::vector<NodeId> Directions::filled_up(std::vector<NodeId> choices, uint64_t key) const {
+  if (choices.size() >= kChoices) return choices;
+  const Homes& homes = node_.fleet().homes();
+  for (const NodeId other :
+       homes.apart(homes.machine_of(choices.front()), Role::edge, key, 1 + Homes::kNeighbours)) {
+    if (std::ranges::count(choices, other) == 0) choices.push_back(other);
+  }
+  return choices;
+}
+
+std::vector<std::string> Directions::urls_of(std::span<const NodeId> edges) const {
+  std::vector<std::string> urls;
+  for (const NodeId edge : edges.first(std::min(edges.size(), kChoices)))
+    urls.push_back(node_.fleet().find(edge)->url);
+  return urls;
+}
+
+}  // namespace duelcast

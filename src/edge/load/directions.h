@@ -1,0 +1,51 @@
+#pragma once
+
+#include "common/battles/battles.h"
+#include "contracts/placement/homes.h"
+#include "edge/load/edge_loads.h"
+
+namespace duelcast {
+
+// Tells clients which edges to connect to. A small battle stays on one edge of its home, which keeps its
+// renditions few, and a large one widens with its audience, machine by machine.
+//
+// The answer is only a hint, so a rough count of the audience does no harm. Edges that are known to be
+// crowded or out of reach are passed over, or come last if there are few others.
+class Directions {
+ public:
+  struct Viewers {
+    uint32_t everywhere = 0;
+    uint32_t here = 0;
+    // Of the highest rung, or 0 if this edge has no copy of the battle.
+    uint32_t bits_per_s = 0;
+  };
+  static Viewers viewers_of(Battles& battles, const BattleId& battle);
+
+  Directions(Node& node, std::function<double()> own_load);
+
+  EdgeLoads& loads() { return loads_; }
+  // One edge to use, and then edges on other machines for when that fails.
+  std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
+  std::vector<std::string> for_host(const BattleId& battle) const;
+  // For a client whose `named` edges are all down: others from all over the fleet.
+  std::vector<std::string> spares(std::span<const std::string> named) const;
+  // Where a viewer can go on without this edge.
+  std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
+  // For a new battle: the home of the one before it, or its first fallback that has room.
+  MachineNumber home_after(const BattleId& battle) const;
+
+ private:
+  size_t width_for(Viewers viewers) const;
+  double crowded_above() const;
+  uint64_t key_for(const BattleId& battle, Viewers viewers) const;
+  std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;
+  void scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const;
+  std::vector<NodeId> starting_at(NodeId edge, uint64_t key) const;
+  std::vector<NodeId> filled_up(std::vector<NodeId> choices, uint64_t key) const;
+  std::vector<std::string> urls_of(std::span<const NodeId> edges) const;
+
+  Node& node_;
+  EdgeLoads loads_;
+};
+
+}  // namespace duelcast

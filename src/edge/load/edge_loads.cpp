@@ -1,0 +1,167 @@
+#include "edge/load/edge_loads.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "contracts/messages/clocks.h"
+#include "runtime/node/link_use.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kPostEvery = 1s;
+constexpr Duration kClockKept = 5 * kPostEvery;
+// Few posts get through to an edge whose links keep failing.
+constexpr Duration kFootingKept = 10 * kPostEvery;
+
+struct PostLoad {
+  static constexpr uint16_t kType = 500 | kNotice;
+  // Empty if the edge takes no clients.
+  std::optional<uint16_t> permille;
+  WallMs wall_ms = 0;
+  bool firm = false;
+  // The sender has of late missed the receiver.
+  bool missed = false;
+};
+
+struct Knock {
+  static constexpr uint16_t kType = 501;
+};
+
+}  // namespace
+
+EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
+    : Part(node), own_(std::move(own)), post_(node, [this] { post(); }) {
+  node.on<PostLoad>([this](NodeId from, PostLoad post) {
+    if (std::ranges::count(peers_, from) == 0) return;
+    posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
+    take_clock(from, post.wall_ms);
+    // Lost packets show at both ends of a link. A stall shows at the far one, and an idle node may miss its
+    // own.
+    const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
+    firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
+  });
+  node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
+  node.on<Knock>([](NodeId, Knock) {});
+  EdgeLoads::on_fleet_change();
+  post_.set_in(Duration(node.world().random() % kPostEvery.count()));
+}
+
+void EdgeLoads::on_fleet_change() {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber own = homes.machine_of(node_.id());
+  std::vector<MachineNumber> machines = homes.neighbours(own, Role::edge);
+  machines.push_back(own);
+  peers_.clear();
+  clocks_.clear();
+  for (const MachineNumber machine : machines)
+    std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
+                             node_.id());
+  absl::erase_if(posts_, [this](const auto& entry) { return std::ranges::count(peers_, entry.first) == 0; });
+}
+
+double EdgeLoads::of(NodeId edge) const {
+  if (edge != node_.id() && !node_.healthy(edge)) return kClosed;
+  const auto found = posts_.find(edge);
+  return found == posts_.end() ? 0 : found->second;
+}
+
+double EdgeLoads::mean() const {
+  double sum = 0;
+  int open = 0;
+  for (const auto& [edge, load] : posts_) {
+    if (!std::isfinite(of(edge))) continue;
+    sum += load;
+    ++open;
+  }
+  return sum / std::max(open, 1);
+}
+
+bool EdgeLoads::another_is_open() const {
+  return std::ranges::any_of(peers_,
+                             [this](NodeId peer) { return posts_.contains(peer) && of(peer) != kClosed; });
+}
+
+bool EdgeLoads::misses_a_machine() const {
+  const Homes& homes = node_.fleet().homes();
+  std::set<MachineNumber> all{homes.machine_of(node_.id())};
+  std::set<MachineNumber> heard = all;
+  for (const NodeId peer : peers_) {
+    all.insert(homes.machine_of(peer));
+    if (node_.healthy(peer)) heard.insert(homes.machine_of(peer));
+  }
+  return heard.size() < all.size();
+}
+
+bool EdgeLoads::others_closed() const {
+  const auto heard = [this](NodeId peer) { return node_.healthy(peer); };
+  return std::ranges::any_of(peers_, heard) &&
+         std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) == kClosed; });
+}
+
+WallMs EdgeLoads::token_clock() const {
+  const WallMs own = node_.world().wall_ms();
+  std::vector<WallMs> clocks{own};
+  const auto add = [&](const std::pair<WallMs, Time>& reading) {
+    clocks.push_back(reading.first + (node_.now() - reading.second) / 1ms);
+  };
+  for (const auto& reading : std::views::values(clocks_)) {
+    if (node_.now() < reading.second + kClockKept) add(reading);
+  }
+  if (clocks.size() == 2) add(agreed_);
+  std::ranges::sort(clocks);
+  return std::min(own, clocks[clocks.size() / 2]);
+}
+
+void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
+  const Homes& homes = node_.fleet().homes();
+  if (node_.fleet().find(from) == nullptr || homes.machine_of(from) == homes.machine_of(node_.id())) return;
+  clocks_[homes.machine_of(from)] = {wall_ms, node_.now()};
+  const WallMs own = node_.world().wall_ms();
+  if (1ms * (std::max(own, wall_ms) - std::min(own, wall_ms)) < kClockKept) agreed_ = {own, node_.now()};
+}
+
+// It takes two other machines to outvote this one.
+void EdgeLoads::ask_clocks() {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber own = homes.machine_of(node_.id());
+  std::set<MachineNumber> heard{own};
+  for (const NodeId peer : peers_) {
+    if (node_.healthy(peer)) heard.insert(homes.machine_of(peer));
+  }
+  if (heard.size() > 2 || node_.in_doubt()) return;
+  const std::vector<CellNumber> cells = homes.cells_near(own, Role::stage);
+  if (cells.empty()) return;
+  for (const NodeId member : node_.fleet().find_cell(cells.front())->members) {
+    if (node_.healthy(member) && heard.insert(homes.machine_of(member)).second)
+      node_.send(member, AskClock{});
+  }
+}
+
+void EdgeLoads::knock() {
+  for (const NodeId peer : peers_) {
+    if (node_.healthy(peer)) node_.send(peer, Knock{});
+  }
+}
+
+void EdgeLoads::post() {
+  post_.set_in(kPostEvery);
+  const Hearing::Footing footing = node_.hearing().footing(node_.now());
+  absl::erase_if(firm_, [this](const auto& entry) { return entry.second <= node_.now() - kFootingKept; });
+  // A silent edge can be sound only while this one's links go on failing.
+  const bool failing = node_.now() < node_.hearing().last_return() + 2 * World::kLinkReset;
+  const auto is_there = [&](const auto& entry) { return failing || node_.healthy(entry.first); };
+  worse_off_ = footing == Hearing::Footing::shaky && std::ranges::any_of(firm_, is_there);
+  const double load = posts_[node_.id()] = own_();
+  PostLoad post{.wall_ms = node_.world().wall_ms(), .firm = footing == Hearing::Footing::firm};
+  if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
+  for (const NodeId peer : peers_) {
+    post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;
+    if (node_.healthy(peer)) node_.send(peer, post);
+  }
+  ask_clocks();
+}
+
+}  // namespace duelcast

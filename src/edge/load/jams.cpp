@@ -1,0 +1,58 @@
+#include "edge/load/jams.h"
+
+#include <algorithm>
+
+#include "edge/sending/steering.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kTogether = 500ms;
+// For the answer to a resend, which says whether it was needless.
+constexpr Duration kProof = 1s;
+constexpr double kSegmentsRemembered = 512;
+// Well above what phones lose.
+constexpr double kFullLossShare = 0.04;
+// So many clean paths do not begin to lose packets at once for causes of their own.
+constexpr double kJamShare = 0.3;
+
+}  // namespace
+
+void Jams::look_at_links(Time now) {
+  for (const NodeId peer : node_.world().take_lossy_peers()) {
+    if (!node_.fleet().members().contains(peer)) continue;
+    const MachineNumber machine = node_.fleet().homes().machine_of(peer);
+    if (now < std::exchange(last_loss_[machine], now) + kTroubleRemembered) continue;
+    std::shift_left(onsets_.begin(), onsets_.end(), 1);
+    onsets_.back() = now;
+    if (now >= onsets_.front() + kTogether) continue;
+    jammed_at_ = now;
+    if (!doubt_) doubt_ = {now, lost_before_};
+  }
+  weigh_doubt(now);
+}
+
+void Jams::weigh_doubt(Time now) {
+  if (doubt_ && now >= doubt_->jammed_at + kProof) {
+    if (node_.world().lost_packets() >= doubt_->lost_before + onsets_.size())
+      links_jammed_at_ = std::max(doubt_->jammed_at, onsets_.back());
+    doubt_.reset();
+  }
+  if (now < counted_ + kTogether) return;
+  counted_ = now;
+  lost_before_ = std::exchange(lost_, node_.world().lost_packets());
+}
+
+void Jams::note_loss(Time now, double share) {
+  loss_share_ += (share - loss_share_) / kSegmentsRemembered;
+  hit_share_ += ((share > kFullLossShare ? 1 : 0) - hit_share_) / kSegmentsRemembered;
+  if (hit_share_ > kJamShare) {
+    hit_share_ = 0;
+    jammed_at_ = now;
+  }
+  if (loss_share_ <= kFullLossShare) return;
+  loss_share_ = 0;
+  full_at_ = now;
+}
+
+}  // namespace duelcast

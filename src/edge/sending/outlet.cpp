@@ -1,0 +1,192 @@
+#include "edge/sending/outlet.h"
+
+#include <algorithm>
+
+namespace duelcast {
+namespace {
+
+constexpr size_t kMaxMessageBytes = 512;
+constexpr size_t kMaxAnswers = 512;
+// TCP resends a lost packet after one round trip if three more have followed it, and otherwise after two or
+// more. So on a lossy path, the terms are repeated behind each segment in packets of their own.
+constexpr int kTrailers = 3;
+// TCP finds a resend lost only once a later packet has arrived, or else after a timeout that stalls the
+// player. So a few more follow a picture, half a round trip apart, until its report has come. They also help
+// a proxy's TCP, which merges the trailers. The first of them go before the report is due.
+constexpr int kChasers = 6;
+constexpr int kEarlyChasers = 2;
+constexpr Duration kMostOwed = 5s;
+constexpr size_t kMergeFrom = 4;
+constexpr size_t kAnswersFrameBytes = 4;
+constexpr size_t kAnswerBytes = 4;
+// Keeps the frame's header at two bytes.
+constexpr size_t kAnswersInFrame = 30;
+
+}  // namespace
+
+// A viewer resends the votes whose answers wait here. Queueing those answers too would make it wait longer
+// still, and resend more.
+void Outlet::queue_answer(uint16_t tag, VoteAnswer answer) {
+  // A new connection gets all of a viewer's open votes at once. Closing it for that would only repeat them.
+  if (!pacer_.started() && !is_lasting(answer) && answers_.size() >= kMaxAnswers / 2) return;
+  const auto waiting = std::ranges::find(answers_, tag, &protocol::VoteAnswers::Item::tag);
+  if (waiting == answers_.end() || !backed_up()) {
+    // Only a viewer who is over its rate is closed for having too many. Others send the vote again.
+    if (answers_.size() >= kMaxAnswers && answer.verdict != Verdict::rate_limited) return;
+    answers_.push_back({tag, answer});
+  } else if (!is_lasting(waiting->answer) && is_lasting(answer)) {
+    waiting->answer = answer;
+  }
+}
+
+// Of a viewer's two connections, the one with the picture pays for both. The other merges its answers to a
+// backlog that is sent each second, so paying for every sending would hold this one's back for minutes.
+void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
+  if (!pacer_.started()) return;
+  const size_t bytes = kAnswersFrameBytes + votes * kAnswerBytes;
+  // The other may answer nothing, so it must not keep this one from answering.
+  if (!answers_.empty()) return pacer_.sent_beside(now, bytes);
+  if (pacer_.message_time(0) < now + kMostOwed) pacer_.sent_message(now, bytes);
+}
+
+bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }
+
+bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
+
+std::string Outlet::restate(const protocol::Terms& terms) const {
+  return differs(terms, terms_) ? protocol::framed(terms) : "";
+}
+
+Time Outlet::take(Time now, std::string& out) {
+  while (!messages_.empty()) {
+    const size_t size = 2 + static_cast<uint8_t>(messages_[1]);
+    if (const Time when = pacer_.urgent_time(size); when > now) return when;
+    pacer_.sent_message(now, size);
+    out.append(messages_, 0, size);
+    messages_.erase(0, size);
+  }
+  // Answers wait until all of them may go, so a viewer that is short of bytes gets them merged.
+  while (!answers_.empty()) {
+    const size_t fitting = std::clamp<size_t>(pacer_.message_burst() / 2 / kAnswerBytes, 1, kAnswersInFrame);
+    const auto count = static_cast<uint8_t>(std::min(answers_.size(), fitting));
+    const size_t size = kAnswersFrameBytes + count * kAnswerBytes;
+    if (const Time when = pacer_.message_time(size); when > now) return when;
+    pacer_.sent_message(now, size);
+    // Scarce bytes go first to the answers that settle a vote. The others are often overtaken meanwhile.
+    if (count < answers_.size())
+      std::ranges::stable_partition(answers_, is_lasting, &protocol::VoteAnswers::Item::answer);
+    const auto end = answers_.begin() + count;
+    // Answers that settle nothing go on for as long as an outage, and must not keep the viewer behind.
+    if (pacer_.started() &&
+        std::ranges::none_of(answers_.begin(), end, is_lasting, &protocol::VoteAnswers::Item::answer))
+      pacer_.forgo_messages(now, size);
+    protocol::append_frame(out, protocol::encode(protocol::VoteAnswers{{answers_.begin(), end}}));
+    answers_.erase(answers_.begin(), end);
+  }
+  return kNever;
+}
+
+void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
+                          absl::FunctionRef<Time()> clock) {
+  const size_t size = segment.bytes.size();
+  const Duration paced = picture ? steering_.prepare(socket_, {size, pacer_.period(), transit_.usual(),
+                                                               pacer_.rising(), transit_.unacknowledged()})
+                                 : 0us;
+  const Duration unfinished = picture && terms_.report_every == 1 ? transit_.least_way(size) : 0us;
+  const std::string trailer = steering_.needs_trailers(size) ? protocol::framed(terms_) : "";
+  const size_t bytes = prefix.size() + size + (1 + kTrailers) * trailer.size();
+  pacer_.sent_segment(now, bytes, picture);
+  finish_segment();
+  std::string frames;
+  take(now, frames);
+  transit_.sent_messages(frames.size());
+  frames += prefix;
+  // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
+  frames.insert(0, trailer);
+  unfinished > 0us ? socket_.send_unfinished(frames, segment) : socket_.send(frames, &segment);
+  trailed_ = !trailer.empty();
+  if (unfinished == 0us) send_trailers();
+  last_beat_ = now;
+  const Time written = clock();
+  pacer_.postpone(written - now);
+  steering_.sent_segment(written);
+  transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every);
+  if (unfinished > 0us) finish_at_ = written + unfinished;
+  chasers_ = size > Steering::kFirstFlightBytes ? 0 : kChasers;
+}
+
+void Outlet::finish_segment() {
+  if (std::exchange(finish_at_, {}) == Time()) return;
+  socket_.send({});
+  send_trailers();
+}
+
+void Outlet::send_trailers() {
+  for (int i = 0; trailed_ && i < kTrailers; ++i) socket_.send(protocol::framed(terms_));
+}
+
+void Outlet::look(Time now) {
+  const Flight flight = socket_.flight();
+  steering_.look(now, flight);
+  transit_.look(now, flight, steering_, pacer_);
+}
+
+void Outlet::take(Time now, const protocol::Report& report, absl::FunctionRef<bool()> may_probe) {
+  if (transit_.unacknowledged()) look(now);
+  if (transit_.take(now, report, pacer_, may_probe)) hold(now);
+}
+
+Time Outlet::follow_up(Time now) {
+  if (now < finish_at_) return finish_at_;
+  finish_segment();
+  if (chasers_ == kChasers || transit_.report_due() == kNever) return kNever;
+  const Duration gap = std::max<Duration>(transit_.round_trip() / 2, Beat::kMoment);
+  if (const Time due = transit_.report_due() + gap / 2 + gap * (chasers_ - kEarlyChasers); now < due)
+    return due;
+  // A viewer answers Hold with another report, which does the same for one that was lost.
+  const std::string chaser =
+      chasers_++ == kEarlyChasers ? protocol::framed(protocol::Hold{}) : protocol::framed(terms_);
+  pacer_.sent_message(now, chaser.size());
+  socket_.send(chaser);
+  transit_.sent_messages(chaser.size());
+  return now + gap;
+}
+
+bool Outlet::may_hold(Time now) const {
+  if (pacer_.started()) return true;
+  const size_t bytes = receipts_.frame().size() + protocol::framed(protocol::Hold{}).size();
+  return messages_.empty() && pacer_.urgent_time(bytes) <= now;
+}
+
+void Outlet::hold(Time now) {
+  // Under these terms a viewer answers Hold with a report, so neither end can wait for the other.
+  if (transit_.awaits_report() && terms_.report_every != 1) {
+    terms_.report_every = 1;
+    terms_.report_waits = false;
+    queue(terms_);
+  }
+  queue_receipt();
+  queue(protocol::Hold{});
+  last_beat_ = now;
+}
+
+Time Outlet::flush(Time now) {
+  if (now < finish_at_) return finish_at_;
+  finish_segment();
+  // What has been held up must be charged before more is let go.
+  if (transit_.unacknowledged()) look(now);
+  std::string frames;
+  const Time more = take(now, frames);
+  if (!frames.empty()) {
+    socket_.send(frames);
+    transit_.sent_messages(frames.size());
+  }
+  return more;
+}
+
+void Outlet::say_goodbye(const protocol::Goodbye& goodbye) {
+  socket_.send(protocol::framed(goodbye));
+  socket_.close();
+}
+
+}  // namespace duelcast

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/prefetch.h"
+#include "contracts/protocol/frame.h"
+#include "edge/sending/beat.h"
+#include "edge/sending/receipts.h"
+#include "edge/sending/terms.h"
+
+namespace duelcast {
+
+inline bool is_lasting(VoteAnswer answer) {
+  return answer.verdict != Verdict::retry && answer.verdict != Verdict::rate_limited;
+}
+
+// Everything that one viewer is sent, in order and paced.
+class Outlet {
+ public:
+  Outlet(Socket& socket, Time now, uint32_t votes_per_s)
+      : socket_(socket), pacer_(now, votes_per_s), beat_(socket.address_hash()) {}
+
+  Pacer& pacer() { return pacer_; }
+  Transit& transit() { return transit_; }
+  Receipts& receipts() { return receipts_; }
+  const Steering& steering() const { return steering_; }
+  Socket& socket() { return socket_; }
+  Beat beat() const { return beat_; }
+  // A connection keeps its descriptor just before its Socket.
+  void prefetch_socket() const { prefetch_around(&socket_, 112, 16); }
+
+  template <class Message>
+  void queue(const Message& message) {
+    messages_ += protocol::framed(message);
+  }
+  void queue_answer(uint16_t tag, VoteAnswer answer);
+  // Leaves room for another edge's answers to so many votes.
+  void expect_answers_elsewhere(Time now, size_t votes);
+  void queue_receipt() { messages_ += receipts_.take(); }
+  void queue_ping(uint16_t payload) { messages_ += protocol::ping_frame(payload); }
+  // The first segment waits for all that is queued, so until then a Hold is said only if it can go at once.
+  bool may_hold(Time now) const;
+  void hold(Time now);
+  // How long what is queued may wait for the next segment, which saves a system call and a packet. Answers
+  // wait as long as votes do.
+  Duration ride_along(Duration vote_gap) const {
+    return has_messages() || backed_up() ? Beat::kMoment : std::max(Beat::kMoment, vote_gap);
+  }
+  bool has_messages() const { return !messages_.empty(); }
+  bool idle() const { return messages_.empty() && answers_.empty(); }
+  // Answers are waiting for room under the bitrate cap.
+  bool backed_up() const;
+  // The viewer asks for more answers than its bitrate can carry.
+  bool flooded() const;
+  // Of the last segment or Hold.
+  Time last_beat() const { return last_beat_; }
+  // When the silence that the client was asked to bear runs out.
+  Time doubted_at() const { return last_beat_ + terms_.silence_ms * 1ms; }
+
+  // Asks the socket how the segments in flight have fared.
+  void look(Time now);
+  void take(Time now, const protocol::Report& report, absl::FunctionRef<bool()> may_probe);
+  // The frame that states these terms, or none if the client's are as good. `stated` follows once it is sent.
+  std::string restate(const protocol::Terms& terms) const;
+  void stated(const protocol::Terms& terms) { terms_ = terms; }
+  // Sends `prefix` and the segment, with the small messages that may go along. `clock` is read after the
+  // write, as the process may have been stopped since `now`.
+  void send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
+                    absl::FunctionRef<Time()> clock);
+  // Sends the last byte of a picture, and small packets until its report has come. Returns when to go on.
+  Time follow_up(Time now);
+  // Sends the small messages that may go. Returns when more may, or kNever if none are left.
+  Time flush(Time now);
+  // Not paced, as it is the last.
+  void say_goodbye(const protocol::Goodbye& goodbye);
+
+ private:
+  // Moves what may go to `out`, and returns as flush does.
+  Time take(Time now, std::string& out);
+  void finish_segment();
+  void send_trailers();
+
+  Socket& socket_;
+  Pacer pacer_;
+  Beat beat_;
+  protocol::Terms terms_;
+  Receipts receipts_;
+  // Whole frames, each shorter than 126 bytes.
+  std::string messages_;
+  std::vector<protocol::VoteAnswers::Item> answers_;
+  Transit transit_;
+  Steering steering_;
+  Time last_beat_;
+  // Of the last segment.
+  Time finish_at_;
+  uint8_t chasers_ = 0;
+  bool trailed_ = false;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,169 @@
+#include "edge/sending/pacer.h"
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+namespace {
+
+constexpr double kCap = 1.1;
+constexpr double kWindowS = 10;
+constexpr double kSegmentShare = 0.95;
+constexpr double kCatchUp = 1.05;
+// In seconds of the bitrate. With the jitter, it must fit the 0.275 s that a short window is allowed.
+constexpr double kMessageBurstS = 0.07;
+// Of what segments leave over, a slowed bucket keeps this.
+constexpr double kSlowedShare = 0.3;
+constexpr uint32_t kLowestBitsPerS = 10'000;
+// The opening share of a bitrate holds an answer in a frame of its own, with room to spare.
+constexpr uint32_t kBitsPerVote = 320;
+
+Duration cost(size_t bytes, double bits_per_s) {
+  return from_seconds(8 * static_cast<double>(bytes) / bits_per_s);
+}
+
+}  // namespace
+
+Pacer::Pacer(Time opened, uint32_t votes_per_s)
+    : least_bits_per_s_(std::max(kLowestBitsPerS, votes_per_s * kBitsPerVote)),
+      messages_paid_until_(opened + message_depth()),
+      opened_(opened) {}
+
+void Pacer::set_rendition(const Media& media, size_t rung) {
+  bits_per_s_ = media.rung_bits_per_s[rung];
+  least_bits_per_s_ = std::min(least_bits_per_s_, bits_per_s_);
+  segment_ms_ = media.segment_ms;
+}
+
+void Pacer::keep_beside(const Media& media) {
+  if (bits_per_s_ != 0) return;
+  segment_ms_ = media.segment_ms;
+  const double spare = spare_rate() * media.rung_bits_per_s[0] / least_bits_per_s_;
+  opening_share_ = std::min(opening_share_, static_cast<float>(spare));
+}
+
+// That segment may have been late.
+void Pacer::resume(Time now, Time last_segment) {
+  // This connection may have carried votes for long. The other has paid for their answers until then.
+  const double since_s = message_rate() * to_seconds(now - last_segment) + kMessageBurstS;
+  opening_bytes_ = std::min(opening_bytes_, static_cast<uint32_t>(since_s * least_bits_per_s_ / 8));
+  last_picture_ = std::max(last_picture_, last_segment);
+  slow_down(last_segment);
+  if (started_) paid_until_ = std::max(paid_until_, last_segment + depth());
+}
+
+void Pacer::slow_down(Time from) {
+  slowed_until_ = std::max(slowed_until_, from + from_seconds(kWindowS));
+  slowed_ = slowed_until_ > opened_;
+}
+
+// Short windows count packets, and have room only for jitter. Long ones count messages, and have as much more
+// room as a slower bucket saves in one.
+void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
+  const auto paid_at = [&](size_t bytes) {
+    const size_t newest = std::min<size_t>(bytes, last_bytes_);
+    return as_if_sent + cost(newest, rate() * sent_bits_per_s_[0]) +
+           cost(bytes - newest, rate() * std::ranges::max(sent_bits_per_s_));
+  };
+  paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter * 9 / 10);
+  if (paid_at(messages) - deadline::kJitter <= paid_until_) return;
+  const Duration deep = depth();
+  slow_down(as_if_sent);
+  const Duration room = from_seconds((kCap * kWindowS - burst_s()) / rate() - kWindowS) - (depth() - deep);
+  paid_until_ = std::max(paid_until_, paid_at(messages) - room);
+}
+
+void Pacer::space_from(Time as_if_sent, size_t since) {
+  last_picture_ = std::max(last_picture_, as_if_sent + spacing() * static_cast<int64_t>(since));
+}
+
+Duration Pacer::spacing() const { return from_seconds(segment_ms_ / (1000 * kCatchUp)); }
+
+size_t Pacer::bytes_in(Duration span) const {
+  return static_cast<size_t>(to_seconds(span) * bits_per_s_ / 8);
+}
+
+double Pacer::burst_s() const { return kSegmentShare * segment_ms_ / 1000 + kMessageBurstS; }
+
+// A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
+double Pacer::full_rate() const {
+  return (kCap * kWindowS - burst_s()) / (kWindowS + to_seconds(deadline::kJitter));
+}
+
+double Pacer::rate() const {
+  return slowed_ ? kSegmentShare + kSlowedShare * (full_rate() - kSegmentShare) : full_rate();
+}
+
+double Pacer::spare_rate() const { return 0.9 * (full_rate() - kSegmentShare); }
+
+double Pacer::message_rate() const { return started_ ? spare_rate() : opening_share_; }
+
+Duration Pacer::depth() const { return from_seconds(burst_s() / rate()); }
+
+Duration Pacer::message_depth() const { return from_seconds(kMessageBurstS / message_rate()); }
+
+// At worst the last segment filled the bucket, and a burst and a steady flow of messages followed, on that
+// connection or on others that brought no segment. Even a viewer with no segment yet may have had the burst.
+Time Pacer::owed_until() const {
+  if (started_) return paid_until_;
+  const double flow = std::max(kCap - kSegmentShare, message_rate() * least_bits_per_s_ / bits_per_s_);
+  const double flowed_s = flow * std::max(to_seconds(opened_ - last_picture_), 0.0);
+  const Time inherited = std::max(last_picture_ + depth() + from_seconds(flowed_s / rate()), opened_) +
+                         from_seconds(kMessageBurstS / rate());
+  return std::max(paid_until_, inherited + cost(opening_bytes_, rate() * bits_per_s_));
+}
+
+Time Pacer::picture_time(size_t bytes) const {
+  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(), last_picture_ + spacing());
+}
+
+Time Pacer::message_time(size_t bytes) const {
+  return std::max(paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth(),
+                  messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_) - message_depth());
+}
+
+// Only late bytes can overfill the first bucket. These few then trickle on, or the viewer would leave.
+Time Pacer::urgent_time(size_t bytes) const {
+  if (!started_) return message_time(bytes);
+  return std::min(paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth(),
+                  messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_));
+}
+
+size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS * least_bits_per_s_ / 8); }
+
+void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
+  paid_until_ = std::max(owed_until(), now) + cost(bytes, rate() * bits_per_s_);
+  sent_bits_per_s_ = {bits_per_s_, sent_bits_per_s_[0]};
+  last_bytes_ = bytes;
+  if (picture) last_picture_ = now;
+  least_bits_per_s_ = bits_per_s_;
+  started_ = true;
+  slowed_ = now < slowed_until_;
+}
+
+void Pacer::sent_beside(Time now, size_t bytes) {
+  const Time from = std::max(beside_paid_until_, now);
+  // The votes come again by then.
+  beside_paid_until_ =
+      std::min(from + cost(bytes, message_rate() * least_bits_per_s_), now + deadline::kVoteRetry);
+  paid_until_ = std::max(paid_until_, now) +
+                from_seconds(to_seconds(beside_paid_until_ - from) * message_rate() / rate());
+}
+
+void Pacer::postpone(Duration late) {
+  for (Time* time : {&paid_until_, &messages_paid_until_, &last_picture_}) *time += late;
+}
+
+void Pacer::forgo_messages(Time now, size_t bytes) {
+  messages_paid_until_ =
+      std::max(messages_paid_until_, now) + cost(bytes, message_rate() * least_bits_per_s_);
+}
+
+void Pacer::sent_message(Time now, size_t bytes) {
+  paid_until_ = std::max(paid_until_, now) + cost(bytes, rate() * least_bits_per_s_);
+  forgo_messages(now, bytes);
+  if (!started_) opening_bytes_ += bytes;
+}
+
+}  // namespace duelcast

@@ -1,0 +1,259 @@
+#include "edge/sending/transit.h"
+
+#include <bit>
+#include <utility>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+namespace {
+
+using deadline::kJitter;
+using deadline::kLongestSegment;
+using deadline::kPlayerBuffer;
+
+constexpr uint8_t kRarely = 16;
+constexpr Duration kRoughFor = 60s;
+// A segment that is so much later than usual holds the next one back.
+constexpr Duration kSlack = kJitter / 2;
+// Of the round trip, a client and a busy edge may take this much themselves.
+constexpr Duration kAtTheEnds = 25ms;
+
+}  // namespace
+
+void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every) {
+  const uint8_t count = sent_.empty() ? 1 : sent_.back().count + 1;
+  Sent sent{now, written_ += bytes, static_cast<uint32_t>(bytes), paced, {}, count, picture};
+  sent.asked = report_every != 0 && count % report_every == 0;
+  if (sent_.size() == sent_.capacity() && open_ > 0) {
+    sent_.erase(sent_.begin());
+    --open_;
+  } else if (sent_.size() == sent_.capacity()) {
+    // Only bridges are small enough for so many to be in flight.
+    sent.bytes += sent_.back().bytes;
+    sent_.pop_back();
+  }
+  sent_.push_back(sent);
+  if (picture && reporting_) pace_.expect(bytes);
+  age_ = std::min<uint8_t>(age_ + 1, kRarely);
+  missing_ += bytes;
+  looked_ = now;
+}
+
+void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer& pacer) {
+  // Bytes have waited without a break from the last look until now, or until the last was acknowledged.
+  const Time acknowledged = std::min(now, looked_ + flight.waited - std::exchange(waited_, flight.waited));
+  looked_ = now;
+  lossy_ = losses.lost_at() != Time();
+  hop_round_trip_ = flight.least_round_trip;
+  pace_.limit_window(losses.safe_window(now), hop_round_trip_, pacer.period());
+  for (Sent& sent : std::span(sent_).subspan(open_)) {
+    if (sent.acknowledged) continue;
+    sent.acknowledged = flight.unsent <= written_ - sent.end;
+    sent.hop_delay = std::clamp<Duration>(acknowledged - sent.at - hop_round_trip_, 0us, Span::max());
+    // Its report may be read against a round trip that a busy client has lengthened.
+    if (sent.acknowledged && sent.asked && sent.bytes <= Steering::kFirstFlightBytes)
+      charge(sent, sent.hop_delay - pace_.usual(sent.bytes), pacer);
+  }
+  for (; following() && sent_[open_].acknowledged && !sent_[open_].asked; ++open_)
+    settle(sent_[open_], losses, pacer);
+
+  missing_ = flight.unsent - std::min(flight.unsent, flight.reordered);
+  repairing_ = false;
+  if (!following()) return;
+  const Sent& oldest = sent_[open_];
+  repairing_ = !oldest.acknowledged && oldest.bytes > Steering::kFirstFlightBytes &&
+               (flight.reordered > 0 || losses.lost_at() > oldest.at);
+  if (!oldest.acknowledged || hidden()) charge(oldest, now - overdue_at(oldest) + kSlack, pacer);
+  // Its report may be lost too, and come only after the next segment has gone.
+  if (oldest.acknowledged && losses.lost_at() > oldest.at) charge_hop(oldest, losses, pacer);
+}
+
+// By its acknowledgement, which may itself have been late or lost.
+void Transit::charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer) const {
+  // Late acknowledgements are in the usual delay too, and a small segment's may be nothing else.
+  const bool resent = sent.bytes <= Steering::kFirstFlightBytes && losses.lost_at() > sent.at;
+  const Duration allowed =
+      resent ? 0us : pace_.usual(sent.bytes) - (disturbed(sent, losses) ? kJitter / 3 : 0us);
+  charge(sent, sent.hop_delay - allowed, pacer);
+}
+
+// TCP holds packets back for a while after a loss. Large segments may never be free of losses for that long.
+bool Transit::disturbed(const Sent& sent, const Steering& losses) {
+  return losses.lost_at() > sent.at - (sent.bytes <= Steering::kFirstFlightBytes ? kTroubleRemembered : 0us);
+}
+
+void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
+  charge_hop(sent, losses, pacer);
+  const bool lost = losses.lost_at() > sent.at;
+  // On a long path, acknowledgements tell less exactly whether the player stalled.
+  if (const Duration stall = sent.hop_delay - pace_.usual(sent.bytes);
+      lost && stall > kPlayerBuffer + round_trip())
+    keep_back(sent, stall - kPlayerBuffer / 2 - round_trip() / 2, pacer);
+  if (sent.picture && !hidden()) learn(sent, sent.hop_delay, disturbed(sent, losses), pacer);
+}
+
+bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer,
+                   absl::FunctionRef<bool()> may_probe) {
+  if (sent_.empty() || !reporting_) return false;
+  // The first report answers Joined, which went with the first segment.
+  if (!measured_ && !clock_.known() && report.count == 0) answered_in(now - sent_.front().at);
+  const Duration waited = report.waited_ms * 1ms;
+  const Time said = clock_.place(now, report.at_ms + report.waited_ms);
+  const auto behind = [this](uint8_t count) { return static_cast<uint8_t>(sent_.back().count - count); };
+  const size_t next = std::ranges::count_if(
+      sent_, [&](const Sent& sent) { return behind(sent.count) >= behind(report.count); });
+  const Time slow_before = slow_at_;
+  const bool heeded = heeds(now, next, said - waited, pacer.period(), may_probe);
+  if (heeded && next > 0 && sent_[next - 1].count == report.count)
+    take_arrival(sent_[next - 1], next > open_, said - waited, now - waited, pacer);
+  open_ = std::max<uint8_t>(open_, next);
+  return heeded && next < sent_.size() && reopen(next, said, slow_at_ != slow_before);
+}
+
+// A busy machine makes all its viewers late, and would stay busy if each then reported every small segment.
+// So an edge probes only some of those that turn late at a time, and goes on with those whose link proves
+// narrow.
+bool Transit::heeds(Time now, size_t next, Time arrived, Duration period,
+                    absl::FunctionRef<bool()> may_probe) {
+  const Sent& sent = sent_[std::max<size_t>(next, 1) - 1];
+  if (pace_.last_bytes() > Steering::kFirstFlightBytes || now < slow_at_ + kTroubleRemembered) return true;
+  if (!sent.acknowledged || arrived - sent.at - round_trip_ <= sent.hop_delay + period / 4) return true;
+  if (age_ == kRarely && !may_probe()) return false;
+  slow_at_ = now;
+  return true;
+}
+
+void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer) {
+  if (std::exchange(sent.reported, true)) return;
+  answered_in(std::max<Duration>(heard - sent.at, 0us));
+  if (arrived < sent.at + round_trip_ - kSlack) {
+    clock_.forget();
+    arrived = heard;
+  }
+  const Duration delay = std::max<Duration>(arrived - sent.at - round_trip_, 0us);
+  const bool unseen = sent.acknowledged && delay > std::max(sent.hop_delay, sent.paced) + kSlack;
+  if (unseen) unseen_at_ = heard;
+  // Its acknowledgement has told as much.
+  if (!open && !unseen) return;
+
+  const Duration excess = delay - pace_.usual(sent.bytes);
+  // What delayed this one may be in the usual delay too.
+  charge(sent, excess > kSlack ? std::min(delay, excess + kJitter / 3) : excess, pacer);
+  if (!sent.picture) return;
+  if (measured_ && excess > kSlack) late_at_ = heard;
+  if (measured_ && sent.asked && excess > kPlayerBuffer) keep_back(sent, excess - kPlayerBuffer / 2, pacer);
+  learn(sent, delay, false, pacer);
+  measured_ = true;
+  if (delay > pacer.period() / 4 && (sent.bytes > Steering::kFirstFlightBytes || pace_.even()))
+    slow_at_ = heard;
+}
+
+// A viewer lacks the segments from `first` on. If they are overdue or follow a `slow` one, they are awaited
+// whatever TCP says. Returns as `take` does.
+bool Transit::reopen(size_t first, Time said, bool slow) {
+  const Sent& missing = sent_[first];
+  if (missing.acknowledged && said > overdue_at(missing) + missing.hop_delay) unseen_at_ = said;
+  if (!hidden() || (said <= overdue_at(missing) && !slow)) return false;
+  const bool will_report = sent_.back().asked;
+  open_ = first;
+  for (Sent& sent : std::span(sent_).subspan(first)) sent.asked = true;
+  return !will_report;
+}
+
+// What follows a late segment piles up behind it. Beyond TCP's sight, more than a second's worth does so only
+// in the viewer's own interruption, which the cap leaves out.
+void Transit::charge(const Sent& sent, Duration excess, Pacer& pacer) const {
+  if (excess <= 0us) return;
+  size_t bytes = sent.bytes + (written_ - sent.end);
+  if (sent.acknowledged) bytes = std::min(bytes, pacer.bytes_in(kLongestSegment));
+  pacer.arrived_late(sent.at + excess, repairing_ ? std::min<size_t>(missing_, bytes) : bytes, bytes);
+}
+
+// After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch, so
+// they wait here. A bridge takes no time to play and empties the buffer, so only pictures behind the last
+// count.
+void Transit::keep_back(const Sent& sent, Duration stall, Pacer& pacer) const {
+  const Sent* first = &sent_.back();
+  if (!first->picture) return;
+  while (first != &sent && (first - 1)->picture) --first;
+  pacer.space_from(sent.at + stall, static_cast<uint8_t>(sent_.back().count - first->count));
+}
+
+void Transit::learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer) {
+  const Duration before = steady_way(sent.bytes);
+  pace_.learn({sent.at, delay, sent.paced, sent.bytes, disturbed}, pacer.period());
+  // A link that barely fits cannot make up for lost time. Pictures that tried would wait on the way, where
+  // they delay a switch.
+  pacer.wait_until(pace_.free_at(written_ - sent.end) - kSlack / 2);
+  // A link that widens brings pictures closer together, by more than the cap allows for jitter.
+  if (before > kJitter) pacer.charge_time(before - std::clamp(steady_way(sent.bytes), kJitter, before));
+}
+
+// Where TCP has seen a loss, the short windows count packets. Those of a narrow link are far enough apart.
+Duration Transit::steady_way(size_t bytes) const { return lossy_ && !hidden() ? 0us : pace_.steady(bytes); }
+
+// If a narrow link widens, the next picture would come too soon after the last. On the narrow one, its end
+// waits longer than this anyway.
+Duration Transit::least_way(size_t bytes) const {
+  const Duration way = steady_way(bytes);
+  return way > kJitter * 9 / 8 ? way - kJitter * 3 / 4 : 0us;
+}
+
+int Transit::slow_start(size_t bytes) const {
+  return pace_.last_bytes() > 0 ? 0 : static_cast<int>(std::bit_width(bytes / Steering::kFirstFlightBytes));
+}
+
+Duration Transit::sure_round_trip() const { return age_ == kRarely ? round_trip() : hop_round_trip_; }
+
+// Many viewers are late at once if their edge or its network is short of something, and reports would add to
+// that. They add little to a large picture, but a small one needs them only on a narrow link.
+uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scarce) const {
+  if (!reporting_) return 0;
+  if (!measured_) return 1;
+  // A few more tell a proxy from a client that was busy as it joined.
+  const uint8_t seldom = proxied() && age_ < kRarely ? kRarely / 4 : kRarely;
+  const size_t bytes = pace_.last_bytes();
+  if (bytes <= Steering::kFirstFlightBytes)
+    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow(bytes)) ? 1 : seldom;
+  // The report of a wait has to come before the next segment goes.
+  const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
+  // Chasers need reports, for as long as the path may lose another packet.
+  const bool rough = now < std::max(late_at_, lost_at) + kRoughFor;
+  const bool narrow = pace_.steady(bytes) > period / 4 || now < slow_at_ + kTroubleRemembered;
+  return far || rough || narrow ? 1 : seldom;
+}
+
+bool Transit::proxied() const { return reporting_ && round_trip_ > hop_round_trip_ * 5 / 4 + kAtTheEnds; }
+
+bool Transit::hidden() const { return proxied() || looked_ < unseen_at_ + 2 * kTroubleRemembered; }
+
+bool Transit::overlapping() const {
+  return sent_.size() > open_ + 1U && !sent_.back().acknowledged && !sent_[open_].asked;
+}
+
+Time Transit::overdue_at(const Sent& sent) const {
+  return sent.at + (sent.asked && sent.acknowledged ? round_trip_ : hop_round_trip_) +
+         pace_.usual(sent.bytes) + kSlack;
+}
+
+Time Transit::report_due() const {
+  return following() && sent_.back().asked ? sent_.back().at + round_trip_ + pace_.usual(sent_.back().bytes)
+                                           : kNever;
+}
+
+bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
+  if (!following()) return true;
+  // Where TCP sees the whole path, what is held up after an acknowledgement is more likely the report.
+  const Time doubted_until = hidden() ? Time() : overdue_at(sent_[open_]) + pacer.period();
+  const auto oldest = std::ranges::find_if(sent_.begin() + open_, sent_.end(), [&](const Sent& sent) {
+    return !sent.acknowledged || looked_ > doubted_until;
+  });
+  if (oldest == sent_.end()) return true;
+  const Duration most = std::max(kLongestSegment, round_trip() + pacer.period() + usual());
+  if (oldest + 1 != sent_.end() && oldest->bytes + (written_ - oldest->end) + bytes > pacer.bytes_in(most))
+    return false;
+  return looked_ <= overdue_at(*oldest) || (repairing_ && missing_ <= pacer.bytes_in(kJitter));
+}
+
+}  // namespace duelcast

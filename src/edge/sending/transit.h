@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <span>
+
+#include "contracts/protocol/messages.h"
+#include "edge/sending/pacer.h"
+#include "edge/sending/path_pace.h"
+#include "edge/sending/steering.h"
+#include "edge/sending/viewer_clock.h"
+
+namespace duelcast {
+
+// Follows a viewer's segments until they have arrived. It charges late ones to the pacer.
+//
+// Only the viewer knows what it has got, as a proxy or a receive buffer acknowledges bytes long before. But a
+// report costs a third as much as a thin segment, so a fast path is asked for few. Between those, and for a
+// client that sends none, TCP's acknowledgement stands in until a report says otherwise.
+//
+// A socket tells only how long all its bytes have waited. So it needs a look before each segment, before
+// other bytes while `unacknowledged`, and now and then while `overlapping`.
+class Transit {
+ public:
+  // A client speaks as soon as it is connected, which bounds the round trip through any proxy.
+  void answered_in(Duration span) { round_trip_ = std::min(round_trip_, span); }
+  void expect_reports() { reporting_ = true; }
+  // `paced` is the least time that the edge gave its sending, and `report_every` is from the terms in force.
+  void sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every);
+  void sent_messages(size_t bytes) { written_ += bytes; }
+  void look(Time now, const Flight& flight, const Steering& losses, Pacer& pacer);
+  // True if segments are now awaited that the viewer would not report unless it is asked.
+  // `may_probe` says whether the edge can afford a closer look at one more viewer.
+  bool take(Time now, const protocol::Report& report, Pacer& pacer, absl::FunctionRef<bool()> may_probe);
+
+  // Of the terms for the next segment. The edge may be short of packets or time, which are then `scarce`.
+  uint8_t report_every(Time now, Duration period, Time lost_at, bool scarce) const;
+  // Whether the path goes on beyond what acknowledges TCP's packets.
+  bool proxied() const;
+
+  bool awaits_report() const { return std::ranges::any_of(std::span(sent_).subspan(open_), &Sent::asked); }
+  bool unacknowledged() const { return following() && !sent_.back().acknowledged; }
+  bool overlapping() const;
+  // When the oldest segment that has not arrived was sent, or kNever.
+  Time awaited_since() const { return following() ? sent_[open_].at : kNever; }
+  // When a report of the newest segment should be back, or kNever if none is awaited.
+  Time report_due() const;
+  // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
+  bool has_room(size_t bytes, const Pacer& pacer) const;
+
+  const PathPace& pace() const { return pace_; }
+  // Of a picture like the last.
+  Duration usual() const { return pace_.usual(pace_.last_bytes()); }
+  // For how long the end of a picture must be kept back.
+  Duration least_way(size_t bytes) const;
+  // The further round trips that TCP's slow start adds to so many bytes, until a picture has arrived.
+  int slow_start(size_t bytes) const;
+  // On a new connection it may include a wait of the client's own, which the sure one does not.
+  Duration sure_round_trip() const;
+  Duration round_trip() const { return proxied() ? round_trip_ : hop_round_trip_; }
+  // When a report last told of a picture that was far later than usual.
+  Time late_at() const { return late_at_; }
+
+ private:
+  using Span = std::chrono::duration<int32_t, std::micro>;
+  struct Sent {
+    Time at;
+    // The count of bytes written up to its end, and its own.
+    uint32_t end = 0;
+    uint32_t bytes = 0;
+    Span paced{};
+    // How long its acknowledgement took, aside from the round trip.
+    Span hop_delay{};
+    // The count of segments up to it, as reports give that.
+    uint8_t count = 0;
+    bool picture = false;
+    bool asked = false;
+    bool acknowledged = false;
+    bool reported = false;
+  };
+
+  bool following() const { return open_ < sent_.size(); }
+  // That, or TCP has lately missed a delay, as it does when a viewer reads slowly.
+  bool hidden() const;
+  Duration steady_way(size_t bytes) const;
+  Time overdue_at(const Sent& sent) const;
+  static bool disturbed(const Sent& sent, const Steering& losses);
+  void charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer) const;
+  void settle(const Sent& sent, const Steering& losses, Pacer& pacer);
+  // `arrived` is by the viewer's clock, and `heard` by the way that its report took.
+  void take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer);
+  bool heeds(Time now, size_t next, Time arrived, Duration period, absl::FunctionRef<bool()> may_probe);
+  bool reopen(size_t first, Time said, bool slow);
+  void charge(const Sent& sent, Duration excess, Pacer& pacer) const;
+  void keep_back(const Sent& sent, Duration stall, Pacer& pacer) const;
+  void learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer);
+
+  // The last few, of which those from `open_` on have not arrived.
+  boost::container::static_vector<Sent, 6> sent_;
+  uint8_t open_ = 0;
+  // Of segments, until the connection is no longer new.
+  uint8_t age_ = 0;
+  bool reporting_ = false;
+  bool measured_ = false;
+  bool lossy_ = false;
+  // The oldest in flight has many packets, and waits for a few that were lost.
+  bool repairing_ = false;
+  uint32_t written_ = 0;
+  // Of those in flight, the bytes whose packets had not arrived at the last look.
+  uint32_t missing_ = 0;
+  PathPace pace_;
+  ViewerClock clock_;
+  Time looked_;
+  Duration waited_{};
+  Duration hop_round_trip_{};
+  Duration round_trip_ = 1s;
+  Time late_at_;
+  Time slow_at_;
+  // When a report last told of a delay that TCP had not seen.
+  Time unseen_at_ = Time::min();
+};
+
+}  // namespace duelcast

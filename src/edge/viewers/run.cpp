@@ -1,0 +1,556 @@
+#include "edge/viewers/run.h"
+
+#include "common/battles/rules.h"
+
+namespace duelcast {
+namespace {
+
+using deadline::kPlayerBuffer;
+using delivery::Need;
+using Occasion = SizeChoice::Occasion;
+
+// The bridges for so much time are fetched ahead, which hides the way to the mixer.
+constexpr Duration kBridgedAhead = 4s;
+// Segments in flight are looked at this often in a period, when the next one depends on them.
+constexpr int kLooksInPeriod = 8;
+// A viewer that has not got a segment in this time seems gone. A live one has raced other edges long before.
+constexpr Duration kGoneAfter = 3s;
+// Renewed slots lie within this time after the cut.
+constexpr Duration kSlotSpread = 200ms;
+
+uint64_t version_of(const delivery::Stored& segment) {
+  const Bytes payload = protocol::frame_payload(segment.frame.bytes);
+  return std::get<CutHeader>(wire::Reader(payload).get<std::tuple<uint8_t, Layout, CutHeader>>()).version;
+}
+
+}  // namespace
+
+void Run::Feed::on_change() {
+  // A run that knows when it sends next needs no news, unless it is about a switch.
+  if (run_.next_send_ == kNever || this == &run_.target_) run_.wake_.set_soon();
+}
+
+Index Run::Feed::oldest_wanted() const {
+  const auto& head = stream()->head();
+  if (!run_.next_ || !head || this == &run_.bridge_) return run_.next_.value_or(delivery::kNoIndex);
+  const auto showable = static_cast<Index>(deadline::kOldestPicture / head->period());
+  return std::max(*run_.next_, head->newest - std::min(head->newest, showable));
+}
+
+Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching)
+    : audience_(audience),
+      outlet_(outlet),
+      wake_(wake),
+      join_(join),
+      joined_at_(audience.node().now()),
+      next_(join.next_index),
+      needed_at_(joined_at_ + kPlayerBuffer),
+      turn_(audience.node().world().random()),
+      newcomer_(watching          ? Newcomer::staying
+                : join.next_index ? Newcomer::resuming
+                                  : Newcomer::fresh) {}
+
+Duration Run::hold_after() const {
+  return started_ ? media().segment() + deadline::kHoldAfter : kPlayerBuffer;
+}
+
+bool Run::stranded(Time now) const {
+  return awaits_news_since_ <= now - deadline::kUpstreamPatience ||
+         (current_.stream() != nullptr && current_.stream()->refusal() == Code::unavailable);
+}
+
+void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
+  if (over_) return;
+  wake_.set_soon();
+  if (!battle) return end(battle.error().code);
+  battle_ = *battle;
+  if (!grant.host.empty()) host_ = std::make_unique<const std::string>(grant.host);
+  Layout layout = choose(Occasion::join, join_.layout);
+  if (layout.focus == protocol::kOwnRoomFocus)
+    layout.focus = default_focus(this->battle(), grant, layout.size);
+  if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_, grant.token);
+  if (const Code code = admit(layout); code != Code::ok) return end_in(layout, code);
+
+  place_.take(grant.token);
+  size_.ask(join_.layout);
+  follow(layout, can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
+  if (join_.last_segment_age_ms != protocol::kNoLastSegment)
+    outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
+}
+
+// For a run that resumes. Waiting for the picture's head, and then for the bridge's, would add two trips to
+// the mixer. A head that is slow to come shows how long each takes. Returns when to look again.
+Time Run::ask_for_bridges(Time now) {
+  if (started_ || !next_ || bridge_.stream() != nullptr ||
+      join_.last_segment_age_ms == protocol::kNoLastSegment)
+    return kNever;
+  const Duration waited = current_.stream()->head() ? 0us : now - joined_at_;
+  const Duration behind = join_.last_segment_age_ms * 1ms - media().segment() + 2 * waited;
+  if (behind <= deadline::kOldestPicture)
+    return current_.stream()->head() ? kNever : now + (deadline::kOldestPicture - behind) / 2 + Beat::kTick;
+  try_bridge(now, *next_);
+  const auto missed = static_cast<Index>(std::min(behind, kBridgedAhead) / media().segment());
+  for (Index ahead = 0; ahead <= missed; ++ahead) bridge_.stream()->get(*next_ + ahead);
+  return kNever;
+}
+
+Code Run::admit(Layout layout) const {
+  if (battle().taken_down) return Code::taken_down;
+  if (battle().phase == Phase::ended && (!next_ || !battle().newest || *next_ > *battle().newest))
+    return Code::ended;
+  if (!offers(battle(), layout)) return Code::unknown_layout;
+  if (audience_.draining()) return Code::draining;
+  return audience_.admit(bits_per_s(layout), newcomer_) ? Code::ok : Code::overloaded;
+}
+
+// Only RunEnded names the next battle, so a viewer that resumes behind the last segment is joined first.
+void Run::end_in(Layout layout, Code code) {
+  if (code == Code::ended && next_ && battle().newest) {
+    if (*next_ <= *battle().newest) return end(Code::out_of_window);
+    if (*next_ == *battle().newest + 1 && !std::exchange(started_, true))
+      outlet_.queue(protocol::Joined{join_.request, layout, media()});
+  }
+  end(code);
+}
+
+bool Run::can_shrink(Layout layout, bool automatic) const {
+  return automatic && layout != smallest_like(battle(), layout);
+}
+
+void Run::follow(Layout layout, Need need) {
+  current_.open(audience_.streams, {join_.battle, layout},
+                {need, false, next_.value_or(0), {1, !can_shrink(layout, size_.automatic() != nullptr)}});
+  outlet_.pacer().set_rendition(media(), layout.rung());
+  place_.set_bits_per_s(bits_per_s(layout));
+}
+
+Layout Run::choose(Occasion occasion, Layout asked) const {
+  const size_t rung = current_.stream() != nullptr ? current_.layout().rung() : 0;
+  return size_.choose(audience_.node().now(), occasion, battle(), asked, rung, outlet_.transit().pace());
+}
+
+void Run::tap(const protocol::Switch& request) {
+  answer_tap(Code::superseded);
+  const Time made = audience_.node().now() - request.age_ms * 1ms;
+  const Duration ways = outlet_.transit().round_trip() + audience_.pressure().own_delay();
+  tap_ = {request.tap, request.layout, made, made + deadline::kTapAtEdge - ways};
+}
+
+void Run::vouch_for_tap(uint16_t number, Code code) {
+  if (!tap_ || tap_->number != number) return;
+  wake_.set_soon();
+  tap_->vouched = true;
+  // A run that has not begun is about to be refused itself.
+  if (code != Code::ok && battle_) answer_tap(code);
+}
+
+// Starts on a layout to change to, unless the edge has no bandwidth for it.
+bool Run::aim_at(Layout layout, Need need) {
+  const uint32_t bits = bits_per_s(layout);
+  if (bits > place_.bits_per_s() && !audience_.has_room(0, bits - place_.bits_per_s(), Newcomer::fresh))
+    return false;
+  target_.open(audience_.streams, {join_.battle, layout},
+               {need, false, next_.value_or(0), {1, !can_shrink(layout, !tap_ || is_auto(tap_->layout))}});
+  return true;
+}
+
+// The open tap's segment has to arrive in time too. It takes longer than the deadline allows for in TCP's
+// slow start, and on a path that has just been slow.
+Time Run::refuse_at() const {
+  const Transit& path = outlet_.transit();
+  if (!battle_ || current_.stream() == nullptr) return tap_->refuse_at;
+  if (!started_)
+    return tap_->refuse_at - path.round_trip() * path.slow_start(media().segment_budget(
+                                                     is_auto(tap_->layout) ? 0 : tap_->layout.rung()));
+  const size_t rung =
+      std::min(current_.layout().rung(), (target_.stream() != nullptr ? target_ : current_).layout().rung());
+  const Duration way = path.pace().delay_of(media().segment_budget(rung)).value_or(0us);
+  return tap_->refuse_at - std::clamp(way - deadline::kTransit, 0us, deadline::kTransit);
+}
+
+// Opens the target of a new tap, and gives up a target that is refused or too late.
+void Run::settle_target(Time now) {
+  if (tap_ && now >= refuse_at()) return answer_tap(Code::timeout);
+  if (tap_ && tap_->vouched && target_.stream() == nullptr) {
+    const Layout layout = choose(tap_->smallest ? Occasion::refusal : Occasion::tap, tap_->layout);
+    if (!offers(battle(), layout)) return answer_tap(Code::unknown_layout);
+    if (!aim_at(layout, Need::switching)) return answer_tap(Code::overloaded);
+  }
+  if (target_.stream() == nullptr) return;
+  const Code code = target_.stream()->refusal();
+  if (code == Code::overloaded && tap_ && !target_.interest().fixed) {
+    tap_->smallest = true;
+    target_.close();
+    return settle_target(now);
+  }
+  if (code == Code::overloaded && !tap_ && target_.layout().rung() > current_.layout().rung())
+    size_.automatic()->refused(now, target_.layout().rung());
+  // With no upstream in reach, the tap stays open. If the edge proves to be starved, it goes with the viewer.
+  if (code != Code::ok && code != Code::unavailable)
+    answer_tap(code == Code::taken_down ? Code::ended : code);
+}
+
+// Once a mixer has taken the target on, the old layout is made again only if the target's segment is late.
+Time Run::rests_until() const {
+  const bool leaving = started_ && target_.stream() != nullptr && target_.stream()->current();
+  return leaving ? needed_at_ - kPlayerBuffer + deadline::kLateUpstream : Time();
+}
+
+void Run::answer_tap(Code code) {
+  target_.close();
+  if (!tap_) return;
+  if (code != Code::superseded && code != Code::ended) ++audience_.counters.refused_switches;
+  outlet_.queue(protocol::Switched{tap_->number, code});
+  tap_.reset();
+}
+
+bool Run::take(Time now, const protocol::Report& report) {
+  const Transit& path = outlet_.transit();
+  const bool waited = held_up_since_ != kNever && path.awaits_report();
+  const bool known = path.pace().last_bytes() > 0;
+  outlet_.take(now, report, [this] { return audience_.may_probe(); });
+  if (!started_ || size_.automatic() == nullptr) return waited;
+  if (path.pace().too_slow(media().segment_budget(current_.layout().rung()))) step_down(now);
+  if (!known) resize();
+  return waited || target_.stream() != nullptr;
+}
+
+// While the next segment waits for the path.
+void Run::heed_path(Time now) {
+  if (outlet_.transit().unacknowledged()) outlet_.look(now);
+  const Time allowed = allowed_at(current_, media().segment_budget(current_.layout().rung()));
+  if (size_.automatic()->wants_lower(std::max(now, allowed) - held_up_since_)) step_down(now);
+}
+
+// It may go further down than an earlier step, once the late picture has shown the path's speed.
+void Run::step_down(Time now) {
+  if (current_.layout().rung() == 0 || (tap_ && (!is_auto(tap_->layout) || target_.stream() == nullptr)))
+    return;
+  const Layout lower = choose(Occasion::strain, tap_ ? tap_->layout : size_.asked(current_.layout().focus));
+  const size_t aim = (target_.stream() != nullptr ? target_ : current_).layout().rung();
+  if (aim >= current_.layout().rung()) size_.automatic()->stepped_down(now);
+  if (lower.rung() < aim && lower != current_.layout()) aim_at(lower, Need::switching);
+}
+
+void Run::resize() {
+  const Layout layout = current_.layout();
+  if (tap_ || target_.stream() != nullptr || size_.settled(layout)) return;
+  const Layout best = choose(Occasion::picture, size_.asked(layout.focus));
+  // A move down frees more than it takes, so it may use the mixers' last room.
+  if (best != layout) aim_at(best, best.size > layout.size ? Need::enlarging : Need::running);
+}
+
+// Why the run cannot go on at this index, or Code::ok.
+Code Run::obstacle(Index index) const {
+  if (battle().taken_down) return Code::taken_down;
+  if (const Host* host = host_ ? stage::find_host(battle(), *host_) : nullptr;
+      host != nullptr && host->removed)
+    return Code::forbidden;
+  const delivery::Stream& pictures = *current_.stream();
+  const Code picture_refusal = pictures.refusal(index);
+  // Where its chunks are gone, its cut may not be. A run that may begin anywhere waits for the next.
+  if (picture_refusal == Code::out_of_window && bridge_.stream() == nullptr) return Code::ok;
+  const bool bridging =
+      bridge_.stream() != nullptr && (picture_refusal == Code::ok || is_transient(picture_refusal) ||
+                                      picture_refusal == Code::out_of_window);
+  const delivery::Stream& stream = bridging ? *bridge_.stream() : pictures;
+  const auto kept = static_cast<Index>(deadline::kCutsKept / media().segment());
+  if (stream.head() && stream.head()->newest > index && stream.head()->newest - index > kept)
+    return Code::out_of_window;
+  const Code code = stream.find(index) != nullptr && next_ ? Code::ok : stream.refusal(index);
+  return waits_out_trouble() && is_transient(code) ? Code::ok : code;
+}
+
+// The messages that begin a run delay its second picture, which must not grow too old for that.
+Duration Run::oldest_picture() const { return deadline::kOldestPicture - (started_ ? 0us : Beat::kMoment); }
+
+// From when an index goes as a bridge. A run that has begun to bridge goes on for as long as it may.
+Time Run::too_old_at(Index index) const {
+  const delivery::Stream& pictures = *current_.stream();
+  if (pictures.refusal(index) == Code::out_of_window && pictures.find(index) == nullptr) return Time();
+  const delivery::Stream* bridges = bridge_.stream();
+  Time cut = pictures.cut_at(index);
+  for (const delivery::Stream* other : std::array<const delivery::Stream*, 2>{bridges, target_.stream()}) {
+    if (other != nullptr) cut = std::min(cut, other->cut_at(index));
+  }
+  if (cut == kNever) return kNever;
+  return cut + (bridges != nullptr ? deadline::kYoungestBridge : oldest_picture());
+}
+
+void Run::prefetch_parts(Prefetching::Reach reach) const {
+  const delivery::Stream* stream = current_.stream();
+  if (!battle_ || stream == nullptr) return;
+  if (reach == Prefetching::Reach::near) {
+    prefetch(*stream);
+    prefetch(*battle_);
+  } else {
+    stream->prefetch_newest();
+    prefetch(battle());
+  }
+}
+
+Time Run::step(Time now) {
+  next_send_ = kNever;
+  Time wake = kNever;
+  if (battle_ && !over_) {
+    if (!waits_out_trouble()) in_outage_ = audience_.starved_like_the_others();
+    if (started_ && held_up_since_ != kNever && size_.automatic() != nullptr) heed_path(now);
+    settle_target(now);
+    if (outlet_.transit().overlapping()) outlet_.look(now);
+    const Time bridges_due = ask_for_bridges(now);
+    do wake = advance(now);
+    while (wake == now && !over_);
+    wake = std::min(wake, bridges_due);
+    const Time rest = rests_until();
+    current_.set_interest({1, !can_shrink(current_.layout(), size_.automatic() != nullptr), now < rest});
+    if (now < rest) wake = std::min(wake, rest);
+    if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
+  }
+  const Time give_up_at = battle_ && waits_out_trouble() ? kNever : joined_at_ + deadline::kTapAtEdge;
+  if (now >= give_up_at) {
+    // The viewer now rests, and might reach no other edge in time for its tap.
+    answer_tap(Code::timeout);
+    end(Code::timeout);
+  }
+  if (over_) return kNever;
+  wake = std::min(wake, give_up_at);
+  if (tap_ && !battle_ && now >= tap_->refuse_at) answer_tap(Code::timeout);
+  return tap_ ? std::min(wake, refuse_at()) : wake;
+}
+
+// Sends one segment and returns `now`, or returns when to try again. That is kNever to wait for news.
+Time Run::advance(Time now) {
+  if (current_.stream()->refusal() == Code::overloaded &&
+      can_shrink(current_.layout(), size_.automatic() != nullptr)) {
+    bridge_.close();
+    follow(choose(Occasion::refusal, size_.asked(current_.layout().focus)), need_to_go_on());
+  }
+  const auto& head = current_.stream()->head();
+  const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
+  if (const Code code = obstacle(index); code != Code::ok) {
+    // The news of the end names the next battle, and may come by another way than the last segment.
+    if (code == Code::ended && next_ && battle().phase != Phase::ended) {
+      awaits_news_since_ = std::min(awaits_news_since_, now);
+      return now + Beat::kTick;
+    }
+    end_in(current_.layout(), code);
+    return kNever;
+  }
+  if (!next_) return current_.stream()->current() ? try_picture(now, index) : kNever;
+  const Time too_old = too_old_at(index);
+  if (now >= too_old) return try_bridge(now, index);
+  return std::min(try_picture(now, index), too_old);
+}
+
+// Until when a segment in the old layout waits for the tap's: as long as the player can. The old one often
+// comes first, so a player with little in its buffer would never switch, did it not wait a moment anyway, and
+// longer at the last chance. It never waits until it would have to go as a bridge.
+Time Run::wait_for_target(Index index, const delivery::Stored& old) const {
+  // On a path that is too slow, the old one would arrive later still.
+  if (!tap_ && held_up_since_ != kNever && target_.layout().rung() < current_.layout().rung())
+    return too_old_at(index) - Beat::kMoment;
+  const bool last_chance = tap_ && old.arrived + media().segment() + deadline::kJitter > refuse_at();
+  const Time patience = std::max(needed_at_ - kPlayerBuffer + deadline::kJitter,
+                                 old.arrived + (last_chance ? deadline::kJitter : Beat::kMoment));
+  return std::min(patience, too_old_at(index) - Beat::kMoment);
+}
+
+// Missed cuts leave every slot behind. A crowd would then get each segment at once, for good, and so fill its
+// machine's link after every cut. Only a player that has stalled can take a later slot.
+void Run::renew_slot(Time now, Index index) {
+  if (!started_ || now <= needed_at_ || !audience_.crowded()) return;
+  const Time cut = current_.stream()->cut_at(index);
+  if (cut == kNever || slot_ >= cut) return;
+  slot_ = outlet_.beat().slot_near(cut + std::min(kSlotSpread, media().segment() / 2) * turn_ / UINT8_MAX);
+}
+
+Time Run::try_picture(Time now, Index index) {
+  renew_slot(now, index);
+  if (const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr)
+    return try_send(now, index, *wanted, target_, slot_);
+  const delivery::Stored* segment =
+      now < rests_until() ? current_.stream()->find(index) : current_.stream()->get(index);
+  // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
+  if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
+  return try_send(
+      now, index, *segment, current_,
+      tap_ || target_.stream() != nullptr ? std::max(slot_, wait_for_target(index, *segment)) : slot_);
+}
+
+Time Run::try_bridge(Time now, Index index) {
+  if (bridge_.stream() == nullptr) {
+    bridge_.open(audience_.streams, {join_.battle, {kBridgeFocus, current_.layout().size}},
+                 {Need::running, false, index}, current_.stream());
+    bridging_since_ = now;
+    return now;
+  }
+  // On a slow way to the mixer, pictures grow too old while a bridge is fetched. The time spent so far bounds
+  // that way.
+  const Duration spent = now - bridging_since_;
+  const Time horizon = now + spent;
+  // The gap grows while the run waits for the mixer. A viewer that does not read is no reason to fetch more.
+  const Duration grown = bridge_.stream()->find(index) == nullptr ? std::min(spent, kBridgedAhead) : 0us;
+  const auto most = static_cast<Index>((kBridgedAhead + grown) / media().segment());
+  for (Index ahead = index; ahead <= index + most && horizon >= too_old_at(ahead); ++ahead)
+    bridge_.stream()->get(ahead);
+  // A peer's clock may have made a picture seem old. It has been read again by the time that the bridge
+  // comes.
+  const delivery::Stored* bridge = bridge_.stream()->get(index);
+  const Time due = bridge != nullptr ? bridge->cut_at + deadline::kYoungestBridge : kNever;
+  // A run that waited for each bridge to be old enough would find each next picture too old.
+  const bool showable = now < too_old_at(index) + oldest_picture() - deadline::kYoungestBridge;
+  if (due > now && showable && current_.stream()->find(index) != nullptr)
+    return std::min(due, try_picture(now, index));
+  return bridge != nullptr ? try_send(now, index, *bridge, bridge_, due) : kNever;
+}
+
+// Sends the segment and returns `now`, or returns when to try again.
+Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due) {
+  // The change that this edge has missed may be the host's removal.
+  if (host_ && version_of(segment) > battle().version) {
+    awaits_news_since_ = std::min(awaits_news_since_, now);
+    return now + Beat::kTick;
+  }
+  awaits_news_since_ = kNever;
+  // The answers of the run before must go first.
+  if (!started_ && outlet_.has_messages()) return now + Beat::kTick;
+  // On a long path, so must the refusal of a tap that has followed the Join.
+  if (!started_ && outlet_.transit().round_trip() * outlet_.transit().slow_start(segment.frame.bytes.size()) >
+                       deadline::kJitter)
+    due = std::max(due, joined_at_ + Beat::kMoment);
+  if (due > now) return next_send_ = due;
+  const Bytes& frame = segment.frame.bytes;
+  std::string prefix = answers_before(from);
+  if (due = allowed_at(from, prefix.size() + frame.size()); due > now) return next_send_ = due;
+
+  // The first packet's bytes load during the look's system call.
+  prefetch(frame.data(), std::min<size_t>(frame.size(), 1500));
+  outlet_.look(now);
+  const protocol::Terms terms = terms_at(now, from.layout().rung());
+  const std::string restated = outlet_.restate(terms);
+  prefix.insert(0, outlet_.receipts().frame() + restated);
+  if (!outlet_.transit().has_room(prefix.size() + frame.size(), outlet_.pacer()))
+    return next_send_ = hold_up(now);
+  if (due = allowed_at(from, prefix.size() + frame.size()); due > now) return next_send_ = due;
+  displaced_ = !place_.reclaim();
+  if (displaced_) return kNever;
+
+  if (!restated.empty()) outlet_.stated(terms);
+  send(now, index, segment, from, prefix);
+  return now;
+}
+
+// Those that the next segment from there bears out.
+std::string Run::answers_before(const Feed& from) const {
+  std::string frames;
+  if (!started_) frames += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
+  if (&from == &target_ && tap_) frames += protocol::framed(protocol::Switched{tap_->number, Code::ok});
+  return frames;
+}
+
+Time Run::allowed_at(const Feed& from, size_t bytes) const {
+  Pacer pacer = outlet_.pacer();
+  pacer.set_rendition(media(), from.layout().rung());
+  return &from != &bridge_ ? pacer.picture_time(bytes) : pacer.bridge_time();
+}
+
+// Viewers pool their votes for a while, and then stop one after another, lest the overload return.
+bool Run::pooled(Time now) const {
+  return now - audience_.pressure().overloaded_at(outlet_.steering().lost_at()) <
+         kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX;
+}
+
+// Pooled answers wait at once, while the viewer learns of the terms only with its next segment.
+bool Run::sends_soon(Time now) const {
+  return next_send_ <= now + outlet_.ride_along(started_ && pooled(now) ? hold_after() : 0us);
+}
+
+protocol::Terms Run::terms_at(Time now, size_t rung) const {
+  const Pressure& pressure = audience_.pressure();
+  const Duration since = now - pressure.overloaded_at(outlet_.steering().lost_at());
+  const bool may_be_late =
+      rung > current_.layout().rung() || pressure.step() != Pressure::none || since < 2 * kTroubleRemembered;
+  return terms_for(now, outlet_.transit(), outlet_.steering(), media().segment(),
+                   media().segment_budget(rung), may_be_late, pooled(now));
+}
+
+// The path has no room for the next segment. Returns when to look again.
+Time Run::hold_up(Time now) {
+  held_up_since_ = std::min(held_up_since_, now);
+  if (now - outlet_.transit().awaited_since() > kGoneAfter) place_.lend();
+  return now + media().segment() / kLooksInPeriod;
+}
+
+void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix) {
+  const bool picture = &from != &bridge_;
+  const bool switching = &from == &target_;
+  const bool last = segment.last;
+  if (const auto lost = outlet_.steering().fresh_loss_share())
+    audience_.pressure().jams().note_loss(now, *lost);
+  next_ = index + 1;
+  // Following afresh also makes a joining viewer a running one.
+  if (switching || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
+  outlet_.receipts().sent();
+  outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
+  ++(picture ? audience_.counters.segments : audience_.counters.bridges);
+  move_slot(now, index, picture);
+  if (!std::exchange(started_, true)) ++audience_.counters.joins;
+  if (picture) size_.allow(segment.sizes);
+  if (picture) sent_picture(now, switching);
+  if (last && battle().phase == Phase::ended) end(Code::ended);
+}
+
+// Once this index has been sent.
+void Run::move_slot(Time now, Index index, bool picture) {
+  const Duration period = media().segment();
+  const auto& head = current_.stream()->head();
+  const auto behind = static_cast<int64_t>(head && head->newest > index ? head->newest - index : 0);
+  if (!started_) {
+    slot_ = outlet_.beat().slot_near(now) - period * behind;
+    needed_at_ = now + kPlayerBuffer;
+  }
+  // A run that began on an old segment catches up too.
+  if (behind > 1) slot_ = std::min(slot_, now - period * (behind - 1));
+  // After a bridge the slot must not lie ahead, or each picture could grow too old while it waits for it.
+  if (picture || slot_ + period <= now) slot_ += period;
+}
+
+void Run::sent_picture(Time now, bool switching) {
+  Audience::Counters& counters = audience_.counters;
+  const Duration period = media().segment();
+  bridge_.close();
+  if (switching) target_.close();
+  if (switching && tap_) {
+    ++(now - tap_->made <= period + deadline::kJitter ? counters.switches : counters.slow_switches);
+    size_.ask(tap_->layout);
+    tap_.reset();
+  }
+  if (now > needed_at_) {
+    ++counters.late_segments;
+    needed_at_ = now + kPlayerBuffer;
+  }
+  // A player runs 5% fast while it holds more than its buffer.
+  needed_at_ += needed_at_ - now > kPlayerBuffer ? period * 100 / 105 : period;
+
+  const Duration held_up = now - std::min(now, std::exchange(held_up_since_, kNever));
+  if (size_.automatic() == nullptr) return;
+  size_.automatic()->sent(switching ? 0us : held_up, period);
+  resize();
+}
+
+void Run::end(Code code, bool by_viewer) {
+  if (std::exchange(over_, true)) return;
+  answer_tap(started_ ? Code::ended : Code::not_watching);
+  if (!started_) {
+    audience_.counters.refused_joins += by_viewer ? 0 : 1;
+    outlet_.queue(protocol::JoinRefused{join_.request, code});
+  } else if (!by_viewer) {
+    const bool meant = code == Code::ended || code == Code::taken_down || code == Code::forbidden;
+    audience_.counters.broken_runs += meant ? 0 : 1;
+    // Clients go to the next battle whenever it is named.
+    const bool over = code == Code::ended || code == Code::taken_down || battle().phase == Phase::ended;
+    outlet_.queue(protocol::RunEnded{code, over ? battle().next : std::nullopt});
+  }
+}
+
+}  // namespace duelcast

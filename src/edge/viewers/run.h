@@ -1,0 +1,145 @@
+// What one viewer receives of one battle: consecutive indexes, each in the layout then in force.
+//
+// A run has a slot every segment duration, in the phase of its join, which spreads the edge's sends. A switch
+// is decided here alone: the old layout goes on until the new one's segment for the next unsent index is in
+// hand. An index that has become too old to show goes as a bridge, until the run is nearly live again.
+#pragma once
+
+#include "edge/sending/outlet.h"
+#include "edge/viewers/audience.h"
+#include "edge/viewers/place.h"
+#include "edge/viewers/size_choice.h"
+
+namespace duelcast {
+
+class Run {
+ public:
+  // `wake` is set whenever `step` has something new to look at. `watching` if the connection has had a run.
+  Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching);
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+
+  // The stage's answer about the battle.
+  void open(const Result<Battles::Held>& battle, const Grant& grant);
+  void tap(const protocol::Switch& request);
+  // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
+  // code.
+  void vouch_for_tap(uint16_t number, Code code);
+  // Does nothing if none is open.
+  void answer_tap(Code code);
+  // True if `step` has something new to look at. Most reports change nothing before the next slot.
+  bool take(Time now, const protocol::Report& report);
+  // Sends what is due, and returns when to look again.
+  Time step(Time now);
+  void prefetch_parts(Prefetching::Reach reach) const;
+  // Answers whatever is open. A run that has begun says RunEnded, unless the viewer itself has left it.
+  void end(Code code, bool by_viewer = false);
+
+  const BattleId& battle_id() const { return join_.battle; }
+  bool over() const { return over_; }
+  // Its viewer seemed gone, and others have taken its place.
+  bool displaced() const { return displaced_; }
+  bool started() const { return started_; }
+  Time joined_at() const { return joined_at_; }
+  // Whether what is queued can wait for the next segment.
+  bool sends_soon(Time now) const;
+  // The longest silence that the viewer expects.
+  Duration hold_after() const;
+  // Whether this edge has no way to the run's pictures or to the news of its end, which another may have.
+  bool stranded(Time now) const;
+
+ private:
+  class Feed : public delivery::Reader {
+   public:
+    explicit Feed(Run& run) : run_(run) {}
+    Layout layout() const { return stream()->rendition().layout; }
+
+   private:
+    void on_change() override;
+    Index oldest_wanted() const override;
+    Run& run_;
+  };
+  struct Tap {
+    uint16_t number = 0;
+    Layout layout;
+    Time made;
+    Time refuse_at;
+    bool vouched = false;
+    // The mixers have refused a larger automatic size.
+    bool smallest = false;
+  };
+
+  const Battle& battle() const { return *battle_->battle; }
+  const Media& media() const { return battle().spec.media; }
+  uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
+  Code admit(Layout layout) const;
+  void end_in(Layout layout, Code code);
+  void follow(Layout layout, delivery::Need need);
+  delivery::Need need_to_go_on() const { return next_ ? delivery::Need::running : delivery::Need::joining; }
+  bool can_shrink(Layout layout, bool automatic) const;
+  bool waits_out_trouble() const { return next_ || in_outage_; }
+  Time rests_until() const;
+  Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
+  bool aim_at(Layout layout, delivery::Need need);
+  Time refuse_at() const;
+  void settle_target(Time now);
+  void heed_path(Time now);
+  void step_down(Time now);
+  void resize();
+  Code obstacle(Index index) const;
+  Duration oldest_picture() const;
+  Time too_old_at(Index index) const;
+  Time advance(Time now);
+  void renew_slot(Time now, Index index);
+  Time wait_for_target(Index index, const delivery::Stored& old) const;
+  Time try_picture(Time now, Index index);
+  Time try_bridge(Time now, Index index);
+  Time ask_for_bridges(Time now);
+  Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);
+  std::string answers_before(const Feed& from) const;
+  bool pooled(Time now) const;
+  protocol::Terms terms_at(Time now, size_t rung) const;
+  Time allowed_at(const Feed& from, size_t bytes) const;
+  Time hold_up(Time now);
+  void send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix);
+  void move_slot(Time now, Index index, bool picture);
+  void sent_picture(Time now, bool switching);
+
+  Audience& audience_;
+  Outlet& outlet_;
+  Timer& wake_;
+  protocol::Join join_;
+  Time joined_at_;
+  Battles::Held battle_;
+  // Whose token has opened it, or null. That host may not even be in the battle yet.
+  std::unique_ptr<const std::string> host_;
+  // The layout of an open tap, or of a step of the automatic size.
+  Feed target_{*this};
+  std::optional<Tap> tap_;
+  // Open from the first bridge until the next picture.
+  Feed bridge_{*this};
+  // The segments are ahead of this edge's copy of the battle.
+  Time awaits_news_since_ = kNever;
+  Time bridging_since_;
+  // These three are together, as each new segment has them read for all its viewers.
+  Feed current_{*this};
+  std::optional<Index> next_;
+  // When the next segment is to go, or kNever if it is overdue.
+  Time next_send_ = kNever;
+  Time slot_;
+  // When a player with the usual buffer runs out, if the next segment has not come.
+  Time needed_at_;
+  Time held_up_since_ = kNever;
+  SizeChoice size_;
+  Place place_{audience_};
+  // Its place among those who stop pooling their votes.
+  uint8_t turn_;
+  Newcomer newcomer_;
+  bool started_ = false;
+  bool over_ = false;
+  bool displaced_ = false;
+  // It was asked for while no edge nearby had pictures. Refused, it would only go from door to door.
+  bool in_outage_ = false;
+};
+
+}  // namespace duelcast

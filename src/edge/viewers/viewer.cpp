@@ -1,0 +1,339 @@
+#include "edge/viewers/viewer.h"
+
+#include <fmt/format.h>
+
+#include "edge/viewers/layout_choice.h"
+
+namespace duelcast {
+namespace {
+
+// For a connection with no run.
+constexpr Duration kIdleLimit = 120s;
+// Of any message but NewToken.
+constexpr size_t kMostMessageBytes = 256;
+// With no run to carry a Receipt, a vote that has no answer by then gets one alone.
+constexpr Duration kLoneReceipt = 500ms;
+// A ping carries its time in these units, modulo 65536.
+constexpr Duration kPingUnit = 10ms;
+
+int64_t ping_units(Time time) { return (time - kLongAgo) / kPingUnit; }
+
+}  // namespace
+
+Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys)
+    : audience_(audience),
+      number_(audience.add(*this)),
+      wake_(
+          audience.node(), [this] { step(); }, this),
+      outlet_(socket, audience.node().now(), audience.node().settings().viewer_votes_per_s),
+      last_heard_(audience.node().now()),
+      idle_at_(grant.battle && !grant.only_watches ? last_heard_ + deadline::kVoteRetry : kNever),
+      grant_(std::move(grant)),
+      keys_(keys) {
+  wake_.set(std::min(last_heard_ + kIdleLimit, idle_at_));
+  audience.welcome(number_, socket);
+}
+
+Viewer::~Viewer() {
+  using enum Socket::Ending;
+  const Socket::Ending ending = outlet_.socket().ending();
+  // A proxy that fails ends its streams in good order.
+  const bool left =
+      !sent_on_ && (ending == close_frame || (ending == end_of_stream && !audience_.node().self().proxied));
+  for (const Voters::Seat& seat : seats_) audience_.voters.remove(seat, *this, left);
+  audience_.remove(number_);
+}
+
+void Viewer::on_message(std::string_view message) {
+  if (closed_) return;
+  const Time before = std::exchange(last_heard_, audience_.node().now());
+  if (!std::exchange(spoken_, true)) outlet_.transit().answered_in(last_heard_ - before);
+  outlet_.receipts().count_message();
+  audience_.voters.note_message(last_heard_);
+  if (message.size() > kMostMessageBytes && message[0] != protocol::NewToken::kType)
+    throw Refusal(Code::too_large, fmt::format("this message may have at most {} bytes", kMostMessageBytes));
+  wire::Reader reader(message);
+  switch (const auto type = reader.get<uint8_t>()) {
+    case protocol::CastVote::kType:
+      return vote(reader.get<protocol::CastVote>());
+    case protocol::CastVotes::kType: {
+      const auto [votes, doubled] = reader.get<protocol::CastVotes>();
+      if (doubled && !votes.empty()) share_answers(votes.front().battle, votes.size());
+      for (const protocol::CastVote& request : votes) vote(request);
+      return;
+    }
+    case protocol::Report::kType:
+      return take(reader.get<protocol::Report>());
+    case protocol::Join::kType:
+      join(reader.get<protocol::Join>());
+      break;
+    case protocol::Switch::kType:
+      tap(reader.get<protocol::Switch>());
+      break;
+    case protocol::NewToken::kType:
+      take_token(reader.get<protocol::NewToken>().token);
+      break;
+    case protocol::Leave::kType:
+      give_up_seat();
+      leave();
+      break;
+    default:
+      throw Refusal(Code::malformed, fmt::format("a viewer cannot send messages of type {}", type));
+  }
+  step();
+}
+
+// Gets the run's battle, on the stage's word if this edge's copy lacks the layout.
+void Viewer::ask_stage(Layout layout, auto then) {
+  audience_.battles.get(
+      run_->battle_id(), &grant_, [layout](const Battle& battle) { return knows(battle, layout); },
+      [&audience = audience_, number = number_, run = runs_, then](const Result<Battles::Held>& battle) {
+        Viewer* viewer = audience.find(number);
+        if (viewer != nullptr && viewer->run_ && viewer->runs_ == run) then(*viewer, battle);
+      });
+}
+
+void Viewer::join(const protocol::Join& request) {
+  if (run_ && run_->battle_id() != request.battle) give_up_seat();
+  leave();
+  if (!may_tap()) {
+    return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
+  }
+  ++runs_;
+  reconnect_to_renew_from_ = request.reports ? kNever : Time();
+  if (request.reports) outlet_.transit().expect_reports();
+  run_.emplace(audience_, outlet_, wake_, request, watched_);
+  ask_stage(request.layout,
+            [resumed = request.next_index.has_value()](Viewer& viewer, const Result<Battles::Held>& battle) {
+              viewer.run_->open(battle, viewer.grant_);
+              viewer.seat_for_run(resumed);
+            });
+}
+
+void Viewer::take(const protocol::Report& report) {
+  if (!run_) return outlet_.take(last_heard_, report, [] { return false; });
+  if (run_->take(last_heard_, report) || outlet_.has_messages()) step();
+}
+
+void Viewer::tap(const protocol::Switch& request) {
+  if (!run_ || run_->over()) return outlet_.queue(protocol::Switched{request.tap, Code::not_watching});
+  if (!may_tap()) {
+    return outlet_.queue(protocol::Switched{request.tap, Code::rate_limited});
+  }
+  run_->tap(request);
+  ask_stage(request.layout, [tap = request.tap](Viewer& viewer, const Result<Battles::Held>& battle) {
+    viewer.run_->vouch_for_tap(tap, battle ? Code::ok : battle.error().code);
+  });
+}
+
+void Viewer::vote(const protocol::CastVote& request) {
+  audience_.pressure().jams().count_vote();
+  if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
+  // The tag's last vote may have had its answer from another edge. Its answer from here would pass for this
+  // one's.
+  if (const auto last = tags_.find(request.tag); last != tags_.end() && last->second != request.id)
+    tags_.erase(last);
+  if (grant_.only_watches) return answer_vote(request.tag, {Verdict::forbidden});
+  if (token_lapsed()) {
+    if (!reconnect_to_renew_from_) reconnect_to_renew_from_ = last_heard_ + deadline::kVoteRetry * 3 / 2;
+    if (last_heard_ >= *reconnect_to_renew_from_)
+      return close(Code::timeout, "the token has lapsed: connect with a new one to vote");
+    if (last_heard_ >= ask_for_token_from_) {
+      outlet_.queue(protocol::TokenAnswer{Code::unauthorized});
+      ask_for_token_from_ = last_heard_ + deadline::kVoteRetry / 2;
+    }
+    return answer_vote(request.tag, {Verdict::retry});
+  }
+  if (!audience_.allowance.admit(grant_.token, request.battle, request.id)) {
+    ++audience_.counters.limited;
+    return answer_vote(request.tag, {Verdict::rate_limited});
+  }
+  take_seat(request.battle);
+  tags_[request.tag] = request.id;
+  auto answered = [&audience = audience_, number = number_, id = request.id, battle = request.battle,
+                   tag = request.tag](std::span<const VoteAnswer> answers) {
+    Viewer* viewer = audience.find(number);
+    if (viewer == nullptr || viewer->closed_) return;
+    // The battle may have come here only for this vote.
+    viewer->take_seat(battle);
+    const auto open = viewer->tags_.find(tag);
+    if (open == viewer->tags_.end() || open->second != id) return;
+    if (is_lasting(answers[0])) viewer->tags_.erase(open);
+    viewer->answer_vote(tag, answers[0]);
+  };
+  const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
+  audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker);
+}
+
+void Viewer::take_token(const std::string& token) {
+  reconnect_to_renew_from_ = kNever;
+  if (keys_ == nullptr) return outlet_.queue(protocol::TokenAnswer{Code::unsupported});
+  if (!may_tap()) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
+  try {
+    grant_ = keys_->check_viewer(token);
+    retake_seats();
+    outlet_.queue(protocol::TokenAnswer{Code::ok});
+  } catch (const Refusal& refusal) {
+    outlet_.queue(protocol::TokenAnswer{refusal.code()});
+  }
+}
+
+bool Viewer::token_lapsed() const {
+  const bool expired =
+      audience_.node().world().wall_ms() >= grant_.expires && audience_.token_clock() >= grant_.expires;
+  return expired || (keys_ != nullptr && !keys_->holds(grant_.key));
+}
+
+void Viewer::share_answers(const BattleId& id, size_t votes) {
+  outlet_.expect_answers_elsewhere(last_heard_, votes);
+  if (const Battle* battle = run_ ? nullptr : audience_.battles.find(id))
+    outlet_.pacer().keep_beside(battle->spec.media);
+}
+
+void Viewer::answer_vote(uint16_t tag, VoteAnswer answer) {
+  receipt_at_ = kNever;
+  outlet_.queue_answer(tag, answer);
+  wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
+}
+
+void Viewer::leave() {
+  if (!run_) return;
+  watched_ |= run_->started();
+  run_->end(Code::superseded, true);
+  run_.reset();
+}
+
+void Viewer::take_seat(const BattleId& id) {
+  if (std::ranges::count(seats_, id, &Voters::Seat::battle) > 0) return;
+  const auto over = [this](const Voters::Seat& seat) { return !audience_.voters.follows(seat.battle); };
+  seats_.erase(std::ranges::remove_if(seats_, over).begin(), seats_.end());
+  if (const auto seat = audience_.voters.add(id, grant_, *this)) seats_.push_back(*seat);
+}
+
+// An open vote may have come ahead of the Join, and taken the seat.
+void Viewer::seat_for_run(bool resumed) {
+  take_seat(run_->battle_id());
+  auto* const seat = std::ranges::find(seats_, run_->battle_id(), &Voters::Seat::battle);
+  if (seat != seats_.end() && std::exchange(seat->newcomer, false) && resumed) audience_.voters.resume(*seat);
+}
+
+void Viewer::retake_seats() {
+  const std::vector<Voters::Seat> seats(seats_.begin(), seats_.end());
+  seats_.clear();
+  for (const Voters::Seat& seat : seats) {
+    audience_.voters.remove(seat, *this, true);
+    take_seat(seat.battle);
+  }
+  // The last token may have been a spectator's, which takes none.
+  if (run_) take_seat(run_->battle_id());
+}
+
+// One that only votes names no battle when it comes from another edge, which misses it.
+void Viewer::seat_if_idle(Time now) {
+  if (now < idle_at_) return;
+  idle_at_ = kNever;
+  if (runs_ > 0 || !seats_.empty() || !grant_.battle) return;
+  if (!audience_.welcomed(number_)) return void(idle_at_ = now + deadline::kVoteRetry);
+  audience_.battles.get(*grant_.battle, &grant_, {},
+                        [&audience = audience_, number = number_](const Result<Battles::Held>& copy) {
+                          if (Viewer* viewer = audience.find(number); viewer != nullptr && copy)
+                            viewer->take_seat((*copy)->battle->id);
+                        });
+}
+
+void Viewer::give_up_seat() {
+  if (!run_) return;
+  const auto* const seat = std::ranges::find(seats_, run_->battle_id(), &Voters::Seat::battle);
+  if (seat == seats_.end()) return;
+  audience_.voters.remove(*seat, *this, true);
+  seats_.erase(seat);
+}
+
+Time Viewer::ping(bool urgent) {
+  const Time now = audience_.node().now();
+  if (closed_) return now;
+  outlet_.queue_ping(static_cast<uint16_t>(ping_units(now)));
+  if (urgent || !run_) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
+  return kLongAgo + ping_units(now) * kPingUnit;
+}
+
+Time Viewer::answered_ping() {
+  if (const auto pong = outlet_.socket().take_pong()) {
+    const int64_t now = ping_units(audience_.node().now());
+    answered_ping_ = kLongAgo + (now - static_cast<uint16_t>(now - *pong)) * kPingUnit;
+  }
+  return answered_ping_;
+}
+
+bool Viewer::may_tap() {
+  const bool taken = taps_.take(audience_.node().now(), audience_.node().settings().viewer_switches_per_s);
+  if (!taken) ++audience_.counters.limited;
+  return taken;
+}
+
+void Viewer::send_away(Time when, Code why) {
+  leave_for_ = why;
+  leave_at_ = std::min(leave_at_, when);
+  wake_.set_by(when);
+}
+
+void Viewer::prefetch_parts(Reach reach) const {
+  if (reach == Reach::near) outlet_.prefetch_socket();
+  if (run_) run_->prefetch_parts(reach);
+}
+
+void Viewer::step() {
+  if (closed_) return;
+  const Time now = audience_.node().now();
+  if (outlet_.flooded()) return close(Code::rate_limited, "too many requests");
+  seat_if_idle(now);
+  Time wake = run_ ? run_->step(now) : idle_at_;
+  if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");
+  if (run_ && run_->over()) leave();
+  wake = std::min(wake, outlet_.follow_up(now));
+  const Time alive_until = keep_alive(now);
+  if (now >= receipt_at_ && !run_) outlet_.queue_receipt();
+  if (now >= receipt_at_) receipt_at_ = kNever;
+  wake = std::min(wake, receipt_at_);
+  if (!outlet_.idle() && (!run_ || !run_->sends_soon(now))) wake = std::min(wake, outlet_.flush(now));
+
+  if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
+  // Just after a segment or a Hold, the viewer has the most time to resume.
+  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now))
+    return close(leave_for_, "go on at another edge");
+  if (leave_at_ > now) wake = std::min(wake, leave_at_);
+  if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");
+  wake_.set(outlet_.beat().wake_at(std::min(wake, alive_until)));
+}
+
+// Says Hold when a run has been silent for too long. Returns when to look again.
+Time Viewer::keep_alive(Time now) {
+  if (!run_) return std::max(last_heard_, outlet_.last_beat()) + kIdleLimit;
+  Time due = std::max(outlet_.last_beat(), run_->joined_at()) + run_->hold_after();
+  // A Join that follows a run gives the client no new patience.
+  if (outlet_.last_beat() < run_->joined_at() && run_->joined_at() < outlet_.doubted_at())
+    due = std::min(due, outlet_.doubted_at() - deadline::kLeastSlack);
+  if (now < due) return due;
+  if (!audience_.supplied() || run_->stranded(now)) {
+    // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
+    if (!run_->started()) run_->answer_tap(Code::timeout);
+    return now + deadline::kHoldAfter / 2;
+  }
+  if (!outlet_.may_hold(now)) return now + Beat::kMoment;
+  outlet_.hold(now);
+  return now + run_->hold_after();
+}
+
+void Viewer::close(Code code, const std::string& message) {
+  if (std::exchange(closed_, true)) return;
+  // Otherwise its next edge could not tell which battle it is back in.
+  sent_on_ = (run_ || grant_.battle) && (code == Code::draining || code == Code::overloaded);
+  protocol::Goodbye goodbye{code, message};
+  if (run_ ? is_transient(code) : code == Code::draining)
+    goodbye.edges = audience_.other_edges(run_ ? run_->battle_id() : grant_.battle.value_or(BattleId{}));
+  run_.reset();
+  wake_.cancel();
+  outlet_.say_goodbye(goodbye);
+}
+
+}  // namespace duelcast

@@ -1,0 +1,159 @@
+#include "edge/votes/vote_router.h"
+
+#include <ranges>
+
+#include "contracts/model/deadlines.h"
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kCheckEvery = 100ms;
+// A line keeps what its window has learnt for this long.
+constexpr Duration kKeepLine = 10s;
+// Beyond this many votes in one line, a battle has a backlog.
+constexpr size_t kBacklogVotes = 1000;
+
+tally::Line line_of(const Ballot& ballot, const LogId& lane) {
+  return {{ballot.poll.shard, lane}, ballot.added > 0 ? ballot.poll.serial : 0};
+}
+
+}  // namespace
+
+VoteRouter::VoteRouter(Node& node, Leaders& leaders)
+    : Part(node),
+      sender_(node, leaders),
+      context_{node, held_, sender_,
+               [this](const Poll& poll) { last_returned_ = returned_[poll] = node_.now(); }},
+      window_(
+          node, [this] { return longest_window(); },
+          [](const tally::Line& /*key*/, VoteLine* line) { line->flush(); }),
+      shed_(node.metrics().counter("edge_votes_shed_total", "Votes told to retry by a full queue.")) {
+  node.metrics().gauge("edge_waiting_votes", "Votes that wait for a lane.", [this] { return held_.votes(); });
+}
+
+void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered, Asker asker) {
+  cast(std::array{Stretch{&ballot, votes.size()}}, votes, std::move(answered), asker);
+}
+
+void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
+                      Asker asker) {
+  const bool room = has_room(stretches, votes.size());
+  Ticket next = held_.open(stretches, votes, asker, std::move(answered));
+  for (const auto& [ballot, count] : stretches) {
+    if (room && !ballot->first_lanes().empty()) {
+      add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
+    } else if (asker == Asker::other || !held_.join(next, ballot->poll)) {
+      shed(ballot->poll, count, next);
+      if (!room && asker != Asker::other && context_.kept.contains(ballot->poll))
+        dropped_.insert(ballot->poll);
+    }
+    next.place += count;
+  }
+  if (room) window_.added(votes.size());
+  if (!check_timer_.pending()) check_timer_.set_in(kCheckEvery);
+}
+
+bool VoteRouter::has_room(std::span<const Stretch> stretches, size_t votes) const {
+  const size_t most = votes == 1 ? kMostBytes : kMostBulkBytes;
+  const size_t used = held_.bytes() + reserved_;
+  if (used < most / 4 * 3) return true;
+  return used < most && std::ranges::none_of(stretches, [this](const Stretch& stretch) {
+           const Poll& poll = stretch.ballot->poll;
+           return std::ranges::any_of(stretch.ballot->first_lanes(), [&](const LogId& lane) {
+             const auto line = lines_.find(line_of(*stretch.ballot, lane));
+             return line != lines_.end() && line->second.queued(poll.serial) > kBacklogVotes;
+           });
+         });
+}
+
+// They get half of the room at most, so that a stage that does not answer shuts out no known battle.
+bool VoteRouter::reserve(size_t votes) {
+  if (reserved_ >= kMostBulkBytes / 2) {
+    shed_ += votes;
+    return false;
+  }
+  reserved_ += HeldVotes::bytes_of(votes);
+  return true;
+}
+
+// Looks each lane's line up only once.
+void VoteRouter::add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone) {
+  absl::InlinedVector<VoteLine*, 8> lines(ballot.first_lanes().size());
+  const Time now = held_.arrived(ticket);
+  for (const Vote& vote : votes) {
+    const size_t lane = lane_of(vote.id, ballot.key, lines.size());
+    VoteLine*& line = lines[lane];
+    if (line == nullptr) line = &line_for(line_of(ballot, ballot.lanes[lane]));
+    if (line->stalled() ? held_.keep_unasked(ticket, ballot.poll) : !held_.join(ticket, ballot.poll))
+      line->add(ballot.poll.serial, ticket, vote, alone, now);
+    ++ticket.place;
+  }
+}
+
+void VoteRouter::shed(const Poll& poll, size_t votes, Ticket ticket) {
+  shed_ += votes;
+  context_.returned(poll);
+  for (; votes > 0; --votes, ++ticket.place) held_.refuse(ticket);
+}
+
+VoteLine& VoteRouter::line_for(const tally::Line& key) {
+  VoteLine*& line = window_.batch_for(key);
+  if (line == nullptr) line = &lines_.try_emplace(key, context_, key).first->second;
+  return *line;
+}
+
+VoteRouter::Progress VoteRouter::progress(const Ballot& ballot) const {
+  Progress progress;
+  if (dropped_.contains(ballot.poll)) progress.oldest = kLongAgo;
+  if (const auto found = returned_.find(ballot.poll); found != returned_.end())
+    progress.returned = found->second;
+  for (const LogId& lane : ballot.first_lanes()) {
+    // Votes from before a spill are still in the shared line.
+    for (const uint64_t spilled : {uint64_t{0}, ballot.poll.serial}) {
+      const auto found = lines_.find({{ballot.poll.shard, lane}, spilled});
+      if (found == lines_.end()) continue;
+      const VoteLine& line = found->second;
+      progress.stalled |= line.stalled();
+      progress.oldest = std::min(progress.oldest, line.oldest(ballot.poll.serial));
+    }
+  }
+  return progress;
+}
+
+bool VoteRouter::drained() const {
+  return std::ranges::all_of(std::views::values(lines_),
+                             [](const VoteLine& line) { return line.stalled() || line.empty(); });
+}
+
+// Without a relay, the more edges there are, the more messages the tally gets for each window.
+Duration VoteRouter::longest_window() const {
+  const bool relayed = std::ranges::any_of(relays_, [this](NodeId relay) { return node_.healthy(relay); });
+  const size_t edges = relayed ? 0 : node_.fleet().with_role(Role::edge).size();
+  return std::min<Duration>(deadline::kEdgeBatch, 5ms + 50us * static_cast<int64_t>(edges));
+}
+
+// A battle that has spilled meanwhile has a line of its own.
+void VoteRouter::resume(const tally::Pair& pair, VoteLine& from) {
+  for (auto& [serial, tickets] : from.take_rested()) {
+    const auto kept = context_.kept.find({pair.shard, serial});
+    const tally::Line own{pair, serial};
+    const bool spilled = kept != context_.kept.end() && kept->second;
+    (spilled ? lines_.try_emplace(own, context_, own).first->second : from)
+        .requeue(serial, std::move(tickets));
+  }
+}
+
+void VoteRouter::check_lines() {
+  const Time now = node_.now();
+  std::erase_if(lines_, [&](const auto& entry) {
+    return entry.second.empty() && entry.second.heard() < now - kKeepLine && !window_.has(entry.first);
+  });
+  for (auto& [key, line] : lines_) {
+    resume(key.pair, line);
+    line.check_for_stall();
+  }
+  absl::erase_if(returned_, [&](const auto& entry) { return entry.second < now - deadline::kLatestClose; });
+  if (!lines_.empty() || !returned_.empty()) check_timer_.set_in(kCheckEvery);
+}
+
+}  // namespace duelcast

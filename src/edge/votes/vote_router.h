@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "common/votes/batch_window.h"
+#include "edge/votes/vote_line.h"
+
+namespace duelcast {
+
+// An edge's way to the tally. It owns each vote until a lane has decided it, however long a backlog lasts.
+class VoteRouter : public Part {
+ public:
+  using Answered = HeldVotes::Answered;
+  using Asker = HeldVotes::Asker;
+  using Stretch = HeldVotes::Stretch;
+
+  // As HeldVotes::bytes_of counts them. The last quarter of each is kept for battles that have no backlog.
+  static constexpr size_t kMostBytes = 160U << 20U;
+  // The rest is kept for votes that are cast alone.
+  static constexpr size_t kMostBulkBytes = 64U << 20U;
+
+  // How a battle's votes fare at this edge.
+  struct Progress {
+    // When the oldest arrived that is not decided, or kNever. One that was dropped never is.
+    Time oldest = kNever;
+    // When some last went back to their senders, within the last minute or so. Those that a stalled line
+    // refuses at once have lost no time, and do not count.
+    Time returned = kLongAgo;
+    // New ones would be handed back at once.
+    bool stalled = false;
+  };
+
+  VoteRouter(Node& node, Leaders& leaders);
+
+  // The caller has checked the hosts. `answered` is never called before this returns, and otherwise once,
+  // unless a resend by the same asker takes its place. A vote gets Verdict::retry if this edge is full, or if
+  // its line has stalled.
+  void cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered, Asker asker = Asker::other);
+  void cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
+            Asker asker = Asker::other);
+
+  // For votes that wait elsewhere in the edge. Says whether there was room for them.
+  bool reserve(size_t votes);
+  void release(size_t votes) { reserved_ -= HeldVotes::bytes_of(votes); }
+
+  // Viewers' votes of this battle are held until they have a lasting answer, even if told to retry.
+  void keep(const Ballot& ballot) { context_.kept[ballot.poll] = ballot.added > 0; }
+  void stop_keeping(const Poll& poll) {
+    context_.kept.erase(poll);
+    dropped_.erase(poll);
+  }
+
+  Progress progress(const Ballot& ballot) const;
+  // Of any battle.
+  Time last_returned() const { return last_returned_; }
+
+  bool drained() const override;
+  void on_fleet_change() override { relays_ = node_.fleet().own_relays(node_.id()); }
+
+ private:
+  using Ticket = HeldVotes::Ticket;
+
+  bool has_room(std::span<const Stretch> stretches, size_t votes) const;
+  void add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone);
+  void shed(const Poll& poll, size_t votes, Ticket ticket);
+  VoteLine& line_for(const tally::Line& key);
+  Duration longest_window() const;
+  void resume(const tally::Pair& pair, VoteLine& from);
+  void check_lines();
+
+  HeldVotes held_{node_};
+  BatchSender sender_;
+  VoteLine::Context context_;
+  std::map<tally::Line, VoteLine> lines_;
+  BatchWindow<VoteLine*> window_;
+  absl::flat_hash_map<Poll, Time> returned_;
+  Time last_returned_ = kLongAgo;
+  // The kept battles for one of whose viewers' votes there was no room.
+  absl::flat_hash_set<Poll> dropped_;
+  size_t reserved_ = 0;
+  std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
+  Timer check_timer_{node_, [this] { check_lines(); }};
+  uint64_t& shed_;
+};
+
+}  // namespace duelcast

@@ -1,0 +1,264 @@
+#include "edge/votes/voting.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/battles/rules.h"
+#include "contracts/model/deadlines.h"
+#include "edge/votes/late_gifts.h"
+
+namespace duelcast {
+namespace {
+
+void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answered) {
+  answered(std::vector<VoteAnswer>(count, {verdict}));
+}
+
+Verdict verdict_for(Code code) {
+  if (code == Code::forbidden) return Verdict::forbidden;
+  return code == Code::unknown_battle ? Verdict::unknown_battle : Verdict::retry;
+}
+
+bool all_hosts_below(size_t hosts, std::span<const Vote> votes) {
+  return std::ranges::all_of(votes, [hosts](const Vote& vote) { return vote.host < hosts; });
+}
+
+// Mostly for a moment. It lasts if the stage has restarted and has yet to hear the lanes, and then takes all
+// that they have. So a new vote must not reach them.
+bool awaits_final(const Battle& battle) {
+  return battle.phase != Phase::voting && battle.outcome == Outcome::pending;
+}
+
+bool can_route(const Battle& battle, std::span<const Vote> votes) {
+  return !awaits_final(battle) && all_hosts_below(battle.hosts.size(), votes);
+}
+
+// Puts together answers that come in pieces.
+class Gathering {
+ public:
+  Gathering(size_t votes, VoteRouter::Answered answered)
+      : answers_(votes), unanswered_(votes), answered_(std::move(answered)) {}
+
+  void put(size_t place, std::span<const VoteAnswer> answers) {
+    std::ranges::copy(answers, &answers_[place]);
+    unanswered_ -= answers.size();
+    if (unanswered_ == 0) answered_(answers_);
+  }
+
+ private:
+  std::vector<VoteAnswer> answers_;
+  size_t unanswered_;
+  VoteRouter::Answered answered_;
+};
+
+}  // namespace
+
+std::optional<Vote> Voting::Unchecked::vote_in(const Battle& battle) const {
+  if (!host_id) return vote.host < battle.hosts.size() ? std::optional(vote) : std::nullopt;
+  const Host* host = stage::find_host(battle, *host_id);
+  if (host == nullptr) return std::nullopt;
+  return Vote{vote.id, static_cast<HostNumber>(host - battle.hosts.data())};
+}
+
+Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
+    : node_(node), battles_(battles), router_(node, leaders) {
+  battles.hear_changes([this](const Battle& battle) {
+    if (awaits_final(battle)) routes_.erase(battle.id);
+  });
+}
+
+void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
+                  VoteRouter::Answered answered, VoteRouter::Asker asker) {
+  const Battle* battle = battles_.find(id);
+  if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes))
+    return cast_in(*battle, votes, std::move(answered), asker);
+  if (!router_.reserve(votes.size())) return answer_all(votes.size(), Verdict::retry, answered);
+  const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
+  std::optional<Unchecked> viewers;
+  if (asker != VoteRouter::Asker::other) viewers = {votes.front(), *grant, node_.now()};
+  battles_.get(
+      id, grant, [kept](const Battle& copy) { return can_route(copy, *kept); },
+      [this, id, kept, asker, viewers, answered = std::move(answered)](const Result<Battles::Held>& copy) {
+        router_.release(kept->size());
+        if (copy) return cast_in(*(*copy)->battle, *kept, answered, asker);
+        if (viewers && copy.error().code == Code::unavailable) keep_unchecked(id, *viewers);
+        answer_all(kept->size(), verdict_for(copy.error().code), answered);
+      });
+}
+
+// If all groups have a route they make one call to the router. Otherwise each goes by itself.
+void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered) {
+  renew_routes();
+  // So that no route moves meanwhile.
+  routes_.reserve(routes_.size() + groups.size());
+  if (!forget_routes_.pending()) forget_routes_.set_in(Battles::kKeep / 4);
+  std::vector<VoteRouter::Stretch> runs;
+  runs.reserve(groups.size());
+  size_t place = 0;
+  for (const Group& group : groups) {
+    const Route* route = route_for(group.battle, votes.subspan(place, group.votes));
+    if (route == nullptr) break;
+    __builtin_prefetch(route->ballot.lanes.data());
+    runs.push_back({&route->ballot, group.votes});
+    place += group.votes;
+  }
+  const bool routed = runs.size() == groups.size();
+  LateGifts late;
+  for (const Group& group : groups) late.note(group.battle, votes.subspan(late.votes(), group.votes));
+  answered = std::move(late).before(battles_.stage(), routed, std::move(answered));
+  if (routed) return router_.cast(runs, votes, std::move(answered));
+
+  // Its answers take an eighth of a vote's room each.
+  const size_t room = votes.size() / 8;
+  if (!router_.reserve(room)) return answer_all(votes.size(), Verdict::retry, answered);
+  const auto gathering = std::make_shared<Gathering>(
+      votes.size(), [this, room, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
+        router_.release(room);
+        answered(answers);
+      });
+  place = 0;
+  for (const Group& group : groups) {
+    cast(group.battle, nullptr, votes.subspan(place, group.votes),
+         [gathering, place](std::span<const VoteAnswer> answers) { gathering->put(place, answers); });
+    place += group.votes;
+  }
+}
+
+VoteRouter::Progress Voting::progress(const BattleId& id) {
+  const Battle* battle = battles_.find(id);
+  if (battle == nullptr) return {};
+  VoteRouter::Progress progress = router_.progress(battle->ballot);
+  if (const auto found = unchecked_.find(id); found != unchecked_.end()) {
+    for (const Unchecked& each : std::views::values(found->second)) {
+      if (each.grant.opens(*battle)) progress.oldest = std::min(progress.oldest, each.arrived);
+    }
+  }
+  return progress;
+}
+
+void Voting::keep(const Battle& battle) {
+  if (battle.phase != Phase::voting || !kept_.emplace(battle.id, battle.ballot.poll).second) return;
+  router_.keep(battle.ballot);
+  if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
+}
+
+// No answer ever comes from a cell that the fleet lacks.
+void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
+  if (node_.fleet().find_cell(id.shard.cell) == nullptr || !router_.reserve(1)) return;
+  if (!unchecked_[id].emplace(unchecked.vote.id, unchecked).second) router_.release(1);
+  if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
+}
+
+// A battle with kept votes stays watched, so that its close waits for this edge.
+void Voting::review_kept() {
+  absl::erase_if(kept_, [this](const auto& entry) {
+    const Battle* battle = battles_.find(entry.first);
+    const bool over = battle == nullptr || battle->phase != Phase::voting ||
+                      router_.progress(battle->ballot).oldest == kNever;
+    over ? router_.stop_keeping(entry.second) : router_.keep(battle->ballot);
+    return over;
+  });
+  // Until the stage answers, one vote asks for all of its battle's.
+  std::vector<std::pair<BattleId, VoteId>> due;
+  for (const auto& [id, votes] : unchecked_) {
+    for (const VoteId& vote : std::views::keys(votes)) {
+      due.emplace_back(id, vote);
+      if (battles_.find(id) == nullptr) break;
+    }
+  }
+  for (const auto& [id, vote] : due) check(id, vote);
+  if (!kept_.empty() || !unchecked_.empty()) review_kept_.set_in(deadline::kVoteRetry);
+}
+
+void Voting::check(const BattleId& id, const VoteId& vote) {
+  const Unchecked unchecked = unchecked_.at(id).at(vote);
+  battles_.get(
+      id, &unchecked.grant, [unchecked](const Battle& copy) { return unchecked.vote_in(copy).has_value(); },
+      [this, id, unchecked](const Result<Battles::Held>& copy) {
+        const bool listed = node_.fleet().find_cell(id.shard.cell) != nullptr;
+        if (!copy && verdict_for(copy.error().code) == Verdict::retry && listed) return;
+        const auto votes = unchecked_.find(id);
+        if (votes == unchecked_.end() || votes->second.erase(unchecked.vote.id) == 0) return;
+        if (votes->second.empty()) unchecked_.erase(votes);
+        router_.release(1);
+        if (const auto vote = copy ? unchecked.vote_in(*(*copy)->battle) : std::nullopt)
+          cast_in(
+              *(*copy)->battle, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
+      });
+}
+
+// A lane hands back the votes of a battle that has spilled, if they share a batch with others'.
+void Voting::renew_routes() {
+  const Time now = node_.now();
+  if (router_.last_returned() < routes_renewed_ || now < routes_renewed_ + deadline::kVoteAnswer) return;
+  routes_renewed_ = now;
+  for (auto& [id, route] : routes_) {
+    const Battle* battle = battles_.find(id);
+    if (battle != nullptr && battle->ballot.added != route.ballot.added) route.ballot = battle->ballot;
+  }
+}
+
+// A battle with a backlog here stays watched, so that its close waits for this edge.
+void Voting::forget_routes() {
+  const Time old = node_.now() - deadline::kVoteRetry;
+  for (auto route = routes_.begin(); route != routes_.end();) {
+    const bool backlog = router_.progress(route->second.ballot).oldest <= old;
+    const Battle* battle = backlog ? battles_.find(route->first) : nullptr;
+    if (battle == nullptr) {
+      routes_.erase(route++);
+    } else {
+      (route++)->second.ballot = battle->ballot;
+    }
+  }
+  if (routes_.empty()) return void(routes_ = {});
+  forget_routes_.set_in(Battles::kKeep / 4);
+}
+
+bool Voting::outlived_its_ids(const Battle& battle) const {
+  return battle.outcome != Outcome::pending &&
+         node_.world().wall_ms() >
+             battle.closed_ms + std::max<uint64_t>(battle.keep_ids_ms, node_.settings().keep_vote_ids / 1ms);
+}
+
+// A cell that the fleet file lacks may also be new, so the battle must be too old to have its IDs.
+bool Voting::outlived_its_tally(const Battle& battle) const {
+  return outlived_its_ids(battle) && std::ranges::any_of(battle.ballot.lanes, [this](const LogId& lane) {
+           return node_.fleet().find_cell(lane.cell) == nullptr;
+         });
+}
+
+// Null unless the battle is here and has all these hosts. An old one gets none, as a new one may take its ID.
+const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote> votes) {
+  const auto found = routes_.find(id);
+  if (found != routes_.end() && all_hosts_below(found->second.hosts, votes)) return &found->second;
+  const Battle* battle = battles_.find(id);
+  if (battle == nullptr || outlived_its_ids(*battle) || !can_route(*battle, votes)) return nullptr;
+  return &(routes_[id] = {battle->ballot, battle->hosts.size()});
+}
+
+// If a vote names a host that `battle` lacks, the stage has confirmed that.
+void Voting::cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
+                     VoteRouter::Asker asker) {
+  if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
+  if (awaits_final(battle)) return answer_all(votes.size(), Verdict::retry, answered);
+  if (asker != VoteRouter::Asker::other) keep(battle);
+  if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes))
+    return router_.cast(battle.ballot, votes, std::move(answered), asker);
+
+  std::vector<Vote> valid;
+  std::vector<size_t> places;
+  for (size_t place = 0; place < votes.size(); ++place) {
+    if (votes[place].host >= battle.hosts.size()) continue;
+    valid.push_back(votes[place]);
+    places.push_back(place);
+  }
+  if (valid.empty()) return answer_all(votes.size(), Verdict::unknown_host, answered);
+  router_.cast(battle.ballot, valid,
+               [places, count = votes.size(), answered](std::span<const VoteAnswer> given) {
+                 std::vector<VoteAnswer> answers(count, {Verdict::unknown_host});
+                 for (size_t i = 0; i < given.size(); ++i) answers[places[i]] = given[i];
+                 answered(answers);
+               });
+}
+
+}  // namespace duelcast

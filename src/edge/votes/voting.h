@@ -1,0 +1,79 @@
+#pragma once
+
+#include "base/hash.h"
+#include "common/battles/battles.h"
+#include "edge/votes/vote_router.h"
+#include "runtime/http/session.h"
+
+namespace duelcast {
+
+// Checks an edge's votes against their battles, and passes them to the tally.
+class Voting {
+ public:
+  // So many votes in a row are for one battle.
+  struct Group {
+    BattleId battle;
+    size_t votes;
+  };
+  // A viewer's vote that was told to retry before this edge could check it against its battle.
+  struct Unchecked {
+    Vote vote;
+    Grant grant;
+    Time arrived;
+    // In place of the vote's host number.
+    std::optional<std::string> host_id{};
+
+    // Nothing if the battle lacks its host.
+    std::optional<Vote> vote_in(const Battle& battle) const;
+  };
+
+  Voting(Node& node, Leaders& leaders, Battles& battles);
+
+  // `grant` is null for the platform. `answered` may be called before this returns.
+  void cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
+            VoteRouter::Answered answered, VoteRouter::Asker asker = VoteRouter::Asker::other);
+  // The platform's votes for many battles. `answered` may be called before this returns.
+  void cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered);
+  // For a viewer's vote that no resend shares an answer with. Sockets' askers have lower numbers.
+  VoteRouter::Asker new_asker() { return VoteRouter::Asker{uint64_t{1} << 63U | ++askers_}; }
+  void keep_unchecked(const BattleId& id, const Unchecked& unchecked);
+  // It also keeps the battle watched.
+  VoteRouter::Progress progress(const BattleId& id);
+
+ private:
+  // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
+  struct Route {
+    Ballot ballot;
+    size_t hosts = 0;
+  };
+  struct BattleHash {
+    size_t operator()(const BattleId& id) const { return mix64(std::bit_cast<uint64_t>(id.shard), id.nonce); }
+  };
+
+  void keep(const Battle& battle);
+  void review_kept();
+  void check(const BattleId& id, const VoteId& vote);
+  void renew_routes();
+  void forget_routes();
+  bool outlived_its_ids(const Battle& battle) const;
+  bool outlived_its_tally(const Battle& battle) const;
+  const Route* route_for(const BattleId& id, std::span<const Vote> votes);
+  void cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
+               VoteRouter::Asker asker);
+
+  Node& node_;
+  Battles& battles_;
+  VoteRouter router_;
+  // Going through `battles_` for each of thousands of battles would miss the cache several times a vote.
+  // Emptied every few seconds, so that Battles sees which ones are in use.
+  boost::unordered_flat_map<BattleId, Route, BattleHash> routes_;
+  Time routes_renewed_ = node_.now();
+  Timer forget_routes_{node_, [this] { forget_routes(); }};
+  // The battles whose viewers' votes the router may hold.
+  absl::btree_map<BattleId, Poll> kept_;
+  absl::btree_map<BattleId, absl::btree_map<VoteId, Unchecked>> unchecked_;
+  uint64_t askers_ = 0;
+  Timer review_kept_{node_, [this] { review_kept(); }};
+};
+
+}  // namespace duelcast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/budget.h"
+#include "runtime/log/replica.h"
+#include "stage/chunks/chunk_store.h"
+
+namespace duelcast::stage {
+
+// Copies a leader's new chunks to as many other members as the cell can lose. Those are the next in line to
+// lead the log, and a further one stands in for each that is out of reach or lags. Chunks wait here while a
+// member's window is full.
+class ChunkCopier : public Part {
+ public:
+  ChunkCopier(Node& node, const Replica& replica, ChunkStore& store);
+
+  // Gets false for a chunk that waited here for so long that its host's next ones have overtaken it.
+  using Done = std::function<void(bool taken)>;
+
+  // Calls back once they have the chunk, in the order of these calls, unless this node stops leading the log.
+  void copy(LogNumber log, const Digest& digest, Bytes chunk, uint32_t window_ms, Done done);
+  // The bytes of the chunks that are not taken yet.
+  size_t backlog() const { return backlog_; }
+
+  void on_peer_reset(NodeId peer) override;
+
+ private:
+  struct Copying {
+    LogNumber log = 0;
+    CopyChunk message;
+    Done done;
+    Time since;
+    ChunkStore::Members sent;
+    ChunkStore::Members holders;
+  };
+
+  void take(NodeId from, CopyChunk copy);
+  void take(NodeId from, const ChunkHeld& held);
+  void advance();
+  bool over(const Copying& copying) const;
+  void send(Copying& copying);
+
+  const Replica& replica_;
+  ChunkStore& store_;
+  // With consecutive numbers.
+  std::deque<Copying> copying_;
+  uint64_t last_number_ = 0;
+  size_t backlog_ = 0;
+  MemberWindows windows_;
+  // For copies beyond those that a chunk needs.
+  Budget budget_;
+  uint64_t& extra_;
+  Outbox<ChunkCopies> outbox_{node_};
+  Timer advance_{node_, [this] { advance(); }};
+};
+
+}  // namespace duelcast::stage

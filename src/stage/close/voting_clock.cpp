@@ -1,0 +1,164 @@
+#include "stage/close/voting_clock.h"
+
+#include <algorithm>
+
+#include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
+
+namespace duelcast::stage {
+namespace {
+
+constexpr Duration kBreak = 1s;
+// A lesser correction of the clocks is not worth a write.
+constexpr WallMs kClockErrorMs = 750;
+
+// A snapshot on disk has no cuts, and an accepted loss can take the entries after it. The next cut then
+// tells.
+const CutHeader& newest_cut(const Staged& staged) {
+  static const CutHeader unknown{.countdown = 1};
+  return staged.timeline.cuts.empty() ? unknown : staged.timeline.cuts.rbegin()->second.header;
+}
+
+// 0 if that cut is not known.
+WallMs born_by_newest_cut(const Staged& staged) {
+  const WallMs cut_ms = newest_cut(staged).cut_ms;
+  return cut_ms - std::min(cut_ms, staged.age_ms);
+}
+
+// When its age was 0: by the time on which most members agreed, or else by its last leader's.
+WallMs born_ms(const Staged& staged) {
+  if (staged.roll && staged.roll->born_ms != 0) return staged.roll->born_ms;
+  return newest_cut(staged).cut_ms - staged.age() / 1ms;
+}
+
+}  // namespace
+
+VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watchers, Time slot)
+    : term_(term),
+      staged_(staged),
+      slot_(slot),
+      created_((staged.is_dated(term.node.now()) ? staged.cut_proposed : staged.cut_at) - staged.age()),
+      born_by_cuts_(born_by_newest_cut(staged)),
+      awaits_tally_(staged.battle.newest == 0 && newest_cut(staged).has(CutHeader::kClockStopped)),
+      close_(term, staged, watchers),
+      step_(term.node, [this] { step(); }) {
+  const Time now = term.node.now();
+  if (!staged.is_dated(term.node.now()))
+    undated_ = {born_ms(staged) + staged.age() / 1ms, staged.age(), staged.roll && staged.roll->born_ms != 0,
+                now - staged.age()};
+  const bool restarted = undated_.has_value();
+  date();
+  if (staged.roll) {
+    const Duration lost = 1ms * static_cast<int64_t>(staged.roll->lost_ms);
+    close_.inherit(staged.roll->watchers, lost == 0s ? kLongAgo : std::min(now, created_ + lost));
+  }
+  const bool missed_cuts = restarted || now > created_ + staged.age() + staged.period() + kBreak;
+  if (missed_cuts || (!staged.roll && staged.battle.newest > 0)) close_.lose(now);
+  if (!missed_cuts && !newest_cut(staged).has(CutHeader::kClockStopped)) listens_from_ = now;
+  step_.set_soon();
+}
+
+Step VotingClock::stamped(step::MakeCut cut) {
+  date();
+  cut.stopped = look() && staged_.may_stop();
+  cut.age_ms = (term_.node.now() - created_) / 1ms;
+  close_.note_voters(created_);
+  Roll roll = staged_.roll.value_or(Roll());
+  roll.watchers = close_.staked();
+  if (const auto wall = term_.services.archive.time().agreed(); wall && !undated_) {
+    const WallMs born = *wall - cut.age_ms;
+    if (std::max(born, roll.born_ms) - std::min(born, roll.born_ms) > kClockErrorMs) roll.born_ms = born;
+  }
+  if (const Duration lost = close_.unsettled() - created_; lost > 0s)
+    roll.lost_ms = std::max<uint64_t>(roll.lost_ms, lost / 1ms);
+  if (roll != staged_.roll) cut.roll = std::move(roll);
+  // Viewers tell a late cut from a late delivery by its time. One cut shows them the gap, and the next may go
+  // back to this leader's clock.
+  const WallMs paced_ms = born_by_cuts_ + cut.age_ms;
+  const bool after_gap = cut.age_ms > staged_.age_ms + staged_.period() / 1ms + kClockErrorMs;
+  if (after_gap && paced_ms > term_.node.world().wall_ms() + kClockErrorMs)
+    return step::MakeDatedCut{std::move(cut), paced_ms};
+  return cut;
+}
+
+// Clocks that disagree are not believed beyond an interruption, so they cannot close a battle early. One
+// alone is not believed at all, since it could use up the time for waiting.
+void VotingClock::date() {
+  if (!undated_) return;
+  const Archive& archive = term_.services.archive;
+  const Time now = term_.node.now();
+  const auto [cut_ms, age, by_agreement, without_gap] = *undated_;
+  if (by_agreement) {
+    const std::optional<Duration> gap = archive.time().since(cut_ms);
+    if (gap) created_ = std::min(created_, now - *gap - age);
+    if (!gap && !archive.time().has_heard_all()) return;
+    if (gap || archive.time().agreed()) return undated_.reset();
+  }
+  const WallMs wall = archive.reached_time();
+  if (wall == 0) return;
+  const Time created = now - 1ms * static_cast<int64_t>(wall - cut_ms) - age;
+  if (created >= without_gap - deadline::kCutsKept)
+    created_ = std::min(created_, std::max(created, without_gap - deadline::kLongestStop));
+  if (!by_agreement) undated_.reset();
+}
+
+void VotingClock::on_cut(Time next_slot) {
+  look();
+  if (past_zero_ && term_.node.now() <= slot_ + kBreak) uncut_grace_ += next_slot - slot_ - staged_.period();
+  past_zero_ = newest_cut(staged_).countdown == 0;
+  slot_ = next_slot;
+  if (!undated_) born_by_cuts_ = born_by_newest_cut(staged_);
+  if (staged_.battle.on_air.feeding != 0) close_.fed();
+  if (past_zero_) step_.set_soon();
+}
+
+void VotingClock::take(const CallPost::Address& from, const calls::Mark& mark) {
+  close_.take(from, mark);
+  step_.set_soon();
+}
+
+bool VotingClock::look() {
+  const Time now = term_.node.now();
+  if (awaits_tally_) {
+    const Cell* cell = term_.node.fleet().find_cell(staged_.battle.ballot.lanes.front().cell);
+    awaits_tally_ = cell != nullptr && !term_.services.choice.works(*cell) && staged_.age() < kBreak;
+  }
+  const bool broken = now > listens_from_ + kBreak &&
+                      (awaits_tally_ || !term_.services.lanes.current_within(staged_.battle.ballot, kBreak) ||
+                       term_.services.lanes.lacks_room(staged_.battle.ballot, kBreak) || no_edge_works());
+  if (broken || now > slot_ + kBreak) close_.lose(now);
+  return broken;
+}
+
+// Hosts' chunks keep a node hearing edges. Without any it has to ask, since a link that is not in use counts
+// as healthy. One that drains is heard, but takes no votes.
+bool VotingClock::no_edge_works() {
+  Node& node = term_.node;
+  if (node.hearing().last_heard(Role::edge) > node.now() - kBreak &&
+      !node.fleet().homes().any_drains(Role::edge))
+    return false;
+  bool any = false;
+  for (const NodeId edge : close_.fallbacks()) {
+    if (node.fleet().find(edge)->draining || !node.healthy(edge)) continue;
+    any = true;
+    Time& asked = term_.services.edges_asked[edge];
+    if (node.now() > asked + kBreak) {
+      asked = node.now();
+      node.send(edge, calls::Calls{});
+    }
+  }
+  return !any;
+}
+
+// Closing between two cuts lets the very next one show the result.
+void VotingClock::step() {
+  if (newest_cut(staged_).countdown > 0) return;
+  look();
+  // Only after the last cut of the grace, since cuts are the proof that the shard itself commits.
+  const Duration after_slot = staged_.voting_left() - staged_.period() - uncut_grace_;
+  step_.set(close_.step({.due = slot_ + after_slot,
+                         .fixed = after_slot <= 0s,
+                         .on_time = created_ + staged_.voting_time() + deadline::kGrace}));
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "stage/close/close.h"
+
+namespace duelcast::stage {
+
+// A leader's clock for one battle's voting. It stops the countdown, and starts the close at zero.
+//
+// A *break* is a time of over a second in which one of the battle's lanes is silent or lacks room, no edge is
+// heard, or the shard makes no cut. It stops the clock, and counts as a loss for the close. BattleState
+// bounds how late stops can make that.
+class VotingClock {
+ public:
+  // `slot` is when the next cut is due.
+  VotingClock(Term& term, const Staged& staged, const Watchers& watchers, Time slot);
+
+  // The next cut, with what it says of the clock.
+  Step stamped(step::MakeCut cut);
+  void on_cut(Time next_slot);
+  void take(const CallPost::Address& from, const calls::Mark& mark);
+
+ private:
+  // What only wall clocks can put right, after a gap in the cuts that no running member has measured.
+  struct Undated {
+    // When the newest cut was made.
+    WallMs cut_ms;
+    // The battle's age then.
+    Duration age;
+    bool by_agreement;
+    // When the battle was created, if there was no gap.
+    Time without_gap;
+  };
+
+  // Takes the battle's age from the members' wall clocks, if it needs to.
+  void date();
+  // Says whether a break is on.
+  bool look();
+  bool no_edge_works();
+  void step();
+
+  Term& term_;
+  const Staged& staged_;
+  Time slot_;
+  Time created_;
+  std::optional<Undated> undated_;
+  // When its age was 0, by the newest cut whose age was known.
+  WallMs born_by_cuts_;
+  // It was created without a tally. Its lanes count as heard at first, which then means nothing.
+  bool awaits_tally_;
+  // A leader that takes over a running clock gets a second from then to hear the lanes and the edges.
+  Time listens_from_ = kLongAgo;
+  bool past_zero_ = false;
+  // The periods since zero whose cuts were missed without a break. They delay no screen's countdown.
+  Duration uncut_grace_ = 0s;
+  Close close_;
+  Timer step_;
+};
+
+}  // namespace duelcast::stage

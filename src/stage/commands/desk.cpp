@@ -1,0 +1,198 @@
+#include "stage/commands/desk.h"
+
+#include "common/battles/rules.h"
+
+namespace duelcast::stage {
+namespace {
+
+// Overload refuses new battles first, then chunks and other commands, and never cuts. Edges are asked to
+// mint elsewhere at three quarters of the limits for new battles.
+constexpr size_t kMaxBattles = 4096;
+constexpr size_t kCreateBacklog = 8 << 20;
+constexpr size_t kChunkBacklog = 32 << 20;
+constexpr size_t kMaxWaiting = 16'384;
+constexpr Duration kTellEvery = 1s;
+
+// Throws Refusal for a command that would change a stored battle.
+void check_on_stored(Battle battle, const command::Command& command) { amend(battle, command, 0); }
+
+}  // namespace
+
+Desk::Desk(Term& term, Bars& bars, const CommandTimes& commands)
+    : term_(term),
+      bars_(bars),
+      commands_(commands),
+      refused_(
+          term.node.metrics().counter("stage_overloaded_total", "Commands and chunks refused as overload")),
+      timer_(term.node, [this] { tell_room(); }) {
+  timer_.set_soon();
+}
+
+void Desk::run(const BattleId& id, command::Command command, Answered answered) {
+  try {
+    check_command(command);
+  } catch (const Refusal& refusal) {
+    return answered(refusal.error(), 0);
+  }
+  if (id.shard != term_.shard) return answered(no_such_battle(), 0);
+  if (term_.went_back())
+    return answered(Error{Code::unavailable, "the shard's log is behind its stored results"}, 0);
+  if (waiting_.size() >= kMaxWaiting) {
+    ++refused_;
+    return answered(Error{Code::overloaded, "too many commands wait for the battle's shard"}, 0);
+  }
+  if (const auto* unseat = std::get_if<command::UnseatHost>(&command); unseat != nullptr && unseat->remove) {
+    // So that no gift which is first sent after this answer counts for her.
+    answered = [this, answered = std::move(answered)](const Result<const Battle*>& result, uint64_t ticket) {
+      if (!result || bars_.insist(**result)) return answered(result, ticket);
+      answered(
+          Error{Code::unavailable, "the host is out of the picture, but the tally may still take her votes"},
+          0);
+    };
+  }
+  if (std::holds_alternative<command::TakeDown>(command)) {
+    answered = [answered = std::move(answered)](const Result<const Battle*>& result, uint64_t ticket) {
+      if (!result || (*result)->taken_down) return answered(result, ticket);
+      answered(Error{Code::ended, "no more of the battle is served, but its stored result cannot say so"}, 0);
+    };
+  }
+  step::RunCommand step{.battle = id, .command = std::move(command)};
+  if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));
+  // If the battle is retired before this step applies, the step is refused and so starts nothing.
+  step.searched = term_.state.books().retired;
+  propose(std::move(step), std::move(answered));
+}
+
+void Desk::list(NodeId from, const List& list) {
+  const BattleId first{term_.shard, list.battle.nonce};
+  propose({.battle = first, .command = command::Read{}},
+          [=, this](const auto& /*result*/, uint64_t /*ticket*/) {
+            Listed listed{list.request};
+            for (const auto& [number, cell] : term_.node.fleet().cells()) {
+              if (number == term_.shard.cell)
+                listed.shards.push_back({0, number, static_cast<LogNumber>(cell.logs - 1)});
+              if (cell.role == Role::stage && !cell.draining) listed.shards.push_back({0, number, 0});
+            }
+            const auto& battles = term_.state.by_id();
+            size_t bytes = 0;
+            for (auto it = battles.lower_bound(first); it != battles.end() && !listed.next; ++it) {
+              const Battle& battle = it->second->battle;
+              if (battle.phase == Phase::ended) continue;
+              if (listed.battles.size() >= list.limit || bytes >= list.bytes) {
+                listed.next = battle.id;
+              } else {
+                listed.battles.push_back(battle);
+                bytes += wire::encode(battle).size();
+              }
+            }
+            term_.services.clients.send(from, std::move(listed));
+          });
+}
+
+// A roster only grows, so even a deposed leader may say this.
+void Desk::tell_tenure(NodeId from, const AskTenure& ask) {
+  const Staged* staged = term_.state.find(ask.battle);
+  const bool known = staged != nullptr && find_host(staged->battle, ask.host) != nullptr;
+  const Time seated = commands_.of(*CommandTimes::slot(ask.battle, command::UnseatHost{ask.host}));
+  term_.services.clients.send(
+      from, Tenure{ask.request, known ? static_cast<uint64_t>((term_.node.now() - seated) / 1us) : 0});
+}
+
+void Desk::read_gifts(NodeId from, ReadGifts request) {
+  const auto refuse = [this, from, number = request.request](const Error& error) {
+    term_.services.clients.send(from, Answer{number, error});
+  };
+  const auto read = [=, this](const Result<const Battle*>& found, uint64_t /*ticket*/) {
+    if (!found) return refuse(found.error());
+    const Battle& battle = **found;
+    if (battle.phase == Phase::voting)
+      return refuse({Code::conflict, "voting is still open: send the gift again for its verdict"});
+    if (battle.outcome == Outcome::pending) return refuse({Code::unavailable, "the battle has no final yet"});
+    term_.services.archive.read_gifts(
+        battle, request.query, term_.guard([=, this](const Result<GiftPage>& page) {
+          if (!page) return refuse(page.error());
+          term_.services.clients.send(from, GiftsRead{request.request, battle, *page});
+        }));
+  };
+  // A final never changes, so it needs no entry.
+  const Staged* staged = term_.state.find(request.battle);
+  if (staged != nullptr && staged->battle.outcome != Outcome::pending) return read(&staged->battle, 0);
+  run(request.battle, command::Read{}, read);
+}
+
+void Desk::add_chunk(const step::AddChunk& chunk) {
+  if (term_.backlog() < kChunkBacklog) return term_.propose_later(chunk);
+  ++refused_;
+  on_feed(chunk.source.feed, chunk.sequence, Code::overloaded);
+}
+
+void Desk::on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) {
+  if (auto waiting = waiting_.extract(request)) waiting.mapped()(result, ticket);
+}
+
+void Desk::on_feed(const Feed& feed, uint64_t sequence, Code code) {
+  term_.services.feeds.send(feed.edge, FeedNews{feed.id, sequence, code});
+}
+
+void Desk::search(step::RunCommand step, Answered answered) {
+  Archive& archive = term_.services.archive;
+  step.searched = archive.stored(term_.shard);
+  const uint64_t fence = fences_.latest(step.battle, step.command);
+  archive.find(step.battle, term_.guard([=, this](const Result<BattlePtr>& found) {
+    if (!found) return answered(found.error(), 0);
+    if (!*found && can_undo(step.command) && fences_.latest(step.battle, step.command) != fence)
+      return answered(Error{Code::unavailable, "a later command has overtaken this one"}, 0);
+    step::RunCommand admitted = step;
+    try {
+      if (*found) {
+        check_on_stored(**found, step.command);
+      } else if (const auto* create = std::get_if<command::Create>(&step.command)) {
+        admit(admitted, create->spec);
+      }
+    } catch (const Refusal& refusal) {
+      return answered(refusal.error(), 0);
+    }
+    if (!*found) return propose(std::move(admitted), answered);
+    if (!std::holds_alternative<command::TakeDown>(step.command)) return answered(found->get(), 0);
+    // The members may still have its reel.
+    propose(step, [=](const auto& /*result*/, uint64_t /*ticket*/) { answered(found->get(), 0); });
+  }));
+}
+
+void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
+  if (term_.state.battles().size() + waiting_.size() >= kMaxBattles || term_.backlog() >= kCreateBacklog) {
+    ++refused_;
+    throw Refusal(Code::overloaded, "the shard of this ID is full: create the battle under a new ID");
+  }
+  step.lanes = term_.services.choice.pick(term_.shard.log, turn_++);
+  if (step.lanes.empty()) throw Refusal(Code::unavailable, "no tally cell is known to work");
+  step.clock_stopped = !term_.services.choice.works(*term_.node.fleet().find_cell(step.lanes.front().cell));
+  const auto limits = term_.services.settings.agreed();
+  if (!limits) throw Refusal(Code::unavailable, "the stage has not heard its members' settings");
+  const std::optional<uint64_t> unused = term_.services.serials.first_unused(step.lanes);
+  if (!unused) throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the tally");
+  if (*unused > term_.state.books().last_serial + 1) term_.propose(step::SkipSerials{*unused});
+  step.keep_ids_ms = limits->keep_vote_ids_ms;
+  step.key = term_.node.world().random();
+  step.window = term_.node.settings().cut_window / spec.media.segment() + 1;
+}
+
+void Desk::propose(step::RunCommand step, Answered answered) {
+  step.request = ++last_request_;
+  waiting_.emplace(step.request, std::move(answered));
+  term_.propose(std::move(step));
+}
+
+bool Desk::full(const ShardState& state) { return state.battles().size() >= kMaxBattles * 3 / 4; }
+
+bool Desk::crowded() const {
+  return full(term_.state) || !term_.services.archive.complete(term_.shard.log) ||
+         term_.backlog() >= kCreateBacklog * 3 / 4;
+}
+
+void Desk::tell_room() {
+  timer_.set_in(kTellEvery);
+  term_.services.replica.set_crowded(term_.shard.log, crowded());
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "stage/commands/fences.h"
+#include "stage/lanes/bars.h"
+
+namespace duelcast::stage {
+
+// Where a leader takes commands and chunks. A command goes through the log even if it only reads, so a
+// deposed leader cannot answer. Only a stored result, which never changes, is answered without it.
+class Desk : public Observer {
+ public:
+  // May be called at once, and is never called once the term is over.
+  using Answered = std::function<void(const Result<const Battle*>&, uint64_t ticket)>;
+
+  Desk(Term& term, Bars& bars, const CommandTimes& commands);
+
+  // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
+  static bool full(const ShardState& state);
+
+  // A command that changes a battle must have passed them just now.
+  Fences& fences() { return fences_; }
+  void run(const BattleId& id, command::Command command, Answered answered);
+  void list(NodeId from, const List& list);
+  void tell_tenure(NodeId from, const AskTenure& ask);
+  void read_gifts(NodeId from, ReadGifts request);
+  void add_chunk(const step::AddChunk& chunk);
+
+  void on_answer(uint64_t request, const Result<const Battle*>& result, uint64_t ticket) override;
+  void on_feed(const Feed& feed, uint64_t sequence, Code code) override;
+
+ private:
+  void search(step::RunCommand step, Answered answered);
+  // Fills in what the leader picks for a new battle, or throws Refusal.
+  void admit(step::RunCommand& step, const BattleSpec& spec);
+  void propose(step::RunCommand step, Answered answered);
+  bool crowded() const;
+  void tell_room();
+
+  Term& term_;
+  Bars& bars_;
+  const CommandTimes& commands_;
+  Fences fences_{term_.caller, commands_, term_.node.now()};
+  absl::flat_hash_map<uint64_t, Answered> waiting_;
+  uint64_t last_request_ = 0;
+  // Counts the battles that were given lanes.
+  uint64_t turn_ = term_.state.books().last_serial;
+  uint64_t& refused_;
+  Timer timer_;
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,100 @@
+#include "stage/cuts/cutter.h"
+
+#include <algorithm>
+
+namespace duelcast::stage {
+namespace {
+
+// A second chunk that waits this long before several cuts in a row guards against no jitter, and only delays
+// the picture by a period.
+constexpr Duration kSpareAfter = 125ms;
+constexpr uint8_t kSpareCuts = 4;
+
+}  // namespace
+
+Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
+    : slot(staged.cut_at + staged.period() - (staged.battle.newest == 0 ? staged.head_start() : 0s)),
+      cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }) {
+  cut.set(Term::tick_from(slot));
+  if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, cutter.watchers_, slot);
+}
+
+Cutter::Cutter(Term& term, Scorer& scorer, const Watchers& watchers)
+    : term_(term),
+      scorer_(scorer),
+      watchers_(watchers),
+      cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
+      missed_(
+          term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
+      held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")),
+      stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")),
+      stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")) {}
+
+void Cutter::take(const CallPost::Address& from, const calls::Mark& mark) {
+  const Staged* staged = term_.state.find(mark.battle);
+  const auto clock = staged != nullptr ? clocks_.find(staged->serial()) : clocks_.end();
+  if (clock != clocks_.end() && clock->second.voting) clock->second.voting->take(from, mark);
+}
+
+void Cutter::on_change(const Staged& staged) {
+  if (staged.battle.phase == Phase::ended) return void(clocks_.erase(staged.serial()));
+  Clock& clock = clocks_.try_emplace(staged.serial(), *this, staged).first->second;
+  if (staged.battle.phase != Phase::voting) clock.voting.reset();
+}
+
+void Cutter::on_cut(const Staged& staged) {
+  ++cuts_;
+  const auto& cut = staged.timeline.cuts.rbegin()->second;
+  held_ += std::ranges::count(cut.states, TileState::held);
+  if (cut.header.has(CutHeader::kStale)) ++stale_;
+  if (cut.header.has(CutHeader::kClockStopped)) ++stopped_;
+  if (staged.battle.newest == 0) return;
+  Clock& clock = clocks_.at(staged.serial());
+  const int64_t missed = (term_.node.now() - clock.slot) / staged.period();
+  missed_ += missed;
+  clock.slot += (missed + 1) * staged.period();
+  clock.cut.set(Term::tick_from(clock.slot));
+  if (!clock.voting) return;
+  clock.voting->on_cut(clock.slot);
+  scorer_.spills().on_audience(staged, watchers_.viewers(staged.battle.id));
+}
+
+void Cutter::on_chunk(const Staged& staged, Seat seat) {
+  clocks_.at(staged.serial()).arrived[seat] = term_.node.now();
+}
+
+void Cutter::propose_cut(const Staged& staged, Clock& clock) {
+  if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
+  step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
+  term_.propose(clock.voting ? clock.voting->stamped(cut) : cut);
+}
+
+bool Cutter::secure_chunks(const Staged& staged) {
+  using enum ChunkStore::Whereabouts;
+  bool secure = true;
+  const auto check = [&](ChunkNumber chunk) {
+    const auto whereabouts = term_.services.chunks.seek(term_.shard.log, staged, chunk);
+    if (whereabouts == lost) term_.propose(step::LoseChunk{staged.serial(), chunk});
+    secure &= whereabouts != sought;
+  };
+  for (const SeatQueue& queue : staged.timeline.seats) {
+    std::ranges::for_each(queue.waiting, check);
+    if (queue.shown != 0) check(queue.shown);
+  }
+  return secure;
+}
+
+uint8_t Cutter::pick_skips(const Staged& staged, Clock& clock) const {
+  uint8_t skips = 0;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const bool spare = staged.timeline.seats[seat].waiting.size() == SeatQueue::kLength &&
+                       term_.node.now() - clock.arrived[seat] >= kSpareAfter;
+    clock.spare[seat] = spare ? clock.spare[seat] + 1 : 0;
+    if (clock.spare[seat] < kSpareCuts) continue;
+    clock.spare[seat] = 0;
+    skips |= 1U << seat;
+  }
+  return skips;
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "stage/close/voting_clock.h"
+#include "stage/lanes/scorer.h"
+
+namespace duelcast::stage {
+
+// A leader's clock: it proposes each battle's cuts.
+//
+// A battle has a slot in every period. A late cut is made at once, and the slots that it overran stay empty,
+// so the cadence neither drifts nor builds a backlog, and the timeline never runs ahead of real time.
+//
+// A cut names only chunks that the leader holds. A new leader first looks for those that it lacks.
+class Cutter : public Observer {
+ public:
+  Cutter(Term& term, Scorer& scorer, const Watchers& watchers);
+
+  void take(const CallPost::Address& from, const calls::Mark& mark);
+
+  void on_change(const Staged& staged) override;
+  void on_cut(const Staged& staged) override;
+  void on_chunk(const Staged& staged, Seat seat) override;
+
+ private:
+  struct Clock {
+    Clock(Cutter& cutter, const Staged& staged);
+
+    Time slot;
+    Timer cut;
+    // Empty once voting has closed.
+    std::optional<VotingClock> voting;
+    // By seat: when the newest chunk came, and for how many cuts in a row one was to spare.
+    std::array<Time, kSeats> arrived{};
+    std::array<uint8_t, kSeats> spare{};
+  };
+
+  void propose_cut(const Staged& staged, Clock& clock);
+  // Drops the lost chunks among those that the next cut could name. False while one is still sought.
+  bool secure_chunks(const Staged& staged);
+  uint8_t pick_skips(const Staged& staged, Clock& clock) const;
+
+  Term& term_;
+  Scorer& scorer_;
+  const Watchers& watchers_;
+  // The battles that have not ended, by serial.
+  std::map<uint64_t, Clock> clocks_;
+  uint64_t& cuts_;
+  uint64_t& missed_;
+  uint64_t& held_;
+  uint64_t& stale_;
+  uint64_t& stopped_;
+};
+
+}  // namespace duelcast::stage

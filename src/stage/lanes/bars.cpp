@@ -1,0 +1,53 @@
+#include "stage/lanes/bars.h"
+
+namespace duelcast::stage {
+
+Bar bar_of(const Battle& battle) {
+  Bar bar{battle.ballot.poll};
+  for (size_t host = 0; host < battle.hosts.size(); ++host) {
+    if (battle.hosts[host].removed) bar.hosts |= 1U << host;
+  }
+  return bar;
+}
+
+void Bars::on_change(const Battle& battle) {
+  const Bar bar = bar_of(battle);
+  if (bar.hosts == 0 || battle.phase != Phase::voting) {
+    entries_.erase(bar.poll.serial);
+    return;
+  }
+  if (Entry& entry = entries_[bar.poll.serial]; entry.bar.hosts != bar.hosts) entry = {bar};
+  insist(battle);
+}
+
+void Bars::on_barred(const LogId& lane, const Bar& bar) {
+  const auto found = entries_.find(bar.poll.serial);
+  if (found != entries_.end() && found->second.bar.hosts == bar.hosts) found->second.logged.insert(lane);
+}
+
+void Bars::on_obeyed(const LogId& lane, const tally::Obeyed& obeyed) {
+  for (auto& [serial, entry] : entries_) {
+    if ((entry.bar.hosts & ~obeyed.of(serial).barred) != 0) entry.logged.erase(lane);
+  }
+}
+
+std::vector<Bar> Bars::due_in(const LogId& lane) const {
+  std::vector<Bar> bars;
+  for (const auto& [serial, entry] : entries_) {
+    const std::vector<LogId>& lanes = term_.state.find(serial)->battle.ballot.lanes;
+    if (!entry.logged.contains(lane) && std::ranges::count(lanes, lane) > 0) bars.push_back(entry.bar);
+  }
+  return bars;
+}
+
+bool Bars::insist(const Battle& battle) {
+  const auto found = entries_.find(battle.ballot.poll.serial);
+  if (found == entries_.end()) return true;
+  const auto& [bar, logged] = found->second;
+  for (const LogId& lane : battle.ballot.lanes) {
+    if (!logged.contains(lane)) term_.services.lanes.bar(lane, bar);
+  }
+  return logged.size() == battle.ballot.lanes.size();
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "stage/lanes/spills.h"
+
+namespace duelcast::stage {
+
+// When the lanes may drop the vote IDs of a battle that has a final.
+Time expiry_of(const Staged& staged, const CellSettings& settings);
+// The same, if its ledger did not need them for longer.
+Time ids_kept_until(const Staged& staged, const CellSettings& settings);
+
+// A leader's dealings with the tally. It logs the lanes' counts, proposes each closed battle's final, and
+// tells the lanes what became of their votes.
+class Scorer : public Observer, public LaneWatcher::Listener {
+ public:
+  explicit Scorer(Term& term);
+  ~Scorer() override;
+
+  bool stale(const Battle& battle) const;
+  // Calls back, mostly at once, when it is known which tally cells work, if the command depends on that.
+  void when_informed(const Ask& ask, std::function<void()> then);
+  Bars& bars() { return bars_; }
+  Spills& spills() { return spills_; }
+
+  void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
+  std::optional<std::vector<uint64_t>> unspilled(const tally::Counts::Group& whole) const override;
+  void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
+  void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
+  void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
+  void on_lost(const LogId& lane) override;
+  LaneOrders review(const tally::Holdings& holdings) override;
+
+  void on_change(const Staged& staged) override;
+  void on_counted(const LaneOrders& orders) override;
+  void on_retire(const Staged& staged) override;
+
+ private:
+  // A report without points for each battle of the lane that is `chosen`.
+  std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
+  void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
+  void lose(const LogId& lane, auto chosen);
+  void give_up_removed_lanes();
+  std::string unsaid_reports(const tally::Counts::Group& whole) const;
+  void close_sealed(const Bytes& reports);
+  void skip_serials(const tally::Holdings& holdings, uint64_t unused);
+  LaneOrders abandon(const tally::Holdings& holdings) const;
+
+  Term& term_;
+  Time began_ = term_.node.now();
+  // This term begins with battles whose counts are in doubt.
+  bool doubts_ = false;
+  Bars bars_{term_};
+  Spills spills_{term_, bars_};
+  struct Scored {
+    // So many of its lanes are watched.
+    size_t lanes = 0;
+    // Its final is proposed and not yet applied.
+    bool finalizing = false;
+  };
+  // Each battle in memory, by serial.
+  absl::flat_hash_map<uint64_t, Scored> battles_;
+  // One for each Count step that is not applied yet, with its lane.
+  std::deque<std::pair<LogId, LaneWatcher::Committed>> committed_;
+  uint64_t& lost_;
+  // Runs while a battle may have unheard lanes.
+  Timer unheard_timer_{term_.node, [this] { give_up_removed_lanes(); }};
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,550 @@
+#include "stage/results/results.h"
+
+#include <absl/strings/str_cat.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <set>
+
+#include "base/hash.h"
+#include "stage/results/marks.h"
+#include "stage/state/thaw.h"
+
+namespace duelcast {
+namespace {
+
+using sqlite::Query;
+using stage::StoreMark;
+
+// Covers the tables and the encodings. Rows of format 1 stay as they are, so each later one says its own.
+constexpr uint8_t kStoreFormat = 6;
+// A row of format 1 begins with its battle's epoch, which is never 0.
+using RowHead = std::pair<Epoch, uint8_t>;
+constexpr RowHead kRowHead{0, kStoreFormat};
+
+constexpr VoteId kLastId{UINT64_MAX, UINT64_MAX};
+
+// As in format 1. See add_floors.
+constexpr const char* kResultTables = R"(
+  CREATE TABLE results (
+    id BLOB PRIMARY KEY, shard BLOB, sequence INT, kept_from INT, battle BLOB, checksum INT);
+  CREATE INDEX results_by_sequence ON results (shard, sequence);
+  CREATE INDEX results_by_age ON results (kept_from);
+  CREATE TABLE marks (shard BLOB PRIMARY KEY, sequence INT);
+)";
+// As in format 4.
+constexpr const char* kLedgerTables = R"(
+  CREATE TABLE ledgers (battle BLOB PRIMARY KEY, kept_from INT);
+  CREATE INDEX ledgers_by_age ON ledgers (kept_from);
+  CREATE TABLE gifts (battle BLOB, first BLOB, page BLOB, checksum INT, PRIMARY KEY (battle, first));
+)";
+
+// SQLite itself would not notice a flipped bit.
+uint64_t checksum_of_page(const BattleId& battle, std::string_view page) {
+  return hash64(page, hash64(wire::encode(battle)));
+}
+
+// Format 5 lacks only Host::since.
+bool has_todays_layout(std::string_view row) {
+  return row.starts_with(wire::encode(kRowHead)) || row.starts_with(wire::encode(RowHead{0, 5}));
+}
+
+// Before format 5 it covered only the battle.
+uint64_t checksum_of_result(std::string_view row, uint64_t sequence, WallMs kept_from) {
+  return has_todays_layout(row) ? hash64(row, mix64(sequence, kept_from)) : hash64(row);
+}
+
+Battle read_battle(std::string_view row) {
+  wire::Reader reader(row);
+  const auto head = reader.get<RowHead>();
+  if (has_todays_layout(row)) return reader.get<Battle>();
+  if (head == frozen::format4::kRowHead) return frozen::thaw(reader.get<frozen::format4::Battle>());
+  if (head == frozen::format3::kRowHead) return frozen::thaw(reader.get<frozen::format1::Battle>());
+  return frozen::thaw(wire::decode<frozen::format1::Battle>(row));
+}
+
+bool has_column(sqlite::Database& file, std::string_view table, std::string_view column) {
+  return file.number(
+             fmt::format("SELECT count(*) FROM pragma_table_info('{}') WHERE name = '{}'", table, column)
+                 .c_str()) > 0;
+}
+
+// Goes by the tables, since the numbers of the format have no checksum.
+void bring_up_to_date(sqlite::Database& file) {
+  const bool has_floors = has_column(file, "marks", "checksum");
+  if (has_floors && has_column(file, "marks", "era")) return;
+  const bool empty = file.number("SELECT count(*) FROM sqlite_schema") == 0;
+  file.execute(empty ? absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; BEGIN;", kResultTables) : "BEGIN");
+  if (file.number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") == 0)
+    file.execute(kLedgerTables);
+  for (const auto& [table, column] :
+       {std::pair("ledgers", "serial"), {"ledgers", "closed_ms"}, {"marks", "era"}}) {
+    if (!has_column(file, table, column))
+      file.execute(fmt::format("ALTER TABLE {} ADD COLUMN {} INT", table, column));
+  }
+  if (!has_floors) stage::add_floors(file);
+  file.execute(fmt::format("PRAGMA user_version = {0}; PRAGMA application_id = {0}; COMMIT", kStoreFormat));
+}
+
+}  // namespace
+
+uint64_t StoredResult::identity() const {
+  return hash64(wire::encode(battle.id, battle.ballot.poll.serial, battle.closed_ms)) | 1U;
+}
+
+sqlite::Database& ResultStore::database() const {
+  if (database_) return *database_;
+  const std::filesystem::path folder = std::filesystem::path(path_).parent_path();
+  if (!folder.empty()) create_directory(folder);
+  auto opened = std::make_unique<sqlite::Database>(path_);
+  // Earlier formats have a write-ahead log. Unless the lock is exclusive, SQLite maps that log's index into
+  // memory, where a full disk is a SIGBUS. The timeout is for an operator who reads the file meanwhile.
+  opened->execute("PRAGMA busy_timeout = 1000; PRAGMA locking_mode = EXCLUSIVE");
+  // IDs are random, so a catch-up touches their whole index again and again. The cache is 32 MiB.
+  opened->execute("PRAGMA synchronous = FULL; PRAGMA secure_delete = FAST; PRAGMA cache_size = -32768");
+  // The format is written twice, so that a flipped bit does not pass for a later release.
+  const uint64_t format = opened->number("PRAGMA user_version");
+  if (format > kStoreFormat && format == opened->number("PRAGMA application_id")) {
+    throw Refusal(Code::unsupported,
+                  absl::StrCat(path_, " has format ", format, ", and this build reads ", kStoreFormat));
+  }
+  opened->execute("PRAGMA journal_mode = TRUNCATE; PRAGMA locking_mode = NORMAL");
+  bring_up_to_date(*opened);
+  return *(database_ = std::move(opened));
+}
+
+void ResultStore::change(const std::function<void()>& statements) {
+  if (database().read_only()) database_.reset();
+  database().execute("BEGIN");
+  try {
+    statements();
+    database().execute("COMMIT");
+  } catch (const std::runtime_error&) {
+    database().roll_back();
+    throw;
+  }
+}
+
+ResultStore ResultStore::copy() const {
+  ResultStore target;
+  database().copy_to(target.database());
+  return target;
+}
+
+std::map<LogId, ResultsMark> ResultStore::marks() const {
+  std::map<LogId, ResultsMark> marks;
+  for (const auto& [shard, mark] : stage::read_marks(database())) {
+    stage::prove_result(database(), shard, mark, mark.sequence);
+    marks[shard] = {mark.sequence, mark.era, mark.floor};
+  }
+  return marks;
+}
+
+void ResultStore::add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
+                      WallMs dropped_before, Era era) {
+  change([&] {
+    StoreMark own = stage::read_marks(database())[shard];
+    std::set<uint64_t> added;
+    for (const StoredResult& result : results) {
+      if (const auto earlier = other_with_id(result)) {
+        const bool of_later_battle = result.battle.ballot.poll.serial > earlier->battle.ballot.poll.serial;
+        if (!of_later_battle && earlier->kept_from >= dropped_before) continue;
+        own.floor = std::max(own.floor, earlier->sequence);
+      }
+      drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, dropped_before,
+                          result.battle.closed_ms);
+      insert(result);
+      added.insert(result.sequence);
+    }
+    uint64_t gap = mark;
+    while (added.contains(gap)) --gap;
+    if (gap > own.sequence) own.floor = gap;
+    if (mark > own.sequence) std::tie(own.sequence, own.era) = std::pair(mark, era);
+    stage::write_mark(database(), shard, own);
+  });
+}
+
+void ResultStore::fill_in(const LogId& shard, std::vector<StoredResult> results, WallMs dropped_before) {
+  std::erase_if(results, [this](const StoredResult& result) { return find(result.battle.id).has_value(); });
+  add(shard, results, 0, dropped_before);
+  change([&] { stage::write_lowered(database(), shard, stage::read_marks(database())[shard]); });
+}
+
+void ResultStore::insert(const StoredResult& result) {
+  const auto& [sequence, battle, kept_from, gifts] = result;
+  const auto row = std::tie(kRowHead, battle);
+  Query(database(), "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", battle.id, battle.id.shard, sequence,
+        kept_from, row, checksum_of_result(wire::encode(row), sequence, kept_from))
+      .step();
+  if (battle.ledger != Ledger::stored) return;
+  Query(database(), "REPLACE INTO ledgers (battle, kept_from, serial, closed_ms) VALUES (?, ?, ?, ?)",
+        battle.id, kept_from, battle.ballot.poll.serial, battle.closed_ms)
+      .step();
+  if (gifts) insert_gifts(battle.id, {&*gifts, 1});
+}
+
+// A damaged row is there to be replaced.
+std::optional<StoredResult> ResultStore::other_with_id(const StoredResult& result) const {
+  std::optional<StoredResult> found = unless_damaged(result.battle.id);
+  return found && found->sequence != result.sequence ? found : std::nullopt;
+}
+
+std::optional<StoredResult> ResultStore::unless_damaged(const BattleId& id) const {
+  try {
+    return find(id);
+  } catch (const DamagedRow&) {
+    return std::nullopt;
+  }
+}
+
+BattleId ResultStore::key_of(std::string_view column) const {
+  if (column.size() != sizeof(BattleId)) throw database().damage("a key is not whole");
+  return wire::decode<BattleId>(column);
+}
+
+StoredResult ResultStore::checked_result(Query& row) const {
+  const BattleId id = key_of(row.bytes(0));
+  if (checksum_of_result(row.bytes(1), row.number(3), row.number(4)) == row.number(2)) {
+    StoredResult result{row.number(3), read_battle(row.bytes(1)), row.number(4)};
+    if (result.battle.id == id) return result;
+    throw database().damage("a result is under another's key");
+  }
+  throw DamagedRow(absl::StrCat("the result of ", to_string(id), " in ", path_, " is damaged"), {id});
+}
+
+std::optional<StoredResult> ResultStore::find(const BattleId& id) const {
+  Query query(database(), "SELECT id, battle, checksum, sequence, kept_from FROM results WHERE id = ?", id);
+  if (!query.step()) return std::nullopt;
+  return checked_result(query);
+}
+
+uint64_t ResultStore::identity(const LogId& shard, uint64_t sequence) const {
+  return identities(shard, sequence, 1)[sequence];
+}
+
+ResultStore::Identities ResultStore::identities(const LogId& shard, uint64_t up_to, size_t limit) const {
+  Identities identities;
+  for (Query row(database(),
+                 "SELECT id, battle, checksum, sequence, kept_from FROM results "
+                 "WHERE shard = ? AND sequence <= ? ORDER BY sequence DESC LIMIT ?",
+                 shard, up_to, limit);
+       row.step();) {
+    const StoredResult result = checked_result(row);
+    identities[result.sequence] = result.identity();
+  }
+  return identities;
+}
+
+std::vector<FinalName> ResultStore::names(const LogId& shard, uint64_t after, uint64_t up_to) const {
+  std::vector<FinalName> names;
+  for (Query row(database(),
+                 "SELECT id, battle, checksum, sequence, kept_from FROM results "
+                 "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence",
+                 shard, after, up_to);
+       row.step();) {
+    try {
+      const Battle battle = checked_result(row).battle;
+      names.push_back({battle.id, battle.ballot.poll.serial});
+    } catch (const DamagedRow& damage) {
+      names.push_back({damage.row.battle});
+    }
+  }
+  return names;
+}
+
+void ResultStore::prove(const LogId& shard, uint64_t sequence) const {
+  stage::prove_result(database(), shard, stage::read_marks(database())[shard], sequence);
+}
+
+std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, size_t limit,
+                                            size_t most_bytes, uint64_t up_to) const {
+  StoreMark mark = stage::read_marks(database())[shard];
+  mark.sequence = std::min(mark.sequence, up_to);
+  Query query(database(),
+              "SELECT id, battle, checksum, sequence, kept_from FROM results "
+              "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence",
+              shard, after, mark.sequence);
+  std::vector<StoredResult> results;
+  uint64_t next = std::max(after, mark.floor) + 1;
+  for (size_t bytes = 0; bytes < most_bytes && results.size() < limit;) {
+    if (!query.step()) {
+      if (next <= mark.sequence) throw database().damage("it lacks a result");
+      break;
+    }
+    StoredResult& result = results.emplace_back(checked_result(query));
+    if (result.battle.id.shard != shard || (result.sequence > mark.floor && result.sequence != next++))
+      throw database().damage("it lacks a result");
+    bytes += query.bytes(1).size();
+    if (result.battle.ledger != Ledger::stored) continue;
+    std::optional<GiftPage> first = page_at(result.battle.id, {});
+    if (first && !first->next) bytes += sizeof(Gift) * result.gifts.emplace(std::move(*first)).gifts.size();
+  }
+  return results;
+}
+
+void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before) {
+  change([&] {
+    Query keep_ledger(
+        database(),
+        "INSERT OR IGNORE INTO ledgers (battle, kept_from, serial, closed_ms) VALUES (?, ?, ?, ?)");
+    for (const auto& [battle, serial, pages, closed_ms] : parts) {
+      drop_earlier_ledger(battle, serial, dropped_before, closed_ms);
+      keep_ledger.run_with(battle, kept_from, serial, closed_ms);
+      insert_gifts(battle, pages);
+    }
+  });
+}
+
+// Whatever this store has dropped, or never had, is at or below its floor.
+void ResultStore::mend(const StoredResult& result) {
+  const LogId& shard = result.battle.id.shard;
+  if (result.sequence > stage::read_marks(database())[shard].floor || has_row_of(result))
+    add(shard, {&result, 1}, 0);
+}
+
+// If the row's sequence is what is damaged, its checksum tells.
+bool ResultStore::has_row_of(const StoredResult& result) const {
+  Query row(database(), "SELECT sequence, battle, kept_from, checksum FROM results WHERE id = ?",
+            result.battle.id);
+  if (!row.step()) return false;
+  return row.number(0) == result.sequence ||
+         (has_todays_layout(row.bytes(1)) &&
+          checksum_of_result(row.bytes(1), result.sequence, row.number(2)) == row.number(3));
+}
+
+void ResultStore::mend_gifts(const StoredRow& row, const GiftPage& page) {
+  change([&] {
+    if (Query(database(), "SELECT 1 FROM ledgers WHERE battle = ? AND coalesce(serial, 0) = ?", row.battle,
+              row.serial)
+            .step())
+      insert_gifts(row.battle, {&page, 1});
+  });
+}
+
+// See has_earlier_ledger.
+std::optional<GiftPage> ResultStore::page_for(const StoredRow& row) const {
+  const bool other = Query(database(),
+                           "SELECT 1 FROM ledgers WHERE battle = ?1 AND "
+                           "(coalesce(serial, kept_from) < ?2 OR ?3 != 0 AND closed_ms != ?3)",
+                           row.battle, row.serial, row.closed_ms)
+                         .step();
+  return other ? std::nullopt : page_at(row.battle, *row.gift);
+}
+
+// The last page is written last.
+bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                             WallMs closed_ms) const {
+  return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before, closed_ms);
+}
+
+// A lower serial tells by itself, since this member may not have heard of the drop. Otherwise its result is
+// due to be dropped, or it never had one, as a log that went back has forgotten its battle or its close.
+// Format 4 stored no serial. Those of later battles are wall times, and its own were far smaller.
+bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                                     WallMs closed_ms) const {
+  return Query(database(),
+               "SELECT 1 FROM ledgers WHERE battle = ?1 AND (coalesce(serial, kept_from) < ?2 OR "
+               "serial != ?2 AND kept_from < ?3 OR "
+               "?4 != 0 AND closed_ms != ?4 AND NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
+               battle, serial, dropped_before, closed_ms)
+      .step();
+}
+
+void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+                                      WallMs closed_ms) {
+  if (!has_earlier_ledger(battle, serial, dropped_before, closed_ms)) return;
+  Query(database(), "DELETE FROM gifts WHERE battle = ?", battle).step();
+  Query(database(), "DELETE FROM ledgers WHERE battle = ?", battle).step();
+}
+
+void ResultStore::insert_gifts(const BattleId& battle, std::span<const GiftPage> pages) {
+  Query query(database(), "REPLACE INTO gifts VALUES (?, ?, ?, ?)");
+  for (const GiftPage& page : pages) {
+    const auto row = std::tie(kStoreFormat, page);
+    query.run_with(battle, page.from, row, checksum_of_page(battle, wire::encode(row)));
+  }
+}
+
+std::optional<GiftPage> ResultStore::page_at(const BattleId& battle, const VoteId& id) const {
+  Query query(database(),
+              "SELECT page, checksum FROM gifts WHERE battle = ? AND first <= ? ORDER BY first DESC LIMIT 1",
+              battle, id);
+  if (!query.step() || checksum_of_page(battle, query.bytes(0)) != query.number(1)) return std::nullopt;
+  auto page = wire::decode<GiftPage>(query.bytes(0).substr(sizeof kStoreFormat));
+  return page.covers(id) ? std::optional(std::move(page)) : std::nullopt;
+}
+
+StoredRow ResultStore::gift_row(const BattleId& battle, const VoteId& id) const {
+  Query ledger(database(), "SELECT serial, closed_ms FROM ledgers WHERE battle = ?", battle);
+  return ledger.step() ? StoredRow{battle, id, ledger.number(0), ledger.number(1)} : StoredRow{battle, id};
+}
+
+GiftPage ResultStore::whole_page_at(const BattleId& battle, const VoteId& id) const {
+  if (auto page = page_at(battle, id)) return std::move(*page);
+  throw DamagedRow(absl::StrCat("the gifts of ", to_string(battle), " in ", path_, " are damaged"),
+                   gift_row(battle, id));
+}
+
+GiftPage ResultStore::list_gifts(const BattleId& battle, const VoteId& from, size_t limit) const {
+  GiftPage list{from, {}, from};
+  while (list.next && list.gifts.size() < limit) {
+    const GiftPage more = whole_page_at(battle, *list.next).slice(*list.next, limit - list.gifts.size());
+    list.gifts.insert(list.gifts.end(), more.gifts.begin(), more.gifts.end());
+    list.next = more.next;
+  }
+  return list;
+}
+
+std::vector<Gift> ResultStore::find_gifts(const BattleId& battle, std::vector<VoteId> ids) const {
+  std::ranges::sort(ids, comes_before);
+  std::vector<Gift> found;
+  std::optional<GiftPage> page;
+  for (const VoteId& id : ids) {
+    if (!page || !page->covers(id)) page = whole_page_at(battle, id);
+    if (const auto gift = page->seek(id); gift != page->gifts.end() && gift->id == id) found.push_back(*gift);
+  }
+  return found;
+}
+
+void ResultStore::prune(WallMs before, size_t limit, const Serials& spared, WallMs now) {
+  if (oldest() >= before) return;
+  now = std::max(now, before);
+  change([&] {
+    prune_ledgers(before, limit - prune_results(before, limit, spared, now), spared, now);
+    database().execute("PRAGMA incremental_vacuum");
+  });
+  if (oldest() >= before) give_space_back();
+}
+
+void ResultStore::keep_from(std::span<const std::pair<FinalName, WallMs>> finals) {
+  change([&] {
+    for (const auto& [name, time] : finals) {
+      std::optional<StoredResult> result = unless_damaged(name.battle);
+      if (!result || result->battle.ballot.poll.serial != name.serial || result->kept_from >= time) continue;
+      result->kept_from = time;
+      insert(*result);
+    }
+  });
+}
+
+// Gives how many were due. The index has no checksum, so each row must agree with it.
+size_t ResultStore::prune_results(WallMs before, size_t limit, const Serials& spared, WallMs now) {
+  std::vector<std::tuple<uint64_t, BattleId, uint64_t>> due;
+  for (Query row(database(),
+                 "SELECT rowid, id, sequence, "
+                 "(SELECT kept_from FROM results AS own WHERE own.rowid = results.rowid) "
+                 "FROM results WHERE kept_from < ? ORDER BY kept_from LIMIT ?",
+                 before, limit);
+       row.step();) {
+    if (row.number(3) >= before) throw database().damage("a result differs from its index");
+    due.emplace_back(row.number(0), key_of(row.bytes(1)), row.number(2));
+  }
+  std::map<LogId, StoreMark> marks = stage::read_marks(database());
+  Query drop(database(), "DELETE FROM results WHERE rowid = ?");
+  for (const auto& [row, id, sequence] : due) {
+    std::optional<StoredResult> result = spared.contains(id) ? find(id) : std::nullopt;
+    if (result && result->battle.ballot.poll.serial == spared.at(id)) {
+      result->kept_from = now;
+      insert(*result);
+    } else {
+      drop.run_with(row);
+      StoreMark& mark = marks[id.shard];
+      mark.floor = std::clamp(sequence, mark.floor, mark.sequence);
+    }
+  }
+  for (const auto& [shard, mark] : marks) stage::write_mark(database(), shard, mark);
+  return due.size();
+}
+
+// A ledger goes after its result, so no result that can be read lacks one. Its last page goes first, so what
+// is left does not pass for whole.
+void ResultStore::prune_ledgers(WallMs before, size_t limit, const Serials& spared, WallMs now) {
+  std::vector<std::pair<BattleId, bool>> due;
+  for (Query row(database(),
+                 "SELECT battle, battle IN (SELECT id FROM results) FROM ledgers "
+                 "WHERE kept_from < ? ORDER BY kept_from LIMIT ?",
+                 before, limit);
+       row.step();) {
+    due.emplace_back(key_of(row.bytes(0)), row.number(1) != 0);
+  }
+  for (const auto& [id, has_result] : due) {
+    if (has_result || (spared.contains(id) && !has_earlier_ledger(id, spared.at(id), before, 0))) {
+      Query(database(),
+            "UPDATE ledgers SET kept_from = coalesce((SELECT kept_from FROM results WHERE id = ?1), ?2) "
+            "WHERE battle = ?1",
+            id, now)
+          .step();
+      continue;
+    }
+    Query(database(),
+          "DELETE FROM gifts WHERE rowid IN (SELECT rowid FROM gifts WHERE battle = ? ORDER BY first DESC "
+          "LIMIT ?)",
+          id, limit)
+        .step();
+    limit -= database().number("SELECT changes()");
+    if (limit == 0) return;
+    Query(database(), "DELETE FROM ledgers WHERE battle = ?", id).step();
+  }
+}
+
+// A file from before format 4 can shrink only by being written anew, which is worth it once half is free.
+// That takes a copy and a journal of what is left, and must leave room for the logs.
+void ResultStore::give_space_back() {
+  sqlite::Database& file = database();
+  const uint64_t free_pages = file.number("PRAGMA freelist_count");
+  const uint64_t used_pages = file.number("PRAGMA page_count") - free_pages;
+  if (free_pages > used_pages &&
+      std::filesystem::space(path_).available > 3 * used_pages * file.number("PRAGMA page_size"))
+    file.execute("PRAGMA auto_vacuum = INCREMENTAL; VACUUM");
+}
+
+WallMs ResultStore::oldest() const {
+  WallMs oldest = UINT64_MAX;
+  const auto look = [&](const char* sql) {
+    if (Query query(database(), sql); query.step()) oldest = std::min(oldest, query.number(0));
+  };
+  look("SELECT kept_from FROM results ORDER BY kept_from LIMIT 1");
+  look("SELECT kept_from FROM ledgers ORDER BY kept_from LIMIT 1");
+  return oldest;
+}
+
+// An index has no checksums. Each row vouches for the one before it, and the mark for the last.
+bool ResultStore::scrub(size_t limit) {
+  std::map<LogId, StoreMark> marks = stage::read_marks(database());
+  for (const auto& [shard, mark] : marks) stage::prove_result(database(), shard, mark, mark.sequence);
+  Query rows(database(),
+             "SELECT id, battle, checksum, sequence, kept_from, rowid, "
+             "rowid = (SELECT rowid FROM results AS keyed WHERE keyed.id = results.id) "
+             "FROM results WHERE rowid > ? ORDER BY rowid LIMIT ?",
+             std::exchange(scrubbed_row_, 0), limit);
+  size_t count = 0;
+  size_t pages = 0;
+  for (; rows.step(); ++count) {
+    scrubbed_row_ = rows.number(5);
+    if (rows.number(6) == 0) throw database().damage("its index lacks a result");
+    const StoredResult result = checked_result(rows);
+    const LogId& shard = result.battle.id.shard;
+    stage::prove_result(database(), shard, marks[shard], result.sequence - 1);
+    std::optional<VoteId> from = std::exchange(scrubbed_gift_, {});
+    for (; from && result.battle.ledger == Ledger::stored;
+         from = whole_page_at(result.battle.id, *from).next) {
+      if (++pages <= limit) continue;
+      scrubbed_gift_ = *from;
+      --scrubbed_row_;
+      return false;
+    }
+  }
+  if (count < limit) scrubbed_row_ = 0;
+  return count < limit;
+}
+
+void ResultStore::set_aside() {
+  database_.reset();
+  // The file itself goes last. SQLite would play its log into a new one.
+  for (const char* suffix : {"-journal", "-shm", "-wal", ""}) {
+    if (std::filesystem::exists(path_ + suffix))
+      std::filesystem::rename(path_ + suffix, path_ + ".damaged" + suffix);
+  }
+}
+
+}  // namespace duelcast

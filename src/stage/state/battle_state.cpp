@@ -1,0 +1,183 @@
+#include "stage/state/battle_state.h"
+
+#include "common/battles/rules.h"
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::stage {
+
+bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
+  if (maxima.size() < points.size()) maxima.resize(points.size());
+  bool rose = false;
+  for (size_t host = 0; host < points.size(); ++host) {
+    const Points most{std::max(maxima[host].free, points[host].free),
+                      std::max(maxima[host].gift, points[host].gift)};
+    rose |= std::exchange(maxima[host], most) != most;
+  }
+  return rose;
+}
+
+Duration BattleState::head_start() const {
+  // Steps of the golden ratio spread any run of battles evenly.
+  return period() * static_cast<int64_t>(rank * 618 % 1000) / 1000;
+}
+
+uint64_t BattleState::voting_cuts() const {
+  return (battle.spec.voting_ms + battle.spec.media.segment_ms - 1) / battle.spec.media.segment_ms;
+}
+
+Duration BattleState::voting_left() const {
+  const Duration run = period() * static_cast<int64_t>(*battle.newest - stopped_cuts);
+  return voting_time() - run + (battle.newest == 0 ? 0s : head_start()) + deadline::kGrace;
+}
+
+bool BattleState::may_stop() const {
+  const Duration closes_at = age() + std::max<Duration>(voting_left(), 0s);
+  return closes_at < voting_time() + deadline::kGrace + deadline::kLongestStop;
+}
+
+// Once the time for waiting is used up, the countdown makes up for further missed cuts.
+void BattleState::cut(WallMs now, const step::MakeCut& step) {
+  CutHeader header = begin_cut(now);
+  if (battle.phase == Phase::voting) {
+    age_ms = step.age_ms;
+    if (step.roll) roll = step.roll;
+    const int64_t too_late = (age() - deadline::kLongestStop) / period();
+    const int64_t run = std::max(static_cast<int64_t>(header.index - stopped_cuts), too_late);
+    header.countdown = voting_cuts() - std::min<uint64_t>(voting_cuts(), run);
+    if (step.stopped) {
+      header.flags |= CutHeader::kClockStopped;
+      ++stopped_cuts;
+    }
+  }
+  finish_cut(std::move(header), step.stale);
+}
+
+// It kept no age, and charged only stopped cuts.
+step::MakeCut BattleState::as_in_format2(step::MakeCut step) const {
+  step.stopped = step.stopped && (stopped_cuts + 1) * period() <= deadline::kLongestStop;
+  step.age_ms =
+      battle.newest ? (period() * static_cast<int64_t>(*battle.newest + 1) - head_start()) / 1ms : 0;
+  return step;
+}
+
+void BattleState::cut_in_format1(WallMs now, bool stale) {
+  CutHeader header = begin_cut(now);
+  const auto index = static_cast<int64_t>(header.index);
+  age_ms = index * period() / 1ms;
+  const Duration voting = std::chrono::milliseconds(battle.spec.voting_ms);
+  if (index > 0 && index * period() - head_start() >= voting) amend(battle, command::Close{}, now);
+  if (battle.phase == Phase::voting)
+    header.countdown = std::max<int64_t>(0, (voting - 2s) / period() - index);
+  finish_cut(std::move(header), stale);
+}
+
+CutHeader BattleState::begin_cut(WallMs now) {
+  battle.newest = battle.newest ? *battle.newest + 1 : 0;
+  return {.index = *battle.newest, .cut_ms = now};
+}
+
+void BattleState::finish_cut(CutHeader header, bool stale) {
+  header.phase = battle.phase;
+  if (battle.phase == Phase::result &&
+      (++result_cuts * period() >= std::chrono::milliseconds(battle.spec.result_ms) || ending)) {
+    header.flags |= CutHeader::kLast;
+    battle.phase = Phase::ended;
+    ++battle.version;
+  }
+  if (stale && battle.outcome == Outcome::pending) header.flags |= CutHeader::kStale;
+  if (battle.outcome == Outcome::lost) header.flags |= CutHeader::kLost;
+  if (battle.outcome == Outcome::capped) header.flags |= CutHeader::kCapped;
+  if (battle.outcome == Outcome::forced) header.flags |= CutHeader::kForced;
+  header.version = battle.version;
+  if (battle.outcome == Outcome::pending) battle.points = sum();
+  for (const Points& points : sum()) header.counts.push_back(points.total());
+  battle.on_air = {.countdown = header.countdown, .clock_stopped = header.has(CutHeader::kClockStopped)};
+  timeline.cut(battle, std::move(header));
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (timeline.seats[seat].shown != 0 && battle.phase != Phase::ended) battle.on_air.feeding |= 1U << seat;
+  }
+}
+
+std::vector<Points>* BattleState::open_maxima(const LogId& lane) {
+  const size_t position = battle.ballot.position_of(lane);
+  const bool open = battle.phase == Phase::voting || std::ranges::count(unheard, lane) > 0;
+  return open && position < maxima.size() ? &maxima[position] : nullptr;
+}
+
+void BattleState::prefetch_maxima() const {
+  __builtin_prefetch(battle.ballot.lanes.data());
+  __builtin_prefetch(&battle.phase);
+  __builtin_prefetch(&unheard);
+  for (size_t lane = 0; lane < maxima.size(); lane += 2) __builtin_prefetch(&maxima[lane]);
+}
+
+bool BattleState::spill(const std::vector<Outlet>& more) {
+  const auto too_late = [this](const Outlet& outlet) {
+    return round_of(outlet.from) != outlet.round ||
+           std::ranges::any_of(outlet.to, [&](const LogId& to) { return round_of(to) != outlet.to_round; });
+  };
+  if (battle.phase != Phase::voting || std::ranges::any_of(more, too_late)) return false;
+  Ballot& ballot = battle.ballot;
+  for (const Outlet& outlet : more) {
+    outlets.push_back(outlet);
+    for (const LogId& lane : outlet.to) {
+      if (std::ranges::count(ballot.lanes, lane) > 0) continue;
+      ballot.lanes.push_back(lane);
+      ++ballot.added;
+    }
+  }
+  maxima.resize(ballot.lanes.size());
+  ++battle.version;
+  return true;
+}
+
+uint32_t BattleState::round_of(const LogId& lane) const {
+  return static_cast<uint32_t>(std::ranges::count(outlets, lane, &Outlet::from));
+}
+
+Standing BattleState::standing(size_t lane) const {
+  uint8_t flags = capped ? Standing::kCapped : 0;
+  if (unheard.empty()) flags |= forced ? Standing::kForced : Standing::kInTime;
+  return {battle.ballot.poll, position_of(maxima[lane]), flags, lane < reigns.size() ? reigns[lane] : 0};
+}
+
+void BattleState::trace(const LogId& id, const LaneReport& report) {
+  const size_t lane = battle.ballot.position_of(id);
+  const Standing had = standing(lane);
+  const uint64_t position = position_of(report.points);
+  if (position < had.position) return;
+  lost |= had.contradicts(report.reigns);
+  if (reigns.size() <= lane) reigns.resize(lane + 1);
+  reigns[lane] = reign_at(report.reigns, position);
+}
+
+void BattleState::take_outcome(LaneReport::State state) {
+  using State = LaneReport::State;
+  capped |= state == State::full || state == State::capped;
+  if (state >= State::exact) forced = state == State::forced;
+}
+
+void BattleState::finalize() {
+  unheard.clear();
+  roll.reset();
+  battle.points = sum();
+  battle.outcome = capped ? Outcome::capped : Outcome::exact;
+  if (forced) battle.outcome = Outcome::forced;
+  if (lost) battle.outcome = Outcome::lost;
+  if (lost) battle.points.clear();
+  if (battle.phase == Phase::counting) battle.phase = Phase::result;
+  ++battle.version;
+}
+
+std::vector<Points> BattleState::sum() const {
+  std::vector<Points> total(battle.hosts.size());
+  for (const std::vector<Points>& lane : maxima) {
+    for (size_t host = 0; host < std::min(lane.size(), total.size()); ++host) {
+      total[host].free += lane[host].free;
+      total[host].gift += lane[host].gift;
+    }
+  }
+  return total;
+}
+
+}  // namespace duelcast::stage

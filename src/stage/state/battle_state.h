@@ -1,0 +1,84 @@
+#pragma once
+
+#include "contracts/messages/lane_report.h"
+#include "stage/state/steps.h"
+
+namespace duelcast::stage {
+
+// Raises each of `maxima` to its counterpart in `points`, and says whether any rose.
+bool raise(std::vector<Points>& maxima, const std::vector<Points>& points);
+
+// All that a shard replicates of one battle.
+struct BattleState {
+  Battle battle;
+  Timeline timeline;
+  // The most that each lane reported before the close.
+  LanePoints maxima;
+  // Cuts that have shown the result.
+  uint32_t result_cuts = 0;
+  // The platform asked for the end.
+  bool ending = false;
+  // Its place among the shard's results, once it is settled.
+  uint64_t sequence = 0;
+  // How many cuts have stopped the clock.
+  uint32_t stopped_cuts = 0;
+  // At its newest cut while it was voting. Unlike the index, it also counts time without a leader.
+  uint64_t age_ms = 0;
+  // Empty before the first cut that gives it.
+  std::optional<Roll> roll;
+  std::vector<Outlet> outlets;
+  // A lane has lost votes.
+  bool lost = false;
+  // A lane has refused votes for lack of room.
+  bool capped = false;
+  // See step::CloseVoting.
+  bool forced = false;
+  // The lanes that the final waits for: see step::DoubtCounts. Otherwise those that have not reported since
+  // the battle ran in format 1, as one that format 1 has sealed counts whole.
+  std::vector<LogId> unheard;
+  // How many battles its shard had created before it.
+  uint64_t rank = 0;
+  // By lane: the Reign that counted the last point of its maxima. It may be shorter than the ballot.
+  std::vector<uint32_t> reigns{};
+
+  uint64_t serial() const { return battle.ballot.poll.serial; }
+  Duration period() const { return battle.spec.media.segment(); }
+  // Cut 0 comes at the creation, and cut n no sooner than n periods less this. It spreads battles that are
+  // created together over the period.
+  Duration head_start() const;
+  // How long after the newest cut voting closes, unless the clock stops first.
+  Duration voting_left() const;
+  // Rounded up to whole periods.
+  Duration voting_time() const { return period() * static_cast<int64_t>(voting_cuts()); }
+  Duration age() const { return 1ms * static_cast<int64_t>(age_ms); }
+  // Stops and missed cuts have not yet used up the time by which the close may be late.
+  bool may_stop() const;
+
+  void cut(WallMs now, const step::MakeCut& step);
+  // What a step of format 2 meant as the next cut.
+  step::MakeCut as_in_format2(step::MakeCut step) const;
+  void cut_in_format1(WallMs now, bool stale);
+  // Null if it is not one of the battle's lanes, or its count is frozen.
+  std::vector<Points>* open_maxima(const LogId& lane);
+  void prefetch_maxima() const;
+  // Says whether it has taken them. It takes none that could send a vote round in a circle.
+  bool spill(const std::vector<Outlet>& more);
+  // The first round of the lane that has no outlet.
+  uint32_t round_of(const LogId& lane) const;
+  // How a lane is sealed, by its place in the ballot.
+  Standing standing(size_t lane) const;
+  // Before the report raises the lane's maxima. The battle is lost if other votes have taken their place.
+  void trace(const LogId& id, const LaneReport& report);
+  // A lane that counts on is sealed only by a close that this log has lost, whose outcome then stands.
+  void take_outcome(LaneReport::State state);
+  void finalize();
+
+ private:
+  // The voting time in whole periods.
+  uint64_t voting_cuts() const;
+  CutHeader begin_cut(WallMs now);
+  void finish_cut(CutHeader header, bool stale);
+  std::vector<Points> sum() const;
+};
+
+}  // namespace duelcast::stage

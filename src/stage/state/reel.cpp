@@ -1,0 +1,46 @@
+#include "stage/state/reel.h"
+
+#include "base/wire.h"
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::stage {
+namespace {
+
+constexpr Index kPageCuts = 16;
+
+}  // namespace
+
+void Reel::add(const Battle& battle, const KeptCut& kept) {
+  media = battle.spec.media;
+  if (!battle.former_names.empty()) {
+    former_names = battle.former_names;
+    names.clear();
+  }
+  while (names.size() < battle.hosts.size()) names.push_back(battle.hosts[names.size()].spec.name);
+  newest = kept.header.index;
+  over = kept.header.has(CutHeader::kLast);
+  std::string& page = pages[newest - newest % kPageCuts];
+  wire::Writer(page).put(BareCut{kept.header, kept.states, kept.removed});
+  if ((newest + 1) % kPageCuts == 0) page.shrink_to_fit();
+  const Index cuts = deadline::kCutsKept / media.segment();
+  while (pages.begin()->first + kPageCuts + cuts <= newest) pages.erase(pages.begin());
+}
+
+std::optional<Cut> Reel::find(Index index) const {
+  const auto page = pages.find(index - index % kPageCuts);
+  if (page == pages.end()) return {};
+  for (wire::Reader reader(page->second); !reader.rest().empty();) {
+    const auto bare = reader.get<BareCut>();
+    if (bare.header.index != index) continue;
+    Cut cut{.media = media, .header = bare.header, .chunks = Chunks::gone, .removed = bare.removed};
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      const HostNumber host = bare.header.seating[seat];
+      if (host != kNoHost)
+        cut.tiles[seat] = {bare.states[seat], name_at(index, host, names[host], former_names)};
+    }
+    return cut;
+  }
+  return {};
+}
+
+}  // namespace duelcast::stage

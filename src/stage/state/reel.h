@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "stage/state/timeline.h"
+
+namespace duelcast::stage {
+
+struct BareCut {
+  CutHeader header;
+  std::array<TileState, kSeats> states{};
+  // A bridge names the winner, so it needs Cut::removed.
+  uint64_t removed = 0;
+};
+
+// One battle's cuts of the last `deadline::kCutsKept`, without their chunks. They are kept encoded, in 28 to
+// 50 bytes each, and outlive the rest of the battle's state.
+struct Reel {
+  Media media;
+  // By host number.
+  std::vector<std::string> names;
+  Index newest = 0;
+  // The newest cut is the battle's last.
+  bool over = false;
+  // Runs of consecutive cuts, by the lowest index that each can hold.
+  absl::btree_map<Index, std::string> pages;
+  std::vector<FormerName> former_names;
+
+  void add(const Battle& battle, const KeptCut& kept);
+  // Its chunks are `gone`.
+  std::optional<Cut> find(Index index) const;
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,535 @@
+#include "stage/state/shard_state.h"
+
+#include "base/wire.h"
+#include "common/battles/rules.h"
+#include "stage/state/thaw.h"
+
+namespace duelcast::stage {
+namespace {
+
+Staged* look_up(const auto& index, const auto& key) {
+  const auto found = index.find(key);
+  return found == index.end() ? nullptr : found->second;
+}
+
+void write(std::string& snapshot, const Staged& staged) {
+  wire::Writer(snapshot).put<BattleState>(staged);
+  wire::Writer(snapshot).put(staged.voters);
+  wire::Writer(snapshot).put(staged.socket_voters);
+  wire::Writer(snapshot).put(staged.counted_ms);
+}
+
+uint8_t read_format(wire::Reader& reader) {
+  const auto format = reader.get<uint8_t>();
+  invariant(format >= 1 && format <= kFormat, "the stage's log is in a format that this build reads");
+  return format;
+}
+
+}  // namespace
+
+// Applies the steps of one entry. A step that comes too late, or twice, does nothing.
+class ShardState::Applier {
+ public:
+  Applier(ShardState& shard, uint8_t format, WallMs wall_ms, Time proposed, Time now,
+          std::span<Observer* const> observers)
+      : shard_(shard),
+        books_(shard.books_),
+        format_(format),
+        wall_ms_(wall_ms),
+        proposed_(proposed),
+        now_(now),
+        observers_(observers) {}
+
+  void operator()(const Step& step) { std::visit(*this, step); }
+
+  void operator()(const step::RunCommand& step) {
+    Result<const Battle*> result;
+    try {
+      Staged* staged = look_up(shard_.by_id_, step.battle);
+      if (staged != nullptr) check_heard(*staged, step.command);
+      if (staged != nullptr) run(*staged, step.command);
+      result = staged != nullptr ? &staged->battle : &create(step).battle;
+    } catch (const Refusal& refusal) {
+      result = refusal.error();
+    }
+    if (std::holds_alternative<command::TakeDown>(step.command)) tell(&Observer::on_take_down, step.battle);
+    tell(&Observer::on_command, step.battle, step.command);
+    tell(&Observer::on_answer, step.request, result, next_number(books_.last_ticket));
+  }
+
+  void operator()(const step::OpenFeed& step) {
+    if (open(step)) tell(&Observer::on_feed, step.feed, 0, Code::ok);
+  }
+
+  void operator()(const step::TakeChunk& step) {
+    Staged* staged = open(step.source);
+    if (staged == nullptr) return;
+    const Seat seat = *staged->battle.hosts[step.source.host].seat;
+    staged->timeline.add_chunk(seat, step.sequence, step.digest);
+    tell(&Observer::on_chunk, *staged, seat);
+    tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
+  }
+
+  void operator()(const step::AddChunk& step) {
+    (*this)(step::TakeChunk{step.source, step.sequence, shard_.set_aside(step.chunk)});
+  }
+
+  void operator()(const step::LoseChunk& step) {
+    if (Staged* staged = find(step.serial)) staged->timeline.lose(step.chunk);
+  }
+
+  void operator()(const step::MakeCut& step) { make_cut(step, wall_ms_); }
+
+  void operator()(const step::MakeDatedCut& step) { make_cut(step.cut, step.cut_ms); }
+
+  // In passes, so that the cache misses of thousands of battles overlap.
+  void operator()(const step::Count& step) {
+    std::vector<Staged*> battles;
+    for_each_report(step.reports, [&](const LaneReport& report) { battles.push_back(find(report.serial)); });
+    for (const Staged* staged : battles) {
+      if (staged != nullptr) staged->prefetch_maxima();
+    }
+    std::vector<std::vector<Points>*> maxima;
+    maxima.reserve(battles.size());
+    for (Staged* staged : battles)
+      maxima.push_back(staged != nullptr ? staged->open_maxima(step.lane) : nullptr);
+    for (const std::vector<Points>* points : maxima) {
+      if (points != nullptr) __builtin_prefetch(points->data(), 1);
+    }
+    LaneOrders orders;
+    size_t next = 0;
+    for_each_report(step.reports, [&](const LaneReport& report) {
+      if (maxima[next] != nullptr) {
+        take(*battles[next], step.lane, *maxima[next], report, orders);
+      } else if (report.state == LaneReport::State::open || report.state == LaneReport::State::full) {
+        decline(battles[next], step.lane, report.serial, orders);
+      }
+      ++next;
+    });
+    tell(&Observer::on_counted, orders);
+  }
+
+  void operator()(const step::SpillLanes& step) {
+    Staged* staged = find(step.serial);
+    if (staged != nullptr && staged->spill(step.outlets)) changed(*staged);
+  }
+
+  void operator()(const step::NoteVoters& step) {
+    if (Staged* staged = find(step.serial)) staged->voters = step.voters;
+  }
+
+  void operator()(const step::NoteSocketVoters& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr) return;
+    staged->socket_voters = step.voters;
+    staged->counted_ms = step.counted_ms;
+  }
+
+  void operator()(const step::CloseVoting& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr) return;
+    staged->forced |= step.forced && staged->battle.phase == Phase::voting;
+    run(*staged, command::Close{});
+  }
+
+  void operator()(const step::Finalize& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
+    staged->finalize();
+    staged->final_at = now_;
+    if (step.notify) books_.unnotified.emplace(step.serial, staged->battle.id);
+    limit_unnotified();
+    changed(*staged);
+  }
+
+  void operator()(const step::FinalizeSealed& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
+    staged->lost = step.lost;
+    for (size_t lane = 0; lane < staged->maxima.size(); ++lane) {
+      std::vector<Points> sealed = step.sealed[lane];
+      staged->lost |= raise(sealed, staged->maxima[lane]);
+      staged->maxima[lane] = sealed;
+    }
+    (*this)(step::Finalize{step.serial, step.notify});
+  }
+
+  void operator()(const step::Notified& step) {
+    const auto taken = books_.unnotified.extract(step.serial);
+    if (taken && find(step.serial) == nullptr)
+      tell(&Observer::on_taken_late, FinalName{taken.mapped(), step.serial}, wall_ms_);
+  }
+
+  void operator()(const step::DecideLedger& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr) return;
+    const bool gone =
+        format_ >= 5 && staged->battle.ledger == Ledger::stored && step.ledger == Ledger::missing;
+    if (!gone && !awaits_ledger(staged->battle)) return;
+    staged->battle.ledger = step.ledger;
+    changed(*staged);
+  }
+
+  void operator()(const step::DropResults& step) { books_.dropped_before = step.before; }
+
+  void operator()(const step::Settle& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->sequence != 0) return;
+    staged->timeline = {};
+    if (awaits_ledger(staged->battle)) {
+      if (format_ >= 5) return changed(*staged);
+      staged->battle.ledger = Ledger::missing;
+    }
+    staged->sequence = ++books_.settled;
+    shard_.by_sequence_.emplace(staged->sequence, staged);
+    changed(*staged);
+  }
+
+  void operator()(const step::Retire& step) {
+    while (books_.retired < step.sequence) forget(*shard_.by_sequence_.extract(++books_.retired).mapped());
+  }
+
+  void operator()(const step::SkipResults& step) {
+    if (step.sequence <= books_.settled) return;
+    books_.settled = books_.retired = step.sequence;
+    shard_.by_sequence_.clear();
+    for (const Battle& result : step.stored) {
+      Staged* staged = find(result.ballot.poll.serial);
+      if (staged == nullptr) continue;
+      // Nobody knows whether the platform has taken it.
+      if (step.notify && staged->battle.outcome == Outcome::pending)
+        books_.unnotified.emplace(staged->serial(), result.id);
+      staged->battle = result;
+      staged->timeline.cuts.clear();
+      staged->sequence = step.sequence;
+      changed(*staged);
+      forget(*staged);
+    }
+    for (auto& [serial, staged] : shard_.battles_) {
+      staged.lost |= shard_.counts_on(staged);
+      if (std::exchange(staged.sequence, 0) != 0) changed(staged);
+    }
+  }
+
+  // A final waits under its serial, or under a new one if that is unknown or another battle's by now.
+  void operator()(const step::PostAgain& step) {
+    for (const FinalName& name : step.finals) books_.last_serial = std::max(books_.last_serial, name.serial);
+    for (auto [id, serial] : step.finals) {
+      const Staged* staged = find(serial);
+      if (staged != nullptr && staged->battle.id == id) continue;
+      if (serial == 0 || staged != nullptr || books_.unnotified.contains(serial))
+        serial = ++books_.last_serial;
+      books_.unnotified.emplace(serial, id);
+      tell(&Observer::on_unnotified, serial);
+      limit_unnotified();
+    }
+  }
+
+  void operator()(const step::BeginEra& step) { books_.eras.begin(step.era, books_.settled); }
+
+  void operator()(const step::SkipSerials& step) {
+    books_.last_serial = std::max(books_.last_serial + 1, step.next) - 1;
+    for (auto& [serial, staged] : shard_.battles_)
+      staged.lost |= serial < step.forgotten_below && shard_.counts_on(staged);
+  }
+
+  void operator()(const step::DoubtCounts& /*step*/) {
+    std::vector<uint64_t> doubted;
+    for (auto& [serial, staged] : shard_.battles_) {
+      if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
+      if (shard_.counts_on(staged)) doubted.push_back(serial);
+    }
+    books_.doubted = std::move(doubted);
+  }
+
+  void operator()(const step::HearLane& step) {
+    for (auto& [serial, staged] : shard_.battles_) {
+      if (shard_.doubts(staged)) hear(staged, step.lane);
+    }
+  }
+
+ private:
+  void forget(const Staged& staged) {
+    tell(&Observer::on_retire, staged);
+    shard_.by_id_.erase(staged.battle.id);
+    shard_.by_serial_.erase(staged.serial());
+    shard_.battles_.erase(staged.serial());
+  }
+
+  void limit_unnotified() {
+    if (books_.unnotified.size() > kMaxUnnotified)
+      tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
+  }
+
+  void tell(auto event, const auto&... arguments) {
+    for (Observer* observer : observers_) (observer->*event)(arguments...);
+  }
+
+  Staged* find(uint64_t serial) { return look_up(shard_.by_serial_, serial); }
+
+  // Lanes and feeds remember serials and tickets. They follow the clock, so that a log which has gone back,
+  // by a restore or an accepted loss, gives none out twice.
+  uint64_t next_number(uint64_t& last) const {
+    return last = std::max(last + 1, format_ >= 5 ? wall_ms_ : 0);
+  }
+
+  void make_cut(const step::MakeCut& step, WallMs cut_ms) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->battle.phase == Phase::ended) return;
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
+    }
+    const uint64_t version = staged->battle.version;
+    cut(*staged, step, cut_ms);
+    staged->cut_at = now_;
+    staged->cut_proposed = proposed_;
+    tell(&Observer::on_cut, *staged);
+    if (staged->battle.version != version) changed(*staged);
+  }
+
+  void cut(BattleState& state, const step::MakeCut& step, WallMs cut_ms) const {
+    if (format_ == 1) {
+      state.cut_in_format1(cut_ms, step.stale);
+    } else {
+      state.cut(cut_ms, format_ == 2 ? state.as_in_format2(step) : step);
+    }
+    if (format_ <= 3) state.timeline.cuts.rbegin()->second.date_back(state.battle.spec.media);
+  }
+
+  // A lane's counts only grow, so of two reports one has all that the other has, unless the lane has lost
+  // votes.
+  void take(Staged& staged, const LogId& lane, std::vector<Points>& maxima, const LaneReport& report,
+            LaneOrders& orders) {
+    // A lane that format 1 left open may have taken votes since the close. Format 2 still counted those.
+    if (format_ >= 3 && !shard_.counts_on(staged) && report.state == LaneReport::State::open) {
+      decline(&staged, lane, report.serial, orders);
+      return hear(staged, lane);
+    }
+    if (!report.reigns.empty()) staged.trace(lane, report);
+    const bool rose = raise(maxima, report.points);
+    if (format_ == 1) return;
+    const uint64_t position = position_of(maxima);
+    const bool behind = position_of(report.points) < position;
+    if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
+    if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
+    // The log has gone back, and forgotten that host.
+    if (format_ >= 6 && report.points.size() > staged.battle.hosts.size()) staged.lost = true;
+    staged.take_outcome(report.state);
+    if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
+    // Nobody knows when these votes were sent, and none in a final may be later than its close.
+    if (rose && staged.battle.phase != Phase::voting)
+      staged.battle.closed_ms = std::max(staged.battle.closed_ms, wall_ms_);
+  }
+
+  void hear(Staged& staged, const LogId& lane) {
+    if (std::erase(staged.unheard, lane) > 0 && staged.unheard.empty()) changed(staged);
+  }
+
+  // Format 1 kept no counts of a settled battle, but all its lanes were sealed.
+  static void decline(const Staged* staged, const LogId& id, uint64_t serial, LaneOrders& orders) {
+    const size_t lane = staged != nullptr ? staged->battle.ballot.position_of(id) : 0;
+    if (staged != nullptr && lane < staged->maxima.size()) {
+      orders.seal.push_back(staged->standing(lane));
+    } else {
+      orders.expire.push_back({{}, serial});
+    }
+  }
+
+  Staged& create(const step::RunCommand& step) {
+    // The battle may be among the results that the leader did not search.
+    if (step.searched < books_.retired)
+      throw Refusal(Code::unavailable, "the stage is still gathering its stored results");
+    const auto* command = std::get_if<command::Create>(&step.command);
+    if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
+    BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
+    state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
+    state.rank = books_.created++;
+    state.battle.request_hash = command->request_hash;
+    state.battle.keep_ids_ms = step.keep_ids_ms;
+    state.maxima.resize(step.lanes.size());
+    if (format_ == 1) state.unheard = step.lanes;
+    cut(state, {.stopped = step.clock_stopped}, wall_ms_);
+    Staged& staged = shard_.add(std::move(state), now_);
+    staged.cut_proposed = proposed_;
+    changed(staged);
+    tell(&Observer::on_cut, staged);
+    return staged;
+  }
+
+  // A close must freeze the counts at once, and the lanes may have votes under a new host's number. A
+  // take-down and a forced close cannot wait, so their finals do.
+  void check_heard(const Staged& staged, const command::Command& command) const {
+    const bool closes =
+        staged.battle.phase == Phase::voting &&
+        (std::holds_alternative<command::Close>(command) || std::holds_alternative<command::End>(command));
+    const auto* seat = std::get_if<command::SeatHost>(&command);
+    const bool enrols = seat != nullptr && staged.battle.phase != Phase::ended &&
+                        find_host(staged.battle, seat->host.id) == nullptr;
+    if ((closes || enrols) && shard_.doubts(staged))
+      throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the battle's tally");
+  }
+
+  void run(Staged& staged, const command::Command& command) {
+    const bool settled = staged.sequence != 0;
+    if (settled && std::holds_alternative<command::TakeDown>(command)) return;
+    if (amend(staged.battle, command, wall_ms_)) changed(staged);
+    staged.ending |= std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
+  }
+
+  // Ends the feeds that the change has left without a seat.
+  void changed(Staged& staged) {
+    if (format_ >= 5) staged.battle.changed_ms = std::max(staged.battle.changed_ms, wall_ms_);
+    const Battle& battle = staged.battle;
+    std::array<bool, kSeats> fed{};
+    for (const Host& host : battle.hosts) {
+      if (host.seat) fed[*host.seat] = battle.phase != Phase::ended;
+    }
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      if (fed[seat]) continue;
+      end_feed(staged.timeline.seats[seat].feed,
+               battle.phase == Phase::ended ? Code::ended : Code::forbidden);
+      staged.timeline.vacate(seat);
+    }
+    if (battle.taken_down) staged.timeline = {};
+    tell(&Observer::on_change, staged);
+  }
+
+  // Makes the feed its host's current one, or ends it and gives null.
+  Staged* open(const step::OpenFeed& step) {
+    Staged* staged = look_up(shard_.by_id_, step.battle);
+    if (staged == nullptr) return end_feed(step.feed, Code::ended);
+    if (step.host >= staged->battle.hosts.size()) return end_feed(step.feed, Code::forbidden);
+    Host& host = staged->battle.hosts[step.host];
+    // Before `ended`, which would send it on to the next battle.
+    if (step.feed.since < host.since) return end_feed(step.feed, Code::displaced);
+    if (staged->battle.phase == Phase::ended) return end_feed(step.feed, Code::ended);
+    if (!host.seat) return end_feed(step.feed, Code::forbidden);
+    if (format_ >= 6) host.since = step.feed.since;
+    SeatQueue& queue = staged->timeline.seats[*host.seat];
+    if (step.feed.rank() < queue.feed.rank()) return end_feed(step.feed, Code::displaced);
+    if (step.feed.rank() > queue.feed.rank()) {
+      end_feed(std::exchange(queue.feed, step.feed), Code::displaced);
+      queue.sequence = 0;
+    }
+    return staged;
+  }
+
+  Staged* end_feed(const Feed& feed, Code code) {
+    if (feed.ticket != 0) tell(&Observer::on_feed, feed, 0, code);
+    return nullptr;
+  }
+
+  ShardState& shard_;
+  ShardBooks& books_;
+  uint8_t format_;
+  WallMs wall_ms_;
+  Time proposed_;
+  Time now_;
+  std::span<Observer* const> observers_;
+};
+
+void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> observers, Time proposed) {
+  wire::Reader reader(entry);
+  const uint8_t format = read_format(reader);
+  Applier applier(*this, format, reader.get<WallMs>(), proposed, now, observers);
+  while (!reader.rest().empty()) {
+    if (format == 1) {
+      std::visit(applier, frozen::thaw(reader.get<frozen::format1::Step>()));
+    } else if (format == 2) {
+      applier(frozen::thaw(reader.get<frozen::format2::Step>()));
+    } else if (format == 3) {
+      applier(frozen::thaw(reader.get<frozen::format3::Step>()));
+    } else {
+      applier(format == 4 ? frozen::thaw(reader.get<frozen::format4::Step>()) : reader.get<Step>());
+    }
+  }
+}
+
+std::vector<Bytes> ShardState::snapshot() const {
+  std::string piece = wire::encode(kFormat, books_);
+  for (const auto& [serial, staged] : battles_) write(piece, staged);
+  return {Bytes(std::move(piece))};
+}
+
+Outline ShardState::outline() {
+  struct LeftOut {
+    uint64_t serial = 0;
+    Index last_cut = 0;
+    ChunkNumber last_chunk = 0;
+  };
+  std::vector<LeftOut> left_out;
+  std::string head = wire::encode(kFormat, books_);
+  for (auto& [serial, staged] : battles_) {
+    Timeline& timeline = staged.timeline;
+    left_out.push_back({serial, staged.battle.newest.value_or(0), timeline.last_chunk});
+    auto cuts = std::exchange(timeline.cuts, {});
+    auto chunks = std::exchange(timeline.chunks, {});
+    write(head, staged);
+    timeline.cuts = std::move(cuts);
+    timeline.chunks = std::move(chunks);
+  }
+  return {{Bytes(std::move(head))}, [this, left_out = std::move(left_out)]() mutable {
+            for (; !left_out.empty(); left_out.pop_back()) {
+              const auto [serial, last_cut, last_chunk] = left_out.back();
+              const Staged* staged = find(serial);
+              if (staged != nullptr && staged->timeline.keeps_any_up_to(last_cut, last_chunk)) return false;
+            }
+            return true;
+          }};
+}
+
+void ShardState::restore(std::vector<Bytes> pieces, Time now) {
+  *this = ShardState(found_);
+  wire::Reader reader(pieces.at(0).view());
+  const uint8_t format = read_format(reader);
+  books_ = format <= 3   ? frozen::thaw(reader.get<frozen::format1::ShardBooks>())
+           : format == 4 ? frozen::thaw(reader.get<frozen::format4::ShardBooks>())
+           : format == 5 ? frozen::thaw(reader.get<frozen::format5::ShardBooks>())
+                         : reader.get<ShardBooks>();
+  size_t next = 1;
+  const auto next_chunk = [&] {
+    invariant(next < pieces.size(), "a snapshot of format 1 has a piece for each chunk");
+    return set_aside(std::move(pieces[next++]));
+  };
+  while (!reader.rest().empty()) {
+    if (format == 1) {
+      add(frozen::thaw(reader.get<frozen::format1::BattleState>(), next_chunk), now);
+    } else if (format == 2) {
+      add(frozen::thaw(reader.get<frozen::format2::BattleState>()), now);
+    } else if (format == 3) {
+      add(frozen::thaw(reader.get<frozen::format3::BattleState>()), now);
+    } else {
+      Staged& staged = add(
+          format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
+          now);
+      if (format >= 7) staged.voters = reader.get<uint32_t>();
+      if (format < 8) continue;
+      staged.socket_voters = reader.get<uint32_t>();
+      staged.counted_ms = reader.get<uint64_t>();
+    }
+  }
+}
+
+Digest ShardState::set_aside(Bytes chunk) const {
+  const Digest digest = Digest::of(chunk, 0);
+  found_(digest, std::move(chunk));
+  return digest;
+}
+
+const Staged* ShardState::find(const BattleId& id) const { return look_up(by_id_, id); }
+
+const Staged* ShardState::find(uint64_t serial) const { return look_up(by_serial_, serial); }
+
+const Staged* ShardState::find_result(uint64_t sequence) const { return look_up(by_sequence_, sequence); }
+
+Staged& ShardState::add(BattleState state, Time now) {
+  if (state.battle.window_ms == 0) state.battle.window_ms = state.timeline.window_ms(state.battle.spec.media);
+  Staged& staged = battles_[state.serial()];
+  staged = {std::move(state), now, now};
+  by_serial_.emplace(staged.serial(), &staged);
+  by_id_.emplace(staged.battle.id, &staged);
+  if (staged.sequence != 0) by_sequence_.emplace(staged.sequence, &staged);
+  return staged;
+}
+
+}  // namespace duelcast::stage

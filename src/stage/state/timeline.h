@@ -1,0 +1,78 @@
+// One battle's replicated picture: the hosts' queues, the kept cuts and the digests of the chunks that either
+// names.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "contracts/messages/stage.h"
+#include "contracts/model/cut.h"
+#include "contracts/placement/fleet.h"
+#include "stage/state/digest.h"
+
+namespace duelcast::stage {
+
+// From 1 in each battle. 0 names no chunk.
+using ChunkNumber = uint64_t;
+
+struct SeatQueue {
+  static constexpr size_t kLength = kWaitingChunks;
+
+  Feed feed;
+  // The feed's newest chunk so far. A resent one is not above it.
+  uint64_t sequence = 0;
+  std::vector<ChunkNumber> waiting;
+  // The newest cut's chunk, and in how many cuts it has been held.
+  ChunkNumber shown = 0;
+  uint8_t held = 0;
+};
+
+struct KeptCut {
+  CutHeader header;
+  std::array<TileState, kSeats> states{};
+  std::array<ChunkNumber, kSeats> chunks{};
+  // One bit for each such seat, and for each such host.
+  uint8_t muted = 0;
+  uint64_t removed = 0;
+  // False if the release that made it drew its pictures otherwise, so that only its bridges can be made
+  // again.
+  bool drawable = true;
+
+  // Leaves what a release before 0.4.0 made of it.
+  void date_back(const Media& media);
+};
+
+struct Timeline {
+  // How many cuts are kept.
+  uint32_t window = 1;
+  std::array<SeatQueue, kSeats> seats;
+  std::map<Index, KeptCut> cuts;
+  ChunkNumber last_chunk = 0;
+  absl::btree_map<ChunkNumber, Digest> chunks;
+
+  // The `cut_window_s` that gave that many.
+  uint32_t window_ms(const Media& media) const {
+    return ((window - 1) * media.segment_ms + 999) / 1000 * 1000;
+  }
+  // Null for a chunk that nothing names, or that a cell of one member has lost with a damaged disk.
+  const Digest* digest(ChunkNumber chunk) const;
+  void add_chunk(Seat seat, uint64_t sequence, const Digest& digest);
+  // Keeps it out of further cuts.
+  void lose(ChunkNumber chunk);
+  // Drops the older of two waiting chunks.
+  void skip(Seat seat);
+  void vacate(Seat seat);
+  // Completes the header's seating and takes a chunk for each seated host.
+  void cut(const Battle& battle, CutHeader header);
+  bool keeps_any_up_to(Index index, ChunkNumber chunk) const;
+  // The cut as mixers get it, with its chunks left out.
+  static Cut expand(const Battle& battle, const KeptCut& kept);
+
+ private:
+  TileState advance(SeatQueue& queue, const Host& host, const Media& media);
+  void drop_waiting(SeatQueue& queue);
+  void drop_oldest_cut();
+};
+
+}  // namespace duelcast::stage
