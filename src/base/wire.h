@@ -10,6 +10,12 @@
 //
 // A type with `write` and `read` encodes itself.
 //
+// A stored type changes only in these ways, so that it still reads its earlier formats (from 5 on):
+//
+//   a new field        goes at the end, behind a `Since<F>` mark
+//   a retired field    becomes an `Until<F, T>` in its place
+//   a new alternative  goes at the end of its variant, and has a constant `kSince`
+//
 // Decoding throws Refusal(malformed), and ignores bytes after the value so that messages can grow.
 #pragma once
 
@@ -24,6 +30,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/fields.h"
+#include "base/format.h"
 
 namespace duelcast::wire {
 
@@ -44,9 +51,39 @@ concept Map = requires { typename T::mapped_type; };
 template <class T>
 concept Tuple = requires { sizeof(std::tuple_size<T>); };
 
+// Marks a place among a struct's fields. Formats below F end there, and leave the rest their defaults.
+template <Format F>
+struct Since {
+  static constexpr Format kFieldsSince = F;
+  auto operator<=>(const Since&) const = default;
+};
+
+// A field that only formats below F have.
+template <Format F, class T>
+struct Until {
+  static constexpr Format kUntil = F;
+  T value{};
+  bool operator==(const Until&) const = default;
+};
+
+// Whether a struct goes on past a field of this type.
+template <class Field>
+constexpr bool goes_on(Format format) {
+  if constexpr (requires { Field::kFieldsSince; }) return format >= Field::kFieldsSince;
+  return true;
+}
+
+template <class Alternative>
+constexpr bool exists_in(Format format) {
+  if constexpr (requires { Alternative::kSince; }) return format >= Alternative::kSince;
+  return true;
+}
+
 class Writer {
  public:
-  explicit Writer(std::string& out) : out_(out) {}
+  explicit Writer(std::string& out, Format format = kFormat) : out_(out), format_(format) {}
+
+  Format format() const { return format_; }
 
   template <class T>
   void put(const T& value) {
@@ -72,20 +109,39 @@ class Writer {
       if (value) put(*value);
     } else if constexpr (kIs<T, std::variant>) {
       put(static_cast<uint8_t>(value.index()));
-      std::visit([this](const auto& item) { this->put(item); }, value);
+      std::visit([this](const auto& item) { this->put_alternative(item); }, value);
+    } else if constexpr (requires { T::kUntil; }) {
+      if (format_ < T::kUntil) put(value.value);
     } else if constexpr (requires { value.write(*this); }) {
       value.write(*this);
     } else if constexpr (Tuple<T>) {
       std::apply([this](const auto&... items) { (this->put(items), ...); }, value);
     } else {
-      put(fields_of(value));
+      put_fields(value);
     }
+  }
+
+  void put_fields(const auto& value) {
+    std::apply([this](const auto&... fields) { (void)(this->put_field(fields) && ...); }, fields_of(value));
   }
 
   void put_raw(const void* data, size_t size) { out_.append(static_cast<const char*>(data), size); }
 
  private:
+  template <class Field>
+  bool put_field(const Field& field) {
+    put(field);
+    return goes_on<Field>(format_);
+  }
+
+  template <class Alternative>
+  void put_alternative(const Alternative& item) {
+    invariant(exists_in<Alternative>(format_), "the format has this alternative");
+    put(item);
+  }
+
   std::string& out_;
+  Format format_;
 };
 
 // Reading from Bytes gives slices of it. Reading from a view copies into Bytes fields.
@@ -94,6 +150,13 @@ class Reader {
   explicit Reader(std::string_view input) : rest_(input) {}
   explicit Reader(const Bytes& input) : rest_(input.view()), source_(&input) {}
   explicit Reader(Bytes&&) = delete;
+
+  Format format() const { return format_; }
+  // What follows was written in that format.
+  Reader& in_format(Format format) {
+    format_ = format;
+    return *this;
+  }
 
   template <class T>
   T get() {
@@ -124,17 +187,25 @@ class Reader {
       if (get<bool>()) value = get<typename T::value_type>();
     } else if constexpr (kIs<T, std::variant>) {
       const size_t index = get<uint8_t>();
-      if (index >= std::variant_size_v<T>) throw Refusal(Code::malformed, "unknown alternative in a message");
-      boost::mp11::mp_with_index<std::variant_size_v<T>>(
-          index, [&](auto i) { value = this->template get<std::variant_alternative_t<i, T>>(); });
+      if (index >= std::variant_size_v<T>) throw_unknown();
+      boost::mp11::mp_with_index<std::variant_size_v<T>>(index, [&](auto i) {
+        using Alternative = std::variant_alternative_t<i, T>;
+        if (!exists_in<Alternative>(format_)) throw_unknown();
+        value = this->template get<Alternative>();
+      });
+    } else if constexpr (requires { T::kUntil; }) {
+      if (format_ < T::kUntil) get(value.value);
     } else if constexpr (requires { value.read(*this); }) {
       value.read(*this);
     } else if constexpr (Tuple<T>) {
       std::apply([this](auto&... items) { (this->get(items), ...); }, value);
     } else {
-      auto fields = fields_of(value);
-      get(fields);
+      get_fields(value);
     }
+  }
+
+  void get_fields(auto& value) {
+    std::apply([this](auto&... fields) { (void)(this->get_field(fields) && ...); }, fields_of(value));
   }
 
   std::string_view take(uint64_t size) {
@@ -148,6 +219,15 @@ class Reader {
 
  private:
   [[noreturn]] static void throw_short() { throw Refusal(Code::malformed, "the message ends too early"); }
+  [[noreturn]] static void throw_unknown() {
+    throw Refusal(Code::malformed, "unknown alternative in a message");
+  }
+
+  template <class Field>
+  bool get_field(Field& field) {
+    get(field);
+    return goes_on<Field>(format_);
+  }
 
   uint64_t get_varint() {
     uint64_t value = 0;
@@ -181,15 +261,21 @@ class Reader {
 
   std::string_view rest_;
   const Bytes* source_ = nullptr;
+  Format format_ = kFormat;
 };
 
 // The values one after another.
 template <class... Values>
-std::string encode(const Values&... values) {
+std::string encode_in(Format format, const Values&... values) {
   std::string out;
-  Writer writer(out);
+  Writer writer(out, format);
   (writer.put(values), ...);
   return out;
+}
+
+template <class... Values>
+std::string encode(const Values&... values) {
+  return encode_in(kFormat, values...);
 }
 
 template <class T>

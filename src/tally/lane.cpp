@@ -12,13 +12,13 @@ constexpr Duration kStuckAfter = 500ms;
 // The log never splits an entry, and its pulses would wait behind a larger one.
 constexpr size_t kLargeEntryBytes = 64 << 10;
 
-tally::EntryHead read_head(uint8_t format, wire::Reader& reader) {
+tally::EntryHead read_head(Format format, wire::Reader& reader) {
   if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
   if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
   if (format == 3) return frozen::thaw(reader.get<frozen::format3::LaneHead>());
   if (format == 4) return frozen::thaw(reader.get<frozen::format4::LaneHead>());
-  invariant(format >= 5 && format <= tally::kFormat, "this release can read the lane's log");
-  return reader.get<tally::EntryHead>();
+  invariant(format >= 5 && format <= kFormat, "this release can read the lane's log");
+  return reader.in_format(format).get<tally::EntryHead>();
 }
 
 }  // namespace
@@ -151,11 +151,10 @@ void Lane::propose() {
     std::ranges::stable_sort(senders, {}, &Sender::round);
   for (auto next = senders.begin(); next != senders.end() || !orders_.empty();) {
     const uint32_t round = next != senders.end() ? next->round : 0;
-    std::string entry =
-        wire::encode(tally::kFormat, tally::EntryHead{.orders = std::exchange(orders_, {}),
-                                                      .pause = tally_.headroom().pause_for(*this),
-                                                      .round = round,
-                                                      .reign = reign_});
+    std::string entry = wire::encode(kFormat, tally::EntryHead{.orders = std::exchange(orders_, {}),
+                                                               .pause = tally_.headroom().pause_for(*this),
+                                                               .round = round,
+                                                               .reign = reign_});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {

@@ -1,4 +1,5 @@
-// What a lane's log and snapshots hold. Earlier formats are in src/contracts/frozen.
+// What a lane's log and snapshots hold. These types read formats 5, 6 and those from 9 on, and
+// src/contracts/frozen has the earlier ones.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,9 +9,6 @@
 #include "contracts/messages/lane_report.h"
 
 namespace duelcast::tally {
-
-// Format 5 lacks only later values, so today's types read it.
-inline constexpr uint8_t kFormat = 6;
 
 // The position of a seal in format 1, where the stage took whatever the lane then had.
 inline constexpr uint64_t kWhereItStands = UINT64_MAX;

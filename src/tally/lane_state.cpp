@@ -483,7 +483,7 @@ std::vector<Bytes> LaneState::snapshot() {
       saved.battles.back().spills = spill->second;
     saved.battles.back().reigns = box.reigns;
   }
-  pieces[0] = Bytes(wire::encode(tally::kFormat, saved));
+  pieces[0] = Bytes(wire::encode(kFormat, saved));
   return pieces;
 }
 
@@ -499,11 +499,11 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   ids_ = 0;
   wire::Reader reader(pieces.at(0));
   const auto version = reader.get<uint8_t>();
-  invariant(version >= 1 && version <= tally::kFormat, "this release can read the lane's snapshot");
+  invariant(version >= 1 && version <= kFormat, "this release can read the lane's snapshot");
   auto saved = version <= 2   ? frozen::thaw(reader.get<frozen::format1::SavedLane>())
                : version == 3 ? frozen::thaw(reader.get<frozen::format3::SavedLane>())
                : version == 4 ? frozen::thaw(reader.get<frozen::format4::SavedLane>())
-                              : reader.get<tally::SavedLane>();
+                              : reader.in_format(version).get<tally::SavedLane>();
   size_t next = 1;
   for (const tally::SavedLane::Box& battle : saved.battles) {
     Box& box = *box_for(battle.poll);

@@ -30,6 +30,44 @@ TEST(Wire, EncodesAsDocumented) {
   EXPECT_EQ(wire::decode<Sample>(expected + "a later field"), sample());
 }
 
+struct Grown {
+  uint8_t first = 0;
+  wire::Until<9, uint8_t> retired;
+  wire::Since<9> since9;
+  uint8_t added = 7;
+};
+
+TEST(Wire, AStructGainsAndLosesFieldsWithItsFormat) {
+  const std::vector<Grown> two{{.first = 1, .retired = {2}, .added = 3}, {.first = 4, .retired = {5}}};
+  EXPECT_EQ(wire::encode_in(9, two), "\x02\x01\x03\x04\x07");
+  const std::string old = wire::encode_in(8, two);
+  EXPECT_EQ(old, "\x02\x01\x02\x04\x05");
+  const auto read = wire::Reader(old).in_format(8).get<std::vector<Grown>>();
+  EXPECT_EQ(read.at(0).retired.value, 2);
+  EXPECT_EQ(read.at(0).added, 7);
+  EXPECT_EQ(read.at(1).first, 4);
+}
+
+struct Later {
+  static constexpr Format kSince = 9;
+};
+
+TEST(Wire, AFormatLacksLaterAlternatives) {
+  using Choice = std::variant<uint8_t, Later>;
+  const std::string later = wire::encode(Choice{Later{}});
+  EXPECT_EQ(wire::decode<Choice>(later).index(), 1);
+  EXPECT_THROW(wire::Reader(later).in_format(8).get<Choice>(), Refusal);
+}
+
+TEST(Wire, CarriesAStructOfManyFields) {
+  struct Wide {
+    uint8_t a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z;
+  };
+  const std::string letters = "abcdefghijklmnopqrstuvwxyz";
+  EXPECT_EQ(wire::decode<Wide>(letters).z, 'z');
+  EXPECT_EQ(wire::encode(wire::decode<Wide>(letters)), letters);
+}
+
 TEST(Wire, RefusesEveryTruncation) {
   const std::string whole = wire::encode(sample());
   for (size_t size = 0; size < whole.size(); ++size) {

@@ -240,7 +240,7 @@ TEST(Formats, AFolderOfAnotherVersionOrShapeIsRefusedWithTheReason) {
   future.append("wal-000000000001",
                 std::array{Bytes(wire::encode(checksum, uint32_t{3}, uint32_t{0}) + head)});
   EXPECT_THAT([&] { rig.restart_with(only, future); },
-              ThrowsMessage<Refusal>(HasSubstr("storage version 6")));
+              ThrowsMessage<Refusal>(HasSubstr("storage version " + std::to_string(kFormat + 1))));
 }
 
 TEST(Formats, EarlierReleasesRefuseTheFolder) {

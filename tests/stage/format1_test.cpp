@@ -18,7 +18,7 @@ class Format1 : public testing::Test {
   }
 
   void apply(uint8_t format, const auto& step) {
-    shard.apply(Bytes(wire::encode(format, ++wall_ms, step)), {}, {});
+    shard.apply(Bytes(wire::encode_in(format, format, ++wall_ms, step)), {}, {});
   }
   // Gives the positions at which the lane is told to seal.
   std::vector<uint64_t> report(uint8_t format, const auto& step) {
@@ -28,7 +28,7 @@ class Format1 : public testing::Test {
       }
       std::vector<uint64_t> seals;
     } lane;
-    shard.apply(Bytes(wire::encode(format, ++wall_ms, step)), {}, std::array<Observer*, 1>{&lane});
+    shard.apply(Bytes(wire::encode_in(format, format, ++wall_ms, step)), {}, std::array<Observer*, 1>{&lane});
     return lane.seals;
   }
   static Step count(LaneReport::State state, uint64_t free) {

@@ -464,7 +464,7 @@ class LongStoresOfEarlierReleases : public LongStores {
       auto* replica = dynamic_cast<Replica*>(part);
       if (replica == nullptr) continue;
       const stage::Step next = stage::step::BeginEra{replica->status()[shard_.log].term + 1};
-      replica->propose(shard_.log, Bytes(wire::encode(stage::kFormat, sim.wall_ms(),
+      replica->propose(shard_.log, Bytes(wire::encode(kFormat, sim.wall_ms(),
                                                       stage::Step(stage::step::BeginEra{0}), next)));
     }
     sim.run_for(1s);

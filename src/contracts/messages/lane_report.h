@@ -48,10 +48,10 @@ struct LaneReport {
 
 // Reports travel, and lie in the stage's log, encoded one after another. Throws Refusal if they are
 // malformed.
-void for_each_report(const Bytes& reports, auto visit) {
+void for_each_report(const Bytes& reports, auto visit, Format format = kFormat) {
   LaneReport report;
   for (wire::Reader reader(reports); !reader.rest().empty();) {
-    reader.get(report);
+    reader.in_format(format).get(report);
     visit(std::as_const(report));
   }
 }

@@ -53,13 +53,15 @@ struct Host {
   // the host has left stays off the air.
   uint64_t since = 0;
 
-  // One byte holds `muted` and whether `since` follows, which it never does in format 5.
+  // Up to format 8, one byte holds `muted` and whether `since` follows.
   void write(wire::Writer& writer) const {
+    if (writer.format() >= 9) return writer.put_fields(*this);
     writer.put(std::tie(spec, seat, blanked, removed));
     writer.put(static_cast<uint8_t>((muted ? 1 : 0) + (since != 0 ? 2 : 0)));
     if (since != 0) writer.put(since);
   }
   void read(wire::Reader& reader) {
+    if (reader.format() >= 9) return reader.get_fields(*this);
     auto head = std::tie(spec, seat, blanked, removed);
     reader.get(head);
     const auto flags = reader.get<uint8_t>();

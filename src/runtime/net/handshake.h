@@ -12,12 +12,13 @@
 
 #include <boost/asio/awaitable.hpp>
 
+#include "base/format.h"
 #include "contracts/placement/fleet.h"
 #include "runtime/net/async_socket.h"
 
 namespace duelcast::net {
 
-inline constexpr uint16_t kLinkVersion = 8;
+inline constexpr uint16_t kLinkVersion = kFormat;
 inline constexpr char kWelcome = 'W';
 inline constexpr char kYield = 'Y';
 

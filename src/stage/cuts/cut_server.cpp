@@ -7,9 +7,8 @@
 namespace duelcast::stage {
 namespace {
 
-// Opens the reels' piece. A snapshot without one begins with `kFormat`, which is below 128. Reels last
-// changed in format 5.
-constexpr uint8_t kReelsFormat = 128 + 5;
+// Opens the reels' piece. A snapshot without one begins with its format, which is below this.
+constexpr uint8_t kReels = 128;
 constexpr Duration kLookAtClocks = 500ms;
 
 }  // namespace
@@ -167,7 +166,7 @@ void CutServer::refuse(const BattleId& id, const Battle* battle) {
 }
 
 void CutServer::add_to(std::vector<Bytes>& pieces) const {
-  std::string piece = wire::encode(kReelsFormat);
+  std::string piece = wire::encode(uint8_t{kReels + kFormat});
   for (const auto& [id, timed] : reels_) wire::Writer(piece).put(std::tie(id, timed.reel));
   pieces.emplace(pieces.begin(), std::move(piece));
 }
@@ -179,14 +178,16 @@ void CutServer::take_from(std::vector<Bytes>& pieces) {
   wire::Reader reader(pieces.at(0).view());
   const auto format = reader.get<uint8_t>();
   const bool old = format == frozen::format2::kReels || format == frozen::format3::kReels;
-  if (!old && format != frozen::format4::kReels && format != kReelsFormat) return;
+  const bool live = format >= kReels + 5 && format <= kReels + kFormat;
+  if (!old && format != frozen::format4::kReels && !live) return;
+  if (live) reader.in_format(format - kReels);
   while (!reader.rest().empty()) {
-    const auto id = format == kReelsFormat ? reader.get<BattleId>()
-                                           : frozen::thaw(reader.get<frozen::format1::BattleId>());
+    const auto id = live ? reader.get<BattleId>() : frozen::thaw(reader.get<frozen::format1::BattleId>());
     Reel& reel = reels_[id].reel;
-    reel = old                      ? frozen::thaw(reader.get<frozen::format2::Reel>())
-           : format == kReelsFormat ? reader.get<Reel>()
-                                    : frozen::thaw(reader.get<frozen::format4::Reel>());
+    reel = old    ? frozen::thaw(reader.get<frozen::format2::Reel>())
+           : live ? reader.get<Reel>()
+                  : frozen::thaw(reader.get<frozen::format4::Reel>());
+    reel.bring_up_from(reader.format());
     if (reel.over) keep_a_while(id);
     note_undated(id, reel.find(reel.newest).value().header.cut_ms);
   }

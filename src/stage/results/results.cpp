@@ -16,11 +16,10 @@ namespace {
 using sqlite::Query;
 using stage::StoreMark;
 
-// Covers the tables and the encodings. Rows of format 1 stay as they are, so each later one says its own.
-constexpr uint8_t kStoreFormat = 6;
-// A row of format 1 begins with its battle's epoch, which is never 0.
-using RowHead = std::pair<Epoch, uint8_t>;
-constexpr RowHead kRowHead{0, kStoreFormat};
+// Rows stay in the format that they were written in, and begin with it. One of format 1 begins with its
+// battle's epoch instead, which is never 0.
+using RowHead = std::pair<Epoch, Format>;
+constexpr RowHead kRowHead{0, kFormat};
 
 constexpr VoteId kLastId{UINT64_MAX, UINT64_MAX};
 
@@ -44,9 +43,11 @@ uint64_t checksum_of_page(const BattleId& battle, std::string_view page) {
   return hash64(page, hash64(wire::encode(battle)));
 }
 
-// Format 5 lacks only Host::since.
+// Whether today's types read it.
 bool has_todays_layout(std::string_view row) {
-  return row.starts_with(wire::encode(kRowHead)) || row.starts_with(wire::encode(RowHead{0, 5}));
+  if (row.size() < sizeof(Epoch) + sizeof(Format)) return false;
+  const auto [epoch, format] = wire::decode<RowHead>(row);
+  return epoch == 0 && format >= 5 && format <= kFormat;
 }
 
 // Before format 5 it covered only the battle.
@@ -57,7 +58,7 @@ uint64_t checksum_of_result(std::string_view row, uint64_t sequence, WallMs kept
 Battle read_battle(std::string_view row) {
   wire::Reader reader(row);
   const auto head = reader.get<RowHead>();
-  if (has_todays_layout(row)) return reader.get<Battle>();
+  if (has_todays_layout(row)) return reader.in_format(head.second).get<Battle>();
   if (head == frozen::format4::kRowHead) return frozen::thaw(reader.get<frozen::format4::Battle>());
   if (head == frozen::format3::kRowHead) return frozen::thaw(reader.get<frozen::format1::Battle>());
   return frozen::thaw(wire::decode<frozen::format1::Battle>(row));
@@ -72,7 +73,7 @@ bool has_column(sqlite::Database& file, std::string_view table, std::string_view
 // Goes by the tables, since the numbers of the format have no checksum.
 void bring_up_to_date(sqlite::Database& file) {
   const bool has_floors = has_column(file, "marks", "checksum");
-  if (has_floors && has_column(file, "marks", "era")) return;
+  if (has_floors && has_column(file, "marks", "era") && file.number("PRAGMA user_version") == kFormat) return;
   const bool empty = file.number("SELECT count(*) FROM sqlite_schema") == 0;
   file.execute(empty ? absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; BEGIN;", kResultTables) : "BEGIN");
   if (file.number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") == 0)
@@ -83,7 +84,7 @@ void bring_up_to_date(sqlite::Database& file) {
       file.execute(fmt::format("ALTER TABLE {} ADD COLUMN {} INT", table, column));
   }
   if (!has_floors) stage::add_floors(file);
-  file.execute(fmt::format("PRAGMA user_version = {0}; PRAGMA application_id = {0}; COMMIT", kStoreFormat));
+  file.execute(fmt::format("PRAGMA user_version = {0}; PRAGMA application_id = {0}; COMMIT", kFormat));
 }
 
 }  // namespace
@@ -104,9 +105,9 @@ sqlite::Database& ResultStore::database() const {
   opened->execute("PRAGMA synchronous = FULL; PRAGMA secure_delete = FAST; PRAGMA cache_size = -32768");
   // The format is written twice, so that a flipped bit does not pass for a later release.
   const uint64_t format = opened->number("PRAGMA user_version");
-  if (format > kStoreFormat && format == opened->number("PRAGMA application_id")) {
+  if (format > kFormat && format == opened->number("PRAGMA application_id")) {
     throw Refusal(Code::unsupported,
-                  absl::StrCat(path_, " has format ", format, ", and this build reads ", kStoreFormat));
+                  absl::StrCat(path_, " has format ", format, ", and this build reads ", kFormat));
   }
   opened->execute("PRAGMA journal_mode = TRUNCATE; PRAGMA locking_mode = NORMAL");
   bring_up_to_date(*opened);
@@ -360,7 +361,7 @@ void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, W
 void ResultStore::insert_gifts(const BattleId& battle, std::span<const GiftPage> pages) {
   Query query(database(), "REPLACE INTO gifts VALUES (?, ?, ?, ?)");
   for (const GiftPage& page : pages) {
-    const auto row = std::tie(kStoreFormat, page);
+    const auto row = std::tie(kFormat, page);
     query.run_with(battle, page.from, row, checksum_of_page(battle, wire::encode(row)));
   }
 }
@@ -370,7 +371,8 @@ std::optional<GiftPage> ResultStore::page_at(const BattleId& battle, const VoteI
               "SELECT page, checksum FROM gifts WHERE battle = ? AND first <= ? ORDER BY first DESC LIMIT 1",
               battle, id);
   if (!query.step() || checksum_of_page(battle, query.bytes(0)) != query.number(1)) return std::nullopt;
-  auto page = wire::decode<GiftPage>(query.bytes(0).substr(sizeof kStoreFormat));
+  wire::Reader reader(query.bytes(0));
+  auto page = reader.in_format(reader.get<Format>()).get<GiftPage>();
   return page.covers(id) ? std::optional(std::move(page)) : std::nullopt;
 }
 

@@ -26,6 +26,15 @@ void Reel::add(const Battle& battle, const KeptCut& kept) {
   while (pages.begin()->first + kPageCuts + cuts <= newest) pages.erase(pages.begin());
 }
 
+void Reel::bring_up_from(Format format) {
+  if (format == kFormat) return;
+  for (auto& [first, page] : pages) {
+    const std::string old = std::exchange(page, {});
+    for (wire::Reader reader(old); !reader.rest().empty();)
+      wire::Writer(page).put(reader.in_format(format).get<BareCut>());
+  }
+}
+
 std::optional<Cut> Reel::find(Index index) const {
   const auto page = pages.find(index - index % kPageCuts);
   if (page == pages.end()) return {};

@@ -27,6 +27,8 @@ struct Reel {
   std::vector<FormerName> former_names;
 
   void add(const Battle& battle, const KeptCut& kept);
+  // Its pages were read in that format.
+  void bring_up_from(Format format);
   // Its chunks are `gone`.
   std::optional<Cut> find(Index index) const;
 };

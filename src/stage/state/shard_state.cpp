@@ -19,10 +19,10 @@ void write(std::string& snapshot, const Staged& staged) {
   wire::Writer(snapshot).put(staged.counted_ms);
 }
 
-uint8_t read_format(wire::Reader& reader) {
-  const auto format = reader.get<uint8_t>();
+Format read_format(wire::Reader& reader) {
+  const auto format = reader.get<Format>();
   invariant(format >= 1 && format <= kFormat, "the stage's log is in a format that this build reads");
-  return format;
+  return reader.in_format(format).format();
 }
 
 }  // namespace
@@ -30,7 +30,7 @@ uint8_t read_format(wire::Reader& reader) {
 // Applies the steps of one entry. A step that comes too late, or twice, does nothing.
 class ShardState::Applier {
  public:
-  Applier(ShardState& shard, uint8_t format, WallMs wall_ms, Time proposed, Time now,
+  Applier(ShardState& shard, Format format, WallMs wall_ms, Time proposed, Time now,
           std::span<Observer* const> observers)
       : shard_(shard),
         books_(shard.books_),
@@ -84,8 +84,12 @@ class ShardState::Applier {
 
   // In passes, so that the cache misses of thousands of battles overlap.
   void operator()(const step::Count& step) {
+    // Thawing leaves them in today's format.
+    const Format reports_format = format_ <= 4 ? kFormat : format_;
     std::vector<Staged*> battles;
-    for_each_report(step.reports, [&](const LaneReport& report) { battles.push_back(find(report.serial)); });
+    for_each_report(
+        step.reports, [&](const LaneReport& report) { battles.push_back(find(report.serial)); },
+        reports_format);
     for (const Staged* staged : battles) {
       if (staged != nullptr) staged->prefetch_maxima();
     }
@@ -98,14 +102,17 @@ class ShardState::Applier {
     }
     LaneOrders orders;
     size_t next = 0;
-    for_each_report(step.reports, [&](const LaneReport& report) {
-      if (maxima[next] != nullptr) {
-        take(*battles[next], step.lane, *maxima[next], report, orders);
-      } else if (report.state == LaneReport::State::open || report.state == LaneReport::State::full) {
-        decline(battles[next], step.lane, report.serial, orders);
-      }
-      ++next;
-    });
+    for_each_report(
+        step.reports,
+        [&](const LaneReport& report) {
+          if (maxima[next] != nullptr) {
+            take(*battles[next], step.lane, *maxima[next], report, orders);
+          } else if (report.state == LaneReport::State::open || report.state == LaneReport::State::full) {
+            decline(battles[next], step.lane, report.serial, orders);
+          }
+          ++next;
+        },
+        reports_format);
     tell(&Observer::on_counted, orders);
   }
 
@@ -421,7 +428,7 @@ class ShardState::Applier {
 
   ShardState& shard_;
   ShardBooks& books_;
-  uint8_t format_;
+  Format format_;
   WallMs wall_ms_;
   Time proposed_;
   Time now_;
@@ -430,7 +437,7 @@ class ShardState::Applier {
 
 void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> observers, Time proposed) {
   wire::Reader reader(entry);
-  const uint8_t format = read_format(reader);
+  const Format format = read_format(reader);
   Applier applier(*this, format, reader.get<WallMs>(), proposed, now, observers);
   while (!reader.rest().empty()) {
     if (format == 1) {
@@ -481,7 +488,7 @@ Outline ShardState::outline() {
 void ShardState::restore(std::vector<Bytes> pieces, Time now) {
   *this = ShardState(found_);
   wire::Reader reader(pieces.at(0).view());
-  const uint8_t format = read_format(reader);
+  const Format format = read_format(reader);
   books_ = format <= 3   ? frozen::thaw(reader.get<frozen::format1::ShardBooks>())
            : format == 4 ? frozen::thaw(reader.get<frozen::format4::ShardBooks>())
            : format == 5 ? frozen::thaw(reader.get<frozen::format5::ShardBooks>())

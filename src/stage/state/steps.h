@@ -1,4 +1,5 @@
 // What a shard's log holds. An entry is its format, the leader's wall time and a list of steps.
+// These types read the formats from 5 on, and src/contracts/frozen has the earlier ones.
 #pragma once
 
 #include "contracts/messages/commands.h"
@@ -7,10 +8,6 @@
 #include "stage/state/timeline.h"
 
 namespace duelcast::stage {
-
-// Of entries and snapshots. Earlier formats are in src/contracts/frozen, and are still read. Format 5 lacks
-// only Host::since, and formats 6 and 7 only later steps and values, so today's types read them.
-inline constexpr uint8_t kFormat = 8;
 
 // By lane of the ballot, and then by host number.
 using LanePoints = std::vector<std::vector<Points>>;
