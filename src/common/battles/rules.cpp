@@ -147,6 +147,10 @@ struct Amendment {
     return true;
   }
 
+  bool operator()(const command::SignOff& /*sign_off*/) const {
+    return battle.phase == Phase::voting && !std::exchange(battle.signed_off, true);
+  }
+
   bool operator()(const command::NameNext& command) const {
     check_next(battle.id, command.next);
     if (command.next == battle.next) return false;
@@ -234,6 +238,7 @@ bool can_undo(const command::Command& command) {
   return !std::holds_alternative<command::Create>(command) &&
          !std::holds_alternative<command::Read>(command) &&
          !std::holds_alternative<command::Close>(command) &&
+         !std::holds_alternative<command::SignOff>(command) &&
          !std::holds_alternative<command::TakeDown>(command);
 }
 

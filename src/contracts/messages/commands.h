@@ -44,8 +44,12 @@ struct TakeDown {};
 struct NameNext {
   std::optional<BattleId> next;
 };
+// The platform has an answer for its last timely gift. See BattleSpec::await_sign_off.
+struct SignOff {
+  static constexpr Format kSince = 9;
+};
 
-using Command =
-    std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext, MuteHost>;
+using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
+                             MuteHost, SignOff>;
 
 }  // namespace duelcast::command

@@ -37,6 +37,9 @@ struct BattleSpec {
   std::string reference;
   // Rooms whose viewers may watch and vote, though they have no host here.
   std::vector<std::string> rooms;
+  wire::Since<9> since9{};
+  // The timed close waits for command::SignOff.
+  bool await_sign_off = false;
 
   bool operator==(const BattleSpec&) const = default;
 };
@@ -139,6 +142,17 @@ enum class Outcome : uint8_t { pending = 0, exact = 1, lost = 2, capped = 3, for
 // The list of the gifts in a final. It is `missing` if the tally lost them before the stage had stored them.
 enum class Ledger : uint8_t { pending = 0, stored = 1, missing = 2 };
 
+// What a timed close knew of the battle's voters. See stage/state/roster.h.
+struct VoterCount {
+  uint64_t voters = 0;
+  // They were not heard to the end, so their timely votes may be missing. It is never too low.
+  uint64_t unheard = 0;
+  // Those of them who were still heard in the last minute before zero, or later.
+  uint64_t unheard_recent = 0;
+
+  bool operator==(const VoterCount&) const = default;
+};
+
 // Committed state only.
 struct Battle {
   BattleId id;
@@ -173,6 +187,11 @@ struct Battle {
   uint32_t window_ms = 0;
   // The stage's wall time at its last change, which never falls. 0 before 0.5.0.
   WallMs changed_ms = 0;
+  wire::Since<9> since9{};
+  // Only after a timed close.
+  std::optional<VoterCount> voter_count{};
+  // See command::SignOff.
+  bool signed_off = false;
 
   Duration window() const { return std::chrono::milliseconds(window_ms); }
   // Higher for a later copy, even if the log has gone back in between and uses versions again.

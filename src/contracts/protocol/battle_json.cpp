@@ -102,6 +102,7 @@ void write_settings(const BattleSpec& spec, json::object& out) {
   out["focuses"] = list_bits(spec.focuses, kFocuses, focus_name);
   out["rooms"] = json::array(spec.rooms.begin(), spec.rooms.end());
   out["sizes"] = list_bits(spec.sizes, kSizes, size_name);
+  if (spec.await_sign_off) out["await_sign_off"] = true;
 }
 
 BattleSpec read_settings(const JsonReader& reader) {
@@ -116,6 +117,7 @@ BattleSpec read_settings(const JsonReader& reader) {
     for (const JsonReader& room : rooms->items(0, BattleSpec::kMaxRooms))
       spec.rooms.emplace_back(room.text());
   }
+  if (const auto awaits = reader.find("await_sign_off")) spec.await_sign_off = awaits->boolean();
   return spec;
 }
 
@@ -138,6 +140,12 @@ json::array roster_to_json(const Battle& battle, bool with_points) {
     hosts.emplace_back(std::move(out));
   }
   return hosts;
+}
+
+void add_voter_count(const std::optional<VoterCount>& count, json::object& out) {
+  out["voters"] = count ? json::value(count->voters) : json::value();
+  out["unheard_voters"] = count ? json::value(count->unheard) : json::value();
+  out["unheard_recent_voters"] = count ? json::value(count->unheard_recent) : json::value();
 }
 
 // It changes without a new version, so an edge's copy would be old.
@@ -175,8 +183,8 @@ json::object spec_to_json(const BattleSpec& spec) {
 
 BattleSpec spec_from_json(const json::value& json) {
   const JsonReader reader(json);
-  reader.allow_only(
-      {"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "rooms", "next"});
+  reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "rooms",
+                     "next", "await_sign_off"});
   if (const auto media = reader.find("media")) {
     media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
   }
@@ -208,6 +216,8 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
       battle, battle.outcome == Outcome::pending ? for_platform : battle.outcome != Outcome::lost);
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
+  if (battle.spec.await_sign_off) out["signed_off"] = battle.signed_off;
+  add_voter_count(battle.voter_count, out);
   if (for_platform) {
     add_on_air(battle, out);
   } else {
@@ -230,6 +240,11 @@ Battle battle_from_json(const json::value& json) {
   if (const auto newest = reader.find("newest_index")) battle.newest = newest->whole();
   if (const auto next = reader.find("next")) battle.next = next->parsed(parse_battle_id);
   if (const auto closed = reader.find("closed_ms")) battle.closed_ms = closed->whole();
+  if (const auto voters = reader.find("voters")) {
+    battle.voter_count = {voters->whole(), reader.at("unheard_voters").whole(),
+                          reader.at("unheard_recent_voters").whole()};
+  }
+  if (const auto signed_off = reader.find("signed_off")) battle.signed_off = signed_off->boolean();
   for (const JsonReader& seat : reader.at("seats_used").items(0, kSeats)) {
     battle.seats_used |= 1U << seat.whole(0, kSeats - 1);
   }
