@@ -73,7 +73,9 @@ bool has_column(sqlite::Database& file, std::string_view table, std::string_view
 // Goes by the tables, since the numbers of the format have no checksum.
 void bring_up_to_date(sqlite::Database& file) {
   const bool has_floors = has_column(file, "marks", "checksum");
-  if (has_floors && has_column(file, "marks", "era") && file.number("PRAGMA user_version") == kFormat) return;
+  const bool marked =
+      file.number("PRAGMA user_version") == kFormat || file.number("PRAGMA application_id") == kFormat;
+  if (marked && has_floors && has_column(file, "marks", "era")) return;
   const bool empty = file.number("SELECT count(*) FROM sqlite_schema") == 0;
   file.execute(empty ? absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; BEGIN;", kResultTables) : "BEGIN");
   if (file.number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") == 0)
