@@ -48,7 +48,8 @@ TEST(BattleJson, ABattleSurvivesTheRoundTripWithPointsBeyondADouble) {
       .points = {{(1ULL << 60U) + 1, 2}, {3, 4}},
       .created_ms = 5,
       .closed_ms = 6,
-      .next = BattleId{{4, 3, 2}, 1}};
+      .next = BattleId{{4, 3, 2}, 1},
+      .fixed_winners = only_host(1)};
   battle.spec.hosts.clear();
   EXPECT_EQ(wire::encode(battle_from_json(through_text(battle_to_json(battle)))), wire::encode(battle));
 }

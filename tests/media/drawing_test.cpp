@@ -144,6 +144,7 @@ TEST(Scoreboard, TheMarginIsInWordsAndARemovedHostCannotWin) {
   Cut cut = roster(3);
   const auto margin = [&](std::vector<uint64_t> counts) {
     cut.header.counts = std::move(counts);
+    cut.winners = with_most(cut.header.counts, ~cut.removed);
     const Lead lead = lead_in(cut);
     return (lead.leader ? name_of(cut, *lead.leader) : "") + margin_text(cut.header, lead);
   };
@@ -159,8 +160,45 @@ TEST(Scoreboard, TheMarginIsInWordsAndARemovedHostCannotWin) {
   EXPECT_EQ(clock_text(cut.media, cut.header), "Votes missing");
 }
 
-TEST(Scoreboard, ABridgeNamesTheWinnerThatThePanelCrowns) {
+TEST(Scoreboard, AResultGoesByTheListOfWinnersAndNotByThePoints) {
+  Cut cut = roster(3);
+  cut.header.phase = Phase::result;
+  cut.header.counts = {7, 9, 8};
+  const auto words = [&](HostSet winners) {
+    cut.winners = winners;
+    const Lead lead = lead_in(cut);
+    return status_text(cut.media, cut.header, lead, [&](HostNumber host) { return name_of(cut, host); }) +
+           " /" + margin_text(cut.header, lead);
+  };
+  EXPECT_EQ(words(0b010), "Winner: Host 1 / wins by 1");
+  EXPECT_EQ(words(0b001), "Winner: Host 0 / wins");
+  EXPECT_EQ(words(0), "No winner /No winner");
+  cut.media.codec_version = 4;
+  EXPECT_EQ(words(0b001), "Winner: Host 1 / wins by 1");
+}
+
+TEST(Scoreboard, AWinnerWhoHasLeftKeepsHerNameAndHerCard) {
   Cut cut = roster(2);
+  cut.header.phase = Phase::result;
+  cut.header.counts = {7, 9};
+  cut.header.seating[1] = kNoHost;
+  cut.winners = only_host(1);
+  cut.name_absent([](HostNumber /*host*/) { return "Bo"; });
+  const auto has_card = [&] {
+    const Picture picture = draw_backdrop(cut, 1, {});
+    const std::string card = pixels_of(picture.part(panel_parts(1, cut.header.seating).cards[1]));
+    return std::set(card.begin(), card.end()).size() > 3;
+  };
+  EXPECT_EQ(name_of(cut, 1), "Bo");
+  EXPECT_TRUE(has_card());
+  cut.media.codec_version = 4;
+  EXPECT_EQ(name_of(cut, 1), "a host who left");
+  EXPECT_FALSE(has_card());
+}
+
+TEST(Scoreboard, ABridgeOfCodecVersion4NamesTheWinnerThatThePanelCrowns) {
+  Cut cut = roster(2);
+  cut.media.codec_version = 4;
   cut.header.phase = Phase::result;
   cut.header.counts = {7, 9};
   const std::string without_her = pixels_of(draw_bridge(cut, 1, {}));
@@ -207,8 +245,8 @@ TEST(Scoreboard, ABarOnlyGrowsAndStaysInItsBox) {
 }
 
 TEST(Scoreboard, TheStatusFollowsTheBattle) {
-  const auto status = [](const CutHeader& header) {
-    return status_text({}, header, lead_in(header, 0),
+  const auto status = [](const CutHeader& header, const Media& media = {}) {
+    return status_text(media, header, lead_in(header, 0),
                        [](HostNumber host) { return "host " + std::to_string(host); });
   };
   EXPECT_EQ(status({.countdown = 121}), "1:01");
@@ -218,8 +256,9 @@ TEST(Scoreboard, TheStatusFollowsTheBattle) {
   EXPECT_EQ(status({.phase = Phase::counting}), "Counting");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {5, 9, 8}}), "Winner: host 1");
   // Bridges show these words, so others need a new codec version.
-  EXPECT_EQ(status({.phase = Phase::result, .flags = CutHeader::kInexact, .counts = {5, 9}}),
-            "Votes missing. Winner: host 1");
+  const CutHeader inexact{.phase = Phase::result, .flags = CutHeader::kInexact, .counts = {5, 9}};
+  EXPECT_EQ(status(inexact), "Votes missing. Ahead: host 1");
+  EXPECT_EQ(status(inexact, {.codec_version = 4}), "Votes missing. Winner: host 1");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {9, 9, 8}}), "Result: a tie");
   EXPECT_EQ(status({.phase = Phase::result, .flags = CutHeader::kLost, .counts = {1, 2}}),
             "No result: votes were lost");

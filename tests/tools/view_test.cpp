@@ -32,19 +32,23 @@ View three_hosts(Layout layout) {
   return view;
 }
 
-TEST(View, AnOldCopyNamesNoWinnerWhoMayHaveBeenRemoved) {
+TEST(View, OnlyTheBattlesListNamesAWinner) {
   View view = three_hosts({kGridFocus, 1});
   view.header.phase = Phase::result;
-  view.outdated = true;
-  EXPECT_THAT(describe_view(view), testing::HasSubstr("Winner: Bo"));
-  view.header.seating[1] = kNoHost;
   EXPECT_THAT(describe_view(view), testing::Not(testing::HasSubstr("Winner")));
+  view.winners = only_host(0);
+  EXPECT_THAT(describe_view(view), testing::HasSubstr("Winner: Ana"));
+  view.header.seating[0] = kNoHost;
+  EXPECT_THAT(describe_view(view), testing::HasSubstr("Winner: Ana"));
+  view.winners = only_host(0) | only_host(2);
+  EXPECT_THAT(describe_view(view), testing::HasSubstr("a tie"));
 }
 
 TEST(View, AnInexactResultHasNoWinner) {
   View view = three_hosts({kGridFocus, 1});
   view.header.phase = Phase::result;
   view.header.flags |= CutHeader::kInexact;
+  view.winners = only_host(1);
   EXPECT_THAT(describe_view(view), testing::HasSubstr("Votes missing. Ahead: Bo"));
 }
 

@@ -22,17 +22,12 @@ std::string coloured(Seat seat, const std::string& text) {
 }
 
 std::string status_of(const View& view) {
-  const Lead lead = lead_in(view.header, view.removed);
-  // A host without a seat may have been removed since, and then cannot win.
-  for (size_t host = 0; view.outdated && host < view.header.counts.size(); ++host) {
-    if (view.header.counts[host] == lead.first && std::ranges::count(view.header.seating, host) == 0)
-      return clock_text(view.media, view.header);
-  }
-  // A picture keeps the words of its codec version, so only the terminal has these.
-  if (view.header.phase >= Phase::result && view.header.has(CutHeader::kInexact) &&
-      !view.header.has(CutHeader::kLost) && lead.leader)
-    return "Votes missing. Ahead: " + view.name_of(*lead.leader);
-  return status_text(view.media, view.header, lead, [&](HostNumber host) { return view.name_of(host); });
+  const CutHeader& header = view.header;
+  if (header.phase < Phase::result || (!view.winners && !header.has(CutHeader::kLost)))
+    return clock_text(view.media, header);
+  // A terminal has today's words, whatever the battle's codec version.
+  return status_text({}, header, lead_of_winners(header, 0, view.winners.value_or(0)),
+                     [&](HostNumber host) { return view.name_of(host); });
 }
 
 std::string points_of(const View& view, const synthetic::MixedTile& tile) {

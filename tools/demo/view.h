@@ -13,10 +13,8 @@ struct View {
   CutHeader header;
   // By host number, as far as they are known.
   std::vector<std::string> names;
-  // See Cut::removed.
-  uint64_t removed = 0;
-  // The names and `removed` are from before the header's version.
-  bool outdated = false;
+  // Empty until a copy of the battle has had its final.
+  std::optional<HostSet> winners;
   // Of the last frame. Only synthetic frames say what state their tiles are in.
   std::vector<synthetic::MixedTile> tiles;
 

@@ -86,8 +86,7 @@ void Watcher::on_segment(Time /*now*/, const client::Arrival& arrival) {
   if (!view_.bridge) view_.layout = segment.layout;
   read_tiles(segment);
   view_.header = segment.header;
-  view_.outdated = segment.header.version > names_version_;
-  if (view_.outdated && !reading_names_) read_names();
+  if (segment.header.version > names_version_ && !reading_names_) read_names();
   show();
 }
 
@@ -111,21 +110,23 @@ void Watcher::read_names() {
       {.target = battle_path(viewer_.battle()), .bearer = socket_.token()},
       [this, battle = viewer_.battle(), wanted = view_.header.version](Result<boost::json::value> json) {
         reading_names_ = false;
-        if (!json || battle != viewer_.battle()) return;
-        const Battle copy = battle_from_json(*json);
-        if (copy.version < wanted) gateway_.pass_over_edge();
-        if (copy.version >= names_version_) take_names(copy);
+        if (json && battle == viewer_.battle()) {
+          const Battle copy = battle_from_json(*json);
+          if (copy.version < wanted) gateway_.pass_over_edge();
+          if (copy.version >= names_version_) take_names(copy);
+        }
+        if (!after_names_) return;
+        if (view_.winners) show();
+        std::exchange(after_names_, {})();
       });
 }
 
 void Watcher::take_names(const Battle& battle) {
   names_version_ = battle.version;
   view_.names.clear();
-  view_.removed = 0;
-  for (const Host& host : battle.hosts) {
-    if (host.removed) view_.removed |= uint64_t{1} << view_.names.size();
+  for (const Host& host : battle.hosts)
     view_.names.push_back(host.spec.name.empty() ? host.spec.id : host.spec.name);
-  }
+  view_.winners = battle.outcome != Outcome::pending ? std::optional(battle.winners()) : std::nullopt;
 }
 
 void Watcher::show() {
@@ -137,6 +138,14 @@ void Watcher::show() {
 }
 
 void Watcher::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {
+  if (reading_names_ && next_index_ && view_.header.phase >= Phase::result && !view_.winners) {
+    after_names_ = [=, this] { end_run(code, next); };
+  } else {
+    end_run(code, next);
+  }
+}
+
+void Watcher::end_run(Code code, std::optional<BattleId> next) {
   screen_.keep_drawing();
   size_ = viewer_.layout().size;
   if (joins_unread_ && !next_index_ && code == Code::unknown_layout) {

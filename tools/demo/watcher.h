@@ -51,6 +51,7 @@ class Watcher final : client::ViewerListener {
   void on_connection_lost(Time now, const Error& error) override;
   void on_stopped(Time now, const Error& error) override;
 
+  void end_run(Code code, std::optional<BattleId> next);
   void go_to(const BattleId& next);
   void look_up_next();
   void join_next(const Battle& battle, const std::string& token);
@@ -84,6 +85,8 @@ class Watcher final : client::ViewerListener {
   // One bit for each size that such a join has yet to try.
   uint8_t untried_sizes_ = 0;
   bool reading_names_ = false;
+  // A short result can end before that read has brought its winners.
+  std::function<void()> after_names_;
   std::optional<Index> next_index_;
   Totals totals_;
   std::optional<Error> end_;

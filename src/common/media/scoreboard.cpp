@@ -10,11 +10,13 @@ namespace {
 
 constexpr uint64_t kDoublings = 30;
 
-std::string result_text(const CutHeader& header, const Lead& lead,
+std::string result_text(const Media& media, const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host) {
   if (header.has(CutHeader::kLost)) return "No result: votes were lost";
-  const std::string doubt = header.has(CutHeader::kInexact) ? "Votes missing. " : "";
-  return doubt + (lead.leader ? "Winner: " + name_of_host(*lead.leader) : "Result: a tie");
+  const bool inexact = header.has(CutHeader::kInexact);
+  const std::string doubt = inexact ? "Votes missing. " : "";
+  if (!lead.leader) return doubt + (lead.nobody ? "No winner" : "Result: a tie");
+  return doubt + (inexact && shows_winners(media) ? "Ahead: " : "Winner: ") + name_of_host(*lead.leader);
 }
 
 }  // namespace
@@ -39,21 +41,38 @@ uint64_t points_of_seat(const CutHeader& header, Seat seat) {
 
 std::string name_of(const Cut& cut, HostNumber host) {
   const auto* seat = std::ranges::find(cut.header.seating, host);
-  return seat == cut.header.seating.end() ? "a host who left"
-                                          : cut.tiles[seat - cut.header.seating.begin()].name;
+  if (seat != cut.header.seating.end()) return cut.tiles[seat - cut.header.seating.begin()].name;
+  for (const auto& [number, name] : cut.absent) {
+    if (number == host && shows_winners(cut.media)) return name;
+  }
+  return "a host who left";
 }
 
-Lead lead_in(const CutHeader& header, uint64_t removed) {
+Lead lead_in(const CutHeader& header, HostSet removed) {
   Lead lead;
   if (header.has(CutHeader::kLost)) return lead;
   for (size_t host = 0; host < std::min(header.counts.size(), kMaxHosts); ++host) {
-    if ((removed >> host & 1U) != 0) continue;
+    if (has_host(removed, host)) continue;
     const uint64_t points = header.counts[host];
     lead.second = std::max(lead.second, std::min(lead.first, points));
     if (points > lead.first) lead = {host, points, lead.second};
   }
   if (lead.first == lead.second) lead.leader.reset();
   return lead;
+}
+
+Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners) {
+  Lead lead{.first = lead_in(header, ~winners).first,
+            .second = lead_in(header, removed | winners).first,
+            .nobody = winners == 0};
+  if (std::has_single_bit(winners)) lead.leader = std::countr_zero(winners);
+  return lead;
+}
+
+Lead lead_in(const Cut& cut) {
+  return cut.header.phase >= Phase::result && shows_winners(cut.media)
+             ? lead_of_winners(cut.header, cut.removed, cut.winners)
+             : lead_in(cut.header, cut.removed);
 }
 
 bool crowned(const CutHeader& header, const Lead& lead) {
@@ -63,9 +82,11 @@ bool crowned(const CutHeader& header, const Lead& lead) {
 std::string margin_text(const CutHeader& header, const Lead& lead) {
   const bool over = header.phase >= Phase::result;
   if (header.has(CutHeader::kLost)) return "Votes were lost";
+  if (lead.nobody) return "No winner";
   if (!lead.leader && lead.first == 0 && !over) return "No votes yet";
   if (!lead.leader) return (over ? "A tie at " : "Level at ") + points_text(lead.first);
   const char* verb = !over ? "leads" : header.has(CutHeader::kInexact) ? "ahead" : "wins";
+  if (lead.first <= lead.second) return fmt::format(" {}", verb);
   const uint64_t times = lead.second > 0 ? lead.first / lead.second : 0;
   if (times >= 3) return fmt::format(" {} by {}×", verb, points_text(times));
   return fmt::format(" {} by {}", verb, points_text(lead.first - lead.second));
@@ -83,7 +104,8 @@ std::string clock_text(const Media& media, const CutHeader& header) {
 
 std::string status_text(const Media& media, const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host) {
-  return header.phase >= Phase::result ? result_text(header, lead, name_of_host) : clock_text(media, header);
+  return header.phase >= Phase::result ? result_text(media, header, lead, name_of_host)
+                                       : clock_text(media, header);
 }
 
 }  // namespace duelcast

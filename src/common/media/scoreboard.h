@@ -17,16 +17,23 @@ std::string points_text(uint64_t points);
 uint64_t points_of_seat(const CutHeader& header, Seat seat);
 std::string name_of(const Cut& cut, HostNumber host);
 
-// Among the hosts who were not removed, seated or not.
+// Whether its pictures go by Cut::winners and Cut::absent.
+inline bool shows_winners(const Media& media) { return media.codec_version >= 5; }
+
 struct Lead {
   // None on a tie.
   std::optional<HostNumber> leader;
+  // The most points of a host in front, and of any other who could win.
   uint64_t first = 0;
   uint64_t second = 0;
+  // There is a result that nobody has won.
+  bool nobody = false;
 };
-// See Cut::removed.
-Lead lead_in(const CutHeader& header, uint64_t removed);
-inline Lead lead_in(const Cut& cut) { return lead_in(cut.header, cut.removed); }
+// By the points, among the hosts who were not removed, seated or not. See Cut::removed.
+Lead lead_in(const CutHeader& header, HostSet removed);
+// Of a result, whatever its points.
+Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners);
+Lead lead_in(const Cut& cut);
 // There is a leader, and no doubt about the result.
 bool crowned(const CutHeader& header, const Lead& lead);
 

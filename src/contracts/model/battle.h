@@ -153,6 +153,24 @@ struct VoterCount {
   bool operator==(const VoterCount&) const = default;
 };
 
+// One bit for each host, by its number.
+using HostSet = uint64_t;
+
+constexpr HostSet only_host(size_t host) { return HostSet{1} << host; }
+constexpr bool has_host(HostSet hosts, size_t host) { return (hosts & only_host(host)) != 0; }
+
+// Those of `among` with the highest count.
+inline HostSet with_most(std::span<const uint64_t> counts, HostSet among) {
+  HostSet best = 0;
+  uint64_t most = 0;
+  for (size_t host = 0; host < std::min(counts.size(), kMaxHosts); ++host) {
+    if (!has_host(among, host) || counts[host] < most) continue;
+    if (std::exchange(most, counts[host]) < counts[host]) best = 0;
+    best |= only_host(host);
+  }
+  return best;
+}
+
 // Committed state only.
 struct Battle {
   BattleId id;
@@ -192,7 +210,24 @@ struct Battle {
   std::optional<VoterCount> voter_count{};
   // See command::SignOff.
   bool signed_off = false;
+  // Set once, with the final. Results of releases before 0.9.0 lack it, so read `winners()`.
+  std::optional<HostSet> fixed_winners{};
 
+  HostSet removed_hosts() const {
+    HostSet removed = 0;
+    for (size_t host = 0; host < hosts.size(); ++host) removed |= hosts[host].removed ? only_host(host) : 0;
+    return removed;
+  }
+  HostSet with_most_points(HostSet among) const {
+    std::vector<uint64_t> totals(points.size());
+    std::ranges::transform(points, totals.begin(), &Points::total);
+    return with_most(totals, among);
+  }
+  // Several in a tie. None before the final, or if it is lost.
+  HostSet winners() const {
+    if (fixed_winners) return *fixed_winners;
+    return outcome == Outcome::pending ? 0 : with_most_points(~removed_hosts());
+  }
   Duration window() const { return std::chrono::milliseconds(window_ms); }
   // Higher for a later copy, even if the log has gone back in between and uses versions again.
   auto recency() const { return std::pair(changed_ms, version); }

@@ -54,8 +54,25 @@ struct Cut {
   // By seat.
   std::array<Tile, kSeats> tiles;
   Chunks chunks = Chunks::included;
-  // One bit for each host who cannot win, by its number.
-  uint64_t removed = 0;
+  // The hosts who cannot win. From the close on, these stay the same.
+  HostSet removed = 0;
+  // Pictures go by these two from codec version 5 on. The winners count only in the result phase.
+  HostSet winners = 0;
+  // Those of `in_front()` who have no seat, with their names.
+  std::vector<std::pair<HostNumber, std::string>> absent{};
+
+  // The winners, or until there is a result, those who would win now.
+  HostSet in_front() const {
+    return header.phase >= Phase::result ? winners : with_most(header.counts, ~removed);
+  }
+  // Call it once the rest is complete. `name_of` takes a host's number.
+  void name_absent(const auto& name_of) {
+    const HostSet front = in_front();
+    for (size_t host = 0; host < header.counts.size(); ++host) {
+      if (has_host(front, host) && std::ranges::count(header.seating, host) == 0)
+        absent.emplace_back(host, name_of(host));
+    }
+  }
 };
 
 using CutPtr = std::shared_ptr<const Cut>;

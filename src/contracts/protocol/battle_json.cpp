@@ -148,6 +148,16 @@ void add_voter_count(const std::optional<VoterCount>& count, json::object& out) 
   out["unheard_recent_voters"] = count ? json::value(count->unheard_recent) : json::value();
 }
 
+HostSet read_hosts(const JsonReader& ids, const std::vector<Host>& roster) {
+  HostSet hosts = 0;
+  for (const JsonReader& id : ids.items(0, kMaxHosts)) {
+    const auto found = std::ranges::find(roster, id.text(), [](const Host& host) { return host.spec.id; });
+    if (found == roster.end()) id.refuse("must be one of the hosts");
+    hosts |= only_host(found - roster.begin());
+  }
+  return hosts;
+}
+
 // It changes without a new version, so an edge's copy would be old.
 void add_on_air(const Battle& battle, json::object& out) {
   const bool voting = battle.phase == Phase::voting;
@@ -214,6 +224,8 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
                    {"closed_ms", battle.closed_ms != 0 ? json::value(battle.closed_ms) : json::value()}};
   out["hosts"] = roster_to_json(
       battle, battle.outcome == Outcome::pending ? for_platform : battle.outcome != Outcome::lost);
+  out["winners"] = list_bits(battle.winners(), battle.hosts.size(),
+                             [&](size_t host) { return std::string_view(battle.hosts[host].spec.id); });
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
   if (battle.spec.await_sign_off) out["signed_off"] = battle.signed_off;
@@ -257,6 +269,8 @@ Battle battle_from_json(const json::value& json) {
       battle.points.push_back({entry.at("free_points").whole(), entry.at("gift_points").whole()});
     }
   }
+  if (const auto winners = reader.find("winners"); winners && battle.outcome != Outcome::pending)
+    battle.fixed_winners = read_hosts(*winners, battle.hosts);
   return battle;
 }
 

@@ -92,7 +92,7 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
   if (battle.outcome == Outcome::pending) battle.points = sum();
   for (const Points& points : sum()) header.counts.push_back(points.total());
   battle.on_air = {.countdown = header.countdown, .clock_stopped = header.has(CutHeader::kClockStopped)};
-  timeline.cut(battle, std::move(header));
+  timeline.cut(battle, std::move(header), cannot_win());
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (timeline.seats[seat].shown != 0 && battle.phase != Phase::ended) battle.on_air.feeding |= 1U << seat;
   }
@@ -157,6 +157,22 @@ void BattleState::take_outcome(LaneReport::State state) {
   if (state >= State::exact) forced = state == State::forced;
 }
 
+void BattleState::note_contenders() {
+  if (battle.phase == Phase::voting || !contenders)
+    contenders = (only_host(battle.hosts.size()) - 1) & ~battle.removed_hosts();
+  fix_winners();
+}
+
+void BattleState::fix_winners() {
+  if (contenders && battle.outcome != Outcome::pending && !battle.fixed_winners)
+    battle.fixed_winners = battle.with_most_points(*contenders);
+}
+
+HostSet BattleState::cannot_win() const {
+  if (battle.phase == Phase::voting || !contenders) return battle.removed_hosts();
+  return (only_host(battle.hosts.size()) - 1) & ~*contenders;
+}
+
 void BattleState::finalize() {
   unheard.clear();
   roll.reset();
@@ -165,6 +181,7 @@ void BattleState::finalize() {
   if (forced) battle.outcome = Outcome::forced;
   if (lost) battle.outcome = Outcome::lost;
   if (lost) battle.points.clear();
+  fix_winners();
   if (battle.phase == Phase::counting) battle.phase = Phase::result;
   ++battle.version;
 }

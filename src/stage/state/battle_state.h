@@ -40,6 +40,9 @@ struct BattleState {
   uint64_t rank = 0;
   // By lane: the Reign that counted the last point of its maxima. It may be shorter than the ballot.
   std::vector<uint32_t> reigns{};
+  wire::Since<9> since9{};
+  // The hosts who could win at the close. See note_contenders.
+  std::optional<HostSet> contenders{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -71,9 +74,14 @@ struct BattleState {
   void trace(const LogId& id, const LaneReport& report);
   // A lane that counts on is sealed only by a close that this log has lost, whose outcome then stands.
   void take_outcome(LaneReport::State state);
+  // Call it before each command, so that none after the close changes who wins. A battle that closed before
+  // format 9 gets its winners from its roster as it is at the first call.
+  void note_contenders();
   void finalize();
 
  private:
+  void fix_winners();
+  HostSet cannot_win() const;
   // The voting time in whole periods.
   uint64_t voting_cuts() const;
   CutHeader begin_cut(WallMs now);

@@ -17,6 +17,7 @@ void Reel::add(const Battle& battle, const KeptCut& kept) {
     names.clear();
   }
   while (names.size() < battle.hosts.size()) names.push_back(battle.hosts[names.size()].spec.name);
+  winners = battle.winners();
   newest = kept.header.index;
   over = kept.header.has(CutHeader::kLast);
   std::string& page = pages[newest - newest % kPageCuts];
@@ -41,12 +42,17 @@ std::optional<Cut> Reel::find(Index index) const {
   for (wire::Reader reader(page->second); !reader.rest().empty();) {
     const auto bare = reader.get<BareCut>();
     if (bare.header.index != index) continue;
-    Cut cut{.media = media, .header = bare.header, .chunks = Chunks::gone, .removed = bare.removed};
+    Cut cut{.media = media,
+            .header = bare.header,
+            .chunks = Chunks::gone,
+            .removed = bare.removed,
+            .winners = bare.header.phase >= Phase::result ? winners : 0};
+    const auto name_of = [&](HostNumber host) { return name_at(index, host, names[host], former_names); };
     for (Seat seat = 0; seat < kSeats; ++seat) {
       const HostNumber host = bare.header.seating[seat];
-      if (host != kNoHost)
-        cut.tiles[seat] = {bare.states[seat], name_at(index, host, names[host], former_names)};
+      if (host != kNoHost) cut.tiles[seat] = {bare.states[seat], name_of(host)};
     }
+    cut.name_absent(name_of);
     return cut;
   }
   return {};

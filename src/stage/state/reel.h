@@ -25,6 +25,8 @@ struct Reel {
   // Runs of consecutive cuts, by the lowest index that each can hold.
   absl::btree_map<Index, std::string> pages;
   std::vector<FormerName> former_names;
+  wire::Since<9> since9{};
+  HostSet winners = 0;
 
   void add(const Battle& battle, const KeptCut& kept);
   // Its pages were read in that format.

@@ -379,6 +379,7 @@ class ShardState::Applier {
   void run(Staged& staged, const command::Command& command) {
     const bool settled = staged.sequence != 0;
     if (settled && std::holds_alternative<command::TakeDown>(command)) return;
+    if (format_ >= 9) staged.note_contenders();
     if (amend(staged.battle, command, wall_ms_)) changed(staged);
     staged.ending |= std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
   }

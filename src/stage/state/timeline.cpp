@@ -50,14 +50,14 @@ void Timeline::vacate(Seat seat) {
   seats[seat] = {};
 }
 
-void Timeline::cut(const Battle& battle, CutHeader header) {
+void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed) {
   KeptCut& kept = cuts[header.index];
   kept.header = std::move(header);
+  kept.removed = removed;
   kept.header.seating.fill(kNoHost);
   kept.states.fill(TileState::placeholder);
   for (size_t number = 0; number < battle.hosts.size(); ++number) {
     const Host& host = battle.hosts[number];
-    if (host.removed) kept.removed |= uint64_t{1} << number;
     if (!host.seat) continue;
     const Seat seat = *host.seat;
     if (host.muted) kept.muted |= 1U << seat;
@@ -77,15 +77,18 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
   Cut cut{.media = battle.spec.media,
           .header = kept.header,
           .chunks = kept.drawable ? Chunks::left_out : Chunks::gone,
-          .removed = kept.removed};
+          .removed = kept.removed,
+          .winners = kept.header.phase >= Phase::result ? battle.winners() : 0};
+  const auto name_of = [&](HostNumber host) {
+    return name_at(kept.header.index, host, battle.hosts[host].spec.name, battle.former_names);
+  };
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const HostNumber host = kept.header.seating[seat];
     if (host == kNoHost) continue;
     cut.tiles[seat] = {
-        .state = kept.states[seat],
-        .name = name_at(kept.header.index, host, battle.hosts[host].spec.name, battle.former_names),
-        .muted = (kept.muted >> seat & 1U) != 0};
+        .state = kept.states[seat], .name = name_of(host), .muted = (kept.muted >> seat & 1U) != 0};
   }
+  cut.name_absent(name_of);
   return cut;
 }
 

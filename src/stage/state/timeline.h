@@ -63,8 +63,8 @@ struct Timeline {
   // Drops the older of two waiting chunks.
   void skip(Seat seat);
   void vacate(Seat seat);
-  // Completes the header's seating and takes a chunk for each seated host.
-  void cut(const Battle& battle, CutHeader header);
+  // Completes the header's seating and takes a chunk for each seated host. See Cut::removed.
+  void cut(const Battle& battle, CutHeader header, HostSet removed);
   bool keeps_any_up_to(Index index, ChunkNumber chunk) const;
   // The cut as mixers get it, with its chunks left out.
   static Cut expand(const Battle& battle, const KeptCut& kept);

@@ -62,23 +62,45 @@ void draw_headline(const Picture& box, const Cut& cut, const Lead& lead, bool ce
   paint(box, left + mark.width + gap + name.width, margin, mark.width > 0 ? kGold : kSilver);
 }
 
+struct Card {
+  HostNumber host = kNoHost;
+  std::string_view name;
+  Colour colour = kSilver;
+  Colour ink = kNight;
+};
+
+// By seat. A host in front who has left gets a grey one, in the place of an empty seat.
+std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
+  const bool anyone_in_front = lead.leader || lead.first > 0;
+  auto absent = shows_winners(cut.media) && anyone_in_front ? cut.absent.begin() : cut.absent.end();
+  std::array<Card, kSeats> cards;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (const HostNumber host = cut.header.seating[seat]; host != kNoHost) {
+      cards[seat] = {host, cut.tiles[seat].name, kSeatColours[seat], kSeatInks[seat]};
+    } else if (absent != cut.absent.end()) {
+      cards[seat] = {absent->first, absent->second};
+      ++absent;
+    }
+  }
+  return cards;
+}
+
 // The leader's card is lit, and the others are dark.
-void draw_card(const Picture& card, const Cut& cut, Seat seat, bool leads, int bar_height) {
-  const Colour colour = kSeatColours[seat];
-  const Colour ink = leads ? kSeatInks[seat] : kWhite;
+void draw_card(const Picture& card, const CutHeader& header, const Card& of, bool leads, int bar_height) {
+  const Colour colour = of.colour;
+  const Colour ink = leads ? of.ink : kWhite;
   card.fill(leads ? colour : dimmed(colour));
-  const uint64_t points = points_of_seat(cut.header, seat);
+  const uint64_t points = of.host < header.counts.size() ? header.counts[of.host] : 0;
   const int top = card.height() - bar_height;
   card.part({0, top, even(bar_length(points, card.width())), bar_height}).fill(leads ? kGold : colour);
   round_corners(card, 2 * bar_height, kNight);
 
   const int pad = 2 * bar_height;
   const int room = card.width() - 2 * pad;
-  const std::string number = cut.header.has(CutHeader::kLost) ? "" : points_text(points);
+  const std::string number = header.has(CutHeader::kLost) ? "" : points_text(points);
   if (top * 4 > card.width()) {
     const int split = even(top * 3 / 8);
-    paint(card.part({0, 2, card.width(), split}), pad, set_line(cut.tiles[seat].name, split * 5 / 8, room),
-          ink);
+    paint(card.part({0, 2, card.width(), split}), pad, set_line(of.name, split * 5 / 8, room), ink);
     paint(card.part({0, split, card.width(), top - split}), pad,
           shrunk_line(number, (top - split) * 7 / 8, room), ink);
     return;
@@ -86,8 +108,7 @@ void draw_card(const Picture& card, const Cut& cut, Seat seat, bool leads, int b
   const Picture line = card.part({0, 0, card.width(), top});
   const Mask figure = shrunk_line(number, top * 3 / 4, room * 2 / 3);
   paint(line, pad + room - figure.width, figure, ink);
-  paint(line, pad,
-        set_line(cut.tiles[seat].name, std::min(top * 2 / 3, card.width() / 12), room - figure.width - pad),
+  paint(line, pad, set_line(of.name, std::min(top * 2 / 3, card.width() / 12), room - figure.width - pad),
         ink);
 }
 
@@ -127,18 +148,21 @@ PanelParts panel_parts(Size size, const Seating& seating) {
 void draw_panel(const Picture& picture, const Cut& cut, Size size) {
   picture.part(panel_bounds(size)).fill(kNight);
   const bool landscape = size >= kRungs;
-  PanelParts parts = panel_parts(size, cut.header.seating);
+  const Lead lead = lead_in(cut);
+  const std::array<Card, kSeats> cards = cards_of(cut, lead);
+  Seating places{};
+  std::ranges::transform(cards, places.begin(), &Card::host);
+  PanelParts parts = panel_parts(size, places);
   const int taken = draw_clock(picture.part(parts.clock), cut, landscape) + scaled(4, size);
   if (!landscape) {
     parts.headline.x += taken;
     parts.headline.width -= taken;
   }
-  const Lead lead = lead_in(cut);
   draw_headline(picture.part(parts.headline), cut, lead, landscape);
   for (Seat seat = 0; seat < kSeats; ++seat) {
-    const HostNumber host = cut.header.seating[seat];
-    if (host != kNoHost)
-      draw_card(picture.part(parts.cards[seat]), cut, seat, lead.leader == host, scaled(4, size));
+    const Card& card = cards[seat];
+    if (card.host != kNoHost)
+      draw_card(picture.part(parts.cards[seat]), cut.header, card, lead.leader == card.host, scaled(4, size));
   }
 }
 

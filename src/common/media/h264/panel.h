@@ -16,7 +16,8 @@ struct PanelParts {
 
 PanelParts panel_parts(Size size, const Seating& seating);
 
-// The clock, who leads and by how much, and for each seated host a card with its points and its bar.
+// The clock, who leads and by how much, and for each host who is seated or in front a card with its points
+// and its bar.
 void draw_panel(const Picture& picture, const Cut& cut, Size size);
 
 }  // namespace duelcast::h264
