@@ -91,6 +91,9 @@ struct Standing {
 // Edges send their votes in round 0. A lane gets those of a later round only from lanes that lack them and
 // take no new ID themselves, so it can take them although it has shut the rounds before.
 struct Spill {
+  // A flag on a round: its votes are only looked up, and none counts anew.
+  static constexpr uint32_t kLookOnly = 1U << 31U;
+
   Poll poll;
   std::vector<LogId> to;
   uint64_t key = 0;

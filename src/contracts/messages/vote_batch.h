@@ -3,7 +3,8 @@
 // shard.
 //
 // A vote is a tag byte, [shard], [serial], its ID, [gift]. The tag has the host in its low five bits, and a
-// bit for each optional field. A shard or serial holds until the next, so most votes take 17 bytes.
+// bit for each optional field. A shard or serial holds until the next, so most votes take 17 bytes. A limited
+// vote has a gift of 0, and then its quota.
 #pragma once
 
 #include "base/hash.h"
@@ -16,6 +17,11 @@ namespace duelcast {
 // Picks one of so many lanes. Every release must pick the same, or a retry could count twice.
 inline size_t lane_of(const VoteId& id, uint64_t key, size_t lanes) {
   return (hash64({reinterpret_cast<const char*>(&id), sizeof id}, key) >> 32U) * lanes >> 32U;
+}
+
+// All limited votes of one viewer meet in one lane, which counts them.
+inline size_t lane_of_vote(const Vote& vote, uint64_t key, size_t lanes) {
+  return lane_of(vote.limited() ? VoteId{vote.id.low, 0} : vote.id, key, lanes);
 }
 
 struct VoteTag {
@@ -34,14 +40,17 @@ class BatchWriter {
     uint8_t tag = vote.host;
     if (size_ == 0 || poll.shard != last_.shard) tag |= VoteTag::kShard | VoteTag::kSerial;
     if (poll.serial != last_.serial) tag |= VoteTag::kSerial;
-    if (vote.gift != 0) tag |= VoteTag::kGift;
+    if (vote.gift != 0 || vote.limited()) tag |= VoteTag::kGift;
     last_ = poll;
     if (bytes_.size() - size_ < kLongestVote) bytes_.resize(4 * (size_ + kLongestVote));
     char* next = put(&bytes_[size_], tag);
     if ((tag & VoteTag::kShard) != 0) next = put(next, poll.shard);
     if ((tag & VoteTag::kSerial) != 0) next = std::ranges::copy(wire::encode(poll.serial), next).out;
     next = put(next, vote.id);
-    if (vote.gift != 0) next = put(next, vote.gift);
+    if ((tag & VoteTag::kGift) != 0) {
+      next = put(next, vote.gift);
+      if (vote.gift == 0) next = put(next, vote.quota);
+    }
     size_ = next - bytes_.data();
   }
 
@@ -52,7 +61,8 @@ class BatchWriter {
   }
 
  private:
-  static constexpr size_t kLongestVote = 1 + sizeof(LogId) + 10 + sizeof(VoteId) + sizeof(Vote::gift);
+  static constexpr size_t kLongestVote =
+      1 + sizeof(LogId) + 10 + sizeof(VoteId) + sizeof(Vote::gift) + sizeof(Vote::quota);
 
   static char* put(char* at, const wire::Raw auto& value) {
     std::memcpy(at, &value, sizeof value);
@@ -86,7 +96,12 @@ class BatchReader {
     }
     reader_.get(vote.id);
     vote.host = tag & VoteTag::kHost;
-    vote.gift = (tag & VoteTag::kGift) != 0 ? reader_.get<uint32_t>() : 0;
+    vote.gift = 0;
+    vote.quota = Vote::kUnlimited;
+    if ((tag & VoteTag::kGift) != 0) {
+      reader_.get(vote.gift);
+      if (vote.gift == 0) reader_.get(vote.quota);
+    }
     return named;
   }
 

@@ -23,6 +23,7 @@ struct HostSpec {
 
 struct BattleSpec {
   static constexpr size_t kMaxRooms = 256;
+  static constexpr uint16_t kMaxFreeVotes = 60'000;
 
   std::vector<HostSpec> hosts;
   Media media;
@@ -40,6 +41,8 @@ struct BattleSpec {
   wire::Since<9> since9{};
   // The timed close waits for command::SignOff.
   bool await_sign_off = false;
+  // For each `sub`. With a limit, a free vote that has none does not count.
+  std::optional<uint16_t> free_votes_per_viewer{};
 
   bool operator==(const BattleSpec&) const = default;
 };
@@ -126,6 +129,9 @@ struct Ballot {
   uint64_t key = 0;
   // So many of `lanes`, at the end.
   uint32_t added = 0;
+  wire::Since<9> since9{};
+  // A gift and a free vote with one ID are two votes. In battles of earlier releases they are one.
+  bool kinds_apart = false;
 
   std::span<const LogId> first_lanes() const {
     return std::span(lanes).first(lanes.size() - std::min<size_t>(added, lanes.size()));

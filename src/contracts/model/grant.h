@@ -2,10 +2,14 @@
 
 #include <limits>
 
+#include "base/hash.h"
 #include "base/time.h"
 #include "contracts/model/battle.h"
 
 namespace duelcast {
+
+// Stands for a `sub`, and is never 0. It is stored, so every release must give the same.
+inline uint64_t person_of(std::string_view sub) { return std::max<uint64_t>(hash64(sub), 1); }
 
 // What a checked token allows: one battle, or every battle that a room is in. A removed host's opens none.
 struct Grant {
@@ -22,6 +26,8 @@ struct Grant {
   uint64_t key = 0;
   // Stands for the `sub` of a viewer, which a renewal keeps. 0 if it has none.
   uint64_t subject = 0;
+  // The same with or without a `jti`. Limits on free votes go by it.
+  uint64_t person = 0;
 
   bool opens(const Battle& candidate) const {
     const auto banned = [this](const Host& member) { return member.removed && member.spec.id == host; };

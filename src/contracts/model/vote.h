@@ -5,11 +5,17 @@
 namespace duelcast {
 
 struct Vote {
+  static constexpr uint16_t kUnlimited = UINT16_MAX;
+
   VoteId id;
   HostNumber host = 0;
   // 0 for a free vote, which is worth one point. Otherwise the points of a gift.
   uint32_t gift = 0;
+  // Only on the way to the tally, for a free vote in a battle with a limit for each viewer: so many of that
+  // viewer's votes may count from here on. Its `id.low` then stands for the viewer. See vote_names.h.
+  uint16_t quota = kUnlimited;
 
+  bool limited() const { return quota != kUnlimited; }
   uint64_t points() const { return gift == 0 ? 1 : gift; }
 };
 

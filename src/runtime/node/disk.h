@@ -35,6 +35,9 @@ class Disk {
   virtual void truncate(const std::string& name, size_t size) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
+
+  // It changes when the machine goes back to a snapshot, if its hypervisor tells of that. It does not block.
+  virtual uint64_t generation() { return 0; }
 };
 
 }  // namespace duelcast
