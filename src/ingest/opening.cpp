@@ -1,5 +1,7 @@
 #include "ingest/opening.h"
 
+#include <spdlog/spdlog.h>
+
 #include <span>
 
 namespace duelcast::tools {
@@ -11,7 +13,20 @@ constexpr Duration kLongestPart = 500ms;
 // About an hour's.
 constexpr size_t kMostSoundPackets = 200'000;
 
-av::Ptr<AVCodecContext> open_stream(const AVStream& stream, const AVCodec* codec, const std::string& path) {
+bool is_cover(const AVStream& stream) { return (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) != 0; }
+
+// A further track may be private, such as the hosts' own call. A cover counts only if there is no video.
+AVStream* first_of(const AVFormatContext& format, AVMediaType type) {
+  AVStream* first = nullptr;
+  for (AVStream* stream : std::span(format.streams, format.nb_streams)) {
+    if (stream->codecpar->codec_type != type) continue;
+    if (first == nullptr || (is_cover(*first) && !is_cover(*stream))) first = stream;
+  }
+  return first;
+}
+
+av::Ptr<AVCodecContext> open_stream(const AVStream& stream, const std::string& path) {
+  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
   auto decoder = av::own(avcodec_alloc_context3(codec));
   av::check(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "decode " + path);
   decoder->pkt_timebase = stream.time_base;
@@ -27,23 +42,18 @@ Opening::Opening(const std::string& path, const std::string& key, const std::ato
                  const std::atomic<bool>& interrupted)
     : interrupted_(interrupted), packets_(path, key, closing) {
   AVFormatContext& format = packets_.format();
-  const AVCodec* codec = nullptr;
-  video_stream_ =
-      av::check(av_find_best_stream(&format, AVMEDIA_TYPE_VIDEO, -1, -1, &codec, 0), "find video in " + path);
-  AVStream& video = *format.streams[video_stream_];
-  video_decoder_ = open_stream(video, codec, path);
-  cover_ = (video.disposition & AV_DISPOSITION_ATTACHED_PIC) != 0;
-  sound_stream_ = av_find_best_stream(&format, AVMEDIA_TYPE_AUDIO, -1, video_stream_, &codec, 0);
-  if (sound_stream_ >= 0) sound_decoder_ = open_stream(*format.streams[sound_stream_], codec, path);
-  for (const AVStream* stream : std::span(format.streams, format.nb_streams)) {
-    codec = avcodec_find_decoder(stream->codecpar->codec_id);
-    if (sound_stream_ >= 0 || codec == nullptr || codec->type != AVMEDIA_TYPE_AUDIO) continue;
+  AVStream* const first_video = first_of(format, AVMEDIA_TYPE_VIDEO);
+  if (first_video == nullptr) throw Refusal(Code::malformed, "cannot find video in " + path);
+  AVStream& video = *first_video;
+  video_stream_ = video.index;
+  video_decoder_ = open_stream(video, path);
+  cover_ = is_cover(video);
+  if (const AVStream* sound = first_of(format, AVMEDIA_TYPE_AUDIO)) {
     try {
-      late_sound_decoder_ = open_stream(*stream, codec, path);
-      sound_stream_ = stream->index;
-    } catch (const Refusal&) {
-      // Its codec cannot start without a rate, so the picture goes on alone.
-      continue;
+      (sound->codecpar->sample_rate > 0 ? sound_decoder_ : late_sound_decoder_) = open_stream(*sound, path);
+      sound_stream_ = sound->index;
+    } catch (const Refusal& refusal) {
+      spdlog::warn("the picture goes on without sound: {}", refusal.what());
     }
   }
   if (!decode_frame()) throw Refusal(Code::malformed, path + " has no picture that can be decoded");

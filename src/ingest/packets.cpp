@@ -14,8 +14,6 @@ constexpr Duration kLongestSilence = 10s;
 constexpr Duration kLongestRest = 2s;
 // A busy camera or encoder leaves out frames for so long, which damages none.
 constexpr Duration kLongestSkip = 400ms;
-// Encoders send a keyframe sooner, unless their screen stands still, which can pass for a loss.
-constexpr Duration kLongestGroup = 10s;
 
 // When the oldest thing that a frame may show can have arrived.
 class FrameAges {
@@ -30,8 +28,7 @@ class FrameAges {
     const bool damaged = recovery_.damaged(
         packet, std::exchange(dropped_, false) || (last_step_ > 0us && step > 2 * last_step_ + kLongestSkip));
     // The demuxer and its parser each hold a frame back until the next begins.
-    const int64_t stamp =
-        damaged ? std::max(last_whole_, came_out_[0] - kLongestGroup.count()) : came_out_[0];
+    const int64_t stamp = damaged ? last_whole_ : came_out_[0];
     if (!recovery_.recovering()) last_whole_ = stamp;
     came_out_ = {came_out_[1], now};
     last_dts_ = packet.dts;

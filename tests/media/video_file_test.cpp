@@ -189,6 +189,17 @@ TEST_F(VideoFileTest, FewPicturesOrOnlyACoverKeepTheirSound) {
   }
 }
 
+TEST_F(VideoFileTest, OnlyTheFirstPictureAndTheFirstSoundTrackAreTaken) {
+  tools::VideoFile file(
+      made("tracks.ts",
+           "-f lavfi -i color=white:s=32x32:d=1 -f lavfi -i testsrc=s=64x64:d=1:r=50 "
+           "-f lavfi -i anullsrc=cl=mono:d=1 -f lavfi -i anoisesrc=d=1 -map 0 -map 1 -map 2 "
+           "-map 3 -c:v libx264 -c:a aac -ac:a:1 2"));
+  const auto [pictures, span] = file.take(kSlowVideo, 0);
+  EXPECT_EQ(pictures[0].width(), 32);
+  EXPECT_LT(std::ranges::max(span), 100);
+}
+
 // Its brightness counts its tenths of a second, in steps of two.
 class Sender {
  public:

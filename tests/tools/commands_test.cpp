@@ -192,6 +192,20 @@ TEST_F(Commands, AHostOutlastsAnOutageBetweenTwoBattles) {
   EXPECT_EQ(host.get().status, 0);
 }
 
+TEST_F(Commands, AHostWhoseTokenHasExpiredBeforeTheNextBattleFails) {
+  options.shape.cell_size = 1;
+  create("synthetic");
+  const std::string next(insist("POST", "/v1/battle-ids").at("id").as_string());
+  insist("PUT", "/v1/battles/" + next, R"({"hosts": [{"id": "di"}, {"id": "ana", "room": "r1"}]})");
+  const std::string token = command("token host --room r1 --host ana --seconds 4").output;
+  auto host = in_background("host", "host " + id + " --token " + token.substr(0, token.find('\n')));
+  wait_for("host", "Feeding");
+  std::this_thread::sleep_for(4s);
+  insist("POST", "/v1/battles/" + id + "/end", R"({"next": ")" + next + "\"}");
+  EXPECT_EQ(host.get().status, 1);
+  EXPECT_THAT(output_of("host"), HasSubstr("expired"));
+}
+
 TEST_F(Commands, MistakesAreNamed) {
   create("synthetic");
   ASSERT_EQ(shell("ffmpeg -v error -f lavfi -i testsrc=d=0.1 " + (folder / "clip.mkv").string()).status, 0);

@@ -75,6 +75,10 @@ std::optional<BattleId> next_after(tools::Gateway& gateway, const BattleId& batt
       if (ended.phase == Phase::ended) return ended.next;
     } catch (const Refusal& refusal) {
       if (is_transient(refusal.code())) continue;
+      if (refusal.code() == Code::unauthorized) {
+        throw Refusal(refusal.code(), fmt::format("the battle has ended, and no next one can be followed: {}",
+                                                  refusal.what()));
+      }
       fmt::print("No next battle can be followed: {}\n", refusal.what());
       return std::nullopt;
     }

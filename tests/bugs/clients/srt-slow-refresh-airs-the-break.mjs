@@ -1,6 +1,5 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // As srt-intra-refresh-airs-the-break.mjs, but the next refresh begins over 10 s after the loss. CONTROL=1: nothing is lost.
-// KNOWN BUG: s of the break were shown
 import { BREAK, ON_AIR, startCamera, untilTheBreak } from "./breaks.mjs";
 import { control, main, run, sleep, until } from "./lab.mjs";
 
