@@ -49,7 +49,8 @@ std::string Expiry::notice(WallMs now) const {
 
 std::optional<Expiry> first_expiry(const FleetFile& file, Role role, WallMs now) {
   std::vector<Expiry> all;
-  if (file.client_tls && role == Role::edge) all = expiries_in(file.client_tls->cert);
+  if (file.client_tls && (role == Role::edge || role == Role::ingest))
+    all = expiries_in(file.client_tls->cert);
   if (file.link_tls) {
     std::ranges::copy(expiries_in(file.link_tls->cert), std::back_inserter(all));
     // An old authority may be listed beside its successor.

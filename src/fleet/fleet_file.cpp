@@ -13,6 +13,11 @@ std::string url_of(std::string_view scheme, std::string_view address, uint16_t p
   return fmt::format("{}://{}:{}", scheme, address, port);
 }
 
+const std::string& address_for_clients(const NodeEntry& node) {
+  const bool everywhere = node.client_address == "0.0.0.0" || node.client_address == "::";
+  return node.client_address.empty() || everywhere ? node.address : node.client_address;
+}
+
 std::string new_secret() { return absl::BytesToHexString(random_bytes(32)); }
 
 }  // namespace
@@ -20,15 +25,22 @@ std::string new_secret() { return absl::BytesToHexString(random_bytes(32)); }
 std::string NodeEntry::admin_url() const { return url_of("http", address, admin_port); }
 
 std::string NodeEntry::default_client_url(bool tls) const {
-  const bool everywhere = client_address == "0.0.0.0" || client_address == "::";
-  return url_of(tls ? "https" : "http", client_address.empty() || everywhere ? address : client_address,
-                client_port);
+  return url_of(tls ? "https" : "http", address_for_clients(*this), client_port);
+}
+
+std::vector<std::string> NodeEntry::sender_urls(bool tls) const {
+  const std::string& host = address_for_clients(*this);
+  std::vector<std::string> urls;
+  if (rtmp_port != 0) urls.push_back(url_of("rtmp", host, rtmp_port) + "/live");
+  if (rtmps_port != 0 && tls) urls.push_back(url_of("rtmps", host, rtmps_port) + "/live");
+  if (srt_port != 0) urls.push_back(url_of("srt", host, srt_port));
+  return urls;
 }
 
 bool NodeEntry::same_process(const NodeEntry& other) const {
   const auto fixed = [](const NodeEntry& node) {
     return std::tie(node.member.role, node.member.cell, node.address, node.link_port, node.admin_port,
-                    node.client_port, node.client_address);
+                    node.client_port, node.client_address, node.rtmp_port, node.rtmps_port, node.srt_port);
   };
   return fixed(*this) == fixed(other);
 }

@@ -25,12 +25,18 @@ struct NodeEntry {
   uint16_t admin_port = 0;
   // Edges only. `member.url` defaults to the node's address and this port.
   uint16_t client_port = 0;
-  // Edges only: the IP address on which clients are served, if not `address`.
+  // Edges and ingest nodes only: the IP address on which clients are served, if not `address`.
   std::string client_address;
+  // Ingest nodes only. One that is 0 stays closed, and so does RTMPS's in a fleet without `client_tls`.
+  uint16_t rtmp_port = 0;
+  uint16_t rtmps_port = 0;
+  uint16_t srt_port = 0;
 
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
   std::string default_client_url(bool tls) const;
+  // Where an ingest node takes senders, such as "rtmp://127.0.0.1:1935/live".
+  std::vector<std::string> sender_urls(bool tls) const;
   // Whether a running node can go on under the other entry.
   bool same_process(const NodeEntry& other) const;
 };

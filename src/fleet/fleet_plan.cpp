@@ -19,6 +19,7 @@ namespace {
 
 // Below the range from which Linux picks the ports of outgoing connections.
 constexpr uint16_t kFirstPort = 7000;
+constexpr uint16_t kUsualRtmpPort = 1935;
 
 // What one node or cell is planned to carry. docs/operations.md lists these.
 constexpr double kEdgeFill = 0.8;
@@ -127,13 +128,17 @@ std::optional<std::string> shared_url(const FleetFile& file, const std::string& 
 }
 
 void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint16_t)>& is_free) {
-  uint16_t next = kFirstPort;
+  uint16_t next = kUsualRtmpPort;
   const auto take = [&] {
     for (; next < UINT16_MAX; ++next) {
       if (is_free(next)) return next++;
     }
     throw std::runtime_error(fmt::format("no port is free on {}", node.address));
   };
+  if (node.member.role == Role::ingest) {
+    for (uint16_t* port : {&node.rtmp_port, &node.rtmps_port, &node.srt_port}) *port = take();
+  }
+  next = std::max(next, kFirstPort);
   if (node.member.role == Role::edge) {
     node.client_port = take();
     node.member.url =
@@ -206,6 +211,7 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   shape.stage_cells =
       enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
   shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});
+  shape.ingests = load.senders > 0 ? 1 + enough_for({load.senders / (left * settings.ingest_senders)}) : 0;
   return shape;
 }
 
@@ -215,6 +221,7 @@ void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine
   grow_role(file, Role::mixer, shape.mixers, machines);
   grow_cells(file, Role::stage, shape.stage_cells, shape.cell_size, shape.shards, machines);
   grow_cells(file, Role::tally, shape.tally_cells, shape.cell_size, shape.lanes, machines);
+  grow_role(file, Role::ingest, shape.ingests, machines);
 }
 
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines) {
@@ -235,7 +242,8 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     ++use.nodes;
     if (!node.member.draining) ++use.serving[node.member.role];
     if (node.member.cell != 0) use.cells.insert(node.member.cell);
-    use.ports.insert({node.link_port, node.admin_port, node.client_port});
+    use.ports.insert(
+        {node.link_port, node.admin_port, node.client_port, node.rtmp_port, node.rtmps_port, node.srt_port});
   };
   for (const NodeEntry& node : file.nodes) {
     if (placed(node)) note(node);

@@ -18,6 +18,7 @@ struct FleetShape {
   // The logs of each stage cell, and of each tally cell.
   LogNumber shards = 3;
   LogNumber lanes = 6;
+  size_t ingests = 0;
 };
 
 struct WantedLoad {
@@ -32,6 +33,10 @@ struct WantedLoad {
   double mix_cpu_ms = 0.2;
   // An edge's CPU for a viewer's TLS handshake, or 0 without TLS.
   double handshake_ms = 0;
+  // Hosts who are connected over RTMP or SRT.
+  double senders = 0;
+
+  bool is_given() const { return viewers + battles + votes_per_s + senders > 0; }
 };
 
 // By the codec's own estimates, which admission uses too. Each rendition has the lowest rung that reaches

@@ -37,6 +37,7 @@ inline constexpr std::array kSettingKeys = {
     setting_key<&Settings::viewer_votes_per_s>("viewer_votes_per_s", 1, 1'000'000),
     setting_key<&Settings::viewer_sockets>("viewer_sockets", 2, 1'000'000),
     setting_key<&Settings::log_snapshot_bytes>("log_snapshot_bytes", 4096, 1U << 30U),
+    setting_key<&Settings::ingest_senders>("ingest_senders", 1, 10'000),
 };
 
 static_assert(kSettingKeys.size() == field_count<Settings>(), "every field of Settings needs a key here");

@@ -34,7 +34,7 @@ std::vector<std::string> zone_weaknesses(const Fleet& fleet) {
       if (2 * inside > cell.members.size())
         losses.push_back(fmt::format("cell {} has its majority there", number));
     }
-    for (const Role role : {Role::edge, Role::relay, Role::mixer}) {
+    for (const Role role : {Role::edge, Role::relay, Role::mixer, Role::ingest}) {
       if (!fleet.with_role(role).empty() && serving_outside(fleet, role, zone) == 0)
         losses.push_back(fmt::format("no {} serves outside it", name_of(role)));
     }

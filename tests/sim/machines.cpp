@@ -55,6 +55,7 @@ void Machines::start(NodeId id) {
         if (!storage.results) storage.results.emplace();
         return std::make_shared<Stage>(node, storage.disk, *storage.results);
       case Role::edge:
+      case Role::ingest:
         break;
     }
     auto process = std::make_shared<EdgeProcess>(node);

@@ -34,7 +34,7 @@ class Complaints {
   // One complainer for each member and role.
   std::map<std::pair<NodeId, Role>, NodeId> to_pass_on_;
   // The first complaint since the role was last heard.
-  std::array<Time, kRoles.size()> since_{};
+  std::array<Time, kAllRoles.size()> since_{};
 };
 
 }  // namespace duelcast
