@@ -1,0 +1,38 @@
+// How an ingest node learns in which battles a room's host is seated.
+//
+// Battles are spread over all shards, and a sender may dial any ingest node. So both meet at the host's *desks*:
+// two ingest nodes that a hash of her room and ID picks. All of it is repeated and soon forgotten, so a desk
+// needs no disk. It is also only a hint, since the battle's shard judges the feed.
+#pragma once
+
+#include "common/battles/outbox.h"
+#include "contracts/messages/stage.h"
+
+namespace duelcast::seats {
+
+inline constexpr Duration kRepeat = 1s;
+
+using Key = uint64_t;
+inline Key key_of(std::string_view room, std::string_view host) { return hash64(host, hash64(room)); }
+
+// From a shard's leader to the desks, for each seat of an H.264 battle.
+struct Seated {
+  Key key = 0;
+  BattleId battle;
+};
+// From a sender's node to the desks.
+struct Await {
+  Key key = 0;
+};
+// From a desk to those who await the key.
+struct Found {
+  Key key = 0;
+  BattleId battle;
+};
+
+using Notices = stage::Batch<600 | kNotice, Seated, Await, Found>;
+
+// The first two that this node does not know to be down. A fleet may have fewer, or none.
+std::vector<NodeId> desks_of(const Node& node, Key key);
+
+}  // namespace duelcast::seats
