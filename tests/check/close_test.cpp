@@ -407,5 +407,52 @@ TEST_F(TimedClose, AFinalCountsFromALateCloseOnlyIfAnOutageDelayedIt) {
   EXPECT_NEAR(findings().timings.close_delay.maximum(), 4, 0.05);
 }
 
+TEST_F(TimedClose, ASlowEdgeMakesNoSpell) {
+  play(4);
+  fail_edge(0, 10s);
+  close_late_by(3s);
+  EXPECT_EQ(excess(), 0s);
+  recorder_.record().faults.back().kind = Kind::slow;
+  EXPECT_EQ(excess(), 2s);
+}
+
+TEST_F(TimedClose, TheWinnersNeverChange) {
+  for (int read = 0; read < 2; ++read) recorder_.read_winners(kBattle, {"a"});
+  EXPECT_EQ(broken(), "");
+  recorder_.read_winners(kBattle, {"b"});
+  EXPECT_EQ(broken(), "votes");
+}
+
+TEST_F(TimedClose, AVoterWhoseTimelyVotesAreExcusedIsStillOneOfTheUnheard) {
+  play(1);
+  const std::array casts = {send_vote(0), send_vote(1)};
+  witness_.set_stalled(now_ += 10ms, true);
+  for (const client::Cast& cast : casts) refuse_after_the_close(cast);
+  recorder_.read_unheard_voters(kBattle, 1);
+  EXPECT_EQ(broken(), "");
+  recorder_.read_unheard_voters(kBattle, 0);
+  EXPECT_EQ(broken(), "votes");
+}
+
+TEST_F(TimedClose, NobodyIsUnheardUnlessAFaultStruckOrAVoterFellSilent) {
+  play(1);
+  close_late_by(0s);
+  recorder_.read_unheard_voters(kBattle, 0);
+  EXPECT_EQ(broken(), "");
+  recorder_.read_unheard_voters(kBattle, 1);
+  EXPECT_EQ(broken(), "votes");
+  fail_edge(0, 1s);
+  EXPECT_EQ(broken(), "");
+  recorder_.record().faults.clear();
+  witness_.set_stalled(now_, true);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(TimedClose, AVoteThatAFullClientSkippedIsAnInfiniteWait) {
+  play(1);
+  witness_.on_vote_skipped(now_);
+  EXPECT_EQ(findings().timings.vote_ack.infinite, 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

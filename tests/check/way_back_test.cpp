@@ -150,5 +150,35 @@ TEST_F(WayBack, ARunMustOutlastAnInterruptionOfAMinute) {
   EXPECT_EQ(findings().timings.broken_runs, 1);
 }
 
+class SlowEdge : public WayBack {
+ protected:
+  SlowEdge() {
+    fail_edge(0, 30s);
+    recorder_.record().faults.back().kind = check::Fault::Kind::slow;
+  }
+};
+
+TEST_F(SlowEdge, ExplainsBridgesAndOneInterruptionOfTwoSeconds) {
+  play(1);
+  bridge_over(500ms);
+  play(1, kGrid, 0ms);
+  play(1, kGrid, 4500ms);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(excess(), 0s);
+  join(witness_);
+  play(1);
+  play(1, kGrid, 4500ms);
+  EXPECT_GT(excess(), 1s);
+}
+
+TEST_F(SlowEdge, HasNotFailedAndSoMustAnswerEveryTap) {
+  play(1);
+  const client::Tap unanswered = tap(kBig);
+  witness_.on_switched(now_ += 1900ms, unanswered, Code::timeout);
+  EXPECT_EQ(broken(), "switch");
+  recorder_.record().faults.back().kind = check::Fault::Kind::minority;
+  EXPECT_EQ(broken(), "");
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -150,6 +150,11 @@ TEST_P(RealLink, TcpRepairsWhatTheLinkLoses) {
   EXPECT_NE(last_drop_, Time::min());
 }
 
+TEST_P(RealLink, CanBeMadeAgainForASecondTryAtSeating) {
+  for (int attempt = 0; attempt < 2; ++attempt)
+    EXPECT_EQ(download({.round_trip = 10ms}, 0).size(), kMessages);
+}
+
 INSTANTIATE_TEST_SUITE_P(Phone, RealLink, testing::Bool(),
                          [](const auto& info) { return info.param ? "tls" : "plain"; });
 

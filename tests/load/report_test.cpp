@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include <boost/json.hpp>
-#include <numeric>
 
 #include "scenarios.h"
 
@@ -35,8 +34,8 @@ class Report : public testing::Test {
       waits->add(0us);
     timings.watched_us = 1;
     evidence_.usage = FleetUsage{.segments_mixed = 1};
-    evidence_.nonces.resize(plan_battles(scenario_).size());
-    std::iota(evidence_.nonces.begin(), evidence_.nonces.end(), 1);
+    for (uint64_t nonce = 1; nonce <= plan_battles(scenario_).size(); ++nonce)
+      evidence_.ids.push_back({{}, nonce});
   }
 
   PartRecord& first() { return evidence_.parts[0]; }
@@ -87,6 +86,23 @@ TEST_F(Report, ATapThatAnOutageOvertookBeforeThePartsHeardOfItIsNotJudged) {
   EXPECT_EQ(at("/switches/in_outage/count"), 1);
   EXPECT_EQ(at("/switches/fault_hit/count"), 0);
   EXPECT_EQ(at("/switches/all/count"), 1);
+}
+
+TEST_F(Report, AnOutageHidesNoTapOfABattleThatItSpared) {
+  evidence_.notices = {Fault{10s, {"edge0"}}, OutageChange{10020ms, check::Fault::Kind::lanes, true, {{2}}}};
+  tap(0, 0, 9, 3 * kSecond);
+  tap(0, 1, 9, 3 * kSecond);
+  EXPECT_EQ(at("/switches/in_outage/count"), 1);
+  EXPECT_EQ(at("/switches/fault_hit/count"), 1);
+}
+
+TEST_F(Report, ASlowNodeHitsItsViewersUntilFiveSecondsAfterItsEnd) {
+  evidence_.notices = {
+      Fault{.at = 10s, .nodes = {"edge0"}, .ranks = std::vector<Rank>(), .until = 30s, .slow = true}};
+  for (const uint64_t at_s : {9, 10, 25, 35, 36}) tap(0, 0, at_s);
+  tap(1, 0, 25);
+  EXPECT_EQ(at("/switches/fault_hit/count"), 3);
+  EXPECT_EQ(at("/switches/all/count"), 3);
 }
 
 TEST_F(Report, ARefusedTapIsAnInfiniteWaitWrittenAsNull) {
@@ -156,8 +172,8 @@ TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
   evidence_.notices = {Fault{10s, {"edge1"}, {}, {}, 12s}, Fault{30s, {"mixer0"}, {{2}}}};
   const auto violations = [&](BattleNumber battle, uint32_t edge, WallMs at) {
     second().record.battles.clear();
-    second().record.battles[{{}, evidence_.nonces[battle]}].pleas[{check::Plea::Kind::bridge, at, at, edge,
-                                                                   edge}] = 1;
+    second().record.battles[{{}, evidence_.ids[battle].nonce}].pleas[{check::Plea::Kind::bridge, at, at, edge,
+                                                                      edge}] = 1;
     return at_number("/promises/gapless/violations");
   };
   EXPECT_EQ(violations(0, 1, 16'000), 0);
@@ -170,8 +186,8 @@ TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
 
 TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
   for (const LogNumber rank : {1, 2}) {
-    second().record.battles[{{1, 1, rank}, evidence_.nonces[rank - 1]}].close = {.timed = 20'000,
-                                                                                 .stated = 26'000};
+    second().record.battles[{{1, 1, rank}, evidence_.ids[rank - 1].nonce}].close = {.timed = 20'000,
+                                                                                    .stated = 26'000};
   }
   evidence_.notices = {Fault{.at = 10s, .nodes = {"stage0"}, .led = {1}}};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 5);
@@ -183,7 +199,7 @@ TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
 }
 
 TEST_F(Report, AFailedRelayMakesASpellOnlyForTheBattlesThatItWatched) {
-  second().record.battles[{{}, evidence_.nonces[0]}].close = {.timed = 20'000, .stated = 28'000};
+  second().record.battles[{{}, evidence_.ids[0].nonce}].close = {.timed = 20'000, .stated = 28'000};
   evidence_.notices = {Fault{.at = 16s, .nodes = {"relay0"}, .watched = {2}}};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 7);
   std::get<Fault>(evidence_.notices[0]).watched = {1};

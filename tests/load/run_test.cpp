@@ -174,6 +174,47 @@ TEST_F(LoadRun, AFaultThatCannotBeCarriedOutFailsTheRun) {
   EXPECT_THAT(ran.output, testing::HasSubstr("has no node to be apart from"));
 }
 
+TEST_F(LoadRun, AnOutageFailsTheRunUnlessTheScenarioAsksForIt) {
+  for (const std::string pick : {"one", "all"}) {
+    std::ofstream(folder_ / "test.toml") << fmt::format(R"(
+      duration_s = 2
+      battles = {{count = 1, timed_share = 0}}
+      viewers = {{count = 20}}
+      votes = {{per_s = 10}}
+      event = [{{kind = "pause", at_s = 0, role = "mixer", pick = "{}", for_s = 0.5}}])",
+                                                        pick);
+    const test::Ran ran = load("--local --mixers 1 --scale 0.001");
+    EXPECT_THAT(ran.output, testing::HasSubstr("votes counted"));
+    EXPECT_EQ(ran.output.find("did not ask for") != std::string::npos, pick == "one") << ran.output;
+  }
+}
+
+TEST_F(LoadRun, ASlowEdgeAndASlowMachineKeepThePromises) {
+  write_scenario(
+      R"({kind = "slow", at_s = 1, for_s = 1}, {kind = "slow", at_s = 3, role = "machine", ratio = 20, for_s = 2})");
+  const test::Ran ran = load("--local --report report.json");
+  EXPECT_THAT(ran.output, testing::HasSubstr("and now get"));
+  const json::value report = expect_promises_kept(ran);
+  EXPECT_EQ(report.at_pointer("/faults/1/nodes").as_array().size(), 5);
+}
+
+// The second battle is shorter than its grace, so it is created 4 s before it begins.
+TEST_F(LoadRun, ALateCloseOfABattleThatWasCreatedAheadIsSeen) {
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 6
+    battles = {count = 1, timed_share = 1}
+    viewers = {count = 20, switches_per_s = 0}
+    votes = {per_s = 0}
+    event = [{kind = "end", at_s = 4.5}])";
+  in_folder(
+      "$duelcast load test.toml --local --report report.json >log 2>&1 & "
+      "until grep -qs 'time 0: playing\\|FAILED' log; do sleep 0.05; done; sleep 5.2; stages=$(pgrep -P $! "
+      "-f 'node stage'); "
+      "kill -STOP $stages; sleep 2.5; kill -CONT $stages; wait");
+  const json::value report = json::parse(read_whole_file(folder_ / "report.json"));
+  EXPECT_GT(report.at("close_delay_excess_s").to_number<double>(), 0);
+}
+
 TEST_F(LoadRun, PhonesKeepThePromisesAcrossTimedClosesOverTls) {
   std::ofstream(folder_ / "test.toml") << R"(
     duration_s = 10

@@ -110,5 +110,18 @@ TEST(Sizing, ACellThatLosesOneMemberAndRestartsAnotherHasFive) {
   EXPECT_EQ(size_for(scenario, 2).shape.cell_size, 5);
 }
 
+TEST(Sizing, MinoritiesThatFailTogetherLeaveAMajorityAndEachMachineHasEveryRole) {
+  const Scenario scenario = read_scenario(kScenarios / "peak-machines.toml", 0.001);
+  const FleetShape shape = size_for(scenario, 2).shape;
+  EXPECT_EQ(shape.cell_size, 5);
+  EXPECT_GE(std::min({shape.edges, shape.relays, shape.mixers}), 5);
+}
+
+TEST(Sizing, APartHasDescriptorsForTwoSocketsAViewer) {
+  const Scenario scenario = scenario_of(
+      "viewers = {count = 26000, switches_per_s = 0}\nvotes = {per_s = 0}\nbattles = {count = 1}");
+  EXPECT_LT(2 * 26'000 / size_for(scenario, 1).parts, 20'000);
+}
+
 }  // namespace
 }  // namespace duelcast::load

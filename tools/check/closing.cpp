@@ -74,6 +74,7 @@ void Closing::find_zero() {
 void Closing::find_spells(const Spans& turned_away) {
   spells_ = close_.slow_votes;
   for (const Fault& fault : faults_) {
+    if (fault.kind == Fault::Kind::slow) continue;
     const bool stops = fault.stops_voting() && fault.battles.holds(id_);
     if (stops) add_spell(fault.from, fault.until);
     for (const uint32_t edge : fault.edges) add_lack_of_way(fault, edge);
@@ -158,31 +159,67 @@ Excess Closing::excess() const {
 
 void Closing::judge_votes(Scores& scores) const {
   judge_outcome(scores);
+  judge_winners(scores);
   if (close_.first_closed_answer != 0) {
     // A timed close goes by the stage's clock.
     const WallMs answered = close_.first_closed_answer + (scheduled_ == close_.called ? 0 : kSkewMs);
-    scores.expect(Promise::votes, scheduled_ != 0 && answered >= scheduled_, [&] {
-      return fmt::format("a vote in {} was answered closed at {} ms, before the close at {} ms",
-                         to_string(id_), close_.first_closed_answer, scheduled_);
-    });
+    scores.expect(Promise::votes, scheduled_ != 0 && answered >= scheduled_,
+                  [&] {
+                    return fmt::format("a vote in {} was answered closed at {} ms, before the close at {} ms",
+                                       to_string(id_), close_.first_closed_answer, scheduled_);
+                  },
+                  {id_, close_.first_closed_answer});
   }
   if (came_by_ == 0) return;
-  scores.expect(Promise::votes, close_.last_saved_sent <= came_by_, [&] {
-    return fmt::format("{} counted a vote that was first sent {} ms after its close", to_string(id_),
-                       close_.last_saved_sent - came_by_);
-  });
+  scores.expect(Promise::votes, close_.last_saved_sent <= came_by_,
+                [&] {
+                  return fmt::format("{} counted a vote that was first sent {} ms after its close",
+                                     to_string(id_), close_.last_saved_sent - came_by_);
+                },
+                {id_, came_by_});
   // A call waits for no vote. One that comes after the clock has closed the battle changes nothing.
-  if (close_.called == 0 || close_.called > came_by_) judge_timely_votes(scores);
+  if (close_.called != 0 && close_.called <= came_by_) return;
+  judge_timely_votes(scores);
+  judge_unheard_voters(scores);
 }
 
 void Closing::judge_outcome(Scores& scores) const {
   for (const Outcome outcome : close_.outcomes) {
     const bool right = outcome == Outcome::exact || (outcome == Outcome::forced && out_of_time());
-    scores.expect(Promise::votes, right && outcome == close_.outcomes.front(), [&] {
-      return fmt::format(
-          "{} has outcome {}, where it is `exact` unless spells made the close 60 s late, and never changes",
-          to_string(id_), static_cast<int>(outcome));
-    });
+    scores.expect(Promise::votes, right && outcome == close_.outcomes.front(),
+                  [&] {
+                    return fmt::format(
+                        "{} has outcome {}, where it is `exact` unless spells made the close 60 s late, and "
+                        "never changes",
+                        to_string(id_), static_cast<int>(outcome));
+                  },
+                  {id_, came_});
+  }
+}
+
+void Closing::judge_winners(Scores& scores) const {
+  for (const std::vector<std::string>& winners : close_.winners) {
+    const auto describe = [&] {
+      return fmt::format("the winners of {} were both [{}] and [{}]", to_string(id_),
+                         fmt::join(close_.winners.front(), ","), fmt::join(winners, ","));
+    };
+    scores.expect(Promise::votes, winners == close_.winners.front(), describe, {id_, came_});
+  }
+}
+
+// A voter who lacks a timely vote counts, even if that is excused.
+void Closing::judge_unheard_voters(Scores& scores) const {
+  const bool calm = !close_.voter_fell_silent && std::ranges::none_of(faults_, [&](const Fault& fault) {
+    return fault.overlaps(battle_.created, came_by_);
+  });
+  const uint64_t least = close_.short_voters.size();
+  for (const uint64_t stated : close_.unheard_voters) {
+    const auto describe = [&] {
+      return fmt::format("{} states {} unheard voters, but {}", to_string(id_), stated,
+                         stated < least ? fmt::format("{} lack a timely vote", least)
+                                        : "no fault struck and none fell silent");
+    };
+    scores.expect(Promise::votes, stated >= least && (stated == least || !calm), describe, {id_, came_});
   }
 }
 
@@ -227,7 +264,7 @@ void Closing::judge_timely_votes(Scores& scores) const {
                     "and missed the close at {} ms{}",
                     to_string(id_), vote.edge, vote.tapped, came_by_,
                     out_of_time() ? ". It ran out of time, but is `exact` or no fault was on" : ""),
-        times);
+        times, {id_, vote.tapped, vote.edge});
   }
 }
 

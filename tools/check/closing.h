@@ -32,6 +32,8 @@ class Closing {
   WallMs clock_ran_until() const;
   WallMs final_counts_from() const;
   void judge_outcome(Scores& scores) const;
+  void judge_winners(Scores& scores) const;
+  void judge_unheard_voters(Scores& scores) const;
   void judge_timely_votes(Scores& scores) const;
 
   const BattleId& id_;

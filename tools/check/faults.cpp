@@ -9,7 +9,7 @@ bool Scope::holds(const BattleId& battle) const {
          std::ranges::binary_search(nonces, battle.nonce);
 }
 
-bool Fault::took(uint32_t edge) const { return std::ranges::count(edges, edge) > 0; }
+bool Fault::befell(uint32_t edge) const { return std::ranges::count(edges, edge) > 0; }
 
 bool tally_is_out(const std::vector<Fault>& faults, const BattleId& battle, WallMs at) {
   return std::ranges::any_of(faults, [&](const Fault& fault) {

@@ -60,12 +60,14 @@ struct Fault {
     watcher,
     // Nodes fail, or cannot reach others, and every cell keeps its majority.
     minority,
+    // Nodes are short of CPU. They have not failed.
+    slow,
   };
   Kind kind = Kind::tally;
   WallMs from = 0;
   WallMs until = kStillOpen;
   Scope battles;
-  // The edges that failed, as the clients number them.
+  // The edges that it befell, as the clients number them.
   std::vector<uint32_t> edges;
 
   bool is_outage() const { return kind < Kind::lag; }
@@ -77,7 +79,9 @@ struct Fault {
   bool overlaps(WallMs first, WallMs last) const {
     return from <= last && first <= until + to_ms(kAfterFault);
   }
-  bool took(uint32_t edge) const;
+  bool befell(uint32_t edge) const;
+  // Whether that edge failed.
+  bool took(uint32_t edge) const { return kind != Kind::slow && befell(edge); }
   bool operator==(const Fault&) const = default;
 };
 

@@ -87,15 +87,18 @@ class BattleJudge {
   void find_final() {
     const auto agree = [&](const Counts& counts) {
       if (final_ == nullptr) final_ = &counts;
-      scores_.expect(Promise::votes, counts == *final_, [&] {
-        return fmt::format("the final of {} was both {} and {}", to_string(id_), fmt::join(*final_, ":"),
-                           fmt::join(counts, ":"));
-      });
+      scores_.expect(Promise::votes, counts == *final_,
+                     [&] {
+                       return fmt::format("the final of {} was both {} and {}", to_string(id_),
+                                          fmt::join(*final_, ":"), fmt::join(counts, ":"));
+                     },
+                     {id_});
     };
     for (const Counts& counts : battle_.finals) agree(counts);
     for (const auto& [number, index] : battle_.indexes) {
       if (index.header.has(CutHeader::kLost)) {
-        scores_.violate(Promise::votes, describe(id_, number) + " says that the result is lost");
+        scores_.violate(Promise::votes, describe(id_, number) + " says that the result is lost", 1,
+                        {id_, index.first_received});
       } else if (index.header.phase == Phase::result) {
         agree(index.header.counts);
       }
@@ -109,10 +112,13 @@ class BattleJudge {
       const uint64_t points = count_of(*final_, host);
       const uint64_t saved = saved_.at_most(host, kEver);
       const uint64_t possible = sent_.at_most(host, kEver) - rejected.at_most(host, kEver);
-      scores_.expect(Promise::votes, saved <= points && points <= possible, [&] {
-        return fmt::format("host {} of {} has {} points, but {} were answered as saved and {} not at all",
+      scores_.expect(Promise::votes, saved <= points && points <= possible,
+                     [&] {
+                       return fmt::format(
+                           "host {} of {} has {} points, but {} were answered as saved and {} not at all",
                            host, to_string(id_), points, saved, possible - saved);
-      });
+                     },
+                     {id_});
     }
   }
 
@@ -122,10 +128,12 @@ class BattleJudge {
     const uint64_t shown = header.countdown * battle_.segment_ms;
     const bool right = shown + header.index * battle_.segment_ms >= battle_.voting_ms &&
                        shown < battle_.voting_ms + battle_.segment_ms;
-    scores_.expect(Promise::votes, right, [&] {
-      return fmt::format("{} counts down from {} ms, of {} ms for voting", describe(id_, header.index), shown,
-                         battle_.voting_ms);
-    });
+    scores_.expect(Promise::votes, right,
+                   [&] {
+                     return fmt::format("{} counts down from {} ms, of {} ms for voting",
+                                        describe(id_, header.index), shown, battle_.voting_ms);
+                   },
+                   {id_, header.cut_ms});
   }
 
   // No cut comes more than one segment before its place on a timeline that began at the battle's creation.
@@ -137,19 +145,25 @@ class BattleJudge {
 
   void judge_bridge(const IndexRecord& index) {
     const WallMs age = index.first_bridged - cut_of(index);
-    scores_.expect(Promise::gapless, age > kYoungestBridgeMs, [&] {
-      return fmt::format("{} came as a bridge only {} ms after its cut", describe(id_, index.header.index),
-                         age);
-    });
+    scores_.expect(Promise::gapless, age > kYoungestBridgeMs,
+                   [&] {
+                     return fmt::format("{} came as a bridge only {} ms after its cut",
+                                        describe(id_, index.header.index), age);
+                   },
+                   {id_, index.first_bridged});
   }
 
   void judge_bar(const IndexRecord& index, const IndexRecord* previous, size_t host) {
     const uint64_t count = count_of(index.header.counts, host);
+    Place place{id_, index.first_received};
     const auto expect = [&](Promise promise, bool holds, std::string_view problem, uint64_t bound) {
-      scores_.expect(promise, holds, [&] {
-        return fmt::format("{} shows {} for host {}, {} {}", describe(id_, index.header.index), count, host,
-                           problem, bound);
-      });
+      scores_.expect(
+          promise, holds,
+          [&] {
+            return fmt::format("{} shows {} for host {}, {} {}", describe(id_, index.header.index), count,
+                               host, problem, bound);
+          },
+          place);
     };
     const auto at_most = [&](uint64_t bound, std::string_view problem) {
       expect(Promise::bar_monotonic, count <= bound, problem, bound);
@@ -168,6 +182,7 @@ class BattleJudge {
     const WallMs cut = cut_of(index);
     const WallMs as_of = std::max(index.fresh_at, tally_is_out(faults_, id_, cut) ? 0 : cut);
     if (as_of > kFreshMs) {
+      if (as_of == index.fresh_at) place = {id_, as_of, index.fresh_edge};
       const uint64_t due = saved_.at_least(host, as_of - kFreshMs);
       expect(Promise::bar_fresh, count >= due, "when the points acknowledged 3 s before were", due);
     }

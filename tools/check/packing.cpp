@@ -10,7 +10,7 @@
 namespace duelcast::check {
 namespace {
 
-constexpr uint8_t kRecordVersion = 5;
+constexpr uint8_t kRecordVersion = 6;
 
 // Whether `index` passes every check of the bar that the indexes around it pass.
 bool implied_by(const IndexRecord& before, const IndexRecord& index, const IndexRecord& after) {
@@ -76,6 +76,7 @@ void pack(BattleRecord& battle, Columns& columns) {
   for (auto& [number, index] : std::exchange(battle.indexes, {})) {
     IndexRecord shell{index.header, index.first_received, index.fresh_at, index.first_bridged,
                       index.cut_from};
+    shell.fresh_edge = index.fresh_edge;
     shell.copies = std::move(index.copies);
     std::ranges::sort(shell.copies, {}, &Copy::layout);
     for (Copy& copy : shell.copies) columns.hashes.push_back(std::exchange(copy.hash, 0));

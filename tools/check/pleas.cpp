@@ -17,7 +17,7 @@ bool touched(const Fault& fault, const BattleId& battle, const Plea& plea) {
   if (fault.kind == Cause::tally || fault.kind == Cause::lanes) return false;
   // A lag explains bridges, but earns no time.
   if (fault.kind == Cause::lag && plea.kind != Plea::Kind::bridge) return false;
-  return fault.battles.holds(battle) || fault.took(plea.edge) || fault.took(plea.lost_edge);
+  return fault.battles.holds(battle) || fault.befell(plea.edge) || fault.befell(plea.lost_edge);
 }
 
 WallMs end_of_interruption(const Fault& fault, const Plea& wait) {
@@ -53,8 +53,17 @@ void PleaJudge::hear(const BattleId& battle, const Pleas& pleas) {
         promise,
         fmt::format("a viewer of {} on edge {} {} at {} ms, and no fault had touched it", to_string(battle),
                     plea.edge, bridge ? "was sent a bridge" : "had to refuse a tap itself", plea.until),
-        viewers);
+        viewers, {battle, plea.until, plea.edge});
   }
+}
+
+// Slow nodes may interrupt a viewer once. A wait that another fault explains does not use that up.
+bool PleaJudge::interrupted_before(const Fault& slow, const BattleId& battle, const Plea& wait) const {
+  Plea last = wait;
+  last.from = last.until = wait.last_wait;
+  return wait.last_wait > slow.from && std::ranges::none_of(faults_, [&](const Fault& fault) {
+           return fault.kind != Cause::slow && touched(fault, battle, last);
+         });
 }
 
 void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t viewers) {
@@ -62,6 +71,7 @@ void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t vi
   const Fault* blackout = nullptr;
   for (const Fault& fault : faults_) {
     if (!touched(fault, battle, wait)) continue;
+    if (fault.kind == Cause::slow && interrupted_before(fault, battle, wait)) continue;
     end = std::max(end, end_of_interruption(fault, wait));
     if (fault.kind == Cause::blackout && (blackout == nullptr || fault.from > blackout->from))
       blackout = &fault;

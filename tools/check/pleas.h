@@ -40,6 +40,8 @@ struct Plea {
   uint32_t own_ms = 0;
   uint16_t round_trip_ms = 0;
   bool low_rung = false;
+  // When the viewer's last such wait ended, or 0.
+  WallMs last_wait = 0;
 
   // How much longer the wait took than is allowed after an interruption from `from` to `end`.
   Duration excess(WallMs end) const;
@@ -75,6 +77,7 @@ class PleaJudge {
     uint64_t viewers;
   };
 
+  bool interrupted_before(const Fault& slow, const BattleId& battle, const Plea& wait) const;
   void judge_wait(const BattleId& battle, const Plea& wait, uint64_t viewers);
 
   const std::vector<Fault>& faults_;

@@ -1,11 +1,21 @@
 #include "check/promises.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 namespace duelcast::check {
 namespace {
 
 constexpr size_t kExamples = 5;
+
+std::string without_numbers(const std::string& text) {
+  std::string kind;
+  for (const absl::string_view word : absl::StrSplit(text, ' ')) {
+    if (!kind.empty()) kind += ' ';
+    kind += word.find_first_of("0123456789") == absl::string_view::npos ? std::string(word) : "#";
+  }
+  return kind;
+}
 
 }  // namespace
 
@@ -15,9 +25,22 @@ std::string_view name_of(Promise promise) {
   return kNames[static_cast<size_t>(promise)];
 }
 
-void Scores::violate(Promise promise, std::string example, uint64_t times) {
+void Spread::merge(const Spread& other) {
+  count += other.count;
+  if (example.empty()) example = other.example;
+  for (const auto& [battle, times] : other.battles) battles[battle] += times;
+  for (const auto& [second, times] : other.seconds) seconds[second] += times;
+  for (const auto& [edge, times] : other.edges) edges[edge] += times;
+}
+
+void Scores::violate(Promise promise, std::string example, uint64_t times, const Place& place) {
   Score& score = (*this)[promise];
   score.violations += times;
+  Spread spread{times, example};
+  if (place.battle) spread.battles[*place.battle] = times;
+  if (place.at != 0) spread.seconds[place.at / 1000] = times;
+  if (place.edge) spread.edges[*place.edge] = times;
+  score.kinds[without_numbers(example)].merge(spread);
   if (score.examples.size() < kExamples) score.examples.push_back(std::move(example));
 }
 
@@ -35,6 +58,7 @@ void Scores::merge(const Scores& other) {
     for (size_t cause = 0; cause < score.excuses.size(); ++cause) {
       excuse(promise, static_cast<Excuse>(cause), other[promise].excuses[cause]);
     }
+    for (const auto& [kind, spread] : other[promise].kinds) score.kinds[kind].merge(spread);
     for (const std::string& example : other[promise].examples) {
       if (score.examples.size() < kExamples) score.examples.push_back(example);
     }

@@ -2,9 +2,14 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/time.h"
+#include "contracts/model/ids.h"
 
 namespace duelcast::check {
 
@@ -38,6 +43,25 @@ inline constexpr auto kExcuseNames = std::to_array<std::string_view>(
      "had_to_move", "late_close", "outage", "spell"});
 using ExcuseCounts = std::array<uint64_t, kExcuseNames.size()>;
 
+// Of a violation, as far as it is known.
+struct Place {
+  std::optional<BattleId> battle;
+  WallMs at = 0;
+  std::optional<uint32_t> edge;
+};
+
+// How the violations of one kind are spread.
+struct Spread {
+  uint64_t count = 0;
+  std::string example;
+  std::map<BattleId, uint64_t> battles;
+  // By wall time.
+  std::map<uint64_t, uint64_t> seconds;
+  std::map<uint32_t, uint64_t> edges;
+
+  void merge(const Spread& other);
+};
+
 struct Score {
   uint64_t checked = 0;
   uint64_t violations = 0;
@@ -46,6 +70,8 @@ struct Score {
   ExcuseCounts excuses{};
   // The first few violations, in words.
   std::vector<std::string> examples;
+  // All of them, by their words without the numbers.
+  std::map<std::string, Spread> kinds;
 };
 
 struct Scores {
@@ -58,13 +84,13 @@ struct Scores {
 
   // Counts one check. `describe` gives the message, and is called only for a violation.
   template <class Describe>
-  void expect(Promise promise, bool holds, Describe describe) {
+  void expect(Promise promise, bool holds, Describe describe, const Place& place = {}) {
     ++(*this)[promise].checked;
     if (!holds) [[unlikely]] {
-      violate(promise, describe());
+      violate(promise, describe(), 1, place);
     }
   }
-  void violate(Promise promise, std::string example, uint64_t times = 1);
+  void violate(Promise promise, std::string example, uint64_t times = 1, const Place& place = {});
   void excuse(Promise promise, Excuse cause, uint64_t times = 1);
   void leave_out(Excuse cause, uint64_t times = 1) { left_out[static_cast<size_t>(cause)] += times; }
   void merge(const Scores& other);

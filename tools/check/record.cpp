@@ -9,9 +9,11 @@ namespace {
 
 void merge_index(const BattleId& id, IndexRecord& index, const IndexRecord& other, Scores& scores) {
   if (index.header != other.header) {
-    scores.violate(Promise::identical, describe(id, index.header.index) + " has two different headers");
+    scores.violate(Promise::identical, describe(id, index.header.index) + " has two different headers", 1,
+                   {id, other.first_received});
   }
   index.first_received = std::min(index.first_received, other.first_received);
+  if (other.fresh_at > index.fresh_at) index.fresh_edge = other.fresh_edge;
   index.fresh_at = std::max(index.fresh_at, other.fresh_at);
   index.cut_from = std::max(index.cut_from, other.cut_from);
   keep_earliest(index.first_bridged, other.first_bridged);
@@ -53,7 +55,8 @@ bool add_copy(const BattleId& battle, IndexRecord& index, const Copy& copy, Scor
   if (known->hash == copy.hash) return false;
   scores.violate(Promise::identical,
                  fmt::format("{} in {} came with different bytes", describe(battle, index.header.index),
-                             to_string(copy.layout)));
+                             to_string(copy.layout)),
+                 1, {battle, index.first_received});
   return true;
 }
 
@@ -73,6 +76,10 @@ void CloseRecord::merge(const CloseRecord& other) {
   last_saved_sent = std::max(last_saved_sent, other.last_saved_sent);
   for (const auto& [vote, times] : other.missed) missed[vote] += times;
   outcomes.insert(outcomes.end(), other.outcomes.begin(), other.outcomes.end());
+  winners.insert(winners.end(), other.winners.begin(), other.winners.end());
+  unheard_voters.insert(unheard_voters.end(), other.unheard_voters.begin(), other.unheard_voters.end());
+  for (const auto& [voter, votes] : other.short_voters) short_voters[voter] += votes;
+  voter_fell_silent = voter_fell_silent || other.voter_fell_silent;
   slow_votes.merge(other.slow_votes);
   for (const auto& [edge, first] : other.edges) keep_earliest(edges[edge], first);
   for (const auto& [edge, spans] : other.silences) silences[edge].merge(spans);

@@ -47,6 +47,8 @@ struct IndexRecord {
   // A digest of the hosts' frames that were verified, which spares the other layouts that work.
   uint64_t pictures = 0;
   std::vector<Copy> copies;
+  // The edge of the receipt at `fresh_at`.
+  uint32_t fresh_edge = 0;
 };
 
 // A segment fetched from a named mixer.
@@ -86,8 +88,14 @@ struct CloseRecord {
   // When the last vote that was answered as saved was first sent.
   WallMs last_saved_sent = 0;
   std::map<MissedVote, uint64_t> missed;
-  // The outcomes of the finals that were read.
+  // The same, by voter.
+  std::map<uint64_t, uint64_t> short_voters;
+  // Some viewer's own link was in trouble, or it lost its connection.
+  bool voter_fell_silent = false;
+  // As each read of the final gave them.
   std::vector<Outcome> outcomes;
+  std::vector<std::vector<std::string>> winners;
+  std::vector<uint64_t> unheard_voters;
   // While a vote on a working link waited over 1 s.
   Spans slow_votes;
   // When each edge first had one of the battle's viewers or votes.

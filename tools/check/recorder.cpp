@@ -77,7 +77,7 @@ void Recorder::read_final(const BattleId& battle, std::vector<uint64_t> points, 
 }
 
 void Recorder::miss_final(const BattleId& battle) {
-  record_.scores.expect(Promise::votes, false, [&] { return to_string(battle) + " has no final"; });
+  record_.scores.expect(Promise::votes, false, [&] { return to_string(battle) + " has no final"; }, {battle});
 }
 
 void Recorder::sample(const BattleId& battle, std::string_view segment, std::string mixer) {
@@ -98,11 +98,14 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
                              const Standing& standing) {
   const bool possible = cast.duplicate ? answer.verdict == Verdict::already_counted
                                        : answer.saved() || answer.verdict == Verdict::closed;
-  record_.scores.expect(Promise::votes, possible && (!answer.saved() || answer.host == cast.vote.host), [&] {
-    return fmt::format("{} {} for host {} got verdict {} for host {}",
-                       cast.duplicate ? "the saved vote" : "vote", to_string(cast.vote.id), cast.vote.host,
-                       static_cast<int>(answer.verdict), answer.host);
-  });
+  record_.scores.expect(Promise::votes, possible && (!answer.saved() || answer.host == cast.vote.host),
+                        [&] {
+                          return fmt::format("{} {} for host {} got verdict {} for host {}",
+                                             cast.duplicate ? "the saved vote" : "vote",
+                                             to_string(cast.vote.id), cast.vote.host,
+                                             static_cast<int>(answer.verdict), answer.host);
+                        },
+                        {cast.battle, wall(now)});
   if (cast.duplicate) return;
   ++record_.votes_answered;
   if (const auto wait = timed_part(cast.battle, cast.first_sent, now); wait && standing.timed) {
@@ -132,6 +135,7 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
                     .edge = standing.edge};
   if (standing.edges) missed.edges.assign(standing.edges->begin(), standing.edges->end());
   ++battle.close.missed[missed];
+  ++battle.close.short_voters[standing.voter];
 }
 
 void Recorder::begin_outage(Fault::Kind kind, Time from, Scope battles) {
@@ -191,7 +195,8 @@ IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battl
     }
     return &index;
   } catch (const Refusal& refusal) {
-    record_.scores.violate(Promise::gapless, describe(id, segment.index) + ": " + refusal.what());
+    record_.scores.violate(Promise::gapless, describe(id, segment.index) + ": " + refusal.what(), 1,
+                           {id, wall(now)});
     return nullptr;
   }
 }
@@ -203,7 +208,8 @@ void Recorder::verify(const BattleId& id, const Media& media, std::string_view s
   if (layout.focus > kBridgeFocus || layout.size >= kSizes)
     throw Refusal(Code::malformed, "its layout does not exist");
   if (header != index.header) {
-    record_.scores.violate(Promise::identical, describe(id, header.index) + " has two different headers");
+    record_.scores.violate(Promise::identical, describe(id, header.index) + " has two different headers", 1,
+                           {id, index.first_received});
   }
   if (media.codec == CodecKind::h264) return verify_footage(media, layout, header, reader.rest());
   const Pictures pictures(media, layout, header, reader.rest());

@@ -21,6 +21,8 @@ struct Standing {
   uint16_t round_trip_ms = 0;
   client::EdgeNumber edge = 0;
   client::Edges edges;
+  // The same for all votes of one viewer.
+  uint64_t voter = 0;
 };
 
 enum class Close : uint8_t { call, clock };
@@ -48,6 +50,13 @@ class Recorder {
   // check that it never changes. It is `exact`, or `forced` if spells made the close 60 s late.
   void read_final(const BattleId& battle, std::vector<uint64_t> points, WallMs closed_ms,
                   Outcome outcome = Outcome::exact);
+  // Two more fields of such a read. The winners never change.
+  void read_winners(const BattleId& battle, std::vector<std::string> hosts) {
+    record_.battles[battle].close.winners.push_back(std::move(hosts));
+  }
+  void read_unheard_voters(const BattleId& battle, uint64_t voters) {
+    record_.battles[battle].close.unheard_voters.push_back(voters);
+  }
   // A battle whose result was `lost`, or never came.
   void miss_final(const BattleId& battle);
   // A segment that the named mixer made for `?mixer=N`.

@@ -25,7 +25,10 @@ struct TimedTap {
   Time displayed = kNever;
 
   // Whether it was not yet displayed at a fault, or tapped soon after it.
-  bool overlaps(Time fault) const { return displayed > fault && tap.intent.scheduled <= fault + kAfterFault; }
+  bool overlaps(Time fault) const { return overlaps(fault, fault); }
+  bool overlaps(Time from, Time until) const {
+    return displayed > from && tap.intent.scheduled <= until + kAfterFault;
+  }
 };
 
 struct SwitchGroup {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast::check {
@@ -46,7 +47,16 @@ void Witness::prefetch_parts(Prefetching::Reach reach) const {
   if (reach == Prefetching::Reach::near) meter_.prefetch_history();
 }
 
+void Witness::violate(Promise promise, std::string example) {
+  scores().violate(promise, std::move(example), 1, {battle_, recorder_.wall(read_at_), connection_.edge});
+}
+
+void Witness::note_voter_silent() {
+  if (battle_record_ != nullptr) battle_record_->close.voter_fell_silent = true;
+}
+
 void Witness::begin_interruption(Time now) {
+  note_voter_silent();
   meter();
   if (!link_.down_since(now)) stalls_.push_back({now, link_.interrupted_until(Time{}, now)});
 }
@@ -70,6 +80,10 @@ void Witness::give_up_on_final(Time now) {
   if (std::exchange(awaits_final_, false) && timed(now - 5s, now) == 5s) {
     ++recorder_.record().timings.final_on_screen.infinite;
   }
+}
+
+void Witness::on_vote_skipped(Time now) {
+  if (count_timed(now, now)) ++recorder_.record().timings.vote_ack.infinite;
 }
 
 bool Witness::low_rung() const { return rate_.bits_per_s < kLowBitsPerS; }
@@ -116,6 +130,7 @@ void Witness::on_join(Time now, const BattleId& battle, Layout layout, client::I
   if (connection_.served && connection_.lost == kNever) recorder_.use_edge(battle, connection_.edge, now);
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
+  if (impaired_ || link_.path() != nullptr || link_.down_since(now)) note_voter_silent();
   layout_ = layout;
   top_rung_asked_ = std::max<uint8_t>(top_rung_asked_, layout.rung());
   joining_ = intent;
@@ -127,7 +142,7 @@ void Witness::on_join(Time now, const BattleId& battle, Layout layout, client::I
 
 void Witness::on_joined(Time now, Layout layout, const Media& media) {
   if (!satisfies(layout, layout_)) {
-    scores().violate(Promise::gapless, to_string(battle_) + " was joined in another layout");
+    violate(Promise::gapless, to_string(battle_) + " was joined in another layout");
   }
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = layout.focus;
   media_ = media;
@@ -185,7 +200,10 @@ void Witness::take_picture(Time now, const client::Arrival& segment, IndexRecord
     const Duration lost = late ? link_.held_twice(cut, now) : 0us;
     note_late_read(Promise::bar_fresh);
     if (lost > 0us) scores().excuse(Promise::bar_fresh, Excuse::lost_packets);
-    index.fresh_at = std::max(index.fresh_at, recorder_.wall(now - lost - unread_));
+    if (const WallMs received = recorder_.wall(now - lost - unread_); received > index.fresh_at) {
+      index.fresh_at = received;
+      index.fresh_edge = connection_.edge;
+    }
   }
   const Player::Showing showing = player_.play(now, media_->segment());
   time_segment(now, showing, index);
@@ -242,6 +260,7 @@ void Witness::plead(Plea plea, Time from, Time until) {
   };
   plea.from = round(from, wait);
   plea.until = round(until, !wait);
+  if (wait) plea.last_wait = std::exchange(last_wait_, plea.until);
   plea.lost_edge = former_.served && former_.lost >= from - media_->segment() ? former_.edge : plea.edge;
   ++battle_record_->pleas[plea];
 }
@@ -250,7 +269,7 @@ void Witness::check_order(const client::Arrival& segment) {
   const bool next = !last_index_ || (segment.index == *last_index_ + 1 && !saw_last_);
   const bool bridge = segment.layout.is_bridge() && last_index_;
   const Layout shown{bridge ? layout_.focus : segment.layout.focus, segment.layout.size};
-  scores().expect(Promise::gapless, next && satisfies(shown, layout_), [&] {
+  expect(Promise::gapless, next && satisfies(shown, layout_), [&] {
     const std::string name = describe(battle_, segment.index);
     if (!next) return fmt::format("{} came after segment {}", name, *last_index_);
     return fmt::format("{} has focus {} and size {}, not {} and {}", name, segment.layout.focus,
@@ -307,7 +326,7 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
   } else if (!over || cut_short) {
     ++timings.broken_runs;
     if (code == Code::out_of_window) {
-      scores().violate(Promise::gapless, describe(battle_, *last_index_ + 1) + " never came");
+      violate(Promise::gapless, describe(battle_, *last_index_ + 1) + " never came");
     }
   }
   if (code == Code::ok && !saw_last_) {
@@ -321,6 +340,7 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
 
 void Witness::on_connection_lost(Time now, const Error& /*error*/) {
   meter();
+  note_voter_silent();
   link_.lose_connection();
   if (connection_.lost != kNever) return;
   connection_.lost = now;
@@ -342,7 +362,7 @@ void Witness::on_switched(Time now, const client::Tap& tap, Code code) {
   if (tap.number == newest_tap_) {
     if (media_) link_.ask(now, *media_, layout_);
     if (code == Code::superseded) {
-      scores().violate(Promise::switching, "a tap was superseded, but no other followed it");
+      violate(Promise::switching, "a tap was superseded, but no other followed it");
     }
   }
   time_tap({tap, code, now, now});
@@ -371,7 +391,7 @@ void Witness::check_answer(Time now, const client::Tap& tap, Code code) {
   if (own_delay || own_failure) {
     scores().excuse(Promise::switching, link_.down_since(since) ? Excuse::own_link : Excuse::lost_packets);
   }
-  scores().expect(Promise::switching, !late || own_delay, [&] {
+  expect(Promise::switching, !late || own_delay, [&] {
     return fmt::format("a tap in {} was answered after {:.3f} s", to_string(battle_), to_seconds(wait));
   });
   if (given_up && !own_failure) plead({.kind = Plea::Kind::tap_given_up, .edge = blamed.edge}, since, now);
@@ -385,8 +405,7 @@ void Witness::check_switch(Time now, const client::Arrival& segment, Time displa
     answered_.push_back({*tap, Code::ok, now, displayed});
     return;
   }
-  scores().violate(Promise::switching,
-                   describe(battle_, segment.index) + " is not in the layout switched to");
+  violate(Promise::switching, describe(battle_, segment.index) + " is not in the layout switched to");
   time_tap({*tap, Code::unknown_layout, now, now});
 }
 
@@ -409,6 +428,7 @@ void Witness::time_tap(const TimedTap& answered) {
 
 void Witness::on_vote(Time now, const client::Cast& cast) {
   recorder_.vote_sent(cast);
+  if (voter_ == 0) voter_ = mix64(cast.vote.id.high, cast.vote.id.low);
   const bool shows_time = now < countdown_ends_ || (client_ != nullptr && client_->countdown(now) > 0us);
   const bool timely = cast.battle == battle_ && shows_time;
   const client::EdgeNumber edge = connection_.edge;
@@ -432,7 +452,8 @@ Standing Witness::standing(const client::Cast& cast) const {
           .lossy = link_.loses_packets(),
           .round_trip_ms = round_trip_ms_,
           .edge = timely ? series->edge : connection_.edge,
-          .edges = client_ == nullptr ? nullptr : client_->edges()};
+          .edges = client_ == nullptr ? nullptr : client_->edges(),
+          .voter = voter_};
 }
 
 Time Witness::link_failure_after(Time from) const {
@@ -499,7 +520,7 @@ void Witness::meter() {
     const auto burst = packets_->meter.add(link_.counts_from(piece), piece.bytes, rate, Windows::short_ones);
     if (burst && lossy) excess = burst;
   }
-  scores().expect(Promise::bitrate, !excess, [&] {
+  expect(Promise::bitrate, !excess, [&] {
     return fmt::format("in {}, {}{}", to_string(battle_), *excess, impaired_ ? ", on a bad link" : "");
   });
 }

@@ -34,6 +34,9 @@ class Witness final : public client::ViewerListener {
   // It has waited in vain for the final.
   void give_up_on_final(Time now);
 
+  // Its client took no further vote, as too many were unanswered.
+  void on_vote_skipped(Time now);
+
   void prefetch_parts(Prefetching::Reach reach) const;
 
   // For a vote that goes on without this viewer.
@@ -116,6 +119,15 @@ class Witness final : public client::ViewerListener {
   bool blackout_backlog(Time now) const;
   bool blackout_excuses(const client::Tap& tap, Time now) const;
   Scores& scores() { return recorder_.record().scores; }
+  // These two add where and when it happened.
+  void violate(Promise promise, std::string example);
+  void expect(Promise promise, bool holds, auto describe) {
+    ++scores()[promise].checked;
+    if (!holds) [[unlikely]] {
+      violate(promise, describe());
+    }
+  }
+  void note_voter_silent();
 
   // What a viewer on a path needs for the short windows, once that has lost a packet.
   struct Packets {
@@ -153,6 +165,10 @@ class Witness final : public client::ViewerListener {
   // A fault from before this cannot explain a bridge.
   Time on_time_at_;
   Time countdown_ends_ = Time::min();
+  // The end of the last wait for a picture that only a fault can explain.
+  WallMs last_wait_ = 0;
+  // Taken from its first vote's ID.
+  uint64_t voter_ = 0;
   Duration age_{};
   Duration least_age_{};
   // When the last message was read, and how long it may have lain unread.

@@ -19,9 +19,9 @@ BattleIds::BattleIds(const Fleet& fleet, const std::vector<PlannedBattle>& plan,
   }
 }
 
-std::vector<uint64_t> BattleIds::nonces() const {
-  std::vector<uint64_t> nonces(ids_.size());
-  std::ranges::transform(ids_, nonces.begin(), &BattleId::nonce);
+std::vector<uint64_t> nonces_of(const std::vector<BattleId>& ids) {
+  std::vector<uint64_t> nonces(ids.size());
+  std::ranges::transform(ids, nonces.begin(), &BattleId::nonce);
   return nonces;
 }
 

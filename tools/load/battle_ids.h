@@ -19,11 +19,13 @@ class BattleIds {
   uint64_t key() const { return key_; }
   const BattleId& of(BattleNumber battle) const { return ids_[battle]; }
   // By battle.
-  std::vector<uint64_t> nonces() const;
+  const std::vector<BattleId>& all() const { return ids_; }
 
  private:
   uint64_t key_;
   std::vector<BattleId> ids_;
 };
+
+std::vector<uint64_t> nonces_of(const std::vector<BattleId>& ids);
 
 }  // namespace duelcast::load

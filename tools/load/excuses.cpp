@@ -96,6 +96,12 @@ std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>&
   return outages;
 }
 
+bool asks_for_outage(const Event& event) {
+  // The edges, relays or mixers that serve some battles are all of their role only by chance.
+  const bool of_cells = event.hits(Role::stage) || event.hits(Role::tally);
+  return event.pick >= Event::Pick::majority && (of_cells || !event.battles);
+}
+
 check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector<CellNumber> stage_cells,
                       const std::vector<PlannedBattle>& plan, const std::vector<uint64_t>& nonces) {
   if (!ranks) return {};
@@ -122,6 +128,11 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
     for (const std::string& node : fault->nodes) {
       const auto edge = std::ranges::find(edge_names, node);
       if (edge != edge_names.end()) edges.push_back(edge - edge_names.begin());
+    }
+    if (fault->slow) {
+      record.faults.push_back({FaultKind::slow, from, until(from),
+                               scope_of(fault->ranks, fault->stage_cells, plan, nonces), edges});
+      continue;
     }
     // The work of a node that stays down has gone to others, so it touches no battle for long.
     if (edges.size() < fault->nodes.size()) {

@@ -17,6 +17,9 @@ using Loss = std::pair<check::Fault::Kind, CellNumber>;
 std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed,
                             const std::vector<Cut>& cuts = {});
 
+// Whether a fault is meant to take more than a minority.
+bool asks_for_outage(const Event& event);
+
 // The battles of these ranks and these stage cells, or all if no ranks are given. `nonces` are by battle.
 check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector<CellNumber> stage_cells,
                       const std::vector<PlannedBattle>& plan, const std::vector<uint64_t>& nonces);

@@ -10,6 +10,11 @@ using Kind = Event::Kind;
 // A survey starts as late as it can, so that it finds the battles that the fault will.
 constexpr Duration kSurveyPerRank = 30us;
 constexpr Duration kShortestSurvey = 250ms;
+// A slow's victims keep a share of the CPU that they used in this time before it.
+constexpr Duration kWeighedFor = 5s;
+// After it they must take new work within the first, which is looked at as often as the second.
+constexpr Duration kBackAtWork = 60s;
+constexpr Duration kLookForWorkEvery = 10s;
 
 std::vector<Rank> ranks_served(const FleetFile& fleet, const std::vector<std::string>& victims,
                                const Loads& loads) {
@@ -65,6 +70,23 @@ bool keeps_its_role(const Event& event) {
          std::ranges::none_of(event.from, [&](Role role) { return event.hits(role); });
 }
 
+std::vector<Role> roles_hit(const std::vector<const Event*>& events) {
+  std::vector<Role> roles;
+  std::ranges::copy_if(kRoles, std::back_inserter(roles), [&](Role role) {
+    return std::ranges::any_of(events, [role](const Event* event) { return event->hits(role); });
+  });
+  return roles;
+}
+
+std::vector<CellNumber> stage_cells_of(const FleetFile& fleet, const std::vector<std::string>& names) {
+  std::vector<CellNumber> cells;
+  for (const std::string& name : names) {
+    const Member& member = fleet.node(name).member;
+    if (member.role == Role::stage) cells.push_back(member.cell);
+  }
+  return cells;
+}
+
 }  // namespace
 
 Faults::Faults(const Scenario& scenario, const FleetFile& fleet, Crew& crew)
@@ -73,11 +95,20 @@ Faults::Faults(const Scenario& scenario, const FleetFile& fleet, Crew& crew)
   std::map<Duration, std::vector<const Event*>> by_time;
   for (const Event& event : scenario.events) {
     if (event.is_fault()) by_time[event.at].push_back(&event);
+    if (event.kind != Kind::slow) continue;
+    const order::Weigh weigh{static_cast<uint32_t>(&event - scenario.events.data())};
+    plan(event.at - kWeighedFor, Turn::survey, [this, weigh] { crew_.ask(weigh); });
   }
   for (const auto& [at, events] : by_time) {
     const auto loads = std::make_shared<Loads>();
     plan(at - ahead, Turn::survey, [this, loads, events = events] { *loads = survey(events); });
-    plan(at, Turn::strike, [this, loads, events = events] { strike(events, *loads); });
+    std::vector<const Event*> failures = events;
+    std::erase_if(failures, [](const Event* event) { return event->kind == Kind::slow; });
+    if (!failures.empty()) plan(at, Turn::strike, [this, loads, failures] { strike(failures, *loads); });
+    for (const Event* event : events) {
+      if (event->kind == Kind::slow)
+        plan(at, Turn::strike, [this, loads, event] { slow_down(*event, *loads); });
+    }
   }
 }
 
@@ -102,13 +133,12 @@ void Faults::advance(const std::function<Duration()>& clock) {
   }
 }
 
-Loads Faults::survey(const std::vector<const Event*>& events) {
-  order::Survey survey{.at_ms = static_cast<uint64_t>(std::max(clock_(), Duration::zero()) / 1ms)};
-  std::ranges::copy_if(kRoles, std::back_inserter(survey.roles), [&](Role role) {
-    return std::ranges::any_of(events, [role](const Event* event) { return event->hits(role); });
-  });
+Loads Faults::survey(const std::vector<const Event*>& events, std::vector<std::string> nodes) {
+  const order::Survey survey{.roles = roles_hit(events),
+                             .at_ms = static_cast<uint64_t>(std::max(clock_(), Duration::zero()) / 1ms),
+                             .nodes = std::move(nodes)};
   Loads loads;
-  for (Answer& answer : crew_.ask(survey)) loads.merge(answer.loads);
+  for (Answer& answer : crew_.ask(survey, survey.nodes)) loads.merge(answer.loads);
   return loads;
 }
 
@@ -148,10 +178,8 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
       fault.until = event->at + event->outage;
       mends[*fault.until].push_back({event, names});
     }
-    for (const std::string& name : names) {
-      const Member& member = fleet_.node(name).member;
-      if (member.role == Role::stage) fault.stage_cells.push_back(member.cell);
-    }
+    fault.stage_cells = stage_cells_of(fleet_, names);
+    if (asks_for_outage(*event)) asking_[event] = names;
     notices_.emplace_back(fault);
     if (event->role != Event::Role::zone) continue;
     OutageChange blackout = blackout_from(fault, loads);
@@ -164,9 +192,73 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
   for (const auto& [at, mended] : mends) plan(at, Turn::mend, [this, mended = mended] { mend(mended); });
 }
 
+void Faults::slow_down(const Event& event, const Loads& loads) {
+  std::set<std::string> unfit = failed_;
+  unfit.insert(slowed_.begin(), slowed_.end());
+  const std::vector<std::string> victims =
+      pick_victims(event, scenario_.ranks_of(event), fleet_, unfit, loads);
+  const auto number = static_cast<uint32_t>(&event - scenario_.events.data());
+  const Duration until = event.at + event.outage;
+  notices_.emplace_back(Fault{.at = clock_(),
+                              .nodes = victims,
+                              .ranks = ranks_served(fleet_, victims, loads),
+                              .stage_cells = stage_cells_of(fleet_, victims),
+                              .until = until,
+                              .slow = true});
+  slowed_.insert(victims.begin(), victims.end());
+  plan(until, Turn::mend, [this, number, victims, until, loads] {
+    crew_.ask(order::Slow{number}, victims);
+    for (const std::string& name : victims) slowed_.erase(name);
+    // One that had no work of its own is owed none.
+    std::vector<std::string> workers = victims;
+    std::erase_if(workers,
+                  [&](const auto& name) { return !took_new_work(fleet_.node(name).member, {}, loads); });
+    if (until + kBackAtWork <= scenario_.duration) await_new_work(workers, {}, until + kBackAtWork);
+  });
+  crew_.ask(order::Slow{number, by_machine(fleet_, victims)}, victims);
+}
+
+void Faults::await_new_work(std::vector<std::string> nodes, const std::optional<Loads>& before,
+                            Duration deadline) {
+  std::erase_if(nodes,
+                [&](const std::string& name) { return failed_.contains(name) || slowed_.contains(name); });
+  if (nodes.empty()) return;
+  const Loads now = survey({}, nodes);
+  std::erase_if(nodes, [&](const std::string& name) {
+    return before && took_new_work(fleet_.node(name).member, *before, now);
+  });
+  if (clock_() < deadline) {
+    return plan(std::min(clock_() + kLookForWorkEvery, deadline), Turn::survey,
+                [this, nodes, now, deadline] { await_new_work(nodes, now, deadline); });
+  }
+  for (const std::string& name : nodes)
+    failures_.push_back(name + " took no new work in the minute after it was slow");
+}
+
+std::set<Loss> Faults::outages_asked_for() const {
+  std::set<std::string> lost;
+  std::vector<Cut> cuts;
+  for (const auto& [event, victims] : asking_) {
+    for (const NodeEntry& node : fleet_.nodes) {
+      if (event->hits(node.member.role) && !keeps_its_role(*event)) lost.insert(node.member.name);
+    }
+    for (const std::string& name : victims) {
+      if (cuts_.contains(name)) std::ranges::copy(cuts_.at(name), std::back_inserter(cuts));
+    }
+  }
+  // An `apart` of all that are left asks for an outage, whatever took the others.
+  std::set<Loss> asked = outages_from(fleet_, lost);
+  if (cuts.empty()) return asked;
+  const std::set<Loss> without_cuts = outages_from(fleet_, lost_);
+  std::ranges::set_difference(outages_from(fleet_, lost_, cuts), without_cuts,
+                              std::inserter(asked, asked.end()));
+  return asked;
+}
+
 void Faults::mend(const std::vector<Blow>& blows) {
   order::Change change;
   for (const auto& [event, victims] : blows) {
+    asking_.erase(event);
     for (const std::string& name : victims) {
       if (event->kind == Kind::restart) change.start[name] = event->disk;
       if (event->kind == Kind::pause) change.resume.push_back(name);
@@ -204,6 +296,14 @@ void Faults::announce_outages(Duration at, const Loads& loads) {
     announce(OutageChange{at, began.kind, false, began.ranks, began.stage_cells});
     return true;
   });
+  const std::set<Loss> asked = outages_asked_for();
+  if (std::ranges::any_of(
+          losses, [&](const Loss& loss) { return !outages_.contains(loss) && !asked.contains(loss); })) {
+    failures_.push_back(
+        fmt::format("the faults at {:.1f} s made an outage that the scenario did not ask for, as the fleet "
+                    "cannot do without {}",
+                    to_seconds(at), fmt::join(failed_, ", ")));
+  }
   for (const auto& [kind, cell] : losses) {
     OutageChange change{at, kind};
     std::vector<std::string> members;

@@ -18,7 +18,7 @@ class Faults {
   Duration next_due() const { return steps_.empty() ? Duration::max() : steps_.begin()->first.first; }
 
   const std::vector<Notice>& notices() const { return notices_; }
-  // Faults that could not be carried out.
+  // Faults that could not be carried out, and outages that the scenario did not ask for.
   const std::vector<std::string>& failures() const { return failures_; }
 
  private:
@@ -30,8 +30,13 @@ class Faults {
   enum class Turn : uint8_t { survey, mend, strike };
 
   void plan(Duration at, Turn turn, std::function<void()> step);
-  Loads survey(const std::vector<const Event*>& events);
+  Loads survey(const std::vector<const Event*>& events, std::vector<std::string> nodes = {});
   void strike(const std::vector<const Event*>& events, const Loads& loads);
+  void slow_down(const Event& event, const Loads& loads);
+  // Fails the run unless these nodes take new work by the deadline. `before` is what they had at the last
+  // look.
+  void await_new_work(std::vector<std::string> nodes, const std::optional<Loads>& before, Duration deadline);
+  std::set<Loss> outages_asked_for() const;
   void mend(const std::vector<Blow>& blows);
   std::vector<Cut> all_cuts() const;
   void order_change(order::Change change);
@@ -44,6 +49,9 @@ class Faults {
   std::multimap<std::pair<Duration, Turn>, std::function<void()>> steps_;
   std::function<Duration()> clock_;
   std::set<std::string> failed_;
+  std::set<std::string> slowed_;
+  // The faults in force that ask for an outage, with their victims.
+  std::map<const Event*, std::vector<std::string>> asking_;
   // Those of `failed_` that count towards an outage.
   std::set<std::string> lost_;
   // By victim.

@@ -36,6 +36,7 @@ json::object to_json(const Fault& fault) {
   if (fault.until) line["until_s"] = to_seconds(*fault.until);
   if (!fault.led.empty()) line["led"] = json::value_from(fault.led);
   if (!fault.watched.empty()) line["watched"] = json::value_from(fault.watched);
+  if (fault.slow) line["slow"] = true;
   put_battles(fault, line);
   return line;
 }
@@ -57,6 +58,7 @@ Notice from_json(const json::object& line) {
     if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());
     if (line.contains("led")) fault.led = json::value_to<std::vector<Rank>>(line.at("led"));
     if (line.contains("watched")) fault.watched = json::value_to<std::vector<Rank>>(line.at("watched"));
+    fault.slow = line.contains("slow");
     return with_battles(fault, line);
   }
   const bool begins = line.contains("outage_begins");

@@ -28,6 +28,8 @@ struct Fault {
   std::vector<Rank> led;
   // The ranks that the relays among them served.
   std::vector<Rank> watched;
+  // They were only short of CPU.
+  bool slow = false;
 };
 
 struct OutageChange {

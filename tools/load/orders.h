@@ -39,10 +39,20 @@ struct Sample {
 struct Meter {
   bool running = false;
 };
-// What the nodes of these roles do for the battles that are live at that time.
+// What these nodes, and those of these roles, do for the battles that are live at that time.
 struct Survey {
   std::vector<Role> roles;
   uint64_t at_ms = 0;
+  std::vector<std::string> nodes;
+};
+// Notes the CPU that each node has used so far, for the `slow` event with that number.
+struct Weigh {
+  uint32_t event = 0;
+};
+// Each group of nodes is on one machine. With none, it ends the event.
+struct Slow {
+  uint32_t event = 0;
+  std::vector<std::vector<std::string>> groups;
 };
 // The first two replace the earlier ones.
 struct Change {
@@ -59,9 +69,10 @@ struct Abandon {};
 
 }  // namespace order
 
-using Order = std::variant<order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
-                           order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter,
-                           order::Survey, order::Change, order::Finish, order::Abandon>;
+using Order =
+    std::variant<order::StartNodes, order::AwaitNodes, order::StartParts, order::Look, order::SetZero,
+                 order::CopyDisks, order::Tell, order::Sample, order::Meter, order::Survey, order::Weigh,
+                 order::Slow, order::Change, order::Finish, order::Abandon>;
 
 struct Answer {
   // Why the order could not be carried out, or empty.

@@ -37,7 +37,6 @@ void OwnedBattles::open(BattleNumber battle) {
     hosts.push_back(std::make_shared<ScriptedHost>(context_, battle, host));
   }
   context_.platform.when_created(battle, [this, battle] {
-    context_.recorder.confirm(context_.platform.id(battle), client::steady_now());
     for (const auto& host : hosts_[battle]) host->start();
   });
 }

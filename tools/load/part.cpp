@@ -90,6 +90,7 @@ class Part {
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };
+    platform_.on_created = [this](const BattleId& id) { recorder_.confirm(id, steady_now()); };
     platform_.api().on_trouble = [this](const Error& error) {
       context_.note(fmt::format("calls repeated after {}", name_of(error.code)));
     };
@@ -240,7 +241,7 @@ class Part {
 
   void take(const OutageChange& change) {
     const check::Scope battles =
-        scope_of(change.ranks, change.stage_cells, context_.plan, options_.ids.nonces());
+        scope_of(change.ranks, change.stage_cells, context_.plan, nonces_of(options_.ids.all()));
     if (change.begins) return recorder_.begin_outage(change.kind, context_.zero + change.at, battles);
     recorder_.end_outage(change.kind, context_.zero + change.at, battles);
   }

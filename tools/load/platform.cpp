@@ -47,7 +47,7 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
   viewers_api_.on_trouble = [this](const Error& error) { api_.on_trouble(error); };
   std::vector<client::EdgeNumber> own;
   for (const client::EdgeNumber edge : *near_edges_) {
-    if (!far_edges[edge]) network.set_own(own.emplace_back(edge));
+    if (!far_edges[edge]) own.push_back(edge);
   }
   own_edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(own));
 }
@@ -86,6 +86,7 @@ void Platform::when_created(BattleNumber battle, std::function<void()> then) {
   const auto done = [this, battle](auto answer) {
     body_of(answer, "create a battle");
     created_[battle] = true;
+    if (owns(battle)) on_created(id(battle));
     const auto waited = waiting_.extract(battle);
     for (const auto& waiter : waited.mapped()) waiter();
   };
@@ -119,12 +120,16 @@ void Platform::find_edges(BattleNumber battle, const std::string& token,
       Code::ok, first);
 }
 
-// The machine's edges: those that were named, then the one that was asked, and then the others.
+// The machine's edges: those that were named, then the one that was asked, and then the others. Last
+// comes the first that was named on another machine.
 client::Edges Platform::own_first(const client::Edges& named, std::optional<client::EdgeNumber> asked) const {
   std::vector<client::EdgeNumber> edges = *own_edges_;
   std::ranges::stable_sort(edges, {}, [&](client::EdgeNumber edge) {
     return std::pair(std::ranges::find(*named, edge), edge != asked);
   });
+  const auto far =
+      std::ranges::find_if(*named, [&](auto edge) { return std::ranges::count(edges, edge) == 0; });
+  if (far != named->end() && !confined()) edges.push_back(*far);
   return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
 }
 

@@ -33,11 +33,11 @@ class Platform {
   // It asks the edge `first` if that works, and otherwise one of the part's own.
   void find_edges(BattleNumber battle, const std::string& token, std::function<void(client::Edges)> then,
                   std::optional<client::EdgeNumber> first = {});
-  // A machine's link cannot carry its own viewers. While this is on, clients use only this machine's
-  // edges, whatever the directions say.
-  void stay_on_machine(bool stay) { network_.set_confined(stays_ = stay); }
+  // A machine's link cannot carry all its own viewers. While this is on, clients begin at this machine's
+  // edges, whatever the directions say. They leave it if they are sent away, or none of those serves them.
+  void stay_on_machine(bool stay) { stays_ = stay; }
   // All that a client may fall back on.
-  const client::Edges& all_edges() const { return stays_ ? own_edges_ : all_edges_; }
+  const client::Edges& all_edges() const { return confined() ? own_edges_ : all_edges_; }
   // The fleet's, the part's own first.
   const client::Edges& near_edges() const { return near_edges_; }
 
@@ -46,10 +46,13 @@ class Platform {
   const std::string& key() const { return fleet_.secrets.keys.platform.front(); }
   Api& api() { return api_; }
 
-  // Hears of each battle just before this part asks for it.
+  // Hears of each battle just before this part asks for it, and when that is answered.
   std::function<void(const BattleId&, const BattleSpec&)> on_create;
+  std::function<void(const BattleId&)> on_created;
 
  private:
+  // When the whole network fails, every client would leave at once. So only those who are sent away do.
+  bool confined() const { return stays_ && scenario_.has_hiccups(); }
   BattleSpec spec(BattleNumber battle) const;
   client::Edges own_first(const client::Edges& named, std::optional<client::EdgeNumber> asked) const;
   std::string sign(TokenRole role, Grant grant) const;

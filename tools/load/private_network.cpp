@@ -42,9 +42,11 @@ Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int
   if (!in_private_network) throw std::logic_error("packets are diverted only in a private network");
   const std::string name = fmt::format("phones{}", number);
   Descriptor device = open_tun(name, packet_bytes);
+  // An earlier try at seating the viewers leaves its rules behind.
+  run_ip(fmt::format("rule flush table {}\n", 1000 + number));
   // `iif lo` matches what sockets send, and not what is written back.
   run_ip(
-      fmt::format("route add local {1} dev lo\nroute add default dev {0} table {2}\n"
+      fmt::format("route replace local {1} dev lo\nroute add default dev {0} table {2}\n"
                   "rule add pref 10 iif lo from {1} lookup {2}\nrule add pref 10 iif lo to {1} lookup {2}\n",
                   name, block, 1000 + number));
   return device;

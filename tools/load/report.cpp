@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "check/judge.h"
+#include "load/battle_ids.h"
 #include "load/excuses.h"
 #include "load/recovery.h"
 
@@ -138,9 +139,11 @@ class Reporter {
         evidence.notices, [](const Notice& notice) { return !std::holds_alternative<Start>(notice); });
     if (scenario.has_faults() && !struck_) failures_.emplace_back("no fault of the scenario was carried out");
     const std::vector<PlannedBattle> plan = plan_battles(scenario);
-    add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, evidence.nonces, all_.record);
+    add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, nonces_of(evidence.ids),
+               all_.record);
     findings_ = check::judge(all_.record);
-    group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan, findings_.timings);
+    group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan, evidence.ids,
+               findings_.timings);
   }
 
   json::object report() {

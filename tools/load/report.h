@@ -17,7 +17,7 @@ struct Evidence {
   // What fails the run apart from the records, such as a fault that could not be carried out.
   std::vector<std::string> failures;
   // By battle.
-  std::vector<uint64_t> nonces;
+  std::vector<BattleId> ids;
 };
 
 // Merges and judges. Throws Refusal unless the parts are all those of one run of this scenario.

@@ -16,7 +16,7 @@ std::set<std::string> doomed_machines(const Scenario& scenario, const FleetFile&
   const std::vector<PlannedBattle> plan = plan_battles(scenario);
   std::set<std::string> doomed;
   for (const Event& event : scenario.events) {
-    if (!event.is_fault() || event.role < Event::Role::machine) continue;
+    if (!event.takes_machines()) continue;
     const BattleId battle = ids.of(battle_at(plan, scenario.ranks_of(event).first, event.at));
     for (const NodeId mixer : fleet->homes().ranked(battle, Role::mixer, SIZE_MAX)) {
       const Member& home = *fleet->find(mixer);

@@ -180,8 +180,7 @@ class Conductor {
   }
 
   Evidence gather() {
-    Evidence evidence{
-        .notices = faults_.notices(), .failures = faults_.failures(), .nonces = site_.ids().nonces()};
+    Evidence evidence{.notices = faults_.notices(), .failures = faults_.failures(), .ids = site_.ids().all()};
     std::ranges::copy(hiccups_of(scenario_), std::back_inserter(evidence.notices));
     for (Answer& answer : crew_.ask(order::Finish{})) {
       evidence.usage.add(answer.usage);

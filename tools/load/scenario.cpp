@@ -16,9 +16,9 @@ namespace {
 
 using Kind = Event::Kind;
 
-constexpr std::array kKinds = {"storm", "flip",  "burst",      "end",  "join",    "drop_viewers",
-                               "dip",   "hold",  "drop_hosts", "kill", "restart", "pause",
-                               "cut",   "apart", "blackout",   "lag"};
+constexpr std::array kKinds = {"storm", "flip", "burst",      "end",      "join",    "drop_viewers",
+                               "dip",   "hold", "drop_hosts", "kill",     "restart", "pause",
+                               "slow",  "cut",  "apart",      "blackout", "lag"};
 constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine", "zone"};
 constexpr double kLongestS = 86'000;
 constexpr double kShortestS = 0.001;
@@ -183,14 +183,14 @@ Event read_event(TomlReader& table, const Scenario& scenario) {
   if (takes("over_s", {storm, burst, end, join, drop_viewers, dip, hold}))
     read_time(table, "over_s", event.over);
   if (takes("to", {storm})) event.to = choice<Event::Target>(table, "to", std::array{"leader", "any"});
-  if (takes("for_s", {drop_viewers, dip, hold, drop_hosts, restart, pause, cut, apart, blackout, lag}))
+  if (takes("for_s", {drop_viewers, dip, hold, drop_hosts, restart, pause, slow, cut, apart, blackout, lag}))
     read_time(table, "for_s", event.outage, event.is_hiccup() ? kShortestS : 0);
-  if (takes("ratio", {dip})) event.ratio = table.number("ratio", 0.001, 1e6, event.ratio);
+  if (takes("ratio", {dip, slow})) event.ratio = table.number("ratio", 0.001, 1e6, event.ratio);
   if (takes("delay_ms", {lag})) read_time(table, "delay_ms", event.delay);
-  if (takes("role", {kill, restart, pause, cut, apart}))
+  if (takes("role", {kill, restart, pause, slow, cut, apart}))
     event.role = choice<Event::Role>(table, "role", kEventRoles);
   if (takes("from", {apart})) event.from = read_from(table);
-  if (takes("pick", {kill, restart, pause, cut, apart})) {
+  if (takes("pick", {kill, restart, pause, slow, cut, apart})) {
     event.pick = choice<Event::Pick>(table, "pick", std::array{"one", "minority", "majority", "all"});
   }
   if (takes("disk", {restart}))

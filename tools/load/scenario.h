@@ -35,6 +35,7 @@ struct Event {
     kill,
     restart,
     pause,
+    slow,
     cut,
     apart,
     blackout,
@@ -53,7 +54,8 @@ struct Event {
   Duration over{};
   Target to = Target::leader;
   Duration outage = 5s;
-  // A link's speed in a dip, as a multiple of the bitrate that its viewer asked for.
+  // A link's speed in a dip, as a multiple of the bitrate that its viewer asked for. In a slow, the CPU that
+  // is left, as a multiple of what the victims used.
   double ratio = 0.7;
   // What a lag adds each way.
   Duration delay = 150ms;
@@ -69,10 +71,10 @@ struct Event {
   bool is_hiccup() const { return kind >= Kind::blackout; }
   // Whether it befalls some viewers' paths.
   bool needs_phones() const { return kind == Kind::dip || kind == Kind::hold; }
+  // Whether whole machines fail.
+  bool takes_machines() const { return is_fault() && kind != Kind::slow && role >= Role::machine; }
   // A machine that crashes has lost its power, and so closes no connection.
-  bool needs_firewall() const {
-    return kind >= Kind::cut || (is_fault() && kind != Kind::pause && role >= Role::machine);
-  }
+  bool needs_firewall() const { return kind >= Kind::cut || (takes_machines() && kind != Kind::pause); }
   // Whether it is a fault that can hit nodes of this role.
   bool hits(duelcast::Role victim) const;
 };

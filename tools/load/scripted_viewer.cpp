@@ -169,6 +169,7 @@ void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
   }
   if (!viewer_.vote(now, context_.platform.id(battle), id, action.host % context_.plan[battle].hosts)) {
     context_.note("votes skipped with too many unanswered");
+    witness_.on_vote_skipped(now);
   }
   socket_.review_deadline();
 }

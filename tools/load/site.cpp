@@ -1,6 +1,7 @@
 #include "load/site.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include "base/wire.h"
@@ -10,6 +11,9 @@ namespace duelcast::load {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The victims of a `slow` keep this much.
+constexpr double kFewestCores = 0.1;
 
 }  // namespace
 
@@ -48,6 +52,7 @@ void Site::clear() {
   machine_meter_.reset();
   hiccups_.reset();
   parts_.clear();
+  throttles_.clear();
   cluster_.reset();
   firewall_.reset();
 }
@@ -70,13 +75,14 @@ void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
 
 void Site::take(const order::AwaitNodes& /*order*/, Answer& /*answer*/) {
   if (cluster_) cluster_->wait_until_ready();
-  if (!options_.local()) clock_offset_ = measure_clock_offset(options_.fleet);
   meter_.emplace(options_.fleet, nodes_,
                  [this](const std::string& name) { return cluster_ ? cluster_->pid(name) : 0; });
 }
 
 void Site::take(const order::StartParts& order, Answer& /*answer*/) {
   const FleetFile& fleet = options_.fleet;
+  // Only now is the first node known to be up.
+  if (!options_.local()) clock_offset_ = measure_clock_offset(fleet);
   ids_.emplace(*fleet.fleet(), plan_, order.key, order.epochs);
   const std::vector<std::string> roster = options_.local()
                                               ? std::vector<std::string>(options_.parts)
@@ -155,7 +161,8 @@ void Site::take(const order::Meter& order, Answer& /*answer*/) {
 void Site::take(const order::Survey& order, Answer& answer) {
   std::vector<std::string> names = healthy();
   std::erase_if(names, [&](const std::string& name) {
-    return std::ranges::count(order.roles, options_.fleet.node(name).member.role) == 0;
+    return std::ranges::count(order.roles, options_.fleet.node(name).member.role) == 0 &&
+           std::ranges::count(order.nodes, name) == 0;
   });
   std::vector<BattleId> battles;
   for (Rank rank = 1; rank <= scenario_.battles.count; ++rank) {
@@ -164,7 +171,38 @@ void Site::take(const order::Survey& order, Answer& answer) {
   answer.loads = survey(options_.fleet, names, battles);
 }
 
+void Site::take(const order::Weigh& order, Answer& /*answer*/) {
+  Weights& weights = weights_[order.event] = {client::steady_now()};
+  for (const std::string& name : healthy())
+    weights.cpu_s[cluster_->pid(name)] = cpu_s_of(cluster_->pid(name));
+}
+
+void Site::take(const order::Slow& order, Answer& /*answer*/) {
+  throttles_.erase(order.event);
+  for (const std::vector<std::string>& group : order.groups) {
+    Weights& before = weights_.at(order.event);
+    std::map<std::string, pid_t> processes;
+    double used_s = 0;
+    for (const std::string& name : own(group)) {
+      const pid_t pid = processes[name] = cluster_->pid(name);
+      if (pid == 0) throw std::runtime_error(name + " does not run");
+      used_s += cpu_s_of(pid) - before.cpu_s[pid];
+    }
+    if (processes.empty()) continue;
+    const double used = used_s / to_seconds(client::steady_now() - before.at);
+    const double cores = std::max(kFewestCores, scenario_.events.at(order.event).ratio * used);
+    spdlog::info("{} used {:.2f} cores, and now get {:.2f}", fmt::join(own(group), ", "), used, cores);
+    throttles_[order.event].emplace_back(processes, cores);
+  }
+}
+
 void Site::take(const order::Change& order, Answer& /*answer*/) {
+  for (auto& [event, throttles] : throttles_) {
+    for (Throttle& throttle : throttles) {
+      for (const std::string& name : order.pause) throttle.release(name);
+      for (const std::string& name : order.kill) throttle.release(name);
+    }
+  }
   failed_ = order.failed;
   const bool edges_failed = std::ranges::none_of(healthy(), [this](const std::string& name) {
     return options_.fleet.node(name).member.role == Role::edge;

@@ -9,6 +9,7 @@
 #include "load/orders.h"
 #include "load/part_process.h"
 #include "load/run.h"
+#include "load/throttle.h"
 
 namespace duelcast::load {
 
@@ -25,7 +26,7 @@ class Site {
   const RunOptions& options() const { return options_; }
   // The same on all machines of one run.
   uint64_t digest() const;
-  // By the clock of the fleet's first node, once the nodes are ready.
+  // By the clock of the fleet's first node, once the parts have started.
   WallMs wall_now() const { return client::wall_now() + clock_offset_ / 1ms; }
   // Once the parts have started.
   const BattleIds& ids() const { return *ids_; }
@@ -38,6 +39,12 @@ class Site {
   void idle(Duration span = {});
 
  private:
+  struct Weights {
+    Time at;
+    // By process, since a node may be restarted.
+    std::map<pid_t, double> cpu_s;
+  };
+
   void take(const order::StartNodes& order, Answer& answer);
   void take(const order::AwaitNodes& order, Answer& answer);
   void take(const order::StartParts& order, Answer& answer);
@@ -48,6 +55,8 @@ class Site {
   void take(const order::Sample& order, Answer& answer);
   void take(const order::Meter& order, Answer& answer);
   void take(const order::Survey& order, Answer& answer);
+  void take(const order::Weigh& order, Answer& answer);
+  void take(const order::Slow& order, Answer& answer);
   void take(const order::Change& order, Answer& answer);
   void take(const order::Finish& order, Answer& answer);
   void take(const order::Abandon& order, Answer& answer);
@@ -73,6 +82,9 @@ class Site {
   StopSignals stop_;
   std::optional<Firewall> firewall_;
   std::optional<LocalCluster> cluster_;
+  // Both by event.
+  std::map<uint32_t, Weights> weights_;
+  std::map<uint32_t, std::deque<Throttle>> throttles_;
   std::optional<UsageMeter> meter_;
   Duration clock_offset_{};
   std::optional<BattleIds> ids_;

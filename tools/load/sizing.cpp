@@ -9,6 +9,15 @@ namespace {
 // What one process can hold at all, with room for a battle's uneven spread and a dead peer's share.
 constexpr double kMostConnections = 14'000;
 constexpr double kMostEdgeBitsPerS = 400e6;
+// A viewer holds two sockets while it looks for another edge, and a process may have 20,000.
+constexpr double kMostPartConnections = 8'000;
+// In cores, for a client and for each of its actions a second.
+constexpr double kEdgeClientCores = 46e-6;
+constexpr double kEdgeActionCores = 23e-6;
+constexpr double kPartClientCores = 30e-6;
+constexpr double kPartActionCores = 21e-6;
+// How busy the other edges may be with all the work of slow ones.
+constexpr double kBusiestHelper = 0.7;
 // What one process carries with ease.
 constexpr double kEasyConnections = 4'000;
 constexpr double kEasyActionsPerS = 10'000;
@@ -78,9 +87,23 @@ size_t faults_on(const Scenario& scenario, Role role, std::optional<Event::Kind>
   });
 }
 
-// Three members cannot readmit a restarted one while another is dead.
+bool minorities_overlap(const Scenario& scenario, Role role) {
+  const auto takes_few = [role](const Event& event) {
+    return event.hits(role) && event.kind != Event::Kind::slow && event.pick < Event::Pick::majority;
+  };
+  for (const Event& one : scenario.events) {
+    for (const Event& other : scenario.events) {
+      const bool overlap = &one != &other && one.at <= other.at && other.at < one.at + one.outage;
+      if (overlap && takes_few(one) && takes_few(other)) return true;
+    }
+  }
+  return false;
+}
+
+// Three members cannot readmit a restarted one while another is dead, and two minorities are most of them.
 size_t cell_size(const Scenario& scenario) {
   for (const Role role : {Role::tally, Role::stage}) {
+    if (minorities_overlap(scenario, role)) return 5;
     if (faults_on(scenario, role, Event::Kind::kill) > 0 && faults_on(scenario, role) > 1) return 5;
   }
   return 3;
@@ -95,23 +118,28 @@ size_t count(double needed, double easy, double cores) {
 
 Sizing size_for(const Scenario& scenario, size_t cores) {
   const Demand demand = demand_of(scenario);
-  // Two must be left after the faults.
-  const auto fewest = [&](Role role) {
-    return 2.0 +
-           std::max<size_t>(faults_on(scenario, role, Event::Kind::kill), faults_on(scenario, role) > 0);
+  const auto spares = [&](Role role) -> double {
+    return std::max<size_t>(faults_on(scenario, role, Event::Kind::kill), faults_on(scenario, role) > 0);
   };
+  // There are as many machines as a cell has members.
+  const bool by_machine = std::ranges::count(scenario.events, Event::Role::machine, &Event::role) > 0;
+  const double machines = by_machine ? static_cast<double>(cell_size(scenario)) : 0;
+  // Two must be left after the faults, and each machine has every role.
+  const auto fewest = [&](Role role) { return std::max(2 + spares(role), machines); };
   const double connections = demand.viewers + demand.hosts;
   const double bits_per_s = demand.viewers * demand.mean_bits_per_s;
   const double feed_bits_per_s = demand.hosts * scenario.media.rung_bits_per_s.back();
-  const double left = scenario.loses_a_zone() ? 1 - 1.0 / kLocalZones : 1;
-  const double full = std::max(connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS) / left;
+  const double left = scenario.loses_a_zone() ? 1 - 1.0 / kLocalZones : by_machine ? 1 - 1 / machines : 1;
+  const double busy = connections * kEdgeClientCores + demand.actions_per_s * kEdgeActionCores;
+  const double helpers = faults_on(scenario, Role::edge, Event::Kind::slow) > 0 ? busy / kBusiestHelper : 0;
+  const double full =
+      std::max({connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS, helpers}) / left;
   const double easy =
       std::max({full, connections / kEasyConnections, demand.actions_per_s / kEasyActionsPerS});
-  const double spare_edges = fewest(Role::edge) - 2;
 
   Sizing sizing;
   FleetShape& shape = sizing.shape;
-  shape.edges = count(std::max(full, 2.0) + spare_edges, easy, cores / 2.5);
+  shape.edges = count(std::max(full + spares(Role::edge), fewest(Role::edge)), easy, cores / 2.5);
   shape.relays = count(fewest(Role::relay), shape.edges / 6.0, cores / 8.0);
   sizing.mixer_threads = scenario.media.codec == CodecKind::h264 ? kVideoMixerThreads : 1;
   shape.mixers = count(fewest(Role::mixer), demand.mixing_cores / kEasyCores / sizing.mixer_threads,
@@ -122,8 +150,10 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   shape.tally_cells = count(1, demand.actions_per_s / kEasyVotesPerS, cores / 8.0);
   shape.cell_size = cell_size(scenario);
   const double carrying = scenario.has_phones() ? bits_per_s / kEasyPhoneBitsPerS : 0;
-  sizing.parts = count(connections / kMostConnections,
-                       std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
+  const double playing = connections * kPartClientCores + demand.actions_per_s * kPartActionCores;
+  sizing.parts =
+      count(std::max(connections / kMostPartConnections, std::min(playing / kEasyCores, 1.0 * cores)),
+            std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
   return sizing;
 }
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "load/battle_ids.h"
+#include "load/excuses.h"
+
 namespace duelcast::load {
 namespace {
 
@@ -34,7 +37,7 @@ struct Damage {
   std::set<Rank> ranks;
   bool all_ranks = false;
   // The parts hear of an outage only once its fault is in place.
-  bool begins_outage = false;
+  std::vector<check::Scope> outages;
 
   bool served(const LoggedTap& tap, Rank rank, Duration at) const {
     const bool lost_since = tap.lost && Duration(tap.lost->second) >= at && edges.contains(tap.lost->first);
@@ -42,17 +45,22 @@ struct Damage {
   }
 };
 
-std::map<Duration, Damage> damage_of(const std::vector<Notice>& notices,
-                                     const std::vector<std::string>& edges) {
-  std::map<Duration, Damage> by_time;
+// By the span in which the faults strike, which is a moment for all but slow nodes.
+using Damages = std::map<std::pair<Duration, Duration>, Damage>;
+
+Damages damage_of(const std::vector<Notice>& notices, const std::vector<std::string>& edges,
+                  const std::vector<PlannedBattle>& plan, const std::vector<uint64_t>& nonces) {
+  Damages by_time;
   for (const Notice& notice : notices) {
     if (!std::holds_alternative<Fault>(notice)) continue;
     const auto& fault = std::get<Fault>(notice);
-    Damage& damage = by_time[fault.at];
-    damage.begins_outage = std::ranges::any_of(notices, [&](const Notice& other) {
+    Damage& damage = by_time[{fault.at, fault.slow ? fault.until.value_or(fault.at) : fault.at}];
+    for (const Notice& other : notices) {
       const auto* change = std::get_if<OutageChange>(&other);
-      return change && change->begins && change->at >= fault.at && change->at < fault.at + kLongestStrike;
-    });
+      if (change != nullptr && change->begins && change->at >= fault.at &&
+          change->at < fault.at + kLongestStrike)
+        damage.outages.push_back(scope_of(change->ranks, change->stage_cells, plan, nonces));
+    }
     for (const std::string& node : fault.nodes) {
       if (const auto edge = std::ranges::find(edges, node); edge != edges.end()) {
         damage.edges.insert(edge - edges.begin());
@@ -80,9 +88,10 @@ void ReceptionCounter::end(const Outlet& outlet, uint64_t at_us) {
 }
 
 void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vector<std::string>& edge_names,
-                const std::vector<PlannedBattle>& plan, check::Timings& timings) {
+                const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
+                check::Timings& timings) {
   const Receptions receptions(std::move(log.receptions));
-  const std::map<Duration, Damage> damages = damage_of(notices, edge_names);
+  const Damages damages = damage_of(notices, edge_names, plan, nonces_of(ids));
   for (const LoggedTap& logged : log.taps) {
     const Time tapped{Duration(logged.tapped_us)};
     check::TimedTap tap{{.intent = {tapped, logged.marks}},
@@ -92,9 +101,14 @@ void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vecto
     if (!receptions.cover(logged.outlet, logged.tapped_us)) tap.tap.intent.marks |= check::kCold;
     std::vector<WallMs> hits;
     bool in_outage = false;
-    for (const auto& [at, damage] : damages) {
-      if (!tap.overlaps(Time(at)) || !damage.served(logged, plan.at(logged.outlet.battle).rank, at)) continue;
-      in_outage = in_outage || damage.begins_outage;
+    for (const auto& [span, damage] : damages) {
+      const auto [at, until] = span;
+      if (!tap.overlaps(Time(at), Time(until)) ||
+          !damage.served(logged, plan.at(logged.outlet.battle).rank, at))
+        continue;
+      in_outage = in_outage || std::ranges::any_of(damage.outages, [&](const check::Scope& battles) {
+                    return battles.holds(ids.at(logged.outlet.battle));
+                  });
       hits.push_back(at / 1ms);
     }
     in_outage ? timings.in_outage.add(tap) : timings.add_tap(tap, hits);

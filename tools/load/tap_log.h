@@ -70,6 +70,7 @@ class ReceptionCounter {
 
 // Adds the taps of a whole run to `timings`. The fault groups are keyed by milliseconds from time 0.
 void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vector<std::string>& edge_names,
-                const std::vector<PlannedBattle>& plan, check::Timings& timings);
+                const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
+                check::Timings& timings);
 
 }  // namespace duelcast::load

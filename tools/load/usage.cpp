@@ -14,13 +14,6 @@ namespace {
 constexpr const char* kCpu = "duelcast_cpu_seconds";
 constexpr const char* kMemory = "duelcast_resident_bytes";
 
-double cpu_s_of(int pid) {
-  clockid_t clock = 0;
-  timespec used{};
-  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);
-  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
-}
-
 double peak_rss_of(int pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   double kibibytes = 0;
@@ -37,6 +30,13 @@ std::vector<std::string> names_in(const FleetFile& fleet) {
 }
 
 }  // namespace
+
+double cpu_s_of(int pid) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
+}
 
 Reading parse_metrics(const std::string& text) {
   Reading values;

@@ -10,6 +10,8 @@ namespace duelcast::load {
 // One node's metrics, by name with labels.
 using Reading = std::map<std::string, double, std::less<>>;
 Reading parse_metrics(const std::string& text);
+// Of a process on this machine, or 0 if it is gone.
+double cpu_s_of(int pid);
 
 struct FleetUsage {
   // From time 0 to the last close.

@@ -137,6 +137,29 @@ Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
   return loads;
 }
 
+std::vector<std::vector<std::string>> by_machine(const FleetFile& fleet,
+                                                 const std::vector<std::string>& names) {
+  std::vector<std::vector<std::string>> groups;
+  for (const auto& members : machines_of(fleet)) {
+    std::vector<std::string> group;
+    for (const Member* member : members) {
+      if (std::ranges::count(names, member->name) > 0) group.push_back(member->name);
+    }
+    if (!group.empty()) groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+bool took_new_work(const Member& node, const Loads& before, const Loads& now) {
+  if (!now.contains(node.name)) return false;
+  const std::map<Rank, uint64_t> none;
+  const auto& had = before.contains(node.name) ? before.at(node.name) : none;
+  return std::ranges::any_of(now.at(node.name), [&](const auto& work) {
+    const auto& [rank, load] = work;
+    return load > std::max<uint64_t>(had.contains(rank) ? had.at(rank) : 0, replicated(node.role) ? 1 : 0);
+  });
+}
+
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                       const std::set<std::string>& failed, const Loads& loads) {
   if (fault.role >= Event::Role::machine) return pick_machines(fault, ranks, fleet, failed, loads);

@@ -15,6 +15,13 @@ using Loads = std::map<std::string, std::map<Rank, uint64_t>>;
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
              std::span<const BattleId> battles);
 
+// These nodes, machine by machine.
+std::vector<std::vector<std::string>> by_machine(const FleetFile& fleet,
+                                                 const std::vector<std::string>& names);
+
+// Whether the node has more of some battle than before. For a member of a cell, only leading counts.
+bool took_new_work(const Member& node, const Loads& before, const Loads& now);
+
 // Among the healthy nodes that serve the ranks, or all the healthy ones of a role if none of them does.
 // Throws if the role has no healthy node.
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
